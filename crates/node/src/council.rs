@@ -1,11 +1,12 @@
 //! Keeps an oracle node as the [`Council`] would have it, and everyone else in touch with the
 //! oracles as they are replaced.
 
+use std::ops::RangeInclusive;
 use std::rc::Rc;
 use std::time::Duration;
 
 use base::{GroupId, Host};
-use placement::{ClusterMap, Council, OracleCommits, Survey};
+use placement::{ClusterMap, Council, OracleCommits, Role, Survey};
 use replica::Replicas;
 use rpc::Links;
 
@@ -14,35 +15,45 @@ use crate::founding::Notary;
 
 /// How long an empty oracle waits for another, which may only be starting, to say who the nodes are.
 const RECALL_PATIENCE: Duration = Duration::from_secs(3);
+/// How long one that has logs waits to hear from any other node. Its replicas wait little longer.
+const HEARING_PATIENCE: Duration = Duration::from_millis(1500);
 const RECALL_PAUSE: Duration = Duration::from_millis(200);
 
 /// Asks the other nodes how far the oracles had got, for one that has lost its disk.
 pub(crate) async fn recall_commits(host: &Host, links: &Links, charter: &Charter) -> OracleCommits {
-    recall_within(RECALL_PATIENCE, host, links, charter).await
+    recall_within(RECALL_PATIENCE..=RECALL_PATIENCE, host, links, charter).await
 }
 
 /// The same for one whose disk may be old. Its replicas are open, so its own map says who the nodes are.
 /// If that was never flushed, those that run make themselves known by their heartbeats.
 pub(crate) async fn tell_commits(host: Host, links: Links, charter: Charter, replicas: Replicas) {
-    let commits = recall_within(RECALL_PAUSE * 2, &host, &links, &charter).await;
+    let patience = RECALL_PAUSE * 2..=HEARING_PATIENCE;
+    let commits = recall_within(patience, &host, &links, &charter).await;
     replicas.tell_committed(GroupId::ORACLE, commits.oracle);
     replicas.tell_committed(GroupId::MAP, commits.map);
 }
 
+/// It waits out `patience` to hear from a node that is no oracle, and the least of that for a map.
 async fn recall_within(
-    patience: Duration,
+    patience: RangeInclusive<Duration>,
     host: &Host,
     links: &Links,
     charter: &Charter,
 ) -> OracleCommits {
-    let (mut commits, deadline) = (OracleCommits::default(), host.now() + patience);
+    let (mut commits, began) = (OracleCommits::default(), host.now());
     loop {
         let survey = Survey::take(links, &charter.council.addresses()).await.ok();
         let reports = survey.iter().flat_map(|it| it.reports.values());
         let ours = reports.filter(|it| it.cluster == Some(charter.cluster));
+        let has_heard = ours.clone().any(|it| it.profile.role != Role::Oracle)
+            || base::planted!("recall-in-haste");
+        let patience = match has_heard {
+            true => *patience.start(),
+            false => *patience.end(),
+        };
         commits = ours.fold(commits, |all, it| all.raised_to(it.oracle_commits));
         let map = survey.and_then(|it| it.map);
-        if map.is_some_and(|it| it.is_established()) || host.now() > deadline {
+        if has_heard && map.is_some_and(|it| it.is_established()) || host.now() - began > patience {
             return commits;
         }
         host.sleep(RECALL_PAUSE).await;

@@ -122,7 +122,7 @@ fn newest(maps: Vec<Rc<ClusterMap>>) -> Option<Rc<ClusterMap>> {
 }
 
 /// Asks all at once, and returns the answers of those that gave one.
-async fn ask_each<R: Request>(
+pub(crate) async fn ask_each<R: Request>(
     links: &Links,
     nodes: impl Iterator<Item = &Address>,
     request: &R,

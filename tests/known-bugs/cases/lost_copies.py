@@ -1,5 +1,6 @@
 """Several faults at once, which no node can tell from a safe case. journal/bugs/ax-losses-that-no-node-can-see.md."""
 
+import json
 import shutil
 import subprocess
 import time
@@ -67,6 +68,25 @@ def two_wiped_disks_do_not_refill_from_a_third_that_is_behind(db):
 
 
 @case("lost", control=False)
+def two_oracles_on_old_disks_do_not_go_on_without_a_split(db):
+    """They wait only if a node that has heard of it, and has not restarted since, reaches them as they start."""
+    fill(db)
+    copy_folders(db, "oracle-1", "oracle-2")
+    db.kill("oracle-3")
+    until_it_works(db, "SELECT 1")
+    db.command("split", "0")
+    shards = until_it_works(db, "SELECT count(*) FROM ledgerline.shards")
+    db.kill("oracle-1", "oracle-2", "data-1", "data-2", "data-3", "coordinator-1", "coordinator-2")
+    put_back(db, "oracle-1", "oracle-2")
+    for name in ORACLES:
+        db.restart(name)
+    time.sleep(5)
+    status = json.loads(db.command("status", "--json").stdout)
+    left = len(status["shards"])
+    expect(not status["map"]["leader"] or [(left,)] == shards, f"the map has a leader and {left} shards, of {shards}")
+
+
+@case("lost", control=False)
 def recover_loses_no_commit(db):
     """The last copy does not have it."""
     fill(db)
@@ -116,11 +136,10 @@ def vouch_refuses_a_log_that_lost_its_last_synced_writes(db):
     log, before = db.folder / "data-2" / "log", db.folder.parent / "log"
     with db.frozen("data-2"):
         shutil.copytree(log, before)
-    commit_without_the_third(db)
-    db.kill("data-1", "data-2", *ORACLES)
+    commit_unknown_to_the_oracles(db)
     shutil.rmtree(log)
     shutil.move(before, log)
-    for name in [*ORACLES, "data-2", "data-3"]:
+    for name in [*ORACLES, "data-2", "data-3", "coordinator-1"]:
         db.restart(name)
     db.command("vouch", "--all")
     expect_no_old_rows(db)

@@ -302,6 +302,30 @@ fn oracles_on_old_disks_that_all_lack_a_commit_go_on_only_on_an_order() {
     }
 }
 
+#[test]
+fn they_wait_too_if_those_who_know_are_a_second_late() {
+    tell_catching(&["recall-in-haste"], async |cluster| {
+        fill(cluster).await;
+        let copies = ["oracle-1", "oracle-2"].map(|it| cluster.machine(it).drive().copy());
+        cluster.crash(&["oracle-3"]);
+        cluster.settled().await;
+        let mut session = cluster.connect().await;
+        session.query("CREATE TABLE before (id int)").await.unwrap();
+        cluster.sim.sleep(A_WHILE / 10).await;
+        cluster.crash(&ORACLES);
+        for (name, copy) in ORACLES.iter().zip(&copies) {
+            cluster.machine(name).drive().restore(copy);
+        }
+        let others = everyone().into_iter().filter(|it| !ORACLES.contains(it));
+        let others = Vec::from_iter(others.map(|it| cluster.machine(it)));
+        others.iter().for_each(|it| it.pause());
+        cluster.start(&ORACLES);
+        cluster.sim.sleep(A_WHILE / 20).await;
+        others.iter().for_each(|it| it.resume());
+        assert_eq!(cluster.settled().await.oracle.leader, None);
+    });
+}
+
 /// Gives up two oracles that still run, and that only coordinator-2 reaches.
 async fn recover_while_two_oracles_run(cluster: &Cluster<'_>) {
     cut_off_two_oracles(cluster).await;

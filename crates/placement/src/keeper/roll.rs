@@ -9,7 +9,8 @@ use replica::{Replicas, Role};
 use super::Keeper;
 use crate::admission::MAX_NODES;
 use crate::client::HEARTBEAT;
-use crate::messages::{AskView, Commits, PATIENCE};
+use crate::messages::{AskReport, AskView, Commits, PATIENCE};
+use crate::survey::ask_each;
 use crate::{ClusterMap, MAX_SHARDS, Profile, Report};
 
 /// Each node's part of the pause between heartbeats, so that a keeper hears at most 500 a second.
@@ -87,21 +88,28 @@ impl Keeper {
         let (state, map) = (&self.0, self.0.map().ok()?);
         let period = SPACING_PER_NODE * map.members().count() as u32;
         state.host.sleep(period.max(HEARTBEAT)).await;
-        let follows = state.leader().is_err() && !base::planted!("note-commits-only-as-leader");
-        let leader = replicas.leader(GroupId::MAP).filter(|_| follows);
-        if let Some(leader) = leader.and_then(|id| map.find_node(id))
-            && let Ok(view) = state
-                .links
-                .to(&leader.address)
-                .call(&AskView, PATIENCE)
-                .await
-        {
-            let reports = view.reports.iter().map(|(_, it)| it);
-            for report in reports.filter(|it| it.cluster == Some(map.cluster())) {
+        if state.leader().is_err() && !base::planted!("note-commits-only-as-leader") {
+            let reports = self.fetch_reports(replicas, &map).await;
+            for report in (reports.iter()).filter(|it| it.cluster == Some(map.cluster())) {
                 state.progress.borrow_mut().note(report);
             }
         }
         Some(state.progress.borrow().worth_saving(&map))
+    }
+
+    /// What the map's leader has heard. If that is out of reach, the data nodes are asked themselves.
+    async fn fetch_reports(&self, replicas: &Replicas, map: &ClusterMap) -> Vec<Report> {
+        let links = &self.0.links;
+        if let Some(leader) = (replicas.leader(GroupId::MAP)).and_then(|id| map.find_node(id))
+            && let Ok(view) = links.to(&leader.address).call(&AskView, PATIENCE).await
+        {
+            return view.reports.into_iter().map(|(_, it)| it).collect();
+        }
+        if base::planted!("note-commits-only-through-the-leader") {
+            return Vec::new();
+        }
+        let nodes = map.members().filter(|it| it.role == crate::Role::Data);
+        ask_each(links, nodes.map(|it| &it.address), &AskReport).await
     }
 }
 

@@ -30,8 +30,8 @@
 //! If two disks are wiped or old, the best log that is reported may be far behind. Only someone
 //! outside the group can know better. Given such word, a replica goes on waiting though all have
 //! answered, and two whose logs both lack a commit cannot be vouched for. One that is vouched for alone
-//! takes that commit as its floor. If the others go on all the same, not having been told, there is
-//! nothing left to wait for, and it joins them.
+//! takes that commit as its floor, and its term. If the others go on all the same, not having been told,
+//! there is nothing left to wait for, and it joins them.
 
 use std::mem;
 use std::rc::Rc;
@@ -457,7 +457,10 @@ impl Group {
     fn adopt_reported_term(&mut self) {
         if self.recovery.is_asking() {
             let reported = self.reports().map(|(_, report)| report.term);
-            let highest = reported.fold(self.term(), Term::max);
+            // A deposed leader needs no vote, so only a later term keeps it from going on.
+            let known = (!base::planted!("follow-a-leader-below-the-note"))
+                .then(|| self.recovery.known_term());
+            let highest = reported.chain(known).fold(self.term(), Term::max);
             self.raft.become_follower(highest.0, INVALID_ID);
             self.raft.vote = self.raft.id;
         }

@@ -94,6 +94,7 @@ fn each_planted_bug_fails_the_story_that_is_about_it() {
             "commit-below-a-later-version",
             "compute-on-the-serving-thread",
             "finish-unwanted-jobs",
+            "follow-a-leader-below-the-note",
             "go-on-from-old-disks",
             "hear-of-no-generation",
             "leap-short-of-the-note",

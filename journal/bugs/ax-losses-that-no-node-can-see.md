@@ -5,9 +5,10 @@ Status: open
 Each has a case in `tests/known-bugs/cases/lost_copies.py`, or for `init` in `founding.py`.
 
 **Two wiped or [old](ax-old-disks-that-all-lack-a-commit.md) disks and a third that is behind.** The shard [waits for `recover`](ax-two-wiped-disks.md) if the map's leader knows that it had got further.
-[Each oracle saves that note](ax-oracles-forgot-how-far-shards-had-got.md), but it lacks the last second before the loss, and whatever happened while that oracle was down or before it lost its disk.
+[Each oracle saves that note](ax-oracles-forgot-how-far-shards-had-got.md), but it lacks the last second before the loss, and whatever happened while that oracle was down or reached no data node, or before it lost its disk.
 Oracles could pass whole notes on, but that takes a new message, and a note that is no longer true would go round for ever.
 For [the oracles' own two groups](ax-oracles-on-old-disks.md) the other nodes keep the note, until they restart. To save it would add a sync to every data node's log twice a second.
+And one of them must reach the oracles as they start. A tester of these fixes showed that a pause of 0.8 s was too long, so they now wait up to 1.5 s to hear from any. They cannot wait for ever, since data nodes need the map in order to start.
 Without a note, every disk and memory that is left is just as it would be had the third copy kept up, and then the two must refill by themselves (promise 61).
 To wait after every double loss would close this, and would stop that. The last second could be covered only if every commit
 waited for the oracles' disks, or for all three copies, and then one dead node would stop a shard (promise 54).

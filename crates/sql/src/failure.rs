@@ -22,6 +22,8 @@ pub enum Cause {
     Refused,
     /// Another transaction changed one of its rows first. A rerun can start at once.
     Conflict,
+    /// A definition has changed its types since it was prepared. A rerun must prepare it again.
+    Redefined,
     /// It was chosen to break a deadlock. A rerun can start at once.
     Deadlock,
     /// Part of the cluster was away. The transaction is certainly aborted, and can be run again.
@@ -108,6 +110,17 @@ impl From<placement::Unavailable> for Failure {
 }
 
 impl Failure {
+    /// A definition has committed between a statement's preparation and its run.
+    pub(crate) fn overtaken() -> Self {
+        let message =
+            "could not serialize access due to a concurrent change of the statement's types";
+        Self {
+            error: SqlError::new(SqlState::SERIALIZATION_FAILURE, message)
+                .with_hint("Nothing was committed. Run the transaction again."),
+            cause: Cause::Redefined,
+        }
+    }
+
     /// The failure of a read or a write of one of `tables` or of their indexes, naming the key at fault.
     pub(crate) fn naming_key(catalog: &Rc<Catalog>, tables: &[Rc<Table>], error: TxnError) -> Self {
         let (TxnError::Conflict(key)

@@ -150,6 +150,16 @@ pub struct Report {
     pub constraint: Option<String>,
 }
 
+const RESULT_TYPE_CHANGED: &str = "cached plan must not change result type";
+
+impl Report {
+    /// The function of PostgreSQL's that gives this error, if drivers know the error by that.
+    pub fn routine(&self) -> Option<&'static str> {
+        (self.state == SqlState::FEATURE_NOT_SUPPORTED && self.message == RESULT_TYPE_CHANGED)
+            .then_some("RevalidateCachedQuery")
+    }
+}
+
 /// The columns of a table whose values an error shows. Only a role that may read them is told.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Provenance {
@@ -163,6 +173,11 @@ pub struct Provenance {
 pub struct SqlError(Box<Report>);
 
 impl SqlError {
+    /// Tells a driver to prepare its statement again.
+    pub fn result_type_changed() -> Self {
+        Self::new(SqlState::FEATURE_NOT_SUPPORTED, RESULT_TYPE_CHANGED)
+    }
+
     #[cold]
     pub fn new(state: SqlState, message: impl Into<String>) -> Self {
         Self(Box::new(Report {

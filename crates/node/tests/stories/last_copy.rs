@@ -4,7 +4,7 @@ use base::{GroupId, ShardId};
 use futures_util::future::join;
 use node::{Admin, RecoverError, RecoveryPlan, Refusal, SplitOrder, StartError};
 use rpc::Method;
-use simhost::DiskImage;
+use simhost::{DiskImage, Fate};
 use storage::{Durability, LogChange};
 
 use crate::cluster::{
@@ -307,6 +307,29 @@ fn one_of_the_two_disks_is_enough_if_it_turns_up_while_the_shard_waits() {
     });
 }
 
+#[test]
+fn a_serial_column_that_is_added_long_after_a_recovery_repeats_no_number() {
+    for lost in [&DATA[..2], &ORACLES[..2]] {
+        tell(async |cluster| {
+            fill(cluster).await;
+            cluster.crash(lost);
+            recover(cluster).await;
+            let mut session = cluster.connect().await;
+            for sql in [
+                "CREATE TABLE late (v int); INSERT INTO late VALUES (1), (2), (3)",
+                "ALTER TABLE late ADD id bigserial",
+                "INSERT INTO late VALUES (4), (5)",
+                "ALTER SEQUENCE late_id_seq INCREMENT 10",
+                "INSERT INTO late VALUES (6)",
+            ] {
+                session.query(sql).await.unwrap();
+            }
+            let ids = "SELECT count(DISTINCT id), max(id) FROM late";
+            assert_eq!(integers(&mut session, ids).await, [6, 15]);
+        });
+    }
+}
+
 /// Leaves data-3 behind and wipes the others. Returns the disk that data-1 had.
 async fn lose_commits(cluster: &Cluster<'_>) -> DiskImage {
     fill(cluster).await;
@@ -322,17 +345,23 @@ async fn lose_commits(cluster: &Cluster<'_>) -> DiskImage {
 
 /// Restarts the oracles with `change` made to their notes of the shards. Returns the note that one had.
 async fn change_the_oracles_notes(cluster: &Cluster<'_>, change: LogChange) -> LogChange {
-    let mut before = None;
+    let mut before = LogChange::Remove;
     for name in ORACLES {
-        let machine = cluster.machine(name);
-        machine.restart();
-        let (log, changes) = (machine.disk().log, vec![(GroupId::COMMITS, change.clone())]);
-        before = log.recover(GroupId::COMMITS).unwrap().record;
-        let written = machine.run(async move { log.write(changes, Durability::Synced).await });
-        written.await.unwrap();
-        machine.crash();
+        before = change_an_oracles_note(cluster, name, change.clone()).await;
     }
     cluster.start(&ORACLES);
+    before
+}
+
+/// Leaves it stopped. Returns the note that it had.
+async fn change_an_oracles_note(cluster: &Cluster<'_>, name: &str, change: LogChange) -> LogChange {
+    let machine = cluster.machine(name);
+    machine.restart();
+    let (log, changes) = (machine.disk().log, vec![(GroupId::COMMITS, change)]);
+    let before = log.recover(GroupId::COMMITS).unwrap().record;
+    let written = machine.run(async move { log.write(changes, Durability::Synced).await });
+    written.await.unwrap();
+    machine.crash();
     before.map_or(LogChange::Remove, LogChange::SetRecord)
 }
 
@@ -369,6 +398,64 @@ fn so_does_the_next_leader_of_the_map() {
         cluster.crash(&[&leader]);
         cluster.start(&DATA);
         assert_shards_wait(cluster).await;
+    });
+}
+
+#[test]
+fn so_does_an_oracle_that_was_cut_off_from_the_leader_of_the_map() {
+    tell_catching(&["note-commits-only-through-the-leader"], async |cluster| {
+        fill(cluster).await;
+        let leader = cluster.healthy().await.map.leader.unwrap();
+        let others = Vec::from_iter(ORACLES.into_iter().filter(|it| *it != leader));
+        let network = cluster.sim.network();
+        network.cut(&cluster.machine(&leader), &cluster.machine(others[0]));
+        cluster.crash(&["data-3"]);
+        cluster.sim.sleep(A_WHILE / 4).await;
+        add_to_every_row(cluster).await;
+        cluster.sim.sleep(A_WHILE / 4).await;
+        cluster.crash(&DATA[..2]);
+        cluster.wipe(&DATA[..2]);
+        // Whichever leads next has only what that one knew.
+        cluster.crash(&ORACLES);
+        network.heal();
+        let note = change_an_oracles_note(cluster, others[0], LogChange::Remove).await;
+        change_the_oracles_notes(cluster, note).await;
+        cluster.start(&DATA);
+        assert_shards_wait(cluster).await;
+    });
+}
+
+#[test]
+fn an_old_disk_that_is_vouched_for_alone_follows_no_deposed_leader() {
+    tell_catching(&["follow-a-leader-below-the-note"], async |cluster| {
+        fill(cluster).await;
+        let status = cluster.healthy().await;
+        let deposed = status.shards[1].group.leader.clone().unwrap();
+        let others = Vec::from_iter(DATA.into_iter().filter(|it| *it != deposed));
+        let old = cluster.machine(others[0]).drive().copy();
+        let (network, sleeper) = (cluster.sim.network(), deposed.clone());
+        cluster.machine(&deposed).pause();
+        network.intercept(move |frame| match frame.to == sleeper {
+            true => Fate::Lose,
+            false => Fate::Deliver,
+        });
+        cluster.settled().await;
+        add_to_every_row(cluster).await;
+        cluster.sim.sleep(A_WHILE / 10).await;
+        (others.iter()).for_each(|name| cluster.machine(name).cut_power());
+        cluster.machine(others[0]).drive().restore(&old);
+        cluster.start(&others[..1]);
+        cluster.settled().await;
+        cluster.admin().vouch(others[0]).await.unwrap();
+        cluster.sim.sleep(A_WHILE / 20).await;
+        network.release();
+        cluster.sim.sleep(A_WHILE / 20).await;
+        cluster.machine(&deposed).resume();
+        let status = cluster.settled().await;
+        assert_eq!(status.shards[1].group.leader, None);
+        cluster.start(&others[1..]);
+        cluster.healthy().await;
+        assert_eq!(count(cluster).await, [20, 40]);
     });
 }
 

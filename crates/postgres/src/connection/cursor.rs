@@ -11,7 +11,7 @@ use value::{SqlError, SqlState};
 use super::Connection;
 use super::answer::{Answer, Rows};
 use super::portal::{Portal, Stage};
-use super::statement::{Call, interruptible, interruption};
+use super::statement::{Call, interruptible, interruptible_past, interruption};
 use crate::error::Error;
 use crate::wire::{Bare, Formats};
 
@@ -147,9 +147,9 @@ impl Connection<'_> {
         let stop = interruption(&self.service.host, &self.seat, timeout);
         let severity = self.session.least_severity();
         let mut answer = Answer::new(self.service, self.output, severity, rows);
-        let query = (call.prepared, call.origin);
+        let (query, shield) = ((call.prepared, call.origin), self.session.shield());
         let work = (self.session).open_and_fetch(query, call.parameters, wanted, &mut answer);
-        interruptible(&self.service.host, work, stop, self.input).await
+        interruptible_past(&shield, &self.service.host, work, stop, self.input).await
     }
 
     async fn fetch(

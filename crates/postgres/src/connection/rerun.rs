@@ -47,6 +47,11 @@ struct Start {
 
 impl Connection<'_> {
     pub(super) fn note_start(&self, attempt: &mut Attempt) {
+        // A rerun prepares its statement again, since the schema may be why it failed.
+        let is_unseen = |start: &Start| self.output.is_unseen_since(start.output);
+        if self.progress.is_preparing && attempt.start.as_ref().is_some_and(is_unseen) {
+            return;
+        }
         if let Some(session) = self.session.checkpoint() {
             attempt.start = Some(Start {
                 session,
@@ -75,7 +80,7 @@ impl Connection<'_> {
         let Some(start) = attempt.start.take() else {
             return false;
         };
-        let may_help = is_worth_a_rerun(cause) && self.session.may_rerun(cause);
+        let may_help = is_worth_a_rerun(cause, &start) && self.session.may_rerun(cause);
         if !may_help || !self.output.is_unseen_since(start.output) {
             return false;
         }
@@ -134,9 +139,10 @@ impl Connection<'_> {
     }
 }
 
-fn is_worth_a_rerun(cause: Cause) -> bool {
+fn is_worth_a_rerun(cause: Cause, start: &Start) -> bool {
     match cause {
         Cause::Conflict | Cause::Deadlock | Cause::Interrupted => true,
+        Cause::Redefined => !start.session.follows_a_preparation(),
         Cause::OutcomeUnknown => base::planted!("rerun-unknown-outcome"),
         Cause::Refused => false,
     }

@@ -174,11 +174,7 @@ impl Connection<'_> {
         shape: &mut impl Shape,
     ) -> Result<CommandTag, Error> {
         let (timeout, shield) = (self.time_left(), self.session.shield());
-        let stop = async {
-            let stopped = interruption(&self.service.host, &self.seat, timeout).await;
-            shield.strike().await;
-            stopped
-        };
+        let stop = interruption(&self.service.host, &self.seat, timeout);
         let mut answer = Answer::new(
             self.service,
             self.output,
@@ -192,9 +188,7 @@ impl Connection<'_> {
         } = call;
         let lookahead = self.progress.lookahead();
         let work = (self.session).execute(prepared, origin, parameters, lookahead, &mut answer);
-        let work = shielded(&self.service.host, work, || shield.is_raised());
-        let closed = async { Err(self.input.closed().await) };
-        or(stop, or(work, closed)).await
+        interruptible_past(&shield, &self.service.host, work, stop, self.input).await
     }
 
     async fn copy_in(
@@ -265,6 +259,24 @@ pub async fn interruptible<T>(
 ) -> Result<T, Error> {
     let closed = async { Err(input.closed().await) };
     or(stop, or(contained(host, work), closed)).await
+}
+
+/// The same, but it is stopped only while `shield` is down.
+pub fn interruptible_past<T>(
+    shield: &sql::Shield,
+    host: &Host,
+    work: impl Future<Output = Result<T, Failure>>,
+    stop: impl Future<Output = Result<T, Error>>,
+    input: &mut Input,
+) -> impl Future<Output = Result<T, Error>> {
+    let stop = async {
+        let stopped = stop.await;
+        shield.strike().await;
+        stopped
+    };
+    let work = shielded(host, work, || shield.is_raised());
+    let closed = async { Err(input.closed().await) };
+    or(stop, or(work, closed))
 }
 
 /// Runs `work` so that it takes turns with other connections however much it computes, and so that

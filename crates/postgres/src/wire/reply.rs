@@ -169,6 +169,7 @@ impl Replies {
             (b't', report.table.as_deref()),
             (b'c', report.column.as_deref()),
             (b'n', report.constraint.as_deref()),
+            (b'R', report.routine()),
         ];
         self.message(tag, |out| {
             for (code, text) in fields {

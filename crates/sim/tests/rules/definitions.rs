@@ -3,6 +3,7 @@
 use futures_lite::future::{or, zip};
 use node::Settings;
 use rpc::Method;
+use sim::{Protocol, Request};
 use simhost::Fate;
 
 use crate::stage::*;
@@ -40,6 +41,32 @@ fn a_new_writer_waits_for_a_change_and_then_works_under_it() {
         writer.run("COMMIT").await.unwrap();
         assert_eq!(bank.balances().await, [190, 200]);
     });
+}
+
+#[test]
+fn a_statement_that_was_sent_whole_reads_its_parameters_as_a_change_left_their_columns() {
+    // A real cannot hold this number.
+    const EXACT: i64 = 16_777_217;
+    for level in ["read committed", "repeatable read"] {
+        for (begin, returning) in [(None, ""), (None, "RETURNING *"), (Some("BEGIN"), "")] {
+            tell(async |bank| {
+                let (mut owner, mut writer) = (bank.teller().await, bank.teller().await);
+                let table = "CREATE TABLE t (n real); INSERT INTO t VALUES (0)";
+                owner.run(table).await.unwrap();
+                let set = format!("SET default_transaction_isolation = '{level}'");
+                writer.run(&set).await.unwrap();
+                let widen = "BEGIN; ALTER TABLE t ALTER n TYPE bigint";
+                owner.run(widen).await.unwrap();
+                let update = Request::new(format!("UPDATE t SET n = $1 {returning}"), [EXACT]);
+                let batch = Vec::from_iter(begin.map(Request::from).into_iter().chain([update]));
+                let update = writer.client.send(&batch, Protocol::Extended);
+                let update = bank.stalled(SECOND, update).await;
+                owner.run("COMMIT").await.unwrap();
+                update.await.last().unwrap();
+                assert_eq!(count(&mut writer, "TABLE t").await, EXACT);
+            });
+        }
+    }
 }
 
 #[test]

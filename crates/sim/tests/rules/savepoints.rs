@@ -178,7 +178,7 @@ fn a_transaction_that_has_changed_too_much_to_go_back_is_told_so_and_commits_not
         for _ in 0..2 {
             assert_eq!(state(writer.run("ROLLBACK TO s").await), "54000");
         }
-        assert_eq!(writer.run("COMMIT").await.unwrap().tag, "ROLLBACK");
+        assert_eq!(state(writer.run("COMMIT").await), "54000");
         assert_eq!(bank.balances().await, [100, 100]);
     });
 }
@@ -202,6 +202,25 @@ fn it_is_told_so_though_its_rollback_is_sent_again() {
 }
 
 #[test]
+fn a_commit_fails_if_its_rollback_to_a_savepoint_has_failed() {
+    for ending in ["COMMIT", "COMMIT AND CHAIN", "ROLLBACK"] {
+        tell(async |bank| {
+            let twice = format!("{ADD_TO_ALL}; SAVEPOINT s; {ADD_TO_ALL}");
+            let mut writer = bank.holder(&twice).await;
+            bank.kill_leader(Alice).await;
+            assert_eq!(state(writer.run("SELECT 1 / 0").await), "22012");
+            assert_eq!(state(writer.run("ROLLBACK TO s").await), "40001");
+            match ending {
+                "ROLLBACK" => drop(writer.run(ending).await.unwrap()),
+                _ => assert_eq!(state(writer.run(ending).await), "40001"),
+            }
+            assert!(!writer.client.in_transaction());
+            assert_eq!(writer.balances().await, [100, 100]);
+        });
+    }
+}
+
+#[test]
 fn a_commit_that_is_cancelled_before_its_deferred_checks_begin_ends_its_block() {
     tell(async |bank| {
         let (cluster, mut teller) = (&bank.cluster, bank.teller().await);
@@ -221,4 +240,42 @@ fn a_commit_that_is_cancelled_before_its_deferred_checks_begin_ends_its_block() 
         assert_eq!(state(ending.await), "57014");
         assert!(!teller.client.in_transaction());
     });
+}
+
+#[test]
+fn a_cancel_of_a_statement_that_is_being_taken_back_loses_nothing_before_its_savepoint() {
+    for is_read_in_part in [false, true] {
+        tell_catching(&["cancel-a-rewind-midway"], async |bank| {
+            let (cluster, mut teller) = (&bank.cluster, bank.teller().await);
+            let before = "BEGIN ISOLATION LEVEL READ COMMITTED; \
+                          INSERT INTO accounts VALUES (4000, 0); SAVEPOINT s";
+            teller.run(before).await.unwrap();
+            let mut rival = bank.holder(&format!("{ADD_TO_ALL} WHERE id <> 4000")).await;
+            let cancel = teller.client.canceller();
+            let torn =
+                "SELECT balance, (SELECT sum(balance) FROM accounts) FROM accounts FOR UPDATE";
+            let torn = async {
+                match is_read_in_part {
+                    true => teller.client.execute_in_part(torn, 10).await,
+                    false => teller.run(torn).await,
+                }
+            };
+            let torn = bank.stalled(10 * MILLISECOND, torn).await;
+            tap(cluster, &cluster.coordinators[0], |passages| match passages
+                .contains(&Passage::Answered(Method::Rewind))
+            {
+                true => Fate::Hold,
+                false => Fate::Deliver,
+            });
+            rival.run("COMMIT").await.unwrap();
+            bank.sim.sleep(30 * MILLISECOND).await;
+            cancel(cluster.dial(0).unwrap()).await;
+            bank.sim.sleep(10 * MILLISECOND).await;
+            cluster.network.release();
+            assert_eq!(state(torn.await), "57014");
+            teller.run("ROLLBACK TO s; COMMIT").await.unwrap();
+            let kept = teller.run("SELECT id FROM accounts WHERE id = 4000").await;
+            assert_eq!(kept.unwrap().integers(), [[4000]]);
+        });
+    }
 }

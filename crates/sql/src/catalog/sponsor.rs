@@ -22,7 +22,7 @@ pub struct Sponsor {
 }
 
 /// Holds back a cancel, a timeout or a lack of memory, while its error could be untrue: the statement
-/// is committing, or has taken effect.
+/// is committing, or has taken effect. Or while it would lose more than the statement.
 #[derive(Clone, Default)]
 pub struct Shield(Rc<State>);
 
@@ -40,11 +40,11 @@ impl Shield {
         self.0.is_struck.set(false);
     }
 
-    pub(super) fn raise(&self) {
+    pub(crate) fn raise(&self) {
         self.0.is_raised.set(true);
     }
 
-    pub(super) fn lower(&self) {
+    pub(crate) fn lower(&self) {
         self.0.is_raised.set(false);
         self.0.changed.notify();
     }

@@ -3,6 +3,7 @@
 use value::{SqlError, SqlState, Type, Value};
 
 use super::identity::IdentityChange;
+use super::savepoints::Recovery;
 use super::{Block, SavepointNumber, Session};
 use crate::variables::{
     self, DEFAULT_DEFERRABLE, DEFAULT_ISOLATION, DEFAULT_READ_ONLY, DEFERRABLE, ISOLATION, Moment,
@@ -33,6 +34,7 @@ impl Session {
         statement: &SessionStatement,
         sink: &mut impl RowSink,
     ) -> Result<Completion, Failure> {
+        self.caller.just_prepared = None;
         if !matches!(statement, SessionStatement::Commit(_)) && self.is_provisional() {
             return Err(Failure::needs_snapshot());
         }
@@ -49,11 +51,7 @@ impl Session {
                 "COMMIT"
             }
             SessionStatement::Commit(_) | SessionStatement::Rollback(_) => {
-                let transaction = self.transaction.take();
-                self.roll_back();
-                if let Some(transaction) = transaction {
-                    Box::pin(transaction.roll_back()).await;
-                }
+                self.end_without_a_commit(statement).await?;
                 "ROLLBACK"
             }
             SessionStatement::Savepoint(name) => self.set_savepoint(name)?,
@@ -91,6 +89,19 @@ impl Session {
             warning,
             rolled_back_to,
         })
+    }
+
+    async fn end_without_a_commit(&mut self, statement: &SessionStatement) -> Result<(), Failure> {
+        let (transaction, recovery) = (self.transaction.take(), self.recovery.take());
+        self.roll_back();
+        if let Some(transaction) = transaction {
+            Box::pin(transaction.roll_back()).await;
+        }
+        // PostgreSQL's ROLLBACK TO cannot fail, so drivers overlook its error, and the tag.
+        if let (SessionStatement::Commit(_), Some(Recovery::Lost(error))) = (statement, recovery) {
+            return Err(error.into());
+        }
+        Ok(())
     }
 
     /// Whether it waits for the oracle before it changes anything, and so may be dropped.

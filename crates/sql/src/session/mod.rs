@@ -93,7 +93,19 @@ struct State {
 }
 
 /// A session as it was before a transaction took its snapshot.
-pub struct Checkpoint(State, Variables, Rc<Sequences>);
+pub struct Checkpoint {
+    state: State,
+    variables: Variables,
+    sequences: Rc<Sequences>,
+    just_prepared: Option<Rc<Described>>,
+}
+
+impl Checkpoint {
+    /// Whether going back to it would leave the latest statement as it was prepared.
+    pub fn follows_a_preparation(&self) -> bool {
+        self.just_prepared.is_some()
+    }
+}
 
 impl Session {
     /// A session whose variables start from, and are reset to, the settings of its database and its
@@ -125,6 +137,7 @@ impl Session {
             is_in_block: false,
             watches: Default::default(),
             declared: Vec::new(),
+            just_prepared: None,
             draft: Default::default(),
             block_time: engine.wall_time(),
             statement_time: engine.wall_time(),
@@ -210,9 +223,11 @@ impl Session {
     /// `None` once data has been touched: there is no going back to the middle of a transaction.
     pub fn checkpoint(&self) -> Option<Checkpoint> {
         let is_untouched = !self.has_transaction() && !self.is_provisional();
-        is_untouched.then(|| {
-            let sequences = self.caller.sequences.borrow().clone();
-            Checkpoint(self.state.clone(), self.caller.variables.clone(), sequences)
+        is_untouched.then(|| Checkpoint {
+            state: self.state.clone(),
+            variables: self.caller.variables.clone(),
+            sequences: self.caller.sequences.borrow().clone(),
+            just_prepared: self.caller.just_prepared.clone(),
         })
     }
 
@@ -236,7 +251,7 @@ impl Session {
     /// Whether running the transaction again could help, and would do nothing twice.
     pub fn may_rerun(&self, cause: Cause) -> bool {
         let is_hopeless = match cause {
-            Cause::Conflict => self.has_imported_snapshot,
+            Cause::Conflict | Cause::Redefined => self.has_imported_snapshot,
             // The session's locks may be part of it, and would be again.
             Cause::Deadlock => self.caller.locks.guard_commits(),
             _ => false,
@@ -258,7 +273,7 @@ impl Session {
     }
 
     /// Undoes all since the checkpoint. Nothing may have committed since.
-    pub fn rewind(&mut self, Checkpoint(state, variables, sequences): Checkpoint, cause: Cause) {
+    pub fn rewind(&mut self, checkpoint: Checkpoint, cause: Cause) {
         self.cursors.close_all();
         self.recovery = None;
         let mut failed = self.transaction.take();
@@ -275,10 +290,11 @@ impl Session {
             };
         }
         self.course.rewind();
-        self.state = state;
+        self.state = checkpoint.state;
+        self.caller.just_prepared = checkpoint.just_prepared;
         self.caller.watches.take();
-        self.caller.variables = variables;
-        self.caller.sequences.replace(sequences);
+        self.caller.variables = checkpoint.variables;
+        self.caller.sequences.replace(checkpoint.sequences);
         self.caller.draws.get_mut().take_back();
         self.caller.draft.take();
         self.caller.deferred.take();
@@ -404,6 +420,9 @@ impl Session {
 
     /// Commits the statements that have run without a BEGIN. Drop this, and the outcome is unknown.
     pub async fn commit_implicit_block(&mut self) -> Result<(), Failure> {
+        if matches!(self.state.block, Block::Idle | Block::Implicit) {
+            self.caller.just_prepared = None;
+        }
         match self.state.block {
             Block::Implicit => self.commit().await,
             Block::Idle | Block::Explicit | Block::Failed => Ok(()),
@@ -412,6 +431,7 @@ impl Session {
 
     /// Rolls back at once, after an error of which the client is being told.
     pub fn fail(&mut self) {
+        self.caller.just_prepared = None;
         if self.state.savepoints.len() > 0 {
             return self.fail_to_savepoint();
         }
@@ -425,6 +445,8 @@ impl Session {
     /// Checks that a statement which touches data may run here.
     fn start(&mut self, statement: &Statement) -> Result<(), SqlError> {
         self.refuse_if_failed()?;
+        let is_it = |it: &Rc<Prepared>| std::ptr::eq(it.statement(), statement);
+        (self.caller.just_prepared).take_if(|it| !it.prepared.as_ref().is_some_and(is_it));
         match statement {
             Statement::Vacuum(_) => self.refuse_inside_block("VACUUM")?,
             Statement::Definition(it) if let Some(name) = it.stands_alone() => {

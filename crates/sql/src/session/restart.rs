@@ -136,11 +136,10 @@ impl Session {
                 Some(Cause::Deadlock) if has_retaken => false,
                 _ => break,
             };
-            let txn = self.transaction.as_mut().expect("it has a snapshot");
             let Some(Results { attempt, .. }) = sink.held.take_if(Results::can_be_undone) else {
                 break;
             };
-            if let Err(error) = attempt.take_back(txn, depth).await {
+            if let Err(error) = self.take_back(&attempt, depth).await {
                 // Unless it had only changed too much to be taken back, the race is not why it fails.
                 if !matches!(error, TxnError::Sql(_)) {
                     outcome = Err(error.into());
@@ -173,6 +172,17 @@ impl Session {
         let txn = self.transaction.as_mut().expect("it has a snapshot");
         txn.release_savepoint(depth);
         sink.conclude(outcome).await
+    }
+
+    async fn take_back(&mut self, attempt: &Attempt, depth: usize) -> Result<(), TxnError> {
+        let txn = self.transaction.as_mut().expect("it has a snapshot");
+        // Dropped midway, this would lose the transaction, which a savepoint is to keep.
+        if depth > 0 && !base::planted!("cancel-a-rewind-midway") {
+            self.caller.shield.raise();
+        }
+        let outcome = attempt.take_back(txn, depth).await;
+        self.caller.shield.lower();
+        outcome
     }
 
     async fn stand_back_if(&self, has_given_way: bool) {

@@ -128,7 +128,10 @@ impl Session {
             let held_bytes = self.state.statements.named_held_bytes + statement.held_bytes();
             self.engine.memory().check(0, held_bytes)?;
         }
-        Ok(self.state.statements.insert(name, Rc::new(statement))?)
+        let statement = Rc::new(statement);
+        self.state.statements.insert(name, statement.clone())?;
+        self.caller.just_prepared = Some(statement);
+        Ok(())
     }
 
     /// Runs PREPARE.

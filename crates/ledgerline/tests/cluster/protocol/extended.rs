@@ -195,6 +195,19 @@ fn a_prepared_statement_never_returns_columns_other_than_those_described() {
 }
 
 #[test]
+fn the_error_of_a_changed_result_has_the_field_by_which_drivers_know_it() {
+    let server = Server::shared();
+    let mut client = server.with_accounts("widened");
+    client.parse("s", "SELECT * FROM widened").sync().replies();
+    client.run("ALTER TABLE widened ADD note text");
+    client.bind("", "s", &[]).execute("", 0).sync();
+    let mut replies = std::iter::from_fn(|| client.next_message());
+    let (_, error) = replies.find(|(tag, _)| b"EZ".contains(tag)).unwrap();
+    let mut fields = error.split(|&byte| byte == 0);
+    assert!(fields.any(|it| it == b"RRevalidateCachedQuery"));
+}
+
+#[test]
 fn a_portal_shows_no_write_that_came_after_its_bind() {
     let server = Server::shared();
     let mut client = server.with_accounts("bound_portals");

@@ -217,3 +217,19 @@ async fn a_serializable_failure_names_the_row_that_was_read() {
     assert_eq!(error.table(), Some("skewed"));
     assert!(error.detail().unwrap().starts_with("Key (id)=(2) "));
 }
+
+/// PostgreSQL would have the migration wait, from the Parse on.
+#[test]
+fn a_statement_whose_types_change_between_its_bind_and_its_run_gets_40001() {
+    let server = Server::shared();
+    let (mut client, mut owner) = (server.connect(), server.connect());
+    owner.run("CREATE TABLE retyped (at date)");
+    let insert = "INSERT INTO retyped VALUES ($1)";
+    client.parse("", insert).bind("", "", &["2024-03-01 12:30"]);
+    assert_eq!(
+        [client.flush().reply(), client.reply()],
+        ["parsed", "bound"]
+    );
+    owner.run("ALTER TABLE retyped ALTER at TYPE timestamp");
+    assert_eq!(client.execute("", 0).sync().outcomes(), "ERROR 40001, idle");
+}

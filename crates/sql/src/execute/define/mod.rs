@@ -11,7 +11,7 @@ use bind::definition::Step;
 use schema::{Relation, Table};
 use syntax::ast::Access;
 use syntax::ast::definition::{Behavior, Command, Definition, Kind, TableLock};
-use txn::{CatalogEpoch, IfHeld, Transaction};
+use txn::{IfHeld, Transaction};
 use value::{SqlError, SqlState};
 
 use super::Executor;
@@ -37,6 +37,8 @@ impl Executor {
             let name = settled.before.relation(index).map_or("", |it| it.name());
             return Err(Failure::index_under_construction(name));
         }
+        // First, since the work may draw from a new sequence.
+        self.store_origins(&settled, author.txn).await?;
         let alteration = &mut settled.alteration;
         self.work_on_rows(alteration, caller, author.txn).await?;
         alteration.notices.drain(..).for_each(|it| sink.notice(it));
@@ -44,7 +46,6 @@ impl Executor {
             .warnings
             .drain(..)
             .for_each(|it| sink.warning(&it));
-        self.store_origins(&settled, author.txn).await?;
         author.store(&settled).await?;
         if let Command::CreateTable(create) = &definition.command
             && let Some(query) = &create.source
@@ -85,18 +86,13 @@ impl Executor {
         Ok(Some(Command::Lock(lock)))
     }
 
-    /// At a shard that has gone on from its last copy, a counter with no row may have lost it, and so
-    /// leaps. Once there may be such a shard, each new counter is therefore given its row.
     async fn store_origins(&self, settled: &Settled, txn: &Transaction) -> Result<(), Failure> {
-        if !txn.catalog_epoch().has_leapt_since(CatalogEpoch::default()) {
-            return Ok(());
-        }
         let (before, after) = (&settled.before, &settled.alteration.catalog);
         for &oid in &settled.alteration.changed {
             if let Some(new) = after.sequence(oid)
                 && before.sequence(oid).is_none_or(|old| old.id != new.id)
             {
-                self.store_origin(new).await?;
+                self.store_origin(new, txn).await?;
             }
         }
         Ok(())

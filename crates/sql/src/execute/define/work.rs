@@ -37,6 +37,9 @@ impl Executor {
             txn.end_peek();
             let cx = Context::new(self, caller, &run, txn);
             if let Some(padded) = cx.work(work).await? {
+                if let Object::Sequence(carried) = &padded {
+                    self.store_origin(carried, txn).await?;
+                }
                 Rc::make_mut(&mut alteration.catalog).put(padded);
             }
         }

@@ -296,8 +296,19 @@ impl Executor {
         Ok(self.coordinator.position_of(counter(sequence)).await?)
     }
 
-    /// Stores where a sequence's new counter begins.
-    pub async fn store_origin(&self, sequence: &Sequence) -> Result<(), Failure> {
+    /// At a shard that has gone on from its last copy, a counter with no row may have lost it, and so
+    /// leaps. Once there may be such a shard, each new counter is therefore given its row.
+    pub async fn store_origin(
+        &self,
+        sequence: &Sequence,
+        txn: &txn::Transaction,
+    ) -> Result<(), Failure> {
+        if !txn
+            .catalog_epoch()
+            .has_leapt_since(txn::CatalogEpoch::default())
+        {
+            return Ok(());
+        }
         let stored = (self.coordinator).set_position(counter(sequence), sequence.origin);
         Ok(stored.await?)
     }

@@ -1,0 +1,18 @@
+# CX. A statement that waited for a migration stored its parameters as the old types had read them
+
+Status: mended
+
+**How it showed.** A driver sent `UPDATE t SET at = $1` whole, while another session changed `at` from `timestamp` to `timestamptz`. It was acknowledged, and the stored time was five hours out.
+A `date` that became a `timestamp` lost its time of day. With `RETURNING *` beside `ADD COLUMN`, the statement got `0A000`, though its client had kept nothing prepared.
+
+**Found by.** A tester of clients and drivers, who had not written the code.
+
+**Cause.** PostgreSQL locks a statement's tables at its Parse. Here nothing is locked until it runs. If the types had changed by then, it was treated like one that was prepared long ago, and kept to its old types.
+
+**Fix.** If another's definition changes the types of a statement that has just been prepared, it fails (`sql/src/engine.rs`). A transaction that is run again unseen now starts from its Parse (`postgres/src/connection/rerun.rs`),
+so its client sees nothing of that. One that was prepared in an earlier transaction keeps its parameters' types, as in PostgreSQL.
+
+**Test.** `definitions::a_statement_that_was_sent_whole_reads_its_parameters_as_a_change_left_their_columns` in `sim`'s `rules`, and
+`protocol::unlike_postgres::a_statement_whose_types_change_between_its_bind_and_its_run_gets_40001`.
+
+**Cost.** If its client has already seen part of the transaction, the statement gets `40001`, even at READ COMMITTED.

@@ -11,8 +11,8 @@ use smallvec::SmallVec;
 
 use crate::row::{self, RowWriter};
 use crate::{
-    Action, Arithmetic, Assignment, Check, Columns, Comparison, Expr, Mutation, Operation, Padding,
-    SqlError, Type, Value,
+    Action, Arithmetic, Assignment, Check, Columns, Comparison, Echo, Expr, Mutation, Operation,
+    Padding, SqlError, Type, Value,
 };
 
 /// Amounts to add to some columns of a row.
@@ -218,6 +218,11 @@ impl Mutation {
     pub fn is_reservable(&self) -> bool {
         let is_reservable = |it: &Assignment| self.reservable.contains(&it.column);
         !self.assignments().is_empty() && self.assignments().iter().all(is_reservable)
+    }
+
+    /// Whether it only adds to such columns and shows nothing of its row, and so needs no turn there.
+    pub fn may_be_reserved(&self) -> bool {
+        self.is_reservable() && self.echo == Echo::Nothing && self.is_additive()
     }
 
     /// Whether two versions of a row differ only in reservable columns, so that an addition which

@@ -176,6 +176,25 @@ fn a_transaction_keeps_no_number_from_before_a_commit_that_it_follows() {
 }
 
 #[test]
+fn nor_does_one_that_overwrites_a_reservable_column() {
+    let post = |writer| format!("INSERT INTO events (writer) VALUES ({writer})");
+    let set = "UPDATE accounts SET balance = 7 WHERE id = bob";
+    tell(async |bank| {
+        let declare = "ALTER TABLE accounts ALTER balance SET (reservable = true)";
+        bank.teller().await.run(declare).await.unwrap();
+        let mut second = with_events(bank, &[set, &post(2)]).await;
+        let mut first = bank.holder(LOCK_BOB).await;
+        let begin = "BEGIN ISOLATION LEVEL REPEATABLE READ";
+        let whole = format!("{begin}; {}; {set}; COMMIT", post(2));
+        let waiting = bank.stalled(A_WHILE, second.run(&whole)).await;
+        let rival = format!("{}; {set}; COMMIT", post(1));
+        first.run(&rival).await.unwrap();
+        waiting.await.unwrap();
+        assert_eq!(writers_by(&mut first, "id").await, [1, 2]);
+    });
+}
+
+#[test]
 fn a_snapshot_still_moves_at_repeatable_read_if_nobody_else_has_drawn() {
     tell(async |bank| {
         let (mut first, mut second) = (bank.teller().await, with_events(bank, &[]).await);

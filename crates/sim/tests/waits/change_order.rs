@@ -33,3 +33,24 @@ fn a_change_to_a_few_rows_does_not_deadlock_with_one_that_takes_them_in_order() 
         });
     }
 }
+
+#[test]
+fn nor_does_one_that_overwrites_a_reservable_column_or_returns_it() {
+    for (sql, answer) in [
+        ("UPDATE t SET n = 0", "UPDATE 8"),
+        (
+            "WITH u AS (UPDATE t SET n = n + 1 RETURNING n) SELECT sum(n) FROM u",
+            "52",
+        ),
+    ] {
+        tell(SCHEMA, async |pair| {
+            pair.first("ALTER TABLE t ALTER n SET (reservable = true)")
+                .await;
+            pair.first("BEGIN; SELECT FROM t WHERE id = 1 FOR UPDATE")
+                .await;
+            pair.second("BEGIN; SELECT 1").await;
+            let rest = "UPDATE t SET n = n + 1; COMMIT";
+            assert_eq!(pair.waiting(sql, rest).await, answer, "{sql}");
+        });
+    }
+}

@@ -69,6 +69,30 @@ fn nor_does_a_change_that_a_shard_works_out() {
     });
 }
 
+/// Only a plain addition is made beside others, and so shows nothing of its row.
+#[test]
+fn nor_a_change_to_a_reservable_column() {
+    let (update, second) = ("UPDATE t SET n =", "(SELECT n FROM other)");
+    let stored = "SELECT n FROM t WHERE id = 1";
+    for audit in [
+        format!("{update} n - 1 WHERE id = 1 RETURNING n + 1 + {second}"),
+        format!(
+            "WITH u AS ({update} n - 1 WHERE id = 1 RETURNING n) SELECT n + 1 + {second} FROM u"
+        ),
+        format!("{update} greatest(n, 0) + {second} WHERE id = 1; {stored}"),
+        format!("{update} n + {second} WHERE id = 1 AND n <= 100; {stored}"),
+    ] {
+        tell(SCHEMA, async |pair| {
+            pair.first("ALTER TABLE t ALTER n SET (reservable = true)")
+                .await;
+            pair.first("BEGIN; UPDATE t SET n = 90 WHERE id = 1; UPDATE other SET n = 110")
+                .await;
+            pair.second("BEGIN; SELECT 1").await;
+            assert_eq!(pair.waiting(&audit, "COMMIT").await, "200", "{audit}");
+        });
+    }
+}
+
 /// An error of its own is still given, once it has seen the whole of the transfer.
 #[test]
 fn nor_does_any_fail_for_half_of_one() {

@@ -432,7 +432,7 @@ fn may_come_of_a_tear(failure: &Failure) -> bool {
 pub(super) fn lock_of(change: &Change) -> Option<Lock> {
     let (aim, if_held) = (Aim::NewestRow, IfHeld::Wait);
     let mode = match change {
-        Change::Mutate(it, _) if it.is_reservable() => return None,
+        Change::Mutate(it, _) if it.may_be_reserved() => return None,
         Change::Mutate(it, _) if matches!(it.action, Action::Delete) => Mode::Update,
         Change::Mutate(..) => Mode::NoKeyUpdate,
         Change::InsertOrFind(_, mode) => (*mode)?,

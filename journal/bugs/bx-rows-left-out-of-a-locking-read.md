@@ -12,7 +12,10 @@ query without a locking clause is affected, nor any other level. But a read is p
 - one that reaches its `LIMIT`, or has `SKIP LOCKED`, and so does not ask for all the rows;
 - an `UPDATE` or a `DELETE`, and so what it returns.
 
-**What is mended.** [A query that has lost eight races, and one that names a single key](bx-short-after-eight-races.md). [One that does not reach its `LIMIT`](bx-limit-that-is-not-reached.md).
+The first three also keep to their snapshot in whatever they read only to choose their rows, and may so give a row that a commit has taken out of that choice. All four may leave out a row of a join that
+a commit has given another partner. And the first, the third and any statement that has begun again eight times may miss, in what they read without a lock, a row that one commit added and the next, which they show, has changed.
+
+**What is mended.** [A query that has lost eight races, and one that names a single key](bx-short-after-eight-races.md). [One that does not reach its `LIMIT`](bx-limit-that-is-not-reached.md). [One that waits through several commits, or chooses its rows by another read](bx-not-as-of-one-moment.md).
 
 **What was tried.** A fix for each of the other forms was built, run and taken out. The loads ran for 10 s, on a debug build and a busy machine.
 

@@ -1,7 +1,8 @@
 //! Tells whether all that a statement reads without a lock serves only to choose the rows that it locks.
 //!
 //! So it is with `WHERE id IN (SELECT ...)`. Nothing that such a statement shows, stores or judges again
-//! then comes of two versions of the data, and at READ COMMITTED it need not begin again for that.
+//! then comes of two versions of the data. So at READ COMMITTED it never fails for that, and begins again
+//! only if it can, and is no queue's worker, for which any rows will do.
 //! But the choice itself may come of two versions, if the query that makes it has a locking clause.
 
 use value::Expr;

@@ -8,19 +8,21 @@
 //! shows just what it would have with a snapshot at the last of those commits.
 //!
 //! The snapshot also chooses which rows are locked. So a locking clause may show that a commit changed
-//! or deleted one row, and leave a *gap* where that commit inserted another, or made it match.
+//! or deleted one row, and leave a *gap* where another has been inserted, or has come to match.
+//!
+//! To ask only about the commits that were seen is not quite enough. One of them may have changed a row
+//! to which only an earlier commit leads, as by an entry in an index. So a statement that can afford to
+//! begin again is held to more: all that it shows must be as of one moment, that of the last such commit.
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
-use std::ops::RangeInclusive;
 use std::rc::Rc;
 use std::sync::Arc;
 
 use base::{Key, SharedCell, TableId, Timestamp};
 use bytes::Bytes;
 use futures_util::future::try_join;
-use shard::protocol::replacement_marker;
 use value::{Padding, Selection, SqlError, Value, row};
 
 use crate::notes::Notes;
@@ -30,7 +32,7 @@ use crate::{Reader, TxnError};
 const MAX_UNDATED: usize = 4096;
 /// With newer versions of more bytes than this, a gap is suspected without a look at them.
 const MAX_NEWER_BYTES: usize = 64 << 10;
-/// So it is if more keys than this would have to be read, to tell which rows have been deleted.
+/// So it is if more rows than this would have to be read, to tell whether there is one.
 const MAX_PROBED: usize = 1024;
 /// If the keys of the rows that were read and have changed take more than this, none is looked at.
 const MAX_CHANGED_BYTES: usize = 4 << 20;
@@ -50,6 +52,10 @@ pub struct MixedRead {
     sampler: Reader,
     /// The same, for a clause that may stop early, until it runs out of rows.
     sampled: Rc<SharedCell<Notes>>,
+    /// Notes what it reads in `consulted`.
+    chooser: Reader,
+    /// What has been read only to choose the rows that are locked.
+    consulted: Rc<SharedCell<Notes>>,
     state: SharedCell<State>,
 }
 
@@ -76,6 +82,10 @@ struct State {
     /// What was asked of each table's rows where they were searched. `None` if it was not always the same.
     wishes: BTreeMap<TableId, Option<Wish>>,
     spans_searched: usize,
+    /// Whether any lock has had SKIP LOCKED.
+    skips: bool,
+    /// Whether the newer version of a row has failed the conditions of a join. It may have another partner.
+    has_lost_partner: bool,
     /// Any change counts, to a row of a store that is not here, such as an index.
     uses: BTreeMap<TableId, Use>,
     /// And to one of these tables, whose rows it has locked for KEY SHARE.
@@ -126,7 +136,7 @@ impl MixedRead {
             (reader, notes)
         };
         let ((reader, unchecked), (searcher, searched)) = (noting(), noting());
-        let (sampler, sampled) = noting();
+        let ((sampler, sampled), (chooser, consulted)) = (noting(), noting());
         Self {
             reader,
             unchecked,
@@ -134,6 +144,8 @@ impl MixedRead {
             searched,
             sampler,
             sampled,
+            chooser,
+            consulted,
             state: SharedCell::default(),
         }
     }
@@ -148,6 +160,7 @@ impl MixedRead {
             &self.unchecked.borrow(),
             &self.searched.borrow(),
             &self.sampled.borrow(),
+            &self.consulted.borrow(),
         ];
         notes.into_iter().map(Notes::size_bytes).sum::<usize>()
             + state.undated_bytes
@@ -179,7 +192,25 @@ impl MixedRead {
         &self.sampler
     }
 
-    /// For such a search that has not found enough, and so has locked all that it found.
+    /// For what is read only to choose the rows that are locked.
+    pub fn chooser(&self) -> &Reader {
+        &self.chooser
+    }
+
+    pub fn note_lost_partner(&self) {
+        self.state.borrow_mut().has_lost_partner = true;
+    }
+
+    pub fn note_skipping(&self) {
+        self.state.borrow_mut().skips = true;
+    }
+
+    /// Whether it takes any rows that it can get, as a queue's worker does, and not all that match.
+    fn takes_any(&self) -> bool {
+        self.state.borrow().skips || !self.sampled.borrow().is_empty()
+    }
+
+    /// For a search with the sampler that has not found enough, and so has locked all that it found.
     pub fn note_run_out(&self) {
         self.searched.borrow_mut().absorb(self.sampled.take());
     }
@@ -214,49 +245,71 @@ impl MixedRead {
         self.state.borrow_mut().missing.add_key(key);
     }
 
-    pub async fn may_have_gaps(&self) -> Result<bool, TxnError> {
-        Ok(self.may_have_gaps_beside_newer().await? || self.may_have_gaps_beside_gone().await?)
+    /// Whether it might have chosen other rows, with a snapshot at the last commit that it shows.
+    pub async fn has_gap(&self) -> Result<bool, TxnError> {
+        let mut searched = self.searched.borrow().clone();
+        if !searched.is_empty() {
+            let state = self.state.borrow();
+            if state.has_lost_partner || state.newer_bytes > MAX_NEWER_BYTES {
+                return Ok(true);
+            }
+            (state.newer.iter()).for_each(|(key, _)| searched.remove_key(key));
+            searched.absorb(state.missing.clone());
+        }
+        let consulted = match self.takes_any() {
+            true => Notes::default(),
+            false => self.consulted.borrow().clone(),
+        };
+        if searched.is_empty() && consulted.is_empty() {
+            return Ok(false);
+        }
+        let Some(last) = self.last_shown().await? else {
+            return Ok(false);
+        };
+        let Some(mut changed) = self.changed_among(searched, last).await? else {
+            return Ok(true);
+        };
+        // If there were several searches, a row that one has locked may now be wanted by another.
+        if self.state.borrow().spans_searched == 1 {
+            changed.retain(|key| !self.state.borrow().renewed.covers(key));
+        }
+        Ok(changed.len() > MAX_PROBED
+            || self.would_choose_any(&changed, last).await?
+            || self.is_stale_at(consulted, last).await?)
     }
 
-    /// Whether a commit that changed or deleted one of its rows has left another, which a search would
-    /// have chosen. That takes longer to tell than whether one may have.
-    pub async fn has_gap(&self) -> Result<bool, TxnError> {
-        if !self.may_have_gaps().await? {
-            return Ok(false);
+    /// The last commit to a row that a lock has found newer or gone. `None` if all are as in the snapshot.
+    async fn last_shown(&self) -> Result<Option<Timestamp>, TxnError> {
+        let (mut met, missing, newer) = {
+            let state = self.state.borrow();
+            (
+                state.renewed.clone(),
+                state.missing.clone(),
+                state.newer.clone(),
+            )
+        };
+        if met.is_empty() && missing.is_empty() {
+            return Ok(None);
         }
-        let renewed = self.state.borrow().renewed.clone();
-        let missing = self.state.borrow().missing.clone();
-        let mut met = renewed.clone();
-        met.absorb(missing.clone());
-        let Some(met) = met.into_reads(self.reader.snapshot()) else {
-            return Ok(false);
-        };
-        let (router, now) = (&self.reader.shared.router, self.reader.now().await?);
-        let commits = router.commits(self.reader.txn, &met, now, drop).await?;
-        let (Some(&first), Some(&last)) = (commits.first(), commits.last()) else {
-            return Ok(false);
-        };
-        let searched = self.searched.borrow().clone();
-        let Some(mut changed) = self.changed_among(searched, first..=last).await? else {
-            return Ok(true);
-        };
-        changed.retain(|key| !renewed.covers(key));
-        let (vacated, others): (Vec<_>, _) = changed.into_iter().partition(|it| missing.covers(it));
-        if self.would_choose_any(&vacated, last).await? {
-            return Ok(true);
-        }
-        let mut suspects = Notes::default();
-        others.iter().for_each(|key| suspects.add_key(key));
-        for commit in commits {
-            match self
-                .changed_among(suspects.clone(), commit..=commit)
-                .await?
-            {
-                Some(keys) if !self.would_choose_any(&keys, commit).await? => {}
-                _ => return Ok(true),
+        let (snapshot, now) = (self.reader.snapshot(), self.reader.now().await?);
+        let mut gone = Notes::default();
+        match self.changed_among(missing.clone(), now).await? {
+            Some(keys) if keys.len() <= MAX_PROBED => {
+                (self.with_rows(&keys, snapshot).await?.iter()).for_each(|key| gone.add_key(key));
             }
+            _ => gone = missing,
         }
-        Ok(false)
+        let is_all_kept = self.state.borrow().newer_bytes <= MAX_NEWER_BYTES;
+        if gone.is_empty() && is_all_kept && self.differing(newer, snapshot).await?.is_empty() {
+            return Ok(None);
+        }
+        // A row that is back at its old value counts too, since it shows both of its commits.
+        met.absorb(gone);
+        let Some(met) = met.into_reads(snapshot) else {
+            return Ok(None);
+        };
+        let (router, txn) = (&self.reader.shared.router, self.reader.txn);
+        Ok(router.commits(txn, &met, now, drop).await?.pop_last())
     }
 
     /// Whether any of `keys` has a row at `timestamp` that is as a search wanted.
@@ -274,81 +327,6 @@ impl MixedRead {
             }
         }
         Ok(false)
-    }
-
-    /// Whether a commit that has given a locked row other values has also changed anything where
-    /// rows were looked for. If there were several searches, that may be only the same row, which
-    /// another of them could now want.
-    async fn may_have_gaps_beside_newer(&self) -> Result<bool, TxnError> {
-        let newer_bytes = self.state.borrow().newer_bytes;
-        if newer_bytes == 0 || self.searched.borrow().is_empty() {
-            return Ok(false);
-        }
-        if newer_bytes > MAX_NEWER_BYTES {
-            return Ok(true);
-        }
-        let (newer, mut searched) = (
-            self.state.borrow().newer.clone(),
-            self.searched.borrow().clone(),
-        );
-        let locked = BTreeSet::from_iter(newer.iter().map(|(key, _)| key.clone()));
-        locked.iter().for_each(|key| searched.remove_key(key));
-        if searched.is_empty() {
-            return Ok(false);
-        }
-        let changed = self.differing(newer, self.reader.snapshot()).await?;
-        let commits = self.reader.commits_to(changed, self.reader.now().await?);
-        let commits = commits.await?;
-        if let (Some(&first), Some(&last)) = (commits.first(), commits.last())
-            && self.state.borrow().spans_searched == 1
-        {
-            let Some(changed) = self.changed_among(searched, first..=last).await? else {
-                return Ok(true);
-            };
-            searched = Notes::default();
-            let others = changed.iter().filter(|key| !locked.contains(*key));
-            others.for_each(|key| searched.add_key(key));
-        }
-        self.has_changed(searched, &commits).await
-    }
-
-    /// Whether a commit that has deleted a row which was to be locked has also put another at its key,
-    /// or done more than delete where rows were looked for.
-    async fn may_have_gaps_beside_gone(&self) -> Result<bool, TxnError> {
-        let missing = self.state.borrow().missing.clone();
-        if missing.is_empty() || self.searched.borrow().is_empty() {
-            return Ok(false);
-        }
-        let (snapshot, now) = (self.reader.snapshot(), self.reader.now().await?);
-        let changed = self.changed_among(missing, Timestamp(snapshot.0 + 1)..=now);
-        let Some(changed) = changed.await?.filter(|it| it.len() <= MAX_PROBED) else {
-            return Ok(true);
-        };
-        let gone = self.with_rows(&changed, snapshot).await?;
-        if gone.is_empty() {
-            return Ok(false);
-        }
-        let commits = self.reader.commits_to(gone.clone(), now).await?;
-        let (Some(&first), Some(&last)) = (commits.first(), commits.last()) else {
-            return Ok(true);
-        };
-        let mut searched = self.searched.borrow().clone();
-        (gone.iter()).for_each(|key| searched.add_key(&replacement_marker(key)));
-        let Some(mut others) = self.changed_among(searched, first..=last).await? else {
-            return Ok(true);
-        };
-        let mut judged = BTreeSet::from_iter(gone);
-        judged.extend(self.state.borrow().newer.iter().map(|it| it.0.clone()));
-        others.retain(|key| !judged.contains(key));
-        // The entries of those rows have gone from any index that was searched.
-        if others.len() <= MAX_PROBED {
-            let old = self.with_rows(&others, snapshot).await?;
-            let kept = BTreeSet::from_iter(self.with_rows(&old, last).await?);
-            judged.extend(old.into_iter().filter(|key| !kept.contains(key)));
-        }
-        let mut suspects = Notes::default();
-        (others.iter().filter(|key| !judged.contains(*key))).for_each(|key| suspects.add_key(key));
-        self.has_changed(suspects, &commits).await
     }
 
     /// Those of `keys` that have rows at `timestamp`.
@@ -386,8 +364,9 @@ impl MixedRead {
         state.unguarded.push((key.clone(), row.clone()));
     }
 
-    /// May be asked again as the statement goes on.
-    pub async fn is_torn(&self) -> Result<bool, TxnError> {
+    /// May be asked again as the statement goes on. If it `is_strict`, a change by any commit up to the
+    /// last that was seen counts, but for a statement that takes any rows.
+    pub async fn is_torn(&self, is_strict: bool) -> Result<bool, TxnError> {
         let (is_mixed, is_dated) = {
             let state = self.state.borrow();
             let is_dated = state.undated.is_empty() && state.newly_seen.is_empty();
@@ -420,23 +399,24 @@ impl MixedRead {
             || self.has_changed(unchecked, &seen).await?;
         self.state.borrow_mut().is_suspect = is_suspect;
         match seen.last() {
-            Some(&last) if is_suspect => self.is_stale_at(last).await,
+            Some(&last) if is_suspect || is_strict && !self.takes_any() => {
+                let checked = self.state.borrow().checked.clone();
+                self.is_stale_at(checked, last).await
+            }
             _ => Ok(false),
         }
     }
 
-    /// Whether anything that was used as of the snapshot is otherwise at `timestamp`.
+    /// Whether anything that was used of `reads`, as of the snapshot, is otherwise at `timestamp`.
     ///
     /// Every commit counts here. One that was seen may have had its change to a row undone by another,
     /// and then that other has been seen in part.
-    async fn is_stale_at(&self, timestamp: Timestamp) -> Result<bool, TxnError> {
-        let reads = self.state.borrow().checked.clone();
-        let since = Timestamp(self.reader.snapshot().0 + 1);
+    async fn is_stale_at(&self, reads: Notes, timestamp: Timestamp) -> Result<bool, TxnError> {
         let is_comparable = |key: &Key| {
             let (state, table) = (self.state.borrow(), key.table());
             state.uses.contains_key(&table) && !state.shared_tables.contains(&table)
         };
-        let keys = self.changed_among(reads, since..=timestamp).await?;
+        let keys = self.changed_among(reads, timestamp).await?;
         let Some(keys) = keys.filter(|keys| keys.iter().all(is_comparable)) else {
             return Ok(true);
         };
@@ -457,13 +437,13 @@ impl MixedRead {
         Ok(false)
     }
 
-    /// Those of `reads` that have changed in the time `between`. `None` if they are too many.
+    /// Those of `reads` that have changed since the snapshot, up to `through`. `None` if they are too many.
     async fn changed_among(
         &self,
         reads: Notes,
-        between: RangeInclusive<Timestamp>,
+        through: Timestamp,
     ) -> Result<Option<Vec<Key>>, TxnError> {
-        let Some(reads) = reads.into_reads(Timestamp(between.start().0 - 1)) else {
+        let Some(reads) = reads.into_reads(self.reader.snapshot()) else {
             return Ok(Some(Vec::new()));
         };
         let (changed, bytes) = (SharedCell::new(Vec::new()), Cell::new(0));
@@ -474,7 +454,7 @@ impl MixedRead {
             }
         };
         let (router, txn) = (&self.reader.shared.router, self.reader.txn);
-        router.commits(txn, &reads, *between.end(), note).await?;
+        router.commits(txn, &reads, through, note).await?;
         Ok((bytes.get() <= MAX_CHANGED_BYTES).then(|| changed.take()))
     }
 

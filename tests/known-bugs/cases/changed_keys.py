@@ -110,3 +110,28 @@ def a_locking_query_that_skips_locked_rows_leaves_out_no_account_that_a_transfer
     answer = waiting(waiter, f"SELECT n FROM t WHERE {held_up} FOR UPDATE SKIP LOCKED")
     holder("COMMIT")
     expect(sum(n for (n,) in answer.result()) == 200, f"it gave {answer.result()}")
+
+
+@case("wrong", control=False)
+def a_locking_query_that_reaches_its_limit_counts_no_account_that_was_sold(db):
+    """Nor does it choose again, so it gives both the account and its price."""
+    holder, waiter = db.session(0), db.session(1)
+    holder("CREATE TABLE t (id int PRIMARY KEY, n int)", "INSERT INTO t VALUES (1, 100), (2, 100)")
+    holder("CREATE TABLE held (id int PRIMARY KEY)", "INSERT INTO held VALUES (1), (2)")
+    holder(READ_COMMITTED, "UPDATE t SET n = 200 WHERE id = 1", "DELETE FROM held WHERE id = 2")
+    waiter(READ_COMMITTED, "SELECT 1")
+    answer = waiting(waiter, "SELECT n FROM t WHERE id IN (TABLE held) ORDER BY id LIMIT 2 FOR UPDATE")
+    holder("COMMIT")
+    expect(sum(n for (n,) in answer.result()) == 200, f"it gave {answer.result()}")
+
+
+@case("wrong", control=False)
+def a_locking_update_at_read_committed_leaves_out_no_row_that_has_changed_partners(db):
+    """The row had a partner before the commit, and has one after it."""
+    holder, waiter = db.session(0), db.session(1)
+    holder("CREATE TABLE t (id int PRIMARY KEY, n int, owner int)", "INSERT INTO t VALUES (1, 100, 7), (2, 100, 7)")
+    holder(READ_COMMITTED, "UPDATE t SET owner = 8 WHERE id = 1")
+    waiter(READ_COMMITTED, "SELECT 1")
+    answer = waiting(waiter, "UPDATE t SET n = n FROM (VALUES (7), (8)) v (k) WHERE owner = k RETURNING n")
+    holder("COMMIT")
+    expect(sum(n for (n,) in answer.result()) == 200, f"it gave {answer.result()}")

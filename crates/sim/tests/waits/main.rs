@@ -7,6 +7,7 @@ mod dumps;
 mod later_rows;
 mod migrations;
 mod moved_rows;
+mod one_moment;
 mod pair;
 mod queues;
 mod range_locks;

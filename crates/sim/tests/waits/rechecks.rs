@@ -51,7 +51,7 @@ fn a_row_that_was_waited_for_is_judged_as_it_now_is() {
         (
             "SELECT owner, name FROM pets p LEFT JOIN owners o ON owner = o.id \
              WHERE p.id = 1 FOR UPDATE OF p",
-            "2 null",
+            "2 bob",
         ),
         (
             "SELECT p.id FROM owners o RIGHT JOIN pets p ON owner = o.id \

@@ -20,8 +20,8 @@ use value::{Action, Selection, SqlError};
 use super::{Context, Parameters};
 use crate::{Caller, Cause, Charge, Failure, Memory};
 
-/// After this a statement begins again only for a gap that has been found, and not for one that is
-/// merely suspected.
+/// After this a statement begins again only for a gap among the rows that it locks, or for a commit
+/// that has changed both one of those and a row that it has read.
 const MAX_RESTARTS_FOR_GAPS: usize = 8;
 /// Nor is a statement taken back for one after more changes than this, unless it is the first of its
 /// transaction to lock anything. Its shards might have no room to note them all.
@@ -197,6 +197,7 @@ impl Context<'_> {
         let may_tear = || !annex.reads_only_to_choose || annex.locks_to_choose && self.minds_gaps();
         match (&self.run.mixed, purpose) {
             (Some(mixed), Purpose::Read) if may_tear() => mixed.reader(),
+            (Some(mixed), Purpose::Read) if self.attempt().is_some() => mixed.chooser(),
             (Some(mixed), Purpose::LockAll) if self.attempt().is_some() => mixed.searcher(),
             (Some(mixed), Purpose::LockSome) if self.attempt().is_some() => mixed.sampler(),
             _ => &self.run.reader,
@@ -213,6 +214,11 @@ impl Context<'_> {
         if let Some(mixed) = self.run.mixed.as_ref().filter(|_| might_have_stopped) {
             mixed.note_run_out();
         }
+    }
+
+    /// For a row of a join that no longer holds, now that part of it is newer.
+    pub(super) fn note_lost_partner(&self) {
+        (self.run.mixed.as_ref()).inspect(|it| it.note_lost_partner());
     }
 
     /// For each scan of a table's own rows, before it reads any.
@@ -365,8 +371,13 @@ impl Context<'_> {
         for ((key, lock), answer) in answered() {
             match answer {
                 Written::LockedNewer(row) => mixed.note_newer(key, row),
-                Written::Unmatched if lock.aim == Aim::Row => mixed.note_missing(key),
+                Written::Unmatched | Written::Moved if lock.aim == Aim::Row => {
+                    mixed.note_missing(key)
+                }
                 _ => {}
+            }
+            if lock.if_held == IfHeld::Skip {
+                mixed.note_skipping();
             }
             match (answer, lock.mode) {
                 (Written::Locked(_), Mode::KeyShare) => mixed.note_shared(key),
@@ -390,8 +401,10 @@ impl Context<'_> {
         let Some(mixed) = &self.run.mixed else {
             return Ok(());
         };
-        let is_torn =
-            async { Ok::<_, TxnError>(self.leaves_gap(mixed).await? || mixed.is_torn().await?) };
+        let is_torn = async {
+            let leaves_gap = self.leaves_gap(mixed).await?;
+            Ok::<_, TxnError>(leaves_gap || mixed.is_torn(self.minds_gaps()).await?)
+        };
         match Box::pin(is_torn).await? && !base::planted!("show-part-of-a-commit") {
             true => Err(Failure::torn_read()),
             false => Ok(self.count_notes()?),
@@ -403,7 +416,7 @@ impl Context<'_> {
             return Ok(false);
         };
         if attempt.minds_gaps() {
-            return mixed.may_have_gaps().await;
+            return mixed.has_gap().await;
         }
         let has_gap = attempt.minds_found_gaps() && mixed.has_gap().await?;
         attempt.has_found_gap.set(has_gap);

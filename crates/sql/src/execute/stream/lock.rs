@@ -117,6 +117,7 @@ impl Locking {
         for join in &self.lock.outer_joins {
             let matches = cx.test(&join.condition, &newer, &self.parameters).await?;
             for (row, _) in newer.iter_mut().zip(matches).filter(|(_, it)| !it) {
+                cx.note_lost_partner();
                 (join.nullable.iter()).for_each(|&place| row[place] = Value::Null);
             }
         }
@@ -126,6 +127,10 @@ impl Locking {
             }
             _ => vec![true; newer.len()],
         };
+        let is_join = self.lock.targets.len() > 1 || !self.lock.uses_only_its_targets;
+        if is_join && passes.contains(&false) {
+            cx.note_lost_partner();
+        }
         let mut judged = newer.into_iter().zip(passes);
         let kept = |it: Candidate| match it.is_newer {
             true => judged

@@ -1,0 +1,144 @@
+//! At READ COMMITTED, a locking query that shows a row which is newer than its snapshot is right as of
+//! one moment, however many commits it has waited through. Owner 7 always has 200.
+
+use crate::pair::tell;
+
+const SCHEMA: &str = "CREATE TABLE t (id int PRIMARY KEY, n int, owner int); CREATE INDEX ON t (owner); \
+                      CREATE TABLE holds (holder int, account int, PRIMARY KEY (holder, account)); \
+                      INSERT INTO t VALUES (1, 100, 7), (2, 100, 7); \
+                      INSERT INTO holds VALUES (7, 1), (7, 2)";
+const OPEN: &str = "INSERT INTO t VALUES (3, 0, 7); INSERT INTO holds VALUES (7, 3)";
+
+fn pay(from: u32, to: u32) -> String {
+    format!("UPDATE t SET n = n - 10 WHERE id = {from}; UPDATE t SET n = n + 10 WHERE id = {to}")
+}
+
+/// Makes `commits` after the snapshot of `audit`, and before it locks any row.
+fn check(audit: &str, commits: &[&str]) {
+    tell(SCHEMA, async |pair| {
+        pair.first("SELECT pg_advisory_lock(1)").await;
+        pair.second("BEGIN; SELECT 1").await;
+        let held_up = format!(
+            "WITH gate AS MATERIALIZED (SELECT pg_advisory_xact_lock(1)) \
+             SELECT CASE WHEN (SELECT count(*) FROM gate) = 1 THEN ({audit}) END"
+        );
+        let commits = String::from_iter(commits.iter().map(|it| format!("BEGIN; {it}; COMMIT; ")));
+        let release = format!("{commits} SELECT pg_advisory_unlock(1)");
+        assert_eq!(
+            pair.waiting(&held_up, &release).await,
+            "200",
+            "{audit}: {commits}"
+        );
+    });
+}
+
+fn sum(rows: &str) -> String {
+    format!("SELECT sum(n) FROM (SELECT n FROM t {rows}) t")
+}
+
+#[test]
+fn it_gives_a_new_row_whose_payer_is_back_at_its_old_value() {
+    let fund = "UPDATE t SET n = n - 10 WHERE id = 2; INSERT INTO t VALUES (3, 10, 7)";
+    for rows in ["FOR UPDATE", "LIMIT 9 FOR SHARE"] {
+        check(&sum(rows), &[&pay(1, 2), fund]);
+        check(&sum(rows), &[fund, &pay(1, 2)]);
+    }
+}
+
+#[test]
+fn and_one_that_was_opened_by_one_commit_and_paid_by_another() {
+    let close = "DELETE FROM t WHERE id = 1; UPDATE t SET n = 100 WHERE id = 3";
+    for audit in [
+        &sum("WHERE owner = 7 FOR UPDATE"),
+        &sum("WHERE owner = 7 LIMIT 9 FOR SHARE"),
+        &sum("JOIN holds ON account = id WHERE holder = 7 FOR UPDATE"),
+        &sum("JOIN holds ON account = id WHERE holder = 7 FOR UPDATE OF t"),
+    ] {
+        check(audit, &[OPEN, &pay(1, 3)]);
+        check(audit, &[OPEN, close]);
+    }
+}
+
+#[test]
+fn so_does_a_read_beside_the_locked_row() {
+    let rest = "(SELECT sum(n) FROM t WHERE owner = 7 AND id <> 1)";
+    let audit = format!("SELECT n + {rest} FROM t WHERE id = 1 FOR UPDATE");
+    check(&audit, &[OPEN, &pay(1, 3)]);
+}
+
+#[test]
+fn it_gives_a_row_that_has_gone_from_one_of_its_keys_to_another() {
+    for audit in [
+        &sum("JOIN (VALUES (1), (2), (3)) v (k) ON k = id FOR UPDATE OF t"),
+        &sum(", unnest(ARRAY[1, 2, 3]) k WHERE k = id LIMIT 9 FOR SHARE OF t"),
+        "SELECT sum((SELECT n FROM t WHERE id = k FOR SHARE)) FROM generate_series(1, 3) k",
+    ] {
+        check(audit, &["UPDATE t SET id = 3 WHERE id = 1"]);
+    }
+}
+
+#[test]
+fn it_chooses_its_rows_as_of_the_commits_that_it_shows() {
+    let held = "SELECT account FROM holds WHERE holder = 7";
+    let fund = format!("{OPEN}; {}", pay(1, 3));
+    let reopen = format!(
+        "{OPEN}; UPDATE t SET n = 100 WHERE id = 3; \
+         DELETE FROM t WHERE id = 1; DELETE FROM holds WHERE account = 1"
+    );
+    let sell = "UPDATE t SET n = 200 WHERE id = 1; UPDATE holds SET holder = 8 WHERE account = 2";
+    for rows in [
+        format!("WHERE id IN ({held}) FOR UPDATE"),
+        format!("WHERE id IN ({held}) ORDER BY id LIMIT 9 FOR SHARE"),
+        format!("WHERE id = ANY (ARRAY({held})) FOR UPDATE"),
+        format!("WHERE EXISTS ({held} AND account = id) FOR UPDATE"),
+        "WHERE id NOT IN (SELECT account FROM holds WHERE holder = 8) FOR UPDATE".into(),
+        "JOIN holds ON account = id WHERE holder = 7 FOR UPDATE OF t".into(),
+    ] {
+        for commit in [&fund, &reopen, sell] {
+            tell(SCHEMA, async |pair| {
+                pair.first(&format!("BEGIN; {commit}")).await;
+                pair.second("BEGIN; SELECT 1").await;
+                let answer = pair.waiting(&sum(&rows), "COMMIT").await;
+                assert_eq!(answer, "200", "{rows}: {commit}");
+            });
+        }
+    }
+}
+
+#[test]
+fn a_row_that_has_changed_partners_is_joined_to_its_new_one() {
+    let owners = "(VALUES (7), (8)) v (k)";
+    for rows in [
+        format!("JOIN {owners} ON k = owner + 0 FOR UPDATE OF t"),
+        format!("JOIN {owners} ON k = owner FOR UPDATE OF t"),
+        "JOIN holds ON account = owner - 6 WHERE id IN (1, 2) FOR UPDATE OF t".into(),
+        "JOIN holds ON holder = 7 AND account = owner - 6 FOR UPDATE".into(),
+    ] {
+        check(&sum(&rows), &["UPDATE t SET owner = 8 WHERE id = 1"]);
+    }
+}
+
+/// Any jobs will do for it, and it would otherwise lose its turn whenever a new one came.
+#[test]
+fn a_worker_does_not_begin_again_for_a_job_that_has_been_added() {
+    let gate = "(SELECT pg_advisory_xact_lock(1)) IS NOT NULL";
+    for lock in ["LIMIT 1 FOR UPDATE OF t", "FOR UPDATE OF t SKIP LOCKED"] {
+        for (shown, chosen) in [
+            ("id", "WHERE id IN (SELECT account FROM holds) AND"),
+            ("id + holder - 7", "JOIN holds ON account = id WHERE"),
+        ] {
+            tell(SCHEMA, async |pair| {
+                pair.first("CREATE SEQUENCE s; SELECT pg_advisory_lock(1)")
+                    .await;
+                pair.second("BEGIN; SELECT 1").await;
+                let job = format!("SELECT {shown} FROM t {chosen} {gate} ORDER BY id {lock}");
+                let claim = format!("SELECT *, nextval('s') FROM ({job}) t");
+                let rivals = format!(
+                    "BEGIN; {OPEN}; COMMIT; BEGIN; DELETE FROM t WHERE id = 1; COMMIT; \
+                     SELECT pg_advisory_unlock(1)"
+                );
+                assert_eq!(pair.waiting(&claim, &rivals).await, "2 1", "{claim}");
+            });
+        }
+    }
+}

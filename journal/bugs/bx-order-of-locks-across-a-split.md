@@ -1,0 +1,17 @@
+# Bx. A statement that waits while its shard splits takes its locks out of order
+
+Status: open
+
+**How it showed.** `SELECT ... ORDER BY id FOR UPDATE` of eight rows at one shard waited for the first. The shard split, and the query then held four later rows while it still waited.
+The holder of the first went on in ascending order, and the query got `40P01`. An `UPDATE` of those rows at READ COMMITTED did the same. No answer was wrong.
+
+**Found by.** A tester of the locking fixes, who had not written the code.
+
+**Cause.** Rows that are [locked in turn](bx-deadlock-within-one-statement.md) go as one write for each run of keys that share a shard. After a split that write is sent again, to both halves at once (`Transaction::write_piece`).
+
+**Why it is open.** The write may have been made in part. Each half knows it for a copy, and so makes no change twice, only if it is sent its whole share under the same number.
+To keep the order would take several writes to each half, and so a change to how copies are told. That risks an update that is made twice, to save a rare error that is safe to retry.
+
+**Test.** `./dev known-bugs a_query_that_waits_through_a_split`.
+
+**For users.** Run the transaction again.

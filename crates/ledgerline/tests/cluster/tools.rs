@@ -108,6 +108,30 @@ async fn a_restored_view_gives_the_same_rows_and_can_still_be_written() {
     }
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_row_whose_text_is_longer_than_any_row_is_restored() {
+    assert_value_is_restored("bytea", "repeat('x', 9000000)::bytea").await;
+}
+
+/// From an archive that is not compressed, `pg_restore` sends each row in one message.
+async fn assert_value_is_restored(ty: &str, value: &str) {
+    let cluster = TestCluster::start().await;
+    let run = |database: &str, statements: &str| {
+        output(tool(&cluster, 0, &format!("psql -X -A -t {database} -c")).arg(statements))
+    };
+    create_database(&cluster, "original");
+    let create = format!("CREATE TABLE t (id int PRIMARY KEY, v {ty})");
+    run("original", &create);
+    run("original", &format!("INSERT INTO t VALUES (1, {value})"));
+
+    let archive = cluster.dir().join("archive");
+    let dump = "pg_dump original --format custom --compress 0 --file";
+    output(tool(&cluster, 0, dump).arg(&archive));
+    create_database(&cluster, "copy");
+    output(tool(&cluster, 1, "pg_restore --exit-on-error --dbname copy").arg(&archive));
+    assert_eq!(run("copy", &format!("SELECT v = {value} FROM t")), "t\n");
+}
+
 fn create_database(cluster: &TestCluster, name: &str) {
     output(tool(cluster, 0, "createdb").arg(name));
 }

@@ -65,12 +65,12 @@ pub fn split(
             line = rest;
             if *byte == dialect.quote {
                 may_be_null = rule.when_quoted;
-                take_quoted(&mut line, dialect, &mut record.bytes)?;
+                take_quoted(&mut line, dialect, record)?;
             } else if *byte == b'\r' {
                 return Err(bad_format("unquoted carriage return found in data")
                     .with_hint("Use quoted CSV field to represent carriage return."));
             } else {
-                record.bytes.push(*byte);
+                record.push(*byte);
             }
         }
         let is_marker = record.bytes[start..] == *dialect.null.as_bytes();
@@ -82,11 +82,12 @@ pub fn split(
 }
 
 /// Takes the bytes up to the closing quote, and that too.
-fn take_quoted(line: &mut &[u8], dialect: &Dialect, out: &mut Vec<u8>) -> Result<(), SqlError> {
+fn take_quoted(line: &mut &[u8], dialect: &Dialect, out: &mut Record) -> Result<(), SqlError> {
     while let Some(&byte) = line.split_off_first() {
         let precedes_mark = line.first().is_some_and(|&next| is_mark(next, dialect));
         if byte == dialect.escape && precedes_mark {
-            out.extend(line.split_off_first());
+            out.push(line[0]);
+            line.split_off_first();
         } else if byte == dialect.quote {
             return Ok(());
         } else {

@@ -9,8 +9,11 @@ use super::csv::{NullRule, Quoting};
 use super::dialect::{Header, Layout};
 use super::{Dialect, Record, bad_format, binary, csv, text};
 
-/// A longer row is refused with 54000.
-const MAX_ROW_BYTES: usize = 16 << 20;
+/// A longer row is refused with 54000. This must allow the text of any row that can be stored, in
+/// which escapes can turn one byte into seven, and numbers are padded with zeros.
+pub const MAX_ROW_BYTES: usize = 256 << 20;
+/// Buffers that a longer row has grown are given up once it has been read.
+const MAX_KEPT_BYTES: usize = 1 << 20;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Stage {
@@ -118,12 +121,20 @@ impl Decoder {
             return Ok(None);
         }
         self.lines_read = line;
+        let is_long = self.record.bytes.len() > MAX_KEPT_BYTES;
+        if is_long {
+            self.pending = BytesMut::from(&self.pending[..]);
+        }
         let values = self.values(line)?;
+        if is_long {
+            self.record = Record::default();
+        }
         Ok(Some(Row { line, values }))
     }
 
+    /// A row is held twice while it is split into fields, and again while those are read.
     pub fn held_bytes(&self) -> usize {
-        self.pending.len()
+        2 * self.pending.len()
     }
 
     /// Adds to `error` where in the data it arose.

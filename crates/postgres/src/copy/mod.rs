@@ -23,6 +23,10 @@ pub use load::Source;
 
 /// A line may have millions of fields, and is found to have too many only once it has been split.
 const EFFORT_FOR_A_FIELD: usize = 16;
+/// No table has so many columns, so the places of further fields are not kept.
+const MAX_FIELDS: usize = 1 << 16;
+/// So many bytes are unescaped between two pauses.
+const STRIDE_BYTES: usize = 64 << 10;
 
 fn bad_format(message: impl Into<String>) -> SqlError {
     SqlError::new(SqlState::BAD_COPY_FILE_FORMAT, message)
@@ -42,11 +46,20 @@ impl Record {
         self.fields.clear();
     }
 
+    #[inline]
+    fn push(&mut self, byte: u8) {
+        self.bytes.push(byte);
+        if self.bytes.len().is_multiple_of(STRIDE_BYTES) {
+            base::effort::progress(STRIDE_BYTES);
+        }
+    }
+
     /// Ends the field whose bytes began at `start`.
     fn end_field(&mut self, start: usize, is_null: bool) {
         base::effort::progress(EFFORT_FOR_A_FIELD);
-        self.fields
-            .push((!is_null).then_some(start..self.bytes.len()));
+        if self.fields.len() < MAX_FIELDS {
+            (self.fields).push((!is_null).then_some(start..self.bytes.len()));
+        }
     }
 
     fn fields(&self) -> impl Iterator<Item = Option<&[u8]>> {

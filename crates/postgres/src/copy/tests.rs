@@ -3,7 +3,7 @@ use sql::ResultColumn;
 use sql::ast::{CopyOption, CopyOptionValue};
 use value::{Modifier, SqlError, SqlState, Type, Value};
 
-use super::decoder::Decoder;
+use super::decoder::{Decoder, MAX_ROW_BYTES};
 use super::{Dialect, Encoder};
 use crate::wire::{Direction, Framer, Replies};
 
@@ -218,7 +218,7 @@ fn malformed_rows_are_refused() {
 
 #[test]
 fn a_row_without_end_is_refused() {
-    let error = decode_in_pieces(&[], &vec![b'1'; 17 << 20], 1 << 16).unwrap_err();
+    let error = decode_in_pieces(&[], &vec![b'1'; MAX_ROW_BYTES + 1], 1 << 16).unwrap_err();
     assert_eq!(error.state, SqlState::PROGRAM_LIMIT_EXCEEDED);
 }
 

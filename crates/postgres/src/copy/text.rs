@@ -39,12 +39,16 @@ pub fn split(mut line: &[u8], dialect: &Dialect, record: &mut Record) -> Result<
         {
             line = rest;
             match byte {
-                b'\\' => record.bytes.extend(unescape(&mut line)?),
+                b'\\' => {
+                    if let Some(byte) = unescape(&mut line)? {
+                        record.push(byte);
+                    }
+                }
                 b'\r' => {
                     return Err(bad_format("literal carriage return found in data")
                         .with_hint("Use \"\\r\" to represent carriage return."));
                 }
-                _ => record.bytes.push(*byte),
+                _ => record.push(*byte),
             }
         }
         let written = &field[..field.len() - line.len()];

@@ -3,15 +3,17 @@
 //! A length is checked as soon as it arrives, and nothing is allocated on its word: the buffer
 //! grows only by the bytes that really came.
 
-use bytes::{Buf, Bytes, BytesMut};
+use bytes::{Buf, BufMut, Bytes, BytesMut};
 use value::SqlError;
 
 use super::violation;
 
 /// A tag and a length.
 const HEADER_BYTES: usize = 5;
-/// The longest message that may carry SQL or data. A longer one ends the connection.
+/// The longest message that may carry SQL or parameters. A longer one ends the connection.
 const MAX_FRAME_BYTES: usize = 16 << 20;
+/// The longest CopyData, as in PostgreSQL. `pg_restore` may send a whole row in one.
+const MAX_COPY_FRAME_BYTES: usize = 1 << 30;
 /// The longest of any other message, the startup packet included. PostgreSQL's own limit.
 pub const MAX_SMALL_FRAME_BYTES: usize = 10_000;
 /// The longest message of SCRAM. This too is PostgreSQL's limit.
@@ -149,7 +151,27 @@ impl Framer {
                 return Ok(Some(self.take_scanned()));
             }
         }
-        Ok(None)
+        Ok(self.take_part_of_copy_data())
+    }
+
+    /// COPY's data may be cut anywhere, so a long CopyData is passed on as several, while it arrives.
+    fn take_part_of_copy_data(&mut self) -> Option<Batch> {
+        let arriving = &self.buffer[self.scanned..];
+        let &[b'd', ref length @ ..] = arriving.first_chunk::<HEADER_BYTES>()? else {
+            return None;
+        };
+        if arriving.len() < FULL_BATCH_BYTES {
+            return None;
+        }
+        let arrived = (arriving.len() - HEADER_BYTES) as u32;
+        let rest = u32::from_be_bytes(*length) - arrived;
+        let part = arrived + size_of::<u32>() as u32;
+        self.buffer[self.scanned + 1..][..size_of::<u32>()].copy_from_slice(&part.to_be_bytes());
+        self.scanned = self.buffer.len();
+        let batch = self.take_scanned();
+        self.buffer.put_u8(b'd');
+        self.buffer.put_u32(rest);
+        Some(batch)
     }
 
     /// Makes room when no batch is whole and the buffer may not grow. The messages that are whole go
@@ -189,7 +211,8 @@ fn whole_frame_length(bytes: &[u8]) -> Result<Option<usize>, SqlError> {
         return Ok(None);
     };
     let limit = match tag {
-        b'Q' | b'P' | b'B' | b'F' | b'd' => MAX_FRAME_BYTES,
+        b'Q' | b'P' | b'B' | b'F' => MAX_FRAME_BYTES,
+        b'd' => MAX_COPY_FRAME_BYTES,
         b'D' | b'E' | b'C' | b'H' | b'S' | b'X' | b'c' | b'f' => MAX_SMALL_FRAME_BYTES,
         _ => return Err(violation(format!("invalid frontend message type {tag}"))),
     };
@@ -262,6 +285,24 @@ mod tests {
             framer.push(&bytes[cut..]);
             assert_eq!(tags_of_next_batch(&mut framer).unwrap(), "S");
         }
+    }
+
+    #[test]
+    fn copy_data_of_any_length_is_passed_on_while_it_arrives() {
+        let data = Vec::from_iter((0..MAX_FRAME_BYTES + 9).map(|place| (place % 251) as u8));
+        let bytes = [frame(b'E', b""), frame(b'd', &data), frame(b'c', b"")].concat();
+        let (mut framer, mut frames) = (Framer::default(), Vec::new());
+        for piece in bytes.chunks(30_000) {
+            framer.push(piece);
+            frames.extend(std::iter::from_fn(|| framer.take_batch().unwrap()).flatten());
+        }
+        assert!(framer.held_bytes() < 2 * FULL_BATCH_BYTES);
+        let [first, parts @ .., last] = &frames[..] else {
+            panic!("there are too few frames");
+        };
+        assert_eq!((first.tag, last.tag), (b'E', b'c'));
+        assert!(parts.iter().all(|part| part.tag == b'd'));
+        assert!(parts.iter().flat_map(|part| &part.body[..]).eq(&data));
     }
 
     #[test]

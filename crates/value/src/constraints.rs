@@ -50,14 +50,7 @@ impl Constraints {
         evaluate: impl Fn(&Expr) -> Result<Value, SqlError>,
     ) -> Result<(), SqlError> {
         let table = &self.table;
-        if row.len() > row::MAX_BYTES {
-            let message = format!(
-                "row is too big: size {}, maximum size {}",
-                row.len(),
-                row::MAX_BYTES
-            );
-            return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message).with_table(table));
-        }
+        row::check_size(row).map_err(|error| error.with_table(table))?;
         for rule in &self.not_null {
             if row.column(rule.column)?.is_null() {
                 let column = &rule.column_name;

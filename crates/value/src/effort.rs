@@ -11,7 +11,7 @@ use crate::{SqlError, SqlState, Value};
 /// The price of reading or making one byte. It lies between that of copying and that of parsing.
 pub(crate) const BYTE: usize = 8;
 /// The most that may be held at once for the sake of one row: two of the largest arrays, and more.
-const MAX_HELD_BYTES: usize = 160 << 20;
+pub(crate) const MAX_HELD_BYTES: usize = 160 << 20;
 /// The most that a request's expressions and parameters may take once decoded: two of the largest arrays.
 const MAX_SENT_BYTES: usize = 128 << 20;
 

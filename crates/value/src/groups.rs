@@ -74,7 +74,7 @@ impl Groups {
         }
     }
 
-    pub(crate) fn size_bytes(&self) -> usize {
+    pub fn size_bytes(&self) -> usize {
         self.size_bytes
     }
 

@@ -113,6 +113,11 @@ async fn a_row_whose_text_is_longer_than_any_row_is_restored() {
     assert_value_is_restored("bytea", "repeat('x', 9000000)::bytea").await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_row_that_takes_far_more_room_in_memory_is_dumped() {
+    assert_value_is_restored("int[]", "array_fill(7, ARRAY[1100000])").await;
+}
+
 /// From an archive that is not compressed, `pg_restore` sends each row in one message.
 async fn assert_value_is_restored(ty: &str, value: &str) {
     let cluster = TestCluster::start().await;

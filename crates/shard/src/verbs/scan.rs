@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use base::effort::{self, BUDGET, Effort, Fault, SLICE};
 use base::host::Pool;
-use base::{Direction, GroupId, Host, Key, SlotRange, Timestamp};
+use base::{Direction, GroupId, Host, Key, SlotRange, Timestamp, codec};
 use bytes::Bytes;
 use storage::{DiskError, Space, Stretch, View};
 use tokio::sync::Semaphore;
@@ -208,15 +208,20 @@ impl Walk<'_> {
             Err(Stop::Sql(error)) => return Some(Ok(Err(error))),
             Err(Stop::Disk(error)) => return Some(Err(error)),
         };
-        if self.selector.size_bytes() > self.max_reply_bytes {
+        let held_bytes = self.selector.size_bytes();
+        if held_bytes + self.doubt_bytes > self.max_bytes {
+            return None;
+        }
+        // An array or a `jsonb` takes far less room in a reply than in memory.
+        let selected = self.selector.finish();
+        if held_bytes > self.max_reply_bytes
+            && codec::encode_metered(&selected, self.max_reply_bytes).is_none()
+        {
             let what = "what is selected from one row";
             return Some(Ok(Err(too_large(what, self.max_reply_bytes))));
         }
-        if self.selector.size_bytes() + self.doubt_bytes > self.max_bytes {
-            return None;
-        }
         Some(Ok(Ok(Page {
-            selected: self.selector.finish(),
+            selected,
             doubts: self.doubts,
             end,
         })))

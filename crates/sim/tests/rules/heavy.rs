@@ -9,7 +9,8 @@ use base::effort::{Effort, SLICE, memory};
 use futures_lite::future::or;
 use futures_util::future::{join, join_all};
 use rpc::{Label, Method};
-use simhost::{Computing, Fate};
+use sim::{Cluster, Layout};
+use simhost::{Computing, Fate, Sim};
 
 use crate::stage::{
     Alice, Bank, Bob, Carol, MILLISECOND, SECOND, count_sent, state, tell, tell_with,
@@ -206,7 +207,7 @@ fn an_error_prints_only_the_beginning_of_a_value_whose_text_is_huge() {
     tell(async |bank| {
         let mut teller = bank.teller().await;
         let setup = "CREATE TABLE t (id int PRIMARY KEY, n int CHECK (n > 0), a numeric[]); \
-                     INSERT INTO t VALUES (1, 1, array_fill(1e-16383, ARRAY[10000]))";
+                     INSERT INTO t VALUES (1, 1, array_fill(1e-16383, ARRAY[3000]))";
         teller.run(setup).await.unwrap();
         for write in ["INSERT INTO t SELECT 2, 0, a FROM t", "UPDATE t SET n = 0"] {
             let effort = Effort::from_now();
@@ -486,6 +487,36 @@ fn a_wide_row_is_read_while_costly_scans_of_another_go_on() {
         let _scanning = bank.stalled(2 * SECOND, scans).await;
         let read = teller.run("SELECT octet_length(body) FROM b");
         bank.within(SECOND, read).await.unwrap();
+    });
+}
+
+#[test]
+fn a_scan_keeps_only_a_few_wide_pages_waiting_however_many_shards_it_reads() {
+    let sim = Sim::new(0);
+    sim.run(async {
+        let mut layout = Layout {
+            shards: 24,
+            ..Layout::default()
+        };
+        layout.settings.sql.max_held_bytes = 320 << 20;
+        let cluster = Cluster::start(&sim, &layout).await;
+        let mut client = cluster.connect(0).await.unwrap();
+        let setup = "CREATE TABLE t (id int PRIMARY KEY); \
+                     INSERT INTO t SELECT generate_series(1, 30)";
+        client.execute(setup).await.unwrap();
+        let scans = count_sent(&cluster, &cluster.coordinators[0], Method::Scan);
+        let declare =
+            "BEGIN; DECLARE c CURSOR FOR SELECT id, array_fill(true, ARRAY[1000000]) FROM t";
+        client.execute(declare).await.unwrap();
+        let mut ids = Vec::new();
+        for _ in 0..30 {
+            let mut reply = client.execute("FETCH c").await.unwrap();
+            ids.push(reply.rows[0].remove(0).unwrap().parse::<u32>().unwrap());
+            sim.sleep(SECOND).await;
+        }
+        ids.sort_unstable();
+        assert!(ids.into_iter().eq(1..=30));
+        assert!(scans.get() > 30 + 12, "pages were kept, not read again");
     });
 }
 

@@ -3,13 +3,14 @@
 //! Shards keep their rows in one order, so where one splits both halves go on from the same key.
 
 use std::rc::Rc;
+use std::sync::Arc;
 
 use base::{LocalFuture, SharedCell, SlotRange};
 use futures_lite::future::or;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use shard::protocol::{self, Page, PageEnd, Refusal, ToShard};
-use tokio::sync::oneshot;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use value::{Selected, SqlError};
 
 use super::sender::Sender;
@@ -23,6 +24,10 @@ use crate::{Reader, TxnError};
 /// Each page of a gradual scan is this many times the one before.
 pub const PAGE_GROWTH: usize = 8;
 const LARGE_PAGE_BYTES: usize = 512 << 10;
+/// A page is wide if it ends with a row that takes this much memory.
+const WIDE_BYTES: usize = 4 << 20;
+/// The most that one scan's wide pages may take while they wait for its reader, unless there is but one.
+const MAX_WAITING_BYTES: usize = 128 << 20;
 
 pub type Request = ToShard<protocol::Scan>;
 /// Those of the latest page that had doubts. A large writer's rows fill many pages in a row.
@@ -38,12 +43,28 @@ pub struct Fetches {
     pending: FuturesUnordered<LocalFuture<'static, Result<(usize, Fetched), TxnError>>>,
     last_page_bytes: usize,
     verdicts: LatestVerdicts,
+    /// The bytes that wide pages may yet take.
+    room: Arc<Semaphore>,
 }
 
 pub struct Fetched {
     /// Of the rows that were certain, and then of any that were in doubt.
     pub selected: Vec<Selected>,
     pub rest: Option<Request>,
+}
+
+impl Fetched {
+    /// What it needs of its scan's room. A wide row ends its page, so only the last is looked at.
+    pub fn room_bytes(&self) -> u32 {
+        let of_part = |selected: &Selected| match selected {
+            Selected::Rows(rows) => size_bytes(&rows[rows.len().saturating_sub(1)..]),
+            Selected::Groups(groups) => groups.size_bytes(),
+        };
+        match self.selected.iter().map(of_part).sum() {
+            ..WIDE_BYTES => 0,
+            bytes => bytes.min(MAX_WAITING_BYTES) as u32,
+        }
+    }
 }
 
 impl Fetches {
@@ -57,6 +78,7 @@ impl Fetches {
             pending: FuturesUnordered::new(),
             last_page_bytes: 0,
             verdicts: Rc::default(),
+            room: Semaphore::new(MAX_WAITING_BYTES).into(),
         }
     }
 
@@ -66,7 +88,7 @@ impl Fetches {
         let (shared, ToShard { route, verb }) = (self.shared.clone(), request);
         let (verdicts, snapshot) = (self.verdicts.clone(), self.snapshot.clone());
         let (sender, slots) = (self.sender.clone(), self.within(route.slots));
-        let fetch = rereading(move || {
+        let read = move || {
             let request = ToShard {
                 route,
                 verb: verb.clone(),
@@ -78,7 +100,8 @@ impl Fetches {
                 (snapshot.clone(), slots),
                 request,
             )
-        });
+        };
+        let fetch = within_room(self.room.clone(), read);
         let trip = self.meter.leave_for([route.shard]);
         self.shared.host.spawn(async move {
             let dropped = async {
@@ -90,7 +113,10 @@ impl Fetches {
                 let _unwanted = answer.send(fetched);
             }
         });
-        let fetched = async move { Ok((lane, receiver.await.expect("a fetch answers")?)) };
+        let fetched = async move {
+            let (fetched, _room) = receiver.await.expect("a fetch answers")?;
+            Ok((lane, fetched))
+        };
         self.pending.push(Box::pin(fetched));
     }
 
@@ -118,7 +144,8 @@ impl Fetches {
     }
 
     pub fn expected_bytes(&self) -> usize {
-        self.pending.len() * self.last_page_bytes
+        let count = self.pending.len();
+        (count * self.last_page_bytes).min(count * WIDE_BYTES + MAX_WAITING_BYTES)
     }
 
     /// A request for each shard that now holds any of the slots that `rest` was for.
@@ -142,6 +169,28 @@ impl Fetches {
 /// Whether its reader has yet to show that it wants many rows.
 pub fn is_small(request: &Request) -> bool {
     request.verb.page_bytes < LARGE_PAGE_BYTES
+}
+
+/// Every shard is asked at once, before anyone knows how wide its page is. So a wide one that finds
+/// no room is dropped, and read again when there is some.
+async fn within_room<Read: Future<Output = Result<Fetched, TxnError>>>(
+    room: Arc<Semaphore>,
+    read: impl Fn() -> Read,
+) -> Result<(Fetched, Option<OwnedSemaphorePermit>), TxnError> {
+    let mut taken = None;
+    loop {
+        let fetched = rereading(&read).await?;
+        let bytes = fetched.room_bytes();
+        if bytes == 0 || taken.is_some() {
+            return Ok((fetched, taken));
+        }
+        if let Ok(taken) = room.clone().try_acquire_many_owned(bytes) {
+            return Ok((fetched, Some(taken)));
+        }
+        drop(fetched);
+        let waiting = room.clone().acquire_many_owned(bytes);
+        taken = Some(waiting.await.expect("the room is never closed"));
+    }
 }
 
 async fn fetch(

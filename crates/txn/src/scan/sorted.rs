@@ -3,6 +3,7 @@
 //! Each shard gives its rows in order. So once every shard that has more to give has some waiting
 //! here, all up to the least of their last ones can go.
 
+use base::effort::memory;
 use value::{Output, Selected, Selection, SortKey, SqlError, Value, compare_rows};
 
 use super::fetch::{Fetched, Fetches, PAGE_GROWTH, Request, is_small};
@@ -89,6 +90,10 @@ impl Merge {
     }
 
     fn absorb(&mut self, lane: usize, fetched: Fetched) -> Result<(), SqlError> {
+        // A merge needs a row from every shard at once, however wide.
+        if let wide_bytes @ 1.. = fetched.room_bytes() {
+            memory::afford(self.size_bytes() + wide_bytes as usize)?;
+        }
         let (lane, has_doubts) = (&mut self.lanes[lane], fetched.selected.len() > 1);
         lane.rest = fetched.rest.map_or(Rest::Nothing, Rest::NotAskedFor);
         for selected in fetched.selected {

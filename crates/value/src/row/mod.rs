@@ -9,12 +9,14 @@
 //!
 //! A row can be read without its table's definition, and a column skipped without being decoded.
 
+mod limits;
 mod rare;
 
 use base::effort;
 use bytes::Bytes;
 use smallvec::SmallVec;
 
+pub(crate) use self::limits::check_size;
 use crate::composite::MAX_NESTING;
 use crate::effort::BYTE;
 use crate::{Columns, Numeric, SqlError, Value};

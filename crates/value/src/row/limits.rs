@@ -1,0 +1,101 @@
+//! How large a row may be. One that is stored must also be small enough to be read whole, to be
+//! dumped as text, and to be restored from that.
+
+use base::effort;
+
+use super::{EFFORT_FOR_A_SKIP, Field, MAX_BYTES, NUMERIC, fields, rare};
+use crate::effort::{BYTE, MAX_HELD_BYTES};
+use crate::wire::EFFORT_FOR_A_QUOTED_BYTE;
+use crate::{SqlError, SqlState, Value};
+
+/// One stored byte of an array or a `jsonb` takes at most so many in memory.
+const MAX_GROWTH: usize = size_of::<Value>();
+/// What printing the numbers in a row's arrays may cost beyond their stored size. A number's zeros
+/// after the point take no room until then, and its other digits take effort as their square. This
+/// also keeps the row's text within what COPY reads.
+const MAX_PRINTING_EFFORT: usize = effort::BUDGET as usize / 2;
+const EFFORT_FOR_A_PLACE: usize = BYTE + EFFORT_FOR_A_QUOTED_BYTE;
+/// A shorter row cannot reach any of the limits.
+const MIN_DOUBTFUL_BYTES: usize = 8 << 10;
+
+#[inline]
+pub(crate) fn check_size(row: &[u8]) -> Result<(), SqlError> {
+    if row.len() < MIN_DOUBTFUL_BYTES {
+        return Ok(());
+    }
+    check("size", row.len(), MAX_BYTES)?;
+    let (mut printing, mut most_held_bytes) = (0, 0);
+    for field in fields(row) {
+        let field = field?;
+        for (coefficient, scale) in numbers_in(field) {
+            printing += EFFORT_FOR_A_PLACE * usize::from(u16::from_le_bytes(*scale));
+            printing += 2 * coefficient.len().div_ceil(size_of::<u64>()).pow(2);
+        }
+        let growth = if has_parts(field) { MAX_GROWTH } else { 1 };
+        most_held_bytes += size_of::<Value>() + growth * field.payload.len();
+    }
+    check("cost of printing", printing, MAX_PRINTING_EFFORT)?;
+    if most_held_bytes <= MAX_HELD_BYTES {
+        return Ok(());
+    }
+    let held_bytes = fields(row).map(|field| Ok(field?.value()?.size_bytes()));
+    let held_bytes = held_bytes.sum::<Result<usize, SqlError>>()?;
+    check("size in memory", held_bytes, MAX_HELD_BYTES)
+}
+
+fn check(measure: &str, found: usize, limit: usize) -> Result<(), SqlError> {
+    if found <= limit {
+        return Ok(());
+    }
+    let message = format!("row is too big: {measure} {found}, maximum {measure} {limit}");
+    Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message))
+}
+
+fn has_parts(field: Field<'_>) -> bool {
+    matches!(field.tag, rare::ARRAY | rare::JSONB)
+}
+
+/// The coefficient and the scale of each number in an array. A lone number is never too long, and a
+/// `jsonb` is stored as its text.
+fn numbers_in(field: Field<'_>) -> impl Iterator<Item = (&[u8], &[u8; 2])> {
+    let is_array = field.tag == rare::ARRAY;
+    let parts = fields(if is_array { field.payload } else { &[] }).map_while(Result::ok);
+    parts
+        .inspect(|_| effort::progress(EFFORT_FOR_A_SKIP))
+        .filter(|part| part.tag == NUMERIC)
+        .filter_map(|part| part.payload.split_last_chunk())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Array, Type, row, wire};
+
+    fn array(ty: Type, element: &str, count: usize) -> Value {
+        let elements = vec![wire::parse(ty, element).unwrap(); count];
+        Array::list(ty.array().unwrap(), elements).unwrap().into()
+    }
+
+    fn refusal(values: &[Value]) -> Option<SqlState> {
+        check_size(&row::encode(values)).err().map(|it| it.state)
+    }
+
+    #[test]
+    fn a_row_that_could_not_be_read_whole_is_refused() {
+        let arrays = vec![array(Type::Integer, "7", 2_000_000); 3];
+        assert_eq!(refusal(&arrays[..2]), None);
+        assert_eq!(refusal(&arrays), Some(SqlState::PROGRAM_LIMIT_EXCEEDED));
+    }
+
+    #[test]
+    fn a_row_whose_text_could_not_be_restored_is_refused() {
+        for (number, most) in [("1e-16383", 3000), ("1e131071", 20)] {
+            let row = |count| [array(Type::Numeric, number, count)];
+            assert_eq!(refusal(&row(most)), None);
+            assert_eq!(
+                refusal(&row(2 * most)),
+                Some(SqlState::PROGRAM_LIMIT_EXCEEDED)
+            );
+        }
+    }
+}

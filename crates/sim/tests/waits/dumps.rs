@@ -51,6 +51,23 @@ fn a_sequence_that_no_table_owns_is_also_shown_past_the_rows_that_it_numbered() 
 }
 
 #[test]
+fn a_sequence_that_the_application_draws_from_is_also_shown_past_the_rows_that_it_numbered() {
+    let schema = "CREATE SEQUENCE s; CREATE TABLE t (id bigint PRIMARY KEY); \
+                  INSERT INTO t VALUES (nextval('s')), (nextval('s')), (nextval('s'))";
+    for change in ["TRUNCATE t", "DROP TABLE t"] {
+        tell(schema, async |pair| {
+            pair.second(&format!("{BEGIN}; SELECT 1")).await;
+            pair.first(change).await;
+            pair.first("ALTER SEQUENCE s RESTART").await;
+            assert_eq!(pair.second("SELECT max(id) FROM t").await, "3");
+            let position = "SELECT last_value, is_called FROM s";
+            assert_eq!(pair.second(position).await, "3 t", "{change}");
+            assert_eq!(pair.first(position).await, "1 f");
+        });
+    }
+}
+
+#[test]
 fn a_sequence_does_not_go_back_for_a_reader_of_rows_that_have_gone() {
     for change in [
         "TRUNCATE shop.t",

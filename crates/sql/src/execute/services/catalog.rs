@@ -2,9 +2,8 @@
 
 use std::rc::{Rc, Weak};
 
-use bind::definition::depended_on;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use schema::{Catalog, Object, Oid, Privileges, Sequence, Table};
+use schema::{Catalog, Oid, Privileges, Sequence, Table};
 use syntax::ast::{Access, SetScope};
 use system::{Mirror, Positions, Relation, Rows, Source};
 use value::sequence::Position;
@@ -131,26 +130,20 @@ impl Context<'_> {
         let is_own = self.caller.draft.borrow().is_changing(known.oid);
         let newest = (latest.sequence(known.oid)).filter(|_| !is_own);
         let newest = newest.unwrap_or(known);
-        let position = self.executor.position_of(newest).await?;
-        if newest.id == known.id || !self.sees_lost_rows_of(known, latest) {
+        let position = self.position_of(newest).await?;
+        if newest.id == known.id || !self.sees_lost_rows(latest) {
             return Ok(position);
         }
-        let old = self.executor.position_of(known).await?;
+        let old = self.position_of(known).await?;
         Ok(known.progression().further(old, position))
     }
 
-    /// Whether it only reads, and a table that owns or draws from `sequence` has left the storage
-    /// that it sees.
-    fn sees_lost_rows_of(&self, sequence: &Sequence, latest: &Catalog) -> bool {
-        let catalog = &self.run.catalog;
-        let has_moved =
-            |then: &&Rc<Table>| latest.table(then.oid).is_none_or(|it| it.id != then.id);
-        let is_numbered = |table: &Rc<Table>| {
-            sequence.owned_by.is_some_and(|it| it.table == table.oid)
-                || depended_on(catalog, &Object::Table(table.clone())).contains(&sequence.oid)
-        };
+    /// Whether it only reads, and some table has left the storage that it sees. Any table counts,
+    /// since an application may put a sequence's numbers wherever it likes.
+    fn sees_lost_rows(&self, latest: &Catalog) -> bool {
+        let has_moved = |then: &Rc<Table>| latest.table(then.oid).is_none_or(|it| it.id != then.id);
         self.caller.variables.access() == Access::ReadOnly
-            && catalog.tables().filter(has_moved).any(is_numbered)
+            && self.run.catalog.tables().any(has_moved)
     }
 
     pub(super) async fn sequence_rows(&self, calls: &[Row]) -> Result<Vec<Value>, Failure> {

@@ -290,6 +290,17 @@ impl Services<'_> {
     }
 }
 
+impl Context<'_> {
+    /// A counter that has been dropped and purged reads as if nothing had been drawn from it. That
+    /// happens only once the snapshot is too old, which a read at the same shard then finds out.
+    pub(super) async fn position_of(&self, sequence: &Sequence) -> Result<Position, Failure> {
+        let position = self.executor.position_of(sequence).await?;
+        let reader = self.run.reader.clone().detached();
+        reader.get(&[counter(sequence).key]).await?;
+        Ok(position)
+    }
+}
+
 impl Executor {
     /// Where a sequence stands now, whatever any snapshot shows.
     pub async fn position_of(&self, sequence: &Sequence) -> Result<Position, Failure> {

@@ -72,6 +72,20 @@ impl Scope<'_> {
         }
     }
 
+    /// Likewise, but a definition remembers that a `name` or a `"char"` has become text, which takes
+    /// no operation. A constant beside it would otherwise be printed as one of those, and cut short.
+    fn convert_visibly(&mut self, typed: Typed, to: Type) -> Bound<Expr> {
+        let is_widened = matches!(
+            (typed.ty.map(Type::scalar), to.scalar()),
+            (Some(Type::Name | Type::Char), Type::Text | Type::Varchar)
+        );
+        let mut expr = self.convert(typed, to)?;
+        if is_widened {
+            self.mark_type(&mut expr, to);
+        }
+        Ok(expr)
+    }
+
     fn read_literal(&mut self, text: &str, ty: Type) -> Bound<Expr> {
         let times = TimeLiterals::of(ty, text);
         self.inputs.time_literals = self.inputs.time_literals.max(times);
@@ -167,7 +181,7 @@ impl Scope<'_> {
         let ty = signature::common_type(construct, &types_of(&operands))?;
         let converted = operands
             .into_iter()
-            .map(|operand| self.convert(operand, ty));
+            .map(|operand| self.convert_visibly(operand, ty));
         Ok((converted.collect::<Bound<_>>()?, ty))
     }
 
@@ -200,7 +214,7 @@ impl Scope<'_> {
             return Err(SqlError::new(SqlState::CANNOT_COERCE, message));
         }
         let from = typed.ty;
-        let expr = self.convert(typed, to)?;
+        let expr = self.convert_visibly(typed, to)?;
         // Widening an integer takes no operation, but a definition must remember that it was asked for.
         let is_widened = from.is_some_and(|from| {
             let (from, to) = (from.scalar(), to.scalar());

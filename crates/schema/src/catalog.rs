@@ -203,13 +203,24 @@ impl Catalog {
             .find(|it| it.label_ranked(label.number).is_some())
     }
 
+    /// The object that has `oid`, or that the type with `oid` comes with: that of its rows or arrays.
+    pub fn object_behind(&self, oid: Oid) -> Option<Oid> {
+        let first = (oid >= Oid::FIRST_FREE).then_some(Oid(oid.0 - oid.0 % Oid::STEP));
+        let object = self.object(oid).or_else(|| self.object(first?));
+        object.map(|it| it.oid())
+    }
+
     /// The enums and the relations that `expr` names.
     pub fn mentions(&self, expr: &Expr) -> BTreeSet<Oid> {
         let enum_in = |ty: Type| Some(self.enumeration(Oid(ty.scalar().oid()))?.oid);
         let own = match expr {
+            Expr::Constant(Value::Array(array)) if array.ty().scalar().is_reference() => {
+                let elements = array.elements().iter().cloned().map(Expr::Constant);
+                return elements.flat_map(|it| self.mentions(&it)).collect();
+            }
             Expr::Constant(Value::Array(array)) => enum_in(array.ty()),
             Expr::Constant(Value::Label(label)) => match u32::try_from(label.number) {
-                Ok(oid) => self.object(Oid(oid)).map(|it| it.oid()),
+                Ok(oid) => self.object_behind(Oid(oid)),
                 Err(_) => self.enum_of_label(label).map(|it| it.oid),
             },
             Expr::Apply(Operation::Cast(ty) | Operation::Array(ty) | Operation::Written(ty), _) => {

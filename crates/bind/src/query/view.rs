@@ -167,8 +167,9 @@ pub(super) fn is_spelled(source: &ViewSource, name: &QualifiedName) -> bool {
 impl Scope<'_> {
     /// Notes an object that the text of a new view spells, other than in FROM.
     pub fn mention(&self, oid: u32) {
-        let oid = schema::Oid(oid);
-        if matches!(self.views, Views::Defining(_)) && self.names.catalog.object(oid).is_some() {
+        if matches!(self.views, Views::Defining(_))
+            && let Some(oid) = self.names.catalog.object_behind(schema::Oid(oid))
+        {
             self.mentions.borrow_mut().insert(oid);
         }
     }

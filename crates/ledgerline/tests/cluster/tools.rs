@@ -137,6 +137,22 @@ async fn assert_value_is_restored(ty: &str, value: &str) {
     assert_eq!(run("copy", &format!("SELECT v = {value} FROM t")), "t\n");
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn rare_expressions_mean_the_same_once_they_are_restored() {
+    let cluster = TestCluster::start().await;
+    create_database(&cluster, "original");
+    restore(&cluster, "original", "rare.sql");
+    let dump = cluster.dir().join("dump");
+    output(tool(&cluster, 0, "pg_dump original --file").arg(&dump));
+    create_database(&cluster, "copy");
+    output(tool(&cluster, 0, "psql -X -v ON_ERROR_STOP=1 copy -f").arg(&dump));
+    for database in ["original", "copy"] {
+        let mut psql = tool(&cluster, 1, "psql -X -A -t -c");
+        psql.args(["TABLE rare", "-c", "TABLE a_view", database]);
+        assert_same_lines(&output(&mut psql), &recorded("rare.out"));
+    }
+}
+
 fn create_database(cluster: &TestCluster, name: &str) {
     output(tool(cluster, 0, "createdb").arg(name));
 }

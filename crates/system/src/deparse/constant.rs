@@ -21,6 +21,15 @@ impl Mirror {
             Value::Label(label) if ty.is_reference() => {
                 self.label(ty, label.number).name.to_string()
             }
+            Value::Array(array) if ty.scalar().is_reference() => {
+                let relabelled = array.map(array.ty(), |element| {
+                    Ok(match element {
+                        Value::Label(it) => Value::Label(self.label(ty.scalar(), it.number)),
+                        _ => element.clone(),
+                    })
+                });
+                relabelled.map_or(value.clone(), Value::from).to_string()
+            }
             _ => value.to_string(),
         };
         let starts_with_digit = text.starts_with(|it: char| it.is_ascii_digit());

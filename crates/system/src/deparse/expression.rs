@@ -254,7 +254,17 @@ impl Printer<'_> {
             Some(Type::Varchar | Type::Name | Type::Char) => Some(Type::Text),
             element => element.filter(|ty| !ty.is_integer()),
         };
-        let value = self.within(self.print(value, ty), Shape::Quantified, Side::First);
+        // A function's two operands need not be of one type.
+        let declared = match test {
+            Test::Function(function) => function.declaration().parameters.first(),
+            Test::Compare(_) => None,
+        };
+        let value = match declared.map(|it| it.pattern) {
+            Some(Pattern::Exactly(declared)) => self.print(value, Some(declared)),
+            Some(_) => self.print(value, None),
+            None => self.print(value, ty),
+        };
+        let value = self.within(value, Shape::Quantified, Side::First);
         let array = self.argument(array, ty.and_then(Type::array));
         Printed(
             format!("{value} {symbol} {word} ({array})"),

@@ -45,6 +45,7 @@ impl Printer<'_> {
         let types = all.into_iter().filter_map(|it| self.type_of(it));
         types.reduce(|common, next| match (common, next) {
             (Type::Varchar, Type::Text) | (Type::Integer, Type::Oid) => next,
+            (Type::Char | Type::Name, Type::Text | Type::Varchar) => next,
             _ if next.is_integer() && next.size_bytes() > common.size_bytes() => next,
             _ => common,
         })

@@ -103,3 +103,21 @@ fn a_parent_waits_for_whoever_is_deleting_its_child() {
         });
     }
 }
+
+#[test]
+fn a_swap_of_keys_does_not_go_round_a_ring_of_cascades_for_ever() {
+    let schema = "CREATE TABLE u (id int PRIMARY KEY); INSERT INTO u VALUES (1), (2), (3); \
+                  CREATE TABLE v (id int PRIMARY KEY REFERENCES u ON UPDATE CASCADE); \
+                  INSERT INTO v TABLE u";
+    for parent in ["v", "u"] {
+        tell(schema, async |pair| {
+            let ring =
+                format!("ALTER TABLE u ADD FOREIGN KEY (id) REFERENCES {parent} ON UPDATE CASCADE");
+            assert_eq!(pair.first(&ring).await, "ALTER TABLE");
+            assert_eq!(pair.first("UPDATE u SET id = 4 - id").await, "23505");
+            assert_eq!(pair.first("UPDATE u SET id = id % 3 + 1").await, "23505");
+            assert_eq!(pair.first("UPDATE u SET id = id + 10").await, "UPDATE 3");
+            assert_eq!(pair.first("TABLE v ORDER BY id").await, "11 12 13");
+        });
+    }
+}

@@ -3,15 +3,16 @@
 //! Children are looked for in a *peek*, which begins when their parents are locked. So it shows
 //! every child that was given one of those parents, at any isolation level.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::mem;
 use std::rc::Rc;
 use std::slice::from_ref;
 
-use base::{HashSet, Key};
+use base::{HashMap, HashSet, Key};
 use plan::{Annex, Batch, Departure, End, Link, Node};
 use schema::ReferentialAction;
 use txn::{Change, Isolation, Written};
-use value::{Value, key};
+use value::{SqlError, SqlState, Value, key};
 
 use crate::Failure;
 use crate::execute::{Context, Parameters, Row, Run, Stream};
@@ -19,11 +20,14 @@ use crate::interface::Nowhere;
 
 /// The most parents whose children one statement looks for.
 const MAX_PARENTS: usize = 1 << 16;
+/// How often one statement's actions may move the very same keys in the very same way.
+const MAX_LIKE_TURNS: u8 = 8;
 
 impl Context<'_> {
     /// As in PostgreSQL, a parent's foreign keys are seen to before those of the children that their
     /// actions change, and those of one parent in the order in which they were made.
     pub(super) async fn keep_references(&self) -> Result<(), Failure> {
+        let mut turns = Turns::default();
         loop {
             let departures = mem::take(&mut self.run.aftermath.borrow_mut().departures);
             if departures.iter().all(is_passive) {
@@ -31,6 +35,7 @@ impl Context<'_> {
                 self.run.aftermath.borrow_mut().doubtful.extend(links);
                 break;
             }
+            turns.note(&departures)?;
             for step in in_steps(departures) {
                 if is_passive(&step[0]) {
                     let links = step.into_iter().map(|departure| departure.link);
@@ -219,6 +224,32 @@ impl Context<'_> {
     /// For a statement that sees all that this one has written.
     async fn run_inside(&self, annex: Annex) -> Run {
         Run::new(&Rc::new(annex), &Parameters::default(), *self.txn().await)
+    }
+}
+
+/// How often each set of departures has come up in one statement, by its hash.
+#[derive(Default)]
+struct Turns(HashMap<u64, u8>);
+
+impl Turns {
+    /// Rows may swap their keys, so a ring of cascades could pass a swap round for ever. PostgreSQL
+    /// refuses the swap itself, with the same SQLSTATE.
+    fn note(&mut self, departures: &[Departure]) -> Result<(), SqlError> {
+        let hash = |it: &Departure| {
+            let departure = (it.link.reference.oid, &it.link.values, &it.successor);
+            // The map's own hasher is too nearly linear for its results to be added.
+            BuildHasherDefault::<DefaultHasher>::new().hash_one(departure)
+        };
+        let hash_of_all = departures.iter().map(hash).fold(0, u64::wrapping_add);
+        let count = self.0.entry(hash_of_all).or_default();
+        *count += 1;
+        if *count <= MAX_LIKE_TURNS {
+            return Ok(());
+        }
+        let name = &departures[0].link.reference.name;
+        let message = format!("foreign key \"{name}\" passes the same keys round without end");
+        let hint = "Move the rows by way of keys that are not in use.";
+        Err(SqlError::new(SqlState::UNIQUE_VIOLATION, message).with_hint(hint))
     }
 }
 

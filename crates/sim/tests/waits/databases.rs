@@ -72,3 +72,15 @@ fn force_drops_a_database_that_is_in_use() {
         assert_eq!(pair.first("DROP DATABASE postgres").await, "0A000");
     });
 }
+
+#[test]
+fn a_session_of_a_dropped_database_cannot_drop_another() {
+    tell(SCHEMA, async |pair| {
+        let mut session = pair.cluster.connect_to(1, "shop").await.unwrap();
+        pair.first("CREATE DATABASE other").await;
+        pair.first("DROP DATABASE shop (FORCE)").await;
+        let failure = session.execute("DROP DATABASE other").await.unwrap_err();
+        assert_eq!(failure.state(), Some("3D000"));
+        assert_eq!(pair.first("DROP DATABASE other").await, "DROP DATABASE");
+    });
+}

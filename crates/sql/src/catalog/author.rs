@@ -10,6 +10,7 @@ use base::{Instant, Key};
 use bind::definition::{AcceptSetting, Alteration, Circumstances, Claim, Hold, Step, Work, define};
 use schema::{Actor, Catalog, Namespace, Object, Oid, Relation, SearchPath, Table};
 use txn::{Aim, Change, IfHeld, Lock, Mode, Transaction};
+use value::SqlError;
 use value::time::Zone;
 
 use super::gate::{Kind, Leftover};
@@ -40,6 +41,14 @@ pub struct Request<'a> {
 }
 
 impl Request<'_> {
+    /// For `DROP DATABASE`, `catalog` is not of the session's own database, which may have gone.
+    fn check_session(&self, catalog: &Catalog) -> Result<(), SqlError> {
+        if self.connected_to != catalog.database() {
+            stored::check_exists(&catalog.cluster_only(self.connected_to))?;
+        }
+        self.actor.check_in(self.connected_to, catalog)
+    }
+
     fn names_in(&self, catalog: Rc<Catalog>) -> Namespace {
         Namespace {
             catalog,
@@ -103,7 +112,7 @@ impl<'a> Author<'a> {
             let names = request.names_in(draft.still_over(&committed, self.txn).await?);
             stored::check_exists(&names.catalog)?;
             // It may have waited for a lock since its statement was allowed to begin.
-            (request.actor).check_in(request.connected_to, &names.catalog)?;
+            request.check_session(&names.catalog)?;
             let other_databases = self.catalogs.others(request.step, &names.catalog).await?;
             let define_from = |first_free| {
                 let circumstances = Circumstances {

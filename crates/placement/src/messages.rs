@@ -101,6 +101,15 @@ pub struct Stand {
     pub to: Standing,
 }
 
+impl Stand {
+    /// Begins a generation, as any eviction does, but shuts out nobody: no node has this id.
+    pub const EVICT_NOBODY: Self = Self {
+        node: NodeId(0),
+        from: Standing::Active,
+        to: Standing::Evicted,
+    };
+}
+
 /// Asks the map's leader to have `source` cede its upper `slots` to a new shard on `replicas`. The
 /// reply names that shard, unless the map would not have it.
 #[derive(Serialize, Deserialize)]

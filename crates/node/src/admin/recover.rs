@@ -2,7 +2,7 @@
 //!
 //! The order matters. The map comes first, since data nodes need it to start, and it takes in the
 //! newest version that any running node has, in memory or on its disk. The lost nodes are then evicted,
-//! and the catalog's epoch leaps, before any shard goes on without them. The oracle comes last, since
+//! a generation begins, and the catalog's epoch leaps, before any shard goes on. The oracle comes last, since
 //! only the shards know which timestamps have been used.
 //!
 //! Each round acts on a fresh survey, so the command may be interrupted and run again.
@@ -11,7 +11,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use base::{Generation, GroupId, ShardId, Timestamp};
-use placement::messages::{PATIENCE, Recover};
+use placement::messages::{PATIENCE, Recover, Stand};
 use placement::{
     ClusterMap, Finding, NodeInfo, Prognosis, Report, Role, ShardInfo, ShardReport, Standing,
     Survey,
@@ -98,7 +98,7 @@ impl Admin {
         let mut word = self.take_word().await.map_err(VouchError::from)?;
         let (mut agreed, mut done) = (RecoveryPlan::default(), BTreeSet::new());
         let mut deadline = self.host.now() + RECOVERY_PATIENCE;
-        let mut led_since = None;
+        let (mut led_since, mut is_generation_new) = (None, false);
         loop {
             let began = self.host.now();
             let survey = self.survey().await.map_err(VouchError::from)?;
@@ -113,6 +113,7 @@ impl Admin {
                 let news = scene.plan().without(&agreed);
                 if news != RecoveryPlan::default() {
                     confirm(&news).then_some(()).ok_or(RecoverError::Declined)?;
+                    is_generation_new &= news.groups.is_empty();
                     agreed.groups.extend(news.groups);
                     agreed.evicted.extend(news.evicted);
                     agreed.unheard.extend(news.unheard);
@@ -128,7 +129,8 @@ impl Admin {
                     let has_searched = led_since.is_some_and(|it| began - it >= SEARCH_FOR_STRAYS);
                     let is_all_told = scene.stray().is_none()
                         && (has_searched || scene.has_heard_every_coordinator());
-                    for group in self.take_next_steps(&scene, is_all_told).await {
+                    let steps = self.take_next_steps(&scene, is_all_told, &mut is_generation_new);
+                    for group in steps.await {
                         done.insert(group);
                         deadline = self.host.now() + RECOVERY_PATIENCE;
                     }
@@ -143,19 +145,34 @@ impl Admin {
 
     /// Returns the groups whose survivors have taken their orders. The oracle's waits until all that can
     /// be told know which oracles are given up.
-    async fn take_next_steps(&self, scene: &Scene<'_>, is_all_told: bool) -> Vec<GroupId> {
+    async fn take_next_steps(
+        &self,
+        scene: &Scene<'_>,
+        is_all_told: bool,
+        is_generation_new: &mut bool,
+    ) -> Vec<GroupId> {
         let (survey, mut done) = (scene.survey, Vec::new());
         let lost = scene.last_copies.iter().flat_map(|(it, _)| &it.down);
         let unevicted: Vec<_> = lost.filter(|it| it.standing != Standing::Evicted).collect();
         if scene.is_map_led() && !unevicted.is_empty() {
             for node in unevicted {
-                let _seen_in_the_next_survey = self.stand(survey, node, Standing::Evicted).await;
+                *is_generation_new |= self.stand(survey, node, Standing::Evicted).await.is_ok();
             }
             return done;
         }
         let has_shards = (scene.last_copies.iter()).any(|(it, _)| it.group.shard().is_some());
+        if has_shards && !*is_generation_new {
+            // Whoever has read what is about to be lost must fail, even if no node is given up.
+            let begun = self.ask_leader(&survey.oracles, &Stand::EVICT_NOBODY, PATIENCE);
+            *is_generation_new = begun.await.is_some();
+            return done;
+        }
         if has_shards && !self.leap_catalog(scene).await {
             return done;
+        }
+        if has_shards {
+            // So each order bears the generation, which its survivor may have yet to hear of.
+            self.links.generation().note(scene.map.generation());
         }
         for &(finding, survivor) in &scene.last_copies {
             let commands = match finding.group.shard() {

@@ -206,3 +206,29 @@ fn it_keeps_the_rows_of_an_heir_whose_nodes_are_down() {
         assert_eq!(count(cluster).await, [20, 20]);
     });
 }
+
+#[test]
+fn a_recovery_that_shuts_out_no_node_still_fails_the_transactions_that_are_open() {
+    const READ: &str = "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT sum(n) FROM t";
+    tell(async |cluster| {
+        fill(cluster).await;
+        let copies = Copies::take(cluster, &DATA).await;
+        add_to_every_row(cluster).await;
+        let mut reader = cluster.connect().await;
+        let mut writer = cluster.connect_through("coordinator-2").await;
+        run(&mut reader, READ).await;
+        run(&mut writer, READ).await;
+        copies.put_back(cluster).await;
+        cluster.sim.sleep(A_WHILE / 5).await;
+        let plan = cluster.admin().recover(|_| true).await.unwrap();
+        assert!(plan.evicted.is_empty());
+
+        let read = reader.query("SELECT sum(n) FROM t").await;
+        let write = writer.query("UPDATE t SET n = 3; COMMIT").await;
+        for outcome in [read, write] {
+            let error = outcome.expect_err("it outlived the recovery");
+            assert!(format!("{error:?}").contains("40001"), "{error:?}");
+        }
+        assert_eq!(count(cluster).await, [20, 20]);
+    });
+}

@@ -63,7 +63,8 @@ pub(crate) enum Change {
     Identify(NodeId, KeyId),
     /// Gives up a data node or an oracle while the map has a leader, and so begins a generation.
     Evict(NodeId),
-    /// Goes on to this generation, since nodes have heard of one whose map is lost.
+    /// Goes on to this generation, since nodes have heard of one whose map is lost, or since a shard
+    /// is to be recovered with no node given up.
     Overtake(Generation),
     /// Has a map that was just restored skip on to this version.
     SkipTo(u64),

@@ -64,11 +64,11 @@ impl Report {
             && (self.shards.iter()).any(|it| it.shard == shard && it.slots.is_some())
     }
 
-    /// Whether its copy of `shard` is outdated, and cannot say which slots it holds. Its store may have been
-    /// left unflushed, and with no leader it applies none of its log.
-    pub fn has_unread_copy(&self, shard: ShardId) -> bool {
-        (self.replica(shard.into())).is_some_and(|it| it.remnant.is_some() && !it.can_vote)
-            && (self.shards.iter()).any(|it| it.shard == shard && it.slots.is_none())
+    /// Its replica of `shard`, if that has a log and cannot say which slots it holds. Its store may never
+    /// have been flushed, and with no leader it applies none of its log.
+    pub fn unread_copy(&self, shard: ShardId) -> Option<&ReplicaStatus> {
+        let is_unread = (self.shards.iter()).any(|it| it.shard == shard && it.slots.is_none());
+        (self.replica(shard.into())).filter(|it| it.remnant.is_some() && is_unread)
     }
 
     /// Whether it has an [unopened](ShardReport::unopened) copy of `shard`.

@@ -443,7 +443,7 @@ impl<'a> Scene<'a> {
     fn unclaimed(&self, id: ShardId, survivor: &NodeInfo) -> Option<ShardId> {
         let report = self.survey.of(survivor)?;
         let held = report.shards.iter().find(|it| it.shard == id)?.slots;
-        let may_hold = |slot| held.map_or(report.has_unread_copy(id), |it| it.contains(slot));
+        let may_hold = |slot| held.map_or(report.unread_copy(id).is_some(), |it| it.contains(slot));
         let cut = self.next_holder(id)??.slots.first;
         let is_dropped = |it: &&ShardInfo| cut <= it.slots.first && may_hold(it.slots.first);
         let mut dropped = self

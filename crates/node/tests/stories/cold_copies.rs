@@ -232,3 +232,23 @@ fn a_recovery_that_shuts_out_no_node_still_fails_the_transactions_that_are_open(
         assert_eq!(count(cluster).await, [20, 20]);
     });
 }
+
+/// The copy may never have been flushed, and then cannot say which slots it holds.
+#[test]
+fn a_last_copy_that_has_nothing_of_a_split_is_enough_for_both_halves() {
+    for are_others_back in [false, true] {
+        tell(async |cluster| {
+            fill(cluster).await;
+            let copy = Copies::take(cluster, &DATA[2..]).await;
+            split(cluster, ShardId(0), DATA).await;
+            cluster.wipe(&DATA[..2]);
+            copy.put_back(cluster).await;
+            if are_others_back {
+                cluster.start(&DATA[..2]);
+            }
+            recover(cluster).await;
+            add_to_every_row(cluster).await;
+            assert_eq!(count(cluster).await, [20, 40]);
+        });
+    }
+}

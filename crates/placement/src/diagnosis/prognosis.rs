@@ -55,15 +55,18 @@ impl Survey {
         (groups.map(|(group, members)| self.finding(map, group, members))).collect()
     }
 
-    /// Whether `group` is an heir whose source could send it its rows again.
-    fn has_rows_for(&self, map: &ClusterMap, group: GroupId) -> bool {
+    /// Whether `group` is an heir whose source could send it its rows again. A source's copy that has yet
+    /// to be read counts, unless it can vote and no member of the heir is `down`: a leader will soon say.
+    fn has_rows_for(&self, map: &ClusterMap, group: GroupId, down: &[&NodeInfo]) -> bool {
         let Some(heir) = group.shard().and_then(|id| map.group_of(id)) else {
             return false;
         };
         let is_ancestor = |id| map.descendants_of(id).any(|it| it.id == heir.id);
         self.reports.values().any(|report| {
             report.shards.iter().any(|it| {
-                it.has_rows_for(heir) || report.has_unread_copy(it.shard) && is_ancestor(it.shard)
+                let unread = report.unread_copy(it.shard);
+                let counts = unread.is_some_and(|copy| !copy.can_vote || !down.is_empty());
+                it.has_rows_for(heir) || counts && is_ancestor(it.shard)
             })
         })
     }
@@ -106,7 +109,7 @@ impl Survey {
         let shard = group.shard().and_then(|id| map.group_of(id));
         let has_rows = statuses.iter().any(|it| it.remnant.is_some());
         let needs_an_order = shard.is_some_and(|it| it.has_outrun_its_disks(&statuses))
-            && (has_rows || self.has_rows_for(map, group));
+            && (has_rows || self.has_rows_for(map, group, &down));
         let prognosis = if leader.is_some() {
             Prognosis::Led
         } else if is_any_opening || replicas.iter().any(|(_, it)| it.leader.is_some()) {
@@ -118,7 +121,7 @@ impl Survey {
             // An heir that is sent its rows again needs nothing of its own to go on from.
             let empty = replicas.iter().find(|(_, it)| !it.established);
             match (weigh(&replicas), empty) {
-                (Prognosis::NoCopy, Some((node, _))) if self.has_rows_for(map, group) => {
+                (Prognosis::NoCopy, Some((node, _))) if self.has_rows_for(map, group, &down) => {
                     Prognosis::LastCopy(node.id)
                 }
                 (prognosis, _) => prognosis,

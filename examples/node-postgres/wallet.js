@@ -54,9 +54,10 @@ class Teller {
 
   async connection() {
     if (!this.client) {
-      this.client = new pg.Client(this.urls[this.server++ % this.urls.length]);
-      this.client.on("error", () => {}); // The next query reports it.
-      await this.client.connect();
+      const client = new pg.Client(this.urls[this.server++ % this.urls.length]);
+      client.on("error", () => {}); // The next query reports it.
+      await client.connect();
+      this.client = client;
     }
     return this.client;
   }
@@ -71,7 +72,7 @@ class Teller {
       try {
         return await work(await this.connection());
       } catch (error) {
-        const isLost = !(error instanceof pg.DatabaseError) || error.code === SHUTTING_DOWN;
+        const isLost = !this.client || !(error instanceof pg.DatabaseError) || error.code === SHUTTING_DOWN;
         if (attempt === MAX_ATTEMPTS || !(isLost || WORTH_A_RETRY.includes(error.code))) throw error;
         if (isLost) await this.hangUp();
       }

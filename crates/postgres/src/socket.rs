@@ -92,10 +92,14 @@ impl Input {
         }
     }
 
-    /// The batch is charged for until the next is asked for.
-    pub async fn read_batch(&mut self) -> Result<Batch, Error> {
+    /// The batch is charged for until the next is asked for. `on_pipeline` is called as soon as a
+    /// message of the extended protocol is whole, though that is held back for the rest of its batch.
+    pub async fn read_batch(&mut self, on_pipeline: impl Fn()) -> Result<Batch, Error> {
         self.framer.shrink(IDLE_BUFFER_BYTES);
         loop {
+            if self.framer.starts_with_a_pipeline() {
+                on_pipeline();
+            }
             let mut batch = self.framer.take_batch().map_err(Error::Fatal)?;
             if batch.is_none() && !self.may_grow() {
                 batch = self.framer.shed();
@@ -243,6 +247,11 @@ impl Output {
         self.replies.bytes.clear();
         self.sent_bytes = 0;
         self.writer.flush().await
+    }
+
+    /// Ends the stream in good order.
+    pub async fn close(&mut self) -> io::Result<()> {
+        self.writer.shutdown().await
     }
 
     pub fn is_full(&self) -> bool {

@@ -25,6 +25,8 @@ const MAX_NAME_BYTES: usize = 63;
 const LOGIN_PATIENCE: Duration = Duration::from_secs(60);
 /// How long a client has to take the error that ends its connection.
 const FAREWELL_PATIENCE: Duration = Duration::from_secs(10);
+/// How long the end of TLS waits for room in the socket. Short, since a stranger may have filled that.
+const CLOSING_PATIENCE: Duration = Duration::from_secs(1);
 
 /// With no `caller`, the connection is not encrypted, and its user is taken on trust.
 pub async fn serve(
@@ -33,6 +35,7 @@ pub async fn serve(
     mut input: Input,
     mut output: Output,
 ) {
+    let is_encrypted = caller.is_some();
     let Err(ending) = converse(&service, caller, &mut input, &mut output).await;
     if let Error::Statement(Failure { error, .. }) | Error::Fatal(error) = ending {
         output.replies.report(Severity::Fatal, &error);
@@ -40,6 +43,10 @@ pub async fn serve(
             .host
             .timeout(FAREWELL_PATIENCE, output.flush())
             .await;
+    }
+    // Only by this does libpq know that its request to cancel has been heard.
+    if is_encrypted {
+        let _ = service.host.timeout(CLOSING_PATIENCE, output.close()).await;
     }
 }
 

@@ -34,7 +34,7 @@ mod variables;
 
 pub use bind::{Description, ResultColumn};
 pub use catalog::Shield;
-pub use engine::{Engine, Settings};
+pub use engine::{Engine, Settings, have_one_shape};
 pub use execute::{LateRows, Loader};
 pub use failure::{Cause, Failure};
 pub use interface::{Caller, Invocation, Origin, Outlook, RowSink};

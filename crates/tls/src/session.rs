@@ -9,6 +9,9 @@ use rustls::server::UnbufferedServerConnection;
 use rustls::unbuffered::{ConnectionState, EncodeError, EncryptError, UnbufferedStatus};
 use rustls::{ClientConfig, CommonState, ServerConfig};
 
+/// Room enough for a `close_notify`, and for a change of keys before it.
+const CLOSING_BYTES: usize = 128;
+
 /// Boxed, since it is large and moves between threads.
 pub enum Session {
     Client(Box<UnbufferedClientConnection>),
@@ -22,6 +25,8 @@ pub struct Work<'a> {
     pub unsent: &'a mut Vec<u8>,
     /// Plaintext to encrypt, and room enough for its records.
     pub seal: Option<(&'a [u8], &'a mut [u8])>,
+    /// Whether to tell the peer that nothing more will be sent.
+    pub is_closing: bool,
 }
 
 /// Where a session comes to rest.
@@ -103,6 +108,11 @@ fn act<Side>(status: UnbufferedStatus<Side>, work: &mut Work) -> io::Result<(usi
                 None => Ok(0),
             };
             let sealed_bytes = sealed.map_err(invalid)?;
+            if work.is_closing {
+                let mut alert = [0; CLOSING_BYTES];
+                let length = traffic.queue_close_notify(&mut alert).map_err(invalid)?;
+                work.unsent.extend_from_slice(&alert[..length]);
+            }
             rest = Some(Rest::Open { sealed_bytes });
         }
         _ => rest = Some(Rest::Closed),

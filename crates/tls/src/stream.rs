@@ -37,6 +37,7 @@ pub struct Stream<S> {
     /// Records for which the socket had no room.
     unsent: Vec<u8>,
     has_ended: bool,
+    is_shut_down: bool,
 }
 
 impl<S> Stream<S> {
@@ -49,6 +50,7 @@ impl<S> Stream<S> {
             unread: self.unread,
             unsent: self.unsent,
             has_ended: self.has_ended,
+            is_shut_down: self.is_shut_down,
         })
     }
 
@@ -70,6 +72,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Stream<S> {
             unread: Vec::new(),
             unsent: Vec::new(),
             has_ended: false,
+            is_shut_down: false,
         };
         stream.open(&mut [], &mut ReadBuf::new(&mut []))?;
         poll_fn(|context| stream.poll_handshake(context)).await?;
@@ -118,6 +121,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Stream<S> {
             },
             unsent: &mut self.unsent,
             seal: None,
+            is_closing: false,
         };
         let (used, rest) = self.session.advance(records, &mut work)?;
         if records.len() - used > MAX_RECORD_BYTES || self.unsent.len() > 2 * CHUNK_BYTES {
@@ -139,9 +143,25 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Stream<S> {
         Poll::Ready(Ok(()))
     }
 
+    /// Queues a `close_notify`, by which the peer can tell an orderly end from a cut.
+    fn close(&mut self) -> io::Result<()> {
+        if std::mem::replace(&mut self.is_shut_down, true) || self.has_ended {
+            return Ok(());
+        }
+        let mut work = Work {
+            on_plaintext: &mut |plaintext| self.unread.extend_from_slice(plaintext),
+            unsent: &mut self.unsent,
+            seal: None,
+            is_closing: true,
+        };
+        let (used, _) = self.session.advance(&mut self.unopened, &mut work)?;
+        self.unopened.drain(..used);
+        Ok(())
+    }
+
     /// Encrypts all of `plaintext`, and keeps whatever the socket does not take at once.
     fn seal(&mut self, context: &mut Context, plaintext: &[u8]) -> io::Result<()> {
-        if self.has_ended {
+        if self.has_ended || self.is_shut_down {
             return Err(ErrorKind::BrokenPipe.into());
         }
         RECORDS.with_borrow_mut(|records| {
@@ -149,6 +169,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Stream<S> {
                 on_plaintext: &mut |plaintext| self.unread.extend_from_slice(plaintext),
                 unsent: &mut self.unsent,
                 seal: Some((plaintext, records)),
+                is_closing: false,
             };
             let (used, rest) = self.session.advance(&mut self.unopened, &mut work)?;
             self.unopened.drain(..used);
@@ -223,6 +244,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> AsyncWrite for Stream<S> {
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        self.close()?;
         ready!(self.poll_send(context))?;
         Pin::new(&mut self.socket).poll_shutdown(context)
     }

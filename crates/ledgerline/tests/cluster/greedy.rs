@@ -185,3 +185,52 @@ async fn the_advisory_locks_of_sessions_take_little_at_the_data_nodes() {
     let growth_mib = resident_mib().saturating_sub(before_mib);
     assert!(growth_mib < 100, "they took {growth_mib} MiB");
 }
+
+/// JDBC's `autosave` sets one name before each statement, and goes back to it after any error.
+#[tokio::test]
+async fn a_savepoint_that_is_refused_is_not_taken_for_an_older_one_of_its_name() {
+    let (_cluster, client) = start_small().await;
+    let refusal = async |text| state(&client.batch_execute(text).await.expect_err(text)).to_owned();
+    for is_recovered in [false, true] {
+        let begin = "BEGIN; UPDATE t SET n = 1; SAVEPOINT outermost";
+        client.batch_execute(begin).await.unwrap();
+        for number in 0.. {
+            let set =
+                format!("SELECT FROM set_config('a.b', repeat('x', 500000) || {number}, true)");
+            client.batch_execute(&set).await.unwrap();
+            if let Err(error) = client.batch_execute("SAVEPOINT s").await {
+                assert_eq!(state(&error), "53200");
+                break;
+            }
+        }
+        assert_eq!(refusal("ROLLBACK TO s").await, "53200");
+        if is_recovered {
+            let ending = "ROLLBACK TO outermost; SAVEPOINT s; ROLLBACK TO s; COMMIT";
+            client.batch_execute(ending).await.unwrap();
+        } else {
+            assert_eq!(refusal("COMMIT").await, "53200");
+        }
+        let changed = client.query("SELECT FROM t WHERE n = 1", &[]).await;
+        assert_eq!(!changed.unwrap().is_empty(), is_recovered);
+    }
+}
+
+/// Any message can meet a lack of memory, even a RELEASE whose error its driver overlooks.
+#[tokio::test]
+async fn a_commit_fails_if_a_lack_of_memory_has_left_its_block_failed() {
+    let (_cluster, client) = start_small().await;
+    let greedy = "BEGIN; SELECT to_char(now(), '\"' || repeat('x', 15000000)) IS NULL";
+    for (statement, expected) in [
+        (greedy, "53200"),
+        ("SELECT 1", "25P02"),
+        ("COMMIT", "53200"),
+    ] {
+        let error = client.batch_execute(statement).await.expect_err(statement);
+        assert_eq!(state(&error), expected);
+    }
+    client
+        .batch_execute("BEGIN; SELECT 1 / 0")
+        .await
+        .unwrap_err();
+    client.batch_execute("COMMIT").await.unwrap();
+}

@@ -34,7 +34,7 @@ impl Connection<'_> {
     }
 
     pub(super) async fn bind(&mut self, bind: Bind<'_>) -> Result<(), Error> {
-        let statement = self.session.statement(bind.statement)?.clone();
+        let statement = self.session.statement_to_bind(bind.statement)?;
         if let Some(prepared) = &statement.prepared {
             self.session.admit(prepared)?;
         }

@@ -46,7 +46,9 @@ impl Connection<'_> {
             Statement::Declare(declare) => Box::pin(self.declare(&declare.name, call)).await,
             Statement::Cursor(statement) => Box::pin(self.use_cursor(statement, rows)).await,
             Statement::Prepare(prepare) => Box::pin(self.prepare_by_sql(prepare)).await,
-            Statement::Execute(execute) => Box::pin(self.execute_by_sql(execute, rows)).await,
+            Statement::Execute(execute) => {
+                Box::pin(self.execute_by_sql(execute, call.origin, rows)).await
+            }
             Statement::CopyIn(copy) => Box::pin(self.copy_in(call.prepared, &copy.options)).await,
             Statement::CopyOut(copy) => Box::pin(self.copy_out(call, &copy.options)).await,
             _ => self.run_on_data(call, rows).await,
@@ -149,6 +151,7 @@ impl Connection<'_> {
     async fn execute_by_sql(
         &mut self,
         execute: &Execute,
+        origin: Origin<'_>,
         rows: &mut Rows<'_>,
     ) -> Result<CommandTag, Error> {
         let host = &self.service.host;
@@ -160,6 +163,11 @@ impl Connection<'_> {
         let Some(prepared) = statement.prepared.as_deref().filter(is_runnable) else {
             return Err(SqlError::unsupported("EXECUTE of this kind of statement").into());
         };
+        if let Origin::Bound(told) = origin
+            && !sql::have_one_shape(told, &statement.description)
+        {
+            return Err(SqlError::result_type_changed().into());
+        }
         let call = Call {
             prepared,
             origin: Origin::Bound(&statement.description),

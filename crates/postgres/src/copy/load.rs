@@ -90,7 +90,8 @@ impl<'a> Source<'a> {
                 None => {
                     // Even when empty, a batch keeps the memory into which it was read.
                     *self.batch = Batch::default();
-                    *self.batch = announced(&self.service.host, self.input.read_batch()).await?;
+                    *self.batch =
+                        announced(&self.service.host, self.input.read_batch(|| ())).await?;
                 }
             }
         }

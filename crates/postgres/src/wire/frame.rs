@@ -143,9 +143,14 @@ impl Framer {
         Ok(frame.map(|frame| frame.slice(HEADER_BYTES..)))
     }
 
+    /// Whether the next message is whole, and is one that no client waits on.
+    pub fn starts_with_a_pipeline(&self) -> bool {
+        matches!(whole_frame_length(&self.buffer), Ok(Some(_))) && continues_a_batch(self.buffer[0])
+    }
+
     pub fn take_batch(&mut self) -> Result<Option<Batch>, SqlError> {
         while let Some(length) = whole_frame_length(&self.buffer[self.scanned..])? {
-            let continues = matches!(self.buffer[self.scanned], b'P' | b'B' | b'D' | b'E' | b'C');
+            let continues = continues_a_batch(self.buffer[self.scanned]);
             self.scanned += length;
             if !continues || self.scanned >= FULL_BATCH_BYTES {
                 return Ok(Some(self.take_scanned()));
@@ -203,6 +208,10 @@ impl Framer {
         let frames = self.buffer.split_to(length).freeze();
         Batch { frames }
     }
+}
+
+fn continues_a_batch(tag: u8) -> bool {
+    matches!(tag, b'P' | b'B' | b'D' | b'E' | b'C')
 }
 
 /// The length, header included, of the frame that `bytes` start with, once all of it is there.

@@ -93,15 +93,17 @@ impl Session {
 
     async fn end_without_a_commit(&mut self, statement: &SessionStatement) -> Result<(), Failure> {
         let (transaction, recovery) = (self.transaction.take(), self.recovery.take());
+        let shortage = self.state.savepoints.take_shortage();
         self.roll_back();
         if let Some(transaction) = transaction {
             Box::pin(transaction.roll_back()).await;
         }
         // PostgreSQL's ROLLBACK TO cannot fail, so drivers overlook its error, and the tag.
-        if let (SessionStatement::Commit(_), Some(Recovery::Lost(error))) = (statement, recovery) {
-            return Err(error.into());
+        match (statement, recovery, shortage) {
+            (SessionStatement::Commit(_), Some(Recovery::Lost(error)), _) => Err(error.into()),
+            (SessionStatement::Commit(_), _, Some(error)) => Err(error.into()),
+            _ => Ok(()),
         }
-        Ok(())
     }
 
     /// Whether it waits for the oracle before it changes anything, and so may be dropped.

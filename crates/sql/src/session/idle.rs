@@ -1,5 +1,6 @@
 //! What ends a session while it waits for its client.
 
+use std::cell::Cell;
 use std::future::pending;
 
 use base::LocalFuture;
@@ -12,8 +13,8 @@ use crate::Failure;
 
 impl Session {
     /// Resolves to its last words, once it has been idle for too long or has lost an advisory lock.
-    /// Most sessions can suffer neither, and pay nothing.
-    pub fn expiry(&self) -> Option<LocalFuture<'_, SqlError>> {
+    /// Most sessions can suffer neither, and pay nothing. No timeout ends it once `is_idle` is false.
+    pub fn expiry<'a>(&'a self, is_idle: &'a Cell<bool>) -> Option<LocalFuture<'a, SqlError>> {
         let (timeouts, locks) = (self.caller.variables.timeouts(), &self.caller.locks);
         let (timeout, state, kind) = match self.state.block {
             Block::Idle => (
@@ -34,6 +35,9 @@ impl Session {
             match timeout {
                 Some(timeout) => self.engine.host().sleep(timeout).await,
                 None => pending().await,
+            }
+            if !is_idle.get() {
+                return pending().await;
             }
             let message = format!("terminating connection due to {kind} timeout");
             SqlError::new(state, message)

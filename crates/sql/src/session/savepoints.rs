@@ -25,6 +25,16 @@ const MAX_SAVEPOINTS: usize = 250_000;
 pub struct Savepoints {
     stack: Rc<imbl::Vector<Savepoint>>,
     last_set: SavepointNumber,
+    /// Kept until the failed block ends, or goes back to a savepoint.
+    shortage: Option<Rc<Shortage>>,
+}
+
+/// A lack of room that has failed the block. It can strike even SAVEPOINT and RELEASE, which drivers
+/// send of their own accord and do not expect to fail. So it is told again to one that carries on.
+struct Shortage {
+    error: SqlError,
+    /// The savepoint that it refused. An older one of that name is not the one that the client means.
+    refused: Option<Rc<str>>,
 }
 
 #[derive(Clone)]
@@ -60,6 +70,18 @@ impl Savepoints {
         }
     }
 
+    pub fn take_shortage(&mut self) -> Option<SqlError> {
+        self.shortage.take().map(|it| it.error.clone())
+    }
+
+    fn refuse(&mut self, name: &str, error: SqlError) -> SqlError {
+        self.shortage = Some(Rc::new(Shortage {
+            error: error.clone(),
+            refused: Some(name.into()),
+        }));
+        error
+    }
+
     fn depth_of(&self, name: &str) -> Result<usize, SqlError> {
         let depth = self.stack.iter().rposition(|it| *it.name == *name);
         depth.ok_or_else(|| {
@@ -76,6 +98,14 @@ impl Session {
         self.caller.variables.bytes_apart_from(None)
             + self.state.savepoints.held_bytes()
             + self.caller.draft.borrow().replaced_bytes()
+    }
+
+    /// Called after [`fail`](Self::fail), with the error of which the client is being told.
+    pub fn note_failure(&mut self, error: &SqlError) {
+        if self.state.block == Block::Failed && error.state == SqlState::OUT_OF_MEMORY {
+            let (error, refused) = (error.clone(), None);
+            (self.state.savepoints.shortage).get_or_insert(Rc::new(Shortage { error, refused }));
+        }
     }
 
     /// A rollback to this one, or to any before it, closes the portals that are opened now.
@@ -99,7 +129,8 @@ impl Session {
             let message =
                 format!("a transaction cannot have more than {MAX_SAVEPOINTS} savepoints");
             let error = SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message);
-            return Err(error.with_hint("Release those that are done with.").into());
+            let error = error.with_hint("Release those that are done with.");
+            return Err(self.state.savepoints.refuse(name, error).into());
         }
         let (variables, deferred) = (&self.caller.variables, self.caller.deferred.get_mut());
         let last = savepoints.stack.last();
@@ -109,7 +140,8 @@ impl Session {
             + deferred.bytes_apart_from(last.map(|it| &it.deferred))
             + (self.caller.draft.get_mut()).bytes_apart_from(last.map(|it| &it.draft));
         let total_bytes = savepoints.held_bytes() + bytes;
-        self.engine.memory().check(bytes, total_bytes)?;
+        let room = self.engine.memory().check(bytes, total_bytes);
+        room.map_err(|error| self.state.savepoints.refuse(name, error))?;
         let number = self.next_savepoint_number();
         Rc::make_mut(&mut self.state.savepoints.stack).push_back(Savepoint {
             name: name.into(),
@@ -138,6 +170,11 @@ impl Session {
 
     pub(super) async fn roll_back_to(&mut self, name: &str) -> Result<SavepointNumber, Failure> {
         self.refuse_outside_block("ROLLBACK TO SAVEPOINT")?;
+        if let Some(shortage) = &self.state.savepoints.shortage
+            && shortage.refused.as_deref() == Some(name)
+        {
+            return Err(shortage.error.clone().into());
+        }
         let depth = self.state.savepoints.depth_of(name)?;
         if let Err(error) = self.rewind_transaction(depth).await {
             base::rare!("sql: a transaction is lost, savepoints and all");
@@ -147,6 +184,7 @@ impl Session {
         }
         self.go_back_to(depth);
         self.state.block = Block::Explicit;
+        self.state.savepoints.shortage = None;
         Ok(self.state.savepoints.stack[depth].number)
     }
 

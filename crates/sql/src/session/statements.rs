@@ -200,6 +200,29 @@ impl Session {
         }
     }
 
+    /// The same, for a portal. An EXECUTE takes the columns of what its name means by now.
+    pub fn statement_to_bind(&self, name: &str) -> Result<Rc<Described>, SqlError> {
+        let statement = self.statement(name)?;
+        let prepared = statement.prepared.as_ref();
+        let Some(Statement::Execute(execute)) = prepared.map(|it| it.statement()) else {
+            return Ok(statement.clone());
+        };
+        Ok(Rc::new(Described {
+            prepared: prepared.cloned(),
+            description: Rc::new(Description {
+                columns: self.columns_of(execute),
+                ..Description::clone(&statement.description)
+            }),
+            size_bytes: statement.size_bytes,
+            charge: Charge::default(),
+        }))
+    }
+
+    fn columns_of(&self, execute: &Execute) -> Option<Vec<ResultColumn>> {
+        let named = self.statement(&execute.name).ok()?;
+        named.description.columns.clone()
+    }
+
     pub fn close_statement(&mut self, name: &str) {
         let statements = &mut self.state.statements;
         if name.is_empty() {
@@ -219,10 +242,7 @@ impl Session {
         match prepared.statement() {
             Statement::Session(statement) => return unbound(control::columns(statement)?),
             Statement::Cursor(_) | Statement::Prepare(_) => return unbound(None),
-            Statement::Execute(execute) => {
-                let named = self.statement(&execute.name).ok();
-                return unbound(named.and_then(|it| it.description.columns.clone()));
-            }
+            Statement::Execute(execute) => return unbound(self.columns_of(execute)),
             _ => {}
         }
         if let Some(description) = self.guess_description(prepared) {

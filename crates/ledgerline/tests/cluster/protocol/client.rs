@@ -247,6 +247,13 @@ impl Client {
         assert_eq!(heard, "closed");
     }
 
+    /// The same, as newer drivers do it. It fails if the connection is merely cut.
+    pub fn cancel_over_tls(&self) -> std::io::Result<()> {
+        let mut other = Self::open(&self.socket.peer_addr()?.to_string());
+        other.packet(CANCEL_REQUEST, &self.key).send();
+        other.stream.read_to_end(&mut Vec::new()).map(drop)
+    }
+
     /// Cancels until there is a reply, since a request that overtakes its statement is ignored.
     pub fn cancel_until_answered(&mut self) -> String {
         self.send();

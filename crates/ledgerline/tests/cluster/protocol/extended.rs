@@ -255,3 +255,17 @@ fn a_pipeline_that_fails_takes_back_the_index_at_its_head() {
         "[gone], (t), SELECT 1, idle"
     );
 }
+
+#[test]
+fn a_prepared_execute_has_the_columns_of_what_its_name_means_when_it_is_bound() {
+    let server = Server::shared();
+    let mut client = server.connect();
+    client.run("PREPARE q AS SELECT 1.5::float8 AS a");
+    client.parse("kept", "EXECUTE q").sync().replies();
+    client.run("DEALLOCATE q; PREPARE q AS SELECT 42::bigint AS b, 7 AS c");
+    client.bind("", "kept", &[]).describe_portal("");
+    assert_eq!(
+        client.execute("", 0).sync().outcomes(),
+        "[b c], (42 7), SELECT 1, idle"
+    );
+}

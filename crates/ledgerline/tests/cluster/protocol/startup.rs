@@ -85,3 +85,10 @@ fn a_malformed_body_in_a_sound_frame_is_only_an_error() {
     );
     client.run("SELECT 1");
 }
+
+/// libpq reports a cancel as failed if its connection is cut without TLS's `close_notify`.
+#[test]
+fn a_cancel_over_tls_is_answered_by_an_orderly_close() {
+    let server = Server::shared();
+    server.connect().cancel_over_tls().unwrap();
+}

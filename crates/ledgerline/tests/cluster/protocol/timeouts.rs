@@ -99,3 +99,21 @@ fn a_timeout_is_heeded_however_much_each_row_costs() {
     client.run("RESET statement_timeout");
     client.run("DROP TABLE costly");
 }
+
+#[test]
+fn a_client_is_not_idle_from_the_first_message_of_a_pipeline_until_its_sync() {
+    let server = Server::shared();
+    let mut client = server.connect();
+    let pause = || std::thread::sleep(std::time::Duration::from_millis(600));
+    // One write, so that the pipeline has begun before the timeout can start.
+    client.simple("BEGIN; SET idle_in_transaction_session_timeout = 200");
+    assert_eq!(
+        client.statement("SELECT 1").replies(),
+        "BEGIN, SET, in block"
+    );
+    pause();
+    assert_eq!(client.flush().reply(), "parsed");
+    pause();
+    assert_eq!(client.sync().outcomes(), "(1), SELECT 1, in block");
+    assert_eq!(client.reply(), "FATAL 25P03");
+}

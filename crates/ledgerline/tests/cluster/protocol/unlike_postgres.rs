@@ -233,3 +233,17 @@ fn a_statement_whose_types_change_between_its_bind_and_its_run_gets_40001() {
     owner.run("ALTER TABLE retyped ALTER at TYPE timestamp");
     assert_eq!(client.execute("", 0).sync().outcomes(), "ERROR 40001, idle");
 }
+
+#[test]
+fn an_execute_whose_name_is_given_other_columns_after_its_bind_is_refused() {
+    let server = Server::shared();
+    let mut client = server.connect();
+    client.run("BEGIN; PREPARE q AS SELECT 1.5::float8 AS a");
+    client.parse("kept", "EXECUTE q").bind("early", "kept", &[]);
+    client.sync().replies();
+    client.run("DEALLOCATE q; PREPARE q AS SELECT 42::bigint AS a");
+    assert_eq!(
+        client.execute("early", 0).sync().outcomes(),
+        "ERROR 0A000, failed"
+    );
+}

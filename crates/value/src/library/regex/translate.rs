@@ -3,12 +3,14 @@
 //! Every literal is written as an escape, so nothing means there what it did not mean here. Under
 //! the C collation only ASCII has cases and classes.
 
+use std::collections::BTreeSet;
 use std::fmt::Write;
 use std::iter::Peekable;
 use std::mem;
 use std::str::Chars;
 
 use super::flags::Flags;
+use super::tree::Count;
 use crate::library::Answer;
 use crate::wire::is_space;
 use crate::{SqlError, SqlState};
@@ -85,6 +87,9 @@ pub(super) fn translate(mut pattern: &str, mut flags: Flags) -> Answer<Translati
     if let Some(rest) = pattern.strip_prefix("***=").filter(|_| !flags.is_literal) {
         (pattern, flags.is_literal) = (rest, true);
     }
+    if let Some(rest) = pattern.strip_prefix("***:").filter(|_| !flags.is_literal) {
+        pattern = rest;
+    }
     let options = pattern
         .strip_prefix("(?")
         .filter(|rest| !flags.is_literal && rest.starts_with(char::is_alphabetic));
@@ -105,6 +110,8 @@ pub(super) fn translate(mut pattern: &str, mut flags: Flags) -> Answer<Translati
         groups: 0,
         open_groups: Vec::new(),
         rivals: Vec::new(),
+        may_be_empty: Vec::new(),
+        doubtful: BTreeSet::new(),
         is_in_lookaround: false,
         output: Translation::default(),
     };
@@ -129,16 +136,29 @@ struct Translator<'a> {
     open_groups: Vec<u32>,
     /// The groups in the earlier branches of each alternation that is being read.
     rivals: Vec<u32>,
+    /// The groups that can match the empty string.
+    may_be_empty: Vec<u32>,
+    /// The groups inside a part that has ended. PostgreSQL divides the text of such a part in one
+    /// way only, and so misses a match in which a later reference needs another.
+    doubtful: BTreeSet<u32>,
     /// There, parentheses do not capture, and nothing may be referred to.
     is_in_lookaround: bool,
     output: Translation,
 }
 
-#[derive(PartialEq, Eq)]
 enum Piece {
-    Atom,
+    Atom(Traits),
+    Parentheses(Traits),
     /// It matches no text, and cannot be repeated.
     Constraint,
+}
+
+/// What decides whether a back reference to a part, or in it, means what it does to PostgreSQL.
+#[derive(Clone, Copy, Default)]
+struct Traits {
+    may_be_empty: bool,
+    has_constraint: bool,
+    has_reference: bool,
 }
 
 /// What a backslash and what follows it stand for, inside brackets or out.
@@ -170,11 +190,12 @@ impl Translator<'_> {
     }
 
     /// Reads up to a closing parenthesis, or the end.
-    fn alternatives(&mut self, depth: usize) -> Answer<()> {
+    fn alternatives(&mut self, depth: usize) -> Answer<Traits> {
         if depth > Self::MAX_DEPTH {
             return Err(invalid("regular expression is too complex"));
         }
         let (mut passed, outer_rivals) = (self.groups, self.rivals.len());
+        let (mut whole, mut branch_may_be_empty) = (Traits::default(), true);
         loop {
             self.skip_blanks();
             if self.takes_bound() {
@@ -184,22 +205,59 @@ impl Translator<'_> {
                 None => break,
                 Some('|') => {
                     self.emit("|");
+                    whole.may_be_empty |= mem::replace(&mut branch_may_be_empty, true);
                     (self.rivals).extend(mem::replace(&mut passed, self.groups) + 1..=self.groups);
                 }
                 Some(first) => {
-                    if self.atom(first, depth)? == Piece::Atom {
-                        self.skip_blanks();
-                        self.quantifier()?;
-                    }
+                    let piece = self.piece(first, depth)?;
+                    branch_may_be_empty &= piece.may_be_empty;
+                    whole.has_constraint |= piece.has_constraint;
+                    whole.has_reference |= piece.has_reference;
                 }
             }
         }
         self.rivals.truncate(outer_rivals);
-        Ok(())
+        whole.may_be_empty |= branch_may_be_empty;
+        Ok(whole)
     }
 
+    /// Reads an atom, and its quantifier if it has one.
+    fn piece(&mut self, first: char, depth: usize) -> Answer<Traits> {
+        let first_group = self.groups + 1;
+        let (mut traits, is_enclosed) = match self.atom(first, depth)? {
+            Piece::Atom(traits) => (traits, false),
+            Piece::Parentheses(traits) => (traits, true),
+            Piece::Constraint => {
+                return Ok(Traits {
+                    may_be_empty: true,
+                    has_constraint: true,
+                    has_reference: false,
+                });
+            }
+        };
+        self.skip_blanks();
+        let Some(Count { least, most }) = self.quantifier()? else {
+            return Ok(traits);
+        };
+        // PostgreSQL has rules of its own for a round that matches nothing.
+        if traits.has_reference && (most == Some(0) || is_enclosed && traits.may_be_empty) {
+            let feature = "a back reference in a repetition that may match nothing";
+            return Err(SqlError::unsupported(feature));
+        }
+        if traits.may_be_empty || most != Some(1) {
+            self.doubtful.extend(first_group..=self.groups);
+        }
+        traits.may_be_empty |= least == 0;
+        Ok(traits)
+    }
+
+    /// Also passes over each `(?#...)`.
     fn skip_blanks(&mut self) {
         skip_blanks(&mut self.rest, self.flags);
+        while self.takes_all("(?#") {
+            self.rest.find(|it| *it == ')');
+            skip_blanks(&mut self.rest, self.flags);
+        }
     }
 
     fn takes_all(&mut self, wanted: &str) -> bool {
@@ -246,11 +304,11 @@ impl Translator<'_> {
                 Escape::Character(character) => self.literal(character),
                 Escape::Class(class) => self.emit(&format!("[{class}]")),
                 Escape::Constraint(constraint) => return Ok(self.constraint(constraint)),
-                Escape::BackReference(to) => self.back_reference(to)?,
+                Escape::BackReference(to) => return self.back_reference(to),
             },
             _ => self.literal(first),
         }
-        Ok(Piece::Atom)
+        Ok(Piece::Atom(Traits::default()))
     }
 
     fn constraint(&mut self, constraint: &str) -> Piece {
@@ -258,7 +316,7 @@ impl Translator<'_> {
         Piece::Constraint
     }
 
-    fn back_reference(&mut self, to: u32) -> Answer<()> {
+    fn back_reference(&mut self, to: u32) -> Answer<Piece> {
         if to > self.groups || self.open_groups.contains(&to) || self.is_in_lookaround {
             return Err(invalid("invalid backreference number"));
         }
@@ -267,11 +325,20 @@ impl Translator<'_> {
             let feature = "a back reference to a group in another alternative";
             return Err(SqlError::unsupported(feature));
         }
+        if self.doubtful.contains(&to) {
+            let feature = "a back reference to a group that is repeated, is inside other \
+                           parentheses, or may match just a constraint";
+            return Err(SqlError::unsupported(feature));
+        }
         let ignores_case = self.flags.ignores_case;
         let groups = [Group::Demand(to), Group::BackReference { to, ignores_case }];
         self.output.groups.extend(groups);
         self.emit(r"()((?-u:\xff))");
-        Ok(())
+        Ok(Piece::Atom(Traits {
+            may_be_empty: self.may_be_empty.contains(&to),
+            has_constraint: false,
+            has_reference: true,
+        }))
     }
 
     fn group(&mut self, depth: usize) -> Answer<Piece> {
@@ -283,13 +350,19 @@ impl Translator<'_> {
         match opening.as_str() {
             "(" if !self.is_in_lookaround => {
                 self.groups += 1;
-                self.output.groups.push(Group::Numbered(self.groups));
-                self.open_groups.push(self.groups);
-                self.enclosed("(", depth)?;
+                let number = self.groups;
+                self.output.groups.push(Group::Numbered(number));
+                self.open_groups.push(number);
+                let traits = self.enclosed("(", depth)?;
                 self.open_groups.pop();
-                Ok(Piece::Atom)
+                if traits.may_be_empty {
+                    self.may_be_empty.push(number);
+                    self.doubtful
+                        .extend(traits.has_constraint.then_some(number));
+                }
+                Ok(Piece::Parentheses(traits))
             }
-            "(" | "(?:" => self.enclosed("(?:", depth).map(|()| Piece::Atom),
+            "(" | "(?:" => self.enclosed("(?:", depth).map(Piece::Parentheses),
             "(?=" | "(?!" | "(?<=" | "(?<!" => {
                 self.lookaround(&opening, depth).map(|()| Piece::Constraint)
             }
@@ -297,14 +370,16 @@ impl Translator<'_> {
         }
     }
 
-    fn enclosed(&mut self, opening: &str, depth: usize) -> Answer<()> {
+    fn enclosed(&mut self, opening: &str, depth: usize) -> Answer<Traits> {
         self.emit(opening);
-        self.alternatives(depth + 1)?;
+        let first_group = self.groups + 1;
+        let traits = self.alternatives(depth + 1)?;
+        self.doubtful.extend(first_group..=self.groups);
         if !self.takes(')') {
             return Err(invalid("parentheses () not balanced"));
         }
         self.emit(")");
-        Ok(())
+        Ok(traits)
     }
 
     fn lookaround(&mut self, opening: &str, depth: usize) -> Answer<()> {
@@ -326,10 +401,10 @@ impl Translator<'_> {
         Ok(())
     }
 
-    fn quantifier(&mut self) -> Answer<()> {
+    fn quantifier(&mut self) -> Answer<Option<Count>> {
         let bound = self.takes_bound().then_some('{');
-        match bound.or_else(|| self.rest.next_if(|it| matches!(it, '*' | '+' | '?'))) {
-            None => return Ok(()),
+        let count = match bound.or_else(|| self.rest.next_if(|it| matches!(it, '*' | '+' | '?'))) {
+            None => return Ok(None),
             Some('{') => {
                 let least = self.count().unwrap_or(0);
                 let is_exact = !self.takes(',');
@@ -346,18 +421,25 @@ impl Translator<'_> {
                     Some(most) => format!("{{{least},{most}}}"),
                     None => format!("{{{least},}}"),
                 });
+                Count { least, most }
             }
-            Some(symbol) => self.output.pattern.push(symbol),
-        }
+            Some(symbol) => {
+                self.output.pattern.push(symbol);
+                Count {
+                    least: u32::from(symbol == '+'),
+                    most: (symbol == '?').then_some(1),
+                }
+            }
+        };
         let is_lazy = self.takes('?');
         self.emit(if is_lazy { "?" } else { "" });
-        Ok(())
+        Ok(Some(count))
     }
 
     /// A number in a bound, with any blanks around its digits.
     fn count(&mut self) -> Option<u32> {
         let digits = std::iter::from_fn(|| {
-            self.skip_blanks();
+            skip_blanks(&mut self.rest, self.flags);
             self.rest.next_if(char::is_ascii_digit)
         });
         let add = |count: Option<u32>, digit: char| {
@@ -385,6 +467,11 @@ impl Translator<'_> {
         u32::from_str_radix(&digits.take(most_digits).collect::<String>(), radix).ok()
     }
 
+    fn code_point(&mut self, digits: usize) -> Option<u32> {
+        let there = (self.rest.clone().take(digits)).filter(char::is_ascii_hexdigit);
+        (there.count() == digits).then(|| self.number(16, digits))?
+    }
+
     fn escape(&mut self) -> Answer<Escape> {
         let bad = || invalid("invalid escape \\ sequence");
         let coded = |code: Option<u32>| {
@@ -409,8 +496,9 @@ impl Translator<'_> {
             'M' => Escape::Constraint(WORD_END),
             'y' => Escape::Constraint(r"(?-u:\b)"),
             'Y' => Escape::Constraint(r"(?-u:\B)"),
-            'x' | 'U' => coded(self.number(16, 8))?,
-            'u' => coded(self.number(16, 4))?,
+            'x' => coded(self.number(16, 255))?,
+            'u' => coded(self.code_point(4))?,
+            'U' => coded(self.code_point(8))?,
             'c' => coded(self.rest.next().map(|it| u32::from(it) & 0x1f))?,
             _ if letter.is_ascii_alphanumeric() => {
                 let mut controls = "abBefnrtv"

@@ -9,11 +9,13 @@ use crate::{Bound, TimeLiterals};
 use schema::Column;
 use syntax::ast::{Expression, Literal, TypeName};
 
-/// Reads a literal that is to be an interval, whose fields say what a bare number counts.
+/// Reads a literal that is to be an interval, whose fields say what a bare number counts, and what is kept.
 pub fn read_by_fields(typed: Typed, to: Type, modifier: Option<Modifier>) -> Bound<Typed> {
     Ok(match (typed.ty, &typed.expr, to, modifier) {
         (None, Expr::Constant(Value::Text(text)), Type::Interval, Some(fields)) => {
-            Typed::new(Expr::Constant(fields.parse_interval(text)?.into()), to)
+            let whole = Expr::Constant(fields.parse_interval(text)?.into());
+            let kept = fit(whole, to, modifier).evaluate_alone(&[])?;
+            Typed::new(Expr::Constant(kept), to)
         }
         _ => typed,
     })

@@ -85,6 +85,12 @@ impl Scope<'_> {
         Ok(Some((0..width).map(|it| field_of(value, it)).collect()))
     }
 
+    /// Whether it is the whole row of a table or a view.
+    pub fn is_whole_row(&self, column: &ResultColumn) -> bool {
+        let value = column.typed(Expr::Constant(Value::Null));
+        kind_of(&value, &self.records).is_some_and(|it| it.row_type.is_some())
+    }
+
     /// What `pg_typeof` gives, if that is no [`Type`]: a relation's row type, or `unknown`.
     pub fn rare_type_of(&self, value: &Typed) -> Bound<Option<Typed>> {
         let label = match kind_of(value, &self.records).and_then(|it| it.row_type) {

@@ -90,6 +90,16 @@ impl Editor<'_> {
         Ok((immutable(value, "index expression")?, ty))
     }
 
+    /// What a key, as it was written, adds to the name of its index.
+    pub fn written_key_name(&self, value: &Expression) -> Bound<String> {
+        self.stored("index expressions", None, |scope| {
+            Ok(match scope.default_name(value) {
+                "?column?" => "expr".to_owned(),
+                name => name.to_owned(),
+            })
+        })
+    }
+
     pub fn predicate(&self, condition: &Expression, table: &Table) -> Bound<Expr> {
         let predicate = self.stored("index predicates", Some(table), |it| {
             it.condition("WHERE", condition)

@@ -131,11 +131,11 @@ pub fn check_types(child: &Table, parent: &Table, key: &ForeignKey) -> Bound<()>
     for (&own, &other) in key.columns.iter().zip(&key.parent_columns) {
         let (own, other) = (&child.columns[own], &parent.columns[other]);
         let (from, to) = (own.ty, other.ty);
-        // A varchar has the operators of a text. A cast to an array of names would cut its elements.
+        // A varchar has the operators of a text. Arrays compare only with their own type.
         let compared = if to == Type::Varchar { Type::Text } else { to };
-        let cuts = from != to && to.element() == Some(Type::Name);
+        let are_unlike_arrays = from != to && matches!(to, Type::Array(_));
         let converts = (from.is_integer() && to.is_integer())
-            || (coercion(from, compared) == Some(Coercion::Implicit) && !cuts);
+            || (coercion(from, compared) == Some(Coercion::Implicit) && !are_unlike_arrays);
         if converts && Expr::Column(0).cast(from, to).is_pure() {
             continue;
         }

@@ -50,7 +50,11 @@ impl Editor<'_> {
             ));
         }
         options::set(Kind::Index, &mut index.options, &create.options)?;
-        let attached = self.attach_index(table.oid, index, create.name.as_deref());
+        let key_names = (create.keys.iter()).map(|key| self.written_key_name(&key.value));
+        let key_names = key_names.collect::<Bound<_>>()?;
+        let name =
+            (create.name.clone()).unwrap_or_else(|| self.name_by_keys(&table, &index, key_names));
+        let attached = self.attach_index(table.oid, index, Some(&name));
         if self.excuse(create.if_not_exists, attached)?.is_none()
             && let Some(name) = &create.name
             && let Some(Relation::Index(of, found)) = self.before().relation_in(table.schema, name)
@@ -63,16 +67,23 @@ impl Editor<'_> {
         Ok(())
     }
 
-    pub fn attach_index(&mut self, oid: Oid, mut index: Index, name: Option<&str>) -> Bound<()> {
-        let table = self.table(oid);
-        let keys = index.keys.iter().map(|key| key_name(&key.value, &table));
+    fn name_by_keys(&self, table: &Table, index: &Index, keys: Vec<String>) -> String {
         let included = index
             .included
             .iter()
             .map(|&it| table.columns[it].name.clone());
-        let parts = told_apart(keys.chain(included));
+        let parts = told_apart(keys.into_iter().chain(included));
         let parts: Vec<_> = parts.iter().map(String::as_str).collect();
-        index.name = name.map_or_else(|| self.relation_name(&table, &parts, "idx"), str::to_owned);
+        self.relation_name(table, &parts, "idx")
+    }
+
+    pub fn attach_index(&mut self, oid: Oid, mut index: Index, name: Option<&str>) -> Bound<()> {
+        let table = self.table(oid);
+        let keys = index.keys.iter().map(|key| key_name(&key.value, &table));
+        index.name = match name {
+            Some(name) => name.to_owned(),
+            None => self.name_by_keys(&table, &index, keys.collect()),
+        };
         self.check_relation_name(table.schema, &index.name)?;
         self.change_table(oid, |_, table| {
             // The next step of a build must be able to tell who knows of it.
@@ -165,7 +176,7 @@ pub fn check_key_count(index: &Index) -> Bound<()> {
     Ok(())
 }
 
-/// What a key adds to the name of its index.
+/// What a key that is copied from another table adds to the name of its index.
 fn key_name(value: &Expr, table: &Table) -> String {
     let Expr::Apply(operation, operands) = value else {
         return match value {

@@ -230,7 +230,10 @@ impl Scope<'_> {
             if table.primary_index.is_none() || !table.key.iter().all(in_every_set) {
                 continue;
             }
-            for column in (0..table.columns.len()).map(column) {
+            let items = self.level().items.iter();
+            let own = items.filter(|it| it.name.as_ref() == Some(&placed.name));
+            let oids = own.filter_map(|it| Some(it.hidden_column("tableoid")?.value));
+            for column in (0..table.columns.len()).map(column).chain(oids) {
                 if (readers.iter()).any(|it| contains(it, &|part| *part == column))
                     && !groups.keys.contains(&column)
                 {
@@ -253,6 +256,8 @@ impl Scope<'_> {
             if let Some(column) = &layout.calls[index] {
                 expr.clone_from(column);
             }
+        } else if self.is_table_oid(expr) {
+            return Err(self.ungrouped(expr));
         } else if let Expr::Apply(_, operands) = expr {
             for operand in operands {
                 self.regroup(operand, layout)?;
@@ -261,6 +266,13 @@ impl Scope<'_> {
             return Err(self.ungrouped(expr));
         }
         Ok(())
+    }
+
+    fn is_table_oid(&self, expr: &Expr) -> bool {
+        // The system's own relations have no keys here, by which PostgreSQL might allow it.
+        let tables = self.level().items.iter().filter(|it| it.row_type.is_some());
+        let mut oids = tables.filter_map(|it| it.hidden_column("tableoid"));
+        matches!(expr, Expr::Apply(Operation::Coalesce, _)) && oids.any(|it| it.value == *expr)
     }
 
     /// A grouping set may put a null in place of a key that is a constant. That is no reason to do
@@ -281,7 +293,12 @@ impl Scope<'_> {
 
     fn ungrouped(&self, column: &Expr) -> SqlError {
         let name = self.level().items.iter().find_map(|item| {
-            let found = item.columns.iter().find(|it| it.value == *column)?;
+            let oid = item.hidden_column("tableoid");
+            let found = item
+                .columns
+                .iter()
+                .chain(&oid)
+                .find(|it| it.value == *column)?;
             Some(format!(
                 "{}.{}",
                 item.name.as_ref()?,

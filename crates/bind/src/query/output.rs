@@ -103,7 +103,7 @@ impl Scope<'_> {
     }
 
     /// Of an expression that has been bound.
-    pub(super) fn default_name<'n>(&'n self, expression: &'n Expression) -> &'n str {
+    pub fn default_name<'n>(&'n self, expression: &'n Expression) -> &'n str {
         self.own_name(expression)
             .unwrap_or_else(|| match expression {
                 Expression::Cast(_, to) => &to.name,

@@ -39,6 +39,10 @@ pub fn view_query(query: &ast::Query, names: &Namespace) -> Bound<ViewQuery> {
     let mut scope = Scope::new(names, &mut inputs);
     scope.views = Views::Defining(Vec::new());
     let columns = scope.query_here(query)?.columns;
+    if columns.iter().any(|it| scope.is_whole_row(it)) {
+        let error = SqlError::unsupported("a column whose type is a table's or a view's row");
+        return Err(error.with_hint("Select its columns, or use to_jsonb."));
+    }
     let mentions = scope.mentions.take().into_iter().collect();
     let base = only_source(query).filter(|_| scope.level().keeps_rows);
     let wording = scope.wording;

@@ -224,6 +224,12 @@ impl Session {
 
     /// Sets a variable to `text`, or back to the value with which the session started.
     fn set(&self, name: &str, text: Option<&str>, scope: SetScope) -> Result<(), SqlError> {
+        let is_deferrable = text.is_some() && name.eq_ignore_ascii_case(DEFERRABLE.name);
+        if is_deferrable && self.state.savepoints.len() > 0 {
+            let message =
+                "SET TRANSACTION [NOT] DEFERRABLE cannot be called within a subtransaction";
+            return Err(SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
+        }
         let moment = match self.transaction.is_some() || self.state.savepoints.len() > 0 {
             true => Moment::AfterQuery,
             false => Moment::BeforeQuery,

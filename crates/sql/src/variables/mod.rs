@@ -352,6 +352,10 @@ impl Variables {
             return self.set_isolation(rule::isolation(&text), moment);
         }
         if name == DEFERRABLE.name {
+            if !is_reset && moment == Moment::AfterQuery && *text != *self.get(&DEFERRABLE) {
+                let message = "SET TRANSACTION [NOT] DEFERRABLE must be called before any query";
+                return Err(SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
+            }
             (self.is_deferrable).set((!is_reset).then(|| text == on_or_off(true)));
             return Ok(());
         }

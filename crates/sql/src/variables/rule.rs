@@ -12,7 +12,8 @@ use super::table::Variable;
 pub enum Rule {
     /// None: it states a fact.
     Fact,
-    Text,
+    /// Text that is cut to the length of a name, with `?` for each byte that is not printable ASCII.
+    Label,
     Boolean,
     /// A boolean, of which only the default can be honoured.
     Fixed,
@@ -97,7 +98,7 @@ impl Variable {
                 let message = format!("parameter \"{name}\" cannot be changed");
                 return Err(SqlError::new(SqlState::CANT_CHANGE_RUNTIME_PARAM, message));
             }
-            Rule::Text => text,
+            Rule::Label => &label(text),
             Rule::Boolean => boolean()?,
             Rule::Fixed if boolean()? == self.default => self.default,
             Rule::Fixed | Rule::User => return Err(unsupported()),
@@ -138,6 +139,16 @@ pub fn access(read_only: &str) -> Access {
         "on" => Access::ReadOnly,
         _ => Access::ReadWrite,
     }
+}
+
+fn label(text: &str) -> String {
+    const MAX_BYTES: usize = 63;
+    let shown = |byte| match byte {
+        b' '..=b'~' => char::from(byte),
+        _ => '?',
+    };
+    let kept = &text[..text.floor_char_boundary(MAX_BYTES)];
+    kept.bytes().map(shown).collect()
 }
 
 fn encoding(name: &str) -> Option<&'static str> {
@@ -181,19 +192,38 @@ fn weight(text: &str) -> Option<f64> {
     (number.is_finite() && number.is_sign_positive()).then_some(number)
 }
 
+/// Splits off a number as C reads it: `010` is octal and `0x10` hexadecimal, unless a fraction follows.
+fn leading_number(text: &str) -> Option<(f64, &str)> {
+    let unsigned = text.strip_prefix('+').unwrap_or(text);
+    let (digits, radix) = match unsigned.as_bytes() {
+        [b'0', b'x' | b'X', ..] => (&unsigned[2..], 16),
+        [b'0', ..] => (unsigned, 8),
+        _ => (unsigned, 10),
+    };
+    let rest = digits.trim_start_matches(|c: char| c.is_digit(radix));
+    if rest.starts_with(['.', 'e', 'E']) {
+        let number = text.trim_end_matches(|c: char| !c.is_ascii_digit() && c != '.');
+        return Some((weight(number)?, &text[number.len()..]));
+    }
+    let number = u64::from_str_radix(&digits[..digits.len() - rest.len()], radix).ok()?;
+    Some((number as f64, rest))
+}
+
 /// Reads a number of one of `units`, and rounds it to the least, which need not be written.
 fn amount(text: &str, units: Units) -> Option<u32> {
-    let number = text.trim_end_matches(|c: char| !c.is_ascii_digit());
-    let scale = match text[number.len()..].trim() {
-        "" => 1,
-        unit => {
-            (units
-                .iter()
-                .find(|(name, _)| name.eq_ignore_ascii_case(unit)))?
-            .1
+    let (number, unit) = leading_number(text.trim_ascii())?;
+    let amount = match (unit.trim_ascii(), units.last()) {
+        ("", _) => number,
+        ("us", Some(("ms", _))) => number / 1000.0,
+        ("B", Some(("kB", _))) => number / 1024.0,
+        (unit, _) => {
+            let place = (units.iter()).position(|(name, _)| name.eq_ignore_ascii_case(unit))?;
+            // A fraction of a unit is rounded to the next smaller one.
+            let step = units.get(place + 1).map_or(1.0, |it| f64::from(it.1));
+            (number * f64::from(units[place].1) / step).round_ties_even() * step
         }
     };
-    let amount = (weight(number)? * f64::from(scale)).round_ties_even();
+    let amount = amount.round_ties_even();
     (amount <= f64::from(i32::MAX)).then_some(amount as u32)
 }
 

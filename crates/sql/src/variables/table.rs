@@ -69,7 +69,7 @@ const LOCALES: Rule = Rule::Only(&["C", "POSIX"]);
 
 /// Those that a client is told of when it connects, and whenever they change.
 pub static REPORTED: &[Variable] = &[
-    variable("application_name", "", Rule::Text),
+    variable("application_name", "", Rule::Label),
     variable("client_encoding", "UTF8", Rule::Encoding),
     variable("DateStyle", "ISO, MDY", Rule::DateStyle),
     DEFAULT_READ_ONLY,

@@ -122,9 +122,22 @@ impl Mirror {
         let Some(ty) = self.type_of(oid) else {
             return Some(Pattern::pseudo_type_name(oid.0)?.to_owned());
         };
-        Some(match modifier {
-            None if ty.scalar() == Type::Bpchar => ty.to_string(),
-            _ => self.type_name(ty, modifier.and_then(|it| Modifier::from_number(it as i32))),
+        use Type::*;
+        Some(match (ty.scalar(), modifier) {
+            // These are too small to hold a length or a precision.
+            (Bpchar, None) | (Bpchar | Varchar, Some(0..=4)) | (Numeric, Some(0..4)) => {
+                ty.to_string()
+            }
+            (Bpchar | Varchar | Numeric | Time | Timestamp | TimestampTz | Interval, Some(it)) => {
+                self.type_name(ty, Modifier::from_number(it as i32))
+            }
+            (scalar, Some(number @ 0..))
+                if !scalar.is_integer() && !matches!(scalar, Boolean | Real | Double) =>
+            {
+                let brackets = if ty == scalar { "" } else { "[]" };
+                format!("{}({number}){brackets}", self.type_name(scalar, None))
+            }
+            _ => self.type_name(ty, None),
         })
     }
 

@@ -49,6 +49,14 @@ impl<'a> Document<'a> {
         }
     }
 
+    /// As a column of a record has it, where a string's escapes are written afresh.
+    pub fn to_field(self) -> Result<String, SqlError> {
+        Ok(match self {
+            Self::Json(text) if self.kind() == "string" => scan::parse(text)?.to_string(),
+            _ => self.to_value().to_string(),
+        })
+    }
+
     /// What `->>` makes of it: a string loses its quotes, and `null` becomes SQL's null.
     pub fn to_text(self) -> Result<Value, SqlError> {
         Ok(match self {

@@ -45,7 +45,7 @@ fn field(a: &Arguments<'_>) -> Answer {
 
 fn scalar(value: Document<'_>, is_document: bool) -> Answer {
     match is_document && value.kind() != "null" {
-        true => Ok(value.to_value().to_string().into()),
+        true => Ok(value.to_field()?.into()),
         false => value.to_text(),
     }
 }

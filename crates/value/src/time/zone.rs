@@ -136,7 +136,10 @@ impl Zone {
             .get(..8)
             .filter(|it| it.eq_ignore_ascii_case("interval"));
         let east = match quoted {
-            Some(_) => Offset::from_interval_text(setting[8..].trim().trim_matches('\'')),
+            Some(_) => {
+                let text = setting[8..].trim_ascii_start().strip_prefix('\'')?;
+                Some(Offset::from_interval_text(text.strip_suffix('\'')?)?)
+            }
             None => (setting.parse::<f64>().ok())
                 .filter(|hours| hours.abs() < 168.0)
                 .map(|hours| Offset((hours * 3600.0) as i64)),

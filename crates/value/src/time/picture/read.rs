@@ -30,6 +30,8 @@ struct Reading<'a> {
     numbers: Vec<(Code, i64)>,
     /// What `MS` has read, in microseconds. It adds to any other fraction of a second.
     millis: i64,
+    /// How many places the last of `FF1` to `FF6` had.
+    places: usize,
     is_west: bool,
 }
 
@@ -48,6 +50,7 @@ impl<'a> Reading<'a> {
             rest: text,
             numbers: Vec::new(),
             millis: 0,
+            places: 6,
             is_west: false,
         };
         let pieces = pieces(picture);
@@ -126,6 +129,11 @@ impl<'a> Reading<'a> {
             let code = field.spelling;
             let message = format!("conflicting values for \"{code}\" field in formatting string");
             return Err(malformed(message));
+        }
+        if let Code::Fraction(places) = code
+            && field.spelling.starts_with(['F', 'f'])
+        {
+            self.places = places;
         }
         if is_millis {
             self.millis = number;
@@ -245,6 +253,10 @@ impl<'a> Reading<'a> {
         if !parts.iter().all(|(part, end)| (0..*end).contains(part)) {
             return Err(self.overflow());
         }
+        if fraction % 10_i64.pow(6 - self.places as u32) != 0 {
+            let feature = "a picture with two fractions of a second that differ in precision";
+            return Err(SqlError::unsupported(feature));
+        }
         Ok(hour * HOUR + minute * MINUTE + second * SECOND + fraction)
     }
 
@@ -270,7 +282,8 @@ impl<'a> Reading<'a> {
         let signed = |number: i64| if is_before_christ { -number } else { number };
         let year = match (year, self.part(Code::Century).map(signed)) {
             (Some(year), Some(century)) if self.numbers.iter().any(is_short) => {
-                century.signum() * ((century.abs() - 1) * 100 + (year - 1).rem_euclid(100) + 1)
+                let of_century = if year % 100 == 0 { 100 } else { year % 100 };
+                century.signum() * ((century.abs() - 1) * 100 + of_century)
             }
             // A century starts with its earliest year.
             (None, Some(century @ ..0)) => century * 100,
@@ -302,7 +315,10 @@ impl<'a> Reading<'a> {
         }
         if is_iso {
             let named = self.part(WeekdayName).map(|day| (day + 5) % 7 + 1);
-            let weekday = self.part(IsoWeekday).or(named).unwrap_or(1);
+            // PostgreSQL takes any other number for Sunday, but -1 for none.
+            let numbered = self.get(IsoWeekday).filter(|day| *day != -1);
+            let numbered = numbered.map(|day| if (1..7).contains(&day) { day } else { 7 });
+            let weekday = numbered.or(named).unwrap_or(1);
             let day = self.part(IsoWeek).map(|week| first_day(week) + weekday - 1);
             if let Some(day) = day.or(self.part(IsoDayOfYear).filter(|_| julian.is_none())) {
                 return Ok(Civil::start_of_iso_year(year) + day - 1);

@@ -5,16 +5,19 @@ Status: open
 **How it showed.** Promise 45 allows only the differences that [compatibility.md](../../docs/compatibility.md) listed at `d6066e1`, and has whatever is missing refused with `0A000`. Comparing with PostgreSQL has found more since.
 They were added to that page, which mends none of them. `git diff d6066e1 -- docs/compatibility.md` shows them all, among the rewordings. They are of three kinds.
 
-- **Another error, or a needless one.** `(?#...)` in a regular expression; `GROUPING` of a volatile subquery; an `ON CONFLICT` whose `WHERE` is stricter than its index's; a write through a view that locks; a level that is set after
-  `SET CONSTRAINTS`; a strong `LOCK` in a read-only transaction; an error from a row beyond the `LIMIT`; a deadlock between a change of key and `FOR KEY SHARE`.
-- **No error where PostgreSQL gives one.** `0x10`; changing a table under one's own cursor.
-- **Another result.** A locking clause gives the rows that its own statement has changed, as they were; rows are shown in the zones that their statement set for each; `to_date` with a picture that is ambiguous;
-  the names of some unnamed indexes; the default of an `interval hour` whose type is widened.
+- **Another error, or a needless one.** `GROUPING` of a volatile subquery; an `ON CONFLICT` whose `WHERE` is stricter than its index's; a write through a view that locks; a level that is set after
+  `SET CONSTRAINTS`; a strong `LOCK` in a read-only transaction; an error from a row beyond the `LIMIT`; a deadlock between a change of key and `FOR KEY SHARE`;
+  a generated `timestamptz` that is computed from a `timestamp`; renaming a label that a `CHECK` spells as text; grouping a catalog by its `oid`; `'-0'` or a hexadecimal fraction for a timeout.
+- **No error where PostgreSQL gives one.** `0x10`; changing a table under one's own cursor; a timeout of `'1S'`; `NOT DEFERRABLE` after a query, where it changes nothing;
+  a constant in `USING` that does not fit, if the table is empty; `to_date` with a picture that gives one field twice; a catalog's ungrouped `tableoid`.
+- **Another result.** A locking clause gives the rows that its own statement has changed, as they were; rows are shown in the zones that their statement set for each; the names of some indexes that `LIKE` copies;
+  `format_type` of a missing type, or of a modifier that no time can have.
 
 **Cause.** Each has its own: a later grammar, another engine for regular expressions, no matching of subqueries or proving of conditions, and work that is done ahead or in batches.
 
-**What was tried.** The differences that gave a wrong answer to ordinary SQL are mended, and have [files of their own](README.md). These were not attempted: each is rare, and most give a clear error.
+**What was tried.** The differences that gave a wrong answer to ordinary SQL are mended, and have [files of their own](README.md). So are several rare ones, such as [back references](dx-back-references-that-postgresql-misses.md), [pictures](dx-rare-pictures.md) and [a widened interval's default](dx-default-of-a-widened-interval.md).
+Those above were not attempted: each is rare, and most give a clear error. To accept the generated column or the renamed label would store a value that depends on the session's zone, or a row that breaks its check.
 
-**Test.** `./dev known-bugs sql_gives` tries those of the first two kinds that one session can show at once.
+**Test.** `./dev known-bugs sql_gives` tries most of those that one session can show at once.
 
 **For users.** Read "Differs" in compatibility.md before moving an application, and run its tests against Ledgerline.

@@ -72,7 +72,7 @@ impl Report {
     }
 
     /// Whether it has an [unopened](ShardReport::unopened) copy of `shard`.
-    pub(crate) fn keeps_old_copy(&self, shard: ShardId) -> bool {
+    pub fn keeps_old_copy(&self, shard: ShardId) -> bool {
         self.replica(shard.into()).is_none() && self.shards.iter().any(|it| it.shard == shard)
     }
 

@@ -10,7 +10,9 @@ use base::{GroupId, NodeId};
 use placement::messages::Stand;
 use placement::{ClusterMap, NodeInfo, Role, Standing, Survey};
 
-use super::objection::{check_dismissal, check_drain, check_newcomer, check_replacement};
+use super::objection::{
+    check_dismissal, check_drain, check_newcomer, check_old_copies, check_replacement,
+};
 use super::{Admin, Objection, Spread};
 
 const PAUSE: Duration = Duration::from_millis(250);
@@ -78,6 +80,7 @@ impl Admin {
         show: impl FnMut(&Progress),
     ) -> Result<(), Objection> {
         let (survey, map, mut node) = self.find(name).await?;
+        check_old_copies(&survey, &map, &node)?;
         if node.role == Role::Coordinator {
             check_dismissal(&survey, &map, &node)?;
         } else if map.council().is_holder(node.id) {

@@ -103,6 +103,11 @@ pub enum Objection {
         why: String,
     },
     #[error(
+        "{0} keeps a copy of shard {1} from before that moved, and no other node serves it\n\
+         hint: `ledgerline status` says what the shard waits for"
+    )]
+    OldCopy(String, ShardId),
+    #[error(
         "{0} is evicted, and is removed as soon as another node has taken its place\n\
          hint: start one, under a new name and address"
     )]
@@ -113,6 +118,21 @@ pub enum Objection {
     CalledOff(String),
     #[error("the cluster changed meanwhile, and {0} was left as it is\nhint: try again")]
     Overtaken(String),
+}
+
+/// Checks that `node` keeps no old copy that may be a shard's last. A removed node cannot offer it.
+pub(super) fn check_old_copies(
+    survey: &Survey,
+    map: &ClusterMap,
+    node: &NodeInfo,
+) -> Result<(), Objection> {
+    let is_kept = |id: &ShardId| survey.of(node).is_some_and(|it| it.keeps_old_copy(*id));
+    let is_served = |id| survey.reports.values().any(|it| it.serves(id));
+    let mut kept = map.shards().iter().map(|it| it.id).filter(is_kept);
+    match kept.find(|id| !is_served(*id)) {
+        Some(shard) => Err(Objection::OldCopy(node.name.clone(), shard)),
+        None => Ok(()),
+    }
 }
 
 /// Checks that the data node `node` can be emptied, and that the cluster can do without it.

@@ -129,8 +129,14 @@ fn copies_of_a_shard_that_has_since_left_them_all_are_kept_and_it_goes_on_from_t
             assert!(holders.iter().all(|name| has_copy(cluster, name)));
             let why = status.shards[0].group.waiting.as_ref().unwrap();
             assert!(why.contains("`ledgerline node undrain"), "{why}");
+            let admin = cluster.admin();
+            let removal = admin.remove(holders[0], Spread::Keep, |_| {}).await;
+            assert!(
+                removal.is_err(),
+                "a node with one of the last copies was removed"
+            );
 
-            cluster.admin().undrain(holders[0]).await.unwrap();
+            admin.undrain(holders[0]).await.unwrap();
             recover(cluster).await;
             add_to_every_row(cluster).await;
             assert_eq!(count(cluster).await, [20, 40]);

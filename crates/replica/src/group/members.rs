@@ -154,20 +154,29 @@ impl Group {
             let is_leader = node == self.context.node;
             return Health {
                 has_copy: is_leader,
-                can_vote: is_leader,
+                can_vote: is_leader && self.has_synced_configuration(node),
             };
         };
         let takes_entries = follower.is_prompt()
             && follower.shipment.is_none()
             && follower.condition != Some(Condition::NeedsSnapshot);
         // A voter that is still asking is silent, but a learner is not.
-        let takes_part =
-            self.configuration.is_voter(node) || follower.condition == Some(Condition::Fit);
+        let takes_part = match self.configuration.is_voter(node) {
+            true => self.has_synced_configuration(node),
+            false => follower.condition == Some(Condition::Fit),
+        };
         Health {
             has_copy: takes_entries && follower.chase.is_keeping_up()
                 || base::planted!("swap-for-a-learner-with-no-copy"),
             can_vote: takes_entries && takes_part,
         }
+    }
+
+    /// A voter whose disk has hung still answers heartbeats, but syncs no announcement of a swap.
+    /// Those who committed that have all synced it, however slow they are.
+    fn has_synced_configuration(&self, voter: NodeId) -> bool {
+        let synced = self.log().configuration_at(self.progress(voter).matched);
+        synced.number == self.configuration.number
     }
 }
 

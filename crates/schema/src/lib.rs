@@ -41,9 +41,10 @@ pub use constraint::{Constraint, Deferral, ForeignKey, Match, ReferentialAction,
 pub use entry::Entry;
 pub use enumeration::{Enum, Label};
 pub use index::{Index, IndexKey, IndexMethod, IndexState, Uniqueness};
+pub use meaning::Meaning;
 pub use namespace::{Namespace, SearchPath};
 pub use object::{Object, Oid, Schema};
-pub use permit::{Actor, Need, Needs, Permit, Use};
+pub use permit::{Actor, Need, Needs, Permit, Terms, Use};
 pub use protection::Protection;
 pub use rights::{Extent, Rights, denied, denied_for};
 pub use role::{Membership, Role};

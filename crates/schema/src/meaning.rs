@@ -3,29 +3,75 @@
 //! PostgreSQL locks whatever a statement uses, so that it cannot change until the transaction ends.
 //! Here readers lock nothing, and this comparison stands in for those locks.
 
-use crate::{Acl, Catalog, Object, Oid, SearchPath, View};
+use std::rc::Rc;
+
+use base::TableId;
+
+use crate::{Acl, Catalog, Enum, Object, Oid, SearchPath, Version, View};
+
+/// All that the comparison needs of the earlier catalog, which can then be dropped.
+pub struct Meaning {
+    /// As [`Object::kind_word`] gives it.
+    pub kind: &'static str,
+    pub name: String,
+    schema_name: Option<String>,
+    hider: Option<Oid>,
+    substance: Substance,
+}
+
+enum Substance {
+    Table(Version),
+    View(Rc<View>),
+    Sequence(TableId),
+    Enum(Rc<Enum>),
+    Other,
+}
+
+impl Meaning {
+    /// Whether it keeps the object's whole definition.
+    pub fn is_whole(&self) -> bool {
+        matches!(self.substance, Substance::View(_) | Substance::Enum(_))
+    }
+}
 
 impl Catalog {
-    /// Whether the object `oid` is found by the same name as in `earlier`, and is the same to one
-    /// who reads it. That holds too if it is in neither, as a transaction's own new table is not.
-    pub fn keeps_meaning(&self, earlier: &Self, oid: Oid, path: &SearchPath) -> bool {
-        let (then, now) = match (earlier.object(oid), self.object(oid)) {
+    pub fn meaning_of(&self, oid: Oid, path: &SearchPath) -> Option<Meaning> {
+        let object = self.object(oid)?;
+        Some(Meaning {
+            kind: object.kind_word(),
+            name: object.name().to_owned(),
+            schema_name: self.schema_name_of(&object).map(str::to_owned),
+            hider: self.hider_of(&object, path),
+            substance: match object {
+                Object::Table(table) => Substance::Table(table.version),
+                Object::View(view) => Substance::View(view),
+                Object::Sequence(sequence) => Substance::Sequence(sequence.id),
+                Object::Enum(enumeration) => Substance::Enum(enumeration),
+                _ => Substance::Other,
+            },
+        })
+    }
+
+    /// Whether the object `oid` is found by the same name as `earlier`, and is the same to one
+    /// who reads it. That holds too if it is in neither catalog, as a transaction's own new table is not.
+    pub fn keeps_meaning(&self, earlier: Option<&Meaning>, oid: Oid, path: &SearchPath) -> bool {
+        let (then, now) = match (earlier, self.object(oid)) {
             (Some(then), Some(now)) => (then, now),
             (then, now) => return then.is_none() && now.is_none(),
         };
-        let is_alike = match (&then, &now) {
-            (Object::Table(then), Object::Table(now)) => now.oldest_reader <= then.version,
-            (Object::View(then), Object::View(now)) => now.is_like(then),
-            (Object::Sequence(then), Object::Sequence(now)) => now.id == then.id,
-            (Object::Enum(then), Object::Enum(now)) => {
+        let is_alike = match (&then.substance, &now) {
+            (Substance::Table(version), Object::Table(now)) => now.oldest_reader <= *version,
+            (Substance::View(then), Object::View(now)) => now.is_like(then),
+            (Substance::Sequence(id), Object::Sequence(now)) => now.id == *id,
+            (Substance::Enum(then), Object::Enum(now)) => {
                 then.labels.iter().all(|label| now.labels.contains(label))
             }
             _ => true,
         };
         is_alike
-            && now.name() == then.name()
-            && self.schema_name_of(&now) == earlier.schema_name_of(&then)
-            && self.hider_of(&now, path) == earlier.hider_of(&then, path)
+            && now.name() == then.name
+            && self.schema_name_of(&now) == then.schema_name.as_deref()
+            && self.hider_of(&now, path) == then.hider
     }
 
     fn schema_name_of(&self, object: &Object) -> Option<&str> {

@@ -126,6 +126,21 @@ impl Object {
         }
     }
 
+    /// The same for two only if they share their memory.
+    pub fn address(&self) -> usize {
+        match self {
+            Self::Database(it) => Rc::as_ptr(it).addr(),
+            Self::Role(it) => Rc::as_ptr(it).addr(),
+            Self::Setting(it) => Rc::as_ptr(it).addr(),
+            Self::DefaultAcl(it) => Rc::as_ptr(it).addr(),
+            Self::Schema(it) => Rc::as_ptr(it).addr(),
+            Self::Table(it) => Rc::as_ptr(it).addr(),
+            Self::View(it) => Rc::as_ptr(it).addr(),
+            Self::Sequence(it) => Rc::as_ptr(it).addr(),
+            Self::Enum(it) => Rc::as_ptr(it).addr(),
+        }
+    }
+
     /// The schema that it is in, if any.
     pub fn schema(&self) -> Option<Oid> {
         match self {

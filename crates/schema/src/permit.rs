@@ -4,7 +4,7 @@
 //! one that the statement was bound in. That is how a revocation reaches an open transaction.
 
 use std::collections::BTreeSet;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 
 use value::SqlError;
 
@@ -167,21 +167,27 @@ impl Needs {
 
 /// A statement's needs and its actor, with the verdict under the catalog that it was bound in.
 pub struct Permit {
+    terms: Rc<Terms>,
+    catalog: Rc<Catalog>,
+}
+
+/// What a transaction keeps of a permit until it commits. That does not keep the catalog alive.
+pub struct Terms {
     actor: Actor,
     needs: Needs,
-    catalog: Rc<Catalog>,
+    judged_by: Weak<Catalog>,
     verdict: Result<(), SqlError>,
 }
 
 impl Permit {
     pub fn new(actor: Actor, needs: Needs, catalog: Rc<Catalog>) -> Self {
-        let verdict = judge(actor, &needs, &catalog);
-        Self {
+        let terms = Rc::new(Terms {
+            verdict: judge(actor, &needs, &catalog),
+            judged_by: Rc::downgrade(&catalog),
             actor,
             needs,
-            catalog,
-            verdict,
-        }
+        });
+        Self { terms, catalog }
     }
 
     /// The catalog that the statement was bound in.
@@ -189,13 +195,27 @@ impl Permit {
         &self.catalog
     }
 
+    pub fn terms(&self) -> &Rc<Terms> {
+        &self.terms
+    }
+
+    pub fn needs(&self) -> &Needs {
+        self.terms.needs()
+    }
+
+    pub fn check(&self, catalog: &Rc<Catalog>) -> Result<(), SqlError> {
+        self.terms.check(catalog)
+    }
+}
+
+impl Terms {
     pub fn needs(&self) -> &Needs {
         &self.needs
     }
 
     /// Whether the statement may run under `catalog`. Under its own, this costs one comparison.
     pub fn check(&self, catalog: &Rc<Catalog>) -> Result<(), SqlError> {
-        match Rc::ptr_eq(catalog, &self.catalog) {
+        match Rc::as_ptr(catalog) == self.judged_by.as_ptr() {
             true => self.verdict.clone(),
             false => judge(self.actor, &self.needs, catalog),
         }

@@ -230,16 +230,22 @@ impl Failure {
 
     /// The same of an object of any kind.
     pub(crate) fn redefined(object: Option<&Object>) -> Self {
-        let object = match object {
-            None => return Self::concurrent_definition(None),
-            Some(Object::Table(table)) => return Self::concurrent_definition(Some(table)),
-            Some(object) => object,
+        match object {
+            Some(object) => Self::redefined_as(object.kind_word(), object.name()),
+            None => Self::concurrent_definition(None),
+        }
+    }
+
+    /// The same, of an object that was of this kind and name.
+    pub(crate) fn redefined_as(kind: &str, name: &str) -> Self {
+        let error = match kind {
+            "table" => conflict().with_table(name),
+            _ => conflict(),
         };
-        let (kind, name) = (object.kind_word(), object.name());
         let detail = format!(
             "The definition of {kind} \"{name}\" was changed after this transaction began."
         );
-        let (error, cause) = (conflict().with_detail(detail), Cause::Conflict);
+        let (error, cause) = (error.with_detail(detail), Cause::Conflict);
         Self { error, cause }
     }
 

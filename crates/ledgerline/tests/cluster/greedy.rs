@@ -4,6 +4,7 @@ use std::fs;
 use std::io::Write;
 
 use futures_util::future::join_all;
+use tokio_postgres::Client;
 
 use crate::contained::{
     COORDINATOR, MEMORY_MIB, assert_serves_a_bystander, assert_took_at_most, log_in, query,
@@ -104,6 +105,59 @@ async fn the_definitions_that_a_transaction_has_replaced_but_keeps_are_counted()
     assert_serves_a_bystander(&cluster).await;
     let migration = format!("ROLLBACK; BEGIN; {} COMMIT", round.repeat(10));
     client.batch_execute(&migration).await.unwrap();
+}
+
+/// All these versions of the broad tables would fill the coordinator.
+const VERSIONS: usize = 130;
+
+/// Makes some broad tables, and returns statements that make a new version of each.
+async fn make_broad(client: &Client) -> impl Fn(usize) -> String {
+    let columns = Vec::from_iter((0..1500).map(|it| format!("c{it} int"))).join(", ");
+    let tables = || (0..10).map(|it| format!("TABLE broad{it}"));
+    let create = String::from_iter(tables().map(|it| format!("CREATE {it} ({columns});")));
+    client.batch_execute(&create).await.unwrap();
+    move |round| {
+        let alter = |table| format!("ALTER {table} ALTER c0 SET DEFAULT {round};");
+        tables().map(alter).collect()
+    }
+}
+
+#[tokio::test]
+async fn an_open_transaction_keeps_no_catalog_for_what_it_has_read_or_written() {
+    let (cluster, client) = start_small().await;
+    let (alter, open) = (make_broad(&client).await, cluster.connect(0).await);
+    let begin = "BEGIN ISOLATION LEVEL READ COMMITTED";
+    open.batch_execute(begin).await.unwrap();
+    for round in 0..VERSIONS {
+        let change = format!("{} CREATE TABLE n{round} (k int)", alter(round));
+        client.batch_execute(&change).await.unwrap();
+        let uses = format!("SELECT * FROM n{round}; DELETE FROM n{round}");
+        open.batch_execute(&uses).await.unwrap();
+    }
+    assert_took_at_most(&cluster, COORDINATOR, MEMORY_MIB);
+    assert_serves_a_bystander(&cluster).await;
+    open.batch_execute("COMMIT").await.unwrap();
+}
+
+#[tokio::test]
+async fn cursors_are_charged_for_the_definitions_that_they_do_not_share() {
+    let (cluster, client) = start_small().await;
+    let alter = make_broad(&client).await;
+    let declare = |round| format!("DECLARE c{round} CURSOR FOR SELECT 1;");
+    let run = async |step: &dyn Fn(usize) -> String| {
+        let steps = String::from_iter((0..VERSIONS).map(step));
+        let script = format!("BEGIN; DECLARE outermost CURSOR FOR SELECT 1; {steps}");
+        let outcome = client.batch_execute(&script).await;
+        client.batch_execute("ROLLBACK").await.unwrap();
+        outcome
+    };
+    let error = run(&|it| alter(it) + &declare(it)).await.unwrap_err();
+    assert_eq!(state(&error), "53200");
+    assert_took_at_most(&cluster, COORDINATOR, MEMORY_MIB);
+    assert_serves_a_bystander(&cluster).await;
+    run(&declare).await.unwrap();
+    let closed = |it| format!("{} {} CLOSE c{it};", alter(it), declare(it));
+    run(&closed).await.unwrap();
 }
 
 #[tokio::test]

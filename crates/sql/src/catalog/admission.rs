@@ -8,7 +8,7 @@ use std::time::Duration;
 use base::{Timestamp, TxnId};
 use bind::definition::{Claim, Hold};
 use plan::Plan;
-use schema::{Catalog, Gate, Oid, Permit, SearchPath, Version};
+use schema::{Catalog, Gate, Oid, Permit, SearchPath, Terms, Version};
 use txn::{IfHeld, Isolation, Transaction, TxnError};
 
 use super::news::announce_holding;
@@ -117,8 +117,8 @@ impl Draft {
 
     /// Has the commit check that a statement which writes is still allowed.
     pub fn rely_on(&mut self, permit: &Rc<Permit>) {
-        if !self.permits.iter().any(|it| it.is_like(permit)) {
-            self.permits.push(permit.clone());
+        if !self.permits.iter().any(|it| it.is_like(permit.terms())) {
+            self.permits.push(permit.terms().clone());
         }
     }
 
@@ -175,7 +175,7 @@ impl Draft {
     }
 }
 
-pub(super) fn check_permits(permits: &[Rc<Permit>], catalog: &Rc<Catalog>) -> Result<(), Failure> {
+pub(super) fn check_permits(permits: &[Rc<Terms>], catalog: &Rc<Catalog>) -> Result<(), Failure> {
     if base::planted!("commit-after-a-revocation") {
         return Ok(());
     }

@@ -6,13 +6,13 @@ use std::rc::Rc;
 
 use bind::definition::{AccessChange, Claim, Hold};
 use imbl::{OrdMap, OrdSet, Vector};
-use schema::{Actor, Catalog, IndexKey, IndexState, Object, Oid, Permit, Sequence, Table, Version};
+use schema::{Actor, Catalog, IndexKey, IndexState, Object, Oid, Sequence, Table, Terms, Version};
 use smallvec::SmallVec;
 use txn::{CatalogEpoch, Isolation, Transaction};
 
 use super::gate::Leftover;
 use super::stored::Entry;
-use super::uses::Basis;
+use super::uses::Used;
 use super::warrant::Warrant;
 use super::weight::Gain;
 use super::{Catalogs, snapshot_epoch};
@@ -26,9 +26,11 @@ pub struct Draft {
     /// The sequences that it has drawn from, each as it was committed when it gave the numbers.
     pub(super) drawn: SmallVec<[Rc<Sequence>; 1]>,
     /// All that its statements have rested on.
-    pub(super) uses: OrdMap<Oid, Basis>,
+    pub(super) uses: OrdMap<Oid, Rc<Used>>,
+    /// The weight of the definitions that those keep whole.
+    pub(super) used_bytes: usize,
     /// Those of its statements that write or lock, since it last changed the catalog.
-    pub(super) permits: SmallVec<[Rc<Permit>; 4]>,
+    pub(super) permits: SmallVec<[Rc<Terms>; 4]>,
     /// Until it has, it can move to a later snapshot without anyone being the wiser.
     pub(super) has_read: bool,
     /// Most transactions have none.

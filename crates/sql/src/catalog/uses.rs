@@ -13,19 +13,37 @@ use std::rc::Rc;
 
 use bind::definition::{Claim, Hold};
 use plan::Plan;
-use schema::{Catalog, Oid, Relation, SearchPath};
+use schema::{Catalog, Meaning, Oid, Relation, SearchPath};
 use txn::Transaction;
 
 use super::Draft;
 use super::admission::admits;
 use crate::Failure;
 
-/// What gave an object its meaning, when a transaction first used it.
-#[derive(Clone)]
+/// What gives a statement's objects their meaning.
 pub struct Basis {
     /// That of the statement's snapshot, without the transaction's own changes.
     pub catalog: Rc<Catalog>,
     pub path: SearchPath,
+}
+
+/// What an object meant when a transaction first used it. At READ COMMITTED each may be of another
+/// catalog, so this keeps none.
+pub struct Used {
+    meaning: Option<Meaning>,
+    path: SearchPath,
+}
+
+impl Used {
+    fn check(&self, oid: Oid, later: &Catalog) -> Result<(), Failure> {
+        if later.keeps_meaning(self.meaning.as_ref(), oid, &self.path) {
+            return Ok(());
+        }
+        Err(match &self.meaning {
+            Some(then) => Failure::redefined_as(then.kind, &then.name),
+            None => Failure::redefined(later.object(oid).as_ref()),
+        })
+    }
 }
 
 impl Basis {
@@ -33,7 +51,7 @@ impl Basis {
     pub(super) fn check_plan(&self, plan: &Plan, later: &Catalog) -> Result<(), Failure> {
         plan.used
             .iter()
-            .try_for_each(|oid| self.check(*oid, later))?;
+            .try_for_each(|oid| self.use_of(*oid).check(*oid, later))?;
         let mut written = (plan.written.iter()).filter_map(|it| self.catalog.table(it.oid));
         match written.find(|it| !admits(later, it.oid, it.version)) {
             Some(table) => Err(Failure::concurrent_definition(Some(table))),
@@ -41,16 +59,11 @@ impl Basis {
         }
     }
 
-    fn check(&self, oid: Oid, later: &Catalog) -> Result<(), Failure> {
-        match later.keeps_meaning(&self.catalog, oid, &self.path) {
-            true => Ok(()),
-            false => Err(self.changed(oid, later)),
+    fn use_of(&self, oid: Oid) -> Used {
+        Used {
+            meaning: self.catalog.meaning_of(oid, &self.path),
+            path: self.path.clone(),
         }
-    }
-
-    fn changed(&self, oid: Oid, later: &Catalog) -> Failure {
-        let object = self.catalog.object(oid).or_else(|| later.object(oid));
-        Failure::redefined(object.as_ref())
     }
 }
 
@@ -95,7 +108,11 @@ impl Draft {
     pub(super) fn note_uses(&mut self, plan: &Plan, basis: &Basis) {
         for oid in &plan.used {
             if !self.uses.contains_key(oid) {
-                self.uses.insert(*oid, basis.clone());
+                let used = basis.use_of(*oid);
+                if used.meaning.as_ref().is_some_and(Meaning::is_whole) {
+                    self.used_bytes += basis.catalog.weight_of(*oid);
+                }
+                self.uses.insert(*oid, used.into());
             }
         }
     }
@@ -105,7 +122,7 @@ impl Draft {
         if base::planted!("commit-whatever-was-read") {
             return Ok(());
         }
-        (self.uses.iter()).try_for_each(|(oid, basis)| basis.check(*oid, committed))
+        (self.uses.iter()).try_for_each(|(oid, used)| used.check(*oid, committed))
     }
 
     /// Those of the relations that it has used, and of `more`, which another is changing.

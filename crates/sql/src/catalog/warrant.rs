@@ -9,7 +9,7 @@ use std::rc::Rc;
 
 use bind::definition::{Alteration, Claim};
 use imbl::OrdMap;
-use schema::{Actor, Catalog, Extent, Object, Oid, Permit, Role};
+use schema::{Actor, Catalog, Extent, Object, Oid, Role, Terms};
 
 use super::Draft;
 use super::admission::check_permits;
@@ -26,7 +26,7 @@ pub struct Warrant {
     roles: Rc<[Rc<Role>]>,
     /// Nor need it lock the database and the schemas that those objects are in, as they were then.
     places: Rc<[Object]>,
-    permits: Rc<[Rc<Permit>]>,
+    permits: Rc<[Rc<Terms>]>,
     /// The transaction's own changes at that moment.
     objects: OrdMap<Oid, Option<Object>>,
 }

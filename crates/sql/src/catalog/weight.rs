@@ -127,9 +127,23 @@ impl Gain {
 }
 
 impl Draft {
-    /// About how much memory its warrants take, in definitions that it has since replaced.
-    pub fn replaced_bytes(&self) -> usize {
-        (self.own.as_ref()).map_or(0, |own| own.gain.replaced_bytes)
+    /// About how much memory it keeps in the views and enums that it has used, and its warrants in
+    /// definitions that it has since replaced.
+    pub fn kept_bytes(&self) -> usize {
+        self.used_bytes + (self.own.as_ref()).map_or(0, |own| own.gain.replaced_bytes)
+    }
+
+    /// About how much memory `seen`, which its statements now see, does not share with `earlier`.
+    pub fn unshared_bytes(&self, seen: &Catalog, earlier: &Catalog) -> usize {
+        if std::ptr::eq(seen, earlier) {
+            return 0;
+        }
+        let own = self.own.as_ref().map(|own| &own.gain.weights);
+        let others = (seen.weights()).filter(|(oid, _)| own.is_none_or(|it| !it.contains_key(oid)));
+        let own = own.into_iter().flatten().map(|(oid, bytes)| (*oid, *bytes));
+        let address = |catalog: &Catalog, oid| catalog.object(oid).map(|it| it.address());
+        let differs = |(oid, _): &(Oid, usize)| address(seen, *oid) != address(earlier, *oid);
+        others.chain(own).filter(differs).map(|it| it.1).sum()
     }
 
     /// Fails if, on top of `committed`, it would take some role past its share.

@@ -5,10 +5,12 @@ use std::cell::Cell;
 use std::rc::{Rc, Weak};
 use std::sync::Arc;
 
+use schema::Catalog;
 use system::OpenCursor;
 use value::{SqlError, SqlState, Value};
 
 use super::{Block, Session};
+use crate::catalog::Draft;
 use crate::engine::Admitted;
 use crate::execute::{Held, Reading, SavepointNumber};
 use crate::interface::Nowhere;
@@ -28,8 +30,17 @@ pub struct Cursor {
     is_on_a_row: Cell<bool>,
     /// The last savepoint that had been set when it took locks for rows that it read ahead.
     locked_under: Cell<Option<SavepointNumber>>,
+    /// Absent if it was read whole.
+    definitions: Option<Definitions>,
     /// Keeps it in `pg_cursors`.
     _listing: Option<Rc<OpenCursor>>,
+}
+
+/// A cursor keeps the whole catalog that it was opened in, for any object that its rows may name.
+struct Definitions {
+    catalog: Weak<Catalog>,
+    /// What that does not share with the catalog of the cursor before, summed over all those before.
+    total_bytes: usize,
 }
 
 enum Rows {
@@ -42,6 +53,26 @@ enum Rows {
 pub struct Cursors(Vec<Weak<Cursor>>);
 
 impl Cursors {
+    /// About how much more memory their catalogs take than one alone would.
+    pub fn definition_bytes(&self) -> usize {
+        let open = self.0.iter().filter_map(Weak::upgrade);
+        let mut totals = open.filter_map(|it| Some(it.definitions.as_ref()?.total_bytes));
+        let first = totals.next().unwrap_or(0);
+        totals.next_back().map_or(0, |last| last - first)
+    }
+
+    /// Those of a cursor that is being opened in `catalog`.
+    fn next_definitions(&self, catalog: &Rc<Catalog>, draft: &Draft) -> Definitions {
+        let open = || self.0.iter().rev().filter_map(Weak::upgrade);
+        let before = open().find_map(|it| Some(it.definitions.as_ref()?.total_bytes));
+        let earlier = open().find_map(|it| it.definitions.as_ref()?.catalog.upgrade());
+        let bytes = earlier.map_or(0, |it| draft.unshared_bytes(catalog, &it));
+        Definitions {
+            catalog: Rc::downgrade(catalog),
+            total_bytes: before.unwrap_or(0) + bytes,
+        }
+    }
+
     pub fn close_all(&mut self) {
         for cursor in self.0.drain(..).filter_map(|cursor| cursor.upgrade()) {
             cursor.rows.take();
@@ -170,7 +201,11 @@ impl Session {
             ),
             false => Rows::Streaming(Box::new(reading)),
         };
+        let definitions = matches!(rows, Rows::Streaming(_)).then(|| {
+            (self.cursors).next_definitions(&plan.0.annex.catalog, &self.caller.draft.borrow())
+        });
         let cursor = Rc::new(Cursor {
+            definitions,
             columns,
             rows: Some(rows).into(),
             has_outlasted_transaction: Cell::default(),

@@ -92,12 +92,13 @@ impl Savepoints {
 }
 
 impl Session {
-    /// About how much memory its variables, savepoints and replaced definitions take. Its connection
+    /// About how much memory its variables, savepoints and old definitions take. Its connection
     /// is charged for that.
     pub fn held_bytes(&self) -> usize {
         self.caller.variables.bytes_apart_from(None)
             + self.state.savepoints.held_bytes()
-            + self.caller.draft.borrow().replaced_bytes()
+            + self.caller.draft.borrow().kept_bytes()
+            + self.cursors.definition_bytes()
     }
 
     /// Called after [`fail`](Self::fail), with the error of which the client is being told.

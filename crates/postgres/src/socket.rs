@@ -204,6 +204,13 @@ impl Output {
         self.gaps.retain(|(place, _)| *place < mark.length);
     }
 
+    /// Takes back the last reply, which has that length, unless it has been sent.
+    pub fn take_back_unsent(&mut self, reply_bytes: usize) {
+        if let Some(length) = self.replies.bytes.len().checked_sub(reply_bytes) {
+            self.replies.bytes.truncate(length);
+        }
+    }
+
     pub fn leave_gap(&mut self, gap: Gap) {
         self.gaps.push((self.replies.bytes.len(), gap));
     }

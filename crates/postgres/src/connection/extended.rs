@@ -128,18 +128,28 @@ impl Connection<'_> {
                 )
             }
         };
+        match is_suspended {
+            true => self.output.replies.bare(Bare::PortalSuspended),
+            false => self.complete(&statement, tag),
+        }
         let ran = Stage::Ran {
             statement,
             rows,
             tag,
         };
         self.progress.portals.advance(name, ran);
-        if is_suspended {
-            self.output.replies.bare(Bare::PortalSuspended);
-        } else {
-            self.output.replies.command_complete(tag);
-        }
         Ok(())
+    }
+
+    fn complete(&mut self, statement: &Described, tag: CommandTag) {
+        let start = self.output.replies.bytes.len();
+        self.output.replies.command_complete(tag);
+        let writes = |prepared: &Prepared| prepared.statement().writes().is_some();
+        if statement.description.columns.is_some()
+            && statement.prepared.as_deref().is_some_and(writes)
+        {
+            self.progress.tag_bytes = self.output.replies.bytes.len() - start;
+        }
     }
 
     fn rows_of_portal<'f>(&self, formats: &'f Formats, row_limit: usize) -> Rows<'f> {

@@ -31,6 +31,8 @@ in two runs of five, where it had in two of three. One that only tries the lock 
 **What else was weighed.** A cursor's first `FETCH` could begin again, but would then show commits from after its `DECLARE`, which is a wrong answer. A lock that has been
 released, or a sequence that has been set, may already have been used by another session. To tell swapped rows apart needs an identity in every stored row.
 
+A statement whose types [a migration changes](cx-parameters-read-before-a-migration.md) after its transaction has prepared it cannot begin again either: its parameters have been read. `./dev known-bugs a_migration_fails` shows that.
+
 **Test.** Of what is mended, `torn_reads::and_gives_back_the_locks_that_it_took_for_its_session`, and `moved_rows::a_cursor_follows_a_row_to_its_new_key` and its neighbours. Of the rest, `./dev known-bugs a_locking_`.
 
 **Cost.** A marker holds a key and two hashes, where it was a tombstone. Those of earlier builds are read, and not followed. Rows that are held back reach the client later, and count against its coordinator's memory.

@@ -9,10 +9,13 @@ A `date` that became a `timestamp` lost its time of day. With `RETURNING *` besi
 
 **Cause.** PostgreSQL locks a statement's tables at its Parse. Here nothing is locked until it runs. If the types had changed by then, it was treated like one that was prepared long ago, and kept to its old types.
 
-**Fix.** If another's definition changes the types of a statement that has just been prepared, it fails (`sql/src/engine.rs`). A transaction that is run again unseen now starts from its Parse (`postgres/src/connection/rerun.rs`),
-so its client sees nothing of that. One that was prepared in an earlier transaction keeps its parameters' types, as in PostgreSQL.
+**Fix.** A write that is prepared before its transaction has a snapshot waits for any migration of its tables, as in PostgreSQL. If another's definition changes the types of a statement that the present
+transaction has prepared (`sql/src/session/fresh.rs`), it fails. A transaction that is run again unseen now starts from its Parse (`postgres/src/connection/rerun.rs`), so its client sees nothing of that.
+One that was prepared in an earlier transaction keeps its parameters' types, as in PostgreSQL. So does a plain `SELECT` that was prepared in one during the migration, since readers do not wait.
 
-**Test.** `definitions::a_statement_that_was_sent_whole_reads_its_parameters_as_a_change_left_their_columns` in `sim`'s `rules`, and
+At first only the last statement was remembered, and nothing waited. A tester of that fix found 7 of 22 ways of sending the statement that still stored the wrong time.
+
+**Test.** `definitions::a_statement_that_was_sent_whole_reads_its_parameters_as_a_change_left_their_columns` and `a_write_that_is_prepared_during_a_change_takes_the_types_that_it_leaves` in `sim`'s `rules`, and
 `protocol::unlike_postgres::a_statement_whose_types_change_between_its_bind_and_its_run_gets_40001`.
 
-**Cost.** If its client has already seen part of the transaction, the statement gets `40001`, even at READ COMMITTED.
+**Cost.** If its client has already seen part of the transaction, the statement gets `40001`, [even at READ COMMITTED](bx-too-late-to-begin-again.md).

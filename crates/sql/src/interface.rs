@@ -64,8 +64,7 @@ pub struct Caller {
     pub(crate) watches: RefCell<Watches>,
     /// The cursors that it has declared, of which those that are open live.
     pub(crate) declared: Vec<Weak<system::OpenCursor>>,
-    /// What it has prepared since it last ran anything else, or ended a transaction.
-    pub(crate) just_prepared: Option<Rc<crate::Described>>,
+    pub(crate) just_prepared: crate::session::Fresh,
     pub(crate) draft: RefCell<Draft>,
     pub(crate) clearance: RefCell<Clearance>,
     /// When the block was opened, by this coordinator's wall clock: what `now()` gives.

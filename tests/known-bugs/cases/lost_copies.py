@@ -73,8 +73,8 @@ def two_oracles_on_old_disks_do_not_go_on_without_a_split(db):
     fill(db)
     copy_folders(db, "oracle-1", "oracle-2")
     db.kill("oracle-3")
-    until_it_works(db, "SELECT 1")
-    db.command("split", "0")
+    while db.command("split", "0").returncode:
+        time.sleep(0.2)
     shards = until_it_works(db, "SELECT count(*) FROM ledgerline.shards")
     db.kill("oracle-1", "oracle-2", "data-1", "data-2", "data-3", "coordinator-1", "coordinator-2")
     put_back(db, "oracle-1", "oracle-2")

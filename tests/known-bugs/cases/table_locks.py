@@ -12,3 +12,13 @@ def a_lock_on_a_table_fails_no_read_committed_transaction_that_has_read_it(db):
     locked = waiting(locker, "BEGIN", "LOCK TABLE prices", "COMMIT")
     reader("INSERT INTO orders VALUES (1)", "COMMIT")
     locked.result()
+
+
+@case("promise", control=False)
+def a_migration_fails_no_read_committed_transaction_that_has_prepared_a_write(db):
+    """PostgreSQL has the migration wait. journal/bugs/cx-parameters-read-before-a-migration.md."""
+    writer, owner = db.session(0), db.session(1)
+    writer("CREATE TABLE prices (n int)")
+    writer("BEGIN ISOLATION LEVEL READ COMMITTED", "PREPARE put AS INSERT INTO prices VALUES ($1)")
+    owner("ALTER TABLE prices ALTER n TYPE bigint")
+    writer("EXECUTE put(1)", "COMMIT")

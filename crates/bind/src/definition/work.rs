@@ -88,6 +88,8 @@ impl Editor<'_> {
                 self.settle_sequence(old, &mut work);
             }
         }
+        // A rewrite may draw from the new counter.
+        work.sort_by_key(|it| !matches!(it, Work::Carry { .. }));
         work
     }
 

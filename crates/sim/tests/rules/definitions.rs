@@ -70,6 +70,40 @@ fn a_statement_that_was_sent_whole_reads_its_parameters_as_a_change_left_their_c
 }
 
 #[test]
+fn a_write_that_is_prepared_during_a_change_takes_the_types_that_it_leaves() {
+    const PREPARE: &str = "PREPARE a AS UPDATE t SET n = $1; PREPARE b AS SELECT 1";
+    const EXECUTE: &str = "EXECUTE a('16777217')";
+    const WIDEN: &str = "BEGIN; ALTER TABLE t ALTER n TYPE bigint";
+    const TABLE: &str = "CREATE TABLE t (n real); INSERT INTO t VALUES (0)";
+    tell(async |bank| {
+        let (mut owner, mut writer) = (bank.teller().await, bank.teller().await);
+        owner.run(TABLE).await.unwrap();
+        owner.run(WIDEN).await.unwrap();
+        let prepared = bank.stalled(SECOND, writer.run(PREPARE)).await;
+        owner.run("COMMIT").await.unwrap();
+        prepared.await.unwrap();
+        writer.run(EXECUTE).await.unwrap();
+        assert_eq!(count(&mut writer, "TABLE t").await, 16_777_217);
+    });
+    // A change that comes later in its transaction fails it, whatever else that has done since.
+    tell(async |bank| {
+        let (mut owner, mut writer) = (bank.teller().await, bank.teller().await);
+        owner.run(TABLE).await.unwrap();
+        let begin =
+            format!("BEGIN ISOLATION LEVEL READ COMMITTED; {PREPARE}; SAVEPOINT s; EXECUTE b");
+        writer.run(&begin).await.unwrap();
+        owner.run(&format!("{WIDEN}; COMMIT")).await.unwrap();
+        assert_eq!(state(writer.run(EXECUTE).await), "40001");
+    });
+    // Its own does not.
+    tell(async |bank| {
+        let mut writer = bank.holder(TABLE).await;
+        let all = format!("{PREPARE}; ALTER TABLE t ALTER n TYPE bigint; {EXECUTE}; COMMIT");
+        writer.run(&all).await.unwrap();
+    });
+}
+
+#[test]
 fn a_writer_that_planned_before_a_change_cannot_commit_after_it() {
     tell_catching(&["commit-under-any-schema"], async |bank| {
         let mut writer = bank.reader().await;

@@ -244,8 +244,10 @@ fn a_commit_that_is_cancelled_before_its_deferred_checks_begin_ends_its_block() 
 
 #[test]
 fn a_cancel_of_a_statement_that_is_being_taken_back_loses_nothing_before_its_savepoint() {
-    for is_read_in_part in [false, true] {
-        tell_catching(&["cancel-a-rewind-midway"], async |bank| {
+    // It does not wait for ever, if the shard has stalled.
+    for (is_read_in_part, is_stalled) in [(false, false), (true, false), (false, true)] {
+        let bugs = &["cancel-a-rewind-midway"][usize::from(is_stalled)..];
+        tell_catching(bugs, async |bank| {
             let (cluster, mut teller) = (&bank.cluster, bank.teller().await);
             let before = "BEGIN ISOLATION LEVEL READ COMMITTED; \
                           INSERT INTO accounts VALUES (4000, 0); SAVEPOINT s";
@@ -271,6 +273,10 @@ fn a_cancel_of_a_statement_that_is_being_taken_back_loses_nothing_before_its_sav
             bank.sim.sleep(30 * MILLISECOND).await;
             cancel(cluster.dial(0).unwrap()).await;
             bank.sim.sleep(10 * MILLISECOND).await;
+            if is_stalled {
+                assert_eq!(state(bank.within(SECOND, torn).await), "57014");
+                return;
+            }
             cluster.network.release();
             assert_eq!(state(torn.await), "57014");
             teller.run("ROLLBACK TO s; COMMIT").await.unwrap();

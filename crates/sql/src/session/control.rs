@@ -34,7 +34,6 @@ impl Session {
         statement: &SessionStatement,
         sink: &mut impl RowSink,
     ) -> Result<Completion, Failure> {
-        self.caller.just_prepared = None;
         if !matches!(statement, SessionStatement::Commit(_)) && self.is_provisional() {
             return Err(Failure::needs_snapshot());
         }

@@ -7,6 +7,7 @@
 mod control;
 mod course;
 mod cursors;
+mod fresh;
 mod guess;
 mod identity;
 mod idle;
@@ -31,6 +32,7 @@ pub use crate::execute::SavepointNumber;
 pub use control::Completion;
 pub(crate) use course::TrackRecord;
 pub use cursors::Cursor;
+pub(crate) use fresh::Fresh;
 pub use identity::Login;
 pub use lookahead::Lookahead;
 pub use statements::Described;
@@ -97,13 +99,13 @@ pub struct Checkpoint {
     state: State,
     variables: Variables,
     sequences: Rc<Sequences>,
-    just_prepared: Option<Rc<Described>>,
+    just_prepared: Fresh,
 }
 
 impl Checkpoint {
-    /// Whether going back to it would leave the latest statement as it was prepared.
+    /// Whether going back to it would leave some statement of the transaction as it was prepared.
     pub fn follows_a_preparation(&self) -> bool {
-        self.just_prepared.is_some()
+        !self.just_prepared.is_empty()
     }
 }
 
@@ -137,7 +139,7 @@ impl Session {
             is_in_block: false,
             watches: Default::default(),
             declared: Vec::new(),
-            just_prepared: None,
+            just_prepared: Fresh::default(),
             draft: Default::default(),
             block_time: engine.wall_time(),
             statement_time: engine.wall_time(),
@@ -420,8 +422,8 @@ impl Session {
 
     /// Commits the statements that have run without a BEGIN. Drop this, and the outcome is unknown.
     pub async fn commit_implicit_block(&mut self) -> Result<(), Failure> {
-        if matches!(self.state.block, Block::Idle | Block::Implicit) {
-            self.caller.just_prepared = None;
+        if self.state.block == Block::Idle {
+            self.caller.just_prepared.clear();
         }
         match self.state.block {
             Block::Implicit => self.commit().await,
@@ -431,7 +433,7 @@ impl Session {
 
     /// Rolls back at once, after an error of which the client is being told.
     pub fn fail(&mut self) {
-        self.caller.just_prepared = None;
+        self.caller.just_prepared.clear();
         if self.state.savepoints.len() > 0 {
             return self.fail_to_savepoint();
         }
@@ -445,8 +447,9 @@ impl Session {
     /// Checks that a statement which touches data may run here.
     fn start(&mut self, statement: &Statement) -> Result<(), SqlError> {
         self.refuse_if_failed()?;
-        let is_it = |it: &Rc<Prepared>| std::ptr::eq(it.statement(), statement);
-        (self.caller.just_prepared).take_if(|it| !it.prepared.as_ref().is_some_and(is_it));
+        if matches!(statement, Statement::Definition(_)) {
+            self.caller.just_prepared.clear();
+        }
         match statement {
             Statement::Vacuum(_) => self.refuse_inside_block("VACUUM")?,
             Statement::Definition(it) if let Some(name) = it.stands_alone() => {
@@ -499,6 +502,7 @@ impl Session {
         self.guess.check(self.course.catalog_epoch())?;
         self.state.block = Block::Idle;
         self.state.savepoints.clear();
+        self.caller.just_prepared.clear();
         if self.has_deferred_checks() {
             Box::pin(self.check_deferred()).await?;
         }
@@ -533,6 +537,7 @@ impl Session {
 
     fn roll_back(&mut self) {
         self.state.savepoints.clear();
+        self.caller.just_prepared.clear();
         self.recovery = None;
         self.state.block = Block::Idle;
         self.cursors.close_all();

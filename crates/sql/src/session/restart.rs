@@ -6,10 +6,12 @@
 //! as if its client had sent it then. Its columns and rows are held back meanwhile, so that the
 //! client cannot tell.
 
+use std::future::pending;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_lite::future::or;
 use syntax::ast::definition::Command;
 use syntax::ast::{Motion, Statement};
 use txn::{Isolation, TxnError};
@@ -23,6 +25,8 @@ use crate::{
     Cause, Charge, CommandTag, Failure, Invocation, Origin, Prepared, ResultColumn, RowSink,
 };
 
+/// How long a cancel or a timeout may have to wait for a statement that is being taken back.
+const MAX_SHIELDED: Duration = Duration::from_secs(1);
 /// Past this the client gets the conflict.
 const MAX_RESTARTS: usize = 256;
 /// One that has given way in a deadlock stands back for about this long. Otherwise its rival, which
@@ -180,7 +184,12 @@ impl Session {
         if depth > 0 && !base::planted!("cancel-a-rewind-midway") {
             self.caller.shield.raise();
         }
-        let outcome = attempt.take_back(txn, depth).await;
+        let give_up = async {
+            self.engine.host().sleep(MAX_SHIELDED).await;
+            self.caller.shield.lower();
+            pending().await
+        };
+        let outcome = or(attempt.take_back(txn, depth), give_up).await;
         self.caller.shield.lower();
         outcome
     }

@@ -184,6 +184,7 @@ impl Session {
             return Err(error.into());
         }
         self.go_back_to(depth);
+        self.caller.just_prepared.clear();
         self.state.block = Block::Explicit;
         self.state.savepoints.shortage = None;
         Ok(self.state.savepoints.stack[depth].number)

@@ -128,10 +128,12 @@ impl Session {
             let held_bytes = self.state.statements.named_held_bytes + statement.held_bytes();
             self.engine.memory().check(0, held_bytes)?;
         }
-        let statement = Rc::new(statement);
-        self.state.statements.insert(name, statement.clone())?;
-        self.caller.just_prepared = Some(statement);
-        Ok(())
+        let description = &statement.description;
+        if !description.parameters.is_empty() || description.columns.is_some() {
+            let outlook = self.caller.outlook();
+            self.caller.just_prepared.note(description, outlook);
+        }
+        Ok(self.state.statements.insert(name, Rc::new(statement))?)
     }
 
     /// Runs PREPARE.
@@ -258,9 +260,13 @@ impl Session {
             // A snapshot of its own sees every acknowledged change to the schema, and leaves that
             // of the session's transaction to be taken when the statement is run.
             None => {
-                self.engine
-                    .describe(prepared, &self.caller, &self.engine.begin().await?)
-                    .await
+                let mut transaction = self.engine.begin().await?;
+                transaction.join(&self.caller.locks);
+                transaction.set_lock_timeout(self.caller.variables.timeouts().lock);
+                (self
+                    .engine
+                    .describe_past_gates(prepared, &self.caller, &mut transaction))
+                .await
             }
         }
     }
@@ -275,14 +281,9 @@ impl Session {
             Guess::Made(epoch) => epoch,
             Guess::Forbidden => return None,
         };
-        let description = prepared
-            .plans
-            .borrow()
-            .get(epoch, &self.caller.outlook())?
-            .description
-            .clone();
+        let plan = self.engine.ready_plan(prepared, &self.caller, epoch)?;
         self.guess = Guess::Made(epoch);
-        Some(description)
+        Some(plan.description.clone())
     }
 }
 

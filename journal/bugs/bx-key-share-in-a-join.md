@@ -14,7 +14,7 @@ there are any, whether one of those changed the second (`txn/src/mixed.rs`). If 
 After two such attempts it takes the locks of the last before it takes its next snapshot, so a hot row cannot starve it (`sql/src/execute/judged.rs`).
 Nor does it begin again if every column that it read without a lock is the same at the last of those commits. Without that, a cursor over accounts that read their
 owners' rates got `40001` every time, beside writers of both tables that never changed a rate. `CREATE TABLE AS`, which was at first left out, is checked like any query.
-Reads that only choose the rows, as in `WHERE id IN (SELECT ...)`, do not count (`plan/src/choosing.rs`), [unless the choice itself may be torn](bx-torn-choices-and-absences.md). That was wrong, and [they now do](bx-not-as-of-one-moment.md).
+Reads that only choose the rows, as in `WHERE id IN (SELECT ...)`, do not count (`plan/src/choosing.rs`), [unless the choice itself may be torn](bx-torn-choices-and-absences.md). That was wrong, and [for most queries they now do](bx-not-as-of-one-moment.md).
 A statement that [cannot begin again](bx-too-late-to-begin-again.md) gets `40001`.
 
 The snapshot also chooses which rows are locked, so a plain `FOR SHARE` showed a debit and left out the account that the same transfer had opened, or had made match.

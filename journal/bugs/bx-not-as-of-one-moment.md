@@ -16,12 +16,12 @@ Status: mended
 an earlier one leads. The search also left out reads that only choose rows, on purpose, and never heard of a row that had moved or had lost its partner.
 
 **Fix.** One rule takes the place of three (`MixedRead::has_gap`). If a lock finds any row changed or gone, the statement must be right as of the last commit to those rows. So it begins again if, by then, any commit has left
-a row where it searched that meets the search's filter, or has changed a value by which it chose. It also does if a newer row fails its join. The choice of an `UPDATE` or a `DELETE` counts too.
-In its first eight runs the same holds of whatever else a statement has read. After that, and for one that cannot begin again, only a commit that it shows counts, so no `40001` is new.
+a row where it searched that meets the search's filter, or has changed a value by which it chose. It also does if a newer row fails its join. The choice of an `UPDATE` or a `DELETE` counted too, and so did one by a `LIMIT`, but that was [taken out](bx-claims-that-began-again.md).
+In its first eight runs the same holds of whatever else a statement has read. After that, and for one that might not be able to begin again, only a commit that it shows counts.
 A statement that has `SKIP LOCKED` or reaches its `LIMIT` is a queue's worker, and goes on as before. That, and one that keeps losing, are [still open](bx-rows-left-out-of-a-locking-read.md).
 
-**Test.** `one_moment`, in `crates/sim/tests/waits`. Two stories had pinned PostgreSQL's answers, which were true at no moment, and now ask for the true ones:
-`torn_reads::a_subquery_that_only_chooses_the_rows_sees_the_transfer_too` and `rechecks::a_row_that_was_waited_for_is_judged_as_it_now_is`.
+**Test.** `one_moment`, in `crates/sim/tests/waits`. `rechecks::a_row_that_was_waited_for_is_judged_as_it_now_is` had pinned PostgreSQL's answer, which was true at no moment.
+It now asks for the true one, and for PostgreSQL's of a query that reaches its `LIMIT`.
 
 **Cost.** A statement that waits for a row, while others change what it has searched or read, begins again where it did not. That is usually twice, however large it is, since its third run starts with its locks.
 These loads ran for 8 s each beside constant inserters, on debug builds that ran side by side on a busy machine. None got an error.
@@ -32,7 +32,4 @@ These loads ran for 8 s each beside constant inserters, on debug builds that ran
 | the same with a join | 1,256 | 1,170 | 0.17 s | 0.19 s |
 | four that each lock all the jobs | 281 | 256 | 0.60 s | 0.84 s |
 | six that lock three hot rows, by a join | 386 | 313 | 0.21 s | 0.31 s |
-| eight that update `id IN (SELECT ... LIMIT 1)`, with no locking clause | 490 | 482 | 0.06 s | 1.16 s |
 | six that update one row with a count of the inserted rows | 535 | 300 | 0.17 s | 0.25 s |
-
-Of the eight with no locking clause, those who lost used to get no row, and now try again by themselves. Only turns that got a row are counted.

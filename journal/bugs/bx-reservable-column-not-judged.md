@@ -11,7 +11,7 @@ An update that overwrote the column with that sum stored 170.
 But one that overwrites, has a condition or returns its row takes the lock and judges the newest version, like any other.
 For the same reason its rows were not [locked in turn](bx-deadlock-within-one-statement.md), and at REPEATABLE READ it could [keep a number](bx-number-before-a-moved-snapshot.md) from before a commit that it followed.
 
-**Fix.** The coordinator asks what the shard asks (`Mutation::may_be_reserved`). A plain addition of a subquery's value still uses the snapshot's: the outcome is as if it had come first.
+**Fix.** The coordinator asks what the shard asks (`Mutation::may_be_reserved`). A plain addition of a subquery's value was [mended later](bx-newer-rows-that-went-unnoticed.md).
 
 **Test.** `torn_reads::nor_a_change_to_a_reservable_column`; `change_order::nor_does_one_that_overwrites_a_reservable_column_or_returns_it`; `lock_order::nor_does_one_that_overwrites_a_reservable_column`.
 

@@ -12,8 +12,11 @@ query without a locking clause is affected, nor any other level. But a read is p
 - one that reaches its `LIMIT`, or has `SKIP LOCKED`, and so does not ask for all the rows;
 - an `UPDATE` or a `DELETE`, and so what it returns.
 
-The first three also keep to their snapshot in whatever they read only to choose their rows, and may so give a row that a commit has taken out of that choice. All four may leave out a row of a join that
+All four also keep to their snapshot in whatever they read only to choose their rows, and may so give a row that a commit has taken out of that choice. So does a query whose choice is made with a `LIMIT`, `min` or `max`:
+to choose again [starved ordinary claims of jobs](bx-claims-that-began-again.md). A query with an `OFFSET` passes over rows by their order in its snapshot, and shows their newer values. No fix for that has been tried. All four may leave out a row of a join that
 a commit has given another partner. And the first, the third and any statement that has begun again eight times may miss, in what they read without a lock, a row that one commit added and the next, which they show, has changed.
+So may one that makes more than eight changes, and is not the first of its transaction to lock anything, since its shards might be unable to take it back.
+Those last two, and one that cannot begin again, may also miss a new row of a commit that only their writes show, or add a value of their snapshot to a reservable column that a later commit has overwritten.
 
 **What is mended.** [A query that has lost eight races, and one that names a single key](bx-short-after-eight-races.md). [One that does not reach its `LIMIT`](bx-limit-that-is-not-reached.md). [One that waits through several commits, or chooses its rows by another read](bx-not-as-of-one-moment.md).
 
@@ -39,6 +42,6 @@ Neither can make it whole. Let a transfer commit, and let another transaction th
 No number of runs is enough: a writer that replaces its row during each of them wins each. Only a lock on the range that was searched could keep new rows out. Every insert would have to wait for it,
 where row locks are promised to conflict as PostgreSQL's do, and it would deadlock transactions that PostgreSQL lets through.
 
-**Test.** `./dev known-bugs a_locking_cursor_at_read_committed_leaves a_locking_update a_locking_delete a_locking_query_that_reaches a_locking_query_that_skips a_locking_query_that_always_loses`.
+**Test.** `./dev known-bugs a_locking_cursor_at_read_committed_leaves a_locking_update a_locking_delete a_locking_query_that_reaches a_locking_query_that_skips a_locking_query_that_always_loses a_locking_query_that_picks a_locking_query_with_an_offset`.
 
 **For users.** Audit with a plain `SELECT`, or at REPEATABLE READ. Or lock the rows in one statement, and read them in the next.

@@ -2,7 +2,7 @@
 //!
 //! So it is with `WHERE id IN (SELECT ...)`. Nothing that such a statement shows, stores or judges again
 //! then comes of two versions of the data. So at READ COMMITTED it never fails for that, and begins again
-//! only if it can, and is no queue's worker, for which any rows will do.
+//! only if it is a query, and no queue's worker, for which any rows will do.
 //! But the choice itself may come of two versions, if the query that makes it has a locking clause.
 
 use value::Expr;
@@ -37,4 +37,10 @@ pub fn reads_only_to_choose(root: &Root, annex: &Annex) -> bool {
 /// Whether it has another locking clause than that of the rows which it gives or changes.
 pub fn locks_to_choose(root: &Root, locking_clauses: usize) -> bool {
     locking_clauses > usize::from(!matches!(root, Root::Write(_)))
+}
+
+/// One that `takes_first` of some rows, as in `id = (SELECT ... LIMIT 1)`, has rivals that choose the same.
+/// It could lose to one each time, and would keep locks on their rows. So could an UPDATE or a DELETE.
+pub fn chooses_afresh(root: &Root, takes_first: bool) -> bool {
+    !takes_first && !matches!(root, Root::Write(_))
 }

@@ -69,7 +69,7 @@ pub enum Root {
 
 pub fn plan(mut statement: BoundStatement, catalog: &Rc<Catalog>) -> Planned<Plan> {
     let uses = Uses::of(&mut statement.work, &mut statement.nested);
-    let locking_clauses = uses.locking_clauses;
+    let (locking_clauses, takes_first) = (uses.locking_clauses, uses.takes_first);
     let slots = statement.description.parameters.len()..statement.slots;
     let picks = match &statement.work {
         Work::Select(query) => Picks::of(query, &statement.nested),
@@ -87,6 +87,7 @@ pub fn plan(mut statement: BoundStatement, catalog: &Rc<Catalog>) -> Planned<Pla
     annex.goes_row_by_row = interplay::must_go_row_by_row(&root, &annex);
     annex.reads_only_to_choose = choosing::reads_only_to_choose(&root, &annex);
     annex.locks_to_choose = choosing::locks_to_choose(&root, locking_clauses);
+    annex.chooses_afresh = choosing::chooses_afresh(&root, takes_first);
     let written = written_by(&root, &annex);
     let named = statement.permit.needs().objects();
     let used = BTreeSet::from_iter(named.chain(written.iter().map(|table| table.oid)));

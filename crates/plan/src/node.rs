@@ -316,6 +316,8 @@ pub struct LockTarget {
     pub fills: Vec<(usize, usize)>,
     /// The places from which lateral items were computed. A newer value in one is a conflict.
     pub lateral: Vec<usize>,
+    /// The places by which its rows are joined to others. A newer value in one may have other partners.
+    pub joined_by: Vec<usize>,
 }
 
 /// Unless `condition` holds, the places in `nullable` are null.

@@ -40,6 +40,8 @@ pub struct Annex {
     pub reads_only_to_choose: bool,
     /// Whether a locking clause may have a part in that choice.
     pub locks_to_choose: bool,
+    /// Whether it begins again if that choice is stale.
+    pub chooses_afresh: bool,
     /// Whether each row must pass all the steps that have effects before the next one starts.
     pub goes_row_by_row: bool,
 }
@@ -324,6 +326,7 @@ impl Annex {
             keeps_old_rows: false,
             reads_only_to_choose: false,
             locks_to_choose: false,
+            chooses_afresh: false,
             goes_row_by_row: false,
         }
     }

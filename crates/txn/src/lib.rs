@@ -55,7 +55,9 @@ pub use scan::{Order, OwnWrites, Pages, Scan};
 pub use sequence::Counter;
 pub use session_locks::SessionLocks;
 pub use shard::history::grave;
-pub use shard::protocol::{Aim, Change, Footing, IfHeld, Lock, Mode, Written, move_marker};
+pub use shard::protocol::{
+    ALWAYS_UNDOABLE, Aim, Change, Footing, IfHeld, Lock, Mode, Written, move_marker,
+};
 pub use snapshot::Isolation;
 pub use traffic::Traffic;
 pub use transaction::Transaction;

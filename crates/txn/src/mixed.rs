@@ -23,7 +23,7 @@ use std::sync::Arc;
 use base::{Key, SharedCell, TableId, Timestamp};
 use bytes::Bytes;
 use futures_util::future::try_join;
-use value::{Padding, Selection, SqlError, Value, row};
+use value::{Expr, Padding, Selection, SqlError, Value, row};
 
 use crate::notes::Notes;
 use crate::{Reader, TxnError};
@@ -84,8 +84,8 @@ struct State {
     spans_searched: usize,
     /// Whether any lock has had SKIP LOCKED.
     skips: bool,
-    /// Whether the newer version of a row has failed the conditions of a join. It may have another partner.
-    has_lost_partner: bool,
+    /// Whether the newer version of a row may have other partners in a join than the old one had.
+    has_other_partners: bool,
     /// Any change counts, to a row of a store that is not here, such as an index.
     uses: BTreeMap<TableId, Use>,
     /// And to one of these tables, whose rows it has locked for KEY SHARE.
@@ -113,13 +113,26 @@ impl Use {
     }
 }
 
-#[derive(PartialEq)]
 struct Wish {
     selection: Arc<Selection>,
     parameters: Arc<[Value]>,
 }
 
 impl Wish {
+    fn has_same_filter(&self, other: &Self) -> bool {
+        let mut unseen = Vec::from_iter(&self.selection.filter);
+        while let Some(expr) = unseen.pop() {
+            if let Expr::Parameter(at) = expr {
+                let values = self.parameters.get(*at).zip(other.parameters.get(*at));
+                if !values.is_some_and(|(own, other)| own.is_identical(other)) {
+                    return false;
+                }
+            }
+            unseen.extend(expr.operands());
+        }
+        self.selection.filter == other.selection.filter
+    }
+
     fn is_met_by(&self, row: &Bytes) -> Result<bool, SqlError> {
         let Some(filter) = &self.selection.filter else {
             return Ok(true);
@@ -174,6 +187,11 @@ impl MixedRead {
         &self.reader
     }
 
+    /// Whether anything has been read with that.
+    pub fn has_read(&self) -> bool {
+        !(self.state.borrow().checked.is_empty() && self.unchecked.borrow().is_empty())
+    }
+
     /// For each selection that is run over the rows of a table which that reads.
     pub fn note_use(&self, table: TableId, selection: &Selection) {
         let state = &mut *self.state.borrow_mut();
@@ -197,8 +215,8 @@ impl MixedRead {
         &self.chooser
     }
 
-    pub fn note_lost_partner(&self) {
-        self.state.borrow_mut().has_lost_partner = true;
+    pub fn note_other_partners(&self) {
+        self.state.borrow_mut().has_other_partners = true;
     }
 
     pub fn note_skipping(&self) {
@@ -227,7 +245,8 @@ impl MixedRead {
             parameters: parameters.clone(),
         };
         let wishes = &mut self.state.borrow_mut().wishes;
-        let is_alike = (wishes.get(&table)).is_none_or(|it| it.as_ref() == Some(&wish));
+        let is_alike = (wishes.get(&table))
+            .is_none_or(|it| it.as_ref().is_some_and(|it| it.has_same_filter(&wish)));
         wishes.insert(table, is_alike.then_some(wish));
     }
 
@@ -246,14 +265,19 @@ impl MixedRead {
     }
 
     /// Whether it might have chosen other rows, with a snapshot at the last commit that it shows.
-    pub async fn has_gap(&self) -> Result<bool, TxnError> {
+    /// The rows that it has changed count as shown if it `minds_writes`.
+    pub async fn has_gap(&self, minds_writes: bool) -> Result<bool, TxnError> {
+        // A row that one search has locked may now be wanted by another, which has another filter.
+        let has_one_filter =
+            |key: &Key| !matches!(self.state.borrow().wishes.get(&key.table()), Some(None));
         let mut searched = self.searched.borrow().clone();
         if !searched.is_empty() {
             let state = self.state.borrow();
-            if state.has_lost_partner || state.newer_bytes > MAX_NEWER_BYTES {
+            if state.has_other_partners || state.newer_bytes > MAX_NEWER_BYTES {
                 return Ok(true);
             }
-            (state.newer.iter()).for_each(|(key, _)| searched.remove_key(key));
+            let settled = state.newer.iter().filter(|(key, _)| has_one_filter(key));
+            settled.for_each(|(key, _)| searched.remove_key(key));
             searched.absorb(state.missing.clone());
         }
         let consulted = match self.takes_any() {
@@ -263,15 +287,22 @@ impl MixedRead {
         if searched.is_empty() && consulted.is_empty() {
             return Ok(false);
         }
-        let Some(last) = self.last_shown().await? else {
+        let mut last = self.last_shown().await?;
+        if minds_writes {
+            if !self.state.borrow().undated.is_empty() {
+                self.date(self.reader.now().await?).await?;
+            }
+            last = last.max(self.state.borrow().seen.last().copied());
+        }
+        let Some(last) = last else {
             return Ok(false);
         };
         let Some(mut changed) = self.changed_among(searched, last).await? else {
             return Ok(true);
         };
-        // If there were several searches, a row that one has locked may now be wanted by another.
+        // Or by another scan, which has other bounds.
         if self.state.borrow().spans_searched == 1 {
-            changed.retain(|key| !self.state.borrow().renewed.covers(key));
+            changed.retain(|key| !(has_one_filter(key) && self.state.borrow().renewed.covers(key)));
         }
         Ok(changed.len() > MAX_PROBED
             || self.would_choose_any(&changed, last).await?
@@ -370,8 +401,7 @@ impl MixedRead {
         let (is_mixed, is_dated) = {
             let state = self.state.borrow();
             let is_dated = state.undated.is_empty() && state.newly_seen.is_empty();
-            let has_read = !(state.checked.is_empty() && self.unchecked.borrow().is_empty());
-            (has_read || !state.unguarded.is_empty(), is_dated)
+            (self.has_read() || !state.unguarded.is_empty(), is_dated)
         };
         if !is_mixed {
             return Ok(false);

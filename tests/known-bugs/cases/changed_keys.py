@@ -135,3 +135,39 @@ def a_locking_update_at_read_committed_leaves_out_no_row_that_has_changed_partne
     answer = waiting(waiter, "UPDATE t SET n = n FROM (VALUES (7), (8)) v (k) WHERE owner = k RETURNING n")
     holder("COMMIT")
     expect(sum(n for (n,) in answer.result()) == 200, f"it gave {answer.result()}")
+
+
+@case("wrong", control=False)
+def a_locking_update_at_read_committed_counts_no_account_that_was_sold(db):
+    """It does not choose again, so it gives both the account and its price."""
+    holder, waiter = db.session(0), db.session(1)
+    holder("CREATE TABLE t (id int PRIMARY KEY, n int)", "INSERT INTO t VALUES (1, 100), (2, 100)")
+    holder("CREATE TABLE held (id int PRIMARY KEY)", "INSERT INTO held VALUES (1), (2)")
+    holder(READ_COMMITTED, "UPDATE t SET n = 200 WHERE id = 1", "DELETE FROM held WHERE id = 2")
+    waiter(READ_COMMITTED, "SELECT 1")
+    answer = waiting(waiter, "UPDATE t SET n = n WHERE id IN (TABLE held) RETURNING n")
+    holder("COMMIT")
+    expect(sum(n for (n,) in answer.result()) == 200, f"it gave {answer.result()}")
+
+
+def gives_the_richest(db, query):
+    """The richest account holds 100 before the transfer, and 110 after it."""
+    holder, waiter = db.session(0), db.session(1)
+    holder("CREATE TABLE t (id int PRIMARY KEY, n int)", "INSERT INTO t VALUES (1, 100), (2, 100)")
+    holder(READ_COMMITTED, "UPDATE t SET n = 110 WHERE id = 1", "UPDATE t SET n = 90 WHERE id = 2")
+    waiter(READ_COMMITTED, "SELECT 1")
+    answer = waiting(waiter, query)
+    holder("COMMIT")
+    expect(answer.result() in ([(100,)], [(110,)]), f"it gave {answer.result()}")
+
+
+@case("wrong", control=False)
+def a_locking_query_that_picks_the_richest_account_gives_it(db):
+    """It chooses by the old balances, and shows a new one."""
+    gives_the_richest(db, "SELECT n FROM t WHERE id = (SELECT id FROM t ORDER BY n DESC, id DESC LIMIT 1) FOR UPDATE")
+
+
+@case("wrong", control=False)
+def a_locking_query_with_an_offset_gives_the_richest_account(db):
+    """It sorts by the old balances, and shows a new one."""
+    gives_the_richest(db, "SELECT n FROM t ORDER BY n, id OFFSET 1 FOR UPDATE")

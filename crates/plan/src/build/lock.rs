@@ -72,6 +72,7 @@ impl Planner {
         let brought: Ids = bringing.flat_map(|(_, columns)| columns.clone()).collect();
         let mut may_change = &locked_columns(lock) - &keys;
         let lateral = &columns_of(&lock.lateral) & &may_change;
+        let joined_by = &self.joined_by(lock) & &may_change;
         let mut outer_joins = Vec::new();
         for (conditions, nullable) in &lock.outer_joins {
             if let Some(condition) = self.at_risk(conditions, &may_change) {
@@ -84,7 +85,7 @@ impl Planner {
         let judged = columns_of(outer_joins.iter().map(|(it, _)| it).chain(&rechecked));
         let used = &below.columns | &judged;
         let wanted = &used | &columns_of(&rekeyed);
-        below.columns = &(&wanted - &brought) | &(&keys | &lateral);
+        below.columns = &(&wanted - &brought) | &(&(&keys | &lateral) | &joined_by);
         let input = self.build(&lock.input, below);
         let mut layout = input.layout.clone();
         layout.extend(wanted.iter().filter(|id| !input.layout.contains(id)));
@@ -97,6 +98,7 @@ impl Planner {
                 .filter_map(|(place, id)| Some((place, columns.iter().position(|it| it == id)?)))
                 .collect(),
             lateral: lateral.iter().filter_map(place_in_row).collect(),
+            joined_by: joined_by.iter().filter_map(place_in_row).collect(),
         };
         let outer_join = |(condition, nullable): &(Expr, &Vec<Id>)| OuterJoin {
             condition: place(condition, &layout),
@@ -115,6 +117,19 @@ impl Planner {
                 .any(|(_, columns)| self.purposes[&columns[0]] == Purpose::LockSome),
         };
         self.built(operator, layout, input.estimate.costing(KEY_COST))
+    }
+
+    /// The columns of the conditions that join a table to another, if gaps among its rows are minded.
+    fn joined_by(&self, lock: &tree::Lock) -> Ids {
+        let outer_joins = lock.outer_joins.iter().flat_map(|(it, _)| it);
+        let joins_a_target = |read: &Ids| {
+            (lock.targets.iter()).any(|(_, columns)| {
+                let own = read.iter().filter(|id| columns.contains(id)).count();
+                self.purposes[&columns[0]] != Purpose::Judge && 0 < own && own < read.len()
+            })
+        };
+        let read = (lock.recheck.iter().chain(outer_joins)).map(|it| columns_of([it]));
+        read.filter(joins_a_target).flatten().collect()
     }
 
     /// Those of `conditions` that must be judged again, as one.

@@ -4,6 +4,7 @@ use base::HashMap;
 use bind::algebra::{CommonTableBody, Nested, Relation};
 use bind::{Work, WriteKind};
 use schema::Oid;
+use value::AggregateFunction::{Max, Min};
 
 /// What else its statement does with the table of a write.
 #[derive(Clone, Copy, Default)]
@@ -21,6 +22,8 @@ pub struct Overlap {
 pub struct Uses {
     tables: HashMap<Oid, Count>,
     pub locking_clauses: usize,
+    /// Whether a LIMIT, `min` or `max` takes the first few of some rows that are not locked.
+    pub takes_first: bool,
 }
 
 #[derive(Default)]
@@ -85,7 +88,29 @@ impl Uses {
                 }
                 _ => {}
             }
+            self.takes_first |= takes_first(relation) && !has_lock(relation);
             unseen.extend(relation.inputs_mut());
         }
     }
+}
+
+fn takes_first(relation: &Relation) -> bool {
+    match relation {
+        Relation::Limit(limit) => limit.count.is_some(),
+        Relation::Aggregate { aggregates, .. } => {
+            (aggregates.iter()).any(|it| matches!(it.function, Min | Max))
+        }
+        _ => false,
+    }
+}
+
+fn has_lock(query: &mut Relation) -> bool {
+    let mut unseen = vec![query];
+    while let Some(relation) = unseen.pop() {
+        if matches!(relation, Relation::Lock(_)) {
+            return true;
+        }
+        unseen.extend(relation.inputs_mut());
+    }
+    false
 }

@@ -1,7 +1,12 @@
 //! At READ COMMITTED, a locking query that shows a row which is newer than its snapshot is right as of
 //! one moment, however many commits it has waited through. Owner 7 always has 200.
 
-use crate::pair::tell;
+use std::time::Duration;
+
+use futures_lite::future::zip;
+use node::Settings;
+
+use crate::pair::{tell, tell_with};
 
 const SCHEMA: &str = "CREATE TABLE t (id int PRIMARY KEY, n int, owner int); CREATE INDEX ON t (owner); \
                       CREATE TABLE holds (holder int, account int, PRIMARY KEY (holder, account)); \
@@ -140,5 +145,135 @@ fn a_worker_does_not_begin_again_for_a_job_that_has_been_added() {
                 assert_eq!(pair.waiting(&claim, &rivals).await, "2 1", "{claim}");
             });
         }
+    }
+}
+
+#[test]
+fn and_so_is_one_whose_old_partner_has_gone() {
+    let moves = "UPDATE t SET owner = 8 WHERE id = 1; DELETE FROM holds WHERE account = 1";
+    let rows = "JOIN holds ON holder = 7 AND account = owner - 6 WHERE id = 1 FOR UPDATE";
+    check(&format!("SELECT 100 + ({})", sum(rows)), &[moves]);
+}
+
+#[test]
+fn a_row_that_keeps_its_partner_is_joined_to_a_further_one() {
+    for join in ["JOIN", "LEFT JOIN"] {
+        let rows = format!("{join} (VALUES (7), (8)) v (k) ON k <= owner WHERE id = 1");
+        let audit = sum(&format!("{rows} FOR UPDATE OF t"));
+        check(&audit, &["UPDATE t SET owner = 8 WHERE id = 1"]);
+    }
+}
+
+#[test]
+fn it_gives_a_row_that_has_gone_from_one_search_by_key_to_another() {
+    let of = |keys: &str, owner: &str| sum(&format!("WHERE {keys} AND owner = {owner} FOR SHARE"));
+    let named = "id IN (1, 2)";
+    for audit in [
+        format!(
+            "SELECT ({}) + coalesce(({}), 0)",
+            of(named, "7"),
+            of(named, "8")
+        ),
+        format!(
+            "SELECT ({}) + coalesce(({}), 0)",
+            of("id > 0", "7 + 0 * n"),
+            of(named, "8")
+        ),
+        format!(
+            "SELECT sum(({})) FROM generate_series(7, 8) k",
+            of(named, "k")
+        ),
+    ] {
+        check(&audit, &["UPDATE t SET owner = 8 WHERE id = 1"]);
+    }
+}
+
+#[test]
+fn it_gives_a_new_row_whose_payer_is_shown_by_a_write_beside_it() {
+    let others = sum("WHERE id > 1 FOR SHARE");
+    for audit in [
+        format!(
+            "WITH u AS (UPDATE t SET owner = 9 WHERE id = 1 RETURNING n) SELECT (TABLE u) + ({others})"
+        ),
+        format!(
+            "INSERT INTO t SELECT 1, ({others}), 0 \
+             ON CONFLICT (id) DO UPDATE SET owner = t.n + excluded.n RETURNING owner"
+        ),
+    ] {
+        tell(SCHEMA, async |pair| {
+            pair.first("BEGIN; UPDATE t SET n = 90 WHERE id = 1; INSERT INTO t VALUES (3, 10, 7)")
+                .await;
+            pair.second("BEGIN; SELECT 1").await;
+            assert_eq!(pair.waiting(&audit, "COMMIT").await, "200", "{audit}");
+        });
+    }
+}
+
+#[test]
+fn an_addition_to_a_reservable_column_stores_no_half_of_a_transfer() {
+    tell(SCHEMA, async |pair| {
+        pair.first("ALTER TABLE t ALTER n SET (reservable = true)")
+            .await;
+        pair.first("CREATE TABLE other AS SELECT 100 AS n").await;
+        pair.first("BEGIN; UPDATE t SET n = 70 WHERE id = 1; UPDATE other SET n = 130")
+            .await;
+        pair.second("BEGIN; SELECT 1").await;
+        let add = "UPDATE t SET n = n + (SELECT n FROM other) WHERE id = 1; \
+                   SELECT n FROM t WHERE id = 1";
+        assert_eq!(pair.waiting(add, "COMMIT").await, "200");
+    });
+}
+
+/// If it tried for the next job, it could lose for ever, and would keep locks on its rivals' jobs.
+#[test]
+fn a_worker_that_loses_the_job_which_it_picked_gets_none() {
+    for first in [
+        "SELECT id FROM t WHERE owner = 7 ORDER BY id LIMIT 1",
+        "SELECT min(id) FROM t WHERE owner = 7",
+    ] {
+        let job = format!("WHERE id = ({first}) AND owner = 7");
+        for (claim, answer) in [
+            (format!("UPDATE t SET owner = 9 {job}"), "UPDATE 0"),
+            (format!("DELETE FROM t {job}"), "DELETE 0"),
+            (format!("SELECT id FROM t {job} FOR UPDATE"), "SELECT 0"),
+        ] {
+            tell(SCHEMA, async |pair| {
+                pair.first("BEGIN; UPDATE t SET owner = 8 WHERE id = 1")
+                    .await;
+                pair.second("BEGIN; SELECT 1").await;
+                assert_eq!(pair.waiting(&claim, "COMMIT").await, answer, "{claim}");
+            });
+        }
+    }
+}
+
+/// No one commit has changed both a row that it changes and one that it reads.
+#[test]
+fn a_change_that_is_too_large_to_take_back_does_not_fail_for_two_unrelated_commits() {
+    for change in [
+        "UPDATE wide SET n = n + 1 WHERE id IN (SELECT id FROM chosen)",
+        "UPDATE wide SET n = n + (SELECT count(*) FROM chosen)",
+    ] {
+        let mut settings = Settings::default();
+        settings.shard.max_note_bytes = 16 << 10;
+        let schema = "CREATE TABLE wide (id int PRIMARY KEY, n int, body text); \
+                      CREATE TABLE chosen (id int PRIMARY KEY); INSERT INTO wide VALUES (0, 0, ''); \
+                      INSERT INTO chosen SELECT generate_series(0, 400)";
+        tell_with(settings, schema, async |pair| {
+            let load =
+                "INSERT INTO wide SELECT i, 0, repeat('x', 2000) FROM generate_series(1, 400) i";
+            pair.second(&format!("BEGIN; {load}")).await;
+            let mut third = pair.cluster.connect(0).await.unwrap();
+            pair.first("BEGIN; UPDATE wide SET n = 1 WHERE id = 0")
+                .await;
+            let host = pair.cluster.host();
+            let insert = async {
+                host.sleep(Duration::from_millis(500)).await;
+                third.execute("INSERT INTO chosen VALUES (999)").await
+            };
+            let (answer, inserted) = zip(pair.waiting(change, "COMMIT"), insert).await;
+            inserted.unwrap();
+            assert_eq!(answer, "UPDATE 401", "{change}");
+        });
     }
 }

@@ -390,9 +390,9 @@ fn but_it_does_for_a_row_that_goes_from_one_of_its_searches_to_another() {
     });
 }
 
-/// The richest account never holds 90.
+/// It would otherwise begin again, and choose another row, as often as a rival got there first.
 #[test]
-fn a_subquery_that_only_chooses_the_rows_sees_the_transfer_too() {
+fn a_subquery_that_only_chooses_the_rows_keeps_to_the_snapshot() {
     let chosen = "id = (SELECT id FROM t ORDER BY n DESC, id LIMIT 1)";
     for sql in [
         format!("UPDATE t SET total = n WHERE {chosen} RETURNING total"),
@@ -406,7 +406,7 @@ fn a_subquery_that_only_chooses_the_rows_sees_the_transfer_too() {
             pair.first(HOLD).await;
             pair.second("BEGIN; SELECT 1").await;
             let transfer = format!("{TRANSFER}; COMMIT");
-            assert_eq!(pair.waiting(&sql, &transfer).await, "110", "{sql}");
+            assert_eq!(pair.waiting(&sql, &transfer).await, "90", "{sql}");
         });
     }
 }

@@ -14,7 +14,10 @@ use std::sync::Arc;
 use base::Key;
 use plan::{Operator, Plan, Purpose, Root};
 use schema::Table;
-use txn::{Aim, Change, IfHeld, Lock, MixedRead, Mode, Reader, Transaction, TxnError, Written};
+use txn::{
+    ALWAYS_UNDOABLE, Aim, Change, IfHeld, Lock, MixedRead, Mode, Reader, Transaction, TxnError,
+    Written,
+};
 use value::{Action, Selection, SqlError};
 
 use super::{Context, Parameters};
@@ -157,6 +160,13 @@ impl Attempt {
         self.is_first_to_lock || self.changes.get() <= MAX_CHANGES_FOR_GAPS
     }
 
+    /// To take back a change, a shard may have to keep a whole row, which may be of any size.
+    fn is_sure_to_be_taken_back(&self) -> bool {
+        self.is_first_to_lock
+            || self.only_locks && self.is_easy_to_take_back()
+            || self.changes.get() <= ALWAYS_UNDOABLE
+    }
+
     fn note(&self, order: Order, locks: impl Iterator<Item = (Key, Change)>) {
         let Some(mut taken) = self.taken.as_ref().map(RefCell::borrow_mut) else {
             return;
@@ -184,6 +194,11 @@ impl Context<'_> {
         self.attempt().is_some_and(|it| it.minds_gaps())
     }
 
+    /// The same, if there is also no risk that it would fail instead.
+    fn is_strict(&self) -> bool {
+        (self.attempt()).is_some_and(|it| it.minds_gaps() && it.is_sure_to_be_taken_back())
+    }
+
     /// What the scan of one span is to read with.
     pub(super) fn scanner(&self, purpose: Purpose) -> &Reader {
         if let (Some(mixed), Purpose::LockAll | Purpose::LockSome) = (&self.run.mixed, purpose) {
@@ -197,7 +212,9 @@ impl Context<'_> {
         let may_tear = || !annex.reads_only_to_choose || annex.locks_to_choose && self.minds_gaps();
         match (&self.run.mixed, purpose) {
             (Some(mixed), Purpose::Read) if may_tear() => mixed.reader(),
-            (Some(mixed), Purpose::Read) if self.attempt().is_some() => mixed.chooser(),
+            (Some(mixed), Purpose::Read) if annex.chooses_afresh && self.attempt().is_some() => {
+                mixed.chooser()
+            }
             (Some(mixed), Purpose::LockAll) if self.attempt().is_some() => mixed.searcher(),
             (Some(mixed), Purpose::LockSome) if self.attempt().is_some() => mixed.sampler(),
             _ => &self.run.reader,
@@ -216,9 +233,9 @@ impl Context<'_> {
         }
     }
 
-    /// For a row of a join that no longer holds, now that part of it is newer.
-    pub(super) fn note_lost_partner(&self) {
-        (self.run.mixed.as_ref()).inspect(|it| it.note_lost_partner());
+    /// For a row of a join that may have other partners, now that part of it is newer.
+    pub(super) fn note_other_partners(&self) {
+        (self.run.mixed.as_ref()).inspect(|it| it.note_other_partners());
     }
 
     /// For each scan of a table's own rows, before it reads any.
@@ -313,6 +330,25 @@ impl Context<'_> {
         Ok(self.count_notes()?)
     }
 
+    /// The keys of the plain additions among `changes`, if what they add may come of the snapshot.
+    pub(super) fn additions_after_reads(&self, changes: &[(Key, Change)]) -> Vec<Key> {
+        if !(self.run.mixed.as_ref()).is_some_and(|it| it.has_read()) {
+            return Vec::new();
+        }
+        let adds = |it: &Change| matches!(it, Change::Mutate(it, _) if it.may_be_reserved());
+        let additions = changes.iter().filter(|(_, change)| adds(change));
+        additions.map(|(key, _)| key.clone()).collect()
+    }
+
+    /// For those, once they are made. Each may have waited for a writer that overwrote its row.
+    /// Their rows are never locked ahead, since that would hold up other additions.
+    pub(super) async fn note_added(&self, keys: Vec<Key>) -> Result<(), Failure> {
+        if let Some(mixed) = self.run.mixed.as_ref().filter(|_| self.is_strict()) {
+            mixed.note_judged(keys).await?;
+        }
+        Ok(self.count_notes()?)
+    }
+
     /// For the keys at which an upsert has done nothing. A row may have come there since the snapshot.
     /// As with any row that a change passes over, nothing comes of that unless the change is in WITH.
     pub(super) async fn note_occupied(&self, keys: Vec<Key>) -> Result<(), Failure> {
@@ -403,7 +439,7 @@ impl Context<'_> {
         };
         let is_torn = async {
             let leaves_gap = self.leaves_gap(mixed).await?;
-            Ok::<_, TxnError>(leaves_gap || mixed.is_torn(self.minds_gaps()).await?)
+            Ok::<_, TxnError>(leaves_gap || mixed.is_torn(self.is_strict()).await?)
         };
         match Box::pin(is_torn).await? && !base::planted!("show-part-of-a-commit") {
             true => Err(Failure::torn_read()),
@@ -416,9 +452,9 @@ impl Context<'_> {
             return Ok(false);
         };
         if attempt.minds_gaps() {
-            return mixed.has_gap().await;
+            return mixed.has_gap(!attempt.only_locks && self.is_strict()).await;
         }
-        let has_gap = attempt.minds_found_gaps() && mixed.has_gap().await?;
+        let has_gap = attempt.minds_found_gaps() && mixed.has_gap(false).await?;
         attempt.has_found_gap.set(has_gap);
         Ok(has_gap)
     }

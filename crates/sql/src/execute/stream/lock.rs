@@ -76,16 +76,24 @@ impl Locking {
             let is_newer = match written {
                 Written::Locked(_) => false,
                 Written::LockedNewer(_) => true,
-                _ => continue,
+                _ => {
+                    if candidate.is_newer {
+                        cx.note_other_partners();
+                    }
+                    continue;
+                }
             };
             if let Some(newest) = written.row() {
                 let values = target.table.decode(newest)?;
                 for &(at, column) in &target.fills {
                     let read = mem::replace(&mut candidate.row[at], values[column].clone());
-                    if is_newer
-                        && target.lateral.contains(&at)
-                        && !read.is_identical(&values[column])
-                    {
+                    let has_changed_among = |places: &[usize]| {
+                        is_newer && places.contains(&at) && !read.is_identical(&values[column])
+                    };
+                    if has_changed_among(&target.joined_by) {
+                        cx.note_other_partners();
+                    }
+                    if has_changed_among(&target.lateral) {
                         let conflict = TxnError::Conflict(keys[place].clone());
                         return Err(cx.failure_in(&target.table, conflict));
                     }
@@ -117,7 +125,7 @@ impl Locking {
         for join in &self.lock.outer_joins {
             let matches = cx.test(&join.condition, &newer, &self.parameters).await?;
             for (row, _) in newer.iter_mut().zip(matches).filter(|(_, it)| !it) {
-                cx.note_lost_partner();
+                cx.note_other_partners();
                 (join.nullable.iter()).for_each(|&place| row[place] = Value::Null);
             }
         }
@@ -129,7 +137,7 @@ impl Locking {
         };
         let is_join = self.lock.targets.len() > 1 || !self.lock.uses_only_its_targets;
         if is_join && passes.contains(&false) {
-            cx.note_lost_partner();
+            cx.note_other_partners();
         }
         let mut judged = newer.into_iter().zip(passes);
         let kept = |it: Candidate| match it.is_newer {

@@ -108,6 +108,7 @@ impl Context<'_> {
     ) -> Result<Vec<Written>, Failure> {
         let watched = self.caller.watches.borrow().keys_among(&changes);
         let judging = self.judging(&changes);
+        let added = self.additions_after_reads(&changes);
         let noted = self.keys_to_note(table, &changes);
         let written = self.make(changes).await;
         let written = match written.map_err(|error| self.failure_in(table, error)) {
@@ -121,6 +122,9 @@ impl Context<'_> {
         (self.caller.watches.borrow()).note_changes(self, watched, &written)?;
         if !judging.is_empty() {
             Box::pin(self.note_judged(judging, Order::AtOnce, &written)).await?;
+        }
+        if !added.is_empty() {
+            Box::pin(self.note_added(added)).await?;
         }
         Ok(written)
     }

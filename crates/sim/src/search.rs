@@ -134,6 +134,7 @@ const STAGED_BUGS: &[&str] = &[
     "set-past-a-cancel",
     "testify-from-an-old-disk",
     "trust-a-draw-past-the-lease",
+    "trust-a-learners-log",
     "trust-a-rejoined-replica",
     "trust-a-stale-wait",
     "turn-an-adder-out-of-its-row",

@@ -373,7 +373,8 @@ impl Group {
         logged.map(|it| it.reached).max() >= told
     }
 
-    /// Whether all have answered, and some log is not empty, but none has an entry that was committed.
+    /// Whether all have answered, and some log is not empty, but none that could lead has an entry that
+    /// was committed.
     fn is_every_copy_behind(&self) -> bool {
         let may_have_forgotten = !self.recovery.is_over() && self.recovery.reached.is_some();
         let own = self.last_position();
@@ -381,7 +382,7 @@ impl Group {
         may_have_forgotten
             && logs().any(|it| it > Position::ORIGIN)
             && (own == Position::ORIGIN || !base::planted!("go-on-from-old-disks"))
-            && logs().max() < self.recovery.committed
+            && Some(best_log(self.electable_reports()).max(own)) < self.recovery.committed
             && self.silent_witnesses().is_empty()
             && !base::planted!("refill-from-a-copy-that-is-behind")
     }
@@ -413,8 +414,10 @@ impl Group {
         if self.recovery.word_ticks > 0 {
             return;
         }
+        let electable = || self.electable_reports().map(|it| &it.configuration);
         let is_answered = silent.is_empty()
             && self.is_history_in(self.latest_configurations().iter())
+            && self.is_history_in(electable().chain([&self.configuration]))
             && !self.is_every_copy_behind();
         let on_a_word = self.recovery.is_vouched_for.then(|| self.floor_on_a_word());
         // This disk may be old, or just behind. Either way no leader may lack what was committed.
@@ -451,6 +454,14 @@ impl Group {
     /// A learner's log could be the best and yet never lead, and none of it is committed alone.
     fn voters_reports(&self) -> impl Iterator<Item = (NodeId, &Report)> {
         (self.reports()).filter(|(node, it)| it.configuration.is_voter(*node))
+    }
+
+    /// Only these set the floor, so only these can show that it is safe to go on.
+    fn electable_reports(&self) -> impl Iterator<Item = &Report> {
+        let counts = |(node, it): &(NodeId, &Report)| {
+            it.configuration.is_voter(*node) || base::planted!("trust-a-learners-log")
+        };
+        self.reports().filter(counts).map(|(_, it)| it)
     }
 
     /// Only once: this boot remembers the votes that it casts afterwards.

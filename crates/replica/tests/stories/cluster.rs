@@ -39,6 +39,8 @@ pub struct Cluster {
     pub witnesses: [Rc<RefCell<Witness>>; 2],
     pub plans: [RefCell<Plan>; 2],
     pub founding: Cell<Founding>,
+    /// An entry that restarted replicas are told was committed.
+    pub committed: Cell<Option<(base::Term, u64)>>,
     settings: Settings,
     boots: [RefCell<Option<Boot>>; 5],
     commands_made: Cell<u64>,
@@ -87,6 +89,7 @@ impl Cluster {
             witnesses: Default::default(),
             plans: [[A, B, C], [B, C, A]].map(|members| Plan::first(&members).into()),
             founding: Cell::new(Founding::Allowed),
+            committed: Cell::default(),
             settings,
             boots: Default::default(),
             commands_made: Cell::new(0),
@@ -127,7 +130,7 @@ impl Cluster {
             id: group,
             roster: self.roster(plan.reached, &plan.holders),
             founding: self.founding.get(),
-            committed: None,
+            committed: self.committed.get(),
             awaits_word: false,
         };
         let toy = Toy {

@@ -6,7 +6,7 @@ use base::probe;
 
 use crate::{disks, moves, restarts, snapshots};
 
-const CATCHERS: [(&str, fn()); 19] = [
+const CATCHERS: [(&str, fn()); 20] = [
     (
         "acknowledge-before-fsync",
         disks::a_follower_acknowledges_only_what_it_has_synced,
@@ -58,6 +58,10 @@ const CATCHERS: [(&str, fn()); 19] = [
     (
         "swap-voters-unannounced",
         moves::a_newcomer_is_a_witness_before_it_can_stand,
+    ),
+    (
+        "trust-a-learners-log",
+        moves::voters_that_have_lost_commits_do_not_go_on_because_a_learner_has_them,
     ),
     (
         "trust-a-rejoined-replica",

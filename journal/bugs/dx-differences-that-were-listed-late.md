@@ -15,8 +15,8 @@ They were added to that page, which mends none of them. `git diff d6066e1 -- doc
 
 **Cause.** Each has its own: a later grammar, another engine for regular expressions, no matching of subqueries or proving of conditions, and work that is done ahead or in batches.
 
-**What was tried.** The differences that gave a wrong answer to ordinary SQL are mended, and have [files of their own](README.md). So are several rare ones, such as [back references](dx-back-references-that-postgresql-misses.md), [pictures](dx-rare-pictures.md) and [a widened interval's default](dx-default-of-a-widened-interval.md).
-Those above were not attempted: each is rare, and most give a clear error. To accept the generated column or the renamed label would store a value that depends on the session's zone, or a row that breaks its check.
+**What was tried.** The differences that gave a wrong answer to ordinary SQL are mended, and have [files of their own](README.md). So are several rare ones, such as [pictures](dx-rare-pictures.md) and [a widened interval's default](dx-default-of-a-widened-interval.md).
+[Back references](dx-back-references-that-postgresql-misses.md) were tried, and still differ. Those above were not attempted: each is rare, and most give a clear error. To accept the generated column or the renamed label would store a value that depends on the session's zone, or a row that breaks its check.
 
 **Test.** `./dev known-bugs sql_gives` tries most of those that one session can show at once.
 

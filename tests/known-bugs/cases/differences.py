@@ -7,6 +7,7 @@ TABLE = "CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 1)
 # The statements, and the rows of the last, or the SQLSTATE at which they stop.
 DIFFERENCES = {
     "a hexadecimal number": (["SELECT 0x10"], "42601"),
+    "a back reference to a repeated group": ([r"SELECT 'aaa' ~ '^(a+)*\1$'"], [(False,)]),
     "GROUPING of a volatile subquery": (["SELECT GROUPING((SELECT random())) FROM t GROUP BY (SELECT random())"], [(0,)]),
     "a stricter condition in ON CONFLICT": (
         ["CREATE UNIQUE INDEX ON t (n) WHERE n > 0", "INSERT INTO t VALUES (3, 1) ON CONFLICT (n) WHERE n > 5 DO NOTHING RETURNING n"],

@@ -105,7 +105,7 @@ fn a_mutation_pays_for_the_width_of_its_row() {
 #[test]
 fn lookaround_and_back_references_take_polynomial_effort() {
     let run = "a".repeat(60);
-    for pattern in ["^(a*)*(?=b)", r"^(?:a*)*(a*)(?:a*)*\1b", "^(a|aa)+(?<!a)"] {
+    for pattern in ["^(a*)*(?=b)", r"^(a*)*\1b", "^(a|aa)+(?<!a)"] {
         let found = within(BUDGET / 100, || on_texts("~", &[&run, pattern]));
         assert_eq!(found, Ok(Ok(false.into())), "{pattern}");
     }

@@ -3,14 +3,12 @@
 //! Every literal is written as an escape, so nothing means there what it did not mean here. Under
 //! the C collation only ASCII has cases and classes.
 
-use std::collections::BTreeSet;
 use std::fmt::Write;
 use std::iter::Peekable;
 use std::mem;
 use std::str::Chars;
 
 use super::flags::Flags;
-use super::tree::Count;
 use crate::library::Answer;
 use crate::wire::is_space;
 use crate::{SqlError, SqlState};
@@ -110,8 +108,6 @@ pub(super) fn translate(mut pattern: &str, mut flags: Flags) -> Answer<Translati
         groups: 0,
         open_groups: Vec::new(),
         rivals: Vec::new(),
-        may_be_empty: Vec::new(),
-        doubtful: BTreeSet::new(),
         is_in_lookaround: false,
         output: Translation::default(),
     };
@@ -136,29 +132,16 @@ struct Translator<'a> {
     open_groups: Vec<u32>,
     /// The groups in the earlier branches of each alternation that is being read.
     rivals: Vec<u32>,
-    /// The groups that can match the empty string.
-    may_be_empty: Vec<u32>,
-    /// The groups inside a part that has ended. PostgreSQL divides the text of such a part in one
-    /// way only, and so misses a match in which a later reference needs another.
-    doubtful: BTreeSet<u32>,
     /// There, parentheses do not capture, and nothing may be referred to.
     is_in_lookaround: bool,
     output: Translation,
 }
 
+#[derive(PartialEq, Eq)]
 enum Piece {
-    Atom(Traits),
-    Parentheses(Traits),
+    Atom,
     /// It matches no text, and cannot be repeated.
     Constraint,
-}
-
-/// What decides whether a back reference to a part, or in it, means what it does to PostgreSQL.
-#[derive(Clone, Copy, Default)]
-struct Traits {
-    may_be_empty: bool,
-    has_constraint: bool,
-    has_reference: bool,
 }
 
 /// What a backslash and what follows it stand for, inside brackets or out.
@@ -190,12 +173,11 @@ impl Translator<'_> {
     }
 
     /// Reads up to a closing parenthesis, or the end.
-    fn alternatives(&mut self, depth: usize) -> Answer<Traits> {
+    fn alternatives(&mut self, depth: usize) -> Answer<()> {
         if depth > Self::MAX_DEPTH {
             return Err(invalid("regular expression is too complex"));
         }
         let (mut passed, outer_rivals) = (self.groups, self.rivals.len());
-        let (mut whole, mut branch_may_be_empty) = (Traits::default(), true);
         loop {
             self.skip_blanks();
             if self.takes_bound() {
@@ -205,50 +187,18 @@ impl Translator<'_> {
                 None => break,
                 Some('|') => {
                     self.emit("|");
-                    whole.may_be_empty |= mem::replace(&mut branch_may_be_empty, true);
                     (self.rivals).extend(mem::replace(&mut passed, self.groups) + 1..=self.groups);
                 }
                 Some(first) => {
-                    let piece = self.piece(first, depth)?;
-                    branch_may_be_empty &= piece.may_be_empty;
-                    whole.has_constraint |= piece.has_constraint;
-                    whole.has_reference |= piece.has_reference;
+                    if self.atom(first, depth)? == Piece::Atom {
+                        self.skip_blanks();
+                        self.quantifier()?;
+                    }
                 }
             }
         }
         self.rivals.truncate(outer_rivals);
-        whole.may_be_empty |= branch_may_be_empty;
-        Ok(whole)
-    }
-
-    /// Reads an atom, and its quantifier if it has one.
-    fn piece(&mut self, first: char, depth: usize) -> Answer<Traits> {
-        let first_group = self.groups + 1;
-        let (mut traits, is_enclosed) = match self.atom(first, depth)? {
-            Piece::Atom(traits) => (traits, false),
-            Piece::Parentheses(traits) => (traits, true),
-            Piece::Constraint => {
-                return Ok(Traits {
-                    may_be_empty: true,
-                    has_constraint: true,
-                    has_reference: false,
-                });
-            }
-        };
-        self.skip_blanks();
-        let Some(Count { least, most }) = self.quantifier()? else {
-            return Ok(traits);
-        };
-        // PostgreSQL has rules of its own for a round that matches nothing.
-        if traits.has_reference && (most == Some(0) || is_enclosed && traits.may_be_empty) {
-            let feature = "a back reference in a repetition that may match nothing";
-            return Err(SqlError::unsupported(feature));
-        }
-        if traits.may_be_empty || most != Some(1) {
-            self.doubtful.extend(first_group..=self.groups);
-        }
-        traits.may_be_empty |= least == 0;
-        Ok(traits)
+        Ok(())
     }
 
     /// Also passes over each `(?#...)`.
@@ -304,11 +254,11 @@ impl Translator<'_> {
                 Escape::Character(character) => self.literal(character),
                 Escape::Class(class) => self.emit(&format!("[{class}]")),
                 Escape::Constraint(constraint) => return Ok(self.constraint(constraint)),
-                Escape::BackReference(to) => return self.back_reference(to),
+                Escape::BackReference(to) => self.back_reference(to)?,
             },
             _ => self.literal(first),
         }
-        Ok(Piece::Atom(Traits::default()))
+        Ok(Piece::Atom)
     }
 
     fn constraint(&mut self, constraint: &str) -> Piece {
@@ -316,7 +266,7 @@ impl Translator<'_> {
         Piece::Constraint
     }
 
-    fn back_reference(&mut self, to: u32) -> Answer<Piece> {
+    fn back_reference(&mut self, to: u32) -> Answer<()> {
         if to > self.groups || self.open_groups.contains(&to) || self.is_in_lookaround {
             return Err(invalid("invalid backreference number"));
         }
@@ -325,20 +275,11 @@ impl Translator<'_> {
             let feature = "a back reference to a group in another alternative";
             return Err(SqlError::unsupported(feature));
         }
-        if self.doubtful.contains(&to) {
-            let feature = "a back reference to a group that is repeated, is inside other \
-                           parentheses, or may match just a constraint";
-            return Err(SqlError::unsupported(feature));
-        }
         let ignores_case = self.flags.ignores_case;
         let groups = [Group::Demand(to), Group::BackReference { to, ignores_case }];
         self.output.groups.extend(groups);
         self.emit(r"()((?-u:\xff))");
-        Ok(Piece::Atom(Traits {
-            may_be_empty: self.may_be_empty.contains(&to),
-            has_constraint: false,
-            has_reference: true,
-        }))
+        Ok(())
     }
 
     fn group(&mut self, depth: usize) -> Answer<Piece> {
@@ -350,19 +291,13 @@ impl Translator<'_> {
         match opening.as_str() {
             "(" if !self.is_in_lookaround => {
                 self.groups += 1;
-                let number = self.groups;
-                self.output.groups.push(Group::Numbered(number));
-                self.open_groups.push(number);
-                let traits = self.enclosed("(", depth)?;
+                self.output.groups.push(Group::Numbered(self.groups));
+                self.open_groups.push(self.groups);
+                self.enclosed("(", depth)?;
                 self.open_groups.pop();
-                if traits.may_be_empty {
-                    self.may_be_empty.push(number);
-                    self.doubtful
-                        .extend(traits.has_constraint.then_some(number));
-                }
-                Ok(Piece::Parentheses(traits))
+                Ok(Piece::Atom)
             }
-            "(" | "(?:" => self.enclosed("(?:", depth).map(Piece::Parentheses),
+            "(" | "(?:" => self.enclosed("(?:", depth).map(|()| Piece::Atom),
             "(?=" | "(?!" | "(?<=" | "(?<!" => {
                 self.lookaround(&opening, depth).map(|()| Piece::Constraint)
             }
@@ -370,16 +305,14 @@ impl Translator<'_> {
         }
     }
 
-    fn enclosed(&mut self, opening: &str, depth: usize) -> Answer<Traits> {
+    fn enclosed(&mut self, opening: &str, depth: usize) -> Answer<()> {
         self.emit(opening);
-        let first_group = self.groups + 1;
-        let traits = self.alternatives(depth + 1)?;
-        self.doubtful.extend(first_group..=self.groups);
+        self.alternatives(depth + 1)?;
         if !self.takes(')') {
             return Err(invalid("parentheses () not balanced"));
         }
         self.emit(")");
-        Ok(traits)
+        Ok(())
     }
 
     fn lookaround(&mut self, opening: &str, depth: usize) -> Answer<()> {
@@ -401,10 +334,10 @@ impl Translator<'_> {
         Ok(())
     }
 
-    fn quantifier(&mut self) -> Answer<Option<Count>> {
+    fn quantifier(&mut self) -> Answer<()> {
         let bound = self.takes_bound().then_some('{');
-        let count = match bound.or_else(|| self.rest.next_if(|it| matches!(it, '*' | '+' | '?'))) {
-            None => return Ok(None),
+        match bound.or_else(|| self.rest.next_if(|it| matches!(it, '*' | '+' | '?'))) {
+            None => return Ok(()),
             Some('{') => {
                 let least = self.count().unwrap_or(0);
                 let is_exact = !self.takes(',');
@@ -421,19 +354,12 @@ impl Translator<'_> {
                     Some(most) => format!("{{{least},{most}}}"),
                     None => format!("{{{least},}}"),
                 });
-                Count { least, most }
             }
-            Some(symbol) => {
-                self.output.pattern.push(symbol);
-                Count {
-                    least: u32::from(symbol == '+'),
-                    most: (symbol == '?').then_some(1),
-                }
-            }
-        };
+            Some(symbol) => self.output.pattern.push(symbol),
+        }
         let is_lazy = self.takes('?');
         self.emit(if is_lazy { "?" } else { "" });
-        Ok(Some(count))
+        Ok(())
     }
 
     /// A number in a bound, with any blanks around its digits.

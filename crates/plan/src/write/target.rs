@@ -183,9 +183,9 @@ impl Target {
     }
 
     /// Deletes a row that is locked.
-    pub fn delete(&self, old: &[Value], effects: &mut Effects) {
+    pub fn delete(&self, old: &[Value], effects: &mut Effects) -> Result<(), SqlError> {
         (effects.batch).add(0, self.table.key_of(old), Change::Put(None));
-        self.follow_deletion(old, effects);
+        self.follow_deletion(old, effects)
     }
 
     /// Sees to all but the row itself.
@@ -203,7 +203,7 @@ impl Target {
         let mut placing = Placing::from_round(usize::from(moves));
         for index in &self.table.indexes {
             let (before, after) = (
-                self.entry_to_remove(index, old),
+                self.entry_to_remove(index, old)?,
                 self.entry_to_add(index, new)?,
             );
             if before != after {
@@ -231,12 +231,13 @@ impl Target {
     }
 
     /// Likewise.
-    pub fn follow_deletion(&self, old: &[Value], effects: &mut Effects) {
+    pub fn follow_deletion(&self, old: &[Value], effects: &mut Effects) -> Result<(), SqlError> {
         for index in &self.table.indexes {
-            remove(self.entry_to_remove(index, old), &mut effects.batch);
+            remove(self.entry_to_remove(index, old)?, &mut effects.batch);
         }
         let departures = (self.children.iter()).filter_map(|child| child.departure(old, None));
         effects.departures.extend(departures);
+        Ok(())
     }
 
     fn entry_to_add(&self, index: &Index, row: &[Value]) -> Result<Option<Entry>, SqlError> {
@@ -246,10 +247,14 @@ impl Target {
         }
     }
 
-    /// A row for which no entry can be worked out has none: it is older than an index whose build
-    /// it would fail, and it must be possible to mend it.
-    fn entry_to_remove(&self, index: &Index, row: &[Value]) -> Option<Entry> {
-        self.table.entry(index, row).ok().flatten()
+    /// Until an index is ready, a row for which no entry can be worked out has none: it would fail
+    /// the build, and it must be possible to mend it. After that it may have one from an earlier
+    /// version, which must not outlive it.
+    fn entry_to_remove(&self, index: &Index, row: &[Value]) -> Result<Option<Entry>, SqlError> {
+        match self.table.entry(index, row) {
+            Err(_) if index.state != IndexState::Ready => Ok(None),
+            entry => entry,
+        }
     }
 }
 
@@ -289,4 +294,38 @@ fn remove(entry: Option<Entry>, batch: &mut Batch) {
 
 pub(super) fn reads(expr: &Expr, column: usize) -> bool {
     *expr == Expr::Column(column) || expr.operands().iter().any(|it| reads(it, column))
+}
+
+#[cfg(test)]
+mod tests {
+    use base::TableId;
+    use schema::{IndexMethod, Oid, Uniqueness};
+    use value::Type;
+
+    use super::*;
+
+    fn deletes_beside_a_failing_index(state: IndexState) -> bool {
+        let mut table = Table::new(Oid(1), Oid(2), "t", Oid(3), TableId(1));
+        table.indexes.push(Index {
+            oid: Oid(4),
+            name: "i".to_owned(),
+            id: TableId(2),
+            keys: Vec::new(),
+            included: Vec::new(),
+            predicate: Some(Expr::Column(0).cast(Type::Text, Type::Boolean)),
+            uniqueness: Uniqueness::NotUnique,
+            state,
+            method: IndexMethod::Btree,
+            options: Vec::new(),
+            comment: None,
+        });
+        let target = Target::unrelated(&Rc::new(table));
+        (target.delete(&["neither".into()], &mut Effects::default())).is_ok()
+    }
+
+    #[test]
+    fn a_row_is_not_deleted_without_its_entry_in_an_index_that_is_read() {
+        assert!(deletes_beside_a_failing_index(IndexState::Backfilling));
+        assert!(!deletes_beside_a_failing_index(IndexState::Ready));
+    }
 }

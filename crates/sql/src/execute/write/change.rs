@@ -153,7 +153,7 @@ impl<S: RowSink> Writer<'_, '_, S> {
             Written::Updated(new) => self.count(table.decode(&new)?),
             Written::Deleted(old) => {
                 let old = table.decode(&old)?;
-                target.follow_deletion(&old, &mut self.effects);
+                target.follow_deletion(&old, &mut self.effects)?;
                 self.count(old);
             }
             Written::Replaced(old) => {
@@ -190,7 +190,7 @@ impl<S: RowSink> Writer<'_, '_, S> {
                     }
                     row.extend(joined);
                 } else {
-                    self.write.target.delete(&row, &mut self.effects);
+                    self.write.target.delete(&row, &mut self.effects)?;
                 }
                 self.count(row);
                 self.cx.breathe(1);

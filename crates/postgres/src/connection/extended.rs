@@ -55,14 +55,15 @@ impl Connection<'_> {
         }
         let portal = Portal {
             formats,
-            stage: Stage::Ready(statement, parameters),
+            stage: Stage::Ready(statement.clone(), parameters),
             opened_after: self.session.last_savepoint(),
         };
-        self.progress.portals.open(bind.portal, portal)?;
+        (self.progress.portals.open(bind.portal, portal))
+            .map_err(|error| self.session.note_refusal(&statement, error))?;
         drop(room);
         if let Err(error) = self.charge.try_set(self.held_bytes()) {
             self.progress.portals.close(bind.portal);
-            return Err(error.into());
+            return Err(self.session.note_refusal(&statement, error).into());
         }
         self.output.replies.bare(Bare::BindComplete);
         Ok(())

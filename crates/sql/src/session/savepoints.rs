@@ -12,10 +12,11 @@ use txn::{Transaction, TxnError};
 use value::{SqlError, SqlState};
 
 use super::{Block, Session};
-use crate::Failure;
 use crate::catalog::Draft;
 use crate::execute::{Deferred, SavepointNumber};
 use crate::variables::Variables;
+use crate::{Described, Failure};
+use syntax::ast::{SessionStatement, Statement};
 
 /// The most that are in force at once. Some drivers never release theirs.
 const MAX_SAVEPOINTS: usize = 250_000;
@@ -106,6 +107,20 @@ impl Session {
         if self.state.block == Block::Failed && error.state == SqlState::OUT_OF_MEMORY {
             let (error, refused) = (error.clone(), None);
             (self.state.savepoints.shortage).get_or_insert(Rc::new(Shortage { error, refused }));
+        }
+    }
+
+    /// Passes on the error for which a statement could not be prepared or bound. A SAVEPOINT that
+    /// there was no room for is then as refused as if it had been run.
+    pub fn note_refusal(&mut self, statement: &Described, error: SqlError) -> SqlError {
+        let lacks = [SqlState::OUT_OF_MEMORY, SqlState::PROGRAM_LIMIT_EXCEEDED];
+        match statement.prepared.as_ref().map(|it| it.statement()) {
+            Some(Statement::Session(SessionStatement::Savepoint(name)))
+                if self.state.block == Block::Explicit && lacks.contains(&error.state) =>
+            {
+                self.state.savepoints.refuse(name, error)
+            }
+            _ => error,
         }
     }
 

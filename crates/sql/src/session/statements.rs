@@ -126,14 +126,17 @@ impl Session {
         };
         if !name.is_empty() {
             let held_bytes = self.state.statements.named_held_bytes + statement.held_bytes();
-            self.engine.memory().check(0, held_bytes)?;
+            let room = self.engine.memory().check(0, held_bytes);
+            room.map_err(|error| self.note_refusal(&statement, error))?;
         }
         let description = &statement.description;
         if !description.parameters.is_empty() || description.columns.is_some() {
             let outlook = self.caller.outlook();
             self.caller.just_prepared.note(description, outlook);
         }
-        Ok(self.state.statements.insert(name, Rc::new(statement))?)
+        let statement = Rc::new(statement);
+        let outcome = self.state.statements.insert(name, statement.clone());
+        Ok(outcome.map_err(|error| self.note_refusal(&statement, error))?)
     }
 
     /// Runs PREPARE.

@@ -247,3 +247,23 @@ fn an_execute_whose_name_is_given_other_columns_after_its_bind_is_refused() {
         "ERROR 0A000, failed"
     );
 }
+
+#[test]
+fn a_savepoint_that_cannot_be_prepared_or_bound_is_not_taken_for_an_older_one() {
+    let server = Server::shared();
+    for (is_bound, most) in [(true, 1_000), (false, 10_000)] {
+        let mut client = server.connect();
+        client.run("BEGIN; SAVEPOINT s");
+        client.parse("", "SAVEPOINT s");
+        for number in 0..=most {
+            let name = format!("n{number}");
+            match is_bound {
+                true => client.bind(&name, "", &[]),
+                false => client.parse(&name, "SAVEPOINT s"),
+            };
+        }
+        assert_eq!(client.sync().outcomes(), "ERROR 54000, failed");
+        assert_eq!(client.query("ROLLBACK TO s"), "ERROR 54000, failed");
+        assert_eq!(client.query("COMMIT"), "ERROR 54000, idle");
+    }
+}

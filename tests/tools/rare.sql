@@ -13,6 +13,8 @@ CREATE TABLE rare (
   ))) STORED
 );
 INSERT INTO rare (padded, document) VALUES ('a', '{"k": 1}');
+CREATE TABLE widths (narrow int[], wide bigint[], CHECK (0 < ALL (coalesce(narrow, wide))), CHECK (0 < ALL (least(narrow, wide))));
+INSERT INTO widths VALUES (NULL, '{5000000000}');
 
 -- A dump has objects in the order of their names, unless it is told what they depend on.
 CREATE VIEW x_view AS SELECT 1 AS x;

@@ -46,10 +46,14 @@ impl Printer<'_> {
         types.reduce(|common, next| match (common, next) {
             (Type::Varchar, Type::Text) | (Type::Integer, Type::Oid) => next,
             (Type::Char | Type::Name, Type::Text | Type::Varchar) => next,
-            _ if next.is_integer() && next.size_bytes() > common.size_bytes() => next,
+            _ if is_wider_integer(next.scalar(), common.scalar()) => next,
             _ => common,
         })
     }
+}
+
+fn is_wider_integer(ty: Type, than: Type) -> bool {
+    ty.is_integer() && ty.size_bytes() > than.size_bytes()
 }
 
 fn type_of_constant(value: &Value) -> Option<Type> {

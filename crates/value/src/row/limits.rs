@@ -1,6 +1,8 @@
 //! How large a row may be. One that is stored must also be small enough to be read whole, to be
 //! dumped as text, and to be restored from that.
 
+use std::mem;
+
 use base::effort;
 
 use super::{EFFORT_FOR_A_SKIP, Field, MAX_BYTES, NUMERIC, fields, rare};
@@ -10,11 +12,12 @@ use crate::{SqlError, SqlState, Value};
 
 /// One stored byte of an array or a `jsonb` takes at most so many in memory.
 const MAX_GROWTH: usize = size_of::<Value>();
-/// What printing the numbers in a row's arrays may cost beyond their stored size. A number's zeros
-/// after the point take no room until then, and its other digits take effort as their square. This
-/// also keeps the row's text within what COPY reads.
+/// What printing the numbers in a row's arrays and `jsonb` may cost beyond their stored size. In an
+/// array, zeros after the point take no room until then. Other digits take effort as their square.
+/// This also keeps the row's text within what COPY reads.
 const MAX_PRINTING_EFFORT: usize = effort::BUDGET as usize / 2;
 const EFFORT_FOR_A_PLACE: usize = BYTE + EFFORT_FOR_A_QUOTED_BYTE;
+const DIGITS_IN_A_WORD: usize = u64::MAX.ilog10() as usize;
 /// A shorter row cannot reach any of the limits.
 const MIN_DOUBTFUL_BYTES: usize = 8 << 10;
 
@@ -31,6 +34,7 @@ pub(crate) fn check_size(row: &[u8]) -> Result<(), SqlError> {
             printing += EFFORT_FOR_A_PLACE * usize::from(u16::from_le_bytes(*scale));
             printing += 2 * coefficient.len().div_ceil(size_of::<u64>()).pow(2);
         }
+        printing += documents_in(field).map(effort_for_digits).sum::<usize>();
         let growth = if has_parts(field) { MAX_GROWTH } else { 1 };
         most_held_bytes += size_of::<Value>() + growth * field.payload.len();
     }
@@ -55,15 +59,41 @@ fn has_parts(field: Field<'_>) -> bool {
     matches!(field.tag, rare::ARRAY | rare::JSONB)
 }
 
-/// The coefficient and the scale of each number in an array. A lone number is never too long, and a
-/// `jsonb` is stored as its text.
-fn numbers_in(field: Field<'_>) -> impl Iterator<Item = (&[u8], &[u8; 2])> {
+fn parts_of_array(field: Field<'_>) -> impl Iterator<Item = Field<'_>> {
     let is_array = field.tag == rare::ARRAY;
     let parts = fields(if is_array { field.payload } else { &[] }).map_while(Result::ok);
-    parts
-        .inspect(|_| effort::progress(EFFORT_FOR_A_SKIP))
+    parts.inspect(|_| effort::progress(EFFORT_FOR_A_SKIP))
+}
+
+/// The coefficient and the scale of each number in an array. A lone number is never too long.
+fn numbers_in(field: Field<'_>) -> impl Iterator<Item = (&[u8], &[u8; 2])> {
+    parts_of_array(field)
         .filter(|part| part.tag == NUMERIC)
         .filter_map(|part| part.payload.split_last_chunk())
+}
+
+/// The text of a `jsonb`, or of each in an array.
+fn documents_in(field: Field<'_>) -> impl Iterator<Item = &[u8]> {
+    let all = parts_of_array(field).chain([field]);
+    all.filter(|it| it.tag == rare::JSONB).map(|it| it.payload)
+}
+
+/// What it costs to parse the numbers in a `jsonb`'s text, and likewise to print them.
+fn effort_for_digits(text: &[u8]) -> usize {
+    effort::progress(text.len());
+    let (mut total, mut digits, mut is_quoted) = (0, 0, false);
+    let mut bytes = text.iter().chain(b" ");
+    while let Some(byte) = bytes.next() {
+        match byte {
+            b'"' => is_quoted = !is_quoted,
+            b'\\' => _ = bytes.next(),
+            _ if is_quoted => {}
+            b'0'..=b'9' => digits += usize::from(digits > 0 || *byte != b'0'),
+            b'.' => {}
+            _ => total += 2 * (mem::take(&mut digits) / DIGITS_IN_A_WORD).pow(2),
+        }
+    }
+    total
 }
 
 #[cfg(test)]
@@ -97,5 +127,20 @@ mod tests {
                 Some(SqlState::PROGRAM_LIMIT_EXCEEDED)
             );
         }
+    }
+
+    #[test]
+    fn a_row_whose_documents_could_not_be_parsed_is_refused() {
+        let refusal = |text: String, count| {
+            let (mut row, tag, payload) = (row::RowWriter::default(), rare::JSONB, text.as_bytes());
+            (0..count).for_each(|_| row.copy(Field { tag, payload }));
+            check_size(&row.0).err().map(|it| it.state)
+        };
+        let zeros = "0".repeat(131_071);
+        assert_eq!(refusal(format!("[1{zeros}]"), 20), None);
+        let too_big = Some(SqlState::PROGRAM_LIMIT_EXCEEDED);
+        assert_eq!(refusal(format!("1{zeros}"), 40), too_big);
+        assert_eq!(refusal(format!(r#"["\\", 1{zeros}]"#), 40), too_big);
+        assert_eq!(refusal(format!(r#"["\"1{zeros}"]"#), 40), None);
     }
 }

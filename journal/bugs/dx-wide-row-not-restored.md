@@ -13,7 +13,7 @@ that is not compressed `pg_restore` sends each row in one message, and one of ov
 **Fix.** A row's text may take 256 MiB, which is more than that of [any row that can be stored](dx-long-array-stopped-every-dump.md). It counts twice towards the coordinator's
 memory, as it is held twice. It is unescaped with pauses, and its buffers are then given up. A long `CopyData` is passed on in parts while it arrives.
 
-A statement may still have only 16 MiB, so a dump with `--inserts` cannot carry such a row. [guarantees.md](../../docs/guarantees.md) says so.
+A statement may still have only 16 MiB, so a dump with `--inserts` cannot carry such a row. That is [still open](dx-dumps-that-do-not-restore.md).
 
 **Test.** `tools::a_row_whose_text_is_longer_than_any_row_is_restored` in `crates/ledgerline/tests/cluster`, and
 `copy_data_of_any_length_is_passed_on_while_it_arrives` in `crates/postgres`. `a_row_without_end_is_refused` now goes to the new limit.

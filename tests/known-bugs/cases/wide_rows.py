@@ -51,3 +51,17 @@ def a_crowd_of_deep_statements_holds_up_nobody(db):
     bystander("SELECT 1")
     waited = time.monotonic() - began
     expect(waited < 0.25, f"a session that wants no rows waited {waited:.2f} s")
+
+
+@case("promise", control=False, coordinators=1)
+def a_scan_of_long_arrays_holds_up_nobody(db):
+    """A reply is decoded in one step. journal/bugs/ex-scans-of-long-arrays.md."""
+    bystander, waits = db.session(), []
+    bystander("CREATE TABLE t (id int PRIMARY KEY, a bool[])")
+    bystander(*(f"INSERT INTO t VALUES ({key}, array_fill(true, ARRAY[2000000]))" for key in range(8)))
+    scan = beside(db.session().error, *["SELECT * FROM t ORDER BY id LIMIT 1"] * 2)
+    while not scan.done():
+        began = time.monotonic()
+        bystander("SELECT 1")
+        waits.append(time.monotonic() - began)
+    expect(max(waits) < 0.25, f"a session that wants no rows waited {max(waits):.2f} s")

@@ -13,7 +13,7 @@ unless they knew that they lacked commits, which they cannot know while they wai
 
 **Fix.** A node that starts with a copy of a shard that has left it keeps that, unopened, until a holder says that it serves the shard (`node/src/old_copies.rs`). Meanwhile it reports the copy.
 If every holder is up, none can vote and none waits for another holder (`ShardInfo::has_outrun_its_disks`), the map moves the shard back to such nodes, and `recover` goes on from the best copy.
-Nothing is elected or overwritten before that order. A drained node can be given no shard, so `status` says to undrain it, and `node remove` refuses it meanwhile.
+Nothing is elected or overwritten before that order. A drained node can be given no shard, so `status` says to undrain it, and both `node remove` and [`recover`](ax-recover-beside-better-copies.md) refuse meanwhile.
 
 **Test.** `cold_copies::copies_of_a_shard_that_has_since_left_them_all_are_kept_and_it_goes_on_from_them` and `a_shard_that_has_since_left_some_of_its_copies_goes_on_too`, in `node`.
 

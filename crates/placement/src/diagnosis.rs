@@ -9,6 +9,7 @@ use base::{Address, GroupId};
 use replica::{ReplicaStatus, Wait};
 
 pub use self::prognosis::{Finding, Prognosis};
+pub use self::words::offer_old_copies;
 use self::words::{advise, describe, explain, list};
 use crate::messages::Setback;
 use crate::{
@@ -71,26 +72,39 @@ impl Survey {
         let is_widespread = doubted.len() > 1 || self.reports.values().any(is_starting);
         for finding in &findings {
             if let Some(why) = waiting.get_mut(&finding.group) {
-                why.push_str(&advise(finding, is_widespread, map));
-                why.push_str(&words::offer_old_copies(
-                    &self.drained_keepers(map, finding),
-                ));
+                why.push_str(&match &self.old_keepers(map, finding)[..] {
+                    [] => advise(finding, is_widespread, map),
+                    keepers => format!(" {}", offer_old_copies(keepers, finding)),
+                });
             }
         }
     }
 
-    /// The nodes with an old copy of a shard, to which the map cannot move it back since they are
-    /// drained. They matter only if no holder has a copy.
-    fn drained_keepers<'a>(&self, map: &'a ClusterMap, finding: &Finding<'_>) -> Vec<&'a str> {
-        let mut replicas = (self.reports.values()).filter_map(|it| it.replica(finding.group));
-        let has_copy = replicas.any(|it| it.established || it.remnant.is_some());
-        let shard = finding.group.shard().filter(|_| !has_copy);
-        let keeps = |node: &&NodeInfo| {
-            node.standing == Standing::Draining
-                && (self.of(node).zip(shard)).is_some_and(|(it, id)| it.keeps_old_copy(id))
+    /// For a shard that can elect no leader, the running nodes that it has left and whose copies may be
+    /// its best, since no holder's is from after the move. A node that is starting has yet to say.
+    pub fn old_keepers<'a>(&self, map: &'a ClusterMap, finding: &Finding<'_>) -> Vec<&'a NodeInfo> {
+        let Some(shard) = finding.group.shard().and_then(|id| map.group_of(id)) else {
+            return Vec::new();
         };
-        let keepers = map.nodes_of(Role::Data).filter(keeps);
-        keepers.map(|it| it.name.as_str()).collect()
+        let reports = shard.holders().filter_map(|id| self.of(map.node(id)));
+        let replicas = Vec::from_iter(reports.filter_map(|it| it.replica(finding.group)));
+        let is_stuck = match finding.prognosis {
+            Prognosis::Led | Prognosis::Unclear => false,
+            Prognosis::Viable => shard.has_outrun_its_disks(&replicas),
+            Prognosis::LastCopy(_) | Prognosis::NoCopy => true,
+        };
+        // Until it knows of a commit, a replica gives the roster that the map told it.
+        let is_later = |it: &&ReplicaStatus| {
+            it.established && it.remnant.is_some() && it.roster >= shard.reached
+        };
+        if !is_stuck || shard.reached == 0 || replicas.iter().any(is_later) {
+            return Vec::new();
+        }
+        let may_keep =
+            |it: &Report| it.starting.is_some() || it.shards.iter().any(|it| it.shard == shard.id);
+        let others = map.nodes_of(Role::Data);
+        let others = others.filter(|it| !shard.is_held_by(it.id) && !map.has_removed(it.id));
+        Vec::from_iter(others.filter(|it| self.of(it).is_some_and(may_keep)))
     }
 
     fn status_before_founding(&self) -> ClusterStatus {

@@ -38,7 +38,7 @@ mod survey;
 
 pub use admission::{Membership, Refusal};
 pub use client::{Client, enrol};
-pub use diagnosis::{Finding, Prognosis};
+pub use diagnosis::{Finding, Prognosis, offer_old_copies};
 pub use feed::Feed;
 pub use keeper::Keeper;
 pub use layout::{MAX_SHARDS, REPLICAS};

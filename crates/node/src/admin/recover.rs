@@ -14,7 +14,7 @@ use base::{Generation, GroupId, ShardId, Timestamp};
 use placement::messages::{PATIENCE, Recover, Stand};
 use placement::{
     ClusterMap, Finding, NodeInfo, Prognosis, Report, Role, ShardInfo, ShardReport, Standing,
-    Survey,
+    Survey, offer_old_copies,
 };
 use replica::Salvage;
 
@@ -69,6 +69,11 @@ pub enum RecoverError {
     )]
     Unclaimed(ShardId, ShardId),
     #[error(
+        "to recover shard {0} now might lose rows that a running node has\n\
+         hint: {1}"
+    )]
+    OldCopies(ShardId, String),
+    #[error(
         "the last copy of the cluster map may have missed a move or a split, and no node that would \
          know of it answers\n\
          hint: start {0}. If the disks of all of them are lost, start one on an empty folder"
@@ -110,6 +115,10 @@ impl Admin {
                 let findings = survey.findings(map);
                 let scene = Scene::new(&survey, map, &findings, &done);
                 scene.check_witnesses()?;
+                if scene.awaits_old_copies(&done, is_late)? {
+                    self.rest(began, PAUSE).await;
+                    continue;
+                }
                 let news = scene.plan().without(&agreed);
                 if news != RecoveryPlan::default() {
                     confirm(&news).then_some(()).ok_or(RecoverError::Declined)?;
@@ -367,6 +376,34 @@ impl<'a> Scene<'a> {
         let holders = Vec::from_iter(shard.holders().map(|it| self.map.node(it).name.as_str()));
         let holders = format!("{}, which hold shard {}", holders.join(", "), shard.id);
         Err(RecoverError::Unwitnessed(holders))
+    }
+
+    /// Whether a shard has yet to be moved back to copies that may be its best. They would be erased
+    /// once it was served. The map moves it by itself, but to no node that is drained.
+    fn awaits_old_copies(
+        &self,
+        done: &BTreeSet<GroupId>,
+        is_late: bool,
+    ) -> Result<bool, RecoverError> {
+        let is_open = |it: &&Finding<'_>| self.is_map_led() && !done.contains(&it.group);
+        let mut is_any = false;
+        for finding in self.shards().filter(is_open) {
+            let keepers = self.survey.old_keepers(self.map, finding);
+            let is_drained =
+                |it: &&NodeInfo| it.standing == Standing::Draining && self.has_started(it);
+            if let Some(shard) = finding.group.shard()
+                && (is_late && !keepers.is_empty() || keepers.iter().any(is_drained))
+            {
+                let hint = offer_old_copies(&keepers, finding);
+                return Err(RecoverError::OldCopies(shard, hint));
+            }
+            is_any |= !keepers.is_empty();
+        }
+        Ok(is_any)
+    }
+
+    fn has_started(&self, node: &NodeInfo) -> bool {
+        self.survey.of(node).is_some_and(|it| it.starting.is_none())
     }
 
     /// A node that serves, and whose map is from before the oracles were given up.

@@ -108,6 +108,25 @@ async fn drain(cluster: &Cluster<'_>, names: &[&str]) {
     }
 }
 
+/// One at a time, so that the shard moves back more than once.
+async fn undrain(cluster: &Cluster<'_>, names: &[&str]) {
+    for name in names {
+        cluster.admin().undrain(name).await.unwrap();
+        cluster.sim.sleep(A_WHILE / 5).await;
+    }
+}
+
+/// Checks that `recover` asks nothing, and that both it and the status say to undrain all of `keepers`.
+async fn is_refused_for(cluster: &Cluster<'_>, keepers: &[&str]) {
+    let status = cluster.settled().await;
+    let refusal = cluster.admin().recover(|_| panic!("it went on")).await;
+    let advice = status.shards.last().unwrap().group.waiting.clone();
+    for text in [refusal.unwrap_err().to_string(), advice.unwrap()] {
+        let is_named = |name| text.contains(&format!("`ledgerline node undrain {name}`"));
+        assert!(keepers.iter().all(is_named), "{text}");
+    }
+}
+
 fn has_copy(cluster: &Cluster<'_>, name: &str) -> bool {
     let groups = cluster.machine(name).disk().log.groups();
     groups.contains(&ShardId(0).into())
@@ -136,10 +155,11 @@ fn copies_of_a_shard_that_has_since_left_them_all_are_kept_and_it_goes_on_from_t
                 "a node with one of the last copies was removed"
             );
 
-            admin.undrain(holders[0]).await.unwrap();
+            undrain(cluster, &holders).await;
             recover(cluster).await;
             add_to_every_row(cluster).await;
             assert_eq!(count(cluster).await, [20, 40]);
+            drain(cluster, &holders[1..]).await;
             cluster.settled().await;
             assert!(!holders[1..].iter().any(|name| has_copy(cluster, name)));
         });
@@ -154,12 +174,72 @@ fn a_shard_that_has_since_left_some_of_its_copies_goes_on_too() {
             let copies = Copies::take(cluster, &[DATA, OTHERS].concat()).await;
             drain(cluster, &holders[..moved]).await;
             copies.put_back(cluster).await;
+            undrain(cluster, &holders[..moved]).await;
             recover(cluster).await;
             add_to_every_row(cluster).await;
             assert_eq!(count(cluster).await, [20, 40]);
             cluster.healthy().await;
         });
     }
+}
+
+#[test]
+fn no_shard_goes_on_from_a_lagging_copy_while_drained_nodes_keep_better_ones() {
+    for is_a_holder_down in [false, true] {
+        tell(async |cluster| {
+            let (holders, others) = fill_one_shard(cluster).await;
+            cluster.healthy().await;
+            cluster.crash(&holders[2..]);
+            add_to_every_row(cluster).await;
+            let copies = Copies::take(cluster, &[DATA, OTHERS].concat()).await;
+            drain(cluster, &holders[..2]).await;
+            copies.put_back(cluster).await;
+            if is_a_holder_down {
+                cluster.crash(&others);
+            }
+            is_refused_for(cluster, &holders[..2]).await;
+            cluster.start(&others);
+            undrain(cluster, &holders[..1]).await;
+            is_refused_for(cluster, &holders[1..2]).await;
+            undrain(cluster, &holders[1..2]).await;
+            recover(cluster).await;
+            assert_eq!(count(cluster).await, [20, 40]);
+        });
+    }
+}
+
+#[test]
+fn a_shard_goes_on_without_the_old_copies_once_their_nodes_are_stopped() {
+    tell(async |cluster| {
+        let (holders, _) = fill_one_shard(cluster).await;
+        let copies = Copies::take(cluster, &[DATA, OTHERS].concat()).await;
+        drain(cluster, &holders[..2]).await;
+        copies.put_back(cluster).await;
+        is_refused_for(cluster, &holders[..2]).await;
+        cluster.crash(&holders[..2]);
+        recover(cluster).await;
+        assert_eq!(count(cluster).await, [20, 20]);
+
+        cluster.start(&holders[..2]);
+        cluster.settled().await;
+        assert!(!holders[..2].iter().any(|name| has_copy(cluster, name)));
+    });
+}
+
+#[test]
+fn no_heir_goes_on_from_an_empty_replica_while_drained_nodes_keep_its_copies() {
+    tell(async |cluster| {
+        let (_, others) = fill_one_shard(cluster).await;
+        split(cluster, ShardId(0), others[..].try_into().unwrap()).await;
+        let copies = Copies::take(cluster, &[DATA, OTHERS].concat()).await;
+        add_to_every_row(cluster).await;
+        drain(cluster, &others).await;
+        copies.put_back(cluster).await;
+        is_refused_for(cluster, &others).await;
+        undrain(cluster, &others).await;
+        recover(cluster).await;
+        assert_eq!(count(cluster).await, [20, 20]);
+    });
 }
 
 async fn split(cluster: &Cluster<'_>, shard: ShardId, onto: [&str; 3]) -> ShardId {

@@ -4,7 +4,7 @@ use base::{NodeId, SlotRange};
 use replica::Wait;
 
 use super::{Finding, Member, Prognosis};
-use crate::{ClusterMap, ShardInfo, Split, Stage, Standing};
+use crate::{ClusterMap, NodeInfo, ShardInfo, Split, Stage, Standing};
 
 pub const STRANDED: &str = "the disks that had its rows are lost, and the copy that is left dates from \
                             before a split gave it any.";
@@ -99,14 +99,19 @@ pub fn advise(finding: &Finding<'_>, is_widespread: bool, map: &ClusterMap) -> S
     }
 }
 
-pub fn offer_old_copies(keepers: &[&str]) -> String {
-    let Some(first) = keepers.first() else {
-        return String::new();
-    };
+/// How to have a shard moved back to its [old keepers](crate::Survey::old_keepers), or do without them.
+pub fn offer_old_copies(keepers: &[&NodeInfo], finding: &Finding<'_>) -> String {
+    let drained = (keepers.iter()).filter(|it| it.standing == Standing::Draining);
+    let undrains = drained.map(|it| format!("run `ledgerline node undrain {}`", it.name));
+    let down = (finding.down.iter()).filter(|it| it.standing != Standing::Evicted);
+    let starts = down.map(|it| format!("start {} (on an empty folder if need be)", it.name));
+    let mut steps = Vec::from_iter(undrains.chain(starts));
+    steps.push("wait for the shard to move back".into());
     format!(
-        " A copy from before the shard moved is kept on {}. To go on from that, \
-         run `ledgerline node undrain {first}`, and then `ledgerline recover`.",
-        list(keepers.iter().copied())
+        "A copy from before the shard moved may be kept on {0}, and be the best. \
+         To use it, {1}; then run `ledgerline recover`. To give it up, stop {0} first.",
+        list(keepers.iter().map(|it| it.name.as_str())),
+        list(steps.iter().map(String::as_str)),
     )
 }
 

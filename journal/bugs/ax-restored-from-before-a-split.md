@@ -16,3 +16,7 @@ that it gave then (`node/src/follower.rs`). `recover` leaves alone a source that
 **Test.** `cold_copies::a_shard_that_has_split_since_the_copies_were_made_gives_each_heir_its_rows_again` and `it_keeps_the_rows_of_an_heir_whose_nodes_are_down`, in `node`.
 
 **Cost.** A last copy that has missed a split stays down for as long as all of that heir's nodes do. It used to go on without the heir.
+
+**Suspected.** The author of this fix thinks, from reading, that the refusal could last for ever in one case, which nobody has staged. The source's store is stale across two splits, so it reports the slots of both heirs.
+The younger heir has its rows, and the older is [stranded](ax-heir-with-no-rows.md). `recover` would then leave the source alone until the older heir has slots (`Scene::unclaimed`), which only that source, once led, can send it.
+A refusal erases nothing.

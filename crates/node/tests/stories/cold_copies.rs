@@ -2,11 +2,13 @@
 
 use base::ShardId;
 use node::{InitOptions, RecoverError, SplitOrder, Spread};
-use simhost::{DiskImage, Stream};
+use rpc::Method;
+use simhost::{DiskImage, Fate, Stream};
 use workload::connection::Connection;
 
 use crate::cluster::{A_WHILE, Cluster, DATA, ORACLES, integers, tell};
 use crate::last_copy::{add_to_every_row, count, fill, recover};
+use crate::last_of_a_split::lose_every;
 
 const OTHERS: [&str; 3] = ["data-4", "data-5", "data-6"];
 
@@ -333,6 +335,30 @@ fn a_last_copy_that_has_nothing_of_a_split_is_enough_for_both_halves() {
                 cluster.start(&DATA[..2]);
             }
             recover(cluster).await;
+            add_to_every_row(cluster).await;
+            assert_eq!(count(cluster).await, [20, 40]);
+        });
+    }
+}
+
+#[test]
+fn copies_that_are_put_back_while_a_split_is_under_way_go_on() {
+    for has_split_before in [false, true] {
+        tell(async |cluster| {
+            fill(cluster).await;
+            let copies = Copies::take(cluster, &DATA).await;
+            let shard = match has_split_before {
+                true => split(cluster, ShardId(0), DATA).await,
+                false => ShardId(0),
+            };
+            lose_every(cluster, Method::Parcel);
+            let (at, onto) = (None, DATA.map(str::to_owned).into());
+            let order = SplitOrder { shard, at, onto };
+            let heir = cluster.admin().split(&order).await.unwrap();
+            copies.put_back(cluster).await;
+            cluster.sim.network().intercept(|_| Fate::Deliver);
+            recover(cluster).await;
+            cluster.admin().await_heir(heir).await.unwrap();
             add_to_every_row(cluster).await;
             assert_eq!(count(cluster).await, [20, 40]);
         });

@@ -61,7 +61,10 @@ impl Survey {
         let Some(heir) = group.shard().and_then(|id| map.group_of(id)) else {
             return false;
         };
-        let is_ancestor = |id| map.descendants_of(id).any(|it| it.id == heir.id);
+        // Until its split ends, the map lists an heir's slots as its source's.
+        let listed = map.shard_for(heir.slots.first).id;
+        let is_ancestor =
+            |id| id != heir.id && id == listed || map.descendants_of(id).any(|it| it.id == listed);
         self.reports.values().any(|report| {
             report.shards.iter().any(|it| {
                 let unread = report.unread_copy(it.shard);

@@ -5,6 +5,8 @@ Status: open
 **How it showed.** While one node was down, a sequence was drawn from or set past the point to which it would leap. The other two copies were lost, and after `recover` it gave those numbers again.
 
 **Cause.** The last copy is the same whether it missed one draw, a `setval`, or every number that was left.
+An earlier recovery's leap is such a miss too, unless [a term shows it](ax-same-copy-twice.md). By reading, none does if the oracles have lost their note of the shard's commits, or had yet to make it.
+And a copy from before a split leaps for its own missed recoveries or for its heir's, whichever are more, where it may have missed first the one and then the other. OIDs can then repeat as well.
 
 **What was tried.** [The sequence leaps](ax-sequences-repeat-after-recover.md) by 2^24 numbers, or an eighth of those that are left. Only to exhaust it would be safe in every case, and that would stop
 every insert that takes a default from it, after each recovery, though nearly all miss nothing. A much longer leap for `bigint` would do the same to the many `integer` columns that draw from one.

@@ -40,7 +40,7 @@ mod status;
 mod throttle;
 
 pub use context::Settings;
-pub use group::{Claim, Remnant, Salvage, Testimony};
+pub use group::{Claim, Remnant, Salvage, TERMS_LEAPT, Testimony};
 pub use leadership::{Deposed, Leadership};
 pub use replicas::Replicas;
 pub use spec::{Founding, GroupSpec, Member, Roster, StateMachine};

@@ -58,6 +58,10 @@ pub trait StateMachine {
     /// again, over a store that may already show them. So what this writes must bear repeating.
     fn apply(&mut self, command: &[u8], batch: &mut Batch);
 
+    /// This copy goes on alone, and is older than `count` earlier salvages that its order does not allow for.
+    /// Called before the save that the other replicas will be filled from.
+    fn note_missed_salvages(&mut self, _count: u64) {}
+
     /// Saves are put off until this holds, which it must again soon, unless a follower needs a snapshot.
     fn is_cheap_to_save(&self) -> bool {
         true

@@ -194,6 +194,12 @@ impl StateMachine for Machine {
         }
     }
 
+    fn note_missed_salvages(&mut self, count: u64) {
+        if !base::planted!("leap-once-for-all-losses") {
+            self.0.state.borrow_mut().salvages += count as u32;
+        }
+    }
+
     fn is_cheap_to_save(&self) -> bool {
         !self.0.state.borrow().has_pieces() || base::planted!("save-among-pieces")
     }

@@ -10,13 +10,13 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use base::{Generation, GroupId, ShardId, Timestamp};
+use base::{Generation, GroupId, ShardId, Term, Timestamp};
 use placement::messages::{PATIENCE, Recover, Stand};
 use placement::{
     ClusterMap, Finding, NodeInfo, Prognosis, Report, Role, ShardInfo, ShardReport, Standing,
     Survey, offer_old_copies,
 };
-use replica::Salvage;
+use replica::{Remnant, Salvage, TERMS_LEAPT};
 
 use super::vouch::{PAUSE, RECOVERY_PATIENCE, is_all_led, what_waits};
 use super::{Admin, VouchError};
@@ -184,9 +184,13 @@ impl Admin {
             self.links.generation().note(scene.map.generation());
         }
         for &(finding, survivor) in &scene.last_copies {
+            let mut seen_term = finding.term;
             let commands = match finding.group.shard() {
                 Some(shard) => {
                     let losses = scene.losses(finding, survivor);
+                    // The term leaps as often as the sequences do, so that it keeps count of that.
+                    let own = scene.remnant(finding, survivor).map_or(0, |it| it.last.0.0);
+                    seen_term = seen_term.max(Term(own + (losses as u64 - 1) * TERMS_LEAPT));
                     match scene.commands_for_shard(shard, losses) {
                         Some(commands) if scene.unclaimed(shard, survivor).is_none() => commands,
                         _ => continue,
@@ -203,7 +207,7 @@ impl Admin {
                 None => continue,
             };
             let order = Salvage {
-                seen_term: finding.term,
+                seen_term,
                 reached: scene.map.reached_roster(finding.group),
                 lost: finding.down.iter().map(|it| it.id).collect(),
                 commands,
@@ -425,24 +429,31 @@ impl<'a> Scene<'a> {
         self.reports().find(is_short).map(|report| report.shard)
     }
 
+    fn remnant(&self, finding: &Finding<'_>, survivor: &NodeInfo) -> Option<&'a Remnant> {
+        let replica = self.survey.of(survivor)?.replica(finding.group)?;
+        replica.remnant.as_ref()
+    }
+
     /// How often the group may have gone on from a last copy since this one's time, counting now. The
     /// copy may be older than an earlier recovery, after which sequences leapt and were drawn from.
-    /// That one gave up members which the copy still names, and so leaves more than two gone.
+    /// That one may have given up members which the copy still names, and so left more than two gone.
+    /// Or it shows in a later term: another member's, or that of an heir which will take over this count.
+    /// The survivor adds those that only the oracles' note of the group's commits shows.
     fn losses(&self, finding: &Finding<'_>, survivor: &NodeInfo) -> usize {
-        let replicas = self
-            .survey
-            .of(survivor)
-            .into_iter()
-            .flat_map(|it| &it.replicas);
-        let remnants = replicas
-            .filter(|it| it.group == finding.group)
-            .flat_map(|it| &it.remnant);
-        let named = remnants.flat_map(|it| it.electorates.iter().flatten().copied());
+        let remnant = self.remnant(finding, survivor);
+        let leaps = |term: Term| (term.0 / TERMS_LEAPT) as usize;
+        let missed = leaps(finding.term).saturating_sub(remnant.map_or(0, |it| leaps(it.last.0)));
+        let heirs = (finding.group.shard().into_iter()).flat_map(|id| self.map.descendants_of(id));
+        let unborn = heirs.filter(|it| !self.has_slots(it.id));
+        let unborn = unborn.filter_map(|heir| self.shards().find(|it| it.group == heir.id.into()));
+        let by_terms = unborn.map(|it| leaps(it.term)).fold(missed + 1, usize::max);
+
+        let named = (remnant.into_iter()).flat_map(|it| it.electorates.iter().flatten().copied());
         let mut gone = BTreeSet::from_iter(named.filter(|it| self.map.has_removed(*it)));
         gone.extend(finding.down.iter().map(|it| it.id));
         match base::planted!("leap-once-for-all-losses") {
             true => 1,
-            false => gone.len().saturating_sub(1).max(1),
+            false => gone.len().saturating_sub(1).max(by_terms),
         }
     }
 

@@ -364,3 +364,56 @@ fn copies_that_are_put_back_while_a_split_is_under_way_go_on() {
         });
     }
 }
+
+/// Makes sequences enough for every shard to have one.
+async fn create_sequences(cluster: &Cluster<'_>) {
+    let creations = (0..32).map(|it| format!("CREATE SEQUENCE s{it};"));
+    run(&mut cluster.connect().await, &String::from_iter(creations)).await;
+}
+
+/// Draws an OID and a number of each sequence, and checks that all are above the `last`.
+async fn draw_above(cluster: &Cluster<'_>, last: &mut [i64; 33]) {
+    const OID: &str = "SELECT 'new'::regclass::oid::bigint";
+    let mut connection = cluster.connect().await;
+    run(&mut connection, "DROP TABLE IF EXISTS new").await;
+    run(&mut connection, "CREATE TABLE new (id int)").await;
+    let draws = (0..32).map(|it| format!("SELECT nextval('s{it}')"));
+    for (draw, last) in draws.chain([OID.into()]).zip(last) {
+        let [drawn] = integers(&mut connection, &draw).await;
+        assert!(drawn > *last, "{draw} gave {drawn} after {last}");
+        *last = drawn;
+    }
+}
+
+#[test]
+fn to_go_back_to_a_copy_again_gives_no_number_twice() {
+    tell(async |cluster| {
+        fill(cluster).await;
+        create_sequences(cluster).await;
+        let (mut copies, mut last) = (Vec::new(), [0; 33]);
+        for chosen in [0, 0, 2, 0, 1] {
+            copies.push(Copies::take(cluster, &DATA).await);
+            draw_above(cluster, &mut last).await;
+            copies[chosen].put_back(cluster).await;
+            recover(cluster).await;
+            draw_above(cluster, &mut last).await;
+        }
+    });
+}
+
+#[test]
+fn nor_does_a_copy_from_before_a_split_whose_heir_has_been_recovered() {
+    tell(async |cluster| {
+        let (holders, others) = fill_one_shard(cluster).await;
+        create_sequences(cluster).await;
+        let before = Copies::take(cluster, &[holders, others.clone()].concat()).await;
+        split(cluster, ShardId(0), others[..].try_into().unwrap()).await;
+        let (after, mut last) = (Copies::take(cluster, &others).await, [0; 33]);
+        draw_above(cluster, &mut last).await;
+        for copies in [after, before] {
+            copies.put_back(cluster).await;
+            recover(cluster).await;
+            draw_above(cluster, &mut last).await;
+        }
+    });
+}

@@ -31,7 +31,7 @@ use self::election::Ambition;
 use self::office::Office;
 use self::persist::Syncs;
 use self::restart::Recovery;
-pub use self::salvage::{Remnant, Salvage};
+pub use self::salvage::{Remnant, Salvage, TERMS_LEAPT};
 use self::truncate::Retention;
 use crate::configuration::Configuration;
 use crate::context::Context;

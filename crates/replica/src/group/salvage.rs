@@ -20,7 +20,7 @@ use crate::Member;
 use crate::message::{MAX_COUNT, Position};
 
 /// Far more elections, changes of members and entries than any replica can have missed.
-const TERMS_LEAPT: u64 = 1_000_000;
+pub const TERMS_LEAPT: u64 = 1_000_000;
 const CONFIGURATIONS_LEAPT: u64 = 1_000_000;
 const ENTRIES_LEAPT: u64 = 1_000_000_000_000;
 
@@ -36,7 +36,7 @@ pub struct Remnant {
 /// An order to go on from this replica alone.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Salvage {
-    /// The highest term that any replica reported. It keeps a repeated order from acting twice.
+    /// At least the highest term that any replica reported. It keeps a repeated order from acting twice.
     pub seen_term: Term,
     /// The version of a roster that the group is known to have reached.
     pub reached: u64,
@@ -104,6 +104,11 @@ impl Group {
         base::rare!("replica: a last copy starts its group anew");
         for command in &order.commands {
             self.machine.apply(command, &mut writes.store);
+        }
+        // Earlier recoveries that only the note of the group's commits shows, and so the order does not.
+        let leaps = (self.raft.term / TERMS_LEAPT).saturating_sub(order.seen_term.0 / TERMS_LEAPT);
+        if leaps > 1 {
+            self.machine.note_missed_salvages(leaps - 1);
         }
         self.machine.save(&mut writes.store);
         let survivor = self.own_member().expect("the order was taken").clone();

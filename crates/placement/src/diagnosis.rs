@@ -6,7 +6,7 @@ mod words;
 use std::collections::{BTreeMap, BTreeSet};
 
 use base::{Address, GroupId};
-use replica::{ReplicaStatus, Wait};
+use replica::{ReplicaStatus, TERMS_LEAPT, Wait};
 
 pub use self::prognosis::{Finding, Prognosis};
 pub use self::words::offer_old_copies;
@@ -211,10 +211,17 @@ impl Survey {
         let reports = reports.flat_map(|report| &report.shards);
         let reports: Vec<_> = reports.filter(|it| it.shard == shard.id).collect();
         let load = reports.iter().filter_map(|it| it.requests_per_second).max();
+        let mut group = self.group(map, shard.id.into(), holders());
+        let is_recovered = group.term.is_some_and(|it| it.0 >= TERMS_LEAPT);
+        let mut all = self.reports.values().flat_map(|it| &it.shards);
+        let is_empty = reports.iter().all(|it| it.slots.is_none());
+        if is_recovered && is_empty && !all.any(|it| it.has_rows_for(shard)) {
+            group.waiting.get_or_insert_with(|| words::ROWLESS.into());
+        }
         ShardStatus {
             id: shard.id,
             slots: shard.slots,
-            group: self.group(map, shard.id.into(), holders()),
+            group,
             bytes: reports.iter().map(|it| it.bytes).max().unwrap_or(0),
             requests_per_second: load.unwrap_or(0).into(),
             moving: shard.is_moving().then(|| words::moving(shard, map)),

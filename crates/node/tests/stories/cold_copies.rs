@@ -244,6 +244,30 @@ fn no_heir_goes_on_from_an_empty_replica_while_drained_nodes_keep_its_copies() {
     });
 }
 
+#[test]
+fn an_heir_that_went_on_empty_while_they_were_down_is_not_healthy_and_can_go_back_again() {
+    tell(async |cluster| {
+        let (_, others) = fill_one_shard(cluster).await;
+        let heir = split(cluster, ShardId(0), others[..].try_into().unwrap()).await;
+        let copies = Copies::take(cluster, &[DATA, OTHERS].concat()).await;
+        add_to_every_row(cluster).await;
+        drain(cluster, &others).await;
+        copies.put_back(cluster).await;
+        cluster.crash(&others);
+        cluster.settled().await;
+        let failure = cluster.admin().recover(|_| true).await;
+        assert_eq!(failure, Err(RecoverError::Unborn(heir)));
+        cluster.start(&others);
+        let status = cluster.settled().await;
+        assert!(status.shards[1].group.waiting.is_some(), "{status:?}");
+
+        copies.put_back(cluster).await;
+        undrain(cluster, &others).await;
+        recover(cluster).await;
+        assert_eq!(count(cluster).await, [20, 20]);
+    });
+}
+
 async fn split(cluster: &Cluster<'_>, shard: ShardId, onto: [&str; 3]) -> ShardId {
     let (at, onto) = (None, onto.map(str::to_owned).into());
     let admin = cluster.admin();

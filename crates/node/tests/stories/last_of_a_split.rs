@@ -332,6 +332,9 @@ fn a_source_lets_the_rows_go_once_the_last_copy_of_its_heir_has_them_and_recover
         cluster.settled().await;
         let refused = cluster.admin().recover(|_| true).await;
         assert_eq!(refused, Err(RecoverError::Unborn(heir)));
+        let status = cluster.settled().await;
+        let shard = status.shards.iter().find(|it| it.id == heir).unwrap();
+        assert!(shard.group.waiting.is_some(), "it passed for served");
     });
 }
 

@@ -9,6 +9,10 @@ use crate::{ClusterMap, NodeInfo, ShardInfo, Split, Stage, Standing};
 pub const STRANDED: &str = "the disks that had its rows are lost, and the copy that is left dates from \
                             before a split gave it any.";
 
+pub const ROWLESS: &str = "it has gone on from a copy that has none of its rows, and no running node \
+                           offers them. If this lasts, keep the folders of its former nodes. \
+                           If you have a backup, put it back and start every node that it has.";
+
 impl Member<'_> {
     fn wait(&self) -> Option<&Wait> {
         self.replica?.waiting.as_ref()

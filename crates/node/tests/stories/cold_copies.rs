@@ -83,7 +83,7 @@ fn nor_does_its_session_give_a_number_that_it_had_cached() {
 }
 
 /// One shard, with twenty rows, and three nodes to spare. Returns the nodes that hold it, and the rest.
-async fn fill_one_shard(cluster: &Cluster<'_>) -> (Vec<&'static str>, Vec<&'static str>) {
+pub async fn fill_one_shard(cluster: &Cluster<'_>) -> (Vec<&'static str>, Vec<&'static str>) {
     let data = [DATA, OTHERS].concat();
     cluster.start(&ORACLES);
     cluster.start(&data);
@@ -268,7 +268,7 @@ fn an_heir_that_went_on_empty_while_they_were_down_is_not_healthy_and_can_go_bac
     });
 }
 
-async fn split(cluster: &Cluster<'_>, shard: ShardId, onto: [&str; 3]) -> ShardId {
+pub async fn split(cluster: &Cluster<'_>, shard: ShardId, onto: [&str; 3]) -> ShardId {
     let (at, onto) = (None, onto.map(str::to_owned).into());
     let admin = cluster.admin();
     let heir = admin.split(&SplitOrder { shard, at, onto }).await.unwrap();
@@ -390,13 +390,13 @@ fn copies_that_are_put_back_while_a_split_is_under_way_go_on() {
 }
 
 /// Makes sequences enough for every shard to have one.
-async fn create_sequences(cluster: &Cluster<'_>) {
+pub async fn create_sequences(cluster: &Cluster<'_>) {
     let creations = (0..32).map(|it| format!("CREATE SEQUENCE s{it};"));
     run(&mut cluster.connect().await, &String::from_iter(creations)).await;
 }
 
 /// Draws an OID and a number of each sequence, and checks that all are above the `last`.
-async fn draw_above(cluster: &Cluster<'_>, last: &mut [i64; 33]) {
+pub async fn draw_above(cluster: &Cluster<'_>, last: &mut [i64; 33]) {
     const OID: &str = "SELECT 'new'::regclass::oid::bigint";
     let mut connection = cluster.connect().await;
     run(&mut connection, "DROP TABLE IF EXISTS new").await;

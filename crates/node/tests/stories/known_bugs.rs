@@ -3,9 +3,11 @@
 
 use std::time::Duration;
 
+use base::ShardId;
+
 use crate::cluster::{DATA, ORACLES, integers, tell};
-use crate::cold_copies::Copies;
-use crate::last_copy::{add_to_every_row, fill};
+use crate::cold_copies::{Copies, create_sequences, draw_above, fill_one_shard, split};
+use crate::last_copy::{add_to_every_row, fill, recover};
 
 /// See journal/bugs/ax-clocks-set-forward-age-history.md.
 #[test]
@@ -56,5 +58,28 @@ fn a_coordinator_that_the_restored_oracles_never_knew_gives_no_oid_twice() {
         let _may_be_refused = old.query("CREATE TABLE old (id int)").await;
         let tables = "SELECT count(*) FROM pg_tables WHERE tablename IN ('a', 'b', 'c')";
         assert_eq!(integers(&mut new, tables).await, [3], "a table was lost");
+    });
+}
+
+/// See journal/bugs/ax-sequence-that-outran-its-leap.md.
+#[test]
+#[should_panic(expected = "') gave ")]
+fn a_copy_that_missed_its_own_recovery_and_then_an_heirs_gives_no_number_twice() {
+    tell(async |cluster| {
+        let (holders, others) = fill_one_shard(cluster).await;
+        create_sequences(cluster).await;
+        let mut last = [0; 33];
+        let oldest = Copies::take(cluster, &[holders, others.clone()].concat()).await;
+        draw_above(cluster, &mut last).await;
+        oldest.put_back(cluster).await;
+        recover(cluster).await;
+        split(cluster, ShardId(0), others[..].try_into().unwrap()).await;
+        let heirs = Copies::take(cluster, &others).await;
+        draw_above(cluster, &mut last).await;
+        for copies in [heirs, oldest] {
+            copies.put_back(cluster).await;
+            recover(cluster).await;
+            draw_above(cluster, &mut last).await;
+        }
     });
 }

@@ -11,4 +11,4 @@ and the other calls that were tried, of psycopg 2 and 3, asyncpg, pg8000, JDBC, 
 
 **Fix.** If a write that returns rows is followed at once by Sync, and the commit fails, the error takes the place of its tag (`postgres/src/connection/mod.rs`). That of a deferred constraint still follows the tag, as in PostgreSQL.
 
-**Test.** `decisions::a_write_that_returns_rows_has_no_tag_if_its_commit_goes_unanswered` in `sim`'s `rules`. It was not shown with psycopg itself under a fault.
+**Test.** `decisions::a_write_that_returns_rows_has_no_tag_if_its_commit_goes_unanswered` in `sim`'s `rules`. A tester of this fix showed it with psycopg itself, and found two forms that it missed: a write that is run by `EXECUTE`, and a tag that just fills the output buffer. Both are mended, though no test has the second.

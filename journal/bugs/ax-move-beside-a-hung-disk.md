@@ -14,6 +14,8 @@ The same went for a move of a follower, and for a leader whose own disk had hung
 **Fix.** A voter counts only if it has synced the latest configuration (`replica/src/group/members.rs`). Just before a swap takes effect, that is the entry which announces it.
 Those who committed the entry have all synced it, so a dead or hung voter is still replaced, however slow the others are. Of two that are to leave, the hung one goes first.
 
-**Test.** `moves::no_move_leaves_a_group_in_need_of_a_hung_disk` and `moves::a_member_whose_disk_has_hung_is_replaced_even_beside_a_slow_one`, in `replica`.
+At first a swap was withdrawn if a voter that it needed had yet to sync it. A tester of this fix found that a drain then never ended beside two slow disks. The swap now stays announced until that voter has.
+
+**Test.** `moves::no_move_leaves_a_group_in_need_of_a_hung_disk` and `moves::a_member_whose_disk_has_hung_is_replaced_even_beside_a_slow_one`, and `moves::a_move_ends_though_the_newcomer_and_a_voter_that_stays_are_slow`, in `replica`.
 
 **Cost.** While one voter's disk hangs, a move of another's copy waits, unless the newcomer has already heard from them all. It waits as it does for a voter that is down.

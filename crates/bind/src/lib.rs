@@ -105,6 +105,7 @@ fn bind_with(
             columns,
             time_literals,
             preparation: None,
+            is_beside_a_migration: false,
         },
         work,
         is_explained: matches!(statement, Statement::Explain(_)),

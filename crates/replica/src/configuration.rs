@@ -53,6 +53,14 @@ pub struct Health {
     pub has_copy: bool,
     /// As a voter, it would help to commit.
     pub can_vote: bool,
+    /// It is a voter that has yet to sync the latest configuration, since its disk is slow or has hung.
+    pub is_behind: bool,
+}
+
+impl Health {
+    fn is_proven(self) -> bool {
+        self.can_vote && !self.is_behind
+    }
 }
 
 impl Configuration {
@@ -197,8 +205,13 @@ impl Configuration {
                 None
             }
             Some((announced, Stage::Announced)) => {
-                let swap = self.choose_swap(leader, health);
-                (swap == Some(announced)).then_some((announced, Stage::Joint))
+                // A slow disk is waited for. To withdraw the swap would only give it more to sync.
+                let is_proven = |node| health(node).is_proven();
+                let stage = match is_majority(self.voters_after(announced), is_proven) {
+                    true => Stage::Joint,
+                    false => Stage::Announced,
+                };
+                (self.choose_swap(leader, health) == Some(announced)).then_some((announced, stage))
             }
             None if base::planted!("swap-voters-unannounced") => {
                 (self.choose_swap(leader, health)).map(|swap| (swap, Stage::Joint))
@@ -223,7 +236,7 @@ impl Configuration {
         };
         let voters = self.voters.iter().map(|member| member.node);
         let unwanted = voters.filter(|&node| !names(&self.goal.members, node));
-        let outgoing = unwanted.min_by_key(|&node| (health(node).can_vote, node == leader));
+        let outgoing = unwanted.min_by_key(|&node| (health(node).is_proven(), node == leader));
         incoming.or(outgoing)?;
         let swap = Swap { incoming, outgoing };
         is_majority(self.voters_after(swap), |node| health(node).can_vote).then_some(swap)

@@ -145,7 +145,10 @@ impl Connection<'_> {
     fn complete(&mut self, statement: &Described, tag: CommandTag) {
         let start = self.output.replies.bytes.len();
         self.output.replies.command_complete(tag);
-        let writes = |prepared: &Prepared| prepared.statement().writes().is_some();
+        let writes = |prepared: &Prepared| match prepared.statement() {
+            Statement::Execute(_) => !matches!(tag, CommandTag::Select(_)),
+            statement => statement.writes().is_some(),
+        };
         if statement.description.columns.is_some()
             && statement.prepared.as_deref().is_some_and(writes)
         {

@@ -154,21 +154,21 @@ impl Group {
             let is_leader = node == self.context.node;
             return Health {
                 has_copy: is_leader,
-                can_vote: is_leader && self.has_synced_configuration(node),
+                can_vote: is_leader,
+                is_behind: is_leader && !self.has_synced_configuration(node),
             };
         };
         let takes_entries = follower.is_prompt()
             && follower.shipment.is_none()
             && follower.condition != Some(Condition::NeedsSnapshot);
         // A voter that is still asking is silent, but a learner is not.
-        let takes_part = match self.configuration.is_voter(node) {
-            true => self.has_synced_configuration(node),
-            false => follower.condition == Some(Condition::Fit),
-        };
+        let is_voter = self.configuration.is_voter(node);
+        let takes_part = is_voter || follower.condition == Some(Condition::Fit);
         Health {
             has_copy: takes_entries && follower.chase.is_keeping_up()
                 || base::planted!("swap-for-a-learner-with-no-copy"),
             can_vote: takes_entries && takes_part,
+            is_behind: is_voter && !self.has_synced_configuration(node),
         }
     }
 

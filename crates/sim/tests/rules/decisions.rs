@@ -159,14 +159,23 @@ fn a_coordinator_that_alone_cannot_reach_the_oracle_gives_up_its_locks() {
 /// psycopg's `stream` reads no error that follows the tag.
 #[test]
 fn a_write_that_returns_rows_has_no_tag_if_its_commit_goes_unanswered() {
-    tell(async |bank| {
-        let message = Passage::Answered(Method::Decide);
-        let coordinator = &bank.cluster.coordinators[0];
-        divert(&bank.cluster, coordinator, message, Fate::Lose);
-        let mut teller = bank.teller().await;
-        let write = ["UPDATE accounts SET balance = balance + 1 RETURNING id".into()];
-        let replies = teller.client.send(&write, Protocol::Extended).await;
-        assert_eq!(replies.succeeded.len(), 0);
-        assert_eq!(state(replies.last()), "40003");
-    });
+    const WRITE: &str = "UPDATE accounts SET balance = balance + 1 RETURNING id";
+    for write in [WRITE, "EXECUTE write"] {
+        tell(async |bank| {
+            let message = Passage::Answered(Method::Decide);
+            let coordinator = &bank.cluster.coordinators[0];
+            divert(&bank.cluster, coordinator, message, Fate::Lose);
+            let mut teller = bank.teller().await;
+            teller
+                .run(&format!("PREPARE write AS {WRITE}"))
+                .await
+                .unwrap();
+            let replies = teller
+                .client
+                .send(&[write.into()], Protocol::Extended)
+                .await;
+            assert_eq!(replies.succeeded.len(), 0);
+            assert_eq!(state(replies.last()), "40003");
+        });
+    }
 }

@@ -95,7 +95,31 @@ fn a_write_that_is_prepared_during_a_change_takes_the_types_that_it_leaves() {
         owner.run(&format!("{WIDEN}; COMMIT")).await.unwrap();
         assert_eq!(state(writer.run(EXECUTE).await), "40001");
     });
-    // Its own does not.
+    // Nor does a write store another value that was prepared too late to wait, however often it is run.
+    tell(async |bank| {
+        let (mut owner, mut writer) = (bank.teller().await, bank.teller().await);
+        owner.run(TABLE).await.unwrap();
+        owner.run(WIDEN).await.unwrap();
+        let late = format!("BEGIN; TABLE accounts; {PREPARE}; COMMIT");
+        writer.run(&late).await.unwrap();
+        owner.run("COMMIT").await.unwrap();
+        assert_eq!(state(writer.run(EXECUTE).await), "0A000");
+    });
+    // One that only reads the table waits too.
+    tell(async |bank| {
+        let (mut owner, mut writer) = (bank.teller().await, bank.teller().await);
+        owner.run(TABLE).await.unwrap();
+        owner.run(WIDEN).await.unwrap();
+        let reads = "PREPARE a AS DELETE FROM accounts USING t WHERE n = $1";
+        let prepared = bank.stalled(SECOND, writer.run(reads)).await;
+        owner
+            .run("UPDATE t SET n = 16777217; COMMIT")
+            .await
+            .unwrap();
+        prepared.await.unwrap();
+        assert_eq!(writer.run(EXECUTE).await.unwrap().count(), 3);
+    });
+    // Its own change does not fail it.
     tell(async |bank| {
         let mut writer = bank.holder(TABLE).await;
         let all = format!("{PREPARE}; ALTER TABLE t ALTER n TYPE bigint; {EXECUTE}; COMMIT");

@@ -301,5 +301,6 @@ fn describe_unbound(
         columns,
         time_literals: TimeLiterals::Absolute,
         preparation: None,
+        is_beside_a_migration: false,
     })
 }

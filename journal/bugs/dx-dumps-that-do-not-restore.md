@@ -1,20 +1,25 @@
-# Dx. Three rare kinds of dump do not restore
+# Dx. Two rare kinds of dump do not restore
 
 Status: open
 
 **How it showed.** In each case `pg_dump` succeeds, and the restore gives an error. The original is unharmed.
 
-- **A view, a default or a check names an index as a `regclass`.** It is dumped before the index, and gets `42P01`. The view is then missing, or the table with all its rows.
-- **`ADD COLUMN ... DEFAULT` has taken a row past [the bounds on a row](../../docs/guarantees.md#limits).** The row was within the default's size of 16 MiB, or the default has thousands of numbers such as `1e-16383`. `COPY` gets `54000`, and the table comes back empty.
+- **`ADD COLUMN` has taken a row past [the bounds on a row](../../docs/guarantees.md#limits).** The row was within the new value's size of a bound, such as that of 16 MiB. `COPY` gets `54000`, and the table comes back empty.
 - **With `--inserts`, a row's statement takes over 16 MiB,** as that for a `bytea` of over 8 MiB does. The connection ends.
 
-**Found by.** A tester of dumps, who had not written the code, found the second. Developers found the others, while mending [their](dx-regtype-of-a-table-in-a-dump.md) [siblings](dx-wide-row-not-restored.md).
+**Found by.** A tester of dumps, who had not written the code, found the first. A developer found the second, while mending [its sibling](dx-wide-row-not-restored.md).
 
-**Cause.** No dependency on an index is recorded, so `pg_dump` is not told of one. A constant default is kept once, beside the table, and only rows that are written are measured. A message from a client may take 16 MiB, unless it is `COPY`'s data.
+**Cause.** A constant default is kept once, beside the table, and only rows that are written are measured. A message from a client may take 16 MiB, unless it is `COPY`'s data.
 
-**What was tried.** The first and the last are what is left of the fixes to those siblings. None of the three was attempted. A dependency on an index must be seen to wherever an index is dropped, renamed or built again. Measuring old rows would make `ADD COLUMN` scan
-its table. Longer statements would loosen a bound on what a client can make a coordinator hold.
+**What was tried.** [Defaults that break a bound by themselves are now refused](dx-default-too-big-for-a-row.md), and a third kind, [a definition that names an index](dx-index-named-in-a-dump.md), is mended.
+
+The rest of the first cannot be mended without a scan. Nothing records the size of a table's widest row, and even a null takes a byte, so every `ADD COLUMN` would have to read the whole table while it holds writers back.
+Letting `COPY` store a little more would only move the bound, since a column could then be added to the row that it had stored.
+
+The second was studied, and nothing was changed. The limit is one constant (`postgres/src/wire/frame.rs`), but doubling it would mend only `bytea`: the text of a row that can be stored may come near the 256 MiB that `COPY` allows.
+`COPY`'s data is passed on in parts and unescaped with pauses. A statement must be held whole, and is then copied several times by PostgreSQL's grammar, in a call that cannot pause and that other long statements wait for.
+All of a coordinator's clients have 608 MiB between them by default. So a fix must take long literals out of a statement while it arrives, before the grammar sees it, which is a new way of reading statements.
 
 **Test.** `./dev known-bugs a_dump_restores`.
 
-**For users.** Try each backup by restoring it, with `psql -v ON_ERROR_STOP=1` or `pg_restore --exit-on-error`. In a definition, name an index by `to_regclass('name')`. Shorten a row that has grown too big. Dump wide rows without `--inserts`.
+**For users.** Try each backup by restoring it, with `psql -v ON_ERROR_STOP=1` or `pg_restore --exit-on-error`. Shorten a row that has grown too big. Dump wide rows without `--inserts`, as `pg_dump` does by default.

@@ -232,6 +232,24 @@ impl Catalog {
         within.chain(own).collect()
     }
 
+    /// The indexes that `expr` names, each as a `regclass`.
+    pub fn indexes_named(&self, expr: &Expr) -> BTreeSet<Oid> {
+        let index = |value: &Value| {
+            let Value::Label(label) = value else {
+                return None;
+            };
+            let oid = Oid(u32::try_from(label.number).ok()?);
+            matches!(self.relation(oid)?, Relation::Index(..)).then_some(oid)
+        };
+        match expr {
+            Expr::Constant(Value::Array(array)) if array.ty().scalar().is_reference() => {
+                array.elements().iter().filter_map(index).collect()
+            }
+            Expr::Constant(value) => index(value).into_iter().collect(),
+            _ => (expr.operands().iter().flat_map(|it| self.indexes_named(it))).collect(),
+        }
+    }
+
     /// Whether rows can be deleted through `relation`: a table, or a view whose bases end in one.
     pub fn is_writable(&self, mut relation: Oid) -> bool {
         while let Some(base) = self.view(relation).and_then(|view| view.base) {

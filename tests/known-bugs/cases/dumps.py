@@ -21,12 +21,6 @@ def expect_restored(db, table, *statements, options=()):
 
 
 @case("promise", coordinators=1)
-def a_dump_restores_a_view_that_names_an_index(db):
-    """journal/bugs/dx-dumps-that-do-not-restore.md."""
-    expect_restored(db, "v", "CREATE TABLE t (n int)", "CREATE INDEX i ON t (n)", "CREATE VIEW v AS SELECT 'i'::regclass::text AS name")
-
-
-@case("promise", coordinators=1)
 def a_dump_restores_a_row_that_an_added_column_made_too_big(db):
     """journal/bugs/dx-dumps-that-do-not-restore.md."""
     table = ["CREATE TABLE t (id int PRIMARY KEY, body text)", "INSERT INTO t VALUES (1, repeat('x', 16777000))"]

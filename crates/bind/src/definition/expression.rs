@@ -156,7 +156,14 @@ impl Scope<'_> {
         if let Expr::Apply(Operation::Cast(ty), _) = typed.expr {
             typed.expr = Expr::Apply(Operation::Written(ty), vec![typed.expr]);
         }
-        self.assign(typed, column)
+        let source = self.assign(typed, column)?;
+        // A dump has these before its rows, and indexes after them, whatever depends on what.
+        if !self.names.catalog.indexes_named(&source).is_empty() {
+            let feature = "a default or a generated column that names an index as a regclass";
+            let hint = "No dump could restore it. In a default, use to_regclass('name').";
+            return Err(SqlError::unsupported(feature).with_hint(hint));
+        }
+        Ok(source)
     }
 }
 

@@ -153,6 +153,53 @@ async fn rare_expressions_mean_the_same_once_they_are_restored() {
     }
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn what_names_an_index_is_restored_after_it() {
+    let cluster = TestCluster::start().await;
+    create_database(&cluster, "original");
+    restore(&cluster, "original", "indexes.sql");
+    let archive = cluster.dir().join("archive");
+    output(tool(&cluster, 0, "pg_dump original --format custom --file").arg(&archive));
+    let original = output(&mut tool(&cluster, 1, "pg_dump original"));
+    for jobs in [1, 3] {
+        let copy = format!("copy{jobs}");
+        create_database(&cluster, &copy);
+        let restore = format!("pg_restore --exit-on-error --jobs {jobs} --dbname {copy}");
+        output(tool(&cluster, 1, &restore).arg(&archive));
+        let dump = output(tool(&cluster, 1, "pg_dump").arg(&copy));
+        assert_same_lines(&essence(&dump), &essence(&original));
+        let mut psql = tool(&cluster, 1, "psql -X -A -t -c");
+        let names = output(psql.args(["TABLE above", &copy]));
+        assert_eq!(names, "renamed|z_pkey|{other.listed}|t\n");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_column_that_no_dump_could_restore_is_refused() {
+    let cluster = TestCluster::start().await;
+    create_database(&cluster, "original");
+    let psql = || tool(&cluster, 0, "psql -X -v VERBOSITY=sqlstate original -c");
+    let assert_refused = |change: &str, state: &str| {
+        let answer = psql().arg(format!("ALTER TABLE t {change}")).output();
+        let complaint = String::from_utf8(answer.unwrap().stderr).unwrap();
+        assert!(complaint.contains(state), "{change}: {complaint}");
+    };
+    output(psql().arg("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)"));
+
+    let numbers = |count| format!("numeric[] DEFAULT array_fill(1e-16383, ARRAY[{count}])");
+    assert_refused(&format!("ADD a {}", numbers(4000)), "54000");
+    output(psql().arg(format!("ALTER TABLE t ADD a {}", numbers(2000))));
+    assert_refused(&format!("ADD b {}", numbers(2000)), "54000");
+    output(psql().arg(format!("ALTER TABLE t DROP a, ADD b {}", numbers(2000))));
+
+    assert_refused("ADD c text DEFAULT 't_pkey'::regclass", "0A000");
+    assert_refused("ADD c text DEFAULT '{t,t_pkey}'::regclass[]", "0A000");
+    assert_refused("ALTER id SET DEFAULT 't_pkey'::regclass::int", "0A000");
+    let generated = "ADD c oid GENERATED ALWAYS AS ('t_pkey'::regclass) STORED";
+    assert_refused(generated, "0A000");
+    output(psql().arg("ALTER TABLE t ADD c text DEFAULT to_regclass('t_pkey')"));
+}
+
 fn create_database(cluster: &TestCluster, name: &str) {
     output(tool(cluster, 0, "createdb").arg(name));
 }

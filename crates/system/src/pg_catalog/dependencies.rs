@@ -121,6 +121,7 @@ impl<'a> Dependencies<'a> {
                 let columns: Vec<_> = read.chain(index.included.iter().copied()).collect();
                 self.add_columns(address, table, &columns, GOES_TOO);
                 (index.expressions()).for_each(|it| self.add_mentions(address, it));
+                (index.expressions()).for_each(|it| self.add_indexes(address, it));
             }
             Class::Made(_) => {
                 let schema = (PG_NAMESPACE, class.schema(), 0);
@@ -141,6 +142,7 @@ impl<'a> Dependencies<'a> {
         self.add_columns(address, table, &columns, GOES_TOO);
         if let Rule::Check(condition) = &constraint.rule {
             self.add_mentions(address, condition);
+            self.add_indexes(address, condition);
         }
         if let Some(key) = constraint.foreign_key()
             && let Some(parent) = self.mirror.catalog().table(key.parent)
@@ -179,6 +181,9 @@ impl<'a> Dependencies<'a> {
             }
         }
         (view.mentions.iter()).for_each(|oid| self.add_object(address, *oid));
+        for literal in &view.literals {
+            self.add_indexes(address, &Expr::Constant(literal.value.clone()));
+        }
     }
 
     /// On the table as a whole, if there are no columns.
@@ -193,6 +198,13 @@ impl<'a> Dependencies<'a> {
 
     fn add_mentions(&mut self, dependent: Address, expression: &Expr) {
         for oid in self.mirror.catalog().mentions(expression) {
+            self.add_object(dependent, oid);
+        }
+    }
+
+    /// A dump makes indexes last, and so must put off whatever names one.
+    fn add_indexes(&mut self, dependent: Address, expression: &Expr) {
+        for oid in self.mirror.catalog().indexes_named(expression) {
             self.add_object(dependent, oid);
         }
     }

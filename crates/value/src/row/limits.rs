@@ -22,7 +22,7 @@ const DIGITS_IN_A_WORD: usize = u64::MAX.ilog10() as usize;
 const MIN_DOUBTFUL_BYTES: usize = 8 << 10;
 
 #[inline]
-pub(crate) fn check_size(row: &[u8]) -> Result<(), SqlError> {
+pub fn check_size(row: &[u8]) -> Result<(), SqlError> {
     if row.len() < MIN_DOUBTFUL_BYTES {
         return Ok(());
     }

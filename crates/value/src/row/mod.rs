@@ -16,7 +16,7 @@ use base::effort;
 use bytes::Bytes;
 use smallvec::SmallVec;
 
-pub(crate) use self::limits::check_size;
+pub use self::limits::check_size;
 use crate::composite::MAX_NESTING;
 use crate::effort::BYTE;
 use crate::{Columns, Numeric, SqlError, Value};

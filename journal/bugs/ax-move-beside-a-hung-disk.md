@@ -16,6 +16,6 @@ Those who committed the entry have all synced it, so a dead or hung voter is sti
 
 At first a swap was withdrawn if a voter that it needed had yet to sync it. A tester of this fix found that a drain then never ended beside two slow disks. The swap now stays announced until that voter has.
 
-**Test.** `moves::no_move_leaves_a_group_in_need_of_a_hung_disk` and `moves::a_member_whose_disk_has_hung_is_replaced_even_beside_a_slow_one`, and `moves::a_move_ends_though_the_newcomer_and_a_voter_that_stays_are_slow`, in `replica`.
+**Test.** `moves::no_move_leaves_a_group_in_need_of_a_hung_disk` and `moves::a_member_whose_disk_has_hung_is_replaced_even_beside_a_slow_one`, and the unit test `an_announced_swap_waits_for_a_voter_that_it_needs_and_is_not_withdrawn`, in `replica`.
 
 **Cost.** While one voter's disk hangs, a move of another's copy waits, unless the newcomer has already heard from them all. It waits as it does for a voter that is down.

@@ -1,4 +1,4 @@
-# Bx. At READ COMMITTED, ordinary claims of jobs deadlocked and starved, and a large update got 40001
+# BX. At READ COMMITTED, ordinary claims of jobs deadlocked and starved, and a large update got 40001
 
 Status: mended
 
@@ -11,6 +11,7 @@ Deletes in batches were as slow. And an `UPDATE ... WHERE id IN (SELECT ...)` of
 The fix also took any statement of up to 50,000 changes for one that can be taken back. But a shard's room for that is counted in bytes.
 
 **Fix.** Only a query chooses again, and not if a `LIMIT`, `min` or `max` has a part in its choice (`plan/src/choosing.rs`). The others do as they did before, and as in PostgreSQL, which is [still open](bx-rows-left-out-of-a-locking-read.md).
+A second tester found the same with `DISTINCT ON`, `row_number()` and `NOT EXISTS`. So nor does a query that chooses by the table which it locks, unless it gives a newer row.
 A statement that writes is held to one moment in what it reads only if it is sure to be taken back: it is the first of its transaction to lock anything, or makes at most eight changes (`Attempt::is_sure_to_be_taken_back`).
 One that has a locking clause still begins again for a gap among that clause's rows, and so [can get `40001`](bx-too-late-to-begin-again.md) if it is very large.
 

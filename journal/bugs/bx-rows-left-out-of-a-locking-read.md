@@ -42,6 +42,10 @@ Neither can make it whole. Let a transfer commit, and let another transaction th
 No number of runs is enough: a writer that replaces its row during each of them wins each. Only a lock on the range that was searched could keep new rows out. Every insert would have to wait for it,
 where row locks are promised to conflict as PostgreSQL's do, and it would deadlock transactions that PostgreSQL lets through.
 
-**Test.** `./dev known-bugs a_locking_cursor_at_read_committed_leaves a_locking_update a_locking_delete a_locking_query_that_reaches a_locking_query_that_skips a_locking_query_that_always_loses a_locking_query_that_picks a_locking_query_with_an_offset`.
+A tester of the latest fixes found three more forms, for which no fix was built. An addition of a subquery's value to a reservable column stores half a transfer if it loses eight races, which 23 of 37 did beside two or three busy clients,
+or if it changes more than eight rows after its transaction has written. And a row that moves between two locking searches by key is lost, if they differ only in a subquery.
+A query that chooses by the table which it locks, and only loses rows, does not choose again, since [that is how jobs are claimed](bx-claims-that-began-again.md).
+
+**Test.** `./dev known-bugs an_addition_to_many a_row_that_goes_between a_locking_cursor_at_read_committed_leaves a_locking_update a_locking_delete a_locking_query_that_reaches a_locking_query_that_skips a_locking_query_that_always_loses a_locking_query_that_picks a_locking_query_with_an_offset`.
 
 **For users.** Audit with a plain `SELECT`, or at REPEATABLE READ. Or lock the rows in one statement, and read them in the next.

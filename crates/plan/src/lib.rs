@@ -70,6 +70,7 @@ pub enum Root {
 pub fn plan(mut statement: BoundStatement, catalog: &Rc<Catalog>) -> Planned<Plan> {
     let uses = Uses::of(&mut statement.work, &mut statement.nested);
     let (locking_clauses, takes_first) = (uses.locking_clauses, uses.takes_first);
+    let may_be_a_claim = uses.rereads_what_it_locks();
     let slots = statement.description.parameters.len()..statement.slots;
     let picks = match &statement.work {
         Work::Select(query) => Picks::of(query, &statement.nested),
@@ -88,6 +89,7 @@ pub fn plan(mut statement: BoundStatement, catalog: &Rc<Catalog>) -> Planned<Pla
     annex.reads_only_to_choose = choosing::reads_only_to_choose(&root, &annex);
     annex.locks_to_choose = choosing::locks_to_choose(&root, locking_clauses);
     annex.chooses_afresh = choosing::chooses_afresh(&root, takes_first);
+    annex.may_be_a_claim = may_be_a_claim;
     let written = written_by(&root, &annex);
     let named = statement.permit.needs().objects();
     let used = BTreeSet::from_iter(named.chain(written.iter().map(|table| table.oid)));

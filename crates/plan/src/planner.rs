@@ -42,6 +42,8 @@ pub struct Annex {
     pub locks_to_choose: bool,
     /// Whether it begins again if that choice is stale.
     pub chooses_afresh: bool,
+    /// Whether it chooses by the very table that it locks, as a worker does that claims the first job.
+    pub may_be_a_claim: bool,
     /// Whether each row must pass all the steps that have effects before the next one starts.
     pub goes_row_by_row: bool,
 }
@@ -327,6 +329,7 @@ impl Annex {
             reads_only_to_choose: false,
             locks_to_choose: false,
             chooses_afresh: false,
+            may_be_a_claim: false,
             goes_row_by_row: false,
         }
     }

@@ -301,6 +301,31 @@ mod tests {
     }
 
     #[test]
+    fn an_announced_swap_waits_for_a_voter_that_it_needs_and_is_not_withdrawn() {
+        let aim = Roster {
+            version: 1,
+            ..roster(&[1, 2, 4])
+        };
+        // The newcomer is too sick to be counted on.
+        let next = |from: &Configuration, is_behind: bool| {
+            from.next(&aim, NodeId(1), |node| Health {
+                has_copy: true,
+                can_vote: node != NodeId(4),
+                is_behind: is_behind && node == NodeId(2),
+            })
+        };
+        let mut latest = Configuration::stand_in(&roster(&[1, 2, 3]));
+        while latest.swap.is_none() {
+            latest = next(&latest, false).unwrap();
+        }
+        assert!(next(&latest, true).is_none());
+        assert!(matches!(
+            next(&latest, false).unwrap().swap,
+            Some((_, Stage::Joint))
+        ));
+    }
+
+    #[test]
     fn a_configuration_that_could_have_no_sound_successor_is_refused() {
         assert!(is_accepted(1, &[1, 2, 4]));
         assert!(!is_accepted(1, &[1, 4, 4]));

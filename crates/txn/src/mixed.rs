@@ -84,6 +84,10 @@ struct State {
     spans_searched: usize,
     /// Whether any lock has had SKIP LOCKED.
     skips: bool,
+    /// Whether it has chosen by the table that it locks.
+    may_be_a_claim: bool,
+    /// Whether a newer version of a locked row has met its conditions.
+    has_kept_newer: bool,
     /// Whether the newer version of a row may have other partners in a join than the old one had.
     has_other_partners: bool,
     /// Any change counts, to a row of a store that is not here, such as an index.
@@ -219,6 +223,20 @@ impl MixedRead {
         self.state.borrow_mut().has_other_partners = true;
     }
 
+    pub fn note_claim(&self) {
+        self.state.borrow_mut().may_be_a_claim = true;
+    }
+
+    pub fn note_newer_kept(&self) {
+        self.state.borrow_mut().has_kept_newer = true;
+    }
+
+    /// Whether it has only lost to others the rows that it chose. They would choose as it did again.
+    fn is_a_lost_claim(&self) -> bool {
+        let state = self.state.borrow();
+        state.may_be_a_claim && !state.has_kept_newer
+    }
+
     pub fn note_skipping(&self) {
         self.state.borrow_mut().skips = true;
     }
@@ -280,7 +298,7 @@ impl MixedRead {
             settled.for_each(|(key, _)| searched.remove_key(key));
             searched.absorb(state.missing.clone());
         }
-        let consulted = match self.takes_any() {
+        let consulted = match self.takes_any() || self.is_a_lost_claim() {
             true => Notes::default(),
             false => self.consulted.borrow().clone(),
         };

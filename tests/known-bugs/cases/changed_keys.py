@@ -171,3 +171,26 @@ def a_locking_query_that_picks_the_richest_account_gives_it(db):
 def a_locking_query_with_an_offset_gives_the_richest_account(db):
     """It sorts by the old balances, and shows a new one."""
     gives_the_richest(db, "SELECT n FROM t ORDER BY n, id OFFSET 1 FOR UPDATE")
+
+
+def after_waiting_for(db, setup, change, *statements):
+    holder, waiter = db.session(0), db.session(1)
+    holder("CREATE TABLE t (id int PRIMARY KEY, n int, g int)", "INSERT INTO t SELECT g, 100, 1 FROM generate_series(1, 9) g")
+    holder("CREATE TABLE other AS SELECT 100 AS n", "CREATE TABLE log (id int)", setup)
+    holder(READ_COMMITTED, change)
+    waiter(READ_COMMITTED, "INSERT INTO log VALUES (1)")
+    answer = waiting(waiter, *statements)
+    holder("COMMIT")
+    expect(answer.result() == [(200,)], f"it gave {answer.result()}")
+
+
+@case("wrong", control=False)
+def an_addition_to_many_reservable_rows_stores_no_half_of_a_transfer(db):
+    after_waiting_for(db, "ALTER TABLE t ALTER n SET (reservable = true)", "UPDATE t SET n = 70 WHERE id = 1; UPDATE other SET n = 130",
+                      "UPDATE t SET n = n + (SELECT n FROM other) WHERE id IN (1, 2, 3, 4, 5, 6, 7, 8, 9)", "SELECT n FROM t WHERE id = 1")
+
+
+@case("wrong", control=False)
+def a_row_that_goes_between_two_locking_searches_is_in_one_of_them(db):
+    search = "SELECT * FROM (SELECT n FROM t WHERE id IN (1, 2) AND g IN (SELECT {} FROM other) FOR UPDATE) s"
+    after_waiting_for(db, "SELECT 1", "UPDATE t SET g = 2 WHERE id = 1", f"SELECT sum(n) FROM ({search.format(1)} UNION ALL {search.format(2)}) s")

@@ -55,6 +55,11 @@ impl Uses {
         uses
     }
 
+    /// Whether a table whose rows are locked is also read elsewhere in the statement.
+    pub fn rereads_what_it_locks(&self) -> bool {
+        self.tables.values().any(|it| it.is_locked && it.scans > 1)
+    }
+
     pub(super) fn overlap(&self, table: Oid) -> Overlap {
         self.tables
             .get(&table)

@@ -224,12 +224,29 @@ fn an_addition_to_a_reservable_column_stores_no_half_of_a_transfer() {
     });
 }
 
+#[test]
+fn nor_does_it_break_a_check_for_half_of_one() {
+    tell(SCHEMA, async |pair| {
+        pair.first("ALTER TABLE t ALTER n SET (reservable = true), ADD CHECK (n >= 0)")
+            .await;
+        pair.first("CREATE TABLE other AS SELECT 100 AS n").await;
+        pair.first("BEGIN; UPDATE t SET n = 10 WHERE id = 1; UPDATE other SET n = 10")
+            .await;
+        pair.second("BEGIN; SELECT 1").await;
+        let take = "UPDATE t SET n = n - (SELECT n FROM other) WHERE id = 1; \
+                    SELECT n FROM t WHERE id = 1";
+        assert_eq!(pair.waiting(take, "COMMIT").await, "0");
+    });
+}
+
 /// If it tried for the next job, it could lose for ever, and would keep locks on its rivals' jobs.
 #[test]
 fn a_worker_that_loses_the_job_which_it_picked_gets_none() {
     for first in [
         "SELECT id FROM t WHERE owner = 7 ORDER BY id LIMIT 1",
         "SELECT min(id) FROM t WHERE owner = 7",
+        "SELECT DISTINCT ON (owner) id FROM t WHERE owner = 7 ORDER BY owner, id",
+        "SELECT id FROM t a WHERE owner = 7 AND NOT EXISTS (SELECT FROM t WHERE owner = 7 AND id < a.id)",
     ] {
         let job = format!("WHERE id = ({first}) AND owner = 7");
         for (claim, answer) in [

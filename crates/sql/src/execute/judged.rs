@@ -213,6 +213,9 @@ impl Context<'_> {
         match (&self.run.mixed, purpose) {
             (Some(mixed), Purpose::Read) if may_tear() => mixed.reader(),
             (Some(mixed), Purpose::Read) if annex.chooses_afresh && self.attempt().is_some() => {
+                if annex.may_be_a_claim {
+                    mixed.note_claim();
+                }
                 mixed.chooser()
             }
             (Some(mixed), Purpose::LockAll) if self.attempt().is_some() => mixed.searcher(),
@@ -231,6 +234,11 @@ impl Context<'_> {
         if let Some(mixed) = self.run.mixed.as_ref().filter(|_| might_have_stopped) {
             mixed.note_run_out();
         }
+    }
+
+    /// For a locked row that is given though it is newer than the snapshot.
+    pub(super) fn note_newer_kept(&self) {
+        (self.run.mixed.as_ref()).inspect(|it| it.note_newer_kept());
     }
 
     /// For a row of a join that may have other partners, now that part of it is newer.

@@ -115,6 +115,9 @@ impl Context<'_> {
             Ok(written) => written,
             Err(failure) => {
                 Box::pin(self.note_failed(judging, &failure)).await;
+                if failure.error.state == value::SqlState::CHECK_VIOLATION {
+                    let _failed_anyway = Box::pin(self.note_added(added)).await;
+                }
                 return Err(failure);
             }
         };

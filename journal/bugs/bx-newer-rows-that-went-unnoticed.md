@@ -19,7 +19,7 @@ however many searches had named its key. Rows that a write had judged did not co
 A statement that is [sure to be taken back](bx-claims-that-began-again.md) counts the rows that it has changed as shown, in its first eight runs. If it has read anything, that includes rows to which it has only added. It never locks those ahead.
 
 **Test.** In `one_moment`: `and_so_is_one_whose_old_partner_has_gone`, `a_row_that_keeps_its_partner_is_joined_to_a_further_one`, `it_gives_a_row_that_has_gone_from_one_search_by_key_to_another`,
-`it_gives_a_new_row_whose_payer_is_shown_by_a_write_beside_it` and `an_addition_to_a_reservable_column_stores_no_half_of_a_transfer`.
+`it_gives_a_new_row_whose_payer_is_shown_by_a_write_beside_it` and `an_addition_to_a_reservable_column_stores_no_half_of_a_transfer`, and `nor_does_it_break_a_check_for_half_of_one`, for a false `23514` that a tester of this fix found.
 
 **Cost.** Those statements begin again where they did not. An addition to a reservable column takes up to three more round trips if its statement has read a table, and runs up to nine times if others keep changing both its row and what it read.
 Four clients that each added a subquery's value to two hot rows made 1,364 turns in 5 s, in place of 1,731, on a debug build and a busy machine.

@@ -12,13 +12,14 @@ A `date` that became a `timestamp` lost its time of day. With `RETURNING *` besi
 **Fix.** A write that is prepared before its transaction has a snapshot waits for any migration of its tables, as in PostgreSQL. If another's definition changes the types of a statement that the present
 transaction has prepared (`sql/src/session/fresh.rs`), it fails. A transaction that is run again unseen now starts from its Parse (`postgres/src/connection/rerun.rs`), so its client sees nothing of that.
 One that was prepared in an earlier transaction keeps its parameters' types, as in PostgreSQL.
-But one that was prepared during the migration and did not wait, such as a query, gets `0A000` until it is prepared again, unless its parameters only went from one integer or text type to another.
+But one that was prepared during the migration and did not wait, such as a query, or by a snapshot from before it, gets `0A000` until it is prepared again, unless its parameters only went from an integer to another or to `numeric`, or between text types.
 
 At first only the last statement was remembered, and nothing waited. A tester of that fix found 7 of 22 ways of sending the statement that still stored the wrong time.
 A second found three more: a retry with the same named statement, a write that only reads the table, and other statements between the Parse and the Bind.
-Those last still keep the old types if the migration began after the Parse, and the transaction has since defined or locked something, rolled back to a savepoint, or changed its zone, role or search path.
+A third found the old snapshot. Statements between still let it keep the old types if the migration began after the Parse, and the transaction has since defined or locked something, rolled back to a savepoint, or changed its zone, role or search path.
 
 **Test.** `definitions::a_statement_that_was_sent_whole_reads_its_parameters_as_a_change_left_their_columns` and `a_write_that_is_prepared_during_a_change_takes_the_types_that_it_leaves` in `sim`'s `rules`, and
 `protocol::unlike_postgres::a_statement_whose_types_change_between_its_bind_and_its_run_gets_40001`.
 
 **Cost.** If its client has already seen part of the transaction, the statement gets `40001`, [even at READ COMMITTED](bx-too-late-to-begin-again.md).
+The `0A000` also strikes a statement that was prepared beside some other definition, if a later one changes its parameters' types. A named statement with undeclared parameters takes one more timestamp if it is prepared after its transaction's snapshot.

@@ -17,7 +17,8 @@ pub struct Description {
     pub time_literals: TimeLiterals,
     /// Only a session that keeps the statement under a name sets this, if its literals need it.
     pub preparation: Option<Preparation>,
-    /// Whether a migration of one of its relations was under way. PostgreSQL would have waited for that.
+    /// Whether a migration of one of its relations was under way, or may have been missed.
+    /// PostgreSQL would have waited for that.
     pub is_beside_a_migration: bool,
 }
 

@@ -146,7 +146,8 @@ impl Connection<'_> {
         let start = self.output.replies.bytes.len();
         self.output.replies.command_complete(tag);
         let writes = |prepared: &Prepared| match prepared.statement() {
-            Statement::Execute(_) => !matches!(tag, CommandTag::Select(_)),
+            // What it names may be a write, even if its tag is that of a query.
+            Statement::Execute(_) => true,
             statement => statement.writes().is_some(),
         };
         if statement.description.columns.is_some()

@@ -105,6 +105,15 @@ fn a_write_that_is_prepared_during_a_change_takes_the_types_that_it_leaves() {
         owner.run("COMMIT").await.unwrap();
         assert_eq!(state(writer.run(EXECUTE).await), "0A000");
     });
+    // Or by a snapshot from before the change.
+    tell(async |bank| {
+        let mut owner = bank.teller().await;
+        owner.run(TABLE).await.unwrap();
+        let mut writer = bank.reader().await;
+        owner.run(&format!("{WIDEN}; COMMIT")).await.unwrap();
+        writer.run(&format!("{PREPARE}; ROLLBACK")).await.unwrap();
+        assert_eq!(state(writer.run(EXECUTE).await), "0A000");
+    });
     // One that only reads the table waits too.
     tell(async |bank| {
         let (mut owner, mut writer) = (bank.teller().await, bank.teller().await);

@@ -113,6 +113,10 @@ impl Session {
                 now: self.caller.block_time,
             });
         }
+        let infers = description.parameters.len() > declared.iter().flatten().count();
+        if !name.is_empty() && infers && Box::pin(self.has_an_old_catalog()).await? {
+            Rc::make_mut(&mut description).is_beside_a_migration = true;
+        }
         let size_bytes = name.len() + text.len();
         let mut charge = self.engine.memory().charge();
         if !name.is_empty() {
@@ -137,6 +141,16 @@ impl Session {
         let statement = Rc::new(statement);
         let outcome = self.state.statements.insert(name, statement.clone());
         Ok(outcome.map_err(|error| self.note_refusal(&statement, error))?)
+    }
+
+    /// Whether any definition has begun or ended since its transaction's snapshot, which it keeps.
+    async fn has_an_old_catalog(&self) -> Result<bool, Failure> {
+        let kept =
+            (self.transaction.as_ref()).filter(|_| self.isolation() != Isolation::ReadCommitted);
+        match kept.map(Transaction::catalog_epoch) {
+            Some(epoch) => Ok(self.engine.begin().await?.catalog_epoch() != epoch),
+            None => Ok(false),
+        }
     }
 
     /// Runs PREPARE.

@@ -12,3 +12,6 @@ is not listed until its split ends. So the heir passed for a group that needs no
 **Fix.** The ancestors of such an heir are its source, and those of its source (`placement/src/diagnosis/prognosis.rs`). The split then begins again.
 
 **Test.** `cold_copies::copies_that_are_put_back_while_a_split_is_under_way_go_on` in `node`.
+
+**Afterwards.** A tester of this fix found that `recover` still waited for a leader of the source that had no majority. Its last copy now counts at once:
+`cold_copies::a_last_copy_goes_on_though_the_heir_of_its_unfinished_split_is_empty_on_running_nodes`.

@@ -222,9 +222,59 @@ fn a_shard_goes_on_without_the_old_copies_once_their_nodes_are_stopped() {
         recover(cluster).await;
         assert_eq!(count(cluster).await, [20, 20]);
 
+        // They keep their copies for as long as nobody serves the shard, and no longer.
+        let rest = [DATA, OTHERS].concat().into_iter();
+        let rest = Vec::from_iter(rest.filter(|it| !holders[..2].contains(it)));
+        cluster.crash(&rest);
         cluster.start(&holders[..2]);
         cluster.settled().await;
+        assert!(holders[..2].iter().all(|name| has_copy(cluster, name)));
+        cluster.start(&rest);
+        cluster.settled().await;
         assert!(!holders[..2].iter().any(|name| has_copy(cluster, name)));
+    });
+}
+
+#[test]
+fn a_shard_moves_back_to_its_best_copies_though_a_holder_has_a_stale_one() {
+    tell(async |cluster| {
+        let (holders, others) = fill_one_shard(cluster).await;
+        cluster.healthy().await;
+        cluster.crash(&holders[..1]);
+        drain(cluster, &holders).await;
+        add_to_every_row(cluster).await;
+        cluster.sim.sleep(A_WHILE / 5).await;
+        let copies = Copies::take(cluster, &[DATA, OTHERS].concat()).await;
+        undrain(cluster, &holders).await;
+        drain(cluster, &others).await;
+        undrain(cluster, &others).await;
+        copies.put_back(cluster).await;
+        recover(cluster).await;
+        assert_eq!(count(cluster).await, [20, 40]);
+    });
+}
+
+#[test]
+fn a_last_copy_goes_on_though_the_heir_of_its_unfinished_split_is_empty_on_running_nodes() {
+    tell(async |cluster| {
+        let (holders, others) = fill_one_shard(cluster).await;
+        cluster.healthy().await;
+        lose_every(cluster, Method::Parcel);
+        let onto = others.iter().map(|it| it.to_string()).collect();
+        let (shard, at) = (ShardId(0), None);
+        cluster
+            .admin()
+            .split(&SplitOrder { shard, at, onto })
+            .await
+            .unwrap();
+        cluster.sim.sleep(A_WHILE / 20).await;
+        (holders.iter()).for_each(|name| cluster.machine(name).cut_power());
+        cluster.wipe(&others);
+        cluster.sim.network().intercept(|_| Fate::Deliver);
+        cluster.start(&others);
+        cluster.start(&holders[..1]);
+        recover(cluster).await;
+        assert_eq!(count(cluster).await, [20, 20]);
     });
 }
 

@@ -56,7 +56,8 @@ impl Survey {
     }
 
     /// Whether `group` is an heir whose source could send it its rows again. A source's copy that has yet
-    /// to be read counts, unless it can vote and no member of the heir is `down`: a leader will soon say.
+    /// to be read counts, unless it can vote, most of its own group is up, and no member of the heir is
+    /// `down`: a leader will soon say.
     fn has_rows_for(&self, map: &ClusterMap, group: GroupId, down: &[&NodeInfo]) -> bool {
         let Some(heir) = group.shard().and_then(|id| map.group_of(id)) else {
             return false;
@@ -65,10 +66,17 @@ impl Survey {
         let listed = map.shard_for(heir.slots.first).id;
         let is_ancestor =
             |id| id != heir.id && id == listed || map.descendants_of(id).any(|it| it.id == listed);
+        let lacks_majority = |id| {
+            let holders = || map.group_of(id).into_iter().flat_map(|it| it.holders());
+            let up = holders().filter(|it| self.of(map.node(*it)).is_some());
+            2 * up.count() <= holders().count()
+        };
         self.reports.values().any(|report| {
             report.shards.iter().any(|it| {
                 let unread = report.unread_copy(it.shard);
-                let counts = unread.is_some_and(|copy| !copy.can_vote || !down.is_empty());
+                let counts = unread.is_some_and(|copy| {
+                    !copy.can_vote || !down.is_empty() || lacks_majority(it.shard)
+                });
                 it.has_rows_for(heir) || counts && is_ancestor(it.shard)
             })
         })

@@ -45,11 +45,11 @@ impl ShardInfo {
         self.holders().any(|holder| holder == node)
     }
 
-    /// Whether every holder's disk is empty, or dates from before the shard last moved, given their
-    /// `replicas`. None can vote, and none waits for another holder, so no time will bring a leader.
+    /// Whether every holder's disk is empty, lacks commits, or dates from before the shard last moved,
+    /// given their `replicas`. None can vote, and none waits for another holder, so no time will bring a leader.
     pub(crate) fn has_outrun_its_disks(&self, replicas: &[&ReplicaStatus]) -> bool {
         let waits_in_vain = |replica: &ReplicaStatus| match &replica.waiting {
-            Some(Wait::DataLost) => true,
+            Some(Wait::DataLost | Wait::CommitsLost) => true,
             Some(Wait::Answers(nodes)) => !nodes.iter().any(|it| self.is_held_by(*it)),
             _ => false,
         };

@@ -21,4 +21,4 @@ and `a_shard_goes_on_without_the_old_copies_once_their_nodes_are_stopped`. Two e
 **Cost.** An unopened copy cannot say how far it had got, so `recover` refuses for one that is no better too, and recovers no other shard meanwhile. It cannot know of the copy on a node that is down.
 
 **Afterwards.** A tester of this fix found that `recover` waited for a move back which the map never made, if the holders knew that they lacked commits. Such a shard now moves back too: `cold_copies::a_shard_moves_back_to_its_best_copies_though_a_holder_has_a_stale_one`.
-By reading, it still does not while a holder is evicted; that was not staged.
+Another found that it moved back only once: `it_moves_back_again_for_an_old_copy_whose_node_starts_late`. By reading, it still does not while a holder is evicted; that was not staged.

@@ -16,6 +16,7 @@ A statement that writes is held to one moment in what it reads only if it is sur
 One that has a locking clause still begins again for a gap among that clause's rows, and so [can get `40001`](bx-too-late-to-begin-again.md) if it is very large.
 
 **Test.** `one_moment::a_worker_that_loses_the_job_which_it_picked_gets_none`; `one_moment::a_change_that_is_too_large_to_take_back_does_not_fail_for_two_unrelated_commits`.
+`one_moment::a_query_that_chooses_by_its_own_table_chooses_again_if_it_gives_a_newer_row`, for a form that a third tester found wrong again.
 `torn_reads::a_subquery_that_only_chooses_the_rows_keeps_to_the_snapshot` is again as it was before that fix.
 
 **Cost.** None is left for those loads. These ran on debug builds, side by side on a busy machine, and none got an error. The last row is what the earlier fix still costs a query that does choose again.

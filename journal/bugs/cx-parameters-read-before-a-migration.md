@@ -12,7 +12,7 @@ A `date` that became a `timestamp` lost its time of day. With `RETURNING *` besi
 **Fix.** A write that is prepared before its transaction has a snapshot waits for any migration of its tables, as in PostgreSQL. If another's definition changes the types of a statement that the present
 transaction has prepared (`sql/src/session/fresh.rs`), it fails. A transaction that is run again unseen now starts from its Parse (`postgres/src/connection/rerun.rs`), so its client sees nothing of that.
 One that was prepared in an earlier transaction keeps its parameters' types, as in PostgreSQL.
-But one that was prepared during the migration and did not wait, such as a query, or by a snapshot from before it, gets `0A000` until it is prepared again, unless its parameters only went from an integer to another or to `numeric`, or between text types.
+But one that was prepared during the migration and did not wait, such as a query, or by a snapshot from before it, gets `0A000` until it is prepared again, unless its parameters only went from one integer or text type to another.
 
 At first only the last statement was remembered, and nothing waited. A tester of that fix found 7 of 22 ways of sending the statement that still stored the wrong time.
 A second found three more: a retry with the same named statement, a write that only reads the table, and other statements between the Parse and the Bind.

@@ -1,4 +1,4 @@
-# Dx. Two rare kinds of dump do not restore
+# DX. Three rare kinds of dump fail, or do not restore
 
 Status: open
 
@@ -11,7 +11,7 @@ Status: open
 
 **Cause.** A constant default is kept once, beside the table, and only rows that are written are measured. A message from a client may take 16 MiB, unless it is `COPY`'s data.
 
-**What was tried.** [Defaults that break a bound by themselves are now refused](dx-default-too-big-for-a-row.md), and a third kind, [a definition that names an index](dx-index-named-in-a-dump.md), is mended.
+**What was tried.** Another kind, [a definition that names an index](dx-index-named-in-a-dump.md), is mended.
 
 The rest of the first cannot be mended without a scan. Nothing records the size of a table's widest row, and even a null takes a byte, so every `ADD COLUMN` would have to read the whole table while it holds writers back.
 Letting `COPY` store a little more would only move the bound, since a column could then be added to the row that it had stored.
@@ -19,6 +19,9 @@ Letting `COPY` store a little more would only move the bound, since a column cou
 The second was studied, and nothing was changed. The limit is one constant (`postgres/src/wire/frame.rs`), but doubling it would mend only `bytea`: the text of a row that can be stored may come near the 256 MiB that `COPY` allows.
 `COPY`'s data is passed on in parts and unescaped with pauses. A statement must be held whole, and is then copied several times by PostgreSQL's grammar, in a call that cannot pause and that other long statements wait for.
 All of a coordinator's clients have 608 MiB between them by default. So a fix must take long literals out of a statement while it arrives, before the grammar sees it, which is a new way of reading statements.
+
+A third kind fails as it is dumped: a row whose arrays have tens of millions of decimal places, such as `array_fill(1e-16383, ARRAY[60000])`. That is 300 KB as stored, and a gigabyte as text.
+Such rows were refused for a while. That was undone, since PostgreSQL stores them, promise 43 has no such bound, and the case of an earlier bug stores one.
 
 **Test.** `./dev known-bugs a_dump_restores`.
 

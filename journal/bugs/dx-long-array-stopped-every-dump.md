@@ -17,8 +17,7 @@ reader: it drops any other, and asks for it again when there is room. A scan in 
 
 **Test.** `tools::a_row_that_takes_far_more_room_in_memory_is_dumped` in `crates/ledgerline/tests/cluster`,
 `heavy::a_scan_keeps_only_a_few_wide_pages_waiting_however_many_shards_it_reads` in `crates/sim/tests/rules`, and those of `crates/value/src/row/limits.rs`.
-`heavy::an_error_prints_only_the_beginning_of_a_value_whose_text_is_huge` stored a row that is now refused. Its array is now of 3,000 numbers, which would still take
-nearly twenty times the effort that the test allows to print.
+The refusal of rows with many tiny numbers was undone, and they are [open](dx-dumps-that-do-not-restore.md).
 
 **Cost.** Those three kinds of row get `54000`, and one that is stored already must be made smaller before it can be dumped. A write of a row of over 8 KiB walks its arrays,
 and one with over 5 MiB of arrays and `jsonb` decodes them once more. A scan of rows of over 4 MiB on many shards may read each twice.

@@ -86,8 +86,8 @@ struct State {
     skips: bool,
     /// Whether it has chosen by the table that it locks.
     may_be_a_claim: bool,
-    /// Whether a newer version of a locked row has met its conditions.
-    has_kept_newer: bool,
+    /// How many newer versions it has locked, less those that then failed its conditions.
+    newer_kept: usize,
     /// Whether the newer version of a row may have other partners in a join than the old one had.
     has_other_partners: bool,
     /// Any change counts, to a row of a store that is not here, such as an index.
@@ -227,14 +227,15 @@ impl MixedRead {
         self.state.borrow_mut().may_be_a_claim = true;
     }
 
-    pub fn note_newer_kept(&self) {
-        self.state.borrow_mut().has_kept_newer = true;
+    pub fn note_newer_dropped(&self, count: usize) {
+        let state = &mut *self.state.borrow_mut();
+        state.newer_kept = state.newer_kept.saturating_sub(count);
     }
 
     /// Whether it has only lost to others the rows that it chose. They would choose as it did again.
     fn is_a_lost_claim(&self) -> bool {
         let state = self.state.borrow();
-        state.may_be_a_claim && !state.has_kept_newer
+        state.may_be_a_claim && state.newer_kept == 0
     }
 
     pub fn note_skipping(&self) {
@@ -271,6 +272,7 @@ impl MixedRead {
     pub fn note_newer(&self, key: &Key, row: &Bytes) {
         let state = &mut *self.state.borrow_mut();
         state.renewed.add_key(key);
+        state.newer_kept += 1;
         state.newer_bytes += key.as_bytes().len() + row.len();
         if state.newer_bytes <= MAX_NEWER_BYTES {
             state.newer.push((key.clone(), row.clone()));

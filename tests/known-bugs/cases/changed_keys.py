@@ -194,3 +194,10 @@ def an_addition_to_many_reservable_rows_stores_no_half_of_a_transfer(db):
 def a_row_that_goes_between_two_locking_searches_is_in_one_of_them(db):
     search = "SELECT * FROM (SELECT n FROM t WHERE id IN (1, 2) AND g IN (SELECT {} FROM other) FOR UPDATE) s"
     after_waiting_for(db, "SELECT 1", "UPDATE t SET g = 2 WHERE id = 1", f"SELECT sum(n) FROM ({search.format(1)} UNION ALL {search.format(2)}) s")
+
+
+@case("wrong", control=False)
+def a_locking_query_that_chooses_by_its_own_table_gives_an_account_that_replaced_another(db):
+    """It has only lost a row, as a worker does that claims a job."""
+    after_waiting_for(db, "DELETE FROM t WHERE id > 2", "DELETE FROM t WHERE id = 2; INSERT INTO t VALUES (9, 100, 1)",
+                      "SELECT sum(n) FROM (SELECT n FROM t WHERE id IN (SELECT id FROM t WHERE g = 1) FOR UPDATE) s")

@@ -32,3 +32,9 @@ def a_dump_restores_a_wide_row_as_an_insert(db):
     """journal/bugs/dx-dumps-that-do-not-restore.md."""
     table = ["CREATE TABLE t (id int PRIMARY KEY, body bytea)", "INSERT INTO t VALUES (1, convert_to(repeat('x', 8500000), 'UTF8'))"]
     expect_restored(db, "t", *table, options=["--inserts"])
+
+
+@case("promise", control=False, coordinators=1)
+def a_dump_restores_a_row_of_very_many_tiny_numbers(db):
+    """journal/bugs/dx-dumps-that-do-not-restore.md."""
+    expect_restored(db, "t", "CREATE TABLE t (a numeric[])", "INSERT INTO t VALUES (array_fill(1e-16383, ARRAY[60000]))")

@@ -186,12 +186,6 @@ async fn a_column_that_no_dump_could_restore_is_refused() {
     };
     output(psql().arg("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)"));
 
-    let numbers = |count| format!("numeric[] DEFAULT array_fill(1e-16383, ARRAY[{count}])");
-    assert_refused(&format!("ADD a {}", numbers(4000)), "54000");
-    output(psql().arg(format!("ALTER TABLE t ADD a {}", numbers(2000))));
-    assert_refused(&format!("ADD b {}", numbers(2000)), "54000");
-    output(psql().arg(format!("ALTER TABLE t DROP a, ADD b {}", numbers(2000))));
-
     assert_refused("ADD c text DEFAULT 't_pkey'::regclass", "0A000");
     assert_refused("ADD c text DEFAULT '{t,t_pkey}'::regclass[]", "0A000");
     assert_refused("ALTER id SET DEFAULT 't_pkey'::regclass::int", "0A000");

@@ -212,27 +212,33 @@ fn no_shard_goes_on_from_a_lagging_copy_while_drained_nodes_keep_better_ones() {
 
 #[test]
 fn a_shard_goes_on_without_the_old_copies_once_their_nodes_are_stopped() {
-    tell(async |cluster| {
-        let (holders, _) = fill_one_shard(cluster).await;
-        let copies = Copies::take(cluster, &[DATA, OTHERS].concat()).await;
-        drain(cluster, &holders[..2]).await;
-        copies.put_back(cluster).await;
-        is_refused_for(cluster, &holders[..2]).await;
-        cluster.crash(&holders[..2]);
-        recover(cluster).await;
-        assert_eq!(count(cluster).await, [20, 20]);
+    for is_served in [true, false] {
+        tell(async |cluster| {
+            let (holders, _) = fill_one_shard(cluster).await;
+            let copies = Copies::take(cluster, &[DATA, OTHERS].concat()).await;
+            drain(cluster, &holders[..2]).await;
+            copies.put_back(cluster).await;
+            is_refused_for(cluster, &holders[..2]).await;
+            cluster.crash(&holders[..2]);
+            recover(cluster).await;
+            assert_eq!(count(cluster).await, [20, 20]);
 
-        // They keep their copies for as long as nobody serves the shard, and no longer.
-        let rest = [DATA, OTHERS].concat().into_iter();
-        let rest = Vec::from_iter(rest.filter(|it| !holders[..2].contains(it)));
-        cluster.crash(&rest);
-        cluster.start(&holders[..2]);
-        cluster.settled().await;
-        assert!(holders[..2].iter().all(|name| has_copy(cluster, name)));
-        cluster.start(&rest);
-        cluster.settled().await;
-        assert!(!holders[..2].iter().any(|name| has_copy(cluster, name)));
-    });
+            if is_served {
+                cluster.start(&holders[..2]);
+            } else {
+                // They keep their copies for as long as nobody serves the shard, and no longer.
+                let rest = [DATA, OTHERS].concat().into_iter();
+                let rest = Vec::from_iter(rest.filter(|it| !holders[..2].contains(it)));
+                cluster.crash(&rest);
+                cluster.start(&holders[..2]);
+                cluster.settled().await;
+                assert!(holders[..2].iter().all(|name| has_copy(cluster, name)));
+                cluster.start(&rest);
+            }
+            cluster.settled().await;
+            assert!(!holders[..2].iter().any(|name| has_copy(cluster, name)));
+        });
+    }
 }
 
 #[test]
@@ -249,6 +255,29 @@ fn a_shard_moves_back_to_its_best_copies_though_a_holder_has_a_stale_one() {
         drain(cluster, &others).await;
         undrain(cluster, &others).await;
         copies.put_back(cluster).await;
+        recover(cluster).await;
+        assert_eq!(count(cluster).await, [20, 40]);
+    });
+}
+
+#[test]
+fn it_moves_back_again_for_an_old_copy_whose_node_starts_late() {
+    tell(async |cluster| {
+        let (holders, _) = fill_one_shard(cluster).await;
+        for name in &holders[..2] {
+            cluster.settled().await;
+            cluster.crash(&[name]);
+            drain(cluster, &[name]).await;
+        }
+        add_to_every_row(cluster).await;
+        cluster.sim.sleep(A_WHILE / 5).await;
+        let copies = Copies::take(cluster, &[DATA, OTHERS].concat()).await;
+        undrain(cluster, &holders[..2]).await;
+        add_to_every_row(cluster).await;
+        copies.put_back(cluster).await;
+        cluster.crash(&holders[1..2]);
+        cluster.settled().await;
+        cluster.start(&holders[1..2]);
         recover(cluster).await;
         assert_eq!(count(cluster).await, [20, 40]);
     });

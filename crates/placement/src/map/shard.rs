@@ -48,13 +48,16 @@ impl ShardInfo {
     /// Whether every holder's disk is empty, lacks commits, or dates from before the shard last moved,
     /// given their `replicas`. None can vote, and none waits for another holder, so no time will bring a leader.
     pub(crate) fn has_outrun_its_disks(&self, replicas: &[&ReplicaStatus]) -> bool {
+        let lacks_commits = (replicas.iter()).any(|it| it.waiting == Some(Wait::CommitsLost));
+        // A copy that was opened since its node joined has not been told of those commits.
+        let is_untold = |it: &ReplicaStatus| lacks_commits && it.waiting == Some(Wait::CatchingUp);
         let waits_in_vain = |replica: &ReplicaStatus| match &replica.waiting {
             Some(Wait::DataLost | Wait::CommitsLost) => true,
             Some(Wait::Answers(nodes)) => !nodes.iter().any(|it| self.is_held_by(*it)),
             _ => false,
         };
         replicas.len() == self.holders().count()
-            && (replicas.iter()).all(|it| !it.can_vote && waits_in_vain(it))
+            && (replicas.iter()).all(|it| !it.can_vote && waits_in_vain(it) || is_untold(it))
     }
 
     /// Sets a new aim, whether or not the last was reached.

@@ -294,3 +294,15 @@ fn a_change_that_is_too_large_to_take_back_does_not_fail_for_two_unrelated_commi
         });
     }
 }
+
+#[test]
+fn a_query_that_chooses_by_its_own_table_chooses_again_if_it_gives_a_newer_row() {
+    tell(SCHEMA, async |pair| {
+        let pay = "BEGIN; UPDATE t SET n = n - 7 WHERE id = 1; INSERT INTO t VALUES (9, 7, 7)";
+        pair.first(pay).await;
+        pair.second("BEGIN; SELECT 1").await;
+        let sum = "SELECT sum(n) FROM (SELECT n FROM t \
+                   WHERE id = ANY (ARRAY(SELECT id FROM t WHERE owner = 7)) FOR UPDATE) s";
+        assert_eq!(pair.waiting(sum, "COMMIT").await, "200");
+    });
+}

@@ -236,9 +236,9 @@ impl Context<'_> {
         }
     }
 
-    /// For a locked row that is given though it is newer than the snapshot.
-    pub(super) fn note_newer_kept(&self) {
-        (self.run.mixed.as_ref()).inspect(|it| it.note_newer_kept());
+    /// For locked rows that are newer than the snapshot, and no longer meet the conditions.
+    pub(super) fn note_newer_dropped(&self, count: usize) {
+        (self.run.mixed.as_ref()).inspect(|it| it.note_newer_dropped(count));
     }
 
     /// For a row of a join that may have other partners, now that part of it is newer.

@@ -1,22 +1,19 @@
-//! How large a row may be. One that is stored must also be small enough to be read whole, to be
-//! dumped as text, and to be restored from that.
+//! How large a row may be. One that is stored must also be small enough to be read whole, and
+//! have no more long numbers than can be printed.
 
 use std::mem;
 
 use base::effort;
 
 use super::{EFFORT_FOR_A_SKIP, Field, MAX_BYTES, NUMERIC, fields, rare};
-use crate::effort::{BYTE, MAX_HELD_BYTES};
-use crate::wire::EFFORT_FOR_A_QUOTED_BYTE;
+use crate::effort::MAX_HELD_BYTES;
 use crate::{SqlError, SqlState, Value};
 
 /// One stored byte of an array or a `jsonb` takes at most so many in memory.
 const MAX_GROWTH: usize = size_of::<Value>();
-/// What printing the numbers in a row's arrays and `jsonb` may cost beyond their stored size. In an
-/// array, zeros after the point take no room until then. Other digits take effort as their square.
-/// This also keeps the row's text within what COPY reads.
+/// What printing the numbers in a row's arrays and `jsonb` may cost beyond their stored size. A
+/// number's digits take effort as their square. Zeros after the point are not counted.
 const MAX_PRINTING_EFFORT: usize = effort::BUDGET as usize / 2;
-const EFFORT_FOR_A_PLACE: usize = BYTE + EFFORT_FOR_A_QUOTED_BYTE;
 const DIGITS_IN_A_WORD: usize = u64::MAX.ilog10() as usize;
 /// A shorter row cannot reach any of the limits.
 const MIN_DOUBTFUL_BYTES: usize = 8 << 10;
@@ -30,8 +27,7 @@ pub fn check_size(row: &[u8]) -> Result<(), SqlError> {
     let (mut printing, mut most_held_bytes) = (0, 0);
     for field in fields(row) {
         let field = field?;
-        for (coefficient, scale) in numbers_in(field) {
-            printing += EFFORT_FOR_A_PLACE * usize::from(u16::from_le_bytes(*scale));
+        for (coefficient, _scale) in numbers_in(field) {
             printing += 2 * coefficient.len().div_ceil(size_of::<u64>()).pow(2);
         }
         printing += documents_in(field).map(effort_for_digits).sum::<usize>();
@@ -118,15 +114,10 @@ mod tests {
     }
 
     #[test]
-    fn a_row_whose_text_could_not_be_restored_is_refused() {
-        for (number, most) in [("1e-16383", 3000), ("1e131071", 20)] {
-            let row = |count| [array(Type::Numeric, number, count)];
-            assert_eq!(refusal(&row(most)), None);
-            assert_eq!(
-                refusal(&row(2 * most)),
-                Some(SqlState::PROGRAM_LIMIT_EXCEEDED)
-            );
-        }
+    fn a_row_whose_numbers_could_not_be_printed_is_refused() {
+        let row = |count| [array(Type::Numeric, "1e131071", count)];
+        assert_eq!(refusal(&row(20)), None);
+        assert_eq!(refusal(&row(40)), Some(SqlState::PROGRAM_LIMIT_EXCEEDED));
     }
 
     #[test]

@@ -14,7 +14,6 @@ use base::effort;
 
 pub use self::input::parse_in;
 pub(crate) use self::input::{byte_of_char, char_of_byte, given_char};
-pub(crate) use self::output::EFFORT_FOR_A_QUOTED_BYTE;
 use crate::effort::BYTE;
 use crate::time::Style;
 use crate::{Modifier, SqlError, SqlState, Type, Value};

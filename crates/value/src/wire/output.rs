@@ -7,7 +7,7 @@ use crate::{Float, Padded, Value, float};
 
 /// The text of an array or a record can be far larger than the value. At this price, the budget of
 /// effort also keeps it within 128 MiB.
-pub(crate) const EFFORT_FOR_A_QUOTED_BYTE: usize = 32;
+const EFFORT_FOR_A_QUOTED_BYTE: usize = 32;
 
 impl Value {
     /// As a session with this style shows it.

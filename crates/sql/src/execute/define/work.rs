@@ -10,7 +10,7 @@ use plan::{Annex, Root, Target};
 use schema::{Catalog, Index, Object, Oid, Relation, Sequence, Source, Table};
 use syntax::ast::{Query, Statement};
 use txn::{Change, Reader, Transaction, TxnError};
-use value::{Expr, SqlError, key, row};
+use value::{Expr, SqlError, key};
 
 use crate::catalog::{Admission, TableRows, duplicate_in};
 use crate::execute::{Context, Executor, Row, Run, Stream};
@@ -108,10 +108,6 @@ impl Context<'_> {
             } => {
                 let mut table = Table::clone(table_in(catalog, table));
                 table.columns[column].missing = self.evaluate_alone(&[value], &[]).await?.pop();
-                // The oldest rows hold all of these, and a restore will write them out.
-                let padding = table.columns.iter().filter_map(|it| it.missing.clone());
-                row::check_size(&row::encode(&Vec::from_iter(padding)))
-                    .map_err(|error| error.with_table(&table.name))?;
                 return Ok(Some(table.into()));
             }
             Work::Rewrite {

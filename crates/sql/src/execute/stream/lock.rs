@@ -139,9 +139,7 @@ impl Locking {
         if is_join && passes.contains(&false) {
             cx.note_other_partners();
         }
-        if passes.contains(&true) {
-            cx.note_newer_kept();
-        }
+        cx.note_newer_dropped(passes.iter().filter(|it| !**it).count());
         let mut judged = newer.into_iter().zip(passes);
         let kept = |it: Candidate| match it.is_newer {
             true => judged

@@ -196,7 +196,7 @@ impl Enrolled {
     }
 
     /// What a coordinator checks its clients' passwords with.
-    pub fn authenticator(&self) -> postgres::Authenticator {
+    pub fn authenticator(&self) -> pgwire::Authenticator {
         let read = |name| files::read_secret(&self.applicant.folder.join(name));
         let first = read(files::VERIFIER).inspect_err(|error| {
             tracing::warn!("the superuser's first password will not be accepted: {error}");
@@ -205,6 +205,6 @@ impl Enrolled {
         let mut lines = first.split_whitespace();
         let (verifier, decoy_key) = (lines.next(), lines.next().map(str::to_owned));
         let decoy_key = decoy_key.or_else(|| read(files::NODE.key).ok());
-        postgres::Authenticator::new(verifier, decoy_key.unwrap_or_default().as_bytes())
+        pgwire::Authenticator::new(verifier, decoy_key.unwrap_or_default().as_bytes())
     }
 }

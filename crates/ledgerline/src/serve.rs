@@ -14,7 +14,7 @@ const MAX_WAITING_CLIENTS: usize = 1024;
 
 pub async fn deal_clients(
     mut port: SqlPort,
-    own: postgres::Service,
+    own: pgwire::Service,
     front: &Front,
     threads: usize,
 ) -> anyhow::Result<Infallible> {

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use base::Address;
 use host::{Acceptor, Door, Ticket};
-use postgres::{Authenticator, Caller, HangUp, Opening, Seats, Service};
+use pgwire::{Authenticator, Caller, HangUp, Opening, Seats, Service};
 use tls::Credentials;
 use tokio::net::TcpStream;
 
@@ -79,7 +79,7 @@ impl SqlPort {
 }
 
 fn bind(address: &Address) -> io::Result<Acceptor> {
-    Ok(Acceptor::bind(address)?.refusing_with(postgres::refusal_for_lack_of_room()))
+    Ok(Acceptor::bind(address)?.refusing_with(pgwire::refusal_for_lack_of_room()))
 }
 
 async fn greet(
@@ -88,7 +88,7 @@ async fn greet(
     credentials: Credentials,
     seats: Arc<Seats>,
 ) -> io::Result<Option<Encrypted>> {
-    if postgres::negotiate(&mut socket, &seats).await? != Opening::Tls {
+    if pgwire::negotiate(&mut socket, &seats).await? != Opening::Tls {
         return Ok(None);
     }
     let server = credentials.sql_server();

@@ -3,10 +3,11 @@
 use std::rc::Rc;
 
 use base::{GroupId, Host, NodeId};
+use multiraft::{GroupSpec, ReplicaStatus, Replicas};
 use placement::{ClusterMap, Keeper, Membership, OracleCommits, Reporter, Role};
-use replica::{GroupSpec, ReplicaStatus, Replicas};
+use protocol::Router;
 use rpc::{Links, Server};
-use shard::{Router, Shards};
+use shard::Shards;
 use storage::Disk;
 
 use crate::charter::{Charter, Stance};
@@ -25,7 +26,7 @@ pub struct Node {
     id: NodeId,
     reporter: Reporter,
     placement: Option<placement::Client>,
-    sql: Option<(postgres::Service, Front)>,
+    sql: Option<(pgwire::Service, Front)>,
     notary: Option<Rc<Notary>>,
 }
 
@@ -35,7 +36,7 @@ impl Node {
     }
 
     /// What serves a coordinator's clients. The caller accepts their connections.
-    pub fn sql(&self) -> Option<postgres::Service> {
+    pub fn sql(&self) -> Option<pgwire::Service> {
         self.sql.as_ref().map(|(service, _)| service.clone())
     }
 

@@ -7,8 +7,8 @@
 //! with no map, whoever has been replaced.
 
 use base::{Address, ClusterId};
+use multiraft::Founding;
 use placement::{ClusterMap, Council, Profile, REPLICAS, Refusal};
-use replica::Founding;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -9,9 +9,9 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use base::{GroupId, Host, ShardId, Term, codec};
+use multiraft::Replicas;
 use placement::Keeper;
 use placement::messages::Commits;
-use replica::Replicas;
 use storage::{DiskError, Durability, Log, LogChange};
 
 /// The pause between looks at whether the record should change.

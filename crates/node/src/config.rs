@@ -28,13 +28,13 @@ pub struct Config {
 /// The settings of every part. The defaults are production's.
 #[derive(Clone, Debug, Default)]
 pub struct Settings {
-    pub replica: replica::Settings,
+    pub replica: multiraft::Settings,
     pub oracle: oracle::Settings,
     pub placement: placement::Settings,
     pub shard: shard::Settings,
     pub history: shard::history::Settings,
-    pub sql: sql::Settings,
-    pub postgres: postgres::Settings,
+    pub sql: engine::Settings,
+    pub postgres: pgwire::Settings,
 }
 
 #[derive(Debug, thiserror::Error)]

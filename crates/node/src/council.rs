@@ -6,8 +6,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use base::{GroupId, Host};
+use multiraft::Replicas;
 use placement::{ClusterMap, Council, OracleCommits, Role, Survey};
-use replica::Replicas;
 use rpc::Links;
 
 use crate::charter::Charter;

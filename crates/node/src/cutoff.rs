@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use base::Host;
-use replica::Replicas;
+use multiraft::Replicas;
 use rpc::Link;
 
 const PAUSE: Duration = Duration::from_millis(200);

@@ -8,8 +8,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use base::{Host, NodeId, ShardId};
+use multiraft::{GroupSpec, Replicas};
 use placement::{ClusterMap, ShardInfo, Stage};
-use replica::{GroupSpec, Replicas};
 use shard::Shards;
 use storage::Log;
 

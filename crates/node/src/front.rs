@@ -4,11 +4,11 @@
 use std::sync::Arc;
 
 use base::Host;
+use coordinator::{Coordinator, Desk};
+use pgwire::{Seats, Service};
 use placement::Feed;
-use postgres::{Seats, Service};
+use protocol::Router;
 use rpc::{LatestGeneration, Links, Outages};
-use shard::Router;
-use txn::{Coordinator, Desk};
 
 use crate::Settings;
 use crate::council::oracle_client;
@@ -21,7 +21,7 @@ pub struct Front {
     generation: LatestGeneration,
     settings: Settings,
     seats: Arc<Seats>,
-    memory: sql::Memory,
+    memory: engine::Memory,
     desk: Desk,
 }
 
@@ -34,7 +34,7 @@ impl Front {
         settings: Settings,
     ) -> (Service, Self) {
         let coordinator = coordinator(host, links, &placement);
-        let memory = sql::Memory::new(settings.sql.max_all_held_bytes);
+        let memory = engine::Memory::new(settings.sql.max_all_held_bytes);
         let front = Self {
             map: Feed::open(host, &placement),
             outages: links.outages(),
@@ -58,7 +58,7 @@ impl Front {
 
     fn service(&self, host: &Host, coordinator: Coordinator, map: placement::Client) -> Service {
         let settings = self.settings.clone();
-        let engine = sql::Engine::new(host, coordinator, map, self.memory.clone(), settings.sql);
+        let engine = engine::Engine::new(host, coordinator, map, self.memory.clone(), settings.sql);
         Service::new(host, engine, settings.postgres, self.seats.clone())
     }
 }

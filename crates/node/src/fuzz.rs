@@ -2,9 +2,9 @@
 
 use base::codec;
 use placement::messages as map;
+use protocol::{self as verb, ToShard};
 use rpc::Method;
 use rpc::fuzz::Bodies;
-use shard::protocol::{self as verb, ToShard};
 
 use crate::founding::{AskStance, Found};
 
@@ -25,7 +25,7 @@ pub fn body(mut input: &[u8]) {
 /// Takes a byte that picks a kind of log entry, and then the entry, which Raft carries unread.
 pub fn log_entry(input: &[u8]) {
     match input {
-        [0, entry @ ..] => replica::fuzz::configuration(entry),
+        [0, entry @ ..] => multiraft::fuzz::configuration(entry),
         [1, entry @ ..] => shard::fuzz::command(entry),
         [2, entry @ ..] => oracle::fuzz::command(entry),
         [3, entry @ ..] => placement::fuzz::change(entry),
@@ -45,8 +45,8 @@ fn bodies_of(method: Method) -> Bodies {
         Method::Vouch => Bodies::request::<map::Vouch>(),
         Method::Stand => Bodies::request::<map::Stand>(),
         Method::Divide => Bodies::request::<map::Divide>(),
-        Method::Raft => replica::fuzz::RAFT,
-        Method::Snapshot => replica::fuzz::SNAPSHOT,
+        Method::Raft => multiraft::fuzz::RAFT,
+        Method::Snapshot => multiraft::fuzz::SNAPSHOT,
         Method::Timestamps => oracle::fuzz::TIMESTAMPS,
         Method::ChangeCatalog => oracle::fuzz::CHANGE_CATALOG,
         Method::LeapCatalog => oracle::fuzz::LEAP_CATALOG,
@@ -76,7 +76,7 @@ fn bodies_of(method: Method) -> Bodies {
         Method::Holders => Bodies::request::<ToShard<verb::Holders>>(),
         Method::Relay => Bodies::RELAY,
         Method::Probe => Bodies::PROBE,
-        Method::Pulse => replica::fuzz::PULSE,
+        Method::Pulse => multiraft::fuzz::PULSE,
         Method::Recover => Bodies::request::<map::Recover>(),
         Method::Map => Bodies::request::<map::AskMap>(),
         Method::UnconfirmedTimestamps => oracle::fuzz::UNCONFIRMED_TIMESTAMPS,

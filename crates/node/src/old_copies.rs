@@ -11,9 +11,9 @@ use std::time::Duration;
 
 use base::{Host, NodeId, ShardId};
 use futures_util::future::join_all;
+use multiraft::Replicas;
 use placement::messages::{AskReport, PATIENCE};
 use placement::{ClusterMap, ShardInfo, ShardReport};
-use replica::Replicas;
 use rpc::Links;
 
 /// The pause between rounds of questions to the shards' holders.

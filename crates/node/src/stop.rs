@@ -4,14 +4,14 @@
 use std::time::Duration;
 
 use base::Host;
-use postgres::Service;
-use replica::Replicas;
+use multiraft::Replicas;
+use pgwire::Service;
 
 /// How long a node looks for others to take over what it leads.
 const HANDOVER_PATIENCE: Duration = Duration::from_secs(5);
 /// How long it then stays to say where the lead has gone. In that time it hears from every
 /// coordinator that has locks there.
-const FORWARDING: Duration = shard::protocol::KEEP_ALIVE_EVERY.saturating_mul(2);
+const FORWARDING: Duration = protocol::KEEP_ALIVE_EVERY.saturating_mul(2);
 /// How long a coordinator lets open transactions run on.
 const TRANSACTION_PATIENCE: Duration = Duration::from_secs(10);
 /// How long it gives clients, and shards, to be told the last news.

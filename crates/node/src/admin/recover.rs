@@ -11,12 +11,12 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use base::{Generation, GroupId, ShardId, Term, Timestamp};
+use multiraft::{Remnant, Salvage, TERMS_LEAPT};
 use placement::messages::{PATIENCE, Recover, Stand};
 use placement::{
     ClusterMap, Finding, NodeInfo, Prognosis, Report, Role, ShardInfo, ShardReport, Standing,
     Survey, offer_old_copies,
 };
-use replica::{Remnant, Salvage, TERMS_LEAPT};
 
 use super::vouch::{PAUSE, RECOVERY_PATIENCE, is_all_led, what_waits};
 use super::{Admin, VouchError};
@@ -248,7 +248,7 @@ fn is_sending_rows_to_an_heir(survey: &Survey) -> bool {
     };
     let leaders = Vec::from_iter(survey.reports.values().flat_map(|report| {
         let leads = |it: &&ShardReport| {
-            (report.replica(it.shard.into())).is_some_and(|it| it.role == replica::Role::Leader)
+            (report.replica(it.shard.into())).is_some_and(|it| it.role == multiraft::Role::Leader)
         };
         report.shards.iter().filter(leads)
     }));

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use base::GroupId;
 use futures_util::future::join_all;
+use multiraft::{ReplicaStatus, Sickness};
 use placement::{ClusterStatus, GroupStatus, Report, Unavailable};
-use replica::{ReplicaStatus, Sickness};
 
 use super::Admin;
 

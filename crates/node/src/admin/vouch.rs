@@ -32,7 +32,7 @@ pub enum VouchError {
     #[error("no replica on {0} is waiting to be shown that its disk is not old")]
     NotWaiting(String),
     #[error("cannot vouch for {0}: {1}")]
-    Unfit(String, replica::VouchError),
+    Unfit(String, multiraft::VouchError),
     #[error("part of the cluster still has no leader\nhint: {0}")]
     StillWaiting(String),
 }

@@ -1,0 +1,199 @@
+//! Cutting the log, and catching up without it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use multiraft::{Settings, Wait};
+use simhost::Conditions;
+use storage::{Batch, Sieve, Space};
+
+use crate::cluster::{A, A_LONG_TIME, B, C, Cluster, GROUP, NODES, tell, tiny};
+use crate::toy;
+
+async fn c_falls_behind_the_log(cluster: &Cluster) {
+    cluster.isolate(C);
+    cluster.commit_among(&[A], 200).await;
+    cluster.sim.wait_until(|| cluster.log_length(A) < 50).await;
+    cluster.sim.network().heal();
+}
+
+#[test]
+fn a_dead_follower_does_not_make_the_log_grow() {
+    tell(&tiny(), async |cluster| {
+        cluster.machines[C].crash();
+        cluster.commit(500).await;
+        let are_short = || cluster.log_length(A) < 50 && cluster.log_length(B) < 50;
+        cluster.sim.wait_until(are_short).await;
+    });
+}
+
+#[test]
+fn a_follower_within_the_tail_catches_up_from_the_log() {
+    let settings = Settings {
+        log_tail_bytes: 1 << 20,
+        ..tiny()
+    };
+    tell(&settings, async |cluster| {
+        cluster.isolate(C);
+        cluster.commit_among(&[A], 200).await;
+        cluster.settle().await;
+        assert_eq!(cluster.window(C, 0).borrow().loads, 1);
+
+        let are_all_short = || NODES.iter().all(|&node| cluster.log_length(node) < 50);
+        cluster.sim.wait_until(are_all_short).await;
+    });
+}
+
+#[test]
+fn a_follower_behind_the_tail_gets_a_snapshot() {
+    tell(&tiny(), async |cluster| {
+        c_falls_behind_the_log(cluster).await;
+        cluster.settle().await;
+        assert_eq!(cluster.window(C, 0).borrow().loads, 2);
+    });
+}
+
+#[test]
+fn the_entries_after_a_slow_snapshot_are_kept_so_that_one_is_enough() {
+    tell(&tiny(), async |cluster| {
+        c_falls_behind_the_log(cluster).await;
+        let latency = Duration::from_millis(5);
+        cluster.sim.network().set_conditions(Conditions {
+            latency: latency..=latency,
+            ..Conditions::default()
+        });
+        cluster.commit_among(&[A], 400).await;
+        cluster.settle().await;
+        assert_eq!(cluster.window(C, 0).borrow().loads, 2);
+    });
+}
+
+#[test]
+pub fn a_crash_of_either_end_at_any_point_of_a_snapshot_loses_nothing() {
+    for (victim, step) in [A, C].into_iter().flat_map(|v| (0..8).map(move |s| (v, s))) {
+        tell(&tiny(), async |cluster| {
+            c_falls_behind_the_log(cluster).await;
+            cluster.wait_until_waiting(C, Wait::Snapshot).await;
+            cluster.sim.sleep(Duration::from_millis(5) * step).await;
+            cluster.restart(victim);
+            cluster.settle().await;
+        });
+    }
+}
+
+#[test]
+fn a_replica_keeps_its_log_and_votes_while_half_of_a_snapshot_is_installed() {
+    tell(&tiny(), async |cluster| {
+        c_falls_behind_the_log(cluster).await;
+        let log_length_when_cut_off = cluster.log_length(C);
+        cluster.wait_until_waiting(C, Wait::Snapshot).await;
+        // An append that the partition held up may have arrived meanwhile.
+        let log_length = cluster.log_length(C);
+        assert!(log_length >= log_length_when_cut_off);
+        cluster.machines[A].crash();
+        cluster
+            .sim
+            .wait_until(|| cluster.replicas(B).statuses()[0].leader.is_none())
+            .await;
+        assert_eq!(cluster.log_length(C), log_length);
+        cluster.commit_among(&[B], 3).await;
+    });
+}
+
+#[test]
+pub fn the_log_outlasts_whatever_the_store_has_not_flushed() {
+    let settings = Settings {
+        flush_every_bytes: 1 << 20,
+        ..tiny()
+    };
+    tell(&settings, async |cluster| {
+        cluster.commit(100).await;
+        cluster.settle().await;
+        cluster.sim.sleep(Duration::from_secs(1)).await;
+        cluster.restart_all();
+        assert!(
+            NODES
+                .iter()
+                .all(|&node| cluster.window(node, 0).borrow().loads == 1)
+        );
+        cluster.settle().await;
+    });
+}
+
+struct EmptyValues;
+
+impl Sieve for EmptyValues {
+    fn drops(&self, _: Space, _: &[u8], value: &[u8]) -> bool {
+        value.is_empty()
+    }
+
+    fn has_moved(&self, _: Space, _: &[u8]) -> bool {
+        false
+    }
+}
+
+/// A's store begins with leftovers. Once those have reached an empty C, it is cut off for long enough
+/// that the snapshot is given up. Meanwhile A compacts them away, and logs nothing.
+async fn a_compaction_comes_between_two_shipments(cluster: &Cluster, leftovers: u16) {
+    cluster.commit_among(&[A], 200).await;
+    cluster.sim.sleep(A_LONG_TIME).await;
+    let (store, mut batch) = (cluster.machines[A].disk().store, Batch::default());
+    let key = |number: u16| [&[0; 8][..], &number.to_be_bytes()].concat();
+    (1..=leftovers).for_each(|number| batch.put(GROUP, Space::Latest, &[&key(number)], &[]));
+    store.write(&batch).unwrap();
+
+    cluster.restart_empty(C);
+    let copy = || cluster.machines[C].drive().inspect();
+    let last = || copy().get(GROUP, Space::Latest, &key(leftovers)).unwrap();
+    cluster.sim.wait_for(last).await;
+    cluster.isolate(C);
+    cluster.sim.sleep(Duration::from_secs(2)).await;
+    store.sift(GROUP, Arc::new(EmptyValues));
+    cluster.machines[A].drive().compact();
+    cluster.sim.network().heal();
+}
+
+#[test]
+pub fn a_snapshot_that_is_sent_again_after_a_compaction_skips_no_key() {
+    tell(&tiny(), async |cluster| {
+        a_compaction_comes_between_two_shipments(cluster, 100).await;
+        let held =
+            |node: usize| toy::contents(&*cluster.machines[node].drive().inspect(), GROUP).unwrap();
+        let has_ended = || held(C).1 == held(A).1;
+        cluster.sim.wait_until(has_ended).await;
+        assert_eq!(held(C).0.len(), held(A).0.len(), "the copy lacks commands");
+        cluster.settle().await;
+    });
+}
+
+#[test]
+fn a_snapshot_that_is_sent_again_in_fewer_chunks_than_had_arrived_ends() {
+    tell(&tiny(), async |cluster| {
+        a_compaction_comes_between_two_shipments(cluster, 2000).await;
+        cluster.sim.sleep(A_LONG_TIME).await;
+        assert_eq!(cluster.status(C).waiting, None);
+    });
+}
+
+struct Everything;
+
+impl Sieve for Everything {
+    fn drops(&self, _: Space, _: &[u8], _: &[u8]) -> bool {
+        true
+    }
+}
+
+/// After a salvage, a replica's own history may have let go of what the group still holds.
+#[test]
+pub fn a_snapshot_does_not_meet_the_sieve_of_what_it_replaces() {
+    tell(&tiny(), async |cluster| {
+        c_falls_behind_the_log(cluster).await;
+        cluster.restart_empty(C);
+        let machine = &cluster.machines[C];
+        machine.disk().store.sift(GROUP, Arc::new(Everything));
+        cluster.sim.sleep(A_LONG_TIME).await;
+        machine.drive().compact();
+        cluster.restart(C);
+        cluster.settle().await;
+    });
+}

@@ -1,0 +1,166 @@
+//! The oracle that issues timestamps, for the length of one term.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::time::Duration;
+
+use base::{Host, Signal, Timestamp, codec};
+use futures_util::future::try_join_all;
+use multiraft::{Deposed, Leadership, Member, Replicas};
+use rpc::Links;
+
+use crate::machine::{Command, Limits};
+use crate::pace::Pace;
+use crate::protocol::WallClock;
+use crate::{CatalogEpoch, Stamp};
+
+/// How long the other oracles have to say what time it is.
+const CLOCK_PATIENCE: Duration = Duration::from_millis(200);
+/// An idle primary logs a ceiling this often, which is well within what a successor makes up for.
+const IDLE_RESERVATION: Duration = Duration::from_secs(20 * 60);
+
+pub struct Primary {
+    host: Host,
+    leadership: Leadership,
+    window: Duration,
+    pace: RefCell<Pace>,
+    is_pace_set: Cell<bool>,
+    pace_set: Signal,
+    /// Every timestamp issued so far, by any primary, is at or below this.
+    issued: Cell<Timestamp>,
+    /// The log holds a ceiling at least this high.
+    reserved: Cell<Timestamp>,
+    is_reserving: Cell<bool>,
+    reservation_ended: Signal,
+    /// Never above the log's count of changes, where a successor starts.
+    catalog: Cell<CatalogEpoch>,
+}
+
+impl Primary {
+    pub fn new(host: &Host, leadership: Leadership, mut limits: Limits, window: Duration) -> Self {
+        if base::planted!("oracle-forgets-ceiling") {
+            limits.ceiling = Timestamp::ZERO;
+        }
+        let pace = Pace::resume(limits.ceiling, host.now(), host.wall_clock());
+        Self {
+            host: host.clone(),
+            leadership,
+            window,
+            is_pace_set: Cell::new(!pace.is_far_behind(host.wall_clock())),
+            pace_set: Signal::default(),
+            pace: pace.into(),
+            issued: limits.ceiling.into(),
+            reserved: limits.ceiling.into(),
+            is_reserving: false.into(),
+            reservation_ended: Signal::default(),
+            catalog: limits.catalog.into(),
+        }
+    }
+
+    /// Keeps the ceiling near the wall clock for as long as this is the primary. After a long outage
+    /// one clock cannot tell whether it has been stepped, so it first asks all the others.
+    pub async fn keep_time(self: Rc<Self>, replicas: Replicas, links: Links) {
+        if !self.is_pace_set.get() {
+            let ask = |it: &Member| links.to(&it.address).call(&WallClock, CLOCK_PATIENCE);
+            let calls = Vec::from_iter(replicas.neighbours().iter().map(ask));
+            if let Ok(others) = try_join_all(calls).await
+                && !base::planted!("ask-no-other-clock")
+            {
+                let (now, wall_clock) = (self.host.now(), self.host.wall_clock());
+                self.pace.borrow_mut().catch_up(now, wall_clock, &others);
+            }
+            self.is_pace_set.set(true);
+            self.pace_set.notify();
+        }
+        let (host, primary) = (self.host.clone(), Rc::downgrade(&self));
+        drop(self);
+        while !base::planted!("let-an-idle-ceiling-age") {
+            host.sleep(IDLE_RESERVATION).await;
+            match primary.upgrade() {
+                Some(primary) if primary.issue(1).await.is_ok() => {}
+                _ => return,
+            }
+        }
+    }
+
+    pub async fn timestamps(self: Rc<Self>, count: u32) -> Result<Stamp, Deposed> {
+        if !base::planted!("trust-unconfirmed-oracle-batch") {
+            self.leadership.confirm().await?;
+        }
+        self.unconfirmed_timestamps(count).await
+    }
+
+    /// These are never issued twice, but a successor may already have issued later ones.
+    pub async fn unconfirmed_timestamps(self: Rc<Self>, count: u32) -> Result<Stamp, Deposed> {
+        let timestamp = self.issue(count).await?;
+        let catalog = self.catalog.get();
+        Ok(Stamp::new(timestamp, catalog))
+    }
+
+    pub async fn change_catalog(self: Rc<Self>) -> Result<Stamp, Deposed> {
+        self.skip_epochs(1).await
+    }
+
+    pub async fn leap_catalog(self: Rc<Self>) -> Result<Stamp, Deposed> {
+        let now = self.issue(1).await?;
+        self.skip_epochs(self.catalog.get().leap_at(now)).await
+    }
+
+    async fn skip_epochs(self: &Rc<Self>, epochs: u64) -> Result<Stamp, Deposed> {
+        // Committing an entry confirms the term as well.
+        let command = codec::encode(&Command::ChangeCatalog(epochs));
+        self.leadership.propose(command).await?;
+        let timestamp = self.issue(1).await?;
+        if !base::planted!("schema-change-keeps-epoch") {
+            self.catalog.update(|epoch| CatalogEpoch(epoch.0 + epochs));
+        }
+        let catalog = self.catalog.get();
+        Ok(Stamp::new(timestamp, catalog))
+    }
+
+    /// Gives back what is left of the window, so that the successor's timestamps do not jump.
+    pub fn bequeath(&self) {
+        let command = codec::encode(&Command::Retire(self.issued.get()));
+        drop(self.leadership.propose(command));
+    }
+
+    /// Returns the first of `count` fresh timestamps, having run no other task since taking them.
+    async fn issue(self: &Rc<Self>, count: u32) -> Result<Timestamp, Deposed> {
+        if !self.is_pace_set.get() {
+            self.pace_set.wait_until(|| self.is_pace_set.get()).await;
+        }
+        let (now, wall_clock) = (self.host.now(), self.host.wall_clock());
+        let time = self.pace.borrow_mut().read(now, wall_clock);
+        let attempt = || {
+            if !self.leadership.is_current() {
+                return Some(Err(Deposed));
+            }
+            let before = self.issued.get().max(time);
+            let last = Timestamp(before.0 + u64::from(count));
+            if last + self.window / 2 > self.reserved.get() {
+                self.reserve(last + self.window);
+            }
+            (last <= self.reserved.get()).then(|| {
+                self.issued.set(last);
+                Ok(Timestamp(before.0 + 1))
+            })
+        };
+        self.reservation_ended.wait_for(attempt).await
+    }
+
+    fn reserve(self: &Rc<Self>, ceiling: Timestamp) {
+        if self.is_reserving.replace(true) {
+            return;
+        }
+        let command = codec::encode(&Command::Reserve(ceiling));
+        let logged = self.leadership.propose(command);
+        let primary = self.clone();
+        self.host.spawn(async move {
+            if logged.await.is_ok() {
+                primary.reserved.set(ceiling);
+            }
+            primary.is_reserving.set(false);
+            primary.reservation_ended.notify();
+        });
+    }
+}

@@ -1,0 +1,170 @@
+//! Whether a group can have a leader again if the nodes that are down never come back.
+
+use base::{GroupId, NodeId, Term};
+use multiraft::{Remnant, ReplicaStatus, Role, Wait};
+
+use crate::{ClusterMap, NodeInfo, Report, Stage, Survey};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Prognosis {
+    Led,
+    /// A member has yet to start, or has only just lost its leader.
+    Unclear,
+    /// A majority of whole logs is left, and a whole copy. Those that have restarted may need vouching for.
+    Viable,
+    /// No majority is left, and this node has the best copy. Or it leads an heir that has lost its rows.
+    LastCopy(NodeId),
+    /// No running node has a whole copy.
+    NoCopy,
+}
+
+/// One Raft group, as a survey found it.
+pub struct Finding<'a> {
+    pub group: GroupId,
+    pub prognosis: Prognosis,
+    /// The members that are down or out of reach, and any oracle that has started on an empty folder
+    /// and not learnt its cluster. That one waits for two others, and so may wait for ever.
+    pub down: Vec<&'a NodeInfo>,
+    /// The members that wait to be shown that their disks are not old, and can be vouched for.
+    pub doubted: Vec<&'a NodeInfo>,
+    /// Whether the copies that are left are known to lack commits.
+    pub misses_commits: bool,
+    /// The highest that any member reports.
+    pub term: Term,
+}
+
+impl Survey {
+    /// The map's group, the oracle's, and then those of the shards and heirs. An heir that is being
+    /// founded holds nothing, and nobody waits for it.
+    pub fn findings<'a>(&self, map: &'a ClusterMap) -> Vec<Finding<'a>> {
+        let council = map.council();
+        let oracles = || council.holders().map(|it| map.node(it.id)).collect();
+        let own = [GroupId::MAP, GroupId::ORACLE].map(|group| (group, oracles()));
+        let heirs = map.splits().iter().filter(|it| {
+            it.stage != Stage::Founding || base::planted!("await-an-heir-that-is-being-founded")
+        });
+        let shards = map
+            .shards()
+            .iter()
+            .chain(heirs.map(|it| &it.heir))
+            .map(|shard| {
+                let holders = shard.holders().map(|id| map.node(id));
+                (shard.id.into(), holders.collect())
+            });
+        let groups = own.into_iter().chain(shards);
+        (groups.map(|(group, members)| self.finding(map, group, members))).collect()
+    }
+
+    /// Whether `group` is an heir whose source could send it its rows again. A source's copy that has yet
+    /// to be read counts, unless it can vote, most of its own group is up, and no member of the heir is
+    /// `down`: a leader will soon say.
+    fn has_rows_for(&self, map: &ClusterMap, group: GroupId, down: &[&NodeInfo]) -> bool {
+        let Some(heir) = group.shard().and_then(|id| map.group_of(id)) else {
+            return false;
+        };
+        // Until its split ends, the map lists an heir's slots as its source's.
+        let listed = map.shard_for(heir.slots.first).id;
+        let is_ancestor =
+            |id| id != heir.id && id == listed || map.descendants_of(id).any(|it| it.id == listed);
+        let lacks_majority = |id| {
+            let holders = || map.group_of(id).into_iter().flat_map(|it| it.holders());
+            let up = holders().filter(|it| self.of(map.node(*it)).is_some());
+            2 * up.count() <= holders().count()
+        };
+        self.reports.values().any(|report| {
+            report.shards.iter().any(|it| {
+                let unread = report.unread_copy(it.shard);
+                let counts = unread.is_some_and(|copy| {
+                    !copy.can_vote || !down.is_empty() || lacks_majority(it.shard)
+                });
+                it.has_rows_for(heir) || counts && is_ancestor(it.shard)
+            })
+        })
+    }
+
+    fn finding<'a>(
+        &self,
+        map: &ClusterMap,
+        group: GroupId,
+        members: Vec<&'a NodeInfo>,
+    ) -> Finding<'a> {
+        let is_blank =
+            |it: &Report| self.established && group.shard().is_none() && it.cluster.is_none();
+        let is_up = |node: &&NodeInfo| self.of(node).is_some_and(|it| !is_blank(it));
+        let (up, down): (Vec<_>, Vec<_>) = members.into_iter().partition(is_up);
+        let replica = |node: &&'a NodeInfo| Some((*node, self.of(node)?.replica(group)?));
+        let replicas: Vec<_> = up.iter().filter_map(replica).collect();
+        let term = replicas.iter().map(|(_, it)| it.term).max();
+        let leads = |it: &ReplicaStatus| it.role == Role::Leader && Some(it.term) == term;
+        let leader = replicas.iter().find(|(_, it)| leads(it)).map(|it| it.0);
+        let is_stranded =
+            |it: &&NodeInfo| self.of(it).is_some_and(|it| it.leads_stranded_heir(group));
+        if let (Some(leader), Some(term)) = (leader.filter(is_stranded), term) {
+            // It has a majority, so no member need be given up.
+            return Finding {
+                group,
+                prognosis: Prognosis::LastCopy(leader.id),
+                down: Vec::new(),
+                doubted: Vec::new(),
+                misses_commits: false,
+                term,
+            };
+        }
+        // A spare oracle may hear of its seat only from the map's next leader, and has no copy till then.
+        let is_unseated = |it: &Report| group.shard().is_none() && it.starting.is_none();
+        let is_opening = |it: &Report| it.replica(group).is_none() && !is_unseated(it);
+        let is_any_opening = up.iter().filter_map(|it| self.of(it)).any(is_opening);
+        let has_lost_commits =
+            (replicas.iter()).any(|(_, it)| it.waiting == Some(Wait::CommitsLost));
+        let statuses = Vec::from_iter(replicas.iter().map(|(_, it)| *it));
+        let shard = group.shard().and_then(|id| map.group_of(id));
+        let has_rows = statuses.iter().any(|it| it.remnant.is_some());
+        let needs_an_order = shard.is_some_and(|it| it.has_outrun_its_disks(&statuses))
+            && (has_rows || self.has_rows_for(map, group, &down));
+        let prognosis = if leader.is_some() {
+            Prognosis::Led
+        } else if is_any_opening || replicas.iter().any(|(_, it)| it.leader.is_some()) {
+            Prognosis::Unclear
+        } else if down.is_empty() && !has_lost_commits && !needs_an_order {
+            // With every member's answer, the restart rule finds the best copy by itself.
+            Prognosis::Viable
+        } else {
+            // An heir that is sent its rows again needs nothing of its own to go on from.
+            let empty = replicas.iter().find(|(_, it)| !it.established);
+            match (weigh(&replicas), empty) {
+                (Prognosis::NoCopy, Some((node, _))) if self.has_rows_for(map, group, &down) => {
+                    Prognosis::LastCopy(node.id)
+                }
+                (prognosis, _) => prognosis,
+            }
+        };
+        let doubted = replicas.iter();
+        let doubted = doubted.filter(|(_, it)| {
+            it.is_doubted() && it.can_vote && it.leader.is_none() && !down.is_empty()
+        });
+        Finding {
+            group,
+            prognosis,
+            doubted: doubted.map(|(node, _)| *node).collect(),
+            down,
+            misses_commits: replicas.iter().any(|(_, it)| it.misses_commits),
+            term: term.unwrap_or(Term(0)),
+        }
+    }
+}
+
+fn weigh(replicas: &[(&NodeInfo, &ReplicaStatus)]) -> Prognosis {
+    let remnants: Vec<(NodeId, &Remnant)> = (replicas.iter())
+        .filter_map(|(node, replica)| Some((node.id, replica.remnant.as_ref()?)))
+        .collect();
+    let Some(&(survivor, best)) = remnants.iter().max_by_key(|(_, it)| it.last) else {
+        return Prognosis::NoCopy;
+    };
+    let can_vote =
+        |voter: &&NodeId| (replicas.iter()).any(|(node, it)| node.id == **voter && it.can_vote);
+    let has_majority = |voters: &Vec<_>| 2 * voters.iter().filter(can_vote).count() > voters.len();
+    match best.electorates.iter().all(has_majority) {
+        true => Prognosis::Viable,
+        false => Prognosis::LastCopy(survivor),
+    }
+}

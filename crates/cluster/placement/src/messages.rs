@@ -1,0 +1,187 @@
+//! What nodes and operators ask of the map's keepers and of each other. All are safe to repeat.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use base::{Address, BootId, GroupId, NodeId, ShardId, SlotRange, Term};
+use multiraft::{Salvage, VouchError};
+use rpc::{Message, Method, Request};
+use serde::{Deserialize, Serialize};
+
+use crate::edition::Update;
+use crate::{ClusterMap, Membership, OracleCommits, Refusal, Report, Standing};
+
+/// How long a caller waits for an answer. Short, so that one lost heartbeat is soon made good.
+pub const PATIENCE: Duration = Duration::from_millis(600);
+/// Before it answers a [`Join`], the leader makes calls of its own.
+pub(crate) const JOIN_PATIENCE: Duration = Duration::from_secs(2);
+
+/// For each shard, the term and index of an entry that it has committed.
+pub type Commits = BTreeMap<ShardId, (Term, u64)>;
+
+/// Asks the map's leader for a place in the cluster.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Join {
+    pub report: Report,
+    pub membership: Option<Membership>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct JoinReply {
+    /// All the oracles, since the node may have been told of only one.
+    pub oracles: Vec<Address>,
+    /// The least pause before the node asks again, which grows with the cluster.
+    pub spacing: Duration,
+    /// Those of the node's shards, as far as this keeper has heard.
+    pub committed: Commits,
+    pub outcome: Result<(NodeId, Rc<ClusterMap>), Setback>,
+}
+
+/// Why a keeper did not do as it was asked.
+#[derive(Debug, Serialize, Deserialize, thiserror::Error)]
+pub enum Setback {
+    #[error("the cluster is not founded yet; run `ledgerline init`")]
+    NotFounded,
+    #[error("the cluster map has no leader")]
+    NotLeader,
+    #[error("the oracles cannot reach this node at {0}; check --advertise")]
+    Unreachable(Address),
+    #[error("the oracles are admitting other nodes first")]
+    Crowded,
+    #[error("only {0} data nodes have joined")]
+    TooFewDataNodes(usize),
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+}
+
+impl From<multiraft::Deposed> for Setback {
+    fn from(_: multiraft::Deposed) -> Self {
+        Self::NotLeader
+    }
+}
+
+/// Tells the map's leader how a node is.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Heartbeat {
+    pub node: NodeId,
+    pub report: Report,
+    /// Of the node's copy of the map.
+    pub version: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct HeartbeatReply {
+    pub update: Option<Update>,
+    pub commits: OracleCommits,
+    /// The least pause before the next heartbeat, which grows with the cluster.
+    pub spacing: Duration,
+}
+
+/// Tells a node of changes to the map. The reply is the version that it then holds.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct News {
+    pub update: Update,
+}
+
+/// Asks the map's leader to place the shards, unless that is done. The reply is their number.
+#[derive(Serialize, Deserialize)]
+pub struct LayOut {
+    /// How many data nodes must be up.
+    pub data_nodes: usize,
+    pub shards: Option<usize>,
+}
+
+/// Asks the map's leader to change a node's standing, if that is still `from`. The reply is its
+/// standing afterwards, which is not `to` if the map would not have it.
+#[derive(Serialize, Deserialize)]
+pub struct Stand {
+    pub node: NodeId,
+    pub from: Standing,
+    pub to: Standing,
+}
+
+impl Stand {
+    /// Begins a generation, as any eviction does, but shuts out nobody: no node has this id.
+    pub const EVICT_NOBODY: Self = Self {
+        node: NodeId(0),
+        from: Standing::Active,
+        to: Standing::Evicted,
+    };
+}
+
+/// Asks the map's leader to have `source` cede its upper `slots` to a new shard on `replicas`. The
+/// reply names that shard, unless the map would not have it.
+#[derive(Serialize, Deserialize)]
+pub struct Divide {
+    pub source: ShardId,
+    pub slots: SlotRange,
+    pub replicas: Vec<NodeId>,
+}
+
+/// Asks any node how it is.
+#[derive(Serialize, Deserialize)]
+pub struct AskReport;
+
+/// Asks any oracle what it knows, whether or not it leads.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct AskView;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct View {
+    pub oracles: Vec<Address>,
+    /// What its replica has applied, but with the latest council that it knows.
+    pub map: Option<Rc<ClusterMap>>,
+    /// An oracle may know this before its replica of the map has caught up.
+    pub established: bool,
+    /// The oracle's own report and those it has lately heard, each with its age.
+    pub reports: Vec<(Duration, Report)>,
+}
+
+/// Gives an operator's word that a node's disk is not an old copy.
+///
+/// It names a boot, so a late or repeated message cannot vouch for a disk put in afterwards. The
+/// reply is `None` from any other boot, and otherwise has an outcome for each waiting replica.
+#[derive(Serialize, Deserialize)]
+pub struct Vouch {
+    pub boot: BootId,
+}
+
+/// Has one boot of a node go on from its copy of `group` alone. The reply says whether it will.
+#[derive(Serialize, Deserialize)]
+pub struct Recover {
+    pub boot: BootId,
+    pub group: GroupId,
+    pub order: Salvage,
+}
+
+/// Asks a data node or coordinator for its copy of the map, if its version is above this. A data node
+/// that has yet to start gives the one that it has saved.
+#[derive(Serialize, Deserialize)]
+pub struct AskMap {
+    pub above: u64,
+}
+
+macro_rules! request {
+    ($name:ident, $method:ident, $reply:ty) => {
+        impl Message for $name {
+            const METHOD: Method = Method::$method;
+        }
+
+        impl Request for $name {
+            type Reply = $reply;
+        }
+    };
+}
+
+request!(Join, Join, JoinReply);
+request!(Heartbeat, Heartbeat, Result<HeartbeatReply, Setback>);
+request!(News, MapNews, u64);
+request!(LayOut, LayOut, Result<usize, Setback>);
+request!(Stand, Stand, Result<Standing, Setback>);
+request!(Divide, Divide, Result<Option<ShardId>, Setback>);
+request!(AskReport, Report, Report);
+request!(AskView, View, View);
+request!(Vouch, Vouch, Option<Vec<Result<(), VouchError>>>);
+request!(Recover, Recover, bool);
+request!(AskMap, Map, Option<Rc<ClusterMap>>);

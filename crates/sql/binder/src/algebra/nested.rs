@@ -1,0 +1,51 @@
+//! The queries inside a statement, which its expressions and relations name by index.
+
+use types::Expr;
+
+use super::Relation;
+use crate::Write;
+
+/// An entry that nothing names need not be run, unless it writes.
+#[derive(Default)]
+pub struct Nested {
+    /// What `Operation::Subquery(index)` runs.
+    pub subqueries: Vec<Subquery>,
+    /// What [`Relation::CommonTable`] reads. Each names only earlier ones.
+    pub common_tables: Vec<CommonTable>,
+}
+
+/// The operands of a call fill `slots`, in order. Any after those are the *subject* of its kind.
+#[derive(Clone, Debug)]
+pub struct Subquery {
+    pub kind: SubqueryKind,
+    pub relation: Relation,
+    pub slots: Vec<usize>,
+    /// Whether it calls a volatile function or locks rows, so that two runs may differ from one.
+    pub has_effects: bool,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum SubqueryKind {
+    /// The one column of its one row. Null if it has no row, and 21000 if it has two.
+    Scalar,
+    Exists,
+    /// True if a row equals the subject, whose types it has. Otherwise null if one might, by
+    /// differing only where either has a null. Otherwise false.
+    In,
+    /// The OR of this test over all rows. It reads the subject, then the row.
+    Any(Expr),
+}
+
+/// A WITH query that is computed once for each value of its slots, and only as far as it is read.
+/// Those that are better run in place have been put there.
+pub struct CommonTable {
+    pub name: String,
+    pub body: CommonTableBody,
+    pub slots: Vec<usize>,
+}
+
+pub enum CommonTableBody {
+    Query(Relation),
+    /// Runs once and to its end, read or not. Its rows are those of RETURNING. It has no slots.
+    Write(Box<Write>),
+}

@@ -1,0 +1,279 @@
+//! Calls of functions and aggregates.
+
+use types::signature::{self, Parameter};
+use types::{
+    Aggregate, Duplicates, Expr, Function, Operation, Service, SqlError, SqlState, Type, Value,
+};
+
+use crate::Bound;
+use crate::coerce::types_of;
+use crate::query::{check_ordered, is_window_function};
+use crate::relation::Schema;
+use crate::scope::{Clause, Scope, Typed};
+use catalog::POSTGRES_VERSION;
+use parser::ast::{Call, CallArguments};
+
+impl Scope<'_> {
+    pub fn call(&mut self, call: &Call) -> Bound<Typed> {
+        if call.is_variadic && (call.over.is_some() || signature::is_aggregate(&call.function.name))
+        {
+            return Err(SqlError::unsupported(
+                "VARIADIC in an aggregate or a window function",
+            ));
+        }
+        if let Some(over) = &call.over {
+            return self.window_call(call, over);
+        }
+        let function = &call.function;
+        let name = function.name.as_str();
+        let schema = match function.schema.as_deref() {
+            None => Schema::Postgres,
+            Some("information_schema") if name.starts_with("_pg_") => Schema::Postgres,
+            Some(_) => Schema::of(function)?,
+        };
+        if schema == Schema::Postgres && signature::is_aggregate(name) {
+            return self.aggregate(call);
+        }
+        if call.within_group && is_window_function(name) {
+            return Err(SqlError::unsupported("a hypothetical-set aggregate"));
+        }
+        let (CallArguments::All(arguments), None, []) =
+            (&call.arguments, &call.filter, &call.order[..])
+        else {
+            return Err(wrong_kind(format!(
+                "*, DISTINCT, ORDER BY or FILTER specified, but {function} is not an aggregate function"
+            )));
+        };
+        if arguments.is_empty()
+            && let Some(answer) = self.enquiry(schema, name)?
+        {
+            return Ok(answer);
+        }
+        let mut arguments = self.bind_all(arguments)?;
+        if call.is_variadic {
+            spread_last(&mut arguments)?;
+        }
+        // The signatures are those of `pg_catalog`, so a name in any other schema matches none.
+        match schema {
+            Schema::Postgres => self.plain_call(name, arguments, &call.names),
+            _ => self.plain_call(&function.to_string(), arguments, &call.names),
+        }
+    }
+
+    fn plain_call(
+        &mut self,
+        name: &str,
+        mut arguments: Vec<Typed>,
+        names: &[String],
+    ) -> Bound<Typed> {
+        if is_window_function(name) {
+            return Err(wrong_kind(format!(
+                "window function {name} requires an OVER clause"
+            )));
+        }
+        if !names.is_empty() {
+            arguments = in_position(name, arguments, names)?;
+        }
+        if let ("pg_typeof", [value]) = (name, &arguments[..])
+            && let Some(answer) = self.rare_type_of(value)?
+        {
+            return Ok(answer);
+        }
+        // A cast may be written as a call.
+        if let (Some(to), [value]) = (Type::from_catalog_name(name), &arguments[..])
+            && value
+                .ty
+                .is_none_or(|from| signature::coercion(from, to).is_some())
+        {
+            let mut value = arguments.remove(0);
+            // For a client's parameter PostgreSQL chooses the function that takes a moment.
+            if matches!(to, Type::Date | Type::Timestamp) && self.inputs.is_undeclared(&value) {
+                value = Typed::new(self.convert(value, Type::TimestampTz)?, Type::TimestampTz);
+            }
+            return Ok(Typed::new(self.convert_explicitly(value, to)?, to));
+        }
+        if name == "aclexplode" && arguments.len() == 1 {
+            arguments = vec![self.plain_call("_pg_acl_lines", arguments, &[])?];
+        }
+        let signature = signature::function(name, &types_of(&arguments))?;
+        let arguments = self.convert_arguments(arguments, &signature)?;
+        self.result_of(&signature, arguments)
+    }
+
+    /// The functions that ask about the server, the connection or the transaction.
+    fn enquiry(&mut self, schema: Schema, name: &str) -> Bound<Option<Typed>> {
+        let text = |text: &str| Ok(Some(Typed::new(Expr::Constant(text.into()), Type::Text)));
+        let (service, ty) = match (schema, name) {
+            (Schema::Ledgerline, "now") => (Service::OracleTime, Type::BigInt),
+            (Schema::Ledgerline, "snapshot_timestamp") => (Service::Snapshot, Type::BigInt),
+            (Schema::Ledgerline, "last_commit_timestamp") => (Service::LastCommit, Type::BigInt),
+            (Schema::Postgres, "pg_export_snapshot") => (Service::SnapshotName, Type::Text),
+            (Schema::Postgres, "version") => {
+                return text(&format!(
+                    "PostgreSQL {POSTGRES_VERSION} (Ledgerline {})",
+                    env!("CARGO_PKG_VERSION")
+                ));
+            }
+            _ => return Ok(None),
+        };
+        if let Clause::Stored(place) = self.clause() {
+            return Err(SqlError::unsupported(format!("{name}() in {place}")));
+        }
+        Ok(Some(Typed::new(
+            Expr::Apply(Operation::Service(service), Vec::new()),
+            ty,
+        )))
+    }
+
+    pub fn aggregate_call(&mut self, call: &Call) -> Bound<(Aggregate, Type)> {
+        let name = call.function.name.as_str();
+        let (arguments, duplicates) = match &call.arguments {
+            _ if !call.names.is_empty() => {
+                return Err(SqlError::unsupported("a named argument of an aggregate"));
+            }
+            CallArguments::All(arguments) if arguments.is_empty() && name == "count" => {
+                return Err(wrong_kind(
+                    "count(*) must be used to call a parameterless aggregate function",
+                ));
+            }
+            CallArguments::Star => (&[][..], Duplicates::Keep),
+            CallArguments::All(arguments) => (&arguments[..], Duplicates::Keep),
+            CallArguments::Distinct(arguments) => (&arguments[..], Duplicates::Drop),
+        };
+        let mut arguments = self.bind_all(arguments)?;
+        check_grouping(call, &arguments)?;
+        // The parts are bound in PostgreSQL's order, so that of two mistakes the same is reported.
+        let order = || call.order.iter().map(|by| &by.expression);
+        let mut keys = Vec::new();
+        if call.within_group {
+            keys = self.bind_all(order())?;
+            arguments.extend_from_slice(&keys);
+        }
+        let filter = call.filter.as_ref().map(|filter| {
+            self.within(Clause::Plain("FILTER"), |it| it.condition("FILTER", filter))
+        });
+        let filter = filter.transpose()?;
+        let (mut aggregate, ty) = self.plain_aggregate(name, arguments.clone())?;
+        if !call.within_group {
+            keys = self.bind_all(order())?;
+        }
+        aggregate.filter = filter;
+        aggregate.duplicates = duplicates;
+        if duplicates == Duplicates::Drop {
+            arguments
+                .iter()
+                .flat_map(|it| it.ty)
+                .try_for_each(check_ordered)?;
+            if !keys
+                .iter()
+                .all(|key| arguments.iter().any(|it| it.expr == key.expr))
+            {
+                let message = "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list";
+                return Err(SqlError::new(SqlState::INVALID_COLUMN_REFERENCE, message));
+            }
+        }
+        for (by, key) in call.order.iter().zip(keys) {
+            let (key, ty) = self.settle(key)?;
+            check_ordered(ty)?;
+            // A key that repeats an argument must have that value, and not be drawn again.
+            let repeated = arguments.iter().rposition(|it| it.expr == key);
+            let (column, key) = match repeated.filter(|_| self.has_effects(&key)) {
+                Some(column) => (column, Expr::Constant(Value::Null)),
+                None => (aggregate.arguments.len(), key),
+            };
+            aggregate.order.push(by.key(column));
+            aggregate.arguments.push(key);
+        }
+        Ok((aggregate, ty))
+    }
+
+    /// One with no DISTINCT, ORDER BY or FILTER.
+    pub fn plain_aggregate(
+        &mut self,
+        name: &str,
+        arguments: Vec<Typed>,
+    ) -> Bound<(Aggregate, Type)> {
+        let signature = signature::aggregate(name, &types_of(&arguments))?;
+        let aggregate = Aggregate {
+            function: signature.callee,
+            arguments: self.convert_arguments(arguments, &signature)?,
+            order: Vec::new(),
+            duplicates: Duplicates::Keep,
+            filter: None,
+        };
+        Ok((aggregate, signature.returns))
+    }
+}
+
+/// Puts the elements of a VARIADIC array in its place, once they have been given one type.
+fn spread_last(arguments: &mut Vec<Typed>) -> Bound<()> {
+    let Some(Expr::Apply(Operation::Array(ty), elements)) = arguments.pop().map(|it| it.expr)
+    else {
+        return Err(SqlError::unsupported(
+            "VARIADIC before anything but ARRAY[...] of one dimension",
+        ));
+    };
+    arguments.extend(elements.into_iter().map(|it| Typed::new(it, ty.scalar())));
+    Ok(())
+}
+
+fn wrong_kind(message: impl Into<String>) -> SqlError {
+    SqlError::new(SqlState::WRONG_OBJECT_TYPE, message)
+}
+
+/// Checks that `WITHIN GROUP` is there if, and only if, the aggregate takes it.
+fn check_grouping(call: &Call, arguments: &[Typed]) -> Bound<()> {
+    let name = &call.function.name;
+    let takes_it = Function::named(name)
+        .iter()
+        .any(|it| it.declaration().within_group);
+    match (takes_it, call.within_group) {
+        (true, false) => Err(wrong_kind(format!(
+            "WITHIN GROUP is required for ordered-set aggregate {name}"
+        ))),
+        (false, true) => Err(wrong_kind(format!(
+            "{name} is not an ordered-set aggregate, so it cannot have WITHIN GROUP"
+        ))),
+        (true, true) if arguments.iter().any(|it| it.expr.reads_columns()) => Err(
+            SqlError::unsupported(format!("a column among the direct arguments of {name}")),
+        ),
+        _ => Ok(()),
+    }
+}
+
+/// Puts named arguments where the first overload that has those names wants them, with its
+/// defaults in the gaps.
+fn in_position(function: &str, arguments: Vec<Typed>, names: &[String]) -> Bound<Vec<Typed>> {
+    let (positional, named) = arguments.split_at(arguments.len() - names.len());
+    let arrange = |overload: &Function| {
+        let rest = overload.declaration().parameters.get(positional.len()..)?;
+        let place = |parameter: &Parameter| {
+            names
+                .iter()
+                .position(|it| Some(it) == parameter.name.as_ref())
+        };
+        let value = |parameter: &Parameter| match place(parameter) {
+            Some(place) => Some(named[place].clone()),
+            None => Some(Typed::unknown(Expr::Constant(
+                parameter.default.as_deref()?.into(),
+            ))),
+        };
+        let uses_all = rest.iter().filter_map(place).count() == names.len();
+        let values = positional
+            .iter()
+            .cloned()
+            .map(Some)
+            .chain(rest.iter().map(value));
+        values.collect::<Option<Vec<_>>>().filter(|_| uses_all)
+    };
+    Function::named(function)
+        .iter()
+        .find_map(arrange)
+        .ok_or_else(|| {
+            let message = format!(
+                "function {function} with arguments named {} does not exist",
+                names.join(", ")
+            );
+            SqlError::new(SqlState::UNDEFINED_FUNCTION, message)
+        })
+}

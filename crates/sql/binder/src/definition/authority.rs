@@ -1,0 +1,137 @@
+//! Whether the current role may make a change. A definition is always worked out from the latest
+//! catalog, so it is refused on the spot, before it has locked anything.
+
+use std::collections::BTreeSet;
+
+use catalog::{Catalog, Extent, Object, Oid, Privileges, Relation, Rights, denied};
+use parser::ast::definition::Role;
+use types::{SqlError, SqlState};
+
+use super::dependency::{Part, dependencies, enum_in};
+use super::editor::{Editor, kind_of};
+use crate::Bound;
+
+impl<'a> Editor<'a> {
+    pub fn user(&self) -> Oid {
+        self.names.actor.current
+    }
+
+    /// Those that the current role had when the statement began.
+    pub fn rights(&self) -> Rights<'a> {
+        self.before().rights(self.user())
+    }
+
+    pub fn role(&self, role: &Role) -> Bound<Oid> {
+        match role {
+            Role::Named(name) => self.role_named(name),
+            Role::Current => Ok(self.user()),
+            Role::Session => Ok(self.names.actor.session),
+        }
+    }
+
+    pub fn role_named(&self, name: &str) -> Bound<Oid> {
+        let found = self.catalog().cluster().role_named(name);
+        let missing = || {
+            SqlError::new(
+                SqlState::UNDEFINED_OBJECT,
+                format!("role \"{name}\" does not exist"),
+            )
+        };
+        found.map(|it| it.oid).ok_or_else(missing)
+    }
+
+    pub fn object(&self, oid: Oid) -> Object {
+        self.catalog().object(oid).expect("references are whole")
+    }
+
+    /// Requires at least one of `any_of` on the whole of an object.
+    pub fn require(&self, any_of: Privileges, oid: Oid) -> Bound<()> {
+        self.rights()
+            .require(any_of, &self.object(oid), Extent::Whole)
+    }
+
+    /// Requires the privileges of an object's owner. An index has its table's.
+    pub fn require_ownership(&self, oid: Oid) -> Bound<()> {
+        let (object, kind, name) = match self.catalog().relation(oid) {
+            Some(it @ Relation::Index(table, _)) => (
+                self.object(table.oid),
+                kind_of(it).word(),
+                it.name().to_owned(),
+            ),
+            _ => {
+                let object = self.object(oid);
+                (object.clone(), object.kind_word(), object.name().to_owned())
+            }
+        };
+        match object
+            .owner()
+            .is_some_and(|owner| self.rights().acts_as(owner))
+        {
+            true => Ok(()),
+            false => Err(denied(format!("must be owner of {kind} {name}"))),
+        }
+    }
+
+    pub fn require_membership(&self, role: Oid) -> Bound<()> {
+        if self.rights().is_member_of(role) {
+            return Ok(());
+        }
+        let name = self.catalog().cluster().role_name(role);
+        Err(denied(format!("must be member of role \"{name}\"")))
+    }
+
+    /// Requires the attribute CREATEDB, in order to do `deed` to a database.
+    pub fn require_createdb(&self, deed: &str) -> Bound<()> {
+        match self.rights().has_attribute(|it| it.creates_databases) {
+            true => Ok(()),
+            false => Err(denied(format!("permission denied to {deed} database"))),
+        }
+    }
+
+    /// Requires CREATE wherever the statement has made a relation, and USAGE on the type of each
+    /// column that it has made or retyped, and on each that a new stored expression mentions. Many
+    /// clauses can do these, so this goes by the outcome.
+    pub fn require_for_outcome(&self) -> Bound<()> {
+        for object in self
+            .touched
+            .iter()
+            .filter_map(|oid| self.catalog().object(*oid))
+        {
+            for relation in Relation::all_in(&object) {
+                if self.before().relation(relation.oid()).is_none() {
+                    self.require(Privileges::CREATE, relation.schema())?;
+                }
+            }
+            let known = self.before().object(object.oid());
+            let known = known.as_ref().map(column_enums).unwrap_or_default();
+            for (place, used) in column_enums(&object).into_iter().enumerate() {
+                if let Some(used) = used.filter(|_| known.get(place) != Some(&used)) {
+                    self.require(Privileges::USAGE, used)?;
+                }
+            }
+            let known = self.before().object(object.oid());
+            let known = known.map(|it| enums_relied_on(self.before(), &it));
+            let used = enums_relied_on(self.catalog(), &object);
+            for (_, used) in used.difference(&known.unwrap_or_default()) {
+                self.require(Privileges::USAGE, *used)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// The enum, if any, of each column of a table or a view.
+fn column_enums(object: &Object) -> Vec<Option<Oid>> {
+    match object {
+        Object::Table(table) => table.columns.iter().map(|it| enum_in(it.ty)).collect(),
+        Object::View(view) => view.columns.iter().map(|it| enum_in(it.ty)).collect(),
+        _ => Vec::new(),
+    }
+}
+
+/// Each part of `object` that stands in the way of dropping an enum, with that enum.
+fn enums_relied_on(catalog: &Catalog, object: &Object) -> BTreeSet<(Part, Oid)> {
+    let all = dependencies(catalog, object).into_iter();
+    let on_enums = all.filter(|it| catalog.enumeration(it.on.object).is_some());
+    on_enums.map(|it| (it.of, it.on.object)).collect()
+}

@@ -1,0 +1,207 @@
+//! What each part of an object cannot do without. Nothing is stored: it is read off the definitions.
+
+use std::collections::BTreeSet;
+
+use catalog::{Catalog, Object, Oid, Rule, Source, Table, View};
+use types::{Expr, Type};
+
+use super::expression::columns_read;
+
+/// Something that can be dropped by itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Part {
+    pub object: Oid,
+    pub piece: Piece,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Piece {
+    Whole,
+    Column(usize),
+    /// Of the column at this position.
+    Default(usize),
+    Constraint(Oid),
+    Index(Oid),
+}
+
+pub struct Dependency {
+    pub of: Part,
+    pub on: Part,
+    pub tie: Tie,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Tie {
+    /// It stands in the way of a drop that does not cascade.
+    Blocks,
+    /// It goes too, without a word.
+    Follows,
+    /// It goes too, and cannot go otherwise.
+    Belongs,
+}
+
+impl Part {
+    pub fn whole(object: Oid) -> Self {
+        Piece::Whole.of(object)
+    }
+}
+
+impl Piece {
+    pub fn of(self, object: Oid) -> Part {
+        let piece = self;
+        Part { object, piece }
+    }
+}
+
+struct List<'a> {
+    catalog: &'a Catalog,
+    all: Vec<Dependency>,
+}
+
+/// The objects that `object` cannot do without, which may include itself.
+pub fn depended_on(catalog: &Catalog, object: &Object) -> BTreeSet<Oid> {
+    let all = dependencies(catalog, object);
+    all.iter().map(|it| it.on.object).collect()
+}
+
+pub fn dependencies(catalog: &Catalog, object: &Object) -> Vec<Dependency> {
+    let (whole, all) = (Part::whole(object.oid()), Vec::new());
+    let mut list = List { catalog, all };
+    let within = match object {
+        Object::Setting(setting) => setting.database,
+        Object::Schema(_) => Some(catalog.database()),
+        Object::DefaultAcl(it) => it.schema.or(Some(catalog.database())),
+        _ => object.schema(),
+    };
+    let tie = match object {
+        Object::DefaultAcl(_) => Tie::Follows,
+        _ => Tie::Blocks,
+    };
+    list.add(whole, within.map(Part::whole), tie);
+    match object {
+        Object::Table(table) => {
+            list.add_columns(table);
+            list.add_rules(table);
+        }
+        Object::View(view) => list.add_view(view),
+        Object::Sequence(sequence) => {
+            let column = sequence
+                .owned_by
+                .map(|it| Piece::Column(it.column).of(it.table));
+            list.add(whole, column, Tie::Follows);
+        }
+        _ => {}
+    }
+    list.all
+}
+
+impl List<'_> {
+    fn add(&mut self, of: Part, on: impl IntoIterator<Item = Part>, tie: Tie) {
+        self.all
+            .extend(on.into_iter().map(|on| Dependency { of, on, tie }));
+    }
+
+    fn add_columns(&mut self, table: &Table) {
+        for (position, column) in table.visible_columns() {
+            let part = Piece::Column(position).of(table.oid);
+            self.add(part, [Part::whole(table.oid)], Tie::Follows);
+            self.add(part, enum_in(column.ty).map(Part::whole), Tie::Blocks);
+            match &column.source {
+                Source::Null => {}
+                Source::Default(value) => {
+                    let default = Piece::Default(position).of(table.oid);
+                    self.add(default, [part], Tie::Follows);
+                    self.add_expression(default, value, Tie::Blocks);
+                }
+                Source::Identity(_, sequence) => {
+                    self.add(Part::whole(*sequence), [part], Tie::Belongs)
+                }
+                Source::Generated(value) => self.add_expression(part, value, Tie::Blocks),
+            }
+        }
+    }
+
+    fn add_rules(&mut self, table: &Table) {
+        let whole = Part::whole(table.oid);
+        let columns = |of: Oid, positions: &[usize]| -> Vec<Part> {
+            positions
+                .iter()
+                .map(|&it| Piece::Column(it).of(of))
+                .collect()
+        };
+        for index in table.all_indexes() {
+            let part = Piece::Index(index.oid).of(table.oid);
+            let kept = table
+                .constraints
+                .iter()
+                .find(|it| it.index() == Some(index.oid));
+            let kept = kept.map(|it| Piece::Constraint(it.oid).of(table.oid));
+            self.add(part, kept, Tie::Belongs);
+            let part = kept.unwrap_or(part);
+            self.add(part, [whole], Tie::Follows);
+            self.add(part, columns(table.oid, &index.included), Tie::Follows);
+            (index.expressions()).for_each(|it| self.add_expression(part, it, Tie::Follows));
+        }
+        for constraint in &table.constraints {
+            let part = Piece::Constraint(constraint.oid).of(table.oid);
+            self.add(part, [whole], Tie::Follows);
+            match &constraint.rule {
+                Rule::Check(condition) => self.add_expression(part, condition, Tie::Follows),
+                Rule::ForeignKey(key) => {
+                    self.add(part, columns(table.oid, &key.columns), Tie::Follows);
+                    self.add(
+                        part,
+                        [Piece::Index(key.parent_index).of(key.parent)],
+                        Tie::Blocks,
+                    );
+                }
+                Rule::PrimaryKey(_) | Rule::Unique(_) => {}
+            }
+        }
+    }
+
+    fn add_view(&mut self, view: &View) {
+        let whole = Part::whole(view.oid);
+        for source in &view.sources {
+            let table = self
+                .catalog
+                .table(source.relation)
+                .filter(|_| source.relies_on_key);
+            let key = table.and_then(|it| it.primary_index.as_ref());
+            self.add(
+                whole,
+                key.map(|it| Piece::Index(it.oid).of(source.relation)),
+                Tie::Blocks,
+            );
+            let read = source
+                .read
+                .iter()
+                .map(|&it| Piece::Column(it).of(source.relation));
+            self.add(
+                whole,
+                read.chain([Part::whole(source.relation)]),
+                Tie::Blocks,
+            );
+        }
+        let types =
+            (view.columns.iter().map(|it| it.ty)).chain(view.literals.iter().map(|it| it.ty));
+        let types = types.filter_map(enum_in);
+        let mentioned = types.chain(view.mentions.iter().copied());
+        self.add(whole, mentioned.map(Part::whole), Tie::Blocks);
+    }
+
+    /// `tie` is to the columns that it reads.
+    fn add_expression(&mut self, of: Part, expr: &Expr, tie: Tie) {
+        let read = columns_read(expr).into_iter();
+        self.add(of, read.map(|it| Piece::Column(it).of(of.object)), tie);
+        let mentioned = self.catalog.mentions(expr);
+        self.add(of, mentioned.into_iter().map(Part::whole), Tie::Blocks);
+    }
+}
+
+pub fn enum_in(ty: Type) -> Option<Oid> {
+    match ty.scalar() {
+        Type::Enum(oid) => Some(Oid(oid)),
+        _ => None,
+    }
+}

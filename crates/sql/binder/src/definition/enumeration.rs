@@ -1,0 +1,257 @@
+//! Enums and their labels.
+//!
+//! A stored value is a label's rank and its name. Ranks never change, so adding a label touches no
+//! row, but renaming one rewrites every table that may hold it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use catalog::{Enum, IndexState, Label, Oid, Rule, Source, Table, View};
+use parser::ast::QualifiedName;
+use parser::ast::definition::LabelPlace;
+use types::{Array, Expr, Operation, SqlError, SqlState, Type, Value};
+
+use super::editor::Editor;
+use super::expression::quote_literal;
+use super::naming::MAX_NAME_BYTES;
+use super::refuse;
+use crate::Bound;
+use crate::type_name::labels_of;
+
+/// Room for 32,000 labels, and for some forty in turn to be put between the last two. Ranks start
+/// from their enum's `Oid`, which tells them from any other enum's.
+const RANK_STEP: i64 = 1 << 48;
+/// Below this, a value's number is the `Oid` of a `regclass` or its like.
+const LEAST_RANK: i64 = 1 << 32;
+/// What comparing a new label with one other costs.
+const EFFORT_FOR_A_LABEL: usize = 8;
+
+impl Editor<'_> {
+    pub fn create_enum(&mut self, name: &QualifiedName, labels: &[String]) -> Bound<()> {
+        let schema = self.home_of(name)?;
+        self.check_type_name(schema, &name.name)?;
+        let mut enumeration = Enum {
+            oid: self.new_oid(),
+            schema,
+            name: name.name.clone(),
+            owner: self.user(),
+            acl: None,
+            labels: Vec::new(),
+            comment: None,
+        };
+        for label in labels {
+            if enumeration.label_named(label).is_some() {
+                let message = format!("enum label \"{label}\" is given twice");
+                return refuse(SqlState::UNIQUE_VIOLATION, message);
+            }
+            self.insert_label(&mut enumeration, label, &LabelPlace::Last)?;
+        }
+        self.put(enumeration);
+        Ok(())
+    }
+
+    pub fn enumeration(&self, oid: Oid) -> Enum {
+        Enum::clone(self.catalog().enumeration(oid).expect("it was found"))
+    }
+
+    pub fn add_label(&mut self, oid: Oid, name: &str, place: &LabelPlace) -> Bound<()> {
+        let mut enumeration = self.enumeration(oid);
+        self.insert_label(&mut enumeration, name, place)?;
+        let labels = Arc::new(labels_of(&enumeration)?);
+        self.put(enumeration);
+        self.revise_expressions(|it| relist(it, &labels));
+        Ok(())
+    }
+
+    /// Edits the expressions that tables keep. An index whose own are changed is built again.
+    fn revise_expressions(&mut self, revise: impl Fn(&mut Expr)) {
+        for table in self.before().tables() {
+            let mut revised = Table::clone(table);
+            for_each_expression(&mut revised, &revise);
+            if revised == **table {
+                continue;
+            }
+            for (index, old) in revised.indexes.iter_mut().zip(&table.indexes) {
+                if index != old {
+                    (index.id, index.state) = (self.new_storage(), IndexState::Ready);
+                }
+            }
+            self.put(revised);
+        }
+    }
+
+    fn insert_label(
+        &mut self,
+        enumeration: &mut Enum,
+        name: &str,
+        place: &LabelPlace,
+    ) -> Bound<()> {
+        base::effort::progress(EFFORT_FOR_A_LABEL * enumeration.labels.len());
+        check_label(enumeration, name)?;
+        let labels = &enumeration.labels;
+        let at = match place {
+            LabelPlace::Last => labels.len(),
+            LabelPlace::Before(other) => place_of(enumeration, other)?,
+            LabelPlace::After(other) => place_of(enumeration, other)? + 1,
+        };
+        let below = at.checked_sub(1).map(|it| labels[it].rank);
+        let rank = match (below, labels.get(at).map(|it| it.rank)) {
+            (None, None) => Some(RANK_STEP + i64::from(enumeration.oid.0)),
+            (Some(below), None) => below.checked_add(RANK_STEP),
+            (below, Some(above)) => {
+                let below = below.unwrap_or(LEAST_RANK + i64::from(enumeration.oid.0));
+                Some(below.midpoint(above)).filter(|rank| *rank > below)
+            }
+        };
+        let Some(rank) = rank else {
+            let message = format!(
+                "there is no room for another label at that place in \"{}\"",
+                enumeration.name
+            );
+            return refuse(SqlState::PROGRAM_LIMIT_EXCEEDED, message);
+        };
+        let (oid, name) = (self.new_oid(), name.to_owned());
+        enumeration.labels.insert(at, Label { oid, name, rank });
+        Ok(())
+    }
+
+    pub fn rename_label(&mut self, oid: Oid, from: &str, to: &str) -> Bound<()> {
+        let mut enumeration = self.enumeration(oid);
+        let at = place_of(&enumeration, from)?;
+        check_label(&enumeration, to)?;
+        enumeration.labels[at].name = to.to_owned();
+        let (number, name) = (enumeration.labels[at].rank, to.into());
+        let label = Value::Label(types::Label { number, name });
+        self.put(enumeration);
+        self.revise_expressions(|it| relabel(it, &label));
+        for view in self.before().views() {
+            self.respell_label(view, &label)?;
+        }
+        for table in self.before().tables() {
+            for (position, column) in table.visible_columns() {
+                if column.ty.scalar() == Type::Enum(oid.0) {
+                    let value = self.relabelled(table, position, to)?;
+                    self.conversion(table.oid).values.insert(position, value);
+                    self.conversion(table.oid).must_rewrite = true;
+                    self.touched.insert(table.oid);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// A view is kept as text, so each literal in it that holds `label` is written anew.
+    fn respell_label(&mut self, view: &View, label: &Value) -> Bound<()> {
+        let (mut revised, mut spellings) = (view.clone(), BTreeMap::new());
+        for literal in &mut revised.literals {
+            let value = relabelled(&literal.value, label);
+            if value.is_identical(&literal.value) {
+                continue;
+            }
+            if !literal.is_sole {
+                return Err(named_by_view("a label", &view.name));
+            }
+            let old = std::mem::replace(&mut literal.text, value.to_string());
+            spellings.insert(old, literal.text.clone());
+            literal.value = value;
+        }
+        if spellings.is_empty() {
+            return Ok(());
+        }
+        for (span, text) in parser::quoted_literals(&view.query)?.into_iter().rev() {
+            if let Some(new) = spellings.get(&text) {
+                revised.query.replace_range(span, &quote_literal(new));
+            } else if spellings.values().any(|new| *new == text) {
+                // The view already reads the new spelling, and perhaps as something else.
+                let alike = revised.literals.iter_mut().filter(|it| it.text == text);
+                alike.for_each(|it| it.is_sole = false);
+            }
+        }
+        self.put(revised);
+        Ok(())
+    }
+}
+
+pub fn named_by_view(what: &str, view: &str) -> SqlError {
+    SqlError::unsupported(format!(
+        "renaming or moving {what} that view \"{view}\" names"
+    ))
+    .with_hint("Drop the view first, and create it again afterwards, in one transaction.")
+}
+
+fn for_each_expression(table: &mut Table, mut visit: impl FnMut(&mut Expr)) {
+    for column in &mut table.columns {
+        if let Source::Default(value) | Source::Generated(value) = &mut column.source {
+            visit(value);
+        }
+    }
+    for constraint in &mut table.constraints {
+        if let Rule::Check(condition) = &mut constraint.rule {
+            visit(condition);
+        }
+    }
+    for index in &mut table.indexes {
+        let keys = index.keys.iter_mut().map(|key| &mut key.value);
+        keys.chain(&mut index.predicate).for_each(&mut visit);
+    }
+}
+
+/// Spells `label` anew wherever `expr` has it.
+fn relabel(expr: &mut Expr, label: &Value) {
+    match expr {
+        Expr::Constant(value) => *value = relabelled(value, label),
+        Expr::Apply(_, operands) => operands.iter_mut().for_each(|it| relabel(it, label)),
+        _ => {}
+    }
+}
+
+/// Labels are equal if their ranks are, whatever their names.
+fn relabelled(value: &Value, label: &Value) -> Value {
+    match value {
+        Value::Array(array) if array.elements().contains(label) => {
+            let renamed = array.map(array.ty(), |it| Ok(relabelled(it, label)));
+            renamed.expect("its shape is the same").into()
+        }
+        _ if value == label => label.clone(),
+        _ => value.clone(),
+    }
+}
+
+/// Brings an enum's list of labels up to date in each call to which the binder gave it.
+fn relist(expr: &mut Expr, labels: &Arc<Array>) {
+    let Expr::Apply(operation, operands) = expr else {
+        return;
+    };
+    let list = match *operation {
+        Operation::Function(function, _) if function.needs_labels() => operands.last_mut(),
+        Operation::Function(function, _) if function.name() == "enum_in" => operands.get_mut(1),
+        _ => None,
+    };
+    if let Some(Expr::Constant(Value::Array(list))) = list
+        && list.ty() == labels.ty()
+    {
+        *list = labels.clone();
+    }
+    operands.iter_mut().for_each(|it| relist(it, labels));
+}
+
+fn place_of(enumeration: &Enum, name: &str) -> Bound<usize> {
+    let place = enumeration.labels.iter().position(|it| it.name == name);
+    place.ok_or_else(|| {
+        let message = format!("\"{name}\" is not an existing enum label");
+        SqlError::new(SqlState::INVALID_PARAMETER_VALUE, message)
+    })
+}
+
+fn check_label(enumeration: &Enum, name: &str) -> Bound<()> {
+    if name.len() > MAX_NAME_BYTES {
+        let detail = format!("Labels must be {MAX_NAME_BYTES} bytes or less.");
+        let message = format!("invalid enum label \"{name}\"");
+        return Err(SqlError::new(SqlState::INVALID_NAME, message).with_detail(detail));
+    }
+    if enumeration.label_named(name).is_some() {
+        let message = format!("enum label \"{name}\" already exists");
+        return refuse(SqlState::DUPLICATE_OBJECT, message);
+    }
+    Ok(())
+}

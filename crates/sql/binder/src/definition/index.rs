@@ -1,0 +1,198 @@
+//! CREATE INDEX, and the steps by which an index is built beside its table's writers.
+
+use catalog::{Index, IndexKey, IndexMethod, IndexState, Oid, Relation, Table};
+use parser::ast::definition::{CreateIndex, Kind};
+use types::{Direction, Expr, Nulls, Operation, SqlError, SqlState, Type};
+
+use super::constraint::{check_constraint_name, key_column};
+use super::editor::Editor;
+use super::naming::told_apart;
+use super::{options, refuse};
+use crate::Bound;
+
+/// PostgreSQL's limit.
+const MAX_KEYS: usize = 32;
+
+impl Editor<'_> {
+    pub fn create_index(&mut self, create: &CreateIndex, state: IndexState) -> Bound<()> {
+        let table = self.table_named(&create.table)?;
+        self.require_ownership(table.oid)?;
+        let mut keys = Vec::new();
+        for key in &create.keys {
+            let (value, ty) = self.index_key(&key.value, &table)?;
+            keys.push(IndexKey {
+                collation: options::collation(key.collation.as_deref(), ty)?,
+                direction: key.direction,
+                nulls: key.nulls,
+                operator_class: options::operator_class(key.operator_class.as_deref(), ty)?,
+                ..key_on(value, ty)?
+            });
+        }
+        let included = create.included.iter().map(|it| key_column(&table, it));
+        let predicate = create.predicate.as_ref();
+        let mut index = Index {
+            oid: self.new_oid(),
+            name: String::new(),
+            id: self.new_storage(),
+            keys,
+            included: included.collect::<Bound<_>>()?,
+            predicate: predicate.map(|it| self.predicate(it, &table)).transpose()?,
+            uniqueness: create.uniqueness,
+            state,
+            method: create.method,
+            options: Vec::new(),
+            comment: None,
+        };
+        check_key_count(&index)?;
+        if index.method == IndexMethod::Hash && (index.is_unique() || index.keys.len() > 1) {
+            return Err(SqlError::unsupported(
+                "a hash index that is unique or has several keys",
+            ));
+        }
+        options::set(Kind::Index, &mut index.options, &create.options)?;
+        let key_names = (create.keys.iter()).map(|key| self.written_key_name(&key.value));
+        let key_names = key_names.collect::<Bound<_>>()?;
+        let name =
+            (create.name.clone()).unwrap_or_else(|| self.name_by_keys(&table, &index, key_names));
+        let attached = self.attach_index(table.oid, index, Some(&name));
+        if self.excuse(create.if_not_exists, attached)?.is_none()
+            && let Some(name) = &create.name
+            && let Some(Relation::Index(of, found)) = self.before().relation_in(table.schema, name)
+            && !found.is_complete()
+            // Whoever waits takes part in the build, whose errors show values from its table.
+            && self.rights().acts_as(of.owner)
+        {
+            self.awaited_index = Some(found.oid);
+        }
+        Ok(())
+    }
+
+    fn name_by_keys(&self, table: &Table, index: &Index, keys: Vec<String>) -> String {
+        let included = index
+            .included
+            .iter()
+            .map(|&it| table.columns[it].name.clone());
+        let parts = told_apart(keys.into_iter().chain(included));
+        let parts: Vec<_> = parts.iter().map(String::as_str).collect();
+        self.relation_name(table, &parts, "idx")
+    }
+
+    pub fn attach_index(&mut self, oid: Oid, mut index: Index, name: Option<&str>) -> Bound<()> {
+        let table = self.table(oid);
+        let keys = index.keys.iter().map(|key| key_name(&key.value, &table));
+        index.name = match name {
+            Some(name) => name.to_owned(),
+            None => self.name_by_keys(&table, &index, keys.collect()),
+        };
+        self.check_relation_name(table.schema, &index.name)?;
+        self.change_table(oid, |_, table| {
+            // The next step of a build must be able to tell who knows of it.
+            table.version.0 += u64::from(index.state == IndexState::DeleteOnly);
+            table.indexes.push(index);
+        });
+        Ok(())
+    }
+
+    /// Renames any constraint that it keeps too.
+    pub fn rename_index(&mut self, table: Oid, index: Oid, name: &str) -> Bound<()> {
+        self.change_table(table, |editor, table| {
+            editor.check_relation_name(table.schema, name)?;
+            let kept = (table.constraints.iter()).position(|it| it.index() == Some(index));
+            if let Some(kept) = kept {
+                check_constraint_name(table, name)?;
+                table.constraints[kept].name = name.to_owned();
+            }
+            index_mut(table, index).name = name.to_owned();
+            Ok(())
+        })
+    }
+
+    /// Each state's writers get along with those of the next, but not of the one after. So each of
+    /// the first two steps shuts out those who are two states behind.
+    pub fn advance_index(&mut self, oid: Oid, from: IndexState) {
+        let Some(table) = self.table_of_index_in(oid, |state| state == from) else {
+            return;
+        };
+        self.change_table(table, |_, table| {
+            index_mut(table, oid).state = match from {
+                IndexState::DeleteOnly => IndexState::WriteOnly,
+                IndexState::WriteOnly => IndexState::Backfilling,
+                _ => IndexState::Ready,
+            };
+            if from < IndexState::Backfilling && !base::planted!("build-beside-older-writers") {
+                table.oldest_writer = table.version;
+            }
+            if from == IndexState::DeleteOnly {
+                table.version.0 += 1;
+            }
+        });
+    }
+
+    pub fn abandon_index(&mut self, oid: Oid) {
+        if let Some(table) = self.table_of_index_in(oid, |state| state <= IndexState::Backfilling) {
+            self.change_table(table, |_, table| table.indexes.retain(|it| it.oid != oid));
+        }
+    }
+
+    fn table_of_index_in(&self, oid: Oid, is_wanted: impl Fn(IndexState) -> bool) -> Option<Oid> {
+        match self.catalog().relation(oid)? {
+            Relation::Index(table, index) if is_wanted(index.state) => Some(table.oid),
+            _ => None,
+        }
+    }
+}
+
+pub fn index_mut(table: &mut Table, oid: Oid) -> &mut Index {
+    let index = table.all_indexes_mut().find(|it| it.oid == oid);
+    index.expect("it is the table's")
+}
+
+/// A key in the usual order.
+pub fn key_on(value: Expr, ty: Type) -> Bound<IndexKey> {
+    if !ty.is_ordered() || ty.scalar() == Type::Record {
+        let message =
+            format!("data type {ty} has no default operator class for access method \"btree\"");
+        return refuse(SqlState::UNDEFINED_OBJECT, message);
+    }
+    // The shorter of two comes first, which the bytes of their keys would not show.
+    if ty.scalar() == Type::OidVector {
+        return Err(SqlError::unsupported("a key or an index on an oidvector"));
+    }
+    Ok(IndexKey {
+        value,
+        ty,
+        direction: Direction::Ascending,
+        nulls: Nulls::Last,
+        collation: None,
+        operator_class: None,
+    })
+}
+
+pub fn check_key_count(index: &Index) -> Bound<()> {
+    if index.keys.len() + index.included.len() > MAX_KEYS {
+        let message = format!("cannot use more than {MAX_KEYS} columns in an index");
+        return refuse(SqlState::TOO_MANY_COLUMNS, message);
+    }
+    Ok(())
+}
+
+/// What a key that is copied from another table adds to the name of its index.
+fn key_name(value: &Expr, table: &Table) -> String {
+    let Expr::Apply(operation, operands) = value else {
+        return match value {
+            Expr::Column(position) => table.columns[*position].name.clone(),
+            _ => "expr".to_owned(),
+        };
+    };
+    match operation {
+        Operation::Cast(_) | Operation::Cut(..) => return key_name(&operands[0], table),
+        Operation::Function(function, _) if !function.is_operator() => &function.declaration().name,
+        Operation::Coalesce => "coalesce",
+        Operation::NullIf => "nullif",
+        Operation::Greatest => "greatest",
+        Operation::Least => "least",
+        Operation::Case => "case",
+        _ => "expr",
+    }
+    .to_owned()
+}

@@ -1,0 +1,168 @@
+//! What a definition does to a catalog, as a pure function.
+//!
+//! Each statement edits a copy of the catalog, and says nothing of locks or rows. Those follow from
+//! the difference between the two catalogs: see [`Alteration`].
+
+mod access_change;
+mod alter;
+mod alter_column;
+mod alteration;
+mod authority;
+mod cluster;
+mod column;
+mod comment;
+mod constraint;
+mod default_acl;
+mod dependency;
+mod drop;
+mod editor;
+mod enumeration;
+mod expression;
+mod foreign_key;
+mod grant;
+mod index;
+mod naming;
+mod options;
+mod ownership;
+mod retype;
+mod role;
+mod sequence;
+mod storage;
+mod table;
+mod view;
+mod work;
+
+use std::rc::Rc;
+
+use catalog::{Catalog, IndexState, Namespace, Oid};
+use parser::ast::definition::{Command, GrantTarget, Kind};
+use types::{SqlError, SqlState};
+
+pub use access_change::AccessChange;
+pub use alteration::{Alteration, Claim, Hold};
+pub use dependency::depended_on;
+pub use work::Work;
+
+use crate::Bound;
+use crate::type_name::name_enums;
+use editor::Editor;
+
+/// A variable's name and value as they are kept, given its name and the items that it is set to.
+pub type AcceptSetting<'a> = &'a dyn Fn(&str, &[String]) -> Bound<(String, String)>;
+
+/// All that a definition's effect depends on.
+#[derive(Clone, Copy)]
+pub struct Circumstances<'a> {
+    pub names: &'a Namespace,
+    /// The latest catalogs of all other databases, if the step [`spans_databases`](Step::spans_databases).
+    pub other_databases: &'a [Rc<Catalog>],
+    /// For a password that is given in plain text.
+    pub salt: [u8; 16],
+    /// It may use this one and any that follow.
+    pub first_free: Oid,
+    pub accept_setting: AcceptSetting<'a>,
+}
+
+/// One step by which the catalog changes.
+#[derive(Clone, Copy)]
+pub enum Step<'a> {
+    Run(&'a Command),
+    /// Likewise, but an index is only declared, for later steps to build beside the table's writers.
+    Begin(&'a Command),
+    /// Moves such an index on from this state, unless another has.
+    Advance(Oid, IndexState),
+    /// Removes such an index, unless it is complete.
+    Abandon(Oid),
+}
+
+impl Step<'_> {
+    /// Whether it depends on what other databases hold, as dropping a role does.
+    pub fn spans_databases(self) -> bool {
+        matches!(self, Self::Run(Command::Drop(drop)) if drop.kind == Kind::Role)
+    }
+}
+
+pub fn define(step: Step<'_>, circumstances: Circumstances<'_>) -> Bound<Alteration> {
+    let mut editor = Editor::new(circumstances);
+    let outcome = match step {
+        Step::Begin(Command::CreateIndex(it)) => editor.create_index(it, IndexState::DeleteOnly),
+        Step::Run(command) | Step::Begin(command) => editor.run(command),
+        Step::Advance(index, from) => {
+            editor.advance_index(index, from);
+            Ok(())
+        }
+        Step::Abandon(index) => {
+            editor.abandon_index(index);
+            Ok(())
+        }
+    };
+    outcome.map_err(|error| name_enums(&editor.names, error))?;
+    editor.require_for_outcome()?;
+    editor.apply_default_acls();
+    let mut alteration = editor.finish();
+    alteration.revokes |= matches!(step, Step::Run(command) if is_meant_to_revoke(command));
+    alteration.only_removes = matches!(step, Step::Run(command) if only_removes(command));
+    Ok(alteration)
+}
+
+fn only_removes(command: &Command) -> bool {
+    match command {
+        Command::Grant(it) => !it.verb.is_grant(),
+        // Whatever it gives takes the place of something, and has a small bound.
+        Command::AlterRole(..) => true,
+        Command::Drop(_) | Command::Truncate(_) => true,
+        _ => is_meant_to_revoke(command),
+    }
+}
+
+/// A change of owner is left out, since a dump has one for each object, and most change nothing.
+fn is_meant_to_revoke(command: &Command) -> bool {
+    match command {
+        Command::Grant(it) => {
+            !it.verb.is_grant() && !matches!(it.target, GrantTarget::Future { .. })
+        }
+        Command::GrantRole(it) => !it.verb.is_grant(),
+        Command::AlterRole(_, it) => [
+            it.is_superuser,
+            it.inherits,
+            it.creates_roles,
+            it.creates_databases,
+            it.can_log_in,
+        ]
+        .contains(&Some(false)),
+        Command::Drop(it) => it.kind == Kind::Role,
+        Command::DropOwned(..) | Command::ReassignOwned(..) => true,
+        _ => false,
+    }
+}
+
+impl Editor<'_> {
+    fn run(&mut self, command: &Command) -> Bound<()> {
+        match command {
+            Command::CreateDatabase(name, owner) => self.create_database(name, owner.as_ref()),
+            Command::Configure(it) => self.configure(it),
+            Command::CreateSchema(it) => self.create_schema(it),
+            Command::CreateTable(it) => self.create_table(it),
+            Command::CreateIndex(it) => self.create_index(it, IndexState::Ready),
+            Command::CreateSequence(it) => self.create_sequence(it),
+            Command::CreateView(it) => self.create_view(it),
+            Command::CreateEnum(name, labels) => self.create_enum(name, labels),
+            Command::Alter(it) => self.alter(it),
+            Command::Drop(it) => self.drop(it),
+            Command::Comment(it) => self.comment(it),
+            Command::Truncate(it) => self.truncate(it),
+            Command::Reindex(kind, name) => self.reindex(*kind, name),
+            Command::Lock(it) => self.lock(it),
+            Command::CreateRole(it) => self.create_role(it),
+            Command::AlterRole(role, options) => self.alter_role(role, options),
+            Command::GrantRole(it) => self.grant_role(it),
+            Command::Grant(it) => self.grant(it),
+            Command::DropOwned(roles, behavior) => self.drop_owned(roles, *behavior),
+            Command::ReassignOwned(roles, to) => self.reassign_owned(roles, to),
+        }
+    }
+}
+
+fn refuse<T>(state: SqlState, message: impl Into<String>) -> Bound<T> {
+    Err(SqlError::new(state, message))
+}

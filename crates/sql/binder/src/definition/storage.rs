@@ -1,0 +1,127 @@
+//! TRUNCATE, REINDEX and LOCK, which leave definitions as they are.
+
+use catalog::{Extent, IndexState, Oid, Privileges, Relation, Sequence, Table};
+use parser::ast::QualifiedName;
+use parser::ast::definition::{Behavior, Kind, LockTables, TableLock, Truncate};
+use types::sequence::Position;
+use types::{SqlError, SqlState};
+
+use super::Hold;
+use super::editor::EFFORT_FOR_AN_ENTRY;
+use super::editor::{Editor, wrong_kind};
+use crate::Bound;
+
+impl Editor<'_> {
+    /// Moves a table and its indexes to places where nothing is stored yet.
+    pub fn renew_storage(&mut self, table: &mut Table) {
+        table.id = self.new_storage();
+        table.columns.iter_mut().for_each(|it| it.missing = None);
+        (table.primary_index.iter_mut()).for_each(|index| index.id = table.id);
+        for index in &mut table.indexes {
+            (index.id, index.state) = (self.new_storage(), IndexState::Ready);
+        }
+    }
+
+    pub fn truncate(&mut self, truncate: &Truncate) -> Bound<()> {
+        let tables = truncate.tables.iter().map(|it| self.find(Kind::Table, it));
+        let mut tables: Vec<Oid> = tables.collect::<Bound<_>>()?;
+        let catalog = self.before();
+        let mut next = 0;
+        while let Some(&parent) = tables.get(next) {
+            next += 1;
+            self.require(Privileges::TRUNCATE, parent)?;
+            base::effort::progress(EFFORT_FOR_AN_ENTRY);
+            for (child, ..) in catalog.referrers(parent) {
+                base::effort::progress(tables.len());
+                if tables.contains(&child.oid) {
+                    continue;
+                }
+                if truncate.behavior == Behavior::Restrict {
+                    return Err(still_referenced(&self.table(parent).name, &child.name));
+                }
+                let notice = format!("truncate cascades to table \"{}\"", child.name);
+                self.notices.push(notice);
+                tables.push(child.oid);
+            }
+        }
+        for &table in &tables {
+            self.change_table(table, Self::renew_storage);
+        }
+        for sequence in catalog.sequences().filter(|_| truncate.restarts_identity) {
+            if (sequence.owned_by).is_some_and(|owner| tables.contains(&owner.table)) {
+                self.require_ownership(sequence.oid)?;
+                let mut sequence = Sequence::clone(sequence);
+                sequence.id = self.new_storage();
+                sequence.origin = Position::Before(sequence.start);
+                self.put(sequence);
+            }
+        }
+        Ok(())
+    }
+
+    pub fn reindex(&mut self, kind: Kind, name: &QualifiedName) -> Bound<()> {
+        let oid = self.find(kind, name)?;
+        self.require_ownership(oid)?;
+        let table = match self.catalog().relation(oid) {
+            Some(Relation::Index(table, _)) => table.oid,
+            _ => oid,
+        };
+        self.change_table(table, |editor, table| {
+            let indexes = table.indexes.iter_mut();
+            for index in indexes.filter(|it| kind == Kind::Table || it.oid == oid) {
+                (index.id, index.state) = (editor.new_storage(), IndexState::Ready);
+            }
+        });
+        Ok(())
+    }
+
+    pub fn lock(&mut self, lock: &LockTables) -> Bound<()> {
+        let hold = match lock.mode {
+            TableLock::AccessShare | TableLock::RowShare => Hold::Rely,
+            TableLock::RowExclusive => Hold::Write,
+            TableLock::ShareUpdateExclusive => Hold::Amend,
+            TableLock::Share | TableLock::ShareRowExclusive => Hold::ShutOut,
+            TableLock::Exclusive | TableLock::AccessExclusive => Hold::Replace,
+        };
+        let writes = Privileges::UPDATE | Privileges::DELETE | Privileges::TRUNCATE;
+        let any_of = match lock.mode {
+            TableLock::AccessShare => Privileges::SELECT,
+            TableLock::RowExclusive => writes | Privileges::INSERT,
+            _ => writes,
+        };
+        // Each relation goes with the role that must be allowed to lock it.
+        let mut ahead = Vec::new();
+        for name in &lock.tables {
+            match self.relation(name)? {
+                it @ (Relation::Table(_) | Relation::View(_)) => {
+                    ahead.push((it.oid(), self.user()))
+                }
+                _ => return Err(wrong_kind(&name.name, Kind::Table)),
+            }
+        }
+        while let Some((oid, role)) = ahead.pop() {
+            (self.before().rights(role)).require(any_of, &self.object(oid), Extent::Whole)?;
+            if lock.mode == TableLock::AccessExclusive && self.catalog().table(oid).is_some() {
+                self.seized.insert(oid);
+            }
+            if self.held.insert(oid, hold).is_none()
+                && let Some(view) = self.catalog().view(oid)
+            {
+                ahead.extend(
+                    view.sources
+                        .iter()
+                        .map(|source| (source.relation, view.owner)),
+                );
+            }
+        }
+        Ok(())
+    }
+}
+
+fn still_referenced(parent: &str, child: &str) -> SqlError {
+    let message = "cannot truncate a table referenced in a foreign key constraint";
+    let hint = format!("Truncate table \"{child}\" at the same time, or use TRUNCATE ... CASCADE.");
+    SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, message)
+        .with_detail(format!("Table \"{child}\" references \"{parent}\"."))
+        .with_hint(hint)
+}

@@ -1,0 +1,108 @@
+//! What a client is told of a statement before it runs.
+
+use std::sync::Arc;
+
+use catalog::Oid;
+use types::time::{self, Timestamp};
+use types::{Expr, Field, Modifier, Type};
+
+use crate::scope::Typed;
+
+/// What a statement takes and what it gives.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Description {
+    pub parameters: Vec<Type>,
+    /// `None` if the statement returns no rows.
+    pub columns: Option<Vec<ResultColumn>>,
+    pub time_literals: TimeLiterals,
+    /// Only a session that keeps the statement under a name sets this, if its literals need it.
+    pub preparation: Option<Preparation>,
+    /// Whether a migration of one of its relations was under way, or may have been missed.
+    /// PostgreSQL would have waited for that.
+    pub is_beside_a_migration: bool,
+}
+
+/// What the meaning of a statement's literal dates and times depends on, at most.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum TimeLiterals {
+    Absolute,
+    /// The session's time zone.
+    Zoned,
+    /// That and the clock, as for `'today'`.
+    Relative,
+}
+
+/// The zone and the time in which a statement was prepared, and so in which its literals are read.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Preparation {
+    /// See [`time::Style::name`].
+    pub style: Arc<str>,
+    pub now: Timestamp,
+}
+
+impl TimeLiterals {
+    pub(crate) fn of(ty: Type, text: &str) -> Self {
+        match ty.scalar() {
+            _ if time::needs_clock(ty, text) => Self::Relative,
+            Type::TimestampTz => Self::Zoned,
+            _ => Self::Absolute,
+        }
+    }
+}
+
+impl Description {
+    /// Whether a plan that is described as `shared`, for sessions in `style`, does what this says.
+    pub fn is_met_by(&self, shared: &Self, style: impl FnOnce() -> Arc<str>) -> bool {
+        let reads_alike = |it: &Preparation| {
+            shared.time_literals != TimeLiterals::Relative && it.style == style()
+        };
+        (&self.parameters, &self.columns) == (&shared.parameters, &shared.columns)
+            && self.preparation.as_ref().is_none_or(reads_alike)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ResultColumn {
+    pub name: String,
+    pub ty: Type,
+    pub modifier: Option<Modifier>,
+    /// If it is simply a column of a table or a view: that relation, and the column's number.
+    pub origin: Option<(Oid, i16)>,
+}
+
+impl ResultColumn {
+    pub fn new(name: &str, ty: Type) -> Self {
+        Self {
+            name: name.to_owned(),
+            ty,
+            modifier: None,
+            origin: None,
+        }
+    }
+
+    /// As a row description gives it, where -1 is none.
+    pub fn type_modifier(&self) -> i32 {
+        let modifier = self.modifier.filter(|_| self.ty.scalar() != Type::Record);
+        modifier.map_or(-1, Modifier::number)
+    }
+
+    /// One that holds `value`. If that is of no type yet, it is taken for text.
+    pub(crate) fn of(name: &str, value: &Typed) -> Self {
+        Self {
+            modifier: value.modifier,
+            ..Self::new(name, value.ty.unwrap_or(Type::Text))
+        }
+    }
+
+    pub(crate) fn field(&self) -> Field {
+        let (name, ty) = (self.name.clone(), self.ty);
+        Field { name, ty }
+    }
+
+    pub(crate) fn typed(&self, expr: Expr) -> Typed {
+        Typed {
+            modifier: self.modifier,
+            ..Typed::new(expr, self.ty)
+        }
+    }
+}

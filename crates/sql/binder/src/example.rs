@@ -1,0 +1,41 @@
+//! A small schema against which the unit tests bind and plan statements.
+
+use base::TableId;
+use types::SqlError;
+
+use crate::definition::{Circumstances, Step, define};
+use crate::{BoundStatement, Inference};
+use catalog::{Catalog, Database, Namespace, Oid, SearchPath};
+use parser::ast::Statement;
+use parser::parse;
+
+pub const BOOKS: TableId = TableId(20_000 + Oid::STEP as u64);
+pub const LOANS: TableId = TableId(30_000 + Oid::STEP as u64);
+
+const SCHEMA: &str = "
+    CREATE TABLE books (id bigint PRIMARY KEY, title text, pages int CHECK (pages > 0));
+    CREATE TABLE loans (reader text, day int, fine numeric, PRIMARY KEY (reader, day))";
+
+pub fn bound(text: &str) -> Result<BoundStatement, SqlError> {
+    let mut names = Namespace {
+        zone: types::time::Zone::UTC,
+        now: None,
+        catalog: Catalog::new(Database::LEDGERLINE).into(),
+        path: SearchPath::default(),
+        actor: catalog::Actor::default(),
+    };
+    for (statement, first_free) in parse(SCHEMA)?.iter().zip([20_000, 30_000].map(Oid)) {
+        let Statement::Definition(definition) = statement else {
+            unreachable!()
+        };
+        let circumstances = Circumstances {
+            names: &names,
+            other_databases: &[],
+            salt: [0; 16],
+            first_free,
+            accept_setting: &|_, _| unreachable!(),
+        };
+        names.catalog = define(Step::Run(&definition.command), circumstances)?.catalog;
+    }
+    crate::bind(&parse(text)?[0], &names, &[], Inference::FirstUse)
+}

@@ -1,0 +1,179 @@
+//! Gives a statement its meaning: looks up names, agrees types and spells out casts.
+//!
+//! A query or a write becomes the [`algebra`], which says what to compute and nothing of how. A
+//! [`definition`] becomes an edited copy of the catalog.
+//!
+//! Invariants:
+//! - The rules and the errors are PostgreSQL's.
+//! - Binding is synchronous, with the whole catalog at hand.
+//!
+//! This crate knows nothing of shards or transactions, and does no I/O.
+
+pub mod algebra;
+mod call;
+mod coerce;
+mod comparison;
+mod composite;
+pub mod definition;
+mod description;
+pub mod example;
+mod expression;
+mod inputs;
+mod needs;
+mod query;
+mod record;
+mod relation;
+mod scope;
+#[cfg(test)]
+mod tests;
+mod type_name;
+mod write;
+
+use std::rc::Rc;
+
+use types::{Expr, SqlError, SqlState, Type};
+
+pub use description::{Description, Preparation, ResultColumn, TimeLiterals};
+pub use expression::number;
+pub use inputs::Inference;
+pub use query::{ViewQuery, view_query};
+pub use relation::upkeep;
+pub use type_name::named_type;
+pub use write::{
+    Choice, Deed, Insertion, Load, Merging, OnConflict, Resolution, Write, WriteKind, assignment,
+    constraints_to_set, stored_in,
+};
+
+use algebra::{Nested, Relation};
+use catalog::{Namespace, Permit};
+use inputs::Inputs;
+use parser::ast::{Execute, ExplainFormat, Statement};
+use scope::{Clause, Scope};
+
+type Bound<T> = Result<T, SqlError>;
+
+pub struct BoundStatement {
+    pub description: Description,
+    pub work: Work,
+    /// Whether what it gives is an account of that work.
+    pub is_explained: bool,
+    pub nested: Nested,
+    /// How many parameters it has in all: the client's, and then the slots.
+    pub slots: usize,
+    /// Whether it may run. Whoever runs it must ask: binding refuses nothing for want of a privilege.
+    pub permit: Rc<Permit>,
+}
+
+pub enum Work {
+    Select(Relation),
+    /// With the columns that it will give when it is fetched.
+    Declare(Relation, Vec<ResultColumn>),
+    Write(Write),
+    Load(Load),
+    /// Neither a query nor a write. Such a statement is bound only when it runs.
+    Utility,
+}
+
+pub fn bind(
+    statement: &Statement,
+    names: &Namespace,
+    declared: &[Option<Type>],
+    inference: Inference,
+) -> Bound<BoundStatement> {
+    bind_with(statement, names, Inputs::new(declared, inference))
+}
+
+fn bind_with(
+    statement: &Statement,
+    names: &Namespace,
+    mut inputs: Inputs,
+) -> Bound<BoundStatement> {
+    let mut scope = Scope::new(names, &mut inputs);
+    let (mut work, columns) =
+        work(statement, &mut scope).map_err(|it| type_name::name_enums(names, it))?;
+    let needs = std::mem::take(&mut scope.needs);
+    let nested = scope.finish(work.relation_mut());
+    let (slots, time_literals) = (inputs.count(), inputs.time_literals);
+    let again = inputs.for_another_try();
+    let parameters = inputs.finish()?;
+    if let Some(inputs) = again {
+        return bind_with(statement, names, inputs);
+    }
+    Ok(BoundStatement {
+        description: Description {
+            parameters,
+            columns,
+            time_literals,
+            preparation: None,
+            is_beside_a_migration: false,
+        },
+        work,
+        is_explained: matches!(statement, Statement::Explain(_)),
+        nested,
+        slots,
+        permit: Permit::new(names.actor, needs, names.catalog.clone()).into(),
+    })
+}
+
+/// The arguments of EXECUTE, converted to the types of the statement's parameters.
+pub fn arguments(execute: &Execute, types: &[Type], names: &Namespace) -> Bound<Vec<Expr>> {
+    let Execute { name, arguments } = execute;
+    if arguments.len() != types.len() {
+        let message = format!("wrong number of parameters for prepared statement \"{name}\"");
+        return Err(SqlError::new(SqlState::SYNTAX_ERROR, message));
+    }
+    let mut inputs = Inputs::new(&[], Inference::FirstUse);
+    let mut scope = Scope::new(names, &mut inputs);
+    let scope = scope.enter(Clause::Plain("EXECUTE parameter"));
+    let pairs = arguments.iter().zip(types);
+    let bound = pairs.map(|(argument, &ty)| scope.argument("EXECUTE", argument, ty));
+    let bound = bound.collect::<Bound<_>>()?;
+    if inputs.has_parameters() {
+        return Err(SqlError::unsupported(
+            "a parameter in the arguments of EXECUTE",
+        ));
+    }
+    Ok(bound)
+}
+
+impl Work {
+    fn relation_mut(&mut self) -> Option<&mut Relation> {
+        match self {
+            Self::Select(relation) | Self::Declare(relation, _) => Some(relation),
+            Self::Write(write) => Some(write.source_mut()),
+            Self::Load(_) | Self::Utility => None,
+        }
+    }
+}
+
+fn work(statement: &Statement, scope: &mut Scope<'_>) -> Bound<(Work, Option<Vec<ResultColumn>>)> {
+    let query = |query: query::Query| (Work::Select(query.relation), Some(query.columns));
+    let write = |(write, columns)| (Work::Write(write), columns);
+    match statement {
+        Statement::Select(select) => scope.query_here(select).map(query),
+        Statement::CopyOut(copy) => scope.copy_out(copy).map(query),
+        Statement::Declare(declare) => (scope.query(&declare.query))
+            .map(|query| (Work::Declare(query.relation, query.columns), None)),
+        Statement::Explain(explain) => {
+            let ty = match explain.format {
+                ExplainFormat::Text => Type::Text,
+                ExplainFormat::Json => Type::Json,
+            };
+            let columns = vec![ResultColumn::new("QUERY PLAN", ty)];
+            Ok((work(&explain.subject, scope)?.0, Some(columns)))
+        }
+        Statement::Insert(insert) => scope.insert(insert).map(write),
+        Statement::Update(update) => scope.update(update).map(write),
+        Statement::Merge(merge) => scope.merge_into(merge).map(write),
+        Statement::Delete(delete) => scope.delete(delete).map(write),
+        Statement::CopyIn(copy) => scope.load(copy).map(|load| (Work::Load(load), None)),
+        Statement::Session(_)
+        | Statement::Cursor(_)
+        | Statement::Prepare(_)
+        | Statement::Execute(_)
+        | Statement::SetConstraints(_)
+        | Statement::Definition(_)
+        | Statement::Vacuum(_)
+        | Statement::Analyze(_) => Ok((Work::Utility, None)),
+    }
+}

@@ -1,0 +1,163 @@
+//! Functions in FROM.
+
+use parser::ast::{Alias, Call, CallArguments, Expression, FromFunction, TypeName};
+use types::{Expr, Function, Operation, SqlError, Type};
+
+use super::sets::{holds_set, misplaced_set, returns_set};
+use crate::algebra::{ProjectSet, Relation, SetCall};
+use crate::scope::{Clause, Item, Scope, Typed, syntax_error};
+use crate::{Bound, ResultColumn};
+
+impl Scope<'_> {
+    /// The item's columns begin at `first` in the row of the level around this one.
+    pub(super) fn functions(
+        &mut self,
+        functions: &[FromFunction],
+        alias: Option<&Alias>,
+        ordinality: bool,
+        first: usize,
+    ) -> Bound<(Relation, Item)> {
+        self.enter(Clause::Sets("functions in FROM"));
+        let written: Vec<_> = functions.iter().flat_map(one_array_each).collect();
+        let sole_alias = alias.filter(|_| written.len() == 1);
+        let (mut calls, mut columns, mut is_scalar) = (Vec::new(), Vec::new(), false);
+        let (mut outputs, mut width) = (Vec::new(), 0);
+        for FromFunction { call, definitions } in &written {
+            if !definitions.is_empty() {
+                let call = self.record_source(call)?;
+                for definition in definitions {
+                    let (output, column) = self.defined_column(width, definition)?;
+                    outputs.push(output);
+                    columns.push(column);
+                }
+                calls.push(SetCall { call, width: 1 });
+                width += 1;
+                continue;
+            }
+            let value = self.bind(call)?;
+            let name = sole_alias
+                .map_or(self.default_name(call), |alias| &alias.name)
+                .to_owned();
+            let (call, own) = self.function_columns(&name, value)?;
+            is_scalar = written.len() == 1 && !ordinality && own.len() == 1;
+            calls.push(SetCall {
+                call,
+                width: own.len(),
+            });
+            outputs.extend((width..width + own.len()).map(Expr::Column));
+            width += own.len();
+            columns.extend(own);
+        }
+        if ordinality {
+            columns.push(ResultColumn::new("ordinality", Type::BigInt));
+            outputs.push(Expr::Column(width));
+        }
+        let item = Item {
+            is_scalar,
+            ..Item::new(Some(self.default_name(&written[0].call)), columns, first)
+        };
+        let relation = Relation::ProjectSet(Box::new(ProjectSet {
+            input: Relation::unit(),
+            calls,
+            ordinality,
+        }));
+        match written.iter().all(|it| it.definitions.is_empty()) {
+            true => Ok((relation, item)),
+            false => Ok((relation.project(outputs), item)),
+        }
+    }
+
+    /// What gives the objects of a call that has a column definition list.
+    fn record_source(&mut self, call: &Expression) -> Bound<Expr> {
+        if let Expression::Call(call) = call
+            && let Some(name) = Function::record_source(&call.function.name)
+        {
+            let mut source = call.clone();
+            source.function.name = name;
+            let value = self.call(&source)?;
+            return Ok(self.function_columns("", value)?.0);
+        }
+        match self.bind(call)? {
+            value if value.ty == Some(Type::Record) && self.fields(&value)?.is_none() => Err(
+                SqlError::unsupported("a column definition list for this function"),
+            ),
+            _ => Err(syntax_error(
+                "a column definition list is only allowed for functions returning \"record\"",
+            )),
+        }
+    }
+
+    /// One column of the records that are made of the objects in column `source`.
+    fn defined_column(
+        &mut self,
+        source: usize,
+        (name, ty): &(String, TypeName),
+    ) -> Bound<(Expr, ResultColumn)> {
+        let (ty, modifier) = self.type_named(ty)?;
+        self.need_type(ty);
+        let input = Expr::Column(source).member_as_input(name, ty);
+        let mut expr = match (ty.scalar(), modifier) {
+            // Fitting reads it, since the fields say what a bare number counts.
+            (Type::Interval, Some(_)) => input,
+            _ => self.convert(Typed::new(input, Type::Text), ty)?,
+        };
+        if let Some(modifier) = modifier {
+            expr = Expr::Apply(Operation::Fit(ty, modifier), vec![expr]);
+        }
+        let value = Typed {
+            modifier,
+            ..Typed::new(expr, ty)
+        };
+        let column = ResultColumn::of(name, &value);
+        Ok((value.expr, column))
+    }
+
+    fn function_columns(&mut self, name: &str, value: Typed) -> Bound<(Expr, Vec<ResultColumn>)> {
+        let inner = match returns_set(&value.expr) {
+            true => value.expr.operands(),
+            false => std::slice::from_ref(&value.expr),
+        };
+        if inner.iter().any(holds_set) {
+            return Err(misplaced_set("the arguments of functions in FROM"));
+        }
+        match self.fields(&value)?.filter(|fields| fields.len() > 1) {
+            Some(fields) => Ok((value.expr, fields.into_iter().map(|it| it.1).collect())),
+            None if value.ty == Some(Type::Record) => Err(SqlError::unsupported(
+                "a function in FROM that gives records of unnamed fields",
+            )),
+            None => {
+                let name = own_column(&value.expr).unwrap_or(name);
+                let column = ResultColumn::of(name, &value);
+                Ok((self.settle(value)?.0, vec![column]))
+            }
+        }
+    }
+}
+
+/// The name that a function gives its one column, if it does.
+fn own_column(call: &Expr) -> Option<&'static str> {
+    let Expr::Apply(Operation::Function(function, _), _) = call else {
+        return None;
+    };
+    function.declaration().columns.first()?.name.as_deref()
+}
+
+/// `unnest(a, b)` is short for `ROWS FROM (unnest(a), unnest(b))`.
+fn one_array_each(function: &FromFunction) -> Vec<FromFunction> {
+    match &function.call {
+        Expression::Call(call) if call.function.name == "unnest" => match &call.arguments {
+            CallArguments::All(arrays) if arrays.len() > 1 => {
+                let unnest = |array: &Expression| FromFunction {
+                    definitions: function.definitions.clone(),
+                    call: Expression::Call(Box::new(Call {
+                        arguments: CallArguments::All(vec![array.clone()]),
+                        ..(**call).clone()
+                    })),
+                };
+                arrays.iter().map(unnest).collect()
+            }
+            _ => vec![function.clone()],
+        },
+        _ => vec![function.clone()],
+    }
+}

@@ -1,0 +1,99 @@
+//! Set-returning functions inside expressions.
+//!
+//! Those at one depth of nesting run side by side in one operator, the innermost first.
+
+use types::signature::Signature;
+use types::{Expr, Operation, Service, SqlError, SqlState};
+
+use super::inline::is_volatile;
+use super::output::check_width;
+use super::rewrite::{contains, place, replace};
+use crate::algebra::{ProjectSet, Relation, SetCall};
+use crate::scope::{Clause, Scope, Typed};
+use crate::{Bound, ResultColumn};
+
+pub fn returns_set(expr: &Expr) -> bool {
+    matches!(expr, Expr::Apply(Operation::Function(function, _), _) if function.returns_set())
+}
+
+pub fn holds_set(expr: &Expr) -> bool {
+    contains(expr, &returns_set)
+}
+
+fn count_sets(expr: &Expr) -> usize {
+    usize::from(returns_set(expr)) + expr.operands().iter().map(count_sets).sum::<usize>()
+}
+
+pub fn misplaced_set(place: &str) -> SqlError {
+    let message = format!("set-returning functions are not allowed in {place}");
+    SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, message)
+}
+
+impl Scope<'_> {
+    /// The call of a function, which may return a set only where one may stand.
+    pub fn result_of(
+        &mut self,
+        signature: &Signature<Operation>,
+        operands: Vec<Expr>,
+    ) -> Bound<Typed> {
+        self.inputs.sets_variables |= signature.callee == Operation::Service(Service::SetVariable);
+        let callee = match signature.callee {
+            Operation::Service(Service::Variable) if self.inputs.sets_variables => {
+                Operation::Service(Service::ChangingVariable)
+            }
+            callee => callee,
+        };
+        self.inputs.has_steady_variables |= callee == Operation::Service(Service::Variable);
+        let mut result = Typed::new(Expr::Apply(callee, operands), signature.returns);
+        if returns_set(&result.expr) && !matches!(self.clause(), Clause::Results | Clause::Sets(_))
+        {
+            return Err(misplaced_set(self.clause().name()));
+        }
+        if signature.columns.len() > 1 {
+            let fields = (signature.columns.iter()).map(|it| ResultColumn::new(&it.name, it.ty));
+            result.modifier = self.record_modifier(fields.collect());
+        }
+        Ok(result)
+    }
+}
+
+/// Extends `input` with the values of the sets in `exprs`, and makes those read them.
+pub fn expand_sets(mut input: Relation, exprs: &mut [Expr]) -> Bound<Relation> {
+    let in_choice = |part: &Expr| {
+        matches!(
+            part,
+            Expr::Apply(Operation::Case | Operation::Switch | Operation::Coalesce, _)
+        ) && holds_set(part)
+    };
+    if exprs.iter().any(|expr| contains(expr, &in_choice)) {
+        return Err(misplaced_set("CASE or COALESCE"));
+    }
+    check_width(exprs.iter().map(count_sets).sum())?;
+    while exprs.iter().any(holds_set) {
+        let (first, mut calls) = (input.width(), Vec::new());
+        let is_innermost = |it: &Expr| returns_set(it) && !it.operands().iter().any(holds_set);
+        // As in PostgreSQL, whole outputs that draw their arguments are not one, though they are
+        // written alike. Calls inside outputs are, so the fields of `(f(..)).*` come from one call.
+        let are_whole = exprs.iter().all(|it| is_innermost(it) || !holds_set(it));
+        for expr in exprs.iter_mut() {
+            replace(expr, &mut |part| {
+                let call = is_innermost(part).then(|| part.clone())?;
+                let position = match are_whole && is_volatile(&call) {
+                    true => {
+                        calls.push(call);
+                        calls.len() - 1
+                    }
+                    false => place(&mut calls, call),
+                };
+                Some(Expr::Column(first + position))
+            });
+        }
+        let calls = calls.into_iter().map(|call| SetCall { call, width: 1 });
+        input = Relation::ProjectSet(Box::new(ProjectSet {
+            input,
+            calls: calls.collect(),
+            ordinality: false,
+        }));
+    }
+    Ok(input)
+}

@@ -1,0 +1,220 @@
+//! Views: binding the text of one where it is read, and noting what a new one's text means.
+
+use std::rc::Rc;
+
+use catalog::{Actor, Namespace, Needs, Oid, SearchPath, View, ViewSource};
+use parser::ast::{self, QualifiedName, Statement};
+use types::{Expr, SqlError, SqlState};
+
+use super::{Query, Surroundings, Wording};
+use crate::inputs::{Inference, Inputs};
+use crate::relation::{Named, relation};
+use crate::scope::{Boundary, Item, ItemColumn, Level, Scope};
+use crate::{Bound, ResultColumn};
+
+/// Whose text is being bound.
+#[derive(Default)]
+pub enum Views {
+    /// The statement's.
+    #[default]
+    Outside,
+    /// That of a view that is being made, whose sources so far are these.
+    Defining(Vec<ViewSource>),
+    Expanding(Rc<View>),
+}
+
+/// What the catalog must keep of a view's query, beside its text.
+pub struct ViewQuery {
+    pub columns: Vec<ResultColumn>,
+    pub sources: Vec<ViewSource>,
+    pub mentions: Vec<catalog::Oid>,
+    /// See [`View::base`].
+    pub base: Option<Oid>,
+    pub wording: Wording,
+    pub needs: Needs,
+}
+
+pub fn view_query(query: &ast::Query, names: &Namespace) -> Bound<ViewQuery> {
+    let mut inputs = Inputs::new(&[], Inference::FirstUse);
+    let mut scope = Scope::new(names, &mut inputs);
+    scope.views = Views::Defining(Vec::new());
+    let columns = scope.query_here(query)?.columns;
+    if columns.iter().any(|it| scope.is_whole_row(it)) {
+        let error = SqlError::unsupported("a column whose type is a table's or a view's row");
+        return Err(error.with_hint("Select its columns, or use to_jsonb."));
+    }
+    let mentions = scope.mentions.take().into_iter().collect();
+    let base = only_source(query).filter(|_| scope.level().keeps_rows);
+    let wording = scope.wording;
+    let needs = scope.needs;
+    let Views::Defining(sources) = scope.views else {
+        unreachable!("expanding a view puts this back")
+    };
+    if inputs.has_parameters() {
+        let message = "the query of a definition can have no parameters";
+        return Err(SqlError::new(SqlState::UNDEFINED_PARAMETER, message));
+    }
+    let base = base.and_then(|name| sources.iter().find(|it| is_spelled(it, name)));
+    Ok(ViewQuery {
+        base: base.map(|source| source.relation),
+        columns,
+        sources,
+        mentions,
+        wording,
+        needs,
+    })
+}
+
+/// The one relation that a query reads, if it has no WITH, DISTINCT, LIMIT or OFFSET.
+fn only_source(query: &ast::Query) -> Option<&QualifiedName> {
+    let ast::QueryBody::Select(select) = &query.body else {
+        return None;
+    };
+    let is_plain = query.with.tables.is_empty()
+        && query.limit == ast::Limit::default()
+        && select.distinct == ast::Distinct::No;
+    match &select.from[..] {
+        [ast::FromItem::Named { name, .. }] if is_plain => Some(name),
+        _ => None,
+    }
+}
+
+impl Views {
+    pub fn allow_writes(&self) -> bool {
+        matches!(self, Self::Outside)
+    }
+
+    /// What `name` meant when the view that is being expanded was made.
+    pub fn source(&self, name: &QualifiedName) -> Option<ViewSource> {
+        let Self::Expanding(view) = self else {
+            return None;
+        };
+        view.sources.iter().find(|it| is_spelled(it, name)).cloned()
+    }
+
+    /// Notes that `name` means `found`, whose columns begin at `first` in the level's row.
+    pub fn note_source(
+        &mut self,
+        name: &QualifiedName,
+        found: &Named,
+        item: &mut Item,
+        first: usize,
+    ) {
+        let (Self::Defining(sources), Some(relation)) = (self, found.oid()) else {
+            return;
+        };
+        let known = sources.iter().position(|it| is_spelled(it, name));
+        let index = known.unwrap_or(sources.len());
+        let mut columns = Vec::new();
+        for column in &mut item.columns {
+            let position = position(column, first);
+            column.source = Some((index, position));
+            columns.resize(position, None);
+            columns.push(Some(column.description.name.clone()));
+        }
+        if known.is_none() {
+            sources.push(ViewSource {
+                schema: name.schema.clone(),
+                name: name.name.clone(),
+                relation,
+                columns,
+                read: Vec::new(),
+                relies_on_key: false,
+            });
+        }
+    }
+
+    pub fn note_reliance_on_key(&mut self, table: Oid) {
+        if let Self::Defining(sources) = self {
+            for source in sources.iter_mut().filter(|it| it.relation == table) {
+                source.relies_on_key = true;
+            }
+        }
+    }
+
+    /// `source` is [that of a column](ItemColumn::source).
+    pub fn note_read(&mut self, source: Option<(usize, usize)>) {
+        if let (Self::Defining(sources), Some((index, position))) = (self, source)
+            && !sources[index].read.contains(&position)
+        {
+            sources[index].read.push(position);
+        }
+    }
+}
+
+/// Gives `item` just the columns that a view knows it to have, by the names that they had then.
+pub fn name_as_then(item: &mut Item, source: &ViewSource, first: usize) {
+    let mut now = std::mem::take(&mut item.columns);
+    for (at, name) in source.columns.iter().enumerate() {
+        let Some(name) = name else { continue };
+        // One that was since dropped is never read, but keeps its place in a list of aliases.
+        let mut column = (now.extract_if(.., |it| position(it, first) == at).next())
+            .unwrap_or_else(|| {
+                ItemColumn::at((first + at, ResultColumn::new(name, types::Type::Text)))
+            });
+        column.description.name.clone_from(name);
+        item.columns.push(column);
+    }
+}
+
+fn position(column: &ItemColumn, first: usize) -> usize {
+    match column.value {
+        Expr::Column(position) => position - first,
+        _ => unreachable!("a relation's own columns are plain"),
+    }
+}
+
+pub(super) fn is_spelled(source: &ViewSource, name: &QualifiedName) -> bool {
+    source.schema == name.schema && source.name == name.name
+}
+
+impl Scope<'_> {
+    /// Notes an object that the text of a new view spells, other than in FROM.
+    pub fn mention(&self, oid: u32) {
+        if matches!(self.views, Views::Defining(_))
+            && let Some(oid) = self.names.catalog.object_behind(catalog::Oid(oid))
+        {
+            self.mentions.borrow_mut().insert(oid);
+        }
+    }
+
+    /// The relation that `name` means, which is none of the sources of a view being expanded.
+    pub(super) fn other_relation(&self, name: &QualifiedName) -> Bound<Named> {
+        let Views::Expanding(view) = &self.views else {
+            return relation(name, &self.names);
+        };
+        let schemas = view.search_path.iter();
+        let schemas = schemas.filter_map(|&oid| self.names.catalog.schema(oid));
+        let names = Namespace {
+            path: SearchPath::from(schemas.map(|it| it.name.clone()).collect::<Rc<[_]>>()),
+            ..self.names.clone()
+        };
+        relation(name, &names)
+    }
+
+    /// The rows of a view, which FROM calls `called`.
+    pub fn expand_view(&mut self, view: &Rc<View>, called: &str) -> Bound<Query> {
+        let Some(Statement::Select(query)) = parser::parse_stored(&view.query)?.pop() else {
+            return Err(SqlError::internal("a view's text is no query"));
+        };
+        let around = Surroundings {
+            locking: self.locking_of(called),
+            defines: None,
+        };
+        let outside = (
+            std::mem::replace(&mut self.levels, vec![Level::new(Boundary::Open)]),
+            std::mem::replace(&mut self.views, Views::Expanding(view.clone())),
+            // Its maker was allowed to look up its names, and whoever reads it need not be.
+            std::mem::replace(&mut self.names.actor, Actor::new(catalog::Role::LEDGERLINE)),
+        );
+        let bound = self.deeper(|scope| scope.settled(&query, around));
+        (self.levels, self.views, self.names.actor) = outside;
+        self.need_view(view);
+        let mut query = bound?;
+        for ((column, own), number) in query.columns.iter_mut().zip(&view.columns).zip(1..) {
+            column.name.clone_from(&own.name);
+            column.origin = Some((view.oid, number));
+        }
+        Ok(query)
+    }
+}

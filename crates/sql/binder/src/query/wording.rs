@@ -1,0 +1,285 @@
+//! What the words of a new view mean, where reading them again might give something else.
+//!
+//! A view is kept as text and read again at each use. So `'today'`, a moment that names no zone, and
+//! `*` are written into that text as what they meant when the view was made, and a dump keeps them
+//! too. What a type's name or a literal names in the catalog is kept beside the text, by identity.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use catalog::{ViewLiteral, ViewSource, ViewType};
+use parser::Mention;
+use parser::ast::{ColumnName, Location, QualifiedName, TypeName};
+use types::identifier::quote;
+use types::time::{Style, Zone};
+use types::{Modifier, SqlError, Type, Value, wire};
+
+use super::Views;
+use super::view::is_spelled;
+use crate::scope::{Scope, Typed};
+use crate::type_name::{modified, named_type};
+use crate::{Bound, ResultColumn, TimeLiterals};
+
+/// Spelling out `(record).*` repeats the record, and is not done if the text would outgrow this.
+const MAX_SPELLED_BYTES: usize = 1 << 20;
+
+#[derive(Default)]
+pub struct Wording {
+    /// For each quoted text, how it is used.
+    literals: BTreeMap<String, Uses>,
+    /// By where it begins, what each `*` is short for.
+    stars: BTreeMap<usize, Star>,
+    /// What FROM calls the tables and views whose whole rows are read.
+    whole_rows: BTreeSet<String>,
+    pub types: Vec<ViewType>,
+}
+
+enum Star {
+    Columns(String),
+    /// The quoted names of the fields of the record before it.
+    Fields(Vec<String>),
+}
+
+#[derive(Default)]
+struct Uses {
+    spellings: BTreeSet<String>,
+    /// The types that it is read as, each with what it then means.
+    readings: Vec<(Type, Value)>,
+}
+
+impl Scope<'_> {
+    /// The type that a name means here.
+    pub fn type_named(&mut self, written: &TypeName) -> Bound<(Type, Option<Modifier>)> {
+        let TypeName { schema, name, .. } = written;
+        if let Views::Expanding(view) = &self.views
+            && let Some(ty) = view.type_spelled(schema.as_deref(), name)
+        {
+            return modified(ty, written);
+        }
+        let found = named_type(&self.names, written)?;
+        if matches!(
+            (&self.views, found.0.scalar()),
+            (Views::Defining(_), Type::Enum(_))
+        ) {
+            self.mention(found.0.scalar().oid());
+            let bare = TypeName {
+                is_array: false,
+                ..written.clone()
+            };
+            let known = ViewType {
+                schema: schema.clone(),
+                name: name.clone(),
+                ty: named_type(&self.names, &bare)?.0,
+            };
+            if !self.wording.types.contains(&known) {
+                self.wording.types.push(known);
+            }
+        }
+        Ok(found)
+    }
+
+    /// What a literal named when the view that is being expanded was made.
+    pub fn literal_as_then(&self, text: &str, ty: Type) -> Option<Value> {
+        let Views::Expanding(view) = &self.views else {
+            return None;
+        };
+        Some(view.literal(text, ty)?.value.clone())
+    }
+
+    pub fn note_literal(&mut self, text: &str, ty: Type, value: &Value) {
+        if !matches!(self.views, Views::Defining(_)) {
+            return;
+        }
+        if ty.scalar().is_reference() {
+            let parts = (value.as_array()).map_or(std::slice::from_ref(value), |it| it.elements());
+            for part in parts {
+                if let Value::Label(label) = part {
+                    self.mention(label.number as u32);
+                }
+            }
+        }
+        let uses = self.wording.literals.entry(text.to_owned()).or_default();
+        uses.spellings.insert(match TimeLiterals::of(ty, text) {
+            TimeLiterals::Absolute => text.to_owned(),
+            _ => value.to_string(),
+        });
+        if uses.readings.iter().all(|(known, _)| *known != ty) {
+            uses.readings.push((ty, value.clone()));
+        }
+    }
+
+    pub fn note_star(&mut self, table: Option<&QualifiedName>, Location(offset): Location) {
+        // That of `TABLE t` stands nowhere.
+        if matches!(self.views, Views::Defining(_))
+            && offset > 0
+            && let Some(columns) = self.names_for_star(table).filter(|it| !it.is_empty())
+        {
+            let spelled = Vec::from_iter(columns.iter().map(spelling));
+            let star = Star::Columns(spelled.join(", "));
+            self.wording.stars.insert(offset, star);
+        }
+    }
+
+    /// Notes what `(record).*` is short for.
+    pub fn note_fields(&mut self, fields: &[(Typed, ResultColumn)], Location(offset): Location) {
+        if let (Views::Defining(_), [_, ..]) = (&self.views, fields) {
+            let names = Vec::from_iter(fields.iter().map(|(_, it)| quote(&it.name).into_owned()));
+            // Of two fields with one name, only the first can be named.
+            if BTreeSet::from_iter(&names).len() == names.len() {
+                self.wording.stars.insert(offset, Star::Fields(names));
+            }
+        }
+    }
+
+    pub fn note_whole_row(&mut self, relation: &str) {
+        if matches!(self.views, Views::Defining(_)) {
+            self.wording.whole_rows.insert(relation.to_owned());
+        }
+    }
+}
+
+fn spelling(column: &ColumnName) -> String {
+    let table = column.table.iter();
+    let qualifiers = table.flat_map(|it| it.schema.iter().chain([&it.name]));
+    Vec::from_iter(qualifiers.chain([&column.name]).map(|it| quote(it))).join(".")
+}
+
+impl Uses {
+    /// One that serves them all. A date or a local time can be read off an instant that is written
+    /// as the clocks of `zone` show it.
+    fn lasting_spelling(&self, text: &str, zone: &Zone) -> Option<String> {
+        if self.spellings.len() == 1 {
+            return self.spellings.first().cloned();
+        }
+        let is_instant = |(ty, _): &&(Type, Value)| ty.scalar() == Type::TimestampTz;
+        let (ty, instant) = self.readings.iter().find(is_instant)?;
+        let mut local = Vec::new();
+        let style = style_in(zone.clone());
+        wire::write(instant, *ty, wire::Format::Text, &style, &mut local);
+        [text.to_owned(), String::from_utf8(local).ok()?]
+            .into_iter()
+            .find(|it| self.are_served_by(it))
+    }
+
+    /// A text that leaves its zone open means two things in any two zones of different offsets.
+    fn are_served_by(&self, spelling: &str) -> bool {
+        let is_served = |(ty, value): &(Type, Value), zone: &str| {
+            let read = Zone::named(zone).and_then(|zone| {
+                wire::read(
+                    *ty,
+                    wire::Format::Text,
+                    spelling.as_bytes(),
+                    &style_in(zone),
+                )
+            });
+            TimeLiterals::of(*ty, spelling) != TimeLiterals::Relative
+                && read.is_ok_and(|it| it == *value)
+        };
+        (self.readings.iter()).all(|it| is_served(it, "UTC") && is_served(it, "UTC+3"))
+    }
+}
+
+fn style_in(zone: Zone) -> Style {
+    Style {
+        zone,
+        ..Style::default()
+    }
+}
+
+impl Wording {
+    /// `query`, with literals that mean at any time and in any zone what they now mean in `zone`.
+    pub fn settle_literals(&self, query: &str, zone: &Zone) -> Bound<String> {
+        let mut settled = query.to_owned();
+        for (span, text) in parser::quoted_literals(query)?.into_iter().rev() {
+            let Some(uses) = self.literals.get(&text) else {
+                continue;
+            };
+            let Some(spelling) = uses.lasting_spelling(&text, zone) else {
+                let feature = format!("a view that reads '{text}' as two different values");
+                let hint = "Spell one of them otherwise: a blank at its end will do.";
+                return Err(SqlError::unsupported(feature).with_hint(hint));
+            };
+            if spelling != text {
+                settled.replace_range(span, &format!("'{spelling}'"));
+            }
+        }
+        Ok(settled)
+    }
+
+    /// `query` with its stars spelled out, if it has any that can be. Of `(record).*` with a star
+    /// inside it, only that inner one is.
+    pub fn settle_stars(&self, query: &str) -> Bound<Option<String>> {
+        if self.stars.is_empty() {
+            return Ok(None);
+        }
+        let (mut settled, mut intact) = (query.to_owned(), query.len());
+        let spans = parser::stars_after(query, self.stars.keys().copied())?;
+        for ((&start, star), span) in self.stars.iter().zip(spans).rev() {
+            let Some(span) = span.filter(|it| it.end <= intact) else {
+                continue;
+            };
+            let record = &query[start..span.start];
+            let columns = match star {
+                Star::Columns(columns) => columns.clone(),
+                Star::Fields(names)
+                    if settled.len() + names.len() * record.len() > MAX_SPELLED_BYTES =>
+                {
+                    continue;
+                }
+                Star::Fields(names) => {
+                    Vec::from_iter(names.iter().map(|it| format!("{record}{it}"))).join(", ")
+                }
+            };
+            // Nothing need part a `*` from the words around it.
+            let gap = |next: Option<char>| match next.is_some_and(char::is_alphabetic) {
+                true => " ",
+                false => "",
+            };
+            let before = gap(query[..start].chars().next_back());
+            let after = gap(query[span.end..].chars().next());
+            settled.replace_range(start..span.end, &format!("{before}{columns}{after}"));
+            intact = start;
+        }
+        Ok((intact < query.len()).then_some(settled))
+    }
+
+    /// A dump hides a table that has changed behind a subquery, if `query` takes its columns by their
+    /// places. That subquery has no key, and not the table's whole row, so the view must need neither.
+    pub fn check_restorable(&self, query: &str, sources: &[ViewSource]) -> Bound<()> {
+        if self.whole_rows.is_empty() && !sources.iter().any(|it| it.relies_on_key) {
+            return Ok(());
+        }
+        let spelling = parser::spelling(query)?;
+        for (_, mention) in &spelling.mentions {
+            let Mention::Relation(written) = mention else {
+                continue;
+            };
+            let is_keyed = |it: &ViewSource| it.relies_on_key && is_spelled(it, &written.name);
+            let name = written.called();
+            if spelling.sweeps(written)
+                && (self.whole_rows.contains(name) || sources.iter().any(is_keyed))
+            {
+                let feature = format!(
+                    "a view that takes the columns of \"{name}\" by their places, and also relies \
+                     on its whole row or its key,"
+                );
+                let hint = "Name the columns, in place of a * or of a join's alias.";
+                return Err(SqlError::unsupported(feature).with_hint(hint));
+            }
+        }
+        Ok(())
+    }
+
+    pub fn named_literals(&self) -> Vec<ViewLiteral> {
+        let mut literals = Vec::new();
+        for (text, uses) in &self.literals {
+            let named = uses.readings.iter().filter(|(ty, _)| ty.needs_catalog());
+            literals.extend(named.map(|(ty, value)| ViewLiteral {
+                text: text.clone(),
+                ty: *ty,
+                value: value.clone(),
+                is_sole: uses.readings.len() == 1,
+            }));
+        }
+        literals
+    }
+}

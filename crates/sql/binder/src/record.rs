@@ -1,0 +1,202 @@
+//! Several values taken together: records, and the comparison of rows.
+
+use pg_catalog::Mirror;
+use types::{
+    Expr, Label, Modifier, Operation, Service, SqlError, SqlState, Type, Value, Volatility,
+};
+
+use crate::scope::{Clause, KnownField, RecordKind, Scope, Typed, syntax_error};
+use crate::{Bound, ResultColumn};
+
+/// PostgreSQL's for the type of a literal that nothing has settled.
+const UNKNOWN_OID: i64 = 705;
+
+impl Scope<'_> {
+    /// Makes a record of values whose types are settled.
+    pub fn record(&mut self, fields: Vec<(Typed, ResultColumn)>) -> Typed {
+        let (values, columns): (Vec<_>, Vec<_>) = fields.into_iter().unzip();
+        let parts =
+            (columns.iter().zip(values)).map(|(column, value)| (column.field(), value.expr));
+        let expr = Expr::record(parts);
+        Typed {
+            modifier: self.record_modifier(columns),
+            ..Typed::new(expr, Type::Record)
+        }
+    }
+
+    /// The modifier of a record that has these fields, and is no relation's row.
+    pub fn record_modifier(&mut self, columns: Vec<ResultColumn>) -> Option<Modifier> {
+        let field = |(place, column)| KnownField {
+            place,
+            column,
+            source: None,
+        };
+        self.modifier_of(RecordKind {
+            width: columns.len(),
+            fields: columns.into_iter().enumerate().map(field).collect(),
+            row_type: None,
+        })
+    }
+
+    pub fn modifier_of(&mut self, kind: RecordKind) -> Option<Modifier> {
+        let known = self.records.iter().position(|known| *known == kind);
+        let index = known.unwrap_or_else(|| {
+            self.records.push(kind);
+            self.records.len() - 1
+        });
+        Modifier::from_number(index.try_into().ok()?)
+    }
+
+    /// Each field of `value`, if it is a record whose fields are known.
+    pub fn fields(&mut self, value: &Typed) -> Bound<Option<Vec<(Typed, ResultColumn)>>> {
+        self.fields_named(value, None)
+    }
+
+    /// Likewise, but only those with this name, if one is given.
+    pub fn fields_named(
+        &mut self,
+        value: &Typed,
+        name: Option<&str>,
+    ) -> Bound<Option<Vec<(Typed, ResultColumn)>>> {
+        let Some(kind) = kind_of(value, &self.records) else {
+            return Ok(None);
+        };
+        self.inputs
+            .count_expressions(kind.width * value.expr.node_count())?;
+        let wanted =
+            (kind.fields.iter()).filter(|it| name.is_none_or(|name| it.column.name == name));
+        let field = |it: &KnownField| {
+            self.views.note_read(it.source);
+            (
+                it.column.typed(field_of(value, it.place)),
+                it.column.clone(),
+            )
+        };
+        Ok(Some(wanted.map(field).collect()))
+    }
+
+    /// The values of all that a record holds, even of the fields that a view cannot name.
+    pub fn contents(&mut self, value: &Typed) -> Bound<Option<Vec<Expr>>> {
+        let Some(width) = kind_of(value, &self.records).map(|it| it.width) else {
+            return Ok(None);
+        };
+        self.inputs
+            .count_expressions(width * value.expr.node_count())?;
+        Ok(Some((0..width).map(|it| field_of(value, it)).collect()))
+    }
+
+    /// Whether it is the whole row of a table or a view.
+    pub fn is_whole_row(&self, column: &ResultColumn) -> bool {
+        let value = column.typed(Expr::Constant(Value::Null));
+        kind_of(&value, &self.records).is_some_and(|it| it.row_type.is_some())
+    }
+
+    /// What `pg_typeof` gives, if that is no [`Type`]: a relation's row type, or `unknown`.
+    pub fn rare_type_of(&self, value: &Typed) -> Bound<Option<Typed>> {
+        let label = match kind_of(value, &self.records).and_then(|it| it.row_type) {
+            Some(oid) => Mirror::new(self.names.clone())
+                .reference(Type::RegType, &i64::from(oid.0).into())?,
+            None if value.ty.is_some() => return Ok(None),
+            None => Value::Label(Label {
+                number: UNKNOWN_OID,
+                name: "unknown".into(),
+            }),
+        };
+        if let Clause::Stored(place) = self.clause()
+            && place != Clause::TRANSFORM
+        {
+            let feature = format!("pg_typeof of an untyped literal in {place}");
+            return Err(SqlError::unsupported(feature));
+        }
+        Ok(Some(Typed::new(Expr::Constant(label), Type::RegType)))
+    }
+
+    /// `(a, b) operator (c, d)`, or just `a operator c`.
+    pub fn compare_rows(
+        &mut self,
+        operator: &str,
+        left: Vec<Typed>,
+        right: Vec<Typed>,
+    ) -> Bound<Expr> {
+        if left.len() != right.len() {
+            return Err(syntax_error("unequal number of entries in row expressions"));
+        }
+        let mut pairs: Vec<[Typed; 2]> = left.into_iter().zip(right).map(Into::into).collect();
+        let Some(last) = pairs.pop() else {
+            return Err(SqlError::unsupported("comparing rows of no values"));
+        };
+        let mut tests = |operator: &str, pairs: &[[Typed; 2]]| {
+            let tests = pairs.iter().map(|pair| self.compare(operator, pair));
+            tests.collect::<Bound<Vec<_>>>()
+        };
+        let mut whole = tests(operator, &pairs)?;
+        whole.extend(tests(operator, &[last])?);
+        match operator {
+            _ if pairs.is_empty() => Ok(whole.remove(0)),
+            "=" => Ok(Expr::Apply(Operation::And, whole)),
+            "<>" => Ok(Expr::Apply(Operation::Or, whole)),
+            "<" | "<=" | ">" | ">=" if pairs.iter().flatten().any(|it| is_drawn(&it.expr)) => {
+                let feature = "ordering rows by a value that is random or has effects";
+                Err(SqlError::unsupported(feature).with_hint("Work it out in a subquery in FROM."))
+            }
+            "<" | "<=" | ">" | ">=" => {
+                let strict = tests(&operator[..1], &pairs)?;
+                let deciding = strict.into_iter().chain(whole.pop()).collect();
+                let equal = tests("=", &pairs)?;
+                let nodes: usize = equal.iter().map(Expr::node_count).sum();
+                self.inputs.count_expressions(equal.len() * nodes)?;
+                // This adds nothing to the meaning, but bounds a scan of a key.
+                let bound = self.compare(&format!("{}=", &operator[..1]), &pairs[0])?;
+                let conditions = vec![bound, first_difference(deciding, &equal)];
+                Ok(Expr::Apply(Operation::And, conditions))
+            }
+            _ => Err(SqlError::unsupported(format!(
+                "comparing rows by {operator}"
+            ))),
+        }
+    }
+
+    fn compare(&mut self, operator: &str, pair: &[Typed; 2]) -> Bound<Expr> {
+        self.inputs
+            .count_expressions(pair.iter().map(|it| it.expr.node_count()).sum())?;
+        let test = self.apply_operator(operator, pair.to_vec())?;
+        if test.ty != Some(Type::Boolean) {
+            let message = "row comparison operator must yield type boolean";
+            return Err(SqlError::new(SqlState::DATATYPE_MISMATCH, message));
+        }
+        Ok(test.expr)
+    }
+}
+
+/// Whether it would matter that `value` is worked out more than once.
+fn is_drawn(value: &Expr) -> bool {
+    use Service::{ChangingVariable, ClockTime, CurrentValue, LastValue};
+    value.contains(&|operation| match operation {
+        Operation::Service(ChangingVariable | ClockTime | CurrentValue | LastValue) => false,
+        Operation::Service(service) => service.volatility() == Volatility::Volatile,
+        _ => false,
+    })
+}
+
+fn field_of(record: &Typed, place: usize) -> Expr {
+    match &record.expr {
+        // Were the whole row made for each field, it would draw for the others too.
+        Expr::Apply(Operation::Record, values) if is_drawn(&record.expr) => values[place].clone(),
+        whole => Expr::Apply(Operation::Field(place), vec![whole.clone()]),
+    }
+}
+
+fn kind_of<'k>(value: &Typed, kinds: &'k [RecordKind]) -> Option<&'k RecordKind> {
+    let modifier = value.modifier.filter(|_| value.ty == Some(Type::Record))?;
+    kinds.get(usize::try_from(modifier.number()).ok()?)
+}
+
+/// Rows are ordered by their first pair that is not equal.
+fn first_difference(deciding: Vec<Expr>, equal: &[Expr]) -> Expr {
+    let mut ways = Vec::new();
+    for (place, test) in deciding.into_iter().enumerate() {
+        let conditions = equal[..place].iter().cloned().chain([test]);
+        ways.push(Expr::all(conditions.collect()).expect("there is a test"));
+    }
+    Expr::Apply(Operation::Or, ways)
+}

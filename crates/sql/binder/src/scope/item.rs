@@ -1,0 +1,132 @@
+//! The names that FROM gives to its row.
+
+use parser::ast::QualifiedName;
+use types::{Expr, Operation, SqlError, SqlState, Type, Value};
+
+use super::Typed;
+use crate::{Bound, ResultColumn};
+
+/// A table, a subquery, a function or a join.
+#[derive(Default)]
+pub struct Item {
+    /// A join or a subquery need have none.
+    pub name: Option<String>,
+    /// That of a relation which has no alias.
+    pub schema: Option<String>,
+    pub columns: Vec<ItemColumn>,
+    /// The columns that a table or a view has now, which are the fields of its whole row. It is kept
+    /// only where aliases, or the names that an enclosing view knows, may differ from those.
+    pub own_columns: Option<Vec<ItemColumn>>,
+    /// The type of its whole row, if it is a table or a view.
+    pub row_type: Option<catalog::Oid>,
+    /// Inside a join, its columns can be named only along with it. The join has its own.
+    pub needs_qualifier: bool,
+    /// The value of the hidden column `tableoid`.
+    pub oid: Option<u32>,
+    /// How many earlier items, of any level, [share a constant](Self::shares_a_constant) with it.
+    pub repeats: usize,
+    /// Null just when an outer join has put nulls in place of its row.
+    pub witness: Option<Expr>,
+    /// A function with one column, whose whole row is that column's value.
+    pub is_scalar: bool,
+}
+
+#[derive(Clone)]
+pub struct ItemColumn {
+    pub description: ResultColumn,
+    /// Reads the row of FROM.
+    pub value: Expr,
+    /// While a view is being defined: the source and the position that naming this reads.
+    pub source: Option<(usize, usize)>,
+}
+
+impl Item {
+    /// One whose columns are those of the row from `first` on.
+    pub fn new(name: Option<&str>, columns: Vec<ResultColumn>, first: usize) -> Self {
+        let placed = (first..).zip(columns);
+        Self {
+            name: name.map(str::to_owned),
+            columns: placed.map(ItemColumn::at).collect(),
+            ..Self::default()
+        }
+    }
+
+    pub fn answers_to(&self, qualifier: &QualifiedName) -> bool {
+        self.name.as_ref() == Some(&qualifier.name)
+            && (qualifier.schema.is_none() || qualifier.schema == self.schema)
+    }
+
+    pub fn columns_named(&self, name: &str) -> impl Iterator<Item = &ItemColumn> {
+        (self.columns.iter()).filter(move |column| column.description.name == name)
+    }
+
+    /// One that `*` leaves out.
+    pub fn hidden_column(&self, name: &str) -> Option<ItemColumn> {
+        let oid = self.oid.filter(|_| name == "tableoid")?;
+        let value = self.spell_apart(Expr::Constant(i64::from(oid).into()));
+        Some(ItemColumn {
+            description: ResultColumn::new(name, Type::Oid),
+            value: self.unless_absent(value),
+            source: None,
+        })
+    }
+
+    /// Whether both have the same `tableoid`, or the same whole row for want of columns.
+    pub fn shares_a_constant(&self, other: &Self) -> bool {
+        self.oid.is_some() && self.oid == other.oid
+            || self.columns.is_empty() && other.columns.is_empty()
+    }
+
+    /// Each item spells such a constant in its own way, or a grouping set would make nulls of all or of none.
+    pub fn spell_apart(&self, constant: Expr) -> Expr {
+        let mut operands = vec![Expr::Constant(Value::Null); self.repeats + 1];
+        operands.push(constant);
+        Expr::Apply(Operation::Coalesce, operands)
+    }
+
+    /// `value`, or null where an outer join found no row of this item.
+    pub fn unless_absent(&self, value: Expr) -> Expr {
+        let Some(witness) = self.witness.clone() else {
+            return value;
+        };
+        let is_absent = Expr::Apply(Operation::IsNull, vec![witness]);
+        let arms = vec![is_absent, Expr::Constant(Value::Null), value];
+        Expr::Apply(Operation::Case, arms)
+    }
+
+    pub fn rename(&mut self, alias: &parser::ast::Alias) -> Bound<()> {
+        let (available, specified) = (self.columns.len(), alias.columns.len());
+        if specified > available {
+            let message = format!(
+                "table \"{}\" has {available} columns available but {specified} columns specified",
+                alias.name
+            );
+            return Err(SqlError::new(SqlState::INVALID_COLUMN_REFERENCE, message));
+        }
+        (self.name, self.schema) = (Some(alias.name.clone()), None);
+        for (column, name) in self.columns.iter_mut().zip(&alias.columns) {
+            column.description.name.clone_from(name);
+        }
+        Ok(())
+    }
+
+    /// Two relations of one name may stand side by side if they are in different schemas.
+    pub fn clashes_with(&self, other: &Self) -> bool {
+        let differ = self.schema.is_some() && other.schema.is_some() && self.schema != other.schema;
+        self.name.is_some() && self.name == other.name && !differ
+    }
+}
+
+impl ItemColumn {
+    pub fn at((position, description): (usize, ResultColumn)) -> Self {
+        Self {
+            description,
+            value: Expr::Column(position),
+            source: None,
+        }
+    }
+
+    pub fn typed(&self) -> Typed {
+        self.description.typed(self.value.clone())
+    }
+}

@@ -1,0 +1,109 @@
+//! The names of types, and the enums behind some of them.
+
+use std::rc::Rc;
+
+use catalog::{Enum, Namespace, Oid};
+use parser::ast::TypeName;
+use types::signature::{self, array_of};
+use types::{Array, Label, Modifier, SqlError, SqlState, Type, Value};
+
+use crate::Bound;
+use crate::scope::Scope;
+
+const EFFORT_FOR_A_LABEL: usize = 64;
+
+pub fn named_type(names: &Namespace, written: &TypeName) -> Bound<(Type, Option<Modifier>)> {
+    let TypeName {
+        schema,
+        name,
+        is_array,
+        ..
+    } = written;
+    if let Some(schema) = schema
+        .as_ref()
+        .and_then(|it| names.catalog.schema_named(it))
+        && !names.may_search(schema)
+    {
+        return Err(catalog::denied_for("schema", &schema.name));
+    }
+    let is_built_in = matches!(schema.as_deref(), None | Some("pg_catalog"));
+    let built_in = Type::from_catalog_name(name).filter(|_| is_built_in);
+    let made = |name| {
+        Some(Type::Enum(
+            names.enumeration(schema.as_deref(), name)?.oid.0,
+        ))
+    };
+    let ty = built_in
+        .or_else(|| made(name))
+        .or_else(|| made(name.strip_prefix('_')?)?.array());
+    let ty = ty.ok_or_else(|| match schema {
+        _ if (is_built_in && signature::is_missing_type(name))
+            || schema.as_deref() == Some("information_schema") =>
+        {
+            SqlError::unsupported(format!("the type {name}"))
+        }
+        _ if names.relation(schema.as_deref(), name).is_some() => {
+            SqlError::unsupported("a table's row type")
+        }
+        Some(schema) if !is_built_in && names.catalog.schema_named(schema).is_none() => {
+            SqlError::new(
+                SqlState::INVALID_SCHEMA_NAME,
+                format!("schema \"{schema}\" does not exist"),
+            )
+        }
+        _ => {
+            let schema = schema.as_ref().map_or(String::new(), |it| format!("{it}."));
+            let brackets = if *is_array { "[]" } else { "" };
+            SqlError::new(
+                SqlState::UNDEFINED_OBJECT,
+                format!("type \"{schema}{name}{brackets}\" does not exist"),
+            )
+        }
+    })?;
+    modified(ty, written)
+}
+
+/// Applies the modifiers and the brackets that follow the name of `ty`.
+pub fn modified(ty: Type, written: &TypeName) -> Bound<(Type, Option<Modifier>)> {
+    let modifier = Modifier::new(ty, &written.modifiers)?;
+    Ok((if written.is_array { array_of(ty)? } else { ty }, modifier))
+}
+
+/// A [`Type`] shows an enum by its OID. This puts the names in.
+pub fn name_enums(names: &Namespace, mut error: SqlError) -> SqlError {
+    for it in names.catalog.enums() {
+        error.message = error
+            .message
+            .replace(&Type::Enum(it.oid.0).to_string(), &it.name);
+    }
+    error
+}
+
+/// An enum's values, in their order.
+pub fn labels_of(enumeration: &Enum) -> Bound<Array> {
+    base::effort::progress(EFFORT_FOR_A_LABEL * enumeration.labels.len());
+    let labels = enumeration.labels.iter().map(|it| {
+        let (number, name) = (it.rank, it.name.as_str().into());
+        Label { number, name }.into()
+    });
+    Array::list(array_of(Type::Enum(enumeration.oid.0))?, labels.collect())
+}
+
+impl Scope<'_> {
+    /// The enum that `ty` is, or is an array of, and its values in their order.
+    pub fn labels(&self, ty: Type) -> Bound<(Rc<Enum>, Value)> {
+        let found = self.names.catalog.enumeration(Oid(ty.scalar().oid()));
+        let found = found.ok_or_else(|| {
+            SqlError::new(
+                SqlState::UNDEFINED_OBJECT,
+                format!("type {ty} does not exist"),
+            )
+        })?;
+        if let Some(labels) = self.enum_labels.borrow().get(&found.oid) {
+            return Ok((found.clone(), labels.clone()));
+        }
+        let labels = Value::from(labels_of(found)?);
+        (self.enum_labels.borrow_mut()).insert(found.oid, labels.clone());
+        Ok((found.clone(), labels))
+    }
+}

@@ -1,0 +1,142 @@
+//! ON CONFLICT: which unique indexes it means, and what it does to the row in the way.
+
+use catalog::{Index, IndexState, Oid, Privileges, Table};
+use parser::ast::{self, Arbiter, Expression};
+use types::{Expr, Operation, SqlError, SqlState};
+
+use super::subject::Subject;
+use crate::Bound;
+use crate::scope::{Clause, Scope};
+
+pub struct OnConflict {
+    /// Unique indexes, in the table's order.
+    pub arbiters: Vec<Oid>,
+    /// `None` for DO NOTHING.
+    pub resolution: Option<Resolution>,
+}
+
+/// Its expressions read the existing row followed by the one that was proposed.
+pub struct Resolution {
+    /// The name of the view that is written through, and the condition on which it shows a row.
+    pub view: Option<(String, Expr)>,
+    pub filter: Option<Expr>,
+    pub columns: Vec<usize>,
+    /// One for each of those.
+    pub values: Vec<Expr>,
+}
+
+impl Scope<'_> {
+    /// The level's row must be the table's.
+    pub(super) fn on_conflict(
+        &mut self,
+        clause: &ast::OnConflict,
+        subject: &Subject,
+    ) -> Bound<OnConflict> {
+        let table = &subject.table;
+        let unique = (table.all_indexes()).filter(|it| it.is_unique() && it.is_complete());
+        let arbiters = match &clause.arbiter {
+            // An index that is being built already refuses the duplicates that it has entries for.
+            Arbiter::All => (table.all_indexes())
+                .filter(|it| it.is_unique() && it.state >= IndexState::WriteOnly)
+                .map(|index| index.oid)
+                .collect(),
+            Arbiter::Constraint(name) => {
+                let index = index_of_constraint(table, name)?;
+                let keys = table.index(index).and_then(Index::columns);
+                self.need_on(subject, Privileges::SELECT, &keys.unwrap_or_default());
+                vec![index]
+            }
+            Arbiter::Inferred(keys, predicate) => self.infer_arbiters(unique, keys, predicate)?,
+        };
+        let resolution = clause.resolution.as_ref();
+        Ok(OnConflict {
+            arbiters,
+            resolution: (resolution.map(|it| self.resolution(it, subject))).transpose()?,
+        })
+    }
+
+    fn infer_arbiters<'t>(
+        &mut self,
+        unique: impl Iterator<Item = &'t Index>,
+        keys: &[Expression],
+        predicate: &Option<Expression>,
+    ) -> Bound<Vec<Oid>> {
+        self.enter(Clause::Plain("index expressions"));
+        let mut wanted = Vec::new();
+        for key in keys {
+            let key = self.bind(key)?;
+            wanted.push(self.settle(key)?.0);
+        }
+        let predicate = self.filter(predicate.as_ref())?;
+        let known: Vec<_> = predicate.iter().flat_map(conjuncts).collect();
+        let suits = |index: &&Index| {
+            let keys = Vec::from_iter(index.keys.iter().map(|key| key.value.unmarked()));
+            let mut conditions = index.predicate.iter().flat_map(conjuncts);
+            keys.iter().all(|key| wanted.contains(key))
+                && wanted.iter().all(|it| keys.contains(it))
+                && conditions.all(|it| {
+                    known
+                        .iter()
+                        .any(|known| is_same_test(known, &it.unmarked()))
+                })
+        };
+        let arbiters: Vec<_> = unique.filter(suits).map(|index| index.oid).collect();
+        if arbiters.is_empty() {
+            let message = "there is no unique or exclusion constraint matching the ON CONFLICT \
+                           specification";
+            return Err(SqlError::new(SqlState::INVALID_COLUMN_REFERENCE, message));
+        }
+        Ok(arbiters)
+    }
+
+    fn resolution(&mut self, written: &ast::Resolution, subject: &Subject) -> Bound<Resolution> {
+        let (items, width) = (self.level().items.len(), self.level().width);
+        self.add_subject(subject, Some("excluded"));
+        let assignments = self.assignments(&written.assignments, subject)?;
+        let filter = self.filter(written.filter.as_ref())?;
+        // RETURNING cannot name it.
+        self.level_mut().items.truncate(items);
+        self.level_mut().width = width;
+        let (columns, values) = assignments
+            .into_iter()
+            .map(|it| (it.column, it.value))
+            .unzip();
+        Ok(Resolution {
+            view: (subject.view_name().map(str::to_owned)).zip(subject.restrict(None)),
+            filter,
+            columns,
+            values,
+        })
+    }
+}
+
+fn index_of_constraint(table: &Table, name: &str) -> Bound<Oid> {
+    let Some(constraint) = table.constraint_named(name) else {
+        let table = &table.name;
+        let message = format!("constraint \"{name}\" for table \"{table}\" does not exist");
+        return Err(SqlError::new(SqlState::UNDEFINED_OBJECT, message));
+    };
+    let message = "constraint in ON CONFLICT clause has no associated index";
+    (constraint.index()).ok_or_else(|| SqlError::new(SqlState::WRONG_OBJECT_TYPE, message))
+}
+
+/// A comparison cannot tell constants apart that are equal, such as 1.0 and 1.00.
+fn is_same_test(one: &Expr, other: &Expr) -> bool {
+    let agree = |sides: (&Expr, &Expr)| match sides {
+        (Expr::Constant(one), Expr::Constant(other)) => one == other,
+        (one, other) => one == other,
+    };
+    match (one, other) {
+        (Expr::Apply(test @ Operation::Compare(_), these), Expr::Apply(same, those)) => {
+            test == same && these.iter().zip(those).all(agree)
+        }
+        _ => one == other,
+    }
+}
+
+fn conjuncts(condition: &Expr) -> Vec<&Expr> {
+    match condition {
+        Expr::Apply(Operation::And, all) => all.iter().flat_map(conjuncts).collect(),
+        other => vec![other],
+    }
+}

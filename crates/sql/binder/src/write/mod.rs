@@ -1,0 +1,81 @@
+//! INSERT, UPDATE, DELETE, MERGE and COPY FROM.
+
+mod change;
+mod conflict;
+mod constraints;
+mod insert;
+mod merge;
+mod subject;
+
+use std::rc::Rc;
+
+use catalog::Table;
+use parser::ast::Output;
+use types::{Assignment, Expr};
+
+pub use change::{assignment, stored_in};
+pub use conflict::{OnConflict, Resolution};
+pub use constraints::constraints_to_set;
+pub use insert::{Insertion, Load};
+pub use merge::{Deed, Merging};
+
+use crate::algebra::Relation;
+use crate::scope::{Clause, Scope};
+use crate::{Bound, ResultColumn};
+
+pub struct Write {
+    pub table: Rc<Table>,
+    pub kind: WriteKind,
+    /// These read each row as it was written, or as it was before being deleted, followed by the
+    /// rest of the [`Choice`]'s row.
+    pub returning: Option<Vec<Expr>>,
+}
+
+pub enum WriteKind {
+    Insert(Box<Insertion>),
+    /// The assignments read the choice's row.
+    Update(Choice, Vec<Assignment>),
+    Delete(Choice),
+    /// The table joined to the source, and what to do about each of those rows.
+    Merge(Relation, Merging),
+}
+
+/// Which rows to change.
+pub struct Choice {
+    /// The table's stored columns, then those of FROM or USING.
+    pub rows: Relation,
+    pub filter: Option<Expr>,
+}
+
+/// A write, and the columns that it returns, if it returns rows.
+type Described = (Write, Option<Vec<ResultColumn>>);
+
+impl Write {
+    /// What it reads, apart from its subqueries.
+    pub fn source_mut(&mut self) -> &mut Relation {
+        match &mut self.kind {
+            WriteKind::Insert(insertion) => &mut insertion.given,
+            WriteKind::Update(choice, _) | WriteKind::Delete(choice) => &mut choice.rows,
+            WriteKind::Merge(rows, _) => rows,
+        }
+    }
+}
+
+impl Scope<'_> {
+    fn returning(
+        &mut self,
+        table: Rc<Table>,
+        kind: WriteKind,
+        list: &[Output],
+    ) -> Bound<Described> {
+        let outputs = self.enter(Clause::Plain("RETURNING")).outputs(list)?;
+        let outputs = (!list.is_empty()).then_some((outputs.exprs, outputs.columns));
+        let (returning, columns) = outputs.unzip();
+        let write = Write {
+            table,
+            kind,
+            returning,
+        };
+        Ok((write, columns))
+    }
+}

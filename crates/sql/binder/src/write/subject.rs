@@ -1,0 +1,240 @@
+//! What a write names: a table, or a view that only picks among the rows and columns of one.
+
+use std::rc::Rc;
+
+use catalog::{Extent, Privileges, Table, View};
+use parser::ast::QualifiedName;
+use types::{Expr, Operation, SqlError, SqlState};
+
+use crate::Bound;
+use crate::algebra::Relation;
+use crate::query::replace;
+use crate::relation::{Named, relation, repeated_column, target_column};
+use crate::scope::{Item, ItemColumn, Scope};
+
+pub struct Subject {
+    pub table: Rc<Table>,
+    view: Option<Through>,
+}
+
+/// A view, in terms of its table's stored row.
+struct Through {
+    oid: catalog::Oid,
+    name: String,
+    columns: Vec<ItemColumn>,
+    conditions: Vec<Expr>,
+}
+
+impl Scope<'_> {
+    /// `verb` is what the statement does to it, such as "insert into".
+    pub(super) fn subject(&mut self, name: &QualifiedName, verb: &str) -> Bound<Subject> {
+        let refusal = |message| Err(SqlError::new(SqlState::WRONG_OBJECT_TYPE, message));
+        let found = relation(name, &self.names)?;
+        self.need_to_find(&found);
+        match found {
+            Named::Table(table) => Ok(Subject { table, view: None }),
+            Named::View(view) => self.through(&view, verb),
+            Named::Sequence(_) => refusal(format!("cannot change sequence \"{}\"", name.name)),
+            Named::System(it)
+                if !self
+                    .names
+                    .catalog
+                    .rights(self.names.actor.current)
+                    .is_superuser() =>
+            {
+                Err(catalog::denied_for("table", it.name()))
+            }
+            Named::System(_) => refusal(format!("\"{name}\" is not a table")),
+        }
+    }
+
+    fn through(&mut self, view: &Rc<View>, verb: &str) -> Bound<Subject> {
+        let (query, name) = (self.expand_view(view, &view.name)?, view.name.clone());
+        let mut conditions = Vec::new();
+        let flat = match self.names.catalog.is_writable(view.oid) {
+            true => flatten(query.relation, &mut conditions)?,
+            false => None,
+        };
+        let Some((table, values)) = flat else {
+            let message = format!("cannot {verb} view \"{name}\"");
+            return Err(
+                SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message).with_detail(
+                    "Only a view that picks rows and columns of one table can be changed.",
+                ),
+            );
+        };
+        let column = |(description, value)| ItemColumn {
+            description,
+            value,
+            source: None,
+        };
+        let view = Some(Through {
+            oid: view.oid,
+            name,
+            columns: query.columns.into_iter().zip(values).map(column).collect(),
+            conditions,
+        });
+        Ok(Subject { table, view })
+    }
+
+    /// Notes the need of `privilege` on the stored columns at `positions`, or on any if there are none.
+    pub(super) fn need_on(
+        &mut self,
+        subject: &Subject,
+        privilege: Privileges,
+        positions: &[usize],
+    ) {
+        let extent = |&position: &usize| match &subject.view {
+            None => Extent::Column(subject.table.columns[position].number),
+            Some(view) => {
+                let mut numbered = view.columns.iter().zip(1..);
+                let found = numbered.find(|(it, _)| it.value == Expr::Column(position));
+                found.map_or(Extent::Whole, |(_, number)| Extent::Column(number))
+            }
+        };
+        let any = positions.is_empty().then_some(Extent::AnyColumn);
+        let named = subject.view.as_ref().map_or(subject.table.oid, |it| it.oid);
+        self.need_to_write(
+            privilege,
+            named,
+            positions.iter().map(extent).chain(any).collect(),
+        );
+    }
+
+    /// Puts the table's stored columns next in the level's row, under the subject's names.
+    pub(super) fn add_subject(&mut self, subject: &Subject, alias: Option<&str>) -> Relation {
+        let Some(view) = &subject.view else {
+            return self.add_table(&subject.table, alias);
+        };
+        let (first, rows) = (self.level().width, Relation::Scan(subject.table.clone()));
+        let mut columns = view.columns.clone();
+        for column in &mut columns {
+            replace(&mut column.value, &mut |part| match part {
+                Expr::Column(position) => Some(Expr::Column(first + position)),
+                _ => None,
+            });
+        }
+        let item = Item {
+            name: Some(alias.unwrap_or(&view.name).to_owned()),
+            columns,
+            ..Item::default()
+        };
+        self.add_item(item, &rows);
+        rows
+    }
+}
+
+impl Subject {
+    pub fn is_view(&self) -> bool {
+        self.view.is_some()
+    }
+
+    pub fn view_name(&self) -> Option<&str> {
+        self.view.as_ref().map(|view| &*view.name)
+    }
+
+    /// The stored column that a statement names in order to give it a value.
+    pub fn column(&self, name: &str) -> Bound<usize> {
+        let Some(Through {
+            name: view,
+            columns,
+            ..
+        }) = &self.view
+        else {
+            return target_column(&self.table, name);
+        };
+        let (state, message) = match columns.iter().find(|it| it.description.name == name) {
+            Some(ItemColumn {
+                value: Expr::Column(position),
+                ..
+            }) => return Ok(*position),
+            Some(_) => (
+                SqlState::FEATURE_NOT_SUPPORTED,
+                format!("cannot change column \"{name}\" of view \"{view}\""),
+            ),
+            None => (
+                SqlState::UNDEFINED_COLUMN,
+                format!("column \"{name}\" of relation \"{view}\" does not exist"),
+            ),
+        };
+        Err(SqlError::new(state, message))
+    }
+
+    /// The columns that are named, or else the leading ones, as far as they can be given values.
+    pub fn columns(&self, names: &[String]) -> Bound<Vec<usize>> {
+        let mut targets = Vec::new();
+        for name in names {
+            let column = self.column(name)?;
+            if targets.contains(&column) {
+                return Err(repeated_column(name));
+            }
+            targets.push(column);
+        }
+        match &self.view {
+            _ if !names.is_empty() => {}
+            None => targets.extend(self.table.visible_columns().map(|(it, _)| it)),
+            Some(view) => {
+                for column in &view.columns {
+                    match column.value {
+                        Expr::Column(it) if !targets.contains(&it) => targets.push(it),
+                        _ => break,
+                    }
+                }
+            }
+        }
+        Ok(targets)
+    }
+
+    /// Narrows a statement's filter to the rows that the view shows.
+    pub fn restrict(&self, filter: Option<Expr>) -> Option<Expr> {
+        match &self.view {
+            Some(view) if !view.conditions.is_empty() => {
+                let all = view.conditions.iter().cloned().chain(filter);
+                Some(Expr::Apply(Operation::And, all.collect()))
+            }
+            _ => filter,
+        }
+    }
+}
+
+/// The one table whose rows `relation` gives, if it does just that, and its columns in their terms.
+fn flatten(
+    relation: Relation,
+    conditions: &mut Vec<Expr>,
+) -> Bound<Option<(Rc<Table>, Vec<Expr>)>> {
+    let (input, condition, outputs) = match relation {
+        Relation::Scan(table) => {
+            let columns = (0..table.columns.len()).map(Expr::Column).collect();
+            return Ok(Some((table, columns)));
+        }
+        Relation::Sort { input, .. } => (input, None, None),
+        Relation::Filter { input, condition } => (input, Some(condition), None),
+        Relation::Project { input, outputs } => (input, None, Some(outputs)),
+        _ => return Ok(None),
+    };
+    let Some((table, columns)) = flatten(*input, conditions)? else {
+        return Ok(None);
+    };
+    let restate = |expr| restate(expr, &columns);
+    conditions.extend(condition.map(restate).transpose()?);
+    let outputs = outputs.map(|outputs| outputs.into_iter().map(restate).collect());
+    Ok(Some((table, outputs.transpose()?.unwrap_or(columns))))
+}
+
+/// Building on what is itself computed could double an expression with each view.
+fn restate(mut expr: Expr, columns: &[Expr]) -> Bound<Expr> {
+    let (is_computed, mut builds_on_computed) = (!expr.operands().is_empty(), false);
+    replace(&mut expr, &mut |part| {
+        let Expr::Column(position) = part else {
+            return None;
+        };
+        builds_on_computed |= is_computed && !columns[*position].operands().is_empty();
+        Some(columns[*position].clone()).filter(|_| !builds_on_computed)
+    });
+    match builds_on_computed {
+        true => Err(SqlError::unsupported(
+            "writing through a view that uses the computed columns of another",
+        )),
+        false => Ok(expr),
+    }
+}

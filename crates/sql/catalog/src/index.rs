@@ -1,0 +1,110 @@
+//! One index of a table.
+
+use base::TableId;
+use serde::{Deserialize, Serialize};
+use types::{Direction, Expr, Nulls, Type};
+
+use crate::Oid;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Index {
+    pub oid: Oid,
+    pub name: String,
+    /// Where its entries are. A primary index has none but the table's rows, and the table's id.
+    pub id: TableId,
+    pub keys: Vec<IndexKey>,
+    /// The columns of `INCLUDE`.
+    pub included: Vec<usize>,
+    /// Only the rows for which this holds have entries.
+    pub predicate: Option<Expr>,
+    pub uniqueness: Uniqueness,
+    pub state: IndexState,
+    pub method: IndexMethod,
+    /// Storage parameters, as `name=value`.
+    pub options: Vec<String>,
+    pub comment: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct IndexKey {
+    /// Over the table's row. It is immutable.
+    pub value: Expr,
+    pub ty: Type,
+    pub direction: Direction,
+    pub nulls: Nulls,
+    /// As declared. Every collation that is accepted compares bytes.
+    pub collation: Option<String>,
+    /// As declared. Every class that is accepted orders values as their type does.
+    pub operator_class: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Uniqueness {
+    NotUnique,
+    NullsDistinct,
+    NullsNotDistinct,
+}
+
+/// An index that is built beside writers passes through each of these in turn.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum IndexState {
+    /// Writers remove the entries of rows that they change, and add none.
+    DeleteOnly,
+    /// Writers keep it up, but older rows may lack entries, so nobody reads it.
+    WriteOnly,
+    /// The same, now that no writer is left who does not keep it up.
+    Backfilling,
+    /// Complete, but built from later rows than the transaction's snapshot shows, or on a column that
+    /// only those keep free of nulls. It is kept up and it enforces uniqueness, but a query must not
+    /// use it. No index is stored in this state.
+    AheadOfSnapshot,
+    Ready,
+}
+
+/// As declared. Either is stored in order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum IndexMethod {
+    Btree,
+    Hash,
+}
+
+impl IndexKey {
+    pub fn column(&self) -> Option<usize> {
+        match self.value {
+            Expr::Column(position) => Some(position),
+            _ => None,
+        }
+    }
+
+    /// Whether it is a column with no cast. One that changes no value shows only in the key's type.
+    pub fn is_column_of(&self, table: &crate::Table) -> bool {
+        (self.column()).is_some_and(|position| table.columns[position].ty == self.ty)
+    }
+}
+
+impl Index {
+    pub fn is_unique(&self) -> bool {
+        self.uniqueness != Uniqueness::NotUnique
+    }
+
+    /// Whether a query may use it.
+    pub fn is_readable(&self) -> bool {
+        self.state == IndexState::Ready
+    }
+
+    /// Whether every row has its entry, as of now.
+    pub fn is_complete(&self) -> bool {
+        self.state >= IndexState::AheadOfSnapshot
+    }
+
+    /// The columns that are its keys, unless one of those is an expression.
+    pub fn columns(&self) -> Option<Vec<usize>> {
+        self.keys.iter().map(IndexKey::column).collect()
+    }
+
+    /// Its keys and its predicate.
+    pub fn expressions(&self) -> impl Iterator<Item = &Expr> {
+        let keys = self.keys.iter().map(|key| &key.value);
+        keys.chain(&self.predicate)
+    }
+}

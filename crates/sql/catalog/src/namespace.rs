@@ -1,0 +1,73 @@
+//! What names mean to one connection.
+
+use std::rc::Rc;
+
+use crate::{Actor, Catalog, Enum, Extent, Object, Oid, Privileges, Relation, Schema};
+
+/// A catalog, and where in it to look for an unqualified name.
+#[derive(Clone, Debug)]
+pub struct Namespace {
+    pub catalog: Rc<Catalog>,
+    pub path: SearchPath,
+    pub actor: Actor,
+    /// That of a literal which names none.
+    pub zone: types::time::Zone,
+    /// What the literal `'now'` means, if that is settled. Otherwise it is read as a plan runs.
+    pub now: Option<types::time::Timestamp>,
+}
+
+impl Namespace {
+    /// Those of the path's schemas that exist and may be used. New objects go in the first.
+    pub fn schemas(&self) -> impl Iterator<Item = &Rc<Schema>> {
+        let names = self.path.names().iter();
+        let found = names.filter_map(|name| self.catalog.schema_named(name));
+        found.filter(|schema| self.may_search(schema))
+    }
+
+    /// Whether names are looked for in `schema`. A snapshot that is older than the role cannot say,
+    /// and leaves that to the [`Permit`](crate::Permit), which is judged under a newer catalog.
+    pub fn may_search(&self, schema: &Rc<Schema>) -> bool {
+        let (role, schema) = (self.actor.current, Object::Schema(schema.clone()));
+        self.catalog.cluster().role(role).is_none()
+            || (self.catalog.rights(role)).has(Privileges::USAGE, &schema, Extent::Whole)
+    }
+
+    /// What `schema.name` means, or `name` alone.
+    pub fn relation(&self, schema: Option<&str>, name: &str) -> Option<Relation<'_>> {
+        self.find(schema, |schema| self.catalog.relation_in(schema, name))
+    }
+
+    /// Likewise.
+    pub fn enumeration(&self, schema: Option<&str>, name: &str) -> Option<&Rc<Enum>> {
+        self.find(schema, |schema| self.catalog.enum_in(schema, name))
+    }
+
+    fn find<T>(&self, schema: Option<&str>, look_in: impl Fn(Oid) -> Option<T>) -> Option<T> {
+        match schema {
+            Some(schema) => look_in(self.catalog.schema_named(schema)?.oid),
+            None => self.schemas().find_map(|schema| look_in(schema.oid)),
+        }
+    }
+}
+
+/// Names of schemas, with `$user` already replaced. Any that does not exist is passed over.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct SearchPath(Rc<[String]>);
+
+impl SearchPath {
+    pub fn names(&self) -> &[String] {
+        &self.0
+    }
+}
+
+impl From<Rc<[String]>> for SearchPath {
+    fn from(names: Rc<[String]>) -> Self {
+        Self(names)
+    }
+}
+
+impl Default for SearchPath {
+    fn default() -> Self {
+        Self(["public".to_owned()].into())
+    }
+}

@@ -1,0 +1,188 @@
+//! The things that are stored, and changed, as a whole.
+
+use std::fmt;
+use std::rc::Rc;
+
+use base::TableId;
+use serde::{Deserialize, Serialize};
+use types::Type;
+
+use crate::{
+    Acl, Database, DefaultAcl, Enum, Grant, Privileges, Role, Sequence, Setting, Table, View,
+};
+
+/// Names an object for life. No two in a cluster share one, but for each database's `public`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Oid(pub u32);
+
+impl Oid {
+    /// Those below are PostgreSQL's, for what is built in.
+    pub const FIRST_FREE: Self = Self(16384);
+    /// How far apart they are allotted. Those between name what comes with an object, such as the
+    /// type of its arrays or of its rows.
+    pub const STEP: u32 = 4;
+    pub const PUBLIC_SCHEMA: Self = Self(2200);
+
+    /// That of the type of the rows of the table or view that has this one. That of their arrays is
+    /// the next.
+    pub fn of_row_type(self) -> Self {
+        Self(self.0 + 2)
+    }
+
+    /// That under which the gate is kept for the readers of the table or view that has this one.
+    pub fn of_readers_gate(self) -> Self {
+        Self(self.0 + 1)
+    }
+
+    /// The type that has this OID, if it is a type's. Whether there is such an enum is not checked.
+    pub fn as_type(self) -> Option<Type> {
+        match self
+            .0
+            .checked_sub(Self::FIRST_FREE.0)
+            .map(|it| it % Self::STEP)
+        {
+            None => Type::from_oid(self.0),
+            Some(0) => Some(Type::Enum(self.0)),
+            Some(1) => Type::Enum(self.0 - 1).array(),
+            Some(_) => None,
+        }
+    }
+}
+
+impl fmt::Display for Oid {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Schema {
+    pub oid: Oid,
+    pub name: String,
+    pub owner: Oid,
+    /// `None` until a GRANT or a REVOKE names it.
+    pub acl: Option<Acl>,
+    pub comment: Option<String>,
+}
+
+impl Schema {
+    /// The one that every database starts with.
+    pub fn public() -> Self {
+        let owner = Role::DATABASE_OWNER;
+        let grants = [
+            Grant::new(owner, owner, Privileges::USAGE | Privileges::CREATE),
+            Grant::new(Role::PUBLIC, owner, Privileges::USAGE),
+        ];
+        Self {
+            oid: Oid::PUBLIC_SCHEMA,
+            name: "public".to_owned(),
+            owner,
+            acl: Some(Acl::from_iter(grants)),
+            comment: Some("standard public schema".to_owned()),
+        }
+    }
+}
+
+/// Indexes and constraints are parts of their table.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Object {
+    Database(Rc<Database>),
+    Role(Rc<Role>),
+    Setting(Rc<Setting>),
+    DefaultAcl(Rc<DefaultAcl>),
+    Schema(Rc<Schema>),
+    Table(Rc<Table>),
+    View(Rc<View>),
+    Sequence(Rc<Sequence>),
+    Enum(Rc<Enum>),
+}
+
+impl Object {
+    pub fn oid(&self) -> Oid {
+        match self {
+            Self::Database(database) => database.oid,
+            Self::Role(role) => role.oid,
+            Self::Setting(setting) => setting.oid,
+            Self::DefaultAcl(default) => default.oid,
+            Self::Schema(schema) => schema.oid,
+            Self::Table(table) => table.oid,
+            Self::View(view) => view.oid,
+            Self::Sequence(sequence) => sequence.oid,
+            Self::Enum(enumeration) => enumeration.oid,
+        }
+    }
+
+    pub fn name(&self) -> &str {
+        match self {
+            Self::Database(database) => &database.name,
+            Self::Role(role) => &role.name,
+            Self::Setting(setting) => &setting.name,
+            Self::DefaultAcl(_) => "",
+            Self::Schema(schema) => &schema.name,
+            Self::Table(table) => &table.name,
+            Self::View(view) => &view.name,
+            Self::Sequence(sequence) => &sequence.name,
+            Self::Enum(enumeration) => &enumeration.name,
+        }
+    }
+
+    /// The same for two only if they share their memory.
+    pub fn address(&self) -> usize {
+        match self {
+            Self::Database(it) => Rc::as_ptr(it).addr(),
+            Self::Role(it) => Rc::as_ptr(it).addr(),
+            Self::Setting(it) => Rc::as_ptr(it).addr(),
+            Self::DefaultAcl(it) => Rc::as_ptr(it).addr(),
+            Self::Schema(it) => Rc::as_ptr(it).addr(),
+            Self::Table(it) => Rc::as_ptr(it).addr(),
+            Self::View(it) => Rc::as_ptr(it).addr(),
+            Self::Sequence(it) => Rc::as_ptr(it).addr(),
+            Self::Enum(it) => Rc::as_ptr(it).addr(),
+        }
+    }
+
+    /// The schema that it is in, if any.
+    pub fn schema(&self) -> Option<Oid> {
+        match self {
+            Self::Database(_) | Self::Role(_) | Self::Setting(_) | Self::Schema(_) => None,
+            Self::DefaultAcl(default) => default.schema,
+            Self::Table(table) => Some(table.schema),
+            Self::View(view) => Some(view.schema),
+            Self::Sequence(sequence) => Some(sequence.schema),
+            Self::Enum(enumeration) => Some(enumeration.schema),
+        }
+    }
+
+    /// Wherever it keeps rows.
+    pub fn storage(&self) -> Vec<TableId> {
+        match self {
+            Self::Table(table) => {
+                let indexes = table.indexes.iter().map(|index| index.id);
+                indexes.chain([table.id]).collect()
+            }
+            Self::Sequence(sequence) => vec![sequence.id],
+            _ => Vec::new(),
+        }
+    }
+}
+
+impl From<Table> for Object {
+    fn from(mut table: Table) -> Self {
+        table.derive();
+        Self::Table(table.into())
+    }
+}
+
+macro_rules! wrap {
+    ($($kind:ident),*) => {$(
+        impl From<$kind> for Object {
+            fn from(it: $kind) -> Self {
+                Self::$kind(it.into())
+            }
+        }
+    )*};
+}
+
+wrap!(
+    Database, DefaultAcl, Role, Setting, Schema, View, Sequence, Enum
+);

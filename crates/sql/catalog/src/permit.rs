@@ -1,0 +1,233 @@
+//! Whether a statement may run: a pure function of what it needs, who runs it, and a catalog.
+//!
+//! Needs name objects and never roles, so they can be judged again under a later catalog than the
+//! one that the statement was bound in. That is how a revocation reaches an open transaction.
+
+use std::collections::BTreeSet;
+use std::rc::{Rc, Weak};
+
+use types::SqlError;
+
+use crate::{Catalog, Extent, Object, Oid, Privileges, Role, Securable, View, denied, denied_for};
+
+/// The three roles of a session.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Actor {
+    /// The role that logged in.
+    pub login: Oid,
+    /// `session_user`, which `SET SESSION AUTHORIZATION` changes.
+    pub session: Oid,
+    /// `current_user`, which `SET ROLE` changes. Its privileges are the ones that count.
+    pub current: Oid,
+}
+
+/// The superuser `ledgerline`, which cannot be demoted.
+impl Default for Actor {
+    fn default() -> Self {
+        Self::new(Role::LEDGERLINE)
+    }
+}
+
+impl Actor {
+    /// A session that has just logged in as `role`.
+    pub fn new(role: Oid) -> Self {
+        Self {
+            login: role,
+            session: role,
+            current: role,
+        }
+    }
+
+    /// The same as [`check`](Self::check), for a session of `database`, whichever `catalog` is of.
+    pub fn check_in(self, database: Oid, catalog: &Catalog) -> Result<(), SqlError> {
+        match database == catalog.database() {
+            true => self.check(catalog),
+            false => self.check(&catalog.cluster_only(database)),
+        }
+    }
+
+    /// Fails unless a new session could log in and take these roles.
+    pub fn check(self, catalog: &Catalog) -> Result<(), SqlError> {
+        let role = |oid| {
+            let found = catalog.cluster().role(oid);
+            found.ok_or_else(|| denied("permission denied: this session's role has been dropped"))
+        };
+        let (login, _, current) = (role(self.login)?, role(self.session)?, role(self.current)?);
+        if !login.can_log_in {
+            return Err(denied(format!(
+                "role \"{}\" is not permitted to log in",
+                login.name
+            )));
+        }
+        if let Some(database) = catalog.cluster().database(catalog.database())
+            && !(catalog.rights(self.login)).has(
+                Privileges::CONNECT,
+                &Object::Database(database.clone()),
+                Extent::Whole,
+            )
+        {
+            let error = denied_for("database", &format!("\"{}\"", database.name));
+            return Err(error.with_detail("User does not have CONNECT privilege."));
+        }
+        if self.session != self.login && !login.is_superuser {
+            return Err(denied("permission denied to set session authorization"));
+        }
+        if !catalog.rights(self.session).is_member_of(self.current) {
+            return Err(denied(format!(
+                "permission denied to set role \"{}\"",
+                current.name
+            )));
+        }
+        Ok(())
+    }
+}
+
+/// One thing that a statement must be allowed to do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Need {
+    /// The view whose owner must be allowed it, or `None` if the current role must.
+    pub via: Option<Oid>,
+    pub what: Use,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Use {
+    /// A privilege on some part of an object in the catalog.
+    Object(Oid, Privileges, Extent),
+    /// Reading the system relation of this name, which is reserved to superusers and these roles.
+    Reserved(&'static str, &'static [Oid]),
+}
+
+/// All that a statement must be allowed to do.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Needs {
+    pub uses: BTreeSet<Need>,
+    /// The views that it was bound through, as they then were.
+    pub views: Vec<Rc<View>>,
+    /// The enums that it names.
+    pub types: BTreeSet<Oid>,
+}
+
+impl Needs {
+    /// Every object that the statement names, or reaches through a view. Some come more than once.
+    pub fn objects(&self) -> impl Iterator<Item = Oid> {
+        let named = self.uses.iter().filter_map(|need| match need.what {
+            Use::Object(oid, ..) => Some(oid),
+            Use::Reserved(..) => None,
+        });
+        let views = self.views.iter().map(|view| view.oid);
+        named.chain(views).chain(self.types.iter().copied())
+    }
+
+    pub fn check(&self, role: Oid, catalog: &Catalog) -> Result<(), SqlError> {
+        let own = catalog.rights(role);
+        if !self.are_current(catalog) && !own.acts_as(Role::READ_ALL_DATA) {
+            return Err(denied(
+                "permission denied for a relation or a column that has been dropped or replaced",
+            ));
+        }
+        let uses = Vec::from_iter(&self.uses);
+        for alike in uses.chunk_by(|a, b| a.via == b.via) {
+            let view = alike[0].via.and_then(|oid| catalog.view(oid));
+            let rights = catalog.rights(view.map_or(role, |view| view.owner));
+            for need in alike {
+                match need.what {
+                    Use::Object(oid, privilege, extent) => match catalog.object(oid) {
+                        Some(object) => rights.require(privilege, &object, extent)?,
+                        None if rights.is_superuser() => {}
+                        None if (rights.implied(Securable::Table) | Privileges::USAGE)
+                            .contains(privilege) => {}
+                        None => return Err(denied("permission denied for a dropped relation")),
+                    },
+                    Use::Reserved(_, groups) if rights.acts_as_any(groups) => {}
+                    Use::Reserved(name, _) => return Err(denied_for("table", name)),
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether `catalog` still has every object and column that is named, and each view as it was bound. A
+    /// privilege on a view that has been narrowed must not open up what the view used to show.
+    pub fn are_current(&self, catalog: &Catalog) -> bool {
+        let exists = |need: &Need| match need.what {
+            Use::Object(oid, _, Extent::Column(number)) if let Some(table) = catalog.table(oid) => {
+                table.visible_columns().any(|(_, it)| it.number == number)
+            }
+            Use::Object(oid, ..) => catalog.object(oid).is_some(),
+            Use::Reserved(..) => true,
+        };
+        let is_same = |then: &Rc<View>| {
+            let now = catalog.view(then.oid);
+            now.is_some_and(|now| now.query == then.query && now.sources == then.sources)
+        };
+        self.uses.iter().all(exists) && self.views.iter().all(is_same)
+    }
+}
+
+/// A statement's needs and its actor, with the verdict under the catalog that it was bound in.
+pub struct Permit {
+    terms: Rc<Terms>,
+    catalog: Rc<Catalog>,
+}
+
+/// What a transaction keeps of a permit until it commits. That does not keep the catalog alive.
+pub struct Terms {
+    actor: Actor,
+    needs: Needs,
+    judged_by: Weak<Catalog>,
+    verdict: Result<(), SqlError>,
+}
+
+impl Permit {
+    pub fn new(actor: Actor, needs: Needs, catalog: Rc<Catalog>) -> Self {
+        let terms = Rc::new(Terms {
+            verdict: judge(actor, &needs, &catalog),
+            judged_by: Rc::downgrade(&catalog),
+            actor,
+            needs,
+        });
+        Self { terms, catalog }
+    }
+
+    /// The catalog that the statement was bound in.
+    pub fn catalog(&self) -> &Rc<Catalog> {
+        &self.catalog
+    }
+
+    pub fn terms(&self) -> &Rc<Terms> {
+        &self.terms
+    }
+
+    pub fn needs(&self) -> &Needs {
+        self.terms.needs()
+    }
+
+    pub fn check(&self, catalog: &Rc<Catalog>) -> Result<(), SqlError> {
+        self.terms.check(catalog)
+    }
+}
+
+impl Terms {
+    pub fn needs(&self) -> &Needs {
+        &self.needs
+    }
+
+    /// Whether the statement may run under `catalog`. Under its own, this costs one comparison.
+    pub fn check(&self, catalog: &Rc<Catalog>) -> Result<(), SqlError> {
+        match Rc::as_ptr(catalog) == self.judged_by.as_ptr() {
+            true => self.verdict.clone(),
+            false => judge(self.actor, &self.needs, catalog),
+        }
+    }
+
+    /// Whether any catalog would give both the same verdict.
+    pub fn is_like(&self, other: &Self) -> bool {
+        std::ptr::eq(self, other) || (self.actor == other.actor && self.needs == other.needs)
+    }
+}
+
+fn judge(actor: Actor, needs: &Needs, catalog: &Catalog) -> Result<(), SqlError> {
+    actor.check(catalog)?;
+    needs.check(actor.current, catalog)
+}

@@ -1,0 +1,195 @@
+//! What the catalog knows of one table.
+
+use base::{Key, TableId, Timestamp, TxnId};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use types::{Check, Constraints, Expr, NotNull, Padding, SqlError, SqlState, Value, key, row};
+
+use crate::{Acl, Column, Constraint, ForeignKey, Index, Oid, Rule};
+
+/// Keys are held in lock tables and named in every message about a row, so they must stay small.
+pub const MAX_KEY_BYTES: usize = 8192;
+const _: () = assert!(2 * MAX_KEY_BYTES < key::MAX_BOUND_BYTES);
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Table {
+    pub oid: Oid,
+    pub schema: Oid,
+    pub name: String,
+    pub owner: Oid,
+    /// `None` until a GRANT or a REVOKE names it.
+    pub acl: Option<Acl>,
+    /// Where its rows are.
+    pub id: TableId,
+    pub version: Version,
+    /// What was planned for an earlier version than this may not commit.
+    pub oldest_writer: Version,
+    /// Nor may the writes, to any table, of one who read an earlier version than this. It moves
+    /// with each change or LOCK for which PostgreSQL would have waited until that reader ended.
+    pub oldest_reader: Version,
+    /// Every position of a stored row, hidden and dropped ones too.
+    pub columns: Vec<Column>,
+    /// The columns by which rows are stored: the primary key, or else the hidden column.
+    pub key: Vec<usize>,
+    /// Describes the primary key, if it has one.
+    pub primary_index: Option<Index>,
+    /// Those with entries of their own.
+    pub indexes: Vec<Index>,
+    pub constraints: Vec<Constraint>,
+    pub persistence: Persistence,
+    /// Storage parameters, as `name=value`.
+    pub options: Vec<String>,
+    pub comment: Option<String>,
+    /// The `NOT NULL`s and `CHECK`s above, as a shard takes them.
+    #[serde(skip)]
+    pub row_rules: Constraints,
+    /// The columns' `missing` values. Every program that reads stored rows must carry it.
+    #[serde(skip)]
+    pub padding: Padding,
+}
+
+/// Counts the changes to a table's definition.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct Version(pub u64);
+
+/// As declared. Everything is logged.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Persistence {
+    Permanent,
+    Unlogged,
+}
+
+/// Holds a table's writers back while a transaction changes its definition. A second one, under
+/// [`Oid::of_readers_gate`], holds back those who read a table or a view and write anywhere.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Gate {
+    pub keeper: TxnId,
+    /// Tells it from any other.
+    pub since: Timestamp,
+    /// Until it is, those who had begun to write may go on and commit.
+    pub is_closed: bool,
+}
+
+impl Table {
+    /// One with no columns yet.
+    pub fn new(oid: Oid, schema: Oid, name: &str, owner: Oid, id: TableId) -> Self {
+        Self {
+            oid,
+            schema,
+            name: name.to_owned(),
+            owner,
+            acl: None,
+            id,
+            version: Version::default(),
+            oldest_writer: Version::default(),
+            oldest_reader: Version::default(),
+            columns: Vec::new(),
+            key: Vec::new(),
+            primary_index: None,
+            indexes: Vec::new(),
+            constraints: Vec::new(),
+            persistence: Persistence::Permanent,
+            options: Vec::new(),
+            comment: None,
+            row_rules: Constraints::default(),
+            padding: Padding::default(),
+        }
+    }
+
+    /// Brings what is derived from the rest up to date.
+    pub(crate) fn derive(&mut self) {
+        let not_null = self.visible_columns().filter(|(_, it)| it.is_not_null);
+        let not_null = not_null.map(|(column, definition)| NotNull {
+            column,
+            column_name: definition.name.clone(),
+        });
+        let checks = self.constraints.iter().filter_map(|it| match &it.rule {
+            Rule::Check(condition) => Some(Check {
+                name: it.name.clone(),
+                condition: condition.unmarked(),
+            }),
+            _ => None,
+        });
+        let mut checks: Vec<_> = checks.collect();
+        checks.sort_by(|a, b| a.name.cmp(&b.name));
+        let positions = 0..self.columns.len();
+        self.row_rules = Constraints {
+            table: self.name.clone(),
+            table_oid: self.oid.0,
+            not_null: not_null.collect(),
+            checks,
+            unseen: (positions.filter(|&it| !self.columns[it].is_visible())).collect(),
+        };
+        let missing = self.columns.iter().filter_map(|it| it.missing.clone());
+        self.padding = Padding::new(self.columns.len(), missing.collect());
+    }
+
+    /// What `*` stands for, with their positions.
+    pub fn visible_columns(&self) -> impl Iterator<Item = (usize, &Column)> {
+        let columns = self.columns.iter().enumerate();
+        columns.filter(|(_, column)| column.is_visible())
+    }
+
+    /// The position of a visible column.
+    pub fn position_of(&self, name: &str) -> Option<usize> {
+        let found = self.visible_columns().find(|(_, it)| it.name == name);
+        found.map(|(position, _)| position)
+    }
+
+    /// The primary one, then the others.
+    pub fn all_indexes(&self) -> impl Iterator<Item = &Index> {
+        self.primary_index.iter().chain(&self.indexes)
+    }
+
+    pub fn all_indexes_mut(&mut self) -> impl Iterator<Item = &mut Index> {
+        self.primary_index.iter_mut().chain(&mut self.indexes)
+    }
+
+    pub fn index(&self, oid: Oid) -> Option<&Index> {
+        self.all_indexes().find(|index| index.oid == oid)
+    }
+
+    pub fn constraint_named(&self, name: &str) -> Option<&Constraint> {
+        self.constraints.iter().find(|it| it.name == name)
+    }
+
+    /// Those by which it refers to a parent. See also [`Catalog::referrers`](crate::Catalog).
+    pub fn foreign_keys(&self) -> impl Iterator<Item = (&Constraint, &ForeignKey)> {
+        let constraints = self.constraints.iter();
+        constraints.filter_map(|constraint| Some((constraint, constraint.foreign_key()?)))
+    }
+
+    /// A stored row, with a value for each column.
+    pub fn decode(&self, row: &[u8]) -> Result<Vec<Value>, SqlError> {
+        let mut values = row::decode(&self.padding.fill(row)?)?;
+        values.truncate(self.columns.len());
+        Ok(values)
+    }
+
+    pub fn key_of(&self, values: &[Value]) -> Key {
+        key::encode(self.id, self.key.iter().map(|&column| &values[column]))
+    }
+
+    /// The key and the encoding of a new row, if it meets the table's `NOT NULL`s and `CHECK`s.
+    pub fn admit(
+        &self,
+        values: &[Value],
+        evaluate: impl Fn(&Expr, &[Value]) -> Result<Value, SqlError>,
+    ) -> Result<(Key, Bytes), SqlError> {
+        let row = row::encode(values);
+        self.row_rules
+            .validate_by(&row, |check| evaluate(check, values))?;
+        let key = self.key_of(values);
+        let size = key.primary_key().len();
+        if size > MAX_KEY_BYTES {
+            let message =
+                format!("primary key requires {size} bytes, maximum size is {MAX_KEY_BYTES}");
+            return Err(
+                SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message).with_table(&self.name)
+            );
+        }
+        Ok((key, row))
+    }
+}

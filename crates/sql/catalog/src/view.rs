@@ -1,0 +1,94 @@
+//! A view: the text of a query, and what its names meant when it was made.
+//!
+//! The text is bound again at each use, with those meanings. So renaming a table or a column, adding
+//! a column or changing the search path changes nothing that a view shows.
+
+use serde::{Deserialize, Serialize};
+use types::{Modifier, Type, Value};
+
+use crate::{Acl, Oid};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct View {
+    pub oid: Oid,
+    pub schema: Oid,
+    pub name: String,
+    pub owner: Oid,
+    /// `None` until a GRANT or a REVOKE names it.
+    pub acl: Option<Acl>,
+    /// One `SELECT`, `VALUES` or `TABLE` statement, in which each `*` is spelled out if it can be.
+    pub query: String,
+    pub columns: Vec<ViewColumn>,
+    pub sources: Vec<ViewSource>,
+    /// The one relation whose rows it shows one for one, if its query only filters and sorts them.
+    pub base: Option<Oid>,
+    pub types: Vec<ViewType>,
+    pub literals: Vec<ViewLiteral>,
+    /// The schemas in which to look for a relation of the system's.
+    pub search_path: Vec<Oid>,
+    /// The enums, and the relations outside FROM, that its text spells.
+    pub mentions: Vec<Oid>,
+    pub comment: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ViewColumn {
+    pub name: String,
+    /// What the query itself calls it.
+    pub name_in_query: String,
+    pub ty: Type,
+    pub modifier: Option<Modifier>,
+    /// The number of the column of the view's `base` that it shows unchanged, if there is one.
+    pub base_column: Option<i16>,
+    /// What has been granted on this column alone.
+    pub acl: Acl,
+    pub comment: Option<String>,
+}
+
+/// A table, view or sequence that a view's query reads.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ViewSource {
+    /// As the query spells it.
+    pub schema: Option<String>,
+    /// Likewise.
+    pub name: String,
+    pub relation: Oid,
+    /// By position, what the query calls each column that the relation then had and showed.
+    pub columns: Vec<Option<String>>,
+    /// The positions that the query reads, which can be neither dropped nor given another type.
+    pub read: Vec<usize>,
+    /// Whether the query groups by its primary key, and on the strength of that reads other columns.
+    pub relies_on_key: bool,
+}
+
+/// An enum, or an array of one, that a view's query names.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ViewType {
+    /// As the query spells it.
+    pub schema: Option<String>,
+    /// Likewise.
+    pub name: String,
+    pub ty: Type,
+}
+
+/// A quoted text that a view's query reads as something in the catalog: a label, or a `regclass` or
+/// its like, or an array of those.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ViewLiteral {
+    pub text: String,
+    pub ty: Type,
+    pub value: Value,
+    /// Whether the query reads that text as nothing else, so that it can be respelled throughout.
+    pub is_sole: bool,
+}
+
+impl View {
+    pub fn type_spelled(&self, schema: Option<&str>, name: &str) -> Option<Type> {
+        let is_spelled = |it: &&ViewType| it.schema.as_deref() == schema && it.name == name;
+        self.types.iter().find(is_spelled).map(|it| it.ty)
+    }
+
+    pub fn literal(&self, text: &str, ty: Type) -> Option<&ViewLiteral> {
+        (self.literals.iter()).find(|it| it.text == text && it.ty == ty)
+    }
+}

@@ -1,0 +1,187 @@
+//! Chooses the catalog under which a statement's [`Permit`] is judged, and keeps from a client the
+//! values that it may not read.
+//!
+//! A plan's permit carries its verdict under the plan's own catalog, which is all that a new
+//! transaction needs. An open one may have been overtaken by a revocation, and two rules meet that:
+//! - Whatever it has written is judged again at its commit timestamp, if the epoch has moved by
+//!   then (`catalog::admission`). That depends on no clock.
+//! - Its view of privileges is a lease. Once that is [`PRIVILEGE_LEASE`] old, the next statement
+//!   asks the oracle for the epoch. A revocation is acknowledged only when every lease from before
+//!   its commit has run out. That stops reads too, provided that clocks run at nearly the same rate.
+//!
+//! An imported snapshot gives no view of privileges at all, so it is always judged by today's.
+
+use std::rc::Rc;
+
+use base::Instant;
+use catalog::{Catalog, Extent, Object, Oid, Permit, Privileges};
+use coordinator::{CatalogEpoch, Isolation, Transaction};
+use types::{Provenance, SqlError, SqlState};
+
+use crate::catalog::{Catalogs, PRIVILEGE_LEASE};
+use crate::{Caller, Failure};
+
+/// What a session knows about privileges, beyond its transaction's snapshot.
+#[derive(Default)]
+pub struct Clearance {
+    /// The transaction knows of every revocation that had committed by this moment.
+    confirmed_at: Option<Instant>,
+    /// The catalog that the last renewal of the lease found.
+    renewed: Option<(CatalogEpoch, Rc<Catalog>)>,
+    /// The catalog by which the latest statement was judged.
+    judge: Option<Rc<Catalog>>,
+}
+
+/// When a statement's plan was chosen.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Planned {
+    /// Under the catalog that its transaction now sees.
+    JustNow,
+    /// When its cursor was opened.
+    Earlier,
+}
+
+impl Clearance {
+    /// Starts a transaction's lease. Its snapshot must be asked for after `now`.
+    pub fn start(&mut self, now: Instant) {
+        (self.confirmed_at, self.renewed) = (Some(now), None);
+    }
+
+    /// Notes that what runs next is not the statement that was last judged.
+    pub fn forget_judge(&mut self) {
+        self.judge = None;
+    }
+
+    /// Has the next statement renew the lease.
+    pub fn expire(&mut self) {
+        (self.confirmed_at, self.renewed) = (None, None);
+    }
+}
+
+impl Caller {
+    /// Fails with 42501 unless a statement may run in `txn`. Every statement passes through here.
+    pub(crate) async fn authorize(
+        &self,
+        permit: &Permit,
+        planned: Planned,
+        catalogs: &Catalogs,
+        txn: &Transaction,
+    ) -> Result<(), Failure> {
+        let confirmed_at = self.clearance.borrow().confirmed_at;
+        if txn.is_speculative() && base::planted!("authorize-no-blind-write") {
+            return Ok(());
+        }
+        let has_own_snapshot = txn.isolation() == Isolation::ReadCommitted;
+        let is_fresh = planned == Planned::JustNow && has_own_snapshot
+            || confirmed_at.is_some_and(|then| catalogs.now() < then + PRIVILEGE_LEASE)
+            || base::planted!("keep-the-snapshots-privileges");
+        if is_fresh && self.judge(permit, planned, txn).is_ok() {
+            return Ok(());
+        }
+        // A refusal is checked too, since a grant is acknowledged without waiting for any lease.
+        Box::pin(self.renew(catalogs, txn)).await?;
+        self.judge(permit, planned, txn).map_err(|refusal| {
+            let judge = self.clearance.borrow().judge.clone();
+            match judge.is_some_and(|it| !permit.needs().are_current(&it))
+                && !txn.has_imported_snapshot()
+            {
+                true => Failure::concurrent_definition(None),
+                false => refusal.into(),
+            }
+        })
+    }
+
+    async fn renew(&self, catalogs: &Catalogs, txn: &Transaction) -> Result<(), Failure> {
+        let asked_at = catalogs.now();
+        let (catalog, epoch) = catalogs.latest(self.database_oid).await?;
+        let draft = self.draft.borrow().clone();
+        if draft.is_behind(epoch, txn) && !base::planted!("go-by-an-evicted-draft") {
+            // Its own copy of a role or a table would hide a revocation that has evicted it.
+            draft.still_over(&catalog, txn).await?;
+        }
+        let mut clearance = self.clearance.borrow_mut();
+        (clearance.confirmed_at, clearance.renewed) = (Some(asked_at), Some((epoch, catalog)));
+        Ok(())
+    }
+
+    fn judge(&self, permit: &Permit, planned: Planned, txn: &Transaction) -> Result<(), SqlError> {
+        let (draft, mut clearance) = (self.draft.borrow(), self.clearance.borrow_mut());
+        let catalog = match &clearance.renewed {
+            Some((epoch, catalog))
+                if planned == Planned::Earlier || draft.is_behind(*epoch, txn) =>
+            {
+                draft.over(catalog)
+            }
+            _ => permit.catalog().clone(),
+        };
+        permit.check(clearance.judge.insert(catalog))
+    }
+
+    /// The catalog by which the running statement was judged, which may be newer than its `own`.
+    pub(crate) fn judge_or(&self, own: &Rc<Catalog>) -> Rc<Catalog> {
+        self.clearance
+            .borrow()
+            .judge
+            .as_ref()
+            .unwrap_or(own)
+            .clone()
+    }
+
+    /// Requires of `role` one of `any_of` on an object that a running statement has come to name.
+    /// `own` is the statement's catalog, which alone has what the statement itself has made.
+    pub(crate) fn require(
+        &self,
+        role: Oid,
+        any_of: Privileges,
+        oid: Oid,
+        own: &Rc<Catalog>,
+    ) -> Result<(), SqlError> {
+        let catalog = self.judge_or(own);
+        let rights = catalog.rights(role);
+        match (catalog.object(oid), own.object(oid)) {
+            (Some(object), _) => rights.require(any_of, &object, Extent::Whole),
+            (None, Some(object)) if object.owner().is_some_and(|it| rights.acts_as(it)) => Ok(()),
+            (None, _) => Err(catalog::denied("permission denied for a dropped relation")),
+        }
+    }
+
+    /// Readies an error for the client: logs it if it is a refusal, and leaves out any detail that
+    /// shows values which the current role may not read.
+    pub(crate) fn review(&self, error: &mut SqlError) {
+        if error.state == SqlState::INSUFFICIENT_PRIVILEGE {
+            let role = self.variables.name_of(self.variables.actor().current);
+            let (user, database) = (&self.login.name, &self.database);
+            let (connection, reason) = (self.connection_id, &error.message);
+            tracing::warn!(target: "audit", ?user, ?role, ?database, connection, ?reason, "refused");
+        }
+        if error
+            .provenance
+            .take()
+            .is_some_and(|it| !self.may_read(&it))
+        {
+            error.detail = None;
+        }
+    }
+
+    fn may_read(&self, Provenance { table_oid, columns }: &Provenance) -> bool {
+        let Some(catalog) = &self.clearance.borrow().judge else {
+            return false;
+        };
+        let rights = catalog.rights(self.variables.actor().current);
+        let Some(table) = catalog.table(Oid(*table_oid)) else {
+            return rights.is_superuser();
+        };
+        let object = Object::Table(table.clone());
+        let is_readable = |position: usize| {
+            let column = table
+                .columns
+                .get(position)
+                .map_or(Extent::Whole, |it| Extent::Column(it.number));
+            rights.has(Privileges::SELECT, &object, column)
+        };
+        match columns {
+            Some(columns) => columns.iter().copied().all(is_readable),
+            None => rights.has(Privileges::SELECT, &object, Extent::Whole),
+        }
+    }
+}

@@ -1,0 +1,205 @@
+//! Each database's catalog, loaded once for each epoch however many connections want it.
+
+use std::cell::Cell;
+use std::rc::{Rc, Weak};
+use std::time::Duration;
+
+use base::{HashMap, Host, SharedCell};
+use binder::definition::Step;
+use catalog::{Catalog, Database, Oid};
+use coordinator::{CatalogEpoch, Coordinator, Transaction};
+use tokio::sync::OnceCell;
+use types::{SqlError, SqlState};
+
+use super::load::Loaded;
+use super::oids::Oids;
+use super::{ByEpoch, snapshot_epoch};
+use crate::prepared::Plans;
+use crate::{Failure, Settings};
+
+/// A database is idle if nobody has asked for its catalog in this long.
+const IDLE_AFTER: Duration = Duration::from_secs(5);
+
+/// What one thread of a coordinator knows of all the catalogs.
+#[derive(Clone)]
+pub struct Catalogs {
+    pub(super) host: Host,
+    pub(super) coordinator: Coordinator,
+    pub(super) oids: Rc<Oids>,
+    /// How many rows one step of an index's build takes on.
+    pub(super) batch_rows: usize,
+    pub(super) max_weight_bytes: usize,
+    databases: Rc<SharedCell<HashMap<Oid, Cached>>>,
+    /// Of every statement that has any.
+    plans: Rc<SharedCell<Vec<Weak<SharedCell<Plans>>>>>,
+    is_shedding: Rc<Cell<bool>>,
+}
+
+#[derive(Default)]
+struct Cached {
+    epochs: ByEpoch<Rc<OnceCell<Rc<Catalog>>>>,
+    /// The next load reads only what differs from this.
+    last: Option<Loaded>,
+    is_in_use: bool,
+}
+
+impl Cached {
+    fn weight_bytes(&self) -> usize {
+        (self.last.as_ref()).map_or(0, |it| it.catalog.weight_bytes())
+    }
+}
+
+impl Catalogs {
+    pub fn new(host: &Host, coordinator: &Coordinator, settings: &Settings) -> Self {
+        let catalogs = Self {
+            host: host.clone(),
+            coordinator: coordinator.clone(),
+            oids: Rc::default(),
+            batch_rows: settings.max_batch_rows,
+            max_weight_bytes: settings.max_catalog_bytes,
+            databases: Rc::default(),
+            plans: Rc::default(),
+            is_shedding: Rc::default(),
+        };
+        host.spawn(catalogs.clone().adopt_orphaned_builds());
+        catalogs
+    }
+
+    /// Has `plans`, which are about to get their first, forgotten along with their catalogs.
+    pub fn look_after(&self, plans: &Rc<SharedCell<Plans>>) {
+        let all = &mut *self.plans.borrow_mut();
+        if all.len() == all.capacity() {
+            all.retain(|it| it.strong_count() > 0);
+            all.reserve(all.len());
+        }
+        all.push(Rc::downgrade(plans));
+    }
+
+    /// Makes up for a catalog that has just been loaded.
+    fn make_room(&self) {
+        self.forget_stale_plans();
+        if self.are_too_heavy() && !self.is_shedding.replace(true) {
+            self.host.spawn(self.clone().shed_idle_databases());
+        }
+    }
+
+    /// Each database's definitions have a bound, but there may be any number of databases.
+    fn are_too_heavy(&self) -> bool {
+        let databases = self.databases.borrow();
+        databases.values().map(Cached::weight_bytes).sum::<usize>() > self.max_weight_bytes
+    }
+
+    /// Leaves the heaviest of them to be loaded again, one at a time.
+    async fn shed_idle_databases(self) {
+        while self.are_too_heavy() {
+            (self.databases.borrow_mut().values_mut()).for_each(|it| it.is_in_use = false);
+            self.host.sleep(IDLE_AFTER).await;
+            let heaviest = (self.databases.borrow().iter())
+                .filter(|(_, it)| !it.is_in_use)
+                .map(|(oid, it)| (it.weight_bytes(), *oid))
+                .max();
+            if let Some((_, oid)) = heaviest {
+                self.databases.borrow_mut().remove(&oid);
+                self.forget_stale_plans();
+            }
+        }
+        self.is_shedding.set(false);
+    }
+
+    /// A plan keeps the whole of the catalog from which it was made, and nobody counts that.
+    fn forget_stale_plans(&self) {
+        let databases = self.databases.borrow();
+        let is_cached = |database, epoch| {
+            (databases.get(&database)).is_some_and(|it| it.epochs.get(epoch).is_some())
+        };
+        self.plans.borrow_mut().retain(|plans| {
+            plans.upgrade().is_some_and(|plans| {
+                plans.borrow_mut().retain(is_cached);
+                !plans.borrow().is_empty()
+            })
+        });
+    }
+
+    /// The catalog as of `txn`'s snapshot, without any changes of its own.
+    pub async fn committed(
+        &self,
+        database: Oid,
+        txn: &Transaction,
+    ) -> Result<Rc<Catalog>, Failure> {
+        let Some(epoch) = snapshot_epoch(txn) else {
+            return Ok(self.load(database, txn).await?.catalog);
+        };
+        let place = {
+            let mut databases = self.databases.borrow_mut();
+            let cached = databases.entry(database).or_default();
+            cached.is_in_use = true;
+            cached.epochs.get_or_insert_with(epoch, Rc::default).clone()
+        };
+        let load = || async {
+            let loaded = self.load(database, txn).await?;
+            let catalog = loaded.catalog.clone();
+            let exists = |oid: Oid| oid == database || catalog.cluster().database(oid).is_some();
+            let mut databases = self.databases.borrow_mut();
+            databases.retain(|oid, _| exists(*oid));
+            databases.entry(database).or_default().last = Some(loaded);
+            drop(databases);
+            self.make_room();
+            Ok(catalog)
+        };
+        place.get_or_try_init(load).await.cloned()
+    }
+
+    /// The catalog with every change that was acknowledged before this call.
+    pub async fn latest(&self, database: Oid) -> Result<(Rc<Catalog>, CatalogEpoch), Failure> {
+        let now = self.coordinator.begin().await?;
+        Ok((self.committed(database, &now).await?, now.catalog_epoch()))
+    }
+
+    /// A catalog with the latest roles and databases. Any database's has those, even once that
+    /// database is dropped.
+    pub async fn for_login(&self) -> Result<Rc<Catalog>, SqlError> {
+        match self.latest(Database::LEDGERLINE).await {
+            Ok((catalog, _)) => Ok(catalog),
+            Err(Failure { error, .. }) => Err(SqlError::new(
+                SqlState::CANNOT_CONNECT_NOW,
+                error.message.clone(),
+            )),
+        }
+    }
+
+    /// The latest catalog of each database but `catalog`'s own, if `step` needs them.
+    pub(super) async fn others(
+        &self,
+        step: Step<'_>,
+        catalog: &Catalog,
+    ) -> Result<Vec<Rc<Catalog>>, Failure> {
+        if !step.spans_databases() {
+            return Ok(Vec::new());
+        }
+        let (now, mut others) = (self.coordinator.begin().await?, Vec::new());
+        for database in catalog
+            .cluster()
+            .databases()
+            .filter(|it| it.oid != catalog.database())
+        {
+            others.push(self.committed(database.oid, &now).await?);
+        }
+        Ok(others)
+    }
+
+    pub fn now(&self) -> base::Instant {
+        self.host.now()
+    }
+
+    /// A salt need not be secret, only unlike any other.
+    pub(super) fn salt(&self) -> [u8; 16] {
+        (u128::from(self.host.random()) << 64 | u128::from(self.host.random())).to_be_bytes()
+    }
+
+    async fn load(&self, database: Oid, txn: &Transaction) -> Result<Loaded, Failure> {
+        let last = (self.databases.borrow().get(&database)).and_then(|it| it.last.clone());
+        let last = last.unwrap_or_else(|| Loaded::empty(database));
+        // Boxed, so that its size is not paid by every statement's future.
+        Box::pin(last.move_to(&txn.reader().detached())).await
+    }
+}

@@ -1,0 +1,76 @@
+//! The drawer's side of a change to a sequence.
+//!
+//! PostgreSQL locks a sequence at each transaction's first draw. Here that would add a shard to the
+//! commit of every insert with a serial key, so a writer only notes which counter it drew from. A
+//! restart waits for the open writers of the tables that the sequence numbers, and any other fails
+//! its commit. Either way no number from before a restart is committed after it. Any other
+//! change to its options counts as a restart. So does dropping or renaming it, since another may
+//! take its name.
+
+use std::rc::Rc;
+
+use binder::definition::{Claim, Hold};
+use catalog::{Catalog, Object, Oid};
+
+use super::Draft;
+use crate::Failure;
+
+impl Draft {
+    /// Whether it has changed `sequence`, or is in the middle of that.
+    pub fn is_changing(&self, sequence: Oid) -> bool {
+        self.holds(&Claim::Object(sequence), Hold::Amend)
+    }
+
+    /// Whether a restart of `sequence` could not tell that this transaction has drawn from it, were
+    /// it to draw now without a lock.
+    pub fn is_unseen_drawer(&self, sequence: Oid) -> bool {
+        self.admitted.is_empty() && self.drawn.iter().all(|it| it.oid != sequence)
+    }
+
+    /// Whether a lock keeps others from changing `sequence`.
+    pub fn has_locked(&self, sequence: Oid) -> bool {
+        self.holds(&Claim::Object(sequence), Hold::Write)
+    }
+
+    /// Notes a draw from `sequences`, as `latest` defines them. Fails if any has been restarted
+    /// since an earlier draw, whose number it could give again, or has lost its name in `known`.
+    pub fn note_draw(
+        &mut self,
+        (known, latest): (&Catalog, &Catalog),
+        sequences: &[Oid],
+    ) -> Result<(), Failure> {
+        self.check_drawn(latest)?;
+        for &oid in sequences {
+            let newest = latest.sequence(oid);
+            if let Some(named) = known.sequence(oid)
+                && newest.is_none_or(|it| !it.is_named_as(named))
+            {
+                return Err(Failure::restarted_sequence(&named.name));
+            }
+            if self.drawn.iter().all(|it| it.oid != oid) {
+                self.drawn.extend(newest.cloned());
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn check_drawn(&self, committed: &Catalog) -> Result<(), Failure> {
+        for then in &self.drawn {
+            if (committed.sequence(then.oid)).is_none_or(|now| !now.continues(then)) {
+                return Err(Failure::restarted_sequence(&then.name));
+            }
+        }
+        Ok(())
+    }
+}
+
+/// `known`, but with `sequences` as `latest` defines them.
+pub fn with_sequences(known: &Rc<Catalog>, latest: &Catalog, sequences: &[Oid]) -> Rc<Catalog> {
+    let mut catalog = known.clone();
+    for newest in sequences.iter().filter_map(|oid| latest.sequence(*oid)) {
+        if known.sequence(newest.oid) != Some(newest) {
+            Rc::make_mut(&mut catalog).put(Object::Sequence(newest.clone()));
+        }
+    }
+    catalog
+}

@@ -1,0 +1,75 @@
+//! What a session lends to the transactions that are run apart from its own, on its behalf.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use base::{Signal, Timestamp};
+use coordinator::{SessionLocks, Transaction};
+
+use super::Catalogs;
+use crate::Failure;
+
+/// The default is nobody's: it waits for ever, and nothing interrupts it.
+#[derive(Clone, Default)]
+pub struct Sponsor {
+    pub lock_timeout: Option<Duration>,
+    /// So that a deadlock which passes through them is found.
+    pub locks: SessionLocks,
+    pub shield: Shield,
+    /// The timestamp of the last step of a definition that was committed on its behalf.
+    pub last_commit: Rc<Cell<Option<Timestamp>>>,
+}
+
+/// Holds back a cancel, a timeout or a lack of memory, while its error could be untrue: the statement
+/// is committing, or has taken effect. Or while it would lose more than the statement.
+#[derive(Clone, Default)]
+pub struct Shield(Rc<State>);
+
+#[derive(Default)]
+struct State {
+    is_raised: Cell<bool>,
+    is_struck: Cell<bool>,
+    changed: Signal,
+}
+
+impl Shield {
+    /// Readies it for another statement.
+    pub(crate) fn reset(&self) {
+        self.0.is_raised.set(false);
+        self.0.is_struck.set(false);
+    }
+
+    pub(crate) fn raise(&self) {
+        self.0.is_raised.set(true);
+    }
+
+    pub(crate) fn lower(&self) {
+        self.0.is_raised.set(false);
+        self.0.changed.notify();
+    }
+
+    pub fn is_raised(&self) -> bool {
+        self.0.is_raised.get()
+    }
+
+    /// Asks the statement to stop, and resolves when it may be dropped.
+    pub async fn strike(&self) {
+        self.0.is_struck.set(true);
+        self.0.changed.notify();
+        self.0.changed.wait_until(|| !self.0.is_raised.get()).await;
+    }
+
+    pub(super) async fn struck(&self) {
+        self.0.changed.wait_until(|| self.0.is_struck.get()).await;
+    }
+}
+
+impl Catalogs {
+    pub(super) async fn begin_for(&self, sponsor: &Sponsor) -> Result<Transaction, Failure> {
+        let mut txn = self.coordinator.begin().await?;
+        txn.set_lock_timeout(sponsor.lock_timeout);
+        txn.join(&sponsor.locks);
+        Ok(txn)
+    }
+}

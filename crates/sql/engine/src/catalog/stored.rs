@@ -1,0 +1,229 @@
+//! The rows that a catalog is made of.
+//!
+//! Each is `(oid, revision, definition)`, under the key `(database, oid)`, so one shard holds a
+//! whole database's. What all databases share is stored as database 0. A definition is
+//! JSON, whose named fields let a later version add to it. What is built in has no row until it is
+//! changed, and a null definition once it is dropped.
+
+use std::ops::Bound::Unbounded;
+use std::sync::Arc;
+
+use base::{Key, TableId};
+use binder::definition::Claim;
+use bytes::Bytes;
+use catalog::{Catalog, Object, Oid};
+use coordinator::{CatalogEpoch, Change, Order, OwnWrites, Reader, Scan};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use types::{
+    Columns, Expr, Output, Padding, Selected, Selection, SqlError, SqlState, Value, key, row,
+};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::Failure;
+
+const REVISION_COLUMN: usize = 1;
+const DEFINITION_COLUMN: usize = 2;
+pub const CLUSTER: Oid = Oid(0);
+const MAX_DEFINITION_BYTES: usize = 1 << 20;
+
+/// Names one row.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Entry {
+    /// Gates are committed while their tables' definitions are locked, and so are kept apart from
+    /// those: many locks in one table may give way to one over a range of it.
+    pub table: TableId,
+    pub database: Oid,
+    pub oid: Oid,
+}
+
+impl Entry {
+    pub fn of(database: Oid, object: &Object) -> Self {
+        match object {
+            Object::Database(_) | Object::Role(_) | Object::Setting(_) => {
+                Self::object(CLUSTER, object.oid())
+            }
+            _ => Self::object(database, object.oid()),
+        }
+    }
+
+    pub fn object(database: Oid, oid: Oid) -> Self {
+        let table = TableId::DEFINITIONS;
+        Self {
+            table,
+            database,
+            oid,
+        }
+    }
+
+    pub fn gate(database: Oid, oid: Oid) -> Self {
+        let table = TableId::GATES;
+        Self {
+            table,
+            database,
+            oid,
+        }
+    }
+
+    pub fn key(self) -> Key {
+        key::encode(self.table, &[integer(self.database), integer(self.oid)])
+    }
+
+    fn row(self, definition: &impl Serialize) -> Result<Bytes, SqlError> {
+        let text = serde_json::to_string(definition).map_err(damaged)?;
+        if text.len() > MAX_DEFINITION_BYTES {
+            let message = format!("a definition may take at most {MAX_DEFINITION_BYTES} bytes");
+            return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
+        }
+        let revision = xxh3_64(text.as_bytes()).cast_signed();
+        Ok(row::encode(&[
+            integer(self.oid),
+            revision.into(),
+            text.into(),
+        ]))
+    }
+
+    pub fn put(self, definition: &impl Serialize) -> Result<(Key, Change), SqlError> {
+        Ok((self.key(), Change::Put(Some(self.row(definition)?))))
+    }
+
+    /// Deletes it, if it is just this.
+    pub fn remove(self, definition: &impl Serialize) -> Result<(Key, Change), SqlError> {
+        Ok((self.key(), Change::Remove(self.row(definition)?)))
+    }
+
+    /// `None` drops the object.
+    pub fn change_to(self, object: Option<&Object>) -> Result<(Key, Change), SqlError> {
+        match object {
+            None if self.oid >= Oid::FIRST_FREE => Ok((self.key(), Change::Put(None))),
+            _ => self.put(&object),
+        }
+    }
+}
+
+/// What is locked for a claim. Only an object's key has a row.
+pub fn key_of(catalog: &Catalog, claim: &Claim) -> Key {
+    let database = catalog.database();
+    match claim {
+        Claim::Object(oid) => match catalog.object(*oid) {
+            Some(object) => Entry::of(database, &object).key(),
+            None => Entry::object(database, *oid).key(),
+        },
+        Claim::Name(within, name) => {
+            let database = within.map_or(CLUSTER, |_| database);
+            let values = [
+                integer(database),
+                name.as_str().into(),
+                within.map(integer).into(),
+            ];
+            key::encode(TableId::DEFINITIONS, &values)
+        }
+        Claim::Gates(since) => {
+            let values = [integer(database), Value::Null, since.0.cast_signed().into()];
+            key::encode(TableId::DEFINITIONS, &values)
+        }
+    }
+}
+
+/// Has the shards reclaim whatever is stored under `id`, which was found to be unused in `epoch`.
+pub fn grave(id: TableId, epoch: CatalogEpoch) -> (Key, Change) {
+    let (key, row) = coordinator::grave(id, epoch);
+    (key, Change::Put(Some(row)))
+}
+
+/// Fails if the catalog's own database has been dropped.
+pub fn check_exists(catalog: &Catalog) -> Result<(), SqlError> {
+    let gone = || {
+        SqlError::new(
+            SqlState::INVALID_CATALOG_NAME,
+            "this database has been dropped",
+        )
+    };
+    catalog
+        .cluster()
+        .database(catalog.database())
+        .map(drop)
+        .ok_or_else(gone)
+}
+
+/// The revision of each of a database's rows.
+pub async fn list(
+    table: TableId,
+    database: Oid,
+    reader: &Reader,
+) -> Result<Vec<(Entry, i64)>, Failure> {
+    let rows = scan(reader, table, integer(database), DEFINITION_COLUMN).await?;
+    let revision = |row: Vec<Value>| match &row[..] {
+        [number, Value::Integer(revision)] => {
+            let oid = oid(number)?;
+            Ok((
+                Entry {
+                    table,
+                    database,
+                    oid,
+                },
+                *revision,
+            ))
+        }
+        _ => Err(damaged("its row is malformed").into()),
+    };
+    rows.into_iter().map(revision).collect()
+}
+
+/// The leading `width` columns of the rows whose keys begin with `first`.
+pub async fn scan(
+    reader: &Reader,
+    table: TableId,
+    first: Value,
+    width: usize,
+) -> Result<Vec<Vec<Value>>, Failure> {
+    let output = Output::Rows {
+        columns: (0..width).map(Expr::Column).collect(),
+        order: Vec::new(),
+        limit: None,
+    };
+    let mut pages = reader.scan(Scan {
+        slot: Some(key::slot(&first)),
+        span: key::span(table, &[first], Unbounded, Unbounded),
+        selection: Arc::new(Selection {
+            padding: Padding::default(),
+            filter: None,
+            output,
+        }),
+        parameters: Arc::default(),
+        order: Order::Any,
+        direction: types::Direction::Ascending,
+        own_writes: OwnWrites::Ignored,
+    });
+    let mut all = Vec::new();
+    while let Some(Selected::Rows(rows)) = pages.next().await? {
+        all.extend(rows);
+    }
+    Ok(all)
+}
+
+pub fn revision(row: &[u8]) -> Result<i64, SqlError> {
+    match row.column(REVISION_COLUMN)? {
+        Value::Integer(revision) => Ok(revision),
+        _ => Err(damaged("its row is malformed")),
+    }
+}
+
+pub fn decode<T: DeserializeOwned>(row: &[u8]) -> Result<Option<T>, SqlError> {
+    serde_json::from_str(&row.column(DEFINITION_COLUMN)?.to_string()).map_err(damaged)
+}
+
+pub fn oid(value: &Value) -> Result<Oid, SqlError> {
+    match value {
+        Value::Integer(oid) => (*oid).try_into().map(Oid).map_err(damaged),
+        _ => Err(damaged("an OID is no number")),
+    }
+}
+
+pub fn integer(oid: Oid) -> Value {
+    i64::from(oid.0).into()
+}
+
+pub fn damaged(reason: impl std::fmt::Display) -> SqlError {
+    SqlError::internal(format!("a definition in the catalog is damaged: {reason}"))
+}

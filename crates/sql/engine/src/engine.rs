@@ -1,0 +1,510 @@
+//! The front door: prepare a statement, describe it, run it.
+
+use std::rc::Rc;
+use std::slice::from_ref;
+use std::sync::Arc;
+
+use base::effort::memory::growth_of;
+use base::{Host, SharedCell, Timestamp};
+use coordinator::{CatalogEpoch, Coordinator, Transaction};
+use types::time::Style;
+use types::wire::Format;
+use types::{Array, SqlError, SqlState, Type, Value, wire};
+
+use crate::catalog::Occupancy;
+use crate::catalog::{Admission, Catalogs, Table, shared_epoch};
+use crate::execute::{Executor, Reading, Run};
+use crate::lift::lift;
+use crate::prepared::{StatementCache, kept_bytes, script};
+use crate::{
+    Caller, Cause, CommandTag, Description, Failure, Invocation, Loader, Memory, Origin, Prepared,
+    ResultColumn, RowSink, SimpleStatement,
+};
+use binder::Inference;
+use catalog::Namespace;
+use parser::ast::Statement;
+use parser::{Census, copied_bytes, parse};
+use planner::{Plan, Root, plan};
+
+/// A longer text is mostly data. It seldom comes twice, so it is not cached, and parsing it could
+/// hold up every other connection, so that is done on another thread.
+const MAX_SHORT_TEXT_BYTES: usize = 8 << 10;
+
+#[derive(Clone, Debug)]
+pub struct Settings {
+    /// The most rows that a statement reads by key, writes, or hands on after sorting, in one go.
+    pub max_batch_rows: usize,
+    /// The most that one sort, grouping or cursor may hold, or one UPDATE of primary keys.
+    pub max_held_bytes: usize,
+    /// The limit of the coordinator's [`Memory`], which holds all of those and more.
+    pub max_all_held_bytes: usize,
+    /// The most memory that one database's definitions may take, on each thread.
+    pub max_catalog_bytes: usize,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            max_batch_rows: 4096,
+            max_held_bytes: 1 << 30,
+            max_all_held_bytes: 2 << 30,
+            max_catalog_bytes: 1 << 30,
+        }
+    }
+}
+
+/// Runs statements for all of one coordinator's connections.
+#[derive(Clone)]
+pub struct Engine {
+    host: Host,
+    executor: Rc<Executor>,
+    statements: Rc<SharedCell<StatementCache>>,
+}
+
+/// A plan that may now be run, with the parameters as it takes them.
+pub(crate) type Admitted = (Rc<Plan>, Arc<[Value]>);
+
+impl Engine {
+    pub fn new(
+        host: &Host,
+        coordinator: Coordinator,
+        placement: placement::Client,
+        memory: Memory,
+        settings: Settings,
+    ) -> Self {
+        let catalogs = Catalogs::new(host, &coordinator, &settings);
+        let statements = StatementCache::new(memory.clone());
+        Self {
+            host: host.clone(),
+            executor: Rc::new(Executor {
+                host: host.clone(),
+                memory,
+                occupancy: Occupancy::new(host, &coordinator),
+                coordinator,
+                placement,
+                catalogs,
+                mirrors: pg_catalog::Mirrors::default(),
+                settings,
+                last_row_key: Default::default(),
+            }),
+            statements: Rc::new(statements.into()),
+        }
+    }
+
+    /// The statements in `text`: none if it is empty. `declared` gives the types of the leading
+    /// parameters, with `None` for any that is to be inferred.
+    pub async fn prepare(
+        &self,
+        text: &str,
+        declared: &[Option<Type>],
+    ) -> Result<Rc<[Rc<Prepared>]>, SqlError> {
+        if text.len() <= MAX_SHORT_TEXT_BYTES
+            && let Some(script) = self.statements.borrow_mut().prepare(text, declared)
+        {
+            return script;
+        }
+        Box::pin(self.prepare_long(text.into(), declared)).await
+    }
+
+    async fn prepare_long(
+        &self,
+        text: Arc<str>,
+        declared: &[Option<Type>],
+    ) -> Result<Rc<[Rc<Prepared>]>, SqlError> {
+        let (mut room, copy) = (self.memory().charge(), text.clone());
+        room.try_set(text.len())?;
+        let weigh = move || (Census::of(&copy), copied_bytes(&copy));
+        let (census, copied_bytes) = self.host.compute(u64::MAX, weigh).await?;
+        room.await_room(&self.host, census.parsing_bytes + copied_bytes)
+            .await?;
+        // The job shares the room, since the grammar runs on even if its caller has gone.
+        let (room, copy) = (Arc::new(room), text.clone());
+        let shared = room.clone();
+        let parsing = (self.host).compute(u64::MAX, move || (parse(&copy), shared.clone()));
+        let statements = parsing.await?.0?;
+        let bytes = kept_bytes(&text, census, &statements, declared);
+        // What it keeps comes out of the room that it had, so it cannot lose that to another.
+        let mut charge = self.memory().charge();
+        charge.set(bytes.min(room.bytes()));
+        drop(room);
+        charge.try_set(bytes)?;
+        Ok(script(statements, declared, Inference::FirstUse, charge))
+    }
+
+    pub fn memory(&self) -> &Memory {
+        &self.executor.memory
+    }
+
+    /// The statements of a simple query, with their literals lifted out if that can be done.
+    pub async fn prepare_simple(&self, text: &str) -> Result<Rc<[SimpleStatement]>, SqlError> {
+        let lifted = || {
+            // Lifting may pause, so the cache is borrowed only afterwards.
+            let statements = lift(text)?.into_iter();
+            let mut cache = self.statements.borrow_mut();
+            statements.map(|it| cache.prepare_lifted(it)).collect()
+        };
+        if text.len() <= MAX_SHORT_TEXT_BYTES
+            && let Some(statements) = lifted()
+        {
+            return Ok(statements);
+        }
+        let script = self.prepare(text, &[]).await?;
+        Ok(script.iter().map(SimpleStatement::plain).collect())
+    }
+
+    /// The role called `name`, with every change that was acknowledged before this call.
+    pub async fn role_named(&self, name: &str) -> Result<Option<Rc<catalog::Role>>, SqlError> {
+        let catalog = self.executor.catalogs.for_login().await?;
+        Ok(catalog.cluster().role_named(name).cloned())
+    }
+
+    pub async fn begin(&self) -> Result<Transaction, Failure> {
+        Ok(self.executor.coordinator.begin().await?)
+    }
+
+    /// The commit timestamp, or `None` if the transaction wrote nothing.
+    pub async fn commit(
+        &self,
+        caller: &Caller,
+        txn: Transaction,
+    ) -> Result<Option<Timestamp>, Failure> {
+        (self
+            .executor
+            .catalogs
+            .commit(caller.database_oid, caller.draft.take(), txn))
+        .await
+    }
+
+    /// Binds the statement to the schema that the transaction sees.
+    pub async fn describe(
+        &self,
+        prepared: &Prepared,
+        caller: &Caller,
+        txn: &Transaction,
+    ) -> Result<Rc<Description>, Failure> {
+        Ok(self.plan(prepared, caller, txn).await?.description.clone())
+    }
+
+    /// The same in a transaction of its own, for a statement that may be kept beyond the session's.
+    /// A write waits for any migration of its tables, as it would to run, and takes the types that that leaves.
+    pub(crate) async fn describe_past_gates(
+        &self,
+        prepared: &Prepared,
+        caller: &Caller,
+        txn: &mut Transaction,
+    ) -> Result<Rc<Description>, Failure> {
+        loop {
+            let plan = self.plan(prepared, caller, txn).await?;
+            if plan.written.is_empty() || !meets_a_gate(&plan) {
+                return Ok(plan.description.clone());
+            }
+            let (draft, path) = (Default::default(), caller.variables.search_path().into());
+            let catalogs = &self.executor.catalogs;
+            let admitted = catalogs.admit(caller.database_oid, (&plan, path), &draft, txn);
+            if Box::pin(admitted).await? == Admission::Granted {
+                return Ok(plan.description.clone());
+            }
+        }
+    }
+
+    /// Runs any statement but a session statement or COPY FROM. After an error the transaction
+    /// can only be dropped.
+    pub async fn execute(
+        &self,
+        invocation: Invocation<'_>,
+        txn: &mut Transaction,
+        sink: &mut impl RowSink,
+    ) -> Result<CommandTag, Failure> {
+        let (plan, parameters) = self.admitted_plan_for(invocation, txn).await?;
+        let invocation = Invocation {
+            parameters: &parameters,
+            ..invocation
+        };
+        self.executor.run(&plan, invocation, txn, sink).await
+    }
+
+    /// Starts a query whose rows are to be fetched later.
+    pub(crate) async fn open(
+        &self,
+        (plan, parameters): &Admitted,
+        caller: &Caller,
+        txn: &mut Transaction,
+    ) -> Result<(Reading, Vec<ResultColumn>), Failure> {
+        let ((Root::Query(query), Some(columns)) | (Root::Declare(query, columns), None)) =
+            (&plan.root, &plan.description.columns)
+        else {
+            return Err(SqlError::internal("only a query can be a cursor").into());
+        };
+        let reading = (self.executor)
+            .start_reading((plan, query), parameters, caller, txn)
+            .await?;
+        Ok((reading, columns.clone()))
+    }
+
+    /// Each wait ends with a lock that keeps its tables as they then are, so this soon settles.
+    pub(crate) async fn admitted_plan_for(
+        &self,
+        invocation: Invocation<'_>,
+        txn: &mut Transaction,
+    ) -> Result<Admitted, Failure> {
+        loop {
+            let (plan, parameters) = self.plan_for(invocation, txn).await?;
+            if self.executor.admit(&plan, invocation.caller, txn).await? == Admission::Granted {
+                return Ok((plan, parameters));
+            }
+        }
+    }
+
+    /// The plan that suits the invocation, and the parameters as it takes them.
+    async fn plan_for(
+        &self,
+        invocation: Invocation<'_>,
+        txn: &Transaction,
+    ) -> Result<(Rc<Plan>, Arc<[Value]>), Failure> {
+        let shared = match self.plan(invocation.prepared, invocation.caller, txn).await {
+            Ok(plan) if is_overtaken(invocation, &plan) => return Err(Failure::overtaken()),
+            Ok(plan) if misreads_parameters(invocation, &plan) => {
+                let detail = "A migration has changed the types of the statement's parameters.";
+                let error = SqlError::result_type_changed().with_detail(detail);
+                return Err(error.with_hint("Prepare it again.").into());
+            }
+            Ok(plan) => parameters_for(&plan, invocation).map(|parameters| (plan, parameters)),
+            Err(failure) => match (failure.cause, invocation.origin) {
+                (Cause::Refused, Origin::Lifted(_)) => None,
+                _ => return Err(failure),
+            },
+        };
+        match shared {
+            Some(shared) => Ok(shared),
+            None => Box::pin(self.plan_apart(invocation, txn)).await,
+        }
+    }
+
+    /// The plan that the statement has had in this epoch, unless it would wait at a table's gate.
+    pub(crate) fn ready_plan(
+        &self,
+        prepared: &Prepared,
+        caller: &Caller,
+        epoch: CatalogEpoch,
+    ) -> Option<Rc<Plan>> {
+        let plans = prepared.plans.borrow();
+        let plan = plans.get(epoch, &caller.outlook())?;
+        (!meets_a_gate(plan)).then(|| plan.clone())
+    }
+
+    /// The tables whose rows the statement may change. If it has no plan that says, that is all.
+    pub(crate) async fn written_by(
+        &self,
+        prepared: &Prepared,
+        caller: &Caller,
+        txn: &Transaction,
+    ) -> Result<Vec<Rc<Table>>, Failure> {
+        if let Ok(plan) = self.plan(prepared, caller, txn).await {
+            return Ok(plan.written.clone());
+        }
+        let names = self.executor.names(caller, txn).await?;
+        Ok(names.catalog.tables().cloned().collect())
+    }
+
+    pub(crate) fn executor(&self) -> &Executor {
+        &self.executor
+    }
+
+    pub(crate) fn wall_time(&self) -> types::time::Timestamp {
+        types::time::Timestamp::from_unix(self.host.wall_clock())
+    }
+
+    pub(crate) fn host(&self) -> &Host {
+        &self.executor().host
+    }
+
+    pub(crate) fn coordinator(&self) -> &Coordinator {
+        &self.executor.coordinator
+    }
+
+    /// Starts a COPY FROM.
+    pub async fn load<'a>(
+        &'a self,
+        prepared: &Prepared,
+        caller: &'a Caller,
+        txn: &mut Transaction,
+    ) -> Result<Loader<'a>, Failure> {
+        let mut plan = self.plan(prepared, caller, txn).await?;
+        while self.executor.admit(&plan, caller, txn).await? == Admission::PlanAgain {
+            plan = self.plan(prepared, caller, txn).await?;
+        }
+        let Root::Load(load) = &plan.root else {
+            return Err(SqlError::internal("only COPY FROM loads rows").into());
+        };
+        let run = Run::new(&plan.annex, &Arc::default(), txn);
+        Ok(Loader::new(load.clone(), &self.executor, caller, run))
+    }
+
+    async fn plan(
+        &self,
+        prepared: &Prepared,
+        caller: &Caller,
+        txn: &Transaction,
+    ) -> Result<Rc<Plan>, Failure> {
+        let epoch = shared_epoch(txn);
+        if let Some(plan) = epoch.and_then(|epoch| {
+            prepared
+                .plans
+                .borrow()
+                .get(epoch, &caller.outlook())
+                .cloned()
+        }) {
+            return Ok(plan);
+        }
+        let names = self.executor.names(caller, txn).await?;
+        let (plan, bytes) = growth_of(|| plan_afresh(prepared, &prepared.declared, &names));
+        let (plan, mut charge) = (plan?, self.memory().room_for_plans().charge());
+        // A short text can have a huge plan. If there is no room for that, each run makes it anew.
+        let unforeseen_bytes = bytes.saturating_sub(prepared.size_bytes());
+        if let (Some(epoch), Ok(())) = (epoch, charge.try_set(unforeseen_bytes)) {
+            if prepared.plans.borrow().is_empty() {
+                self.executor.catalogs.look_after(&prepared.plans);
+            }
+            (prepared.plans.borrow_mut()).insert(epoch, &caller.outlook(), &plan, charge);
+        }
+        Ok(plan)
+    }
+
+    /// A plan, and its parameters, for an invocation that the statement's shared plan does not suit.
+    async fn plan_apart(
+        &self,
+        invocation: Invocation<'_>,
+        txn: &Transaction,
+    ) -> Result<(Rc<Plan>, Arc<[Value]>), Failure> {
+        match invocation.origin {
+            Origin::Nowhere => {
+                let message = "there is no parameter $1";
+                Err(SqlError::new(SqlState::UNDEFINED_PARAMETER, message).into())
+            }
+            Origin::Bound(described) => {
+                let plan = self.plan_as_described(invocation, described, txn);
+                Ok((plan.await?, invocation.parameters.clone()))
+            }
+            Origin::Lifted(original) => match &*self.prepare(original, &[]).await? {
+                [plain] => Ok((
+                    self.plan(plain, invocation.caller, txn).await?,
+                    Arc::default(),
+                )),
+                _ => Err(SqlError::internal("a query was split in the wrong place").into()),
+            },
+        }
+    }
+
+    /// The schema, the zone or the time has changed, but the client still sends and expects the types
+    /// it was told, and its literals mean what they did.
+    async fn plan_as_described(
+        &self,
+        invocation: Invocation<'_>,
+        described: &Description,
+        txn: &Transaction,
+    ) -> Result<Rc<Plan>, Failure> {
+        let declared: Vec<_> = described.parameters.iter().copied().map(Some).collect();
+        let mut names = self.executor.names(invocation.caller, txn).await?;
+        if let Some(preparation) = &described.preparation {
+            (names.zone, names.now) = (
+                Style::named(&preparation.style)?.zone,
+                Some(preparation.now),
+            );
+        }
+        let plan = plan_afresh(invocation.prepared, &declared, &names)?;
+        // A COPY tells its client of its columns each time that it runs.
+        let is_copy = matches!(invocation.prepared.statement(), Statement::CopyOut(_));
+        if !is_copy && !have_one_shape(&plan.description, described) {
+            return Err(SqlError::result_type_changed().into());
+        }
+        Ok(plan)
+    }
+}
+
+/// Whether a client that was told of the columns of one can read the rows of the other.
+pub fn have_one_shape(one: &Description, other: &Description) -> bool {
+    fn shapes(it: &Description) -> Option<Vec<impl PartialEq>> {
+        let columns = it.columns.as_ref()?.iter();
+        Some(columns.map(|it| (&it.name, it.ty, it.modifier)).collect())
+    }
+    shapes(one) == shapes(other)
+}
+
+/// Whether another's definition has changed the statement's types since its transaction prepared it.
+fn is_overtaken(invocation: Invocation<'_>, plan: &Plan) -> bool {
+    let (Origin::Bound(described), now) = (invocation.origin, &plan.description) else {
+        return false;
+    };
+    let caller = invocation.caller;
+    !Rc::ptr_eq(described, now)
+        && (described.parameters != now.parameters || !have_one_shape(described, now))
+        && caller.just_prepared.has(described, &caller.outlook())
+}
+
+fn plan_afresh(
+    prepared: &Prepared,
+    declared: &[Option<Type>],
+    names: &Namespace,
+) -> Result<Rc<Plan>, Failure> {
+    let bound = binder::bind(prepared.statement(), names, declared, prepared.inference)?;
+    let mut plan = plan(bound, &names.catalog)?;
+    if meets_a_gate(&plan) {
+        Rc::make_mut(&mut plan.description).is_beside_a_migration = true;
+    }
+    Ok(Rc::new(plan))
+}
+
+fn meets_a_gate(plan: &Plan) -> bool {
+    let written = plan.written.iter().map(|table| table.oid);
+    let mut gates = written.chain(plan.used.iter().map(|oid| oid.of_readers_gate()));
+    gates.any(|oid| plan.annex.catalog.gate(oid).is_some())
+}
+
+/// Whether it was described during a migration, by types that may now read a parameter as another value.
+fn misreads_parameters(invocation: Invocation<'_>, plan: &Plan) -> bool {
+    let is_text = |it| matches!(it, Type::Text | Type::Varchar);
+    let reads_alike = |(&then, &now): (&Type, &Type)| {
+        let (old, new) = (then.scalar(), now.scalar());
+        then == now || old.is_integer() && new.is_integer() || is_text(old) && is_text(new)
+    };
+    matches!(invocation.origin, Origin::Bound(described) if described.is_beside_a_migration
+        && !(described.parameters.iter().zip(&plan.description.parameters)).all(reads_alike))
+}
+
+/// The invocation's parameters as `plan` takes them, if it can.
+fn parameters_for(plan: &Plan, invocation: Invocation<'_>) -> Option<Arc<[Value]>> {
+    let (types, mut parameters) = (&plan.description.parameters, invocation.parameters.clone());
+    match invocation.origin {
+        Origin::Nowhere => types.is_empty().then_some(parameters),
+        Origin::Bound(described) => {
+            let style = || invocation.caller.variables.style_name();
+            let shared = &plan.description;
+            (Rc::ptr_eq(described, shared) || described.is_met_by(shared, style))
+                .then_some(parameters)
+        }
+        Origin::Lifted(_) => {
+            let style = invocation.caller.input_style();
+            for (place, (literal, &ty)) in invocation.parameters.iter().zip(types).enumerate() {
+                if let Value::Text(text) = literal
+                    && ty != Type::Text
+                {
+                    // Only the binder knows what the `3` of `'3'::interval day` counts.
+                    let is_bare = || text.contains(':') || !text.ends_with(char::is_alphabetic);
+                    if ty == Type::Interval && is_bare() {
+                        return None;
+                    }
+                    let value = wire::read(ty, Format::Text, text.as_bytes(), &style).ok()?;
+                    // A label that is not there is refused even if no row is compared with it.
+                    if let Type::Enum(oid) = ty.scalar() {
+                        let labels = plan.annex.catalog.enumeration(catalog::Oid(oid))?;
+                        let names = value.as_array().map_or(from_ref(&value), Array::elements);
+                        let mut names = names.iter().filter_map(Value::as_text);
+                        names.try_for_each(|name| labels.label_named(name).map(drop))?;
+                    }
+                    Arc::make_mut(&mut parameters)[place] = value;
+                }
+            }
+            Some(parameters)
+        }
+    }
+}

@@ -1,0 +1,192 @@
+//! What the parts of one running statement share.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use base::effort;
+use catalog::{Catalog, Oid};
+use coordinator::{Isolation, MixedRead, Reader, Transaction};
+use planner::Annex;
+use tokio::sync::{Mutex, MutexGuard};
+use types::{Selected, Selector, SqlError, Value};
+
+use super::Executor;
+use super::gather::Gatherer;
+use super::kept::Kept;
+use super::memory::Share;
+use super::services::Services;
+use super::write::Aftermath;
+use crate::{Caller, Failure, RowSink};
+
+pub type Row = Vec<Value>;
+/// The client's, and then as many slots as have been filled.
+pub type Parameters = Arc<[Value]>;
+
+/// What passing a row through one operator costs, besides its expressions.
+const EFFORT_FOR_A_ROW: usize = 128;
+/// A selector's memory is claimed each time it has grown by this much.
+const CLAIM_EVERY_BYTES: usize = 1 << 20;
+
+/// One statement's surroundings. A cursor makes a new one for each fetch, around the same [`Run`].
+pub struct Context<'a> {
+    pub executor: &'a Executor,
+    pub caller: &'a Caller,
+    pub run: &'a Run,
+    /// Lookups run side by side, and may each need it. A guard is held only for one call of the
+    /// transaction, and never while rows are pulled or expressions evaluated.
+    txn: Mutex<&'a mut Transaction>,
+    pub(super) gatherer: Gatherer,
+}
+
+/// What a statement keeps from its start to its end.
+pub struct Run {
+    pub catalog: Rc<Catalog>,
+    pub annex: Rc<Annex>,
+    /// As it began with them.
+    pub parameters: Parameters,
+    /// Shows its snapshot, and what its transaction had written before it began.
+    pub reader: Reader,
+    /// Present if it may use both versions of its snapshot and newer ones.
+    pub(super) mixed: Option<Box<MixedRead>>,
+    /// For the notes of that.
+    pub(super) notes_share: RefCell<Share>,
+    /// The role whose rights its expressions have in place of the session's: that of a table's
+    /// owner, in a foreign key's action.
+    pub(super) definer: Option<Oid>,
+    pub(super) kept: Kept,
+    pub(super) aftermath: RefCell<Aftermath>,
+    /// For the client, once the statement ends.
+    pub notices: RefCell<Vec<String>>,
+}
+
+impl Run {
+    pub fn new(annex: &Rc<Annex>, parameters: &Parameters, txn: &Transaction) -> Self {
+        let is_mixed = annex.follows_rows
+            && annex.keeps_old_rows
+            && txn.isolation() == Isolation::ReadCommitted;
+        Self {
+            mixed: is_mixed.then(|| MixedRead::new(&txn.reader()).into()),
+            notes_share: RefCell::default(),
+            catalog: annex.catalog.clone(),
+            reader: txn.reader(),
+            annex: annex.clone(),
+            parameters: parameters.clone(),
+            definer: None,
+            kept: Kept::default(),
+            aftermath: RefCell::default(),
+            notices: RefCell::default(),
+        }
+    }
+
+    /// A second run of a query that locks nothing. It is shown what this one is.
+    pub(super) fn again(&self) -> Self {
+        Self {
+            mixed: None,
+            notes_share: RefCell::default(),
+            catalog: self.catalog.clone(),
+            reader: self.reader.clone(),
+            annex: self.annex.clone(),
+            parameters: self.parameters.clone(),
+            definer: self.definer,
+            kept: Kept::default(),
+            aftermath: RefCell::default(),
+            notices: RefCell::default(),
+        }
+    }
+
+    pub(super) fn send_notices(&self, sink: &mut impl RowSink) {
+        (self.notices.take().into_iter()).for_each(|message| sink.notice(message));
+    }
+}
+
+impl<'a> Context<'a> {
+    pub fn new(
+        executor: &'a Executor,
+        caller: &'a Caller,
+        run: &'a Run,
+        txn: &'a mut Transaction,
+    ) -> Self {
+        Self {
+            executor,
+            caller,
+            run,
+            txn: Mutex::new(txn),
+            gatherer: Gatherer::default(),
+        }
+    }
+
+    /// The transaction, to write or lock with.
+    pub async fn txn(&self) -> MutexGuard<'_, &'a mut Transaction> {
+        self.txn.lock().await
+    }
+
+    /// Does what is left once the statement's own rows have all been given.
+    pub async fn finish(&self) -> Result<(), Failure> {
+        if !self.run.annex.common_tables.is_empty() {
+            let written = Box::pin(self.finish_common_writes()).await;
+            self.blame_a_tear(written).await?;
+        }
+        self.refuse_if_torn().await?;
+        self.settle().await
+    }
+
+    pub fn services(&self) -> Services<'_> {
+        Services {
+            executor: self.executor,
+            caller: self.caller,
+            catalog: &self.run.catalog,
+            definer: self.run.definer,
+            reader: Some(&self.run.reader),
+        }
+    }
+
+    /// Sends results, to be shown by the settings as they now stand.
+    pub async fn give(&self, sink: &mut impl RowSink, rows: Vec<Row>) -> Result<(), SqlError> {
+        sink.restyle(self.caller.variables.style());
+        sink.rows(rows).await
+    }
+
+    /// The most rows to handle in one go.
+    pub fn batch_rows(&self) -> usize {
+        self.executor.settings.max_batch_rows
+    }
+
+    /// The same, for a step that may have effects.
+    pub fn step_rows(&self) -> usize {
+        match self.run.annex.goes_row_by_row {
+            true => 1,
+            false => self.batch_rows(),
+        }
+    }
+
+    /// Makes `share` as large as `bytes`, or fails with 53200.
+    pub fn hold(&self, share: &mut Share, bytes: usize) -> Result<(), SqlError> {
+        let (executor, statement) = (self.executor, &self.run.kept.held_bytes);
+        share.resize(bytes, statement, executor)
+    }
+
+    /// Counts work on some rows. Now and then that lets other tasks run, or the statement be cancelled.
+    pub fn breathe(&self, rows: usize) {
+        effort::progress(EFFORT_FOR_A_ROW * rows);
+    }
+
+    /// What `selector` makes of `rows`, each given to it by `feed`.
+    pub fn select<'s, R>(
+        &self,
+        mut selector: Selector<'s>,
+        rows: impl IntoIterator<Item = R>,
+        feed: impl Fn(&mut Selector<'s>, R) -> Result<(), SqlError>,
+    ) -> Result<Selected, SqlError> {
+        let (mut share, mut claimed_bytes) = (Share::default(), 0);
+        for row in rows {
+            feed(&mut selector, row)?;
+            self.breathe(1);
+            if selector.size_bytes() >= claimed_bytes + CLAIM_EVERY_BYTES {
+                claimed_bytes = selector.size_bytes();
+                self.hold(&mut share, claimed_bytes)?;
+            }
+        }
+        Ok(selector.finish())
+    }
+}

@@ -1,0 +1,194 @@
+//! Runs definitions: the catalog's part is left to an [`Author`], and the rows' part is done here.
+
+mod check_index;
+mod validate;
+mod work;
+
+use std::rc::Rc;
+
+use base::Timestamp;
+use binder::definition::Step;
+use catalog::{Relation, Table};
+use coordinator::{IfHeld, Transaction};
+use parser::ast::Access;
+use parser::ast::definition::{Behavior, Command, Definition, Kind, TableLock};
+use types::{SqlError, SqlState};
+
+use super::Executor;
+use crate::catalog::{Author, Built, Request, Settled, Sponsor};
+use crate::{Caller, CommandTag, Failure, RowSink, variables};
+
+impl Executor {
+    pub(super) async fn define(
+        &self,
+        definition: &Definition,
+        caller: &Caller,
+        txn: &mut Transaction,
+        sink: &mut impl RowSink,
+    ) -> Result<CommandTag, Failure> {
+        let narrowed = (self.without_bygone_tables(&definition.command, caller, txn)).await?;
+        let command = narrowed.as_ref().unwrap_or(&definition.command);
+        let mut author = Author::new(&self.catalogs, caller.database_oid, &caller.draft, txn);
+        let request = request(Step::Run(command), caller);
+        let mut settled = author.settle(&request).await?;
+        refuse_if_checks_are_pending(definition, &settled, caller)?;
+        if let Some(index) = settled.alteration.awaited_index {
+            // The build may be waiting for this transaction.
+            let name = settled.before.relation(index).map_or("", |it| it.name());
+            return Err(Failure::index_under_construction(name));
+        }
+        // First, since the work may draw from a new sequence.
+        self.store_origins(&settled, author.txn).await?;
+        let alteration = &mut settled.alteration;
+        self.work_on_rows(alteration, caller, author.txn).await?;
+        alteration.notices.drain(..).for_each(|it| sink.notice(it));
+        alteration
+            .warnings
+            .drain(..)
+            .for_each(|it| sink.warning(&it));
+        author.store(&settled).await?;
+        if let Command::CreateTable(create) = &definition.command
+            && let Some(query) = &create.source
+            && let Some(table) = settled.new_table()
+        {
+            let count = self.fill(table, query, caller, txn).await?;
+            return Ok(CommandTag::Select(count));
+        }
+        Ok(CommandTag::Plain(definition.tag))
+    }
+
+    /// `pg_dump` locks each table that it will read. One that has its name only in an imported snapshot
+    /// cannot be locked by it, and a transaction that only reads needs no lock to read it.
+    async fn without_bygone_tables(
+        &self,
+        command: &Command,
+        caller: &Caller,
+        txn: &Transaction,
+    ) -> Result<Option<Command>, Failure> {
+        let reads_the_past =
+            txn.has_imported_snapshot() && caller.variables.access() == Access::ReadOnly;
+        let mut lock = match command {
+            Command::Lock(it) if it.mode == TableLock::AccessShare && reads_the_past => it.clone(),
+            _ => return Ok(None),
+        };
+        let then = self.names(caller, txn).await?;
+        let now = caller.names_in(self.catalogs.latest(caller.database_oid).await?.0);
+        lock.tables.retain(|it| {
+            let [then, now] =
+                [&then, &now].map(|names| names.relation(it.schema.as_deref(), &it.name));
+            match then {
+                Some(then @ (Relation::Table(_) | Relation::View(_))) => {
+                    now.is_some_and(|now| now.oid() == then.oid())
+                }
+                _ => true,
+            }
+        });
+        Ok(Some(Command::Lock(lock)))
+    }
+
+    async fn store_origins(&self, settled: &Settled, txn: &Transaction) -> Result<(), Failure> {
+        let (before, after) = (&settled.before, &settled.alteration.catalog);
+        for &oid in &settled.alteration.changed {
+            if let Some(new) = after.sequence(oid)
+                && before.sequence(oid).is_none_or(|old| old.id != new.id)
+            {
+                self.store_origin(new, txn).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Runs one that commits by itself, outside any transaction of the session's. Returns the
+    /// timestamp of its last commit, if it has made any.
+    pub async fn define_apart(
+        &self,
+        definition: &Definition,
+        caller: &Caller,
+        sink: &mut impl RowSink,
+    ) -> Result<Option<Timestamp>, Failure> {
+        let (mut database, mut _vacancy) = (caller.database_oid, None);
+        let (catalog, _) = self.catalogs.latest(database).await?;
+        caller.variables.actor().check(&catalog)?;
+        if let Command::Drop(drop) = &definition.command
+            && drop.kind == Kind::Database
+        {
+            match catalog.cluster().database_named(&drop.names[0].name) {
+                Some(doomed) if doomed.oid == database => {
+                    let message = "cannot drop the currently open database";
+                    return Err(SqlError::new(SqlState::OBJECT_IN_USE, message).into());
+                }
+                Some(doomed) => {
+                    // Anyone but its owner is refused below, and should keep no session waiting.
+                    let rights = catalog.rights(caller.variables.actor().current);
+                    if drop.behavior == Behavior::Restrict && rights.acts_as(doomed.owner) {
+                        _vacancy = Some(self.occupancy.await_vacancy(doomed).await?);
+                    }
+                    database = doomed.oid;
+                }
+                None => {}
+            }
+        }
+        let request = request(Step::Begin(&definition.command), caller);
+        let sponsor = Sponsor {
+            lock_timeout: caller.variables.timeouts().lock,
+            locks: caller.locks.clone(),
+            shield: caller.shield.clone(),
+            last_commit: Rc::default(),
+        };
+        let mut settled = loop {
+            let settled = (self.catalogs.alter_apart(database, &request, &sponsor)).await?;
+            if self.catalogs.build(&settled, &sponsor).await? == Built::Wholly {
+                break settled;
+            }
+        };
+        (settled.alteration.notices.drain(..)).for_each(|it| sink.notice(it));
+        Ok(sponsor.last_commit.get())
+    }
+}
+
+/// A deferred check could not find its rows again, or would hold them to a rule that has gone.
+fn refuse_if_checks_are_pending(
+    definition: &Definition,
+    Settled {
+        before, alteration, ..
+    }: &Settled,
+    caller: &Caller,
+) -> Result<(), SqlError> {
+    for old in alteration
+        .changed
+        .iter()
+        .filter_map(|oid| before.table(*oid))
+    {
+        let is_kept = |new: &Rc<Table>| {
+            new.id == old.id && new.foreign_keys().count() >= old.foreign_keys().count()
+        };
+        let (new, deferred) = (alteration.catalog.table(old.oid), caller.deferred.borrow());
+        if (!new.is_some_and(is_kept) && deferred.awaits(old.oid))
+            || new.is_some_and(|new| new.id != old.id && deferred.is_outdated_by(new))
+        {
+            let (verb, name) = (definition.tag, &old.name);
+            let message = format!("cannot {verb} \"{name}\" because it has pending trigger events");
+            let hint = "Make the deferred checks first, with SET CONSTRAINTS ALL IMMEDIATE.";
+            return Err(SqlError::new(SqlState::OBJECT_IN_USE, message).with_hint(hint));
+        }
+    }
+    Ok(())
+}
+
+fn request<'a>(step: Step<'a>, caller: &'a Caller) -> Request<'a> {
+    let is_nowait = matches!(step, Step::Run(Command::Lock(lock)) if lock.is_nowait);
+    Request {
+        step,
+        actor: caller.variables.actor(),
+        connected_to: caller.database_oid,
+        path: caller.variables.search_path().into(),
+        zone: caller.variables.style().zone.clone(),
+        now: Some(caller.block_time),
+        accept_setting: &variables::accept_stored,
+        if_held: if is_nowait {
+            IfHeld::Fail
+        } else {
+            IfHeld::Wait
+        },
+    }
+}

@@ -1,0 +1,123 @@
+//! Finds a row that breaks a new rule, if there is one.
+
+use std::rc::Rc;
+
+use catalog::{Constraint, Oid, Rule, Table};
+use planner::Reference;
+use types::sequence::Position;
+use types::{Expr, Operation, SqlError, SqlState};
+
+use crate::Failure;
+use crate::catalog::TableRows;
+use crate::execute::Context;
+
+impl Context<'_> {
+    pub(super) async fn validate_not_null(
+        &self,
+        table: &Table,
+        column: usize,
+    ) -> Result<(), Failure> {
+        if !self
+            .has_row(
+                table,
+                Expr::Apply(Operation::IsNull, vec![Expr::Column(column)]),
+            )
+            .await?
+        {
+            return Ok(());
+        }
+        let (table, column) = (&table.name, &table.columns[column].name);
+        let message = format!("column \"{column}\" of relation \"{table}\" contains null values");
+        let error = SqlError::new(SqlState::NOT_NULL_VIOLATION, message);
+        Err(error.with_table(table).with_column(column).into())
+    }
+
+    pub(super) async fn validate(&self, constraint: Oid) -> Result<(), Failure> {
+        let (table, constraint) = self
+            .run
+            .catalog
+            .constraint(constraint)
+            .expect("it is the catalog's");
+        match &constraint.rule {
+            Rule::ForeignKey(_) => self.validate_foreign_key(table, constraint).await,
+            Rule::Check(condition)
+                if self
+                    .has_row(
+                        table,
+                        Expr::Apply(Operation::IsFalse, vec![condition.clone()]),
+                    )
+                    .await? =>
+            {
+                let (table, name) = (&table.name, &constraint.name);
+                let message = format!(
+                    "check constraint \"{name}\" of relation \"{table}\" is violated by some row"
+                );
+                let error = SqlError::new(SqlState::CHECK_VIOLATION, message);
+                Err(error.with_table(table).with_constraint(name).into())
+            }
+            _ => Ok(()),
+        }
+    }
+
+    pub(super) async fn validate_position(&self, sequence: Oid) -> Result<(), Failure> {
+        let sequence = self
+            .run
+            .catalog
+            .sequence(sequence)
+            .expect("it is the catalog's");
+        let (Position::Before(at) | Position::After(at)) =
+            self.executor.position_of(sequence).await?;
+        let (min, max) = (sequence.min, sequence.max);
+        if (min..=max).contains(&at) {
+            return Ok(());
+        }
+        let message =
+            format!("the sequence is at {at}, outside MINVALUE ({min}) to MAXVALUE ({max})");
+        Err(SqlError::new(SqlState::INVALID_PARAMETER_VALUE, message).into())
+    }
+
+    async fn has_row(&self, table: &Table, filter: Expr) -> Result<bool, Failure> {
+        let shipped = filter.is_pure().then(|| filter.clone());
+        let mut rows = TableRows::any(&self.run.reader, table, shipped);
+        while let Some(rows) = rows.next().await? {
+            if self.test(&filter, &rows, &[]).await?.contains(&true) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Both tables are read at one snapshot, and every later write is checked by its writer.
+    async fn validate_foreign_key(
+        &self,
+        child: &Rc<Table>,
+        constraint: &Constraint,
+    ) -> Result<(), Failure> {
+        let reference = Reference::new(child, constraint, &self.run.catalog);
+        let reference = Rc::new(reference.expect("references are whole"));
+        let is_null = |&column: &usize| Expr::Apply(Operation::IsNull, vec![Expr::Column(column)]);
+        let is_blank = Expr::Apply(
+            Operation::And,
+            reference.key.columns.iter().map(is_null).collect(),
+        );
+        let reader = &self.run.reader;
+        let mut rows = TableRows::any(
+            reader,
+            child,
+            Some(Expr::Apply(Operation::Not, vec![is_blank])),
+        );
+        while let Some(rows) = rows.next().await? {
+            let links = rows
+                .iter()
+                .filter_map(|row| reference.link_from(row).transpose());
+            let mut links = links.collect::<Result<Vec<_>, _>>()?;
+            links.sort_by(|a, b| a.parent_key.cmp(&b.parent_key));
+            links.dedup_by(|a, b| a.parent_key == b.parent_key);
+            let keys: Vec<_> = links.iter().map(|it| it.parent_key.clone()).collect();
+            if let Some(orphan) = reader.get(&keys).await?.iter().position(Option::is_none) {
+                return Err(links[orphan].violation().into());
+            }
+        }
+        Ok(())
+    }
+}

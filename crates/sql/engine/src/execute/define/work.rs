@@ -1,0 +1,222 @@
+//! Pads, rewrites, fills and indexes a table that nobody else can be writing.
+
+use std::rc::Rc;
+use std::sync::Arc;
+
+use base::Key;
+use binder::Inference;
+use binder::definition::{Alteration, Work};
+use catalog::{Catalog, Index, Object, Oid, Relation, Sequence, Source, Table};
+use coordinator::{Change, Reader, Transaction, TxnError};
+use parser::ast::{Query, Statement};
+use planner::{Annex, Root, Target};
+use types::{Expr, SqlError, key};
+
+use crate::catalog::{Admission, TableRows, duplicate_in};
+use crate::execute::{Context, Executor, Row, Run, Stream};
+use crate::{Caller, Failure};
+
+/// A request is closed once it is this large, so that it fits in a frame.
+const MAX_BATCH_BYTES: usize = 1 << 20;
+
+impl Executor {
+    pub(super) async fn work_on_rows(
+        &self,
+        alteration: &mut Alteration,
+        caller: &Caller,
+        txn: &mut Transaction,
+    ) -> Result<(), Failure> {
+        for work in std::mem::take(&mut alteration.work) {
+            // Whatever the snapshot, it must see what every writer before the gate has left.
+            txn.peek().await?;
+            let run = Run::new(
+                &Annex::new(&alteration.catalog).into(),
+                &Arc::default(),
+                txn,
+            );
+            txn.end_peek();
+            let cx = Context::new(self, caller, &run, txn);
+            if let Some(padded) = cx.work(work).await? {
+                if let Object::Sequence(carried) = &padded {
+                    self.store_origin(carried, txn).await?;
+                }
+                Rc::make_mut(&mut alteration.catalog).put(padded);
+            }
+        }
+        Ok(())
+    }
+
+    /// Inserts a query's rows in a table that has just been made from it, and counts them.
+    pub(super) async fn fill(
+        &self,
+        table: &Rc<Table>,
+        query: &Query,
+        caller: &Caller,
+        txn: &mut Transaction,
+    ) -> Result<u64, Failure> {
+        let statement = Statement::Select(query.clone().into());
+        let plan = loop {
+            // The query is bound as any other would be now, but cannot name the table that it fills.
+            let mut names = self.names(caller, txn).await?;
+            names.catalog = (caller.draft.borrow_mut()).for_filling(table.oid, &names.catalog);
+            let bound = binder::bind(&statement, &names, &[], Inference::FirstUse)?;
+            let plan = planner::plan(bound, &names.catalog)?;
+            if self.admit(&plan, caller, txn).await? == Admission::Granted {
+                break plan;
+            }
+        };
+        caller.draft.borrow_mut().rely_on(&plan.permit);
+        let given = plan.description.columns.iter().flatten();
+        let made = table.visible_columns().map(|(_, it)| (it.ty, it.modifier));
+        if !given.map(|it| (it.ty, it.modifier)).eq(made) {
+            return Err(Failure::concurrent_definition(None));
+        }
+        let Root::Query(root) = &plan.root else {
+            return Err(SqlError::internal("a table is filled from a query").into());
+        };
+        let run = Run::new(&plan.annex, &Arc::default(), txn);
+        let cx = Context::new(self, caller, &run, txn);
+        let given = table
+            .visible_columns()
+            .map(|(position, _)| Expr::Column(position));
+        let hidden = table
+            .columns
+            .iter()
+            .filter(|it| !it.is_visible())
+            .map(|it| it.default());
+        let values: Vec<_> = given.chain(hidden).collect();
+        let (mut stream, mut count) = (Stream::open(root, &run.parameters), 0);
+        while let Some(rows) = cx.blame_a_tear(stream.next(&cx).await).await? {
+            count += rows.len() as u64;
+            cx.store_rows(table, cx.evaluate(&values, &rows, &[]).await?)
+                .await?;
+        }
+        cx.refuse_if_torn().await?;
+        Ok(count)
+    }
+}
+
+impl Context<'_> {
+    /// Returns the table or the sequence, if the work has added to its definition.
+    async fn work(&self, work: Work) -> Result<Option<Object>, Failure> {
+        let (catalog, reader) = (&self.run.catalog, &self.run.reader);
+        match work {
+            Work::Pad {
+                table,
+                column,
+                value,
+            } => {
+                let mut table = Table::clone(table_in(catalog, table));
+                table.columns[column].missing = self.evaluate_alone(&[value], &[]).await?.pop();
+                return Ok(Some(table.into()));
+            }
+            Work::Rewrite {
+                from,
+                table,
+                values,
+                kept,
+            } => {
+                let mut to = Table::clone(table_in(catalog, table));
+                (kept.into_iter()).for_each(|it| to.columns[it].source = Source::Null);
+                self.rewrite(&from, to, &values).await?
+            }
+            Work::NotNull { table, column } => {
+                self.validate_not_null(table_in(catalog, table), column)
+                    .await?
+            }
+            Work::Validate { constraint } => self.validate(constraint).await?,
+            Work::Carry { from, sequence } => {
+                let new = catalog.sequence(sequence).expect("it is the catalog's");
+                let origin = self.executor.position_of(&from).await?;
+                return Ok(Some(
+                    Sequence {
+                        origin,
+                        ..Sequence::clone(new)
+                    }
+                    .into(),
+                ));
+            }
+            Work::Bound { sequence } => self.validate_position(sequence).await?,
+            Work::Build { index } => {
+                if let Some(Relation::Index(table, index)) = catalog.relation(index) {
+                    self.build(reader, table, index).await?;
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    async fn rewrite(&self, from: &Table, mut to: Table, values: &[Expr]) -> Result<(), Failure> {
+        // Old rows need not meet a rule that has never been validated.
+        let unvalidated = |name: &str| to.constraint_named(name).is_some_and(|it| !it.is_validated);
+        let mut rules = to.row_rules.clone();
+        rules.checks.retain(|check| !unvalidated(&check.name));
+        to.row_rules = rules;
+        let (to, mut rows) = (Rc::new(to), TableRows::any(&self.run.reader, from, None));
+        while let Some(rows) = rows.next().await? {
+            self.store_rows(&to, self.evaluate(values, &rows, &[]).await?)
+                .await?;
+        }
+        Ok(())
+    }
+
+    async fn store_rows(&self, table: &Rc<Table>, rows: Vec<Row>) -> Result<(), Failure> {
+        let (target, mut changes) = (Target::unrelated(table), Vec::new());
+        for values in rows {
+            let row = self.services().admit(&target, values)?;
+            changes.push((row.key, Change::Insert(row.encoded)));
+            for index in &table.indexes {
+                changes.extend(entry(table, index, &row.values)?);
+            }
+            self.breathe(1);
+        }
+        self.insert_all(table, changes).await
+    }
+
+    async fn build(&self, reader: &Reader, table: &Table, index: &Index) -> Result<(), Failure> {
+        let mut rows = TableRows::any(reader, table, None);
+        while let Some(rows) = rows.next().await? {
+            let mut entries = Vec::new();
+            for row in &rows {
+                entries.extend(entry(table, index, row)?);
+                self.breathe(1);
+            }
+            self.insert_all(table, entries).await?;
+        }
+        Ok(())
+    }
+
+    /// Into storage that is new, so that any clash is between two of the table's rows.
+    async fn insert_all(&self, table: &Table, changes: Vec<(Key, Change)>) -> Result<(), Failure> {
+        let mut changes = changes.into_iter().peekable();
+        while changes.peek().is_some() {
+            let (mut batch, mut bytes) = (Vec::new(), 0);
+            while bytes < MAX_BATCH_BYTES
+                && batch.len() < self.batch_rows()
+                && let Some((key, change)) = changes.next()
+            {
+                bytes += key.as_bytes().len() + change.size_bytes();
+                batch.push((key, change));
+            }
+            match self.txn().await.write(batch).await {
+                Err(TxnError::Duplicate(key))
+                    if let Some(index) = table.all_indexes().find(|it| it.id == key.table()) =>
+                {
+                    return Err(duplicate_in(table, index, &key::decode(&key)?).into());
+                }
+                written => drop(written?),
+            }
+        }
+        Ok(())
+    }
+}
+
+fn entry(table: &Table, index: &Index, row: &Row) -> Result<Option<(Key, Change)>, SqlError> {
+    Ok(table
+        .entry(index, row)?
+        .map(|it| (it.key, Change::Insert(it.row))))
+}
+
+fn table_in(catalog: &Catalog, oid: Oid) -> &Rc<Table> {
+    catalog.table(oid).expect("references are whole")
+}

@@ -1,0 +1,191 @@
+//! EXPLAIN: shows a plan and, with ANALYZE, what running it took.
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use base::{HashMap, ShardId, Slot};
+use coordinator::{Traffic, Transaction};
+use parser::ast::{Explain, ExplainFormat};
+use planner::{Outline, Outliner, Plan, Root};
+use serde_json::{Map, Value as Json, json};
+use types::SqlError;
+
+use super::{Context, Executor, Run};
+use crate::interface::Nowhere;
+use crate::{CommandTag, Failure, Invocation, RowSink};
+
+/// What each node has done, by its identity.
+#[derive(Default)]
+pub struct Activities(RefCell<HashMap<usize, Activity>>);
+
+#[derive(Clone, Default)]
+pub struct Activity {
+    pub loops: usize,
+    pub rows: usize,
+    shards: BTreeSet<ShardId>,
+}
+
+struct Analysis {
+    activities: HashMap<usize, Activity>,
+    traffic: Traffic,
+    time: Duration,
+}
+
+impl Context<'_> {
+    /// Has no effect, unless the statement is being analysed.
+    pub(super) fn note_activity(&self, node: usize, note: impl FnOnce(&mut Activity)) {
+        if let Some(Activities(all)) = self.run.kept.activities.as_deref() {
+            note(all.borrow_mut().entry(node).or_default());
+        }
+    }
+
+    /// Notes that a node asks the shards that hold these slots. `None` stands for all slots.
+    pub(super) fn note_shards(&self, node: usize, slots: impl Iterator<Item = Option<Slot>>) {
+        let shards = slots.flat_map(|slot| self.run.reader.shards(slot));
+        self.note_activity(node, |activity| activity.shards.extend(shards));
+    }
+}
+
+impl Executor {
+    pub(super) async fn explain(
+        &self,
+        (plan, subject): (&Plan, &Root),
+        options: &Explain,
+        invocation: Invocation<'_>,
+        txn: &mut Transaction,
+        sink: &mut impl RowSink,
+    ) -> Result<CommandTag, Failure> {
+        let mirror = (self.mirrors).get(&invocation.caller.names_in(plan.annex.catalog.clone()));
+        let outline =
+            Outliner::new(&plan.annex, &|table, expr| mirror.show(table, expr)).outline(subject);
+        let outline = outline.ok_or_else(|| SqlError::internal("that has no plan to explain"))?;
+        let analysis = match options.analyze {
+            true => Some(self.analyze((plan, subject), invocation, txn).await?),
+            false => None,
+        };
+        let totals = totals(&outline, analysis.as_ref(), options);
+        let activities = analysis.as_ref().map(|it| &it.activities);
+        let mut lines = Vec::new();
+        match options.format {
+            ExplainFormat::Text => {
+                write_text(&outline, activities, 0, &mut lines);
+                let unit = |label: &str| if label.ends_with("Time") { " ms" } else { "" };
+                lines.extend(
+                    (totals.iter()).map(|(label, it)| format!("{label}: {it}{}", unit(label))),
+                );
+            }
+            ExplainFormat::Json => {
+                let totals = totals.into_iter().map(|(label, it)| (label.to_owned(), it));
+                let plan = ("Plan".to_owned(), to_json(&outline, activities));
+                lines.push(format!(
+                    "{:#}",
+                    json!([Map::from_iter(totals.chain([plan]))])
+                ));
+            }
+        }
+        sink.rows(lines.into_iter().map(|line| vec![line.into()]).collect())
+            .await?;
+        Ok(CommandTag::Plain("EXPLAIN"))
+    }
+
+    async fn analyze(
+        &self,
+        (plan, subject): (&Plan, &Root),
+        invocation: Invocation<'_>,
+        txn: &mut Transaction,
+    ) -> Result<Analysis, Failure> {
+        txn.start_counting();
+        let (start, mut run) = (
+            self.host.now(),
+            Run::new(&plan.annex, invocation.parameters, txn),
+        );
+        run.kept.activities = Some(Box::default());
+        let outcome = Context::new(self, invocation.caller, &run, txn)
+            .run_to_end(subject, &mut Nowhere)
+            .await;
+        let traffic = txn.stop_counting();
+        outcome?;
+        Ok(Analysis {
+            activities: run.kept.activities.unwrap_or_default().0.into_inner(),
+            traffic,
+            time: self.host.now() - start,
+        })
+    }
+}
+
+fn totals(
+    outline: &Outline,
+    analysis: Option<&Analysis>,
+    options: &Explain,
+) -> Vec<(&'static str, Json)> {
+    let Some(Analysis { traffic, time, .. }) = analysis else {
+        return vec![("Expected Round Trips", outline.round_trips.into())];
+    };
+    let mut totals = vec![
+        ("Shards Touched", traffic.shards.len().into()),
+        ("Requests", traffic.requests.into()),
+        ("Round Trips", traffic.round_trips.into()),
+    ];
+    let milliseconds = time.as_micros() as f64 / 1000.0;
+    totals.extend((options.is_timed).then(|| ("Execution Time", milliseconds.into())));
+    totals
+}
+
+/// What the outline's node did, if it has one and the statement was analysed.
+fn activity(outline: &Outline, activities: Option<&HashMap<usize, Activity>>) -> Option<Activity> {
+    Some(
+        activities?
+            .get(&outline.identity?)
+            .cloned()
+            .unwrap_or_default(),
+    )
+}
+
+fn write_text(
+    outline: &Outline,
+    activities: Option<&HashMap<usize, Activity>>,
+    depth: usize,
+    lines: &mut Vec<String>,
+) {
+    let arrow = if depth == 0 { "" } else { "->  " };
+    let mut line = format!("{arrow:>0$}{1}", 6 * depth, outline.kind);
+    line.extend(outline.index.iter().map(|index| format!(" using {index}")));
+    line.extend(outline.relation.iter().map(|name| format!(" on {name}")));
+    line.extend(
+        activity(outline, activities).map(|it| match (it.loops, it.shards.len()) {
+            (0, _) => " (never executed)".to_owned(),
+            (loops, 0) => format!(" (rows={} loops={loops})", it.rows),
+            (loops, shards) => format!(" (rows={} loops={loops} shards={shards})", it.rows),
+        }),
+    );
+    lines.push(line);
+    let indent = " ".repeat(6 * depth + 2);
+    lines.extend((outline.details.iter()).map(|(label, text)| format!("{indent}{label}: {text}")));
+    for input in &outline.inputs {
+        write_text(input, activities, depth + 1, lines);
+    }
+}
+
+fn to_json(outline: &Outline, activities: Option<&HashMap<usize, Activity>>) -> Json {
+    let mut node = json!({ "Node Type": outline.kind });
+    let names = [
+        ("Relation Name", &outline.relation),
+        ("Index Name", &outline.index),
+    ];
+    let names = names
+        .into_iter()
+        .filter_map(|(label, name)| Some((label, name.clone()?)));
+    for (label, text) in names.chain(outline.details.clone()) {
+        node[label] = text.into();
+    }
+    if let Some(activity) = activity(outline, activities) {
+        node["Actual Rows"] = activity.rows.into();
+        node["Actual Loops"] = activity.loops.into();
+        node["Shards Touched"] = activity.shards.len().into();
+    }
+    if !outline.inputs.is_empty() {
+        node["Plans"] = (outline.inputs.iter().map(|it| to_json(it, activities))).collect();
+    }
+    node
+}

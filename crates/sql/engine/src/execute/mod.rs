@@ -1,0 +1,167 @@
+//! Carries out plans in a transaction. This is the only part of the engine that waits.
+
+mod context;
+mod cursor;
+mod define;
+mod evaluate;
+mod explain;
+mod gather;
+mod judged;
+mod kept;
+mod memory;
+mod replay;
+mod services;
+mod stream;
+mod subquery;
+mod utility;
+mod watch;
+mod write;
+
+use std::cell::Cell;
+
+use base::Host;
+use coordinator::{Coordinator, Transaction};
+use types::SqlError;
+
+pub use context::{Context, Parameters, Row, Run};
+pub use cursor::{Held, Reading};
+pub use judged::Attempt;
+pub use services::{Draws, Sequences, Services};
+pub use stream::Stream;
+pub use watch::{SavepointNumber, Watches};
+pub use write::{Deferred, LateRows, Loader};
+
+use crate::authorization::Planned;
+use crate::catalog::{Admission, Catalogs, Occupancy};
+use crate::{Caller, CommandTag, Failure, Invocation, RowSink, Settings};
+use catalog::Namespace;
+use parser::ast::Statement;
+use planner::{Picks, Plan, Root};
+
+pub struct Executor {
+    pub host: Host,
+    pub memory: crate::Memory,
+    pub coordinator: Coordinator,
+    pub placement: placement::Client,
+    pub catalogs: Catalogs,
+    pub occupancy: Occupancy,
+    pub mirrors: pg_catalog::Mirrors,
+    pub settings: Settings,
+    /// The hidden key that was last given to a row.
+    pub last_row_key: Cell<u128>,
+}
+
+impl Executor {
+    pub async fn run(
+        &self,
+        plan: &Plan,
+        invocation: Invocation<'_>,
+        txn: &mut Transaction,
+        sink: &mut impl RowSink,
+    ) -> Result<CommandTag, Failure> {
+        let statement = invocation.prepared.statement();
+        let (parameters, caller) = (invocation.parameters, invocation.caller);
+        if let Some(columns) = &plan.description.columns {
+            sink.columns(columns);
+        }
+        // What is rare is boxed, so that its size is not paid by every other statement's future.
+        match (&plan.root, statement) {
+            (Root::Utility, _) => Box::pin(self.utility(statement, caller, txn, sink)).await,
+            (Root::Explain(subject), Statement::Explain(options)) => {
+                Box::pin(self.explain((plan, subject), options, invocation, txn, sink)).await
+            }
+            (Root::Query(_), Statement::Select(_))
+                if txn.is_speculative()
+                    && let Some(picks) = &plan.picks =>
+            {
+                let run = Run::new(&plan.annex, parameters, txn);
+                Box::pin(Context::new(self, caller, &run, txn).run_picks(picks, sink)).await
+            }
+            (root, _) => {
+                let run = Run::new(&plan.annex, parameters, txn);
+                let cx = Context::new(self, caller, &run, txn);
+                Ok(match (cx.run_to_end(root, sink).await?, statement) {
+                    (CommandTag::Select(count), Statement::CopyOut(_)) => CommandTag::Copy(count),
+                    (tag, _) => tag,
+                })
+            }
+        }
+    }
+
+    /// What names mean to `caller` in `txn`.
+    pub async fn names(&self, caller: &Caller, txn: &Transaction) -> Result<Namespace, Failure> {
+        let draft = caller.draft.borrow().clone();
+        Ok(caller.names_in(
+            self.catalogs
+                .visible(caller.database_oid, &draft, txn)
+                .await?,
+        ))
+    }
+
+    /// Sees to it that `caller` may run `plan`, and that `txn` may write what that writes, waiting
+    /// for the tables if need be. No plan is run without this.
+    pub async fn admit(
+        &self,
+        plan: &Plan,
+        caller: &Caller,
+        txn: &mut Transaction,
+    ) -> Result<Admission, Failure> {
+        caller
+            .authorize(&plan.permit, Planned::JustNow, &self.catalogs, txn)
+            .await?;
+        let (draft, path) = (&caller.draft, caller.variables.search_path().into());
+        if !plan.written.is_empty() {
+            draft.borrow_mut().rely_on(&plan.permit);
+        }
+        if matches!(plan.root, Root::Utility) || draft.borrow_mut().admit_at_once(plan, &path, txn)
+        {
+            return Ok(Admission::Granted);
+        }
+        Box::pin(
+            self.catalogs
+                .admit(caller.database_oid, (plan, path), draft, txn),
+        )
+        .await
+    }
+}
+
+impl Context<'_> {
+    async fn run_picks(
+        self,
+        picks: &Picks,
+        sink: &mut impl RowSink,
+    ) -> Result<CommandTag, Failure> {
+        sink.rows_later(self.pick(picks).await?)?;
+        self.finish().await?;
+        self.run.send_notices(sink);
+        Ok(CommandTag::Select(1))
+    }
+
+    /// Runs a query or a write to its end.
+    async fn run_to_end(
+        &self,
+        root: &Root,
+        sink: &mut impl RowSink,
+    ) -> Result<CommandTag, Failure> {
+        let tag = self.blame_a_tear(self.give_rows(root, sink).await).await?;
+        self.finish().await?;
+        self.run.send_notices(sink);
+        Ok(tag)
+    }
+
+    async fn give_rows(&self, root: &Root, sink: &mut impl RowSink) -> Result<CommandTag, Failure> {
+        let parameters = &self.run.parameters;
+        Ok(match root {
+            Root::Write(write) => self.write(write, parameters, sink).await?,
+            Root::Query(query) => {
+                let (mut stream, mut count) = (Stream::open(query, parameters), 0);
+                while let Some(rows) = stream.next(self).await? {
+                    count += rows.len() as u64;
+                    self.give(sink, rows).await?;
+                }
+                CommandTag::Select(count)
+            }
+            _ => return Err(SqlError::internal("that is neither a query nor a write").into()),
+        })
+    }
+}

@@ -1,0 +1,92 @@
+//! Advisory locks: locks on keys that have no rows, spread over the shards like any others.
+
+use base::TableId;
+use coordinator::{Aim, Change, IfHeld, Lock, Mode, Written};
+use types::{Advice, Advisory, Sharing, Value, key};
+
+use crate::execute::Context;
+use crate::{Caller, Failure};
+
+/// About what one lock of a session takes at its coordinator.
+const LOCK_BYTES: usize = 2 << 10;
+
+impl Caller {
+    pub(crate) async fn unlock_all(&self) -> Result<(), Failure> {
+        self.locks_charge.borrow_mut().set(0);
+        Ok(self.locks.unlock_all().await?)
+    }
+
+    pub(in crate::execute) fn count_locks(&self) {
+        (self.locks_charge.borrow_mut()).set(self.locks.count() * LOCK_BYTES);
+    }
+}
+
+impl Context<'_> {
+    pub(super) async fn advise(&self, call: Advisory, name: &[Value]) -> Result<Value, Failure> {
+        if name.contains(&Value::Null) {
+            return Ok(Value::Null);
+        }
+        let database = Value::Integer(self.caller.database_oid.0.into());
+        let parts = Value::Integer(name.len() as i64);
+        let key = key::encode(
+            TableId::ADVISORY_LOCKS,
+            name.iter().chain([&database, &parts]),
+        );
+        let (mode, kind) = match call.sharing {
+            Sharing::Shared => (Mode::Share, "ShareLock"),
+            Sharing::Exclusive => (Mode::Update, "ExclusiveLock"),
+        };
+        let if_held = match call.advice {
+            Advice::Lock | Advice::LockForTransaction => IfHeld::Wait,
+            Advice::Try | Advice::TryForTransaction | Advice::Unlock => IfHeld::Skip,
+        };
+        let (locks, mut txn) = (&self.caller.locks, self.txn().await);
+        let is_done = match call.advice {
+            Advice::LockForTransaction | Advice::TryForTransaction => {
+                let aim = Aim::Key;
+                let lock = Lock { mode, aim, if_held };
+                let written = txn.write(vec![(key.clone(), Change::Lock(lock))]).await?;
+                let is_taken = written != [Written::Skipped];
+                if is_taken {
+                    self.note_advised(key, lock);
+                }
+                is_taken
+            }
+            Advice::Lock | Advice::Try => {
+                let room = self.executor.memory.room_for_locks();
+                room.check(LOCK_BYTES, (locks.count() + 1) * LOCK_BYTES)?;
+                let is_taken = locks.lock(&txn, key.clone(), mode, if_held).await?;
+                if is_taken {
+                    self.note_session_lock(key, mode, if_held);
+                }
+                is_taken
+            }
+            Advice::Unlock => {
+                let was_held = locks.unlock(key, mode).await?;
+                if was_held {
+                    self.caller.note_lasting_effect();
+                }
+                was_held
+            }
+        };
+        self.caller.count_locks();
+        if call.advice == Advice::Unlock && !is_done {
+            let message = format!("you don't own a lock of type {kind}");
+            self.run.notices.borrow_mut().push(message);
+        }
+        Ok(match if_held {
+            IfHeld::Wait | IfHeld::Evict { .. } => void(),
+            IfHeld::Fail | IfHeld::Skip => is_done.into(),
+        })
+    }
+
+    pub(super) async fn unlock_all(&self) -> Result<Value, Failure> {
+        self.caller.unlock_all().await?;
+        self.caller.note_lasting_effect();
+        Ok(void())
+    }
+}
+
+pub(super) fn void() -> Value {
+    "".into()
+}

@@ -1,0 +1,248 @@
+//! The one place where each [`Service`] is answered: at once if it can be, and otherwise for many
+//! rows together.
+
+mod advisory;
+mod draws;
+mod sequence;
+mod system;
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use base::{Host, Timestamp};
+use catalog::{Catalog, Oid, Privileges};
+use coordinator::Reader;
+use parser::ast::IsolationLevel;
+use planner::{NewRow, Target};
+use types::{Columns, Expr, Held, Inquiry, Operation, Service, SqlError, Value, time};
+
+pub use draws::Draws;
+pub use sequence::{Sequences, oid_named};
+
+use super::{Context, Executor, Row};
+use crate::{Caller, Failure};
+
+/// A year, which no clock overflows on.
+const MAX_SLEEP_SECONDS: f64 = 365.0 * 24.0 * 3600.0;
+
+/// All that is needed to answer without waiting. It holds no transaction, so a blind write has it.
+#[derive(Clone, Copy)]
+pub struct Services<'a> {
+    pub executor: &'a Executor,
+    pub caller: &'a Caller,
+    pub catalog: &'a Rc<Catalog>,
+    /// The role whose rights count, if not the session's current one.
+    pub definer: Option<Oid>,
+    /// The statement's, once it has begun to run.
+    pub reader: Option<&'a Reader>,
+}
+
+impl Services<'_> {
+    fn current_role(&self) -> Oid {
+        (self.definer).unwrap_or_else(|| self.caller.variables.actor().current)
+    }
+
+    fn is_serializable(&self) -> bool {
+        self.caller.variables.isolation() == IsolationLevel::Serializable
+    }
+
+    /// With a later snapshot it could follow a commit that has a higher number, or a later time.
+    fn fix_serializable_snapshot(&self) {
+        if let Some(reader) = self.reader.filter(|_| self.is_serializable()) {
+            reader.fix_snapshot();
+        }
+    }
+
+    /// Requires one of `any_of` on an object that an expression has come to name.
+    pub(super) fn require(&self, any_of: Privileges, object: Oid) -> Result<(), SqlError> {
+        (self.caller).require(self.current_role(), any_of, object, self.catalog)
+    }
+
+    /// `None` if the answer must be waited for.
+    pub(super) fn answer(
+        &self,
+        service: Service,
+        operands: &[Value],
+    ) -> Result<Option<Value>, SqlError> {
+        let host = &self.executor.host;
+        operands.iter().for_each(Value::charge_if_wide);
+        if matches!(service, Service::StatementTime | Service::ClockTime) {
+            self.caller.has_read_clock.set(true);
+            self.fix_serializable_snapshot();
+        }
+        Ok(Some(match service {
+            Service::TimeZone => Value::Text(self.caller.variables.style_name()),
+            Service::Now => Value::TimestampTz(self.caller.block_time),
+            Service::StatementTime => Value::TimestampTz(self.caller.statement_time),
+            Service::ClockTime => Value::TimestampTz(time::Timestamp::from_unix(host.wall_clock())),
+
+            Service::User => self.role_name(self.current_role()),
+            Service::SessionUser => self.role_name(self.caller.variables.actor().session),
+            Service::Database => self.caller.database.as_str().into(),
+            Service::LastCommit => self.caller.last_commit.map(bigint).into(),
+
+            Service::ConnectionId => i64::from(self.caller.connection_id).into(),
+            Service::Variable | Service::ChangingVariable => self.variable(operands)?,
+            Service::SetVariable => self.set_variable(operands)?,
+            Service::Catalog(inquiry @ Inquiry::Privilege(_)) => {
+                self.todays_mirror().answer(inquiry, operands)?
+            }
+            Service::Catalog(inquiry) => self.mirror().answer(inquiry, operands)?,
+            Service::Reference(ty) => {
+                (self.mirror()).reference(ty, operands.first().unwrap_or(&Value::Null))?
+            }
+
+            Service::Random => ((host.random() >> 11) as f64 / (1_u64 << 53) as f64).into(),
+            Service::RandomUuid => random_uuid(host),
+
+            Service::CurrentValue => self.current_value(operands)?,
+            Service::LastValue => self.last_value()?,
+            Service::RowKey => self.row_key(),
+
+            _ => return Ok(None),
+        }))
+    }
+
+    /// An imported snapshot may be older than the role.
+    fn role_name(&self, role: Oid) -> Value {
+        let known = self.catalog.cluster().role(role).map(|it| it.name.clone());
+        known
+            .unwrap_or_else(|| self.caller.variables.name_of(role))
+            .into()
+    }
+
+    /// Fails if the expression calls a subquery, or a service that must be waited for.
+    pub fn evaluate_at_once(
+        &self,
+        expr: &Expr,
+        row: &[Value],
+        parameters: &[Value],
+    ) -> Result<Value, SqlError> {
+        let services = *self;
+        expr.evaluate(&Served { services, row }, parameters)
+    }
+
+    /// The same of a row of expressions.
+    pub fn row_at_once(
+        &self,
+        exprs: &[Expr],
+        row: &[Value],
+        parameters: &[Value],
+    ) -> Result<Row, SqlError> {
+        let (mut values, mut held) = (Row::with_capacity(exprs.len()), Held::default());
+        for expr in exprs {
+            let value = self.evaluate_at_once(expr, row, parameters)?;
+            held.add(value.size_bytes())?;
+            values.push(value);
+        }
+        Ok(values)
+    }
+
+    /// See [`Target::admit`].
+    pub fn admit(&self, target: &Target, values: Row) -> Result<NewRow, SqlError> {
+        target.admit(values, |check, row| self.evaluate_at_once(check, row, &[]))
+    }
+}
+
+impl Context<'_> {
+    /// One answer for each list of operands, as if the calls were made in that order.
+    pub(super) async fn serve(
+        &self,
+        service: Service,
+        calls: Vec<Row>,
+    ) -> Result<Vec<Value>, Failure> {
+        if self.run.reader.is_speculative() && !self.may_serve_blind(service).await {
+            return Err(Failure::needs_snapshot());
+        }
+        let for_all = |value: Value| Ok(vec![value; calls.len()]);
+        match service {
+            Service::Snapshot => for_all(bigint(self.run.reader.export_snapshot())),
+            Service::SnapshotName => for_all(self.run.reader.export_snapshot().to_string().into()),
+            Service::TransactionId => for_all(bigint(self.run.reader.txn().0)),
+            Service::SequenceRow => self.sequence_rows(&calls).await,
+            Service::CheckIndex => self.check_indexes(&calls).await,
+            Service::OracleTime => {
+                let now = || self.executor.coordinator.now();
+                for_all(bigint(
+                    *self.run.kept.oracle_time.get_or_try_init(now).await?,
+                ))
+            }
+
+            Service::UnlockAll => for_all(self.unlock_all().await?),
+            Service::Advisory(call) => {
+                let mut answers = Vec::with_capacity(calls.len());
+                for name in &calls {
+                    answers.push(self.advise(call, name).await?);
+                }
+                Ok(answers)
+            }
+            Service::Sleep => {
+                let seconds = calls.iter().filter_map(|call| sleep_seconds(&call[0]));
+                let span = Duration::from_secs_f64(seconds.sum::<f64>().min(MAX_SLEEP_SECONDS));
+                let host = &self.executor.host;
+                base::waiting::announced(host, host.sleep(span)).await;
+                let answer = |call: &Row| sleep_seconds(&call[0]).map(|_| advisory::void());
+                Ok(calls.iter().map(|call| answer(call).into()).collect())
+            }
+            Service::NextValue => {
+                self.services().fix_serializable_snapshot();
+                self.next_values(&calls).await
+            }
+            Service::SetValue => self.set_values(&calls).await,
+
+            _ => Err(unanswered().into()),
+        }
+    }
+
+    /// A blind transaction takes its locks only at its commit. So it may draw a number only before
+    /// its first write, or the number would come ahead of a lock that it was meant to follow.
+    /// A serializable one may not even then, since it would work on versions later than its number.
+    async fn may_serve_blind(&self, service: Service) -> bool {
+        service == Service::NextValue
+            && !self.services().is_serializable()
+            && (self.txn().await.gathered()).is_some_and(|blind| {
+                blind.rounds() == 0 || base::planted!("draw-ahead-of-the-lock")
+            })
+    }
+}
+
+struct Served<'a> {
+    services: Services<'a>,
+    row: &'a [Value],
+}
+
+impl Columns for Served<'_> {
+    fn column(&self, index: usize) -> Result<Value, SqlError> {
+        self.row.column(index)
+    }
+
+    fn ask(&self, operation: Operation, operands: &[Value]) -> Result<Value, SqlError> {
+        let Operation::Service(service) = operation else {
+            return Err(unanswered());
+        };
+        (self.services.answer(service, operands)?).ok_or_else(unanswered)
+    }
+}
+
+fn bigint(timestamp: Timestamp) -> Value {
+    timestamp.0.cast_signed().into()
+}
+
+fn sleep_seconds(operand: &Value) -> Option<f64> {
+    match operand {
+        Value::Double(seconds) => Some(seconds.0.max(0.0)),
+        _ => None,
+    }
+}
+
+/// Of version 4.
+fn random_uuid(host: &Host) -> Value {
+    let mut bytes = (u128::from(host.random()) << 64 | u128::from(host.random())).to_be_bytes();
+    bytes[6] = bytes[6] & 0x0f | 0x40;
+    bytes[8] = bytes[8] & 0x3f | 0x80;
+    Value::Uuid(bytes)
+}
+
+fn unanswered() -> SqlError {
+    SqlError::unsupported("waiting for a subquery or for the cluster in this place")
+}

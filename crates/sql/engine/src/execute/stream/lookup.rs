@@ -1,0 +1,202 @@
+//! Lookup joins.
+//!
+//! Lookups cost in proportion to the left side, and hashing in proportion to the right. So a join
+//! that has made many lookups also reads a little of the whole right side for every so many more, and
+//! if that comes to an end it turns to hashing. Neither size need be known.
+
+use std::collections::VecDeque;
+use std::rc::Rc;
+
+use async_trait::async_trait;
+use planner::{HashJoin, LookupJoin};
+use types::{Expr, row};
+
+use super::join::{Hashed, Hashing, goes_alone, joined};
+use super::{Pace, Pulled, Source, Stream};
+use crate::Failure;
+use crate::execute::evaluate::with_slots;
+use crate::execute::gather::Repeats;
+use crate::execute::memory::{Hoard, Share};
+use crate::execute::{Context, Parameters, Row};
+
+/// For so many lookups, and rows that they find, a page of the right side is read at each shard.
+const WORK_FOR_A_PAGE: usize = 4096;
+
+type Partners = Rc<(Vec<Row>, Hoard)>;
+
+pub struct LookingUp {
+    join: Rc<LookupJoin>,
+    parameters: Parameters,
+    left: Stream,
+    arguments: Vec<Expr>,
+    pace: Pace,
+    waiting: VecDeque<(Row, Partners)>,
+    /// How many of its partners the first of those has gone out with.
+    given: usize,
+    share: Share,
+    turning: Option<Box<Turning>>,
+    hashed: Option<Box<Hashing>>,
+}
+
+/// The whole right side, as far as it has been read.
+struct Turning {
+    join: Rc<HashJoin>,
+    rest: Stream,
+    hashed: Hashed,
+    /// What has been done by lookups since its last page.
+    work: usize,
+}
+
+enum Progress {
+    Partial,
+    Whole,
+    TooLarge,
+}
+
+impl Turning {
+    async fn read_on(
+        &mut self,
+        cx: &Context<'_>,
+        parameters: &Parameters,
+    ) -> Result<Progress, Failure> {
+        let rounds = self.work / WORK_FOR_A_PAGE;
+        self.work %= WORK_FOR_A_PAGE;
+        for _ in 0..rounds * cx.run.reader.shards(None).len() {
+            let Some(rows) = self.rest.pull(cx, cx.batch_rows()).await? else {
+                return Ok(Progress::Whole);
+            };
+            cx.breathe(rows.len());
+            self.hashed
+                .extend(cx, &self.join.right_key, rows, parameters)
+                .await?;
+            if !self.hashed.is_affordable(cx) {
+                return Ok(Progress::TooLarge);
+            }
+        }
+        Ok(Progress::Partial)
+    }
+}
+
+impl LookingUp {
+    pub fn new(join: &Rc<LookupJoin>, parameters: &Parameters) -> Self {
+        let turning = |join: &Rc<HashJoin>| {
+            Box::new(Turning {
+                join: join.clone(),
+                rest: Stream::open(&join.right, parameters),
+                hashed: Hashed::default(),
+                work: 0,
+            })
+        };
+        Self {
+            join: join.clone(),
+            parameters: parameters.clone(),
+            left: Stream::open(&join.left, parameters),
+            arguments: (join.bindings.iter().map(|(_, it)| it.clone())).collect(),
+            pace: Pace::new(),
+            waiting: VecDeque::new(),
+            given: 0,
+            share: Share::default(),
+            turning: join.instead.as_ref().map(turning),
+            hashed: None,
+        }
+    }
+
+    async fn look_up(&mut self, cx: &Context<'_>, rows: Vec<Row>) -> Result<(), Failure> {
+        let (join, parameters) = (&self.join, &self.parameters);
+        let calls = cx.evaluate(&self.arguments, &rows, parameters).await?;
+        let find = |arguments| async {
+            let slots = join.bindings.iter().map(|(slot, _)| *slot);
+            let mut right = Stream::open(&join.right, &with_slots(parameters, slots, arguments));
+            Ok(Rc::new(match join.pairing.kind.gives_pairs() {
+                true => right.collect(cx).await?,
+                false => (
+                    right.take(cx, 1).await?.unwrap_or_default(),
+                    Hoard::default(),
+                ),
+            }))
+        };
+        let found = (cx.look_up_each(calls, Repeats::of(&join.right), find)).await?;
+        self.account(cx, &rows, &found)?;
+        self.waiting.extend(rows.into_iter().zip(found));
+        Ok(())
+    }
+
+    /// Counts what a batch has found, and sizes the next by that.
+    fn account(
+        &mut self,
+        cx: &Context<'_>,
+        rows: &[Row],
+        found: &[Partners],
+    ) -> Result<(), Failure> {
+        let total = |size: fn(&(Vec<Row>, Hoard)) -> usize| -> usize {
+            found
+                .iter()
+                .map(|it| size(it).div_ceil(Rc::strong_count(it)))
+                .sum()
+        };
+        // A large find has counted itself. Small ones add up.
+        let left_bytes: usize = rows.iter().map(|it| row::held_bytes(it)).sum();
+        cx.hold(
+            &mut self.share,
+            left_bytes + total(|it| it.1.uncounted_bytes()),
+        )?;
+        self.pace.note(found.len(), total(|it| it.1.bytes()));
+        if let Some(turning) = &mut self.turning {
+            turning.work += total(|it| 1 + it.0.len());
+        }
+        Ok(())
+    }
+
+    async fn try_turning(&mut self, cx: &Context<'_>) -> Result<(), Failure> {
+        let is_due = |it: &mut Box<Turning>| it.work >= WORK_FOR_A_PAGE;
+        let Some(mut turning) = self.turning.take_if(is_due) else {
+            return Ok(());
+        };
+        match turning.read_on(cx, &self.parameters).await? {
+            Progress::Partial => self.turning = Some(turning),
+            Progress::TooLarge => {}
+            Progress::Whole => {
+                let unopened = Stream::open(&self.join.left, &self.parameters);
+                let left = std::mem::replace(&mut self.left, unopened);
+                let join =
+                    Hashing::taking_over(&turning.join, &self.parameters, left, turning.hashed);
+                self.hashed = Some(Box::new(join));
+            }
+        }
+        Ok(())
+    }
+}
+
+#[async_trait(?Send)]
+impl Source for LookingUp {
+    async fn pull(&mut self, cx: &Context<'_>, wanted: usize) -> Pulled {
+        if self.waiting.is_empty() {
+            self.try_turning(cx).await?;
+            if let Some(hashed) = &mut self.hashed {
+                return hashed.pull(cx, wanted).await;
+            }
+            let Some(rows) = self.left.take(cx, self.pace.limit(wanted)).await? else {
+                return Ok(None);
+            };
+            self.look_up(cx, rows).await?;
+        }
+        let (pairing, mut rows) = (&self.join.pairing, Vec::new());
+        while let Some((left, partners)) = self.waiting.front() {
+            let (partners, room) = (&partners.0, cx.batch_rows().saturating_sub(rows.len()));
+            if pairing.kind.gives_pairs() {
+                let rest = &partners[self.given..];
+                rows.extend(rest.iter().take(room).map(|it| joined(pairing, left, it)));
+                if rest.len() > room {
+                    self.given += room;
+                    break;
+                }
+            }
+            if goes_alone(pairing.kind, !partners.is_empty()) {
+                rows.push(joined(pairing, left, &[]));
+            }
+            self.waiting.pop_front();
+            self.given = 0;
+        }
+        Ok(Some(rows))
+    }
+}

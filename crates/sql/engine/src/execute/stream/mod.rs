@@ -1,0 +1,242 @@
+//! Runs a plan's nodes, each as a stream of batches that pulls from those below it.
+//!
+//! Nothing is read before it is asked for, and a reader says how many rows it wants. A node with
+//! effects makes no more than that, so a LIMIT above it locks no row too many. Any other is asked
+//! for more each time, so a reader of one row at a time does not cost a round trip a row.
+
+mod common;
+mod frame;
+mod gathered;
+mod join;
+mod lock;
+mod lookup;
+mod passing;
+mod probe;
+mod read;
+mod sets;
+mod sources;
+mod window;
+
+use std::collections::VecDeque;
+
+use async_trait::async_trait;
+use planner::{Node, Operator};
+use types::Operation;
+
+pub use common::Spool;
+pub use join::Pair;
+pub use probe::Probed;
+
+use super::memory::{Gauge, Hoard};
+use super::{Context, Parameters, Row};
+use crate::Failure;
+
+/// How much more a node without effects is asked for than it was the time before.
+const GROWTH: usize = 8;
+
+/// Some rows, or `None` at the end.
+pub type Pulled = Result<Option<Vec<Row>>, Failure>;
+
+/// One operator at work.
+#[async_trait(?Send)]
+trait Source {
+    /// It may give no rows, or more than are wanted. It is not called again once it has ended.
+    async fn pull(&mut self, cx: &Context<'_>, wanted: usize) -> Pulled;
+
+    /// Whether it knows that it has no more, which saves asking it.
+    fn has_ended(&self) -> bool {
+        false
+    }
+
+    /// About how much it has read ahead from the shards.
+    fn ahead_bytes(&self) -> usize {
+        0
+    }
+
+    /// Its one input, if it passes rows on as they come.
+    fn input(&mut self) -> Option<&mut Stream> {
+        None
+    }
+}
+
+/// The rows of one node. Dropping it stops the reading.
+pub struct Stream {
+    node: Node,
+    state: State,
+    /// Rows that have been made and not yet taken.
+    surplus: VecDeque<Row>,
+    last_asked: usize,
+    gauge: Gauge,
+    /// The surplus's claim on memory, if that is all the rest of the rows.
+    hoard: Option<Box<Hoard>>,
+}
+
+enum State {
+    Unopened(Parameters),
+    Running(Box<dyn Source>),
+    Ended,
+}
+
+impl Stream {
+    pub fn open(node: &Node, parameters: &Parameters) -> Self {
+        Self {
+            node: node.clone(),
+            state: State::Unopened(parameters.clone()),
+            surplus: VecDeque::new(),
+            last_asked: 0,
+            gauge: Gauge::default(),
+            hoard: None,
+        }
+    }
+
+    /// At least one more row, for a reader that will take them all.
+    pub async fn next(&mut self, cx: &Context<'_>) -> Pulled {
+        self.take(cx, usize::MAX).await
+    }
+
+    /// At least one more row, and no more than are `wanted`.
+    pub async fn take(&mut self, cx: &Context<'_>, wanted: usize) -> Pulled {
+        let wanted = wanted.clamp(1, cx.batch_rows());
+        while self.surplus.is_empty() {
+            let Some(rows) = self.pull(cx, wanted).await? else {
+                cx.note_run_out(&self.node.operator);
+                self.state = State::Ended;
+                self.gauge = Gauge::default();
+                return Ok(None);
+            };
+            cx.breathe(rows.len().max(self.last_asked / 8).max(1));
+            self.surplus = rows.into();
+        }
+        let rows: Vec<_> = match self.surplus.len() <= wanted {
+            true => std::mem::take(&mut self.surplus).into(),
+            false => self.surplus.drain(..wanted).collect(),
+        };
+        cx.note_activity(self.node.identity(), |activity| activity.rows += rows.len());
+        if let (Some(total), State::Running(source)) = (&cx.run.kept.ahead_bytes, &self.state) {
+            let row_bytes = self
+                .surplus
+                .front()
+                .map_or(0, |it| types::row::held_bytes(it));
+            self.gauge = Gauge::new(total, self.surplus.len() * row_bytes + source.ahead_bytes());
+        }
+        Ok(Some(rows))
+    }
+
+    /// All the rest of its rows, and their claim on memory.
+    pub async fn collect(mut self, cx: &Context<'_>) -> Result<(Vec<Row>, Hoard), Failure> {
+        let (mut all, mut hoard) = (Vec::new(), Hoard::default());
+        while let Some(rows) = self.next(cx).await? {
+            hoard.keep(cx, &rows)?;
+            all.extend(rows);
+        }
+        Ok((all, hoard))
+    }
+
+    /// Reads into memory all the rows that a lock is yet to be given, and locks none. Returns false,
+    /// having read nothing, unless that leaves nothing else to be read from the tables.
+    pub async fn read_up_to_lock(&mut self, cx: &Context<'_>) -> Result<bool, Failure> {
+        let is_subquery = |it| matches!(it, Operation::Subquery(_));
+        let operator = &self.node.operator;
+        let has_subquery = operator.exprs().iter().any(|it| it.contains(&is_subquery));
+        let is_lock = match operator {
+            Operator::Read(read) => return Ok(read.lock.is_some() && !has_subquery),
+            Operator::Lock(_) => true,
+            _ if has_subquery => return Ok(false),
+            _ => false,
+        };
+        match self.running(cx).and_then(|source| source.input()) {
+            Some(input) if is_lock => input.read_rest(cx).await.map(|()| true),
+            Some(input) => Box::pin(input.read_up_to_lock(cx)).await,
+            None => Ok(false),
+        }
+    }
+
+    async fn read_rest(&mut self, cx: &Context<'_>) -> Result<(), Failure> {
+        while let Some(rows) = self.pull(cx, cx.batch_rows()).await? {
+            self.hoard.get_or_insert_default().keep(cx, &rows)?;
+            cx.breathe(rows.len().max(1));
+            self.surplus.extend(rows);
+        }
+        self.state = State::Ended;
+        Ok(())
+    }
+
+    async fn pull(&mut self, cx: &Context<'_>, wanted: usize) -> Pulled {
+        cx.breathe(1);
+        let asked = match self.node.has_effects {
+            true => wanted.min(cx.step_rows()),
+            false => wanted.max(GROWTH * self.last_asked).min(cx.batch_rows()),
+        };
+        self.last_asked = asked;
+        match self.running(cx) {
+            Some(source) => source.pull(cx, asked).await,
+            None => Ok(None),
+        }
+    }
+
+    /// Its source, which is opened if need be, unless that has ended.
+    fn running(&mut self, cx: &Context<'_>) -> Option<&mut dyn Source> {
+        if let State::Unopened(parameters) = &self.state {
+            cx.note_activity(self.node.identity(), |activity| activity.loops += 1);
+            self.state = State::Running(source(&self.node, parameters));
+        }
+        match &mut self.state {
+            State::Running(source) if !source.has_ended() => Some(&mut **source),
+            _ => None,
+        }
+    }
+}
+
+/// Keeps to a few megabytes the batches of an operator whose rows may be far wider than its input's.
+struct Pace(usize);
+
+impl Pace {
+    const FIRST_ROWS: usize = 256;
+    const BYTES: usize = 4 << 20;
+
+    fn new() -> Self {
+        Self(Self::FIRST_ROWS)
+    }
+
+    fn limit(&self, wanted: usize) -> usize {
+        wanted.min(self.0)
+    }
+
+    /// Notes that so many rows came to so many bytes.
+    fn note(&mut self, rows: usize, bytes: usize) {
+        let affordable = Self::BYTES / (bytes / rows).max(1);
+        self.0 = affordable.clamp(1, self.0.saturating_mul(GROWTH));
+    }
+}
+
+fn source(node: &Node, parameters: &Parameters) -> Box<dyn Source> {
+    match &node.operator {
+        Operator::Read(it) => Box::new(read::Reading::new(it, parameters)),
+        Operator::Fetch(it) => Box::new(read::Fetching::new(it, parameters)),
+        Operator::Choice(it) => Box::new(passing::Choosing::new(it, parameters)),
+        Operator::Probe(it) => Box::new(probe::Probing::new(it, parameters)),
+        Operator::System(it) => Box::new(sources::Describing::new(it, parameters)),
+        Operator::Values(it) => Box::new(sources::Listing::new(it, parameters)),
+        Operator::ProjectSet(it) => Box::new(sources::Expanding::new(it, parameters)),
+        Operator::CommonRows(it) => Box::new(common::Sharing::new(it, parameters)),
+        Operator::WorkingRows(it) => Box::new(common::Recalling::new(it, parameters)),
+        Operator::Recursive(it) => Box::new(common::Recursing::new(it, parameters)),
+        Operator::Filter(it) => Box::new(passing::Filtering::new(it, parameters)),
+        Operator::Project(it) => Box::new(passing::Projecting::new(it, parameters)),
+        Operator::Limit(it) => Box::new(passing::Limiting::new(it, parameters)),
+        Operator::HashJoin(it) => Box::new(join::Hashing::new(it, parameters)),
+        Operator::LookupJoin(it) => Box::new(lookup::LookingUp::new(it, parameters)),
+        Operator::Aggregate(it) => Box::new(gathered::Grouping::new(it, parameters)),
+        Operator::Sort(it) => Box::new(gathered::Sorting::new(it, parameters)),
+        Operator::Window(it) => Box::new(window::Windowing::new(it, parameters)),
+        Operator::Distinct(it) => Box::new(sets::Deduplicating::new(it, parameters)),
+        Operator::Append(it) => Box::new(sets::Appending::new(it, parameters)),
+        Operator::Tally(it) => Box::new(sets::Tallying::new(it, parameters)),
+        Operator::Lock(it) => Box::new(lock::Locking::new(it, parameters)),
+    }
+}
+
+/// These columns of a row.
+fn pick(row: &[types::Value], columns: &[usize]) -> Row {
+    columns.iter().map(|&column| row[column].clone()).collect()
+}

@@ -1,0 +1,202 @@
+//! The operators that pass each batch on as it comes, and hold nothing.
+
+use std::rc::Rc;
+
+use async_trait::async_trait;
+use planner::{Choice, Filter, Limit, Project};
+use types::{Expr, SqlError, SqlState, Value, row};
+
+use super::{Pace, Pulled, Source, Stream, pick};
+use crate::Cause;
+use crate::Failure;
+use crate::execute::{Context, Parameters, Row};
+
+pub struct Choosing {
+    choice: Rc<Choice>,
+    parameters: Parameters,
+    chosen: Option<Stream>,
+}
+
+impl Choosing {
+    pub fn new(choice: &Rc<Choice>, parameters: &Parameters) -> Self {
+        Self {
+            choice: choice.clone(),
+            parameters: parameters.clone(),
+            chosen: None,
+        }
+    }
+}
+
+#[async_trait(?Send)]
+impl Source for Choosing {
+    async fn pull(&mut self, cx: &Context<'_>, wanted: usize) -> Pulled {
+        let (choice, parameters) = (&self.choice, &self.parameters);
+        let chosen = match &mut self.chosen {
+            Some(chosen) => chosen,
+            none => none.insert(match cx.holds(&choice.condition, parameters).await {
+                Ok(true) => Stream::open(&choice.then, parameters),
+                Ok(false) => Stream::open(&choice.otherwise, parameters),
+                Err(failure) if failure.cause == Cause::Refused => {
+                    Stream::open(&choice.otherwise, parameters)
+                }
+                Err(failure) => return Err(failure),
+            }),
+        };
+        chosen.take(cx, wanted).await
+    }
+}
+
+pub struct Filtering {
+    filter: Rc<Filter>,
+    input: Stream,
+    parameters: Parameters,
+}
+
+impl Filtering {
+    pub fn new(filter: &Rc<Filter>, parameters: &Parameters) -> Self {
+        Self {
+            filter: filter.clone(),
+            input: Stream::open(&filter.input, parameters),
+            parameters: parameters.clone(),
+        }
+    }
+}
+
+#[async_trait(?Send)]
+impl Source for Filtering {
+    async fn pull(&mut self, cx: &Context<'_>, wanted: usize) -> Pulled {
+        let Some(rows) = self.input.take(cx, wanted).await? else {
+            return Ok(None);
+        };
+        let passed = cx.filter(&self.filter.condition, rows, &self.parameters);
+        passed.await.map(Some)
+    }
+
+    fn input(&mut self) -> Option<&mut Stream> {
+        Some(&mut self.input)
+    }
+}
+
+pub struct Projecting {
+    project: Rc<Project>,
+    pace: Pace,
+    input: Stream,
+    parameters: Parameters,
+}
+
+impl Projecting {
+    pub fn new(project: &Rc<Project>, parameters: &Parameters) -> Self {
+        Self {
+            project: project.clone(),
+            pace: Pace::new(),
+            input: Stream::open(&project.input, parameters),
+            parameters: parameters.clone(),
+        }
+    }
+}
+
+#[async_trait(?Send)]
+impl Source for Projecting {
+    async fn pull(&mut self, cx: &Context<'_>, wanted: usize) -> Pulled {
+        let Some(rows) = self.input.take(cx, self.pace.limit(wanted)).await? else {
+            return Ok(None);
+        };
+        let rows = (cx.evaluate(&self.project.outputs, &rows, &self.parameters)).await?;
+        (self.pace).note(rows.len(), rows.iter().map(|it| row::held_bytes(it)).sum());
+        Ok(Some(rows))
+    }
+
+    fn input(&mut self) -> Option<&mut Stream> {
+        Some(&mut self.input)
+    }
+}
+
+pub struct Limiting {
+    limit: Rc<Limit>,
+    /// Dropped as soon as it has given enough.
+    input: Option<Stream>,
+    /// Present until the counts have been worked out.
+    parameters: Option<Parameters>,
+    to_skip: usize,
+    to_give: usize,
+    /// For WITH TIES: what the last row given had.
+    last: Option<Row>,
+}
+
+impl Limiting {
+    pub fn new(limit: &Rc<Limit>, parameters: &Parameters) -> Self {
+        Self {
+            limit: limit.clone(),
+            input: Some(Stream::open(&limit.input, parameters)),
+            parameters: Some(parameters.clone()),
+            to_skip: 0,
+            to_give: 0,
+            last: None,
+        }
+    }
+
+    async fn count(&mut self, cx: &Context<'_>, parameters: &[Value]) -> Result<(), Failure> {
+        let Limit { offset, count, .. } = &*self.limit;
+        let negative = SqlState::INVALID_ROW_COUNT_IN_RESULT_OFFSET_CLAUSE;
+        let offset = row_count(cx, offset.as_ref(), parameters, ("OFFSET", negative)).await?;
+        let negative = SqlState::INVALID_ROW_COUNT_IN_LIMIT_CLAUSE;
+        let count = row_count(cx, count.as_ref(), parameters, ("LIMIT", negative)).await?;
+        (self.to_skip, self.to_give) = (offset.unwrap_or(0), count.unwrap_or(usize::MAX));
+        Ok(())
+    }
+
+    async fn pull_ties(&mut self, cx: &Context<'_>) -> Pulled {
+        let (Some(columns), Some(last), Some(input)) =
+            (&self.limit.ties, &self.last, &mut self.input)
+        else {
+            return Ok(None);
+        };
+        let rows = input.take(cx, 1).await?;
+        Ok(rows.filter(|rows| pick(&rows[0], columns) == *last))
+    }
+}
+
+#[async_trait(?Send)]
+impl Source for Limiting {
+    async fn pull(&mut self, cx: &Context<'_>, wanted: usize) -> Pulled {
+        if let Some(parameters) = self.parameters.take() {
+            self.count(cx, &parameters).await?;
+        }
+        let (Some(input), 1..) = (&mut self.input, self.to_give) else {
+            return self.pull_ties(cx).await;
+        };
+        let wanted = self.to_skip.saturating_add(wanted.min(self.to_give));
+        let Some(mut rows) = input.take(cx, wanted).await? else {
+            return Ok(None);
+        };
+        let skipped = self.to_skip.min(rows.len());
+        rows.drain(..skipped);
+        self.to_skip -= skipped;
+        self.to_give -= rows.len();
+        match (self.to_give, &self.limit.ties) {
+            (0, Some(columns)) => self.last = rows.last().map(|row| pick(row, columns)),
+            (0, None) => self.input = None,
+            _ => {}
+        }
+        Ok(Some(rows))
+    }
+
+    fn input(&mut self) -> Option<&mut Stream> {
+        self.input.as_mut()
+    }
+}
+
+/// The value of LIMIT or OFFSET. A null is as good as no clause.
+async fn row_count(
+    cx: &Context<'_>,
+    count: Option<&Expr>,
+    parameters: &[Value],
+    (clause, if_negative): (&str, SqlState),
+) -> Result<Option<usize>, Failure> {
+    let values = cx.evaluate_alone(count.map_or(&[], std::slice::from_ref), parameters);
+    let [Value::Integer(count)] = values.await?[..] else {
+        return Ok(None);
+    };
+    let negative = |_| SqlError::new(if_negative, format!("{clause} must not be negative"));
+    Ok(Some(usize::try_from(count).map_err(negative)?))
+}

@@ -1,0 +1,255 @@
+//! Reads tables and indexes: by key, or by sending a selection to the shards.
+
+use std::collections::VecDeque;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::vec;
+
+use async_trait::async_trait;
+use base::Key;
+use bytes::Bytes;
+use coordinator::{Order, Pages, Scan};
+use planner::{Fetch, Reach, Read, Span};
+use types::{Direction, Merger, Output, Selected, Selection, Selector, SqlError, Value, key};
+
+use super::gathered::{Finished, finish};
+use super::lock::lock_rows;
+use super::{Pace, Pulled, Source, Stream};
+use crate::Failure;
+use crate::execute::memory::Share;
+use crate::execute::{Context, Parameters, Row};
+
+/// How many spans that each lie in one shard are read at once.
+const MAX_SPANS_UNDER_WAY: usize = 32;
+
+pub struct Reading {
+    read: Rc<Read>,
+    parameters: Parameters,
+    feed: Feed,
+    pace: Pace,
+}
+
+enum Feed {
+    Unopened,
+    Keys(vec::IntoIter<Key>),
+    Spans {
+        under_way: VecDeque<Pages>,
+        later: vec::IntoIter<Span>,
+    },
+    Grouped(Finished),
+}
+
+#[async_trait(?Send)]
+impl Source for Reading {
+    async fn pull(&mut self, cx: &Context<'_>, wanted: usize) -> Pulled {
+        if let Feed::Unopened = self.feed {
+            self.feed = self.open(cx).await?;
+            if let Output::Groups { .. } = self.read.selection.output {
+                self.feed = Feed::Grouped(Box::pin(self.group(cx)).await?);
+            }
+        }
+        if let Feed::Grouped(groups) = &mut self.feed {
+            return Ok(groups.next(wanted));
+        }
+        let Some(page) = self.page(cx, wanted).await? else {
+            return Ok(None);
+        };
+        let mut rows = rows_of(page)?;
+        (rows.iter_mut()).for_each(|row| row.truncate(self.read.width));
+        Ok(Some(rows))
+    }
+
+    fn has_ended(&self) -> bool {
+        matches!(&self.feed, Feed::Keys(keys) if keys.len() == 0)
+    }
+
+    fn ahead_bytes(&self) -> usize {
+        match &self.feed {
+            Feed::Spans { under_way, .. } => under_way.iter().map(Pages::ahead_bytes).sum(),
+            Feed::Unopened | Feed::Keys(_) | Feed::Grouped(_) => 0,
+        }
+    }
+}
+
+impl Reading {
+    pub fn new(read: &Rc<Read>, parameters: &Parameters) -> Self {
+        Self {
+            read: read.clone(),
+            parameters: parameters.clone(),
+            feed: Feed::Unopened,
+            pace: Pace::new(),
+        }
+    }
+
+    async fn open(&mut self, cx: &Context<'_>) -> Result<Feed, Failure> {
+        let read = &self.read;
+        if let Some(guard) = &read.guard
+            && !Box::pin(cx.holds(guard, &self.parameters)).await?
+        {
+            return Ok(Feed::Keys(vec::IntoIter::default()));
+        }
+        self.parameters = cx.bind(&read.hoisted, &self.parameters).await?;
+        if read.access.storage == read.table.id {
+            cx.note_use(read.purpose, &read.table, &read.selection, &self.parameters);
+        }
+        let mut reach = read.access.reach(&self.parameters)?;
+        if read.direction == Some(Direction::Descending) {
+            reach.reverse();
+        }
+        Ok(match reach {
+            Reach::Keys(keys) => Feed::Keys(keys.into_iter()),
+            Reach::Spans(spans) => Feed::Spans {
+                under_way: VecDeque::new(),
+                later: spans.into_iter(),
+            },
+        })
+    }
+
+    async fn group(&mut self, cx: &Context<'_>) -> Result<Finished, Failure> {
+        let (selection, parameters) = (self.read.selection.clone(), self.parameters.clone());
+        let (mut merger, mut share) = (Merger::new(&selection, &parameters), Share::default());
+        while let Some(page) = self.page(cx, cx.batch_rows()).await? {
+            merger.absorb(page)?;
+            cx.hold(&mut share, merger.size_bytes())?;
+        }
+        finish(cx, merger, share, &selection, &parameters).await
+    }
+
+    async fn page(&mut self, cx: &Context<'_>, wanted: usize) -> Result<Option<Selected>, Failure> {
+        let (read, parameters) = (&*self.read, &self.parameters);
+        let node = Rc::as_ptr(&self.read).addr();
+        match &mut self.feed {
+            Feed::Keys(keys) if keys.len() > 0 => {
+                let some = &keys.as_slice()[..keys.len().min(self.pace.limit(wanted))];
+                cx.note_shards(node, some.iter().map(|key| Some(key.slot())));
+                let rows = match read.lock {
+                    None => cx.get(some).await?,
+                    Some(lock) => Box::pin(lock_rows(cx, read, parameters, some, lock)).await?,
+                };
+                if read.lock.is_none() || rows.contains(&None) {
+                    cx.note_read(read.purpose, some)?;
+                }
+                self.pace.note(rows.len(), stored_bytes(&rows));
+                keys.nth(some.len() - 1);
+                Ok(Some(select(cx, &read.selection, &rows, parameters).await?))
+            }
+            Feed::Spans { under_way, later } => loop {
+                let has_room = |next: &Span, under_way: usize| match next.slot {
+                    Some(_) => under_way < wanted.clamp(2, MAX_SPANS_UNDER_WAY),
+                    None => under_way == 0,
+                };
+                while (later.as_slice().first()).is_some_and(|it| has_room(it, under_way.len())) {
+                    let span = later.next().expect("it was just seen");
+                    cx.note_shards(node, [span.slot].into_iter());
+                    under_way.push_back(scan(cx, read, span, parameters, wanted));
+                }
+                let Some(pages) = under_way.front_mut() else {
+                    return Ok(None);
+                };
+                let page = pages.next().await?;
+                cx.count_notes()?;
+                match page {
+                    Some(page) => return Ok(Some(page)),
+                    None => under_way.pop_front(),
+                };
+            },
+            Feed::Unopened | Feed::Keys(_) | Feed::Grouped(_) => Ok(None),
+        }
+    }
+}
+
+fn scan(
+    cx: &Context<'_>,
+    read: &Read,
+    Span { keys, slot }: Span,
+    parameters: &Parameters,
+    wanted: usize,
+) -> Pages {
+    let reader = cx.scanner(read.purpose);
+    let scan = Scan {
+        span: keys,
+        slot,
+        selection: read.selection.clone(),
+        parameters: parameters.clone(),
+        order: read.direction.map_or(Order::Any, |_| Order::Sorted),
+        direction: read.direction.unwrap_or(Direction::Ascending),
+        own_writes: reader.own_writes_to(read.access.storage),
+    };
+    match read.selection.output {
+        Output::Rows { limit: None, .. } if wanted < cx.batch_rows() => {
+            reader.scan_gradually(scan, wanted)
+        }
+        _ => reader.scan(scan),
+    }
+}
+
+pub struct Fetching {
+    fetch: Rc<Fetch>,
+    keys: Stream,
+    parameters: Parameters,
+    pace: Pace,
+    is_bound: bool,
+}
+
+impl Fetching {
+    pub fn new(fetch: &Rc<Fetch>, parameters: &Parameters) -> Self {
+        Self {
+            fetch: fetch.clone(),
+            keys: Stream::open(&fetch.input, parameters),
+            parameters: parameters.clone(),
+            pace: Pace::new(),
+            is_bound: false,
+        }
+    }
+}
+
+#[async_trait(?Send)]
+impl Source for Fetching {
+    async fn pull(&mut self, cx: &Context<'_>, wanted: usize) -> Pulled {
+        let Some(keys) = self.keys.take(cx, self.pace.limit(wanted)).await? else {
+            return Ok(None);
+        };
+        let fetch = &self.fetch;
+        if !std::mem::replace(&mut self.is_bound, true) {
+            self.parameters = cx.bind(&fetch.hoisted, &self.parameters).await?;
+            cx.note_use(
+                fetch.purpose,
+                &fetch.table,
+                &fetch.selection,
+                &self.parameters,
+            );
+        }
+        let key = |values: &Row| key::encode(fetch.table.id, &values[..fetch.table.key.len()]);
+        let keys: Vec<_> = keys.iter().map(key).collect();
+        cx.note_shards(
+            Rc::as_ptr(fetch).addr(),
+            keys.iter().map(|key| Some(key.slot())),
+        );
+        cx.note_read(fetch.purpose, &keys)?;
+        let rows = cx.get(&keys).await?;
+        self.pace.note(rows.len(), stored_bytes(&rows));
+        let selected = select(cx, &fetch.selection, &rows, &self.parameters).await?;
+        Ok(Some(rows_of(selected)?))
+    }
+}
+
+fn stored_bytes(rows: &[Option<Bytes>]) -> usize {
+    rows.iter().flatten().map(Bytes::len).sum()
+}
+
+async fn select(
+    cx: &Context<'_>,
+    selection: &Arc<Selection>,
+    rows: &[Option<Bytes>],
+    parameters: &[Value],
+) -> Result<Selected, SqlError> {
+    let selector = Selector::new(selection, parameters);
+    cx.select(selector, rows.iter().flatten(), |it, row| it.feed(row))
+}
+
+fn rows_of(selected: Selected) -> Result<Vec<Row>, SqlError> {
+    match selected {
+        Selected::Rows(rows) => Ok(rows),
+        Selected::Groups(_) => Err(SqlError::internal("a shard sent groups in place of rows")),
+    }
+}

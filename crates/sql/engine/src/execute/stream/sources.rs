@@ -1,0 +1,205 @@
+//! The rows that the coordinator makes itself: VALUES, set-returning functions and system relations.
+
+use std::collections::VecDeque;
+use std::rc::Rc;
+
+use async_trait::async_trait;
+use binder::algebra::SetCall;
+use planner::{ProjectSet, System, Values};
+use types::{Expr, Operation, Rows, SqlError, Value, row};
+
+use super::{Pace, Pulled, Source, Stream, pick};
+use crate::execute::{Context, Parameters, Row};
+
+pub struct Listing {
+    values: Rc<Values>,
+    parameters: Parameters,
+    given: usize,
+}
+
+impl Listing {
+    pub fn new(values: &Rc<Values>, parameters: &Parameters) -> Self {
+        Self {
+            values: values.clone(),
+            parameters: parameters.clone(),
+            given: 0,
+        }
+    }
+}
+
+#[async_trait(?Send)]
+impl Source for Listing {
+    async fn pull(&mut self, cx: &Context<'_>, wanted: usize) -> Pulled {
+        let (mut rows, mut bytes) = (Vec::new(), 0);
+        for exprs in self.values.rows[self.given..].iter().take(wanted) {
+            let values = cx.evaluate_alone(exprs, &self.parameters).await?;
+            bytes += row::held_bytes(&values);
+            rows.push(values);
+            if bytes >= Pace::BYTES {
+                break;
+            }
+        }
+        self.given += rows.len();
+        Ok((!rows.is_empty()).then_some(rows))
+    }
+}
+
+pub struct Describing {
+    system: Rc<System>,
+    /// Present until it has given its rows.
+    parameters: Option<Parameters>,
+}
+
+impl Describing {
+    pub fn new(system: &Rc<System>, parameters: &Parameters) -> Self {
+        Self {
+            system: system.clone(),
+            parameters: Some(parameters.clone()),
+        }
+    }
+}
+
+#[async_trait(?Send)]
+impl Source for Describing {
+    async fn pull(&mut self, cx: &Context<'_>, _: usize) -> Pulled {
+        let (system, Some(parameters)) = (&self.system, self.parameters.take()) else {
+            return Ok(None);
+        };
+        let key = cx.evaluate_alone(&system.key, &parameters).await?;
+        if key.iter().any(Value::is_null) {
+            return Ok(None);
+        }
+        let described = cx.run.kept.described(system.relation);
+        let rows = (described.get_or_try_init(|| cx.system_rows(system.relation))).await?;
+        let keyed = system.key_columns.iter().zip(&key);
+        let having = keyed
+            .clone()
+            .map(|(&column, value)| rows.having(column, value));
+        let found: Vec<&Row> = match having.min_by_key(|places| places.len()) {
+            Some(places) => places.iter().map(|&place| &rows.all()[place]).collect(),
+            None => rows.all().iter().collect(),
+        };
+        let has_key = |row: &&Row| keyed.clone().all(|(&column, value)| row[column] == *value);
+        let found = found.into_iter().filter(has_key);
+        let found = found.inspect(|_| cx.breathe(1));
+        Ok(Some(found.map(|row| pick(row, &system.columns)).collect()))
+    }
+}
+
+pub struct Expanding {
+    set: Rc<ProjectSet>,
+    parameters: Parameters,
+    input: Stream,
+    /// The arguments of all the calls, one call's after another's.
+    arguments: Vec<Expr>,
+    /// Input rows, each with the values of those.
+    waiting: VecDeque<(Row, Row)>,
+    current: Option<Expansion>,
+}
+
+/// One input row, as far as it has been expanded.
+struct Expansion {
+    row: Row,
+    calls: Vec<std::iter::Fuse<Rows>>,
+    count: i64,
+}
+
+/// The function and its arguments, unless this is an ordinary expression, which is its own argument.
+fn parts(call: &SetCall) -> (Option<(types::Function, types::Type)>, &[Expr]) {
+    match &call.call {
+        Expr::Apply(Operation::Function(function, ty), arguments) if function.returns_set() => {
+            (Some((*function, *ty)), arguments)
+        }
+        other => (None, std::slice::from_ref(other)),
+    }
+}
+
+impl Expanding {
+    pub fn new(set: &Rc<ProjectSet>, parameters: &Parameters) -> Self {
+        let arguments = set.calls.iter().flat_map(|call| parts(call).1);
+        Self {
+            set: set.clone(),
+            parameters: parameters.clone(),
+            input: Stream::open(&set.input, parameters),
+            arguments: arguments.cloned().collect(),
+            waiting: VecDeque::new(),
+            current: None,
+        }
+    }
+}
+
+impl Expansion {
+    fn new(set: &ProjectSet, row: Row, mut values: &[Value]) -> Result<Self, SqlError> {
+        let start = |call: &SetCall| {
+            let (function, arguments) = parts(call);
+            let values = (values.split_off(..arguments.len())).expect("each has been evaluated");
+            let elements: Rows = match function {
+                Some((function, ty)) if call.width == 1 => function.values(ty, values)?,
+                Some((function, ty)) => function.rows(ty, values)?,
+                None => Box::new(std::iter::once(Ok(values.to_vec()))),
+            };
+            Ok(elements.fuse())
+        };
+        let calls = set
+            .calls
+            .iter()
+            .map(start)
+            .collect::<Result<_, SqlError>>()?;
+        let count = 0;
+        Ok(Self { row, calls, count })
+    }
+
+    fn next(&mut self, set: &ProjectSet) -> Result<Option<Row>, SqlError> {
+        let added =
+            set.calls.iter().map(|call| call.width).sum::<usize>() + usize::from(set.ordinality);
+        let (mut row, mut has_any) = (Row::with_capacity(self.row.len() + added), false);
+        row.extend_from_slice(&self.row);
+        for (elements, call) in self.calls.iter_mut().zip(&set.calls) {
+            let element = elements.next().transpose()?;
+            has_any |= element.is_some();
+            let end = row.len() + call.width;
+            match (element.as_deref(), call.width) {
+                (Some([Value::Record(record)]), 2..) => row.extend_from_slice(record.values()),
+                _ => row.extend(element.into_iter().flatten()),
+            }
+            row.resize(end, Value::Null);
+        }
+        self.count += 1;
+        row.extend(set.ordinality.then(|| self.count.into()));
+        Ok(has_any.then_some(row))
+    }
+}
+
+#[async_trait(?Send)]
+impl Source for Expanding {
+    async fn pull(&mut self, cx: &Context<'_>, wanted: usize) -> Pulled {
+        if self.current.is_none() && self.waiting.is_empty() {
+            let Some(rows) = self.input.take(cx, wanted).await? else {
+                return Ok(None);
+            };
+            let values = cx.evaluate(&self.arguments, &rows, &self.parameters);
+            let values = values.await?;
+            self.waiting.extend(rows.into_iter().zip(values));
+        }
+        let (mut rows, mut bytes) = (Vec::new(), 0);
+        while rows.len() < wanted && bytes < Pace::BYTES {
+            cx.breathe(1);
+            match &mut self.current {
+                Some(current) => match current.next(&self.set)? {
+                    Some(row) => {
+                        bytes += row::held_bytes(&row[current.row.len()..]);
+                        rows.push(row);
+                    }
+                    None => self.current = None,
+                },
+                None => match self.waiting.pop_front() {
+                    Some((row, values)) => {
+                        self.current = Some(Expansion::new(&self.set, row, &values)?);
+                    }
+                    None => break,
+                },
+            }
+        }
+        Ok(Some(rows))
+    }
+}

@@ -1,0 +1,42 @@
+//! Statements that have no plan: definitions, SET CONSTRAINTS, VACUUM and ANALYZE.
+
+use coordinator::Transaction;
+use parser::ast::{Statement, Upkeep};
+use types::SqlError;
+
+use super::Executor;
+use crate::{Caller, CommandTag, Failure, RowSink};
+
+impl Executor {
+    pub(super) async fn utility(
+        &self,
+        statement: &Statement,
+        caller: &Caller,
+        txn: &mut Transaction,
+        sink: &mut impl RowSink,
+    ) -> Result<CommandTag, Failure> {
+        match statement {
+            Statement::Definition(definition) => self.define(definition, caller, txn, sink).await,
+            Statement::SetConstraints(set) => self.set_constraints(set, caller, txn).await,
+            Statement::Vacuum(named) => self.upkeep("VACUUM", named, caller, txn).await,
+            Statement::Analyze(named) => self.upkeep("ANALYZE", named, caller, txn).await,
+            _ => {
+                let message = "the engine was given a statement that is the session's to run";
+                Err(SqlError::internal(message).into())
+            }
+        }
+    }
+
+    /// Shards compact themselves and plans need no statistics, so there are only names to check.
+    async fn upkeep(
+        &self,
+        command: &'static str,
+        named: &[Upkeep],
+        caller: &Caller,
+        txn: &Transaction,
+    ) -> Result<CommandTag, Failure> {
+        let names = self.names(caller, txn).await?;
+        (named.iter()).try_for_each(|table| binder::upkeep(table, &names))?;
+        Ok(CommandTag::Plain(command))
+    }
+}

@@ -1,0 +1,108 @@
+//! Tells a cursor that locks rows which of them its own transaction has changed since it was opened.
+
+use std::cell::{Cell, RefCell};
+use std::rc::{Rc, Weak};
+
+use base::{HashMap, Key, TableId};
+use coordinator::Written;
+use planner::Changes;
+use types::SqlError;
+
+use super::Context;
+use super::memory::Share;
+
+/// Orders a session's savepoints, and the portals and changes that come among them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct SavepointNumber(pub(crate) u64);
+
+/// What has been changed in the tables that one cursor locks.
+pub struct Watch {
+    tables: Vec<TableId>,
+    /// Each key with the last savepoint that had been set when its row first changed.
+    changed: RefCell<HashMap<Key, SavepointNumber>>,
+    /// The keys that the cursor has locked lately, while it is reading ahead.
+    locked: RefCell<Option<Vec<Key>>>,
+    bytes: Cell<usize>,
+    share: RefCell<Share>,
+}
+
+/// The watches of a session's open cursors. Most sessions have none.
+#[derive(Default)]
+pub struct Watches {
+    all: Vec<Weak<Watch>>,
+    /// The last savepoint that was set before the running statement.
+    pub last_savepoint: SavepointNumber,
+}
+
+impl Watch {
+    pub fn has_seen(&self, key: &Key) -> bool {
+        self.changed.borrow().contains_key(key)
+    }
+
+    pub fn note_lock(&self, key: &Key) {
+        if let Some(locked) = &mut *self.locked.borrow_mut() {
+            locked.push(key.clone());
+        }
+    }
+
+    /// Returns the keys that have been locked since the last call. The first call starts the list.
+    pub fn take_locked(&self) -> Vec<Key> {
+        self.locked.replace(Some(Vec::new())).unwrap_or_default()
+    }
+}
+
+impl Watches {
+    /// Starts a watch, which ends when it is dropped.
+    pub fn start(&mut self, tables: Vec<TableId>) -> Rc<Watch> {
+        let watch = Rc::new(Watch {
+            tables,
+            changed: RefCell::default(),
+            locked: RefCell::default(),
+            bytes: Cell::default(),
+            share: RefCell::default(),
+        });
+        self.all.retain(|it| it.strong_count() > 0);
+        self.all.push(Rc::downgrade(&watch));
+        watch
+    }
+
+    /// The keys of `changes`, or none if nobody is watching.
+    pub fn keys_among(&self, changes: &Changes) -> Vec<Key> {
+        match self.live().next() {
+            Some(_) => changes.iter().map(|(key, _)| key.clone()).collect(),
+            None => Vec::new(),
+        }
+    }
+
+    /// Notes those of `keys` whose rows were changed, or fails with 53200 if they are too many.
+    pub fn note_changes(
+        &self,
+        cx: &Context<'_>,
+        keys: Vec<Key>,
+        written: &[Written],
+    ) -> Result<(), SqlError> {
+        for watch in self.live() {
+            let changed = (keys.iter().zip(written)).filter(|(_, it)| it.has_changed_row());
+            for (key, _) in changed {
+                if watch.tables.contains(&key.table()) && !watch.has_seen(key) {
+                    (watch.changed.borrow_mut()).insert(key.clone(), self.last_savepoint);
+                    let size = size_of::<(Key, SavepointNumber)>() + key.as_bytes().len();
+                    watch.bytes.update(|bytes| bytes + size);
+                }
+            }
+            cx.hold(&mut watch.share.borrow_mut(), watch.bytes.get())?;
+        }
+        Ok(())
+    }
+
+    /// Forgets the changes that a rollback to `savepoint` undoes.
+    pub fn go_back_to(&self, savepoint: SavepointNumber) {
+        for watch in self.live() {
+            (watch.changed.borrow_mut()).retain(|_, under| *under < savepoint);
+        }
+    }
+
+    fn live(&self) -> impl Iterator<Item = Rc<Watch>> {
+        self.all.iter().filter_map(Weak::upgrade)
+    }
+}

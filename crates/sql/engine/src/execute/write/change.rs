@@ -1,0 +1,229 @@
+//! UPDATE and DELETE, whether the shards work out the new rows or the coordinator does.
+
+use std::mem;
+
+use base::Key;
+use bytes::Bytes;
+use coordinator::{Blind, Written};
+use planner::{Batch, Keys, Mutate, MutateEach, Node, Rewrite};
+use types::{Echo, SqlError, Value, key};
+
+use super::{Field, LateRows, Writer};
+use crate::execute::evaluate::with_slots;
+use crate::execute::{Parameters, Row, Stream};
+use crate::{Failure, RowSink};
+
+impl<S: RowSink> Writer<'_, '_, S> {
+    pub(super) async fn mutate(
+        &mut self,
+        mutate: &Mutate,
+        parameters: &Parameters,
+    ) -> Result<(), Failure> {
+        if let Some(guard) = &mutate.guard
+            && !Box::pin(self.cx.holds(guard, parameters)).await?
+        {
+            return Ok(());
+        }
+        let parameters = match mutate.hoisted.is_empty() {
+            true => parameters.clone(),
+            false => Box::pin(self.cx.bind(&mutate.hoisted, parameters)).await?,
+        };
+        mutate.check_sendable(&parameters)?;
+        let mut batch = Batch::default();
+        match &mutate.keys {
+            Keys::Named(access) => {
+                for key in access.keys(&parameters)? {
+                    if self.write.overlap.is_written && self.cx.has_touched(&key) {
+                        continue;
+                    }
+                    mutate.add(key, &parameters, &mut batch);
+                    if self.is_enough(mutate, &batch) {
+                        Box::pin(self.apply(mutate, &parameters, mem::take(&mut batch))).await?;
+                    }
+                }
+            }
+            Keys::Found(search) => {
+                batch = Box::pin(self.mutate_found(mutate, search, &parameters)).await?;
+            }
+        }
+        self.apply(mutate, &parameters, batch).await
+    }
+
+    /// In a blind transaction, changes the one row that `given` names, or else loses the bet.
+    pub(super) async fn mutate_for(
+        &mut self,
+        each: &MutateEach,
+        given: &[Value],
+    ) -> Result<(), Failure> {
+        let slots = each.slots.iter().map(|(slot, _)| *slot);
+        let values = each.slots.iter().map(|(_, column)| given[*column].clone());
+        let parameters = with_slots(self.parameters, slots, values.collect());
+        let expected = self.count + 1;
+        self.mutate(&each.mutate, &parameters).await?;
+        match self.count == expected {
+            true => Ok(()),
+            false => Err(Failure::needs_snapshot()),
+        }
+    }
+
+    /// Changes rows behind where the search has got to, and returns the last batch unsent.
+    async fn mutate_found(
+        &mut self,
+        mutate: &Mutate,
+        search: &Node,
+        parameters: &Parameters,
+    ) -> Result<Batch, Failure> {
+        let (mut found, mut batch) = (Stream::open(search, self.parameters), Batch::default());
+        while let Some(rows) = found.next(self.cx).await? {
+            for values in rows {
+                mutate.add(
+                    key::encode(self.table().id, &values),
+                    parameters,
+                    &mut batch,
+                );
+                if self.is_enough(mutate, &batch) {
+                    (self.apply(mutate, parameters, mem::take(&mut batch))).await?;
+                }
+            }
+        }
+        Ok(batch)
+    }
+
+    fn is_enough(&self, mutate: &Mutate, batch: &Batch) -> bool {
+        batch.is_full(match mutate.mutation.echo {
+            Echo::Nothing => self.cx.batch_rows(),
+            Echo::Row | Echo::Before => self.cx.batch_rows().min(self.pace.rows),
+        })
+    }
+
+    async fn apply(
+        &mut self,
+        mutate: &Mutate,
+        parameters: &[Value],
+        batch: Batch,
+    ) -> Result<(), Failure> {
+        let is_shared = self.write.overlap.is_written;
+        let is_late = mutate.mutation.echo == Echo::Row && self.cx.txn().await.is_speculative();
+        let keys = Vec::from_iter(batch.keys().filter(|_| is_shared || is_late).cloned());
+        let answers = self.cx.send(self.table(), batch).await?;
+        for (key, written) in keys.iter().zip(&answers) {
+            if is_shared && written.has_changed_row() {
+                self.cx.touch(key)?;
+            }
+        }
+        if is_late {
+            return self.promise(&keys).await;
+        }
+        (self.cx).refuse_moved(self.table(), mutate.if_moved, &answers)?;
+        (self.pace).observe(answers.iter().filter_map(Written::row).map(Bytes::len));
+        for written in answers {
+            self.follow(mutate, parameters, written)?;
+            self.cx.breathe(1);
+            if self.is_full() {
+                Box::pin(self.flush()).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// In a speculative transaction, says that the rows that it has just changed will come later.
+    async fn promise(&mut self, keys: &[Key]) -> Result<(), Failure> {
+        let end = self.cx.txn().await.gathered().map_or(0, Blind::echoes);
+        let (table, outputs) = (self.table(), self.write.returning.as_deref());
+        let row = |(key, echo)| {
+            let outputs = outputs.into_iter().flatten();
+            outputs.map(|it| Field::new(table, key, echo, it)).collect()
+        };
+        let rows = keys.iter().zip(end - keys.len()..).map(row);
+        let rows = LateRows(rows.collect::<Result<_, _>>()?);
+        self.count += keys.len() as u64;
+        Ok(self.sink.rows_later(rows)?)
+    }
+
+    /// Sees to all that follows from what a shard did to a row.
+    fn follow(
+        &mut self,
+        mutate: &Mutate,
+        parameters: &[Value],
+        written: Written,
+    ) -> Result<(), SqlError> {
+        let (target, table) = (&self.write.target, self.table());
+        match written {
+            Written::Mutated => self.count(Row::new()),
+            Written::Updated(new) => self.count(table.decode(&new)?),
+            Written::Deleted(old) => {
+                let old = table.decode(&old)?;
+                target.follow_deletion(&old, &mut self.effects)?;
+                self.count(old);
+            }
+            Written::Replaced(old) => {
+                let new = mutate.mutation.apply(&old, parameters)?.unwrap_or_default();
+                let new = table.decode(&new)?;
+                target.follow_update(&table.decode(&old)?, &new, &mut self.effects)?;
+                self.count(new);
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    pub(super) async fn rewrite(&mut self, rewrite: &Rewrite) -> Result<(), Failure> {
+        if let Some(each) = &self.write.blind_method
+            && let Some(joined) = &each.joined
+            && self.cx.txn().await.is_speculative()
+        {
+            return self.mutate_each(each, joined).await;
+        }
+        let may_repeat = rewrite.may_repeat || self.write.overlap.is_written;
+        let mut found = Stream::open(&rewrite.rows, self.parameters);
+        while let Some(rows) = self.next_to_lock(&mut found).await? {
+            for mut row in rows {
+                if may_repeat && !self.cx.touch(&self.table().key_of(&row))? {
+                    continue;
+                }
+                if let Some(assigned) = &rewrite.assigned {
+                    let values = row.split_off(row.len() - assigned.len());
+                    let joined = row.split_off(self.table().columns.len());
+                    row = self.update(&row, assigned, values)?;
+                    if self.write.overlap.is_written {
+                        self.cx.touch(&self.table().key_of(&row))?;
+                    }
+                    row.extend(joined);
+                } else {
+                    self.write.target.delete(&row, &mut self.effects)?;
+                }
+                self.count(row);
+                self.cx.breathe(1);
+                if self.is_full() {
+                    self.flush().await?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    async fn mutate_each(&mut self, each: &MutateEach, joined: &Node) -> Result<(), Failure> {
+        let mut joined = Stream::open(joined, self.parameters);
+        while let Some(rows) = joined.next(self.cx).await? {
+            for given in rows {
+                self.mutate_for(each, &given).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Gives the `assigned` columns of a locked row these values, and returns the new row.
+    pub(super) fn update(
+        &mut self,
+        old: &[Value],
+        assigned: &[usize],
+        values: Row,
+    ) -> Result<Row, SqlError> {
+        let (target, mut new) = (&self.write.target, old.to_vec());
+        for (&column, value) in assigned.iter().zip(values) {
+            new[column] = value;
+        }
+        let new = self.cx.services().admit(target, new)?;
+        target.update(old, new, &mut self.effects)
+    }
+}

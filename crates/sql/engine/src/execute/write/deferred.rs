@@ -1,0 +1,173 @@
+//! The checks of foreign keys that a transaction has put off, and SET CONSTRAINTS.
+//!
+//! A check asks only whether a child has no parent now. So one whose cause has since been undone,
+//! or rolled back, simply passes.
+
+use std::rc::Rc;
+
+use base::HashMap;
+use catalog::{Deferral, Oid, Table};
+use coordinator::Transaction;
+use parser::ast::{SetConstraints, Timing};
+use planner::{Annex, Link, Reference};
+use types::SqlError;
+
+use crate::execute::memory::Share;
+use crate::execute::{Context, Executor, Parameters, Run};
+use crate::{Caller, Charge, CommandTag, Failure};
+
+/// Cheap to clone, for a savepoint.
+#[derive(Clone, Default)]
+pub struct Deferred(Option<Rc<State>>);
+
+#[derive(Clone, Default)]
+struct State {
+    /// What SET CONSTRAINTS last said of all, and since then of particular ones.
+    all: Option<Timing>,
+    named: HashMap<Oid, Timing>,
+    lots: Vec<Rc<Lot>>,
+    bytes: usize,
+}
+
+/// What one statement put off.
+struct Lot {
+    links: Vec<Link>,
+    /// Not a [`Share`], which overlooks small amounts: a transaction has any number of lots.
+    _charge: Charge,
+}
+
+impl Deferred {
+    /// What a copy of it takes, unless it is still the same as `other`. Its lots count themselves.
+    pub fn bytes_apart_from(&self, other: Option<&Self>) -> usize {
+        let other = other.and_then(|other| other.0.as_ref());
+        let own = (self.0.as_ref()).filter(|own| !other.is_some_and(|it| Rc::ptr_eq(own, it)));
+        own.map_or(0, |own| {
+            size_of::<[usize; 2]>() * (own.lots.len() + own.named.len())
+        })
+    }
+
+    pub fn has_checks(&self) -> bool {
+        self.0.as_ref().is_some_and(|state| !state.lots.is_empty())
+    }
+
+    /// Whether a write to `table` has yet to be checked.
+    pub fn awaits(&self, table: Oid) -> bool {
+        let lots = self.0.iter().flat_map(|state| &state.lots);
+        lots.flat_map(|lot| &lot.links).any(|link| match link.end {
+            planner::End::Child => link.reference.child.oid == table,
+            planner::End::Parent => link.reference.parent.oid == table,
+        })
+    }
+
+    /// Whether a check has yet to look for values of other types than `parent` now has.
+    pub fn is_outdated_by(&self, parent: &Table) -> bool {
+        let lots = self.0.iter().flat_map(|state| &state.lots);
+        let references = lots.flat_map(|lot| &lot.links).map(|link| &link.reference);
+        references
+            .filter(|it| it.parent.oid == parent.oid)
+            .any(|it| {
+                let is_retyped = |&at: &usize| it.parent.columns[at].ty != parent.columns[at].ty;
+                it.key.parent_columns.iter().any(is_retyped)
+            })
+    }
+
+    fn puts_off(&self, reference: &Reference) -> bool {
+        let said = |state: &Rc<State>| state.named.get(&reference.oid).copied().or(state.all);
+        match (reference.key.deferral, self.0.as_ref().and_then(said)) {
+            (Deferral::NotDeferrable, _) => false,
+            (_, Some(timing)) => timing == Timing::Deferred,
+            (deferral, None) => deferral == Deferral::InitiallyDeferred,
+        }
+    }
+
+    fn state(&mut self) -> &mut State {
+        Rc::make_mut(self.0.get_or_insert_default())
+    }
+}
+
+impl Executor {
+    /// Makes the checks that have been put off until the commit.
+    pub async fn check_deferred(
+        &self,
+        caller: &Caller,
+        txn: &mut Transaction,
+    ) -> Result<(), Failure> {
+        let all = SetConstraints {
+            names: Vec::new(),
+            timing: Timing::Immediate,
+        };
+        self.set_constraints(&all, caller, txn).await.map(drop)
+    }
+
+    pub(in crate::execute) async fn set_constraints(
+        &self,
+        set: &SetConstraints,
+        caller: &Caller,
+        txn: &mut Transaction,
+    ) -> Result<CommandTag, Failure> {
+        let names = self.names(caller, txn).await?;
+        let constraints = binder::constraints_to_set(set, &names)?;
+        let run = Run::new(
+            &Annex::new(&names.catalog).into(),
+            &Parameters::default(),
+            txn,
+        );
+        let cx = Context::new(self, caller, &run, txn);
+        cx.retime(constraints.as_deref(), set.timing).await?;
+        Ok(CommandTag::Plain("SET CONSTRAINTS"))
+    }
+}
+
+impl Context<'_> {
+    /// Keeps those of `links` whose checks are put off, and returns the others.
+    pub(super) fn defer(&self, links: Vec<Link>) -> Result<Vec<Link>, SqlError> {
+        let mut deferred = self.caller.deferred.borrow_mut();
+        let puts_off = |link: &Link| deferred.puts_off(&link.reference);
+        let (mut later, now): (Vec<_>, Vec<_>) = links.into_iter().partition(puts_off);
+        if !later.is_empty() {
+            let (state, mut charge) = (deferred.state(), self.executor.memory.charge());
+            later.shrink_to_fit();
+            let bytes = size_of::<Lot>() + later.iter().map(Link::size_bytes).sum::<usize>();
+            state.bytes += bytes;
+            // There must be room for the copy of them all that is made to check them.
+            self.hold(&mut Share::default(), state.bytes)?;
+            charge.set(bytes);
+            state.lots.push(Rc::new(Lot {
+                links: later,
+                _charge: charge,
+            }));
+        }
+        Ok(now)
+    }
+
+    /// Sets the timing of these, or else of all, and makes the checks that are no longer put off.
+    async fn retime(&self, constraints: Option<&[Oid]>, timing: Timing) -> Result<(), Failure> {
+        let lots = {
+            let mut deferred = self.caller.deferred.borrow_mut();
+            let state = deferred.state();
+            match constraints {
+                Some(oids) => state.named.extend(oids.iter().map(|&oid| (oid, timing))),
+                None => (state.all, state.named) = (Some(timing), HashMap::default()),
+            }
+            state.bytes = 0;
+            std::mem::take(&mut state.lots)
+        };
+        let links = self.as_now_defined(lots.iter().flat_map(|lot| &lot.links));
+        self.check(self.defer(links)?).await
+    }
+
+    /// Leaves out those whose foreign keys have been dropped.
+    fn as_now_defined<'l>(&self, links: impl Iterator<Item = &'l Link>) -> Vec<Link> {
+        let (catalog, mut references) = (&self.run.catalog, HashMap::default());
+        let look_up = |oid| {
+            let (child, constraint) = catalog.constraint(oid)?;
+            Reference::new(child, constraint, catalog).map(Rc::new)
+        };
+        let renew = |link: &Link| {
+            let oid = link.reference.oid;
+            let reference = references.entry(oid).or_insert_with(|| look_up(oid));
+            Some(reference.as_ref()?.link(link.values.clone(), link.end))
+        };
+        links.filter_map(renew).collect()
+    }
+}

@@ -1,0 +1,141 @@
+//! COPY FROM, once its rows have been decoded.
+
+use std::mem;
+use std::rc::Rc;
+
+use coordinator::Transaction;
+use planner::{Batch, Load};
+use types::{SqlError, row};
+
+use crate::execute::services::Services;
+use crate::execute::{Context, Executor, Row, Run};
+use crate::{Caller, CommandTag, Failure, ResultColumn};
+
+/// The most that may be waiting for defaults.
+const MAX_WAITING_BYTES: usize = 1 << 20;
+
+/// Inserts the rows of one COPY FROM.
+pub struct Loader<'a> {
+    shared: Rc<Shared<'a>>,
+    batch: Batch,
+    /// Rows, as they were sent, with a default that must be waited for; and their lines.
+    waiting: (Vec<Row>, Vec<u64>),
+    waiting_bytes: usize,
+    count: u64,
+}
+
+/// What a flush needs, which goes on while more rows are pushed.
+struct Shared<'a> {
+    executor: &'a Executor,
+    caller: &'a Caller,
+    run: Run,
+    load: Rc<Load>,
+}
+
+impl<'a> Loader<'a> {
+    pub(crate) fn new(
+        load: Rc<Load>,
+        executor: &'a Executor,
+        caller: &'a Caller,
+        run: Run,
+    ) -> Self {
+        let shared = Shared {
+            executor,
+            caller,
+            run,
+            load,
+        };
+        Self {
+            shared: Rc::new(shared),
+            batch: Batch::default(),
+            waiting: Default::default(),
+            waiting_bytes: 0,
+            count: 0,
+        }
+    }
+
+    pub fn table_name(&self) -> &str {
+        &self.shared.load.target.table.name
+    }
+
+    /// The columns that each row must have.
+    pub fn columns(&self) -> &[ResultColumn] {
+        &self.shared.load.sent
+    }
+
+    /// Fills in the row's defaults, checks its constraints, and holds it for [`Loader::flush`].
+    pub fn push(&mut self, sent: Row, line: u64) -> Result<(), SqlError> {
+        let shared = &*self.shared;
+        let services = shared.services();
+        self.count += 1;
+        if self.waiting.0.is_empty()
+            && let Ok(values) = services.row_at_once(&shared.load.completion, &sent, &[])
+        {
+            return shared.add(values, line, &mut self.batch);
+        }
+        self.waiting_bytes += row::held_bytes(&sent);
+        self.waiting.0.push(sent);
+        self.waiting.1.push(line);
+        Ok(())
+    }
+
+    /// Whether to flush before pushing more.
+    pub fn is_full(&self) -> bool {
+        let rows = self.shared.executor.settings.max_batch_rows;
+        self.batch.is_full(rows)
+            || self.waiting.0.len() >= rows
+            || self.waiting_bytes >= MAX_WAITING_BYTES
+    }
+
+    /// Takes the rows pushed so far, and writes them. More may be pushed meanwhile.
+    pub fn flush<'t>(
+        &mut self,
+        txn: &'t mut Transaction,
+    ) -> impl Future<Output = Result<(), Failure>> + use<'a, 't> {
+        let (shared, mut batch) = (self.shared.clone(), mem::take(&mut self.batch));
+        let (waiting, lines) = mem::take(&mut self.waiting);
+        self.waiting_bytes = 0;
+        async move {
+            let (cx, table) = (shared.context(txn), &shared.load.target.table);
+            let rows = cx.evaluate(&shared.load.completion, &waiting, &[]).await?;
+            for (values, line) in rows.into_iter().zip(lines) {
+                shared.add(values, line, &mut batch)?;
+                if batch.is_full(cx.batch_rows()) {
+                    cx.send(table, mem::take(&mut batch)).await?;
+                }
+            }
+            cx.send(table, batch).await.map(drop)
+        }
+    }
+
+    /// Flushes what is left, and ends the statement.
+    pub async fn finish(mut self, txn: &mut Transaction) -> Result<CommandTag, Failure> {
+        self.flush(txn).await?;
+        self.shared.context(txn).finish().await?;
+        Ok(CommandTag::Copy(self.count))
+    }
+}
+
+impl Shared<'_> {
+    fn services(&self) -> Services<'_> {
+        Services {
+            executor: self.executor,
+            caller: self.caller,
+            catalog: &self.run.catalog,
+            definer: None,
+            reader: Some(&self.run.reader),
+        }
+    }
+
+    fn context<'c>(&'c self, txn: &'c mut Transaction) -> Context<'c> {
+        Context::new(self.executor, self.caller, &self.run, txn)
+    }
+
+    fn add(&self, values: Row, line: u64, batch: &mut Batch) -> Result<(), SqlError> {
+        let target = &self.load.target;
+        let added =
+            (self.services().admit(target, values)).and_then(|row| target.insert(row, &[], batch));
+        let place = || format!("COPY {}, line {line}", target.table.name);
+        added.map(drop).map_err(|error| error.with_context(place()))
+    }
+}

@@ -1,0 +1,290 @@
+//! Runs INSERT, UPDATE, DELETE, MERGE and COPY FROM.
+//!
+//! A statement must not see its own writes. Its reads show none in a table that its transaction had
+//! not written before, unless they lock. That covers most. Otherwise, if it reads what it writes, its
+//! changes are *held back* until it has read everything. A large write that would hold back only for
+//! the sake of its locks sends its changes after all, and notes which rows it has *overwritten*.
+
+mod aftermath;
+mod change;
+mod deferred;
+mod insert;
+mod late;
+mod load;
+mod merge;
+mod pace;
+mod references;
+mod upsert;
+
+use std::mem;
+use std::rc::Rc;
+
+use catalog::Table;
+use coordinator::{Change, Isolation, Mode, OwnWrites, TxnError, Written};
+use planner::{Batch, Effects, IfMoved, Method, Write};
+use types::row;
+
+pub use aftermath::Aftermath;
+pub use deferred::Deferred;
+pub(super) use late::Field;
+pub use late::LateRows;
+pub use load::Loader;
+
+use self::pace::Pace;
+use super::judged::{Order, lock_of};
+use super::{Context, Parameters, Row, Stream};
+use crate::{CommandTag, Failure, RowSink};
+
+/// More rows than this are changed at all their shards at once, since each could take a round trip.
+const MAX_CHANGES_IN_TURN: usize = 8;
+
+impl Context<'_> {
+    /// Runs one of a statement's writes. What it leaves is seen to when the statement finishes.
+    pub async fn write(
+        &self,
+        write: &Write,
+        parameters: &Parameters,
+        sink: &mut impl RowSink,
+    ) -> Result<CommandTag, Failure> {
+        let mut writer = Writer {
+            cx: self,
+            write,
+            parameters,
+            sink,
+            effects: Effects::default(),
+            arrivals: Vec::new(),
+            to_return: Vec::new(),
+            pace: Pace::default(),
+            count: 0,
+        };
+        match &write.method {
+            Method::Insert(insert) => writer.insert(insert).await?,
+            Method::Mutate(mutate) => writer.mutate(mutate, parameters).await?,
+            // Boxed, so that a write to named keys stays a small future.
+            Method::Rewrite(rewrite) => Box::pin(writer.rewrite(rewrite)).await?,
+            Method::Merge(rows, merging, if_moved) => {
+                Box::pin(writer.merge(rows, merging, *if_moved)).await?
+            }
+        }
+        if !writer.effects.arrivals.is_empty() {
+            self.retain(writer.effects.arrivals.size_bytes())?;
+        }
+        writer.send_all().await?;
+        Ok((write.tag)(writer.count))
+    }
+
+    /// Returns the answers to the first round. Parents that are missing are looked for again later.
+    async fn send(&self, table: &Rc<Table>, mut batch: Batch) -> Result<Vec<Written>, Failure> {
+        let rekeyed = batch.take_rekeyed();
+        if !rekeyed.is_empty() {
+            Box::pin(self.send_round(table, rekeyed)).await?;
+        }
+        let (mut rounds, links) = batch.into_rounds();
+        if links
+            .iter()
+            .any(|it| it.reference.secondary_index().is_some())
+        {
+            Box::pin(self.lock_parent_rows(&links)).await?;
+        }
+        let Some(first) = rounds.next() else {
+            return Ok(Vec::new());
+        };
+        let mut written = self.send_round(table, first).await?;
+        if !links.is_empty() {
+            let locks = written.drain(written.len() - links.len()..);
+            let missing = (links.into_iter().zip(locks)).filter(|it| it.1 == Written::Unmatched);
+            self.doubt(missing.map(|(link, _)| link).filter(|it| !it.may_dangle))?;
+        }
+        for round in rounds {
+            self.send_round(table, round).await?;
+        }
+        Ok(written)
+    }
+
+    async fn send_round(
+        &self,
+        table: &Rc<Table>,
+        changes: planner::Changes,
+    ) -> Result<Vec<Written>, Failure> {
+        let watched = self.caller.watches.borrow().keys_among(&changes);
+        let judging = self.judging(&changes);
+        let added = self.additions_after_reads(&changes);
+        let noted = self.keys_to_note(table, &changes);
+        let written = self.make(changes).await;
+        let written = match written.map_err(|error| self.failure_in(table, error)) {
+            Ok(written) => written,
+            Err(failure) => {
+                Box::pin(self.note_failed(judging, &failure)).await;
+                if failure.error.state == types::SqlState::CHECK_VIOLATION {
+                    let _failed_anyway = Box::pin(self.note_added(added)).await;
+                }
+                return Err(failure);
+            }
+        };
+        self.note_overwritten(noted, &written)?;
+        (self.caller.watches.borrow()).note_changes(self, watched, &written)?;
+        if !judging.is_empty() {
+            Box::pin(self.note_judged(judging, Order::AtOnce, &written)).await?;
+        }
+        if !added.is_empty() {
+            Box::pin(self.note_added(added)).await?;
+        }
+        Ok(written)
+    }
+
+    /// At READ COMMITTED a few rows are locked in turn: those of an UPDATE or a DELETE by key, and others
+    /// as they were given. Applications that make both legs of a transfer in one statement count on that.
+    async fn make(&self, changes: planner::Changes) -> Result<Vec<Written>, TxnError> {
+        let mut txn = self.txn().await;
+        let locks = |it: &Change| lock_of(it).is_some_and(|lock| lock.mode > Mode::KeyShare);
+        let is_in_turn = (2..=MAX_CHANGES_IN_TURN).contains(&changes.len())
+            && txn.isolation() == Isolation::ReadCommitted
+            && !txn.is_speculative()
+            && changes.iter().all(|(_, change)| locks(change));
+        if !is_in_turn {
+            return txn.write(changes).await;
+        }
+        let mut turns = Vec::from_iter(changes.into_iter().enumerate());
+        if matches!(turns[0], (_, (_, Change::Mutate(..)))) {
+            turns.sort_by(|(_, (one, _)), (_, (other, _))| one.cmp(other));
+        }
+        let (places, changes): (Vec<_>, _) = turns.into_iter().unzip();
+        let reader = txn.reader();
+        let written = Box::pin(txn.write_in_order(&reader, changes)).await?;
+        let mut written = Vec::from_iter(places.into_iter().zip(written));
+        written.sort_by_key(|(place, _)| *place);
+        Ok(written.into_iter().map(|(_, it)| it).collect())
+    }
+
+    /// Fails if a row that the statement may still want has moved to another key.
+    pub(super) fn refuse_moved(
+        &self,
+        table: &Table,
+        if_moved: IfMoved,
+        written: &[Written],
+    ) -> Result<(), Failure> {
+        let is_wanted = if_moved != IfMoved::PassOver && written.contains(&Written::Moved);
+        match is_wanted || written.contains(&Written::Displaced) {
+            true => Err(Failure::moved_row(table)),
+            false => Ok(()),
+        }
+    }
+
+    pub(super) fn failure_in(&self, table: &Rc<Table>, error: TxnError) -> Failure {
+        Failure::naming_key(&self.run.catalog, std::slice::from_ref(table), error)
+    }
+}
+
+/// One write at work.
+struct Writer<'a, 'c, S> {
+    cx: &'a Context<'c>,
+    write: &'a Write,
+    parameters: &'a Parameters,
+    sink: &'a mut S,
+    effects: Effects,
+    /// Full batches of them.
+    arrivals: Vec<Batch>,
+    /// What RETURNING will read, once the changes to these rows have been sent.
+    to_return: Vec<Row>,
+    pace: Pace,
+    count: u64,
+}
+
+impl<'a, S: RowSink> Writer<'a, '_, S> {
+    fn table(&self) -> &'a Rc<Table> {
+        &self.write.target.table
+    }
+
+    /// An index can count as written when its table does not, for a lock on one of its entries.
+    fn sees_own_writes(&self) -> bool {
+        let (table, reader) = (self.table(), &self.cx.run.reader);
+        let mut stores = table.indexes.iter().map(|it| it.id).chain([table.id]);
+        stores.any(|id| reader.own_writes_to(id) == OwnWrites::Seen)
+    }
+
+    fn holds_back(&self) -> bool {
+        let overlap = self.write.overlap;
+        (overlap.is_locked && !self.cx.notes_overwritten(self.table()))
+            || (overlap.is_read && self.sees_own_writes())
+    }
+
+    /// Whether it holds back only for the sake of locks, and its statement has kept too much.
+    fn should_stop_holding_back(&self) -> bool {
+        self.holds_back()
+            && self.cx.retains_much()
+            && !self.sees_own_writes()
+            && !base::planted!("hold-back-to-the-end")
+    }
+
+    /// The next rows of a stream that locks them, or for which they will be locked.
+    async fn next_to_lock(&mut self, stream: &mut Stream) -> Result<Option<Vec<Row>>, Failure> {
+        let rows = stream
+            .take(self.cx, self.pace.rows.min(self.cx.step_rows()))
+            .await?;
+        (self.pace).observe(rows.iter().flatten().map(|it| row::held_bytes(it)));
+        Ok(rows)
+    }
+
+    /// Counts a row whose changes are among the effects.
+    fn count(&mut self, row: Row) {
+        self.count += 1;
+        if self.write.returning.is_some() {
+            self.to_return.push(row);
+        }
+    }
+
+    fn is_full(&self) -> bool {
+        let (effects, rows) = (&self.effects, self.cx.batch_rows());
+        effects.batch.is_full(rows)
+            || effects.arrivals.is_full(rows)
+            || effects.departures.len() >= rows
+            || self.to_return.len() >= self.cx.step_rows()
+    }
+
+    /// Sends what has gathered, but for arrivals that must wait for the end of the write.
+    async fn flush(&mut self) -> Result<(), Failure> {
+        let arrivals = mem::take(&mut self.effects.arrivals);
+        if arrivals.inserts() || !arrivals.is_empty() && self.sees_own_writes() {
+            self.cx.retain(arrivals.size_bytes())?;
+            self.arrivals.push(arrivals);
+        } else {
+            self.effects.batch.append(arrivals);
+        }
+        self.send_effects().await
+    }
+
+    async fn send_all(&mut self) -> Result<(), Failure> {
+        let arrivals = mem::take(&mut self.effects.arrivals);
+        self.effects.batch.append(arrivals);
+        loop {
+            self.send_effects().await?;
+            match self.arrivals.pop() {
+                Some(arrivals) => self.effects.batch = arrivals,
+                None => return Ok(()),
+            }
+        }
+    }
+
+    async fn send_effects(&mut self) -> Result<(), Failure> {
+        let (cx, batch) = (self.cx, mem::take(&mut self.effects.batch));
+        if self.should_stop_holding_back() {
+            Box::pin(cx.stop_holding_back(self.table())).await?;
+        }
+        if self.holds_back() {
+            cx.hold_back(self.table(), batch)?;
+        } else {
+            cx.send(self.table(), batch).await?;
+        }
+        if !self.effects.departures.is_empty() {
+            cx.note_departures(mem::take(&mut self.effects.departures))?;
+        }
+        if let Some(returning) = &self.write.returning
+            && !self.to_return.is_empty()
+        {
+            let rows = mem::take(&mut self.to_return);
+            let returned = Box::pin(cx.evaluate(returning, &rows, self.parameters)).await?;
+            cx.give(self.sink, returned).await?;
+        }
+        Ok(())
+    }
+}

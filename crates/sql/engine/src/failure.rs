@@ -1,0 +1,293 @@
+//! Why a statement failed, and whether running its transaction again could help.
+//!
+//! This is the one place where a transaction's errors become SQLSTATEs.
+
+use std::rc::Rc;
+
+use catalog::{Catalog, Index, Object};
+use coordinator::{Interruption, TxnError};
+use types::{SqlError, SqlState};
+
+use crate::catalog::Table;
+
+#[derive(Debug)]
+pub struct Failure {
+    pub error: SqlError,
+    pub cause: Cause,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Cause {
+    /// The statement or its data is at fault, and would be again.
+    Refused,
+    /// Another transaction changed one of its rows first. A rerun can start at once.
+    Conflict,
+    /// A definition has changed its types since it was prepared. A rerun must prepare it again.
+    Redefined,
+    /// It was chosen to break a deadlock. A rerun can start at once.
+    Deadlock,
+    /// Part of the cluster was away. The transaction is certainly aborted, and can be run again.
+    Interrupted,
+    /// It may have committed, so it must never be run again.
+    OutcomeUnknown,
+}
+
+impl From<SqlError> for Failure {
+    fn from(error: SqlError) -> Self {
+        Self {
+            error,
+            cause: Cause::Refused,
+        }
+    }
+}
+
+impl From<TxnError> for Failure {
+    fn from(error: TxnError) -> Self {
+        let reason = error.to_string();
+        let (cause, error) = match error {
+            TxnError::Sql(error) => (Cause::Refused, error),
+            TxnError::Duplicate(_) => (
+                Cause::Refused,
+                SqlError::new(SqlState::UNIQUE_VIOLATION, reason),
+            ),
+            TxnError::Held(_) | TxnError::LockTimeout(_) => (
+                Cause::Refused,
+                SqlError::new(SqlState::LOCK_NOT_AVAILABLE, reason),
+            ),
+            TxnError::SessionLockLost => (
+                Cause::Refused,
+                SqlError::new(SqlState::CONNECTION_FAILURE, reason)
+                    .with_hint("Another session may hold it now. Connect again."),
+            ),
+            TxnError::TooOld => (
+                Cause::Refused,
+                SqlError::new(SqlState::SNAPSHOT_TOO_OLD, reason)
+                    .with_hint("Nothing was committed. Start again from a newer snapshot."),
+            ),
+            TxnError::Conflict(_) => (Cause::Conflict, conflict()),
+            TxnError::Deadlock if base::planted!("call-a-deadlock-unknown") => {
+                return TxnError::OutcomeUnknown.into();
+            }
+            TxnError::StaleRead(_) | TxnError::Overtaken => {
+                let message =
+                    "could not serialize access due to read/write dependencies among transactions";
+                let error = SqlError::new(SqlState::SERIALIZATION_FAILURE, message);
+                (
+                    Cause::Conflict,
+                    error
+                        .with_detail(reason)
+                        .with_hint("Run the transaction again."),
+                )
+            }
+            TxnError::Deadlock => (
+                Cause::Deadlock,
+                SqlError::new(SqlState::DEADLOCK_DETECTED, reason).with_hint(
+                    "Run the transaction again. Changing rows in a fixed order avoids deadlocks.",
+                ),
+            ),
+            TxnError::Interrupted(_) => (
+                Cause::Interrupted,
+                SqlError::new(SqlState::SERIALIZATION_FAILURE, reason)
+                    .with_hint("Nothing was committed. Run the transaction again."),
+            ),
+            TxnError::OutcomeUnknown => (
+                Cause::OutcomeUnknown,
+                SqlError::new(SqlState::STATEMENT_COMPLETION_UNKNOWN, reason)
+                    .with_hint("Check whether it took effect before running it again."),
+            ),
+        };
+        Self { error, cause }
+    }
+}
+
+impl From<placement::Unavailable> for Failure {
+    fn from(error: placement::Unavailable) -> Self {
+        Self {
+            error: SqlError::new(SqlState::SERIALIZATION_FAILURE, error.to_string()),
+            cause: Cause::Interrupted,
+        }
+    }
+}
+
+impl Failure {
+    /// A definition has committed between a statement's preparation and its run.
+    pub(crate) fn overtaken() -> Self {
+        let message =
+            "could not serialize access due to a concurrent change of the statement's types";
+        Self {
+            error: SqlError::new(SqlState::SERIALIZATION_FAILURE, message)
+                .with_hint("Nothing was committed. Run the transaction again."),
+            cause: Cause::Redefined,
+        }
+    }
+
+    /// The failure of a read or a write of one of `tables` or of their indexes, naming the key at fault.
+    pub(crate) fn naming_key(catalog: &Rc<Catalog>, tables: &[Rc<Table>], error: TxnError) -> Self {
+        let (TxnError::Conflict(key)
+        | TxnError::Duplicate(key)
+        | TxnError::Held(key)
+        | TxnError::StaleRead(key)) = &error
+        else {
+            return error.into();
+        };
+        let keeps_it = |index: &&Index| index.id == key.table();
+        let holds_it =
+            |it: &&Rc<Table>| it.id == key.table() || it.indexes.iter().any(|it| keeps_it(&it));
+        let Some(table) = tables.iter().find(holds_it) else {
+            return error.into();
+        };
+        let (name, index) = (&table.name, table.all_indexes().find(keeps_it));
+        let shown = index.map(|index| pg_catalog::show_key(catalog, table, index, key));
+        let columns = index.and_then(Index::columns);
+        match (&error, index.zip(shown)) {
+            (
+                TxnError::Duplicate(_),
+                Some((
+                    Index {
+                        name: constraint, ..
+                    },
+                    key,
+                )),
+            ) => {
+                let message =
+                    format!("duplicate key value violates unique constraint \"{constraint}\"");
+                SqlError::new(SqlState::UNIQUE_VIOLATION, message)
+                    .with_detail_from(format!("Key {key} already exists."), table.oid.0, columns)
+                    .with_table(name)
+                    .with_constraint(constraint)
+                    .into()
+            }
+            (TxnError::Held(_), _) => {
+                let message = format!("could not obtain lock on row in relation \"{name}\"");
+                SqlError::new(SqlState::LOCK_NOT_AVAILABLE, message).into()
+            }
+            (_, named) => {
+                let what = named.map_or("A row".to_owned(), |(_, key)| format!("Key {key}"));
+                let detail =
+                    format!("{what} of table \"{name}\" was changed after this transaction began.");
+                let error = match error {
+                    TxnError::StaleRead(_) => Self::from(error).error,
+                    _ => conflict(),
+                };
+                Self {
+                    error: error
+                        .with_detail_from(detail, table.oid.0, columns)
+                        .with_table(name),
+                    cause: Cause::Conflict,
+                }
+            }
+        }
+    }
+
+    /// A statement at READ COMMITTED cannot follow a row of `table` to its new primary key.
+    pub(crate) fn moved_row(table: &Table) -> Self {
+        let name = &table.name;
+        let error = conflict().with_table(name).with_detail(format!(
+            "The primary key of a row of table \"{name}\" was changed after this statement began."
+        ));
+        let cause = Cause::Conflict;
+        Self { error, cause }
+    }
+
+    /// A statement at READ COMMITTED has seen only part of a commit.
+    pub(crate) fn torn_read() -> Self {
+        let detail = "Another transaction changed both rows that this statement locked, and rows \
+                      that it read as of its snapshot.";
+        let (error, cause) = (conflict().with_detail(detail), Cause::Conflict);
+        Self { error, cause }
+    }
+
+    pub(crate) fn restarted_sequence(name: &str) -> Self {
+        let detail = format!("Sequence \"{name}\" was altered or dropped under this transaction.");
+        let (error, cause) = (conflict().with_detail(detail), Cause::Conflict);
+        Self { error, cause }
+    }
+
+    /// The role that made a transaction's definitions has since lost a right that they may have needed.
+    pub(crate) fn demoted_author() -> Self {
+        let detail = "A role that this transaction relied on has lost a right.";
+        let (error, cause) = (conflict().with_detail(detail), Cause::Conflict);
+        Self { error, cause }
+    }
+
+    /// A statement was run blind, or described on a guess, for want of a snapshot. It must be run again with one.
+    pub(crate) fn needs_snapshot() -> Self {
+        TxnError::Interrupted(Interruption::NeedsSnapshot).into()
+    }
+
+    /// `None` if the table is gone, or which it was is not known.
+    pub(crate) fn concurrent_definition(table: Option<&Rc<Table>>) -> Self {
+        let error = match table.map(|table| &table.name) {
+            Some(name) => conflict().with_table(name).with_detail(format!(
+                "The definition of table \"{name}\" was changed after this transaction began."
+            )),
+            None => conflict()
+                .with_detail("A table was dropped or changed after this transaction began."),
+        };
+        let cause = Cause::Conflict;
+        Self { error, cause }
+    }
+
+    /// The same of an object of any kind.
+    pub(crate) fn redefined(object: Option<&Object>) -> Self {
+        match object {
+            Some(object) => Self::redefined_as(object.kind_word(), object.name()),
+            None => Self::concurrent_definition(None),
+        }
+    }
+
+    /// The same, of an object that was of this kind and name.
+    pub(crate) fn redefined_as(kind: &str, name: &str) -> Self {
+        let error = match kind {
+            "table" => conflict().with_table(name),
+            _ => conflict(),
+        };
+        let detail = format!(
+            "The definition of {kind} \"{name}\" was changed after this transaction began."
+        );
+        let (error, cause) = (error.with_detail(detail), Cause::Conflict);
+        Self { error, cause }
+    }
+
+    /// A transaction's change to `table` has copied, or would destroy, rows that its snapshot does not show.
+    pub(crate) fn unseen_rows(table: Option<&Rc<Table>>) -> Self {
+        let name = table.map_or("", |it| &it.name);
+        let error = conflict().with_table(name).with_detail(format!(
+            "Rows of table \"{name}\" were changed after this transaction began, and before it \
+             locked the table."
+        ));
+        let cause = Cause::Conflict;
+        Self { error, cause }
+    }
+
+    /// The failure of a commit that was only in aid of another transaction, and can be repeated.
+    pub(crate) fn of_side_effect(error: TxnError) -> Self {
+        match error {
+            TxnError::OutcomeUnknown => TxnError::Interrupted(Interruption::LocksLost).into(),
+            error => error.into(),
+        }
+    }
+
+    pub(crate) fn index_under_construction(index: &str) -> Self {
+        let detail = format!("Another session is still building index \"{index}\".");
+        let (error, cause) = (conflict().with_detail(detail), Cause::Conflict);
+        Self { error, cause }
+    }
+
+    pub(crate) fn unfinished_build(index: &str) -> Self {
+        let message =
+            format!("part of the cluster is away, and index \"{index}\" is not built yet");
+        let error = SqlError::new(SqlState::STATEMENT_COMPLETION_UNKNOWN, message)
+            .with_hint("The build goes on when it can. Look for pg_index.indisvalid.");
+        let cause = Cause::OutcomeUnknown;
+        Self { error, cause }
+    }
+}
+
+fn conflict() -> SqlError {
+    let message = "could not serialize access due to concurrent update";
+    SqlError::new(SqlState::SERIALIZATION_FAILURE, message).with_hint(
+        "Run the transaction again. To wait for the other instead, read the row with \
+         SELECT ... FOR UPDATE, or use READ COMMITTED.",
+    )
+}

@@ -1,0 +1,162 @@
+//! What passes between a session and the engine for one statement.
+
+use std::cell::{Cell, RefCell};
+use std::rc::{Rc, Weak};
+use std::sync::Arc;
+
+use base::Timestamp;
+use catalog::{Actor, Catalog, Namespace, Oid, SearchPath};
+use parser::ast::Access;
+use types::time::{self, Style};
+use types::{SqlError, SqlState, Value};
+
+use crate::authorization::Clearance;
+use crate::catalog::Draft;
+use crate::execute::{Attempt, Deferred, Draws, LateRows, Sequences, Watches};
+use crate::variables::Variables;
+use crate::{Description, Prepared, ResultColumn};
+
+/// One request to run a statement.
+#[derive(Clone, Copy)]
+pub struct Invocation<'a> {
+    pub prepared: &'a Prepared,
+    pub origin: Origin<'a>,
+    pub parameters: &'a Arc<[Value]>,
+    pub caller: &'a Caller,
+}
+
+/// Where an invocation's parameters came from.
+#[derive(Clone, Copy)]
+pub enum Origin<'a> {
+    /// There are none.
+    Nowhere,
+    /// The client sent one for each that it was told of, and what it was told must still hold.
+    Bound(&'a Rc<Description>),
+    /// They are the literals of this text.
+    Lifted(&'a str),
+}
+
+/// What SQL can ask about its own connection.
+pub struct Caller {
+    /// The role that logged in, as it then was.
+    pub login: Rc<catalog::Role>,
+    pub database: String,
+    pub database_oid: Oid,
+    /// What its client knows as its process ID.
+    pub connection_id: i32,
+    pub last_commit: Option<Timestamp>,
+    pub(crate) variables: Variables,
+    pub(crate) locks: coordinator::SessionLocks,
+    pub(crate) locks_charge: RefCell<crate::Charge>,
+    pub(crate) shield: crate::Shield,
+    /// Whether the open block has taken or released one of those, set a sequence or moved a held
+    /// cursor, which no rollback undoes.
+    pub(crate) has_lasting_effect: Cell<bool>,
+    /// Lives while the running statement could be taken back, and begin again unseen.
+    pub(crate) attempt: Weak<Attempt>,
+    /// Whether its transaction was opened by BEGIN, and so may stay open for long.
+    pub(crate) is_in_block: bool,
+    pub(crate) sequences: RefCell<Rc<Sequences>>,
+    pub(crate) draws: RefCell<Draws>,
+    /// Is set whenever a statement asks for a time later than its transaction's start.
+    pub(crate) has_read_clock: Cell<bool>,
+    pub(crate) deferred: RefCell<Deferred>,
+    pub(crate) watches: RefCell<Watches>,
+    /// The cursors that it has declared, of which those that are open live.
+    pub(crate) declared: Vec<Weak<pg_catalog::OpenCursor>>,
+    pub(crate) just_prepared: crate::session::Fresh,
+    pub(crate) draft: RefCell<Draft>,
+    pub(crate) clearance: RefCell<Clearance>,
+    /// When the block was opened, by this coordinator's wall clock: what `now()` gives.
+    pub(crate) block_time: time::Timestamp,
+    pub(crate) statement_time: time::Timestamp,
+}
+
+impl Caller {
+    pub(crate) fn outlook(&self) -> Outlook {
+        Outlook {
+            database: self.database_oid,
+            actor: self.variables.actor(),
+            search_path: self.variables.search_path().into(),
+            style: self.variables.style_name(),
+        }
+    }
+
+    /// What names mean to it in this catalog.
+    pub(crate) fn names_in(&self, catalog: Rc<Catalog>) -> Namespace {
+        Namespace {
+            zone: self.variables.style().zone.clone(),
+            now: None,
+            catalog,
+            actor: self.variables.actor(),
+            path: self.variables.search_path().into(),
+        }
+    }
+
+    pub(crate) fn refuse_if_read_only(&self, command: &str) -> Result<(), SqlError> {
+        if self.variables.access() != Access::ReadOnly {
+            return Ok(());
+        }
+        let message = format!("cannot execute {command} in a read-only transaction");
+        Err(SqlError::new(SqlState::READ_ONLY_SQL_TRANSACTION, message))
+    }
+
+    /// How dates and times are read in the open block.
+    pub(crate) fn input_style(&self) -> Style {
+        Style {
+            now: Some(self.block_time),
+            ..Style::clone(&self.variables.style())
+        }
+    }
+}
+
+/// All of a connection that can change what a statement means.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Outlook {
+    pub database: Oid,
+    /// Its roles decide which schemas are searched, and whether the plan may run.
+    pub actor: Actor,
+    pub search_path: SearchPath,
+    /// A literal may leave out its time zone.
+    pub style: Arc<str>,
+}
+
+/// Where a statement's results go.
+pub trait RowSink {
+    /// Called once, before any rows, by a statement that returns rows.
+    fn columns(&mut self, columns: &[ResultColumn]);
+
+    /// The statement reads no further until this returns, and fails if it fails.
+    fn rows(&mut self, rows: Vec<Vec<Value>>) -> impl Future<Output = Result<(), SqlError>>;
+
+    /// Says how to show the rows that follow, which the statement may have changed since it began.
+    fn restyle(&mut self, _: Rc<Style>) {}
+
+    fn notice(&mut self, message: String);
+
+    /// Leaves room for rows that the commit will bring, or fails if it cannot.
+    fn rows_later(&mut self, _: LateRows) -> Result<(), SqlError> {
+        Err(SqlError::internal("these rows are wanted at once"))
+    }
+
+    /// Says that nothing may reach the client yet. Rows that cannot be held fail the statement.
+    fn withhold(&mut self) {}
+
+    /// Says that the statement has done less than it was asked to.
+    fn warning(&mut self, warning: &SqlError) {
+        self.notice(warning.message.clone());
+    }
+}
+
+/// Drops whatever it is given.
+pub(crate) struct Nowhere;
+
+impl RowSink for Nowhere {
+    fn columns(&mut self, _: &[ResultColumn]) {}
+
+    async fn rows(&mut self, _: Vec<Vec<Value>>) -> Result<(), SqlError> {
+        Ok(())
+    }
+
+    fn notice(&mut self, _: String) {}
+}

@@ -1,0 +1,287 @@
+//! Parsed statements and their plans, shared by all of a coordinator's connections.
+
+use std::collections::VecDeque;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use base::{HashMap, SharedCell};
+use catalog::Oid;
+use coordinator::CatalogEpoch;
+use types::{SqlError, Type, Value};
+
+use crate::catalog::ByEpoch;
+use crate::lift::Lifted;
+use crate::session::TrackRecord;
+use crate::{Charge, Memory, Origin, Outlook};
+use binder::Inference;
+use parser::ast::Statement;
+use parser::{Census, is_inflated, parse};
+use planner::Plan;
+
+/// The cache holds two generations, each of about this fraction of the coordinator's memory.
+const GENERATIONS_IN_MEMORY: usize = 32;
+/// What an entry counts for besides its statements, which also bounds the number of entries.
+const ENTRY_BYTES: usize = 256;
+/// What a statement that is kept is taken to cost. `journal/size-limits.md` has the measurements.
+const BYTES_FOR_A_STATEMENT: usize = 1024;
+const BYTES_FOR_A_TOKEN: usize = 350;
+const COPIES_OF_TEXT: usize = 3;
+/// For how many databases, roles and search paths one statement keeps a plan.
+const MAX_OUTLOOKS: usize = 16;
+
+/// A parsed statement, shared by every connection that sends the same text and parameter types.
+pub struct Prepared {
+    statement: Statement,
+    pub(crate) declared: Vec<Option<Type>>,
+    pub(crate) inference: Inference,
+    pub(crate) plans: Rc<SharedCell<Plans>>,
+    pub(crate) track_record: Rc<TrackRecord>,
+    /// For all the statements of its text.
+    charge: Rc<Charge>,
+}
+
+/// About how much memory a text's trees and their plans take, for as long as they are kept.
+pub fn kept_bytes(
+    text: &str,
+    census: Census,
+    statements: &[Statement],
+    declared: &[Option<Type>],
+) -> usize {
+    let statement_bytes = BYTES_FOR_A_STATEMENT + size_of_val(declared);
+    COPIES_OF_TEXT * text.len()
+        + BYTES_FOR_A_TOKEN * census.tokens
+        + statement_bytes * statements.len()
+}
+
+impl Prepared {
+    pub fn statement(&self) -> &Statement {
+        &self.statement
+    }
+
+    /// About how much memory it takes, with any others of its text.
+    pub(crate) fn size_bytes(&self) -> usize {
+        self.charge.bytes()
+    }
+}
+
+/// The ways in which one statement has been planned lately.
+#[derive(Default)]
+pub struct Plans(ByEpoch<VecDeque<(Outlook, Rc<Plan>, Charge)>>);
+
+impl Plans {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Keeps only the plans for some databases, in some epochs.
+    pub fn retain(&mut self, is_kept: impl Fn(Oid, CatalogEpoch) -> bool) {
+        self.0.retain(|epoch, plans| {
+            plans.retain(|(outlook, ..)| is_kept(outlook.database, epoch));
+            !plans.is_empty()
+        });
+    }
+
+    pub fn get(&self, epoch: CatalogEpoch, outlook: &Outlook) -> Option<&Rc<Plan>> {
+        let found = self.0.get(epoch)?.iter().find(|it| it.0 == *outlook);
+        found.map(|(_, plan, _)| plan)
+    }
+
+    pub fn insert(
+        &mut self,
+        epoch: CatalogEpoch,
+        outlook: &Outlook,
+        plan: &Rc<Plan>,
+        charge: Charge,
+    ) {
+        if self.get(epoch, outlook).is_none() {
+            let plans = self.0.get_or_insert_with(epoch, VecDeque::new);
+            plans.truncate(MAX_OUTLOOKS - 1);
+            plans.push_front((outlook.clone(), plan.clone(), charge));
+        }
+    }
+}
+
+/// One statement of a simple query, which may share its plan with others of the same shape.
+pub struct SimpleStatement {
+    pub prepared: Rc<Prepared>,
+    pub literals: Arc<[Value]>,
+    /// Its text, if any literals were lifted out of it.
+    original: Option<Box<str>>,
+}
+
+impl SimpleStatement {
+    pub(crate) fn plain(prepared: &Rc<Prepared>) -> Self {
+        Self {
+            prepared: prepared.clone(),
+            literals: Arc::default(),
+            original: None,
+        }
+    }
+
+    pub fn origin(&self) -> Origin<'_> {
+        let original = self.original.as_deref();
+        original.map_or(Origin::Nowhere, Origin::Lifted)
+    }
+}
+
+type Script = Rc<[Rc<Prepared>]>;
+type Generation = HashMap<Key, Script>;
+type Key = (String, Vec<Option<Type>>, Inference);
+
+/// The statements used lately. When the young generation fills it becomes the old one, and
+/// whatever is not used again before that next happens is forgotten.
+pub struct StatementCache {
+    memory: Memory,
+    young: Generation,
+    young_bytes: usize,
+    old: Generation,
+}
+
+impl StatementCache {
+    pub fn new(memory: Memory) -> Self {
+        Self {
+            memory,
+            young: Generation::default(),
+            young_bytes: 0,
+            old: Generation::default(),
+        }
+    }
+
+    /// `None` if the text, though short, is too costly to parse on this thread.
+    pub fn prepare(
+        &mut self,
+        text: &str,
+        declared: &[Option<Type>],
+    ) -> Option<Result<Script, SqlError>> {
+        let key = (text.to_owned(), declared.to_vec(), Inference::FirstUse);
+        self.get_or_parse(key, text, parse).transpose()
+    }
+
+    /// `None` if the statement must be parsed as it was written.
+    pub fn prepare_lifted(&mut self, lifted: Lifted<'_>) -> Option<SimpleStatement> {
+        let original = lifted.original;
+        let parse_shape = |shape: &str| {
+            // The grammar allows a parameter in a few places where it allows no literal.
+            parse(original)?;
+            // A shape that does not parse is remembered too, as an empty script.
+            Ok(parse(shape).unwrap_or_default())
+        };
+        let key = (lifted.shape, lifted.declared, Inference::EachUse);
+        let [prepared] = &*self.get_or_parse(key, original, parse_shape).ok()?? else {
+            return None;
+        };
+        // SELECT INTO is a definition, which can have no parameters.
+        if matches!(prepared.statement, Statement::Definition(_)) {
+            return None;
+        }
+        Some(match lifted.literals.is_empty() {
+            true => SimpleStatement::plain(prepared),
+            false => SimpleStatement {
+                prepared: prepared.clone(),
+                literals: lifted.literals.into(),
+                original: Some(original.into()),
+            },
+        })
+    }
+
+    /// `None` if it is not cached, and its `original` text is too costly to parse on this thread.
+    fn get_or_parse(
+        &mut self,
+        key: Key,
+        original: &str,
+        parse: impl FnOnce(&str) -> Result<Vec<Statement>, SqlError>,
+    ) -> Result<Option<Script>, SqlError> {
+        if let Some(script) = self.young.get(&key) {
+            return Ok(Some(script.clone()));
+        }
+        let (text, declared, inference) = &key;
+        let script = match self.old.remove(&key) {
+            Some(script) => script,
+            None if is_inflated(original) => return Ok(None),
+            None => {
+                let (statements, mut charge) = (parse(text)?, self.memory.charge());
+                charge.try_set(kept_bytes(text, Census::of(text), &statements, declared))?;
+                script(statements, declared, *inference, charge)
+            }
+        };
+        if self.young_bytes >= self.memory.limit_bytes() / GENERATIONS_IN_MEMORY {
+            self.old = std::mem::take(&mut self.young);
+            self.young_bytes = 0;
+        }
+        let script_bytes = script.first().map_or(0, |first| first.size_bytes());
+        self.young_bytes += ENTRY_BYTES + text.len() + size_of_val(&declared[..]) + script_bytes;
+        self.young.insert(key, script.clone());
+        Ok(Some(script))
+    }
+}
+
+pub fn script(
+    statements: Vec<Statement>,
+    declared: &[Option<Type>],
+    inference: Inference,
+    charge: Charge,
+) -> Script {
+    let charge = Rc::new(charge);
+    let prepared = |statement| {
+        Rc::new(Prepared {
+            statement,
+            declared: declared.to_vec(),
+            inference,
+            plans: Rc::default(),
+            track_record: Rc::default(),
+            charge: charge.clone(),
+        })
+    };
+    statements.into_iter().map(prepared).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MEMORY_BYTES: usize = 16 << 20;
+
+    fn cache() -> StatementCache {
+        StatementCache::new(Memory::new(MEMORY_BYTES))
+    }
+
+    #[test]
+    fn a_statement_in_use_outlives_a_flood_of_others() {
+        let mut cache = cache();
+        let often = cache.prepare("SELECT 'often'", &[]).unwrap().unwrap();
+        let once = cache.prepare("SELECT 'once'", &[]).unwrap().unwrap();
+        for number in 0..3 * MEMORY_BYTES / GENERATIONS_IN_MEMORY / ENTRY_BYTES {
+            cache
+                .prepare(&format!("SELECT {number}"), &[])
+                .unwrap()
+                .unwrap();
+            assert!(Rc::ptr_eq(
+                &often,
+                &cache.prepare("SELECT 'often'", &[]).unwrap().unwrap()
+            ));
+        }
+        assert_eq!(Rc::strong_count(&once), 1);
+    }
+
+    #[test]
+    fn a_shape_is_not_used_if_only_the_shape_would_parse() {
+        let text = "SELECT a FROM t WHERE extract(1 FROM a) = 1";
+        let lifted = crate::lift::lift(text).unwrap().remove(0);
+        assert!(parse(&lifted.shape).is_ok() && parse(text).is_err());
+        assert!(cache().prepare_lifted(lifted).is_none());
+    }
+
+    #[test]
+    fn declared_types_make_a_statement_another_one() {
+        let mut cache = cache();
+        let text = cache
+            .prepare("SELECT $1", &[Some(Type::Text)])
+            .unwrap()
+            .unwrap();
+        let number = cache
+            .prepare("SELECT $1", &[Some(Type::BigInt)])
+            .unwrap()
+            .unwrap();
+        assert!(!Rc::ptr_eq(&text, &number));
+    }
+}

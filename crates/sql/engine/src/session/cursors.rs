@@ -1,0 +1,331 @@
+//! Queries that a client reads a few rows at a time, as a cursor or a portal. They go forward only,
+//! and end with their transaction, but for one WITH HOLD, which is read whole when it is declared.
+
+use std::cell::Cell;
+use std::rc::{Rc, Weak};
+use std::sync::Arc;
+
+use catalog::Catalog;
+use pg_catalog::OpenCursor;
+use types::{SqlError, SqlState, Value};
+
+use super::{Block, Session};
+use crate::catalog::Draft;
+use crate::engine::Admitted;
+use crate::execute::{Held, Reading, SavepointNumber};
+use crate::interface::Nowhere;
+use crate::{Failure, Invocation, Origin, Prepared, ResultColumn, RowSink};
+use parser::ast::{Declare, Motion, Statement};
+
+/// Dropping it closes it.
+pub struct Cursor {
+    pub columns: Vec<ResultColumn>,
+    /// The size of the parameters that it keeps.
+    pub parameter_bytes: usize,
+    /// Absent while it is being read, and once it has failed or ended with its transaction.
+    rows: Cell<Option<Rows>>,
+    has_outlasted_transaction: Cell<bool>,
+    /// The row that it is on, counted from 1, or would be if it had not run off the end.
+    position: Cell<u64>,
+    is_on_a_row: Cell<bool>,
+    /// The last savepoint that had been set when it took locks for rows that it read ahead.
+    locked_under: Cell<Option<SavepointNumber>>,
+    /// Absent if it was read whole.
+    definitions: Option<Definitions>,
+    /// Keeps it in `pg_cursors`.
+    _listing: Option<Rc<OpenCursor>>,
+}
+
+/// A cursor keeps the whole catalog that it was opened in, for any object that its rows may name.
+struct Definitions {
+    catalog: Weak<Catalog>,
+    /// What that does not share with the catalog of the cursor before, summed over all those before.
+    total_bytes: usize,
+}
+
+enum Rows {
+    Streaming(Box<Reading>),
+    Held(Held),
+}
+
+/// Those of the present transaction.
+#[derive(Default)]
+pub struct Cursors(Vec<Weak<Cursor>>);
+
+impl Cursors {
+    /// About how much more memory their catalogs take than one alone would.
+    pub fn definition_bytes(&self) -> usize {
+        let open = self.0.iter().filter_map(Weak::upgrade);
+        let mut totals = open.filter_map(|it| Some(it.definitions.as_ref()?.total_bytes));
+        let first = totals.next().unwrap_or(0);
+        totals.next_back().map_or(0, |last| last - first)
+    }
+
+    /// Those of a cursor that is being opened in `catalog`.
+    fn next_definitions(&self, catalog: &Rc<Catalog>, draft: &Draft) -> Definitions {
+        let open = || self.0.iter().rev().filter_map(Weak::upgrade);
+        let before = open().find_map(|it| Some(it.definitions.as_ref()?.total_bytes));
+        let earlier = open().find_map(|it| it.definitions.as_ref()?.catalog.upgrade());
+        let bytes = earlier.map_or(0, |it| draft.unshared_bytes(catalog, &it));
+        Definitions {
+            catalog: Rc::downgrade(catalog),
+            total_bytes: before.unwrap_or(0) + bytes,
+        }
+    }
+
+    pub fn close_all(&mut self) {
+        for cursor in self.0.drain(..).filter_map(|cursor| cursor.upgrade()) {
+            cursor.rows.take();
+        }
+    }
+
+    /// Closes those whose unfetched rows lose their locks by a rollback to `savepoint`.
+    pub fn go_back_to(&self, savepoint: SavepointNumber) {
+        for cursor in self.0.iter().filter_map(Weak::upgrade) {
+            if cursor.locked_under.get() >= Some(savepoint) {
+                cursor.rows.take();
+            }
+        }
+    }
+
+    /// Closes those that need the transaction, which is about to commit.
+    pub fn stop_streaming(&self) {
+        for cursor in self.0.iter().filter_map(Weak::upgrade) {
+            let held = cursor.rows.take().filter(|it| matches!(it, Rows::Held(_)));
+            cursor.rows.set(held);
+        }
+    }
+
+    /// Lets the others go on, now that it has committed.
+    pub fn keep_held(&mut self) {
+        for cursor in self.0.drain(..).filter_map(|cursor| cursor.upgrade()) {
+            let held = cursor.rows.take();
+            cursor.has_outlasted_transaction.set(held.is_some());
+            cursor.rows.set(held);
+        }
+    }
+}
+
+impl Cursor {
+    /// The engine does not count rows that take so little, but a session may keep a thousand cursors.
+    pub const UNCOUNTED_BYTES: usize = 64 << 10;
+
+    pub fn has_outlasted_transaction(&self) -> bool {
+        self.has_outlasted_transaction.get()
+    }
+
+    fn take_rows(&self) -> Result<Rows, SqlError> {
+        let ended = || SqlError::new(SqlState::INVALID_CURSOR_NAME, "the cursor has been closed");
+        self.rows.take().ok_or_else(ended)
+    }
+
+    /// How many rows to pass over, and how many to take after those.
+    fn plan(&self, motion: Motion) -> Result<(u64, u64), SqlError> {
+        let position = self.position.get();
+        match motion {
+            Motion::Forward(0) if self.is_on_a_row.get() => Err(Motion::refusal()),
+            Motion::Forward(count) => Ok((0, count)),
+            Motion::Relative(distance) => Ok((distance.get() - 1, 1)),
+            Motion::Absolute(0) if position == 0 => Ok((0, 0)),
+            Motion::Absolute(row) if row > position => Ok((row - position - 1, 1)),
+            Motion::Absolute(_) => Err(Motion::refusal()),
+        }
+    }
+}
+
+impl Session {
+    /// Starts a SELECT or a DECLARE. After an error, as after one from [`Session::execute`].
+    pub async fn open(
+        &mut self,
+        prepared: &Prepared,
+        origin: Origin<'_>,
+        parameters: &Arc<[Value]>,
+    ) -> Result<Rc<Cursor>, Failure> {
+        let declare = match prepared.statement() {
+            Statement::Declare(declare) => Some(declare),
+            _ => None,
+        };
+        let is_held = declare.is_some_and(|declare| declare.is_held);
+        if declare.is_some() && !is_held && self.state.block == Block::Idle {
+            let message = "DECLARE CURSOR can only be used in transaction blocks";
+            return Err(SqlError::new(SqlState::NO_ACTIVE_SQL_TRANSACTION, message).into());
+        }
+        if is_held {
+            // It may be a transaction by itself, after which it is too late to refuse it.
+            let open = (self.caller.declared.iter()).filter(|it| it.strong_count() > 0);
+            let bytes = Cursor::UNCOUNTED_BYTES;
+            self.engine.memory().check(bytes, open.count() * bytes)?;
+        }
+        self.ready_to_open(prepared).await?;
+        let plan = self.admitted_plan((prepared, origin), parameters).await?;
+        self.open_plan(plan, declare).await
+    }
+
+    pub(super) async fn ready_to_open(&mut self, prepared: &Prepared) -> Result<(), Failure> {
+        self.start(prepared.statement())?;
+        self.course.turn_ordinary()?;
+        if self.has_cursors() {
+            Box::pin(self.shield_cursors(prepared)).await?;
+        }
+        self.take_snapshot().await
+    }
+
+    pub(super) async fn admitted_plan(
+        &mut self,
+        (prepared, origin): (&Prepared, Origin<'_>),
+        parameters: &Arc<[Value]>,
+    ) -> Result<Admitted, Failure> {
+        let transaction = self.transaction.as_mut().expect("it has a snapshot");
+        let invocation = Invocation {
+            prepared,
+            origin,
+            parameters,
+            caller: &self.caller,
+        };
+        self.engine.admitted_plan_for(invocation, transaction).await
+    }
+
+    pub(super) async fn open_plan(
+        &mut self,
+        plan: Admitted,
+        declare: Option<&Declare>,
+    ) -> Result<Rc<Cursor>, Failure> {
+        let transaction = self.transaction.as_mut().expect("it has a snapshot");
+        let (reading, columns) = self.engine.open(&plan, &self.caller, transaction).await?;
+        let executor = self.engine.executor();
+        let rows = match declare.is_some_and(|declare| declare.is_held) {
+            true => Rows::Held(
+                executor
+                    .read_whole(reading, &self.caller, transaction)
+                    .await?,
+            ),
+            false => Rows::Streaming(Box::new(reading)),
+        };
+        let definitions = matches!(rows, Rows::Streaming(_)).then(|| {
+            (self.cursors).next_definitions(&plan.0.annex.catalog, &self.caller.draft.borrow())
+        });
+        let cursor = Rc::new(Cursor {
+            definitions,
+            columns,
+            rows: Some(rows).into(),
+            has_outlasted_transaction: Cell::default(),
+            parameter_bytes: plan.1.iter().map(Value::size_bytes).sum(),
+            position: Cell::default(),
+            is_on_a_row: Cell::default(),
+            locked_under: Cell::default(),
+            _listing: declare.map(|declare| self.list(declare)),
+        });
+        self.cursors.0.retain(|other| other.strong_count() > 0);
+        self.cursors.0.push(Rc::downgrade(&cursor));
+        Ok(cursor)
+    }
+
+    fn list(&mut self, declare: &Declare) -> Rc<OpenCursor> {
+        let listing = Rc::new(OpenCursor {
+            name: declare.name.clone(),
+            is_held: declare.is_held,
+            declared: self.caller.statement_time,
+        });
+        (self.caller.declared).retain(|other| other.strong_count() > 0);
+        self.caller.declared.push(Rc::downgrade(&listing));
+        listing
+    }
+
+    /// Moves the cursor, sends `sink` the rows that it takes, and counts them.
+    pub async fn fetch(
+        &mut self,
+        cursor: &Cursor,
+        motion: Motion,
+        sink: &mut impl RowSink,
+    ) -> Result<u64, Failure> {
+        let (to_pass, to_take) = cursor.plan(motion)?;
+        if cursor.has_outlasted_transaction() {
+            // No rewinding of the present transaction would put its rows back.
+            if self.is_provisional() {
+                return Err(Failure::needs_snapshot());
+            }
+            if self.has_transaction() {
+                self.caller.has_lasting_effect.set(true);
+            }
+        }
+        let mut rows = cursor.take_rows()?;
+        sink.columns(&cursor.columns);
+        let passed = self.read(&mut rows, to_pass, &mut Nowhere).await?;
+        let taken = self.read(&mut rows, to_take, sink).await?;
+        cursor.rows.set(Some(rows));
+        if to_take > 0 {
+            cursor.position.update(|row| row + passed + taken);
+            cursor.is_on_a_row.set(taken == to_take);
+        }
+        Ok(taken)
+    }
+
+    /// The same, but the rows go nowhere.
+    pub async fn skip(&mut self, cursor: &Cursor, motion: Motion) -> Result<u64, Failure> {
+        match motion {
+            Motion::Forward(0) => Ok(cursor.is_on_a_row.get().into()),
+            _ => self.fetch(cursor, motion, &mut Nowhere).await,
+        }
+    }
+
+    async fn read(
+        &mut self,
+        rows: &mut Rows,
+        wanted: u64,
+        sink: &mut impl RowSink,
+    ) -> Result<u64, Failure> {
+        match rows {
+            Rows::Held(held) => held.fetch(wanted, sink).await,
+            Rows::Streaming(reading) => {
+                let txn = (self.transaction.as_mut()).expect("a stream ends with its transaction");
+                (self
+                    .engine
+                    .executor()
+                    .fetch(reading, wanted, (&self.caller, txn), sink))
+                .await
+            }
+        }
+    }
+
+    pub(super) fn has_cursors(&self) -> bool {
+        !self.cursors.0.is_empty()
+    }
+
+    /// Sees to it that no cursor will show what `statement` is about to write.
+    pub(super) async fn shield_cursors(&mut self, prepared: &Prepared) -> Result<(), Failure> {
+        let savepoint = self.last_savepoint();
+        let (Some(txn), Some(_)) = (&mut self.transaction, prepared.statement().writes()) else {
+            return Ok(());
+        };
+        let executor = self.engine.executor();
+        let tables = self.engine.written_by(prepared, &self.caller, txn).await?;
+        for cursor in self.cursors.0.iter().filter_map(Weak::upgrade) {
+            // One that has failed, under a savepoint, has no rows left to show.
+            let Some(mut rows) = cursor.rows.take() else {
+                continue;
+            };
+            if let Rows::Streaming(reading) = &mut rows
+                && tables.iter().any(|it| reading.would_see_writes_to(it))
+                && !base::planted!("show-a-cursor-later-writes")
+            {
+                base::rare!("sql: a cursor is read to its end before its table is written");
+                // It is left there if this statement is cancelled.
+                let stand_in = reading.stand_in().map(Box::new);
+                cursor.rows.set(stand_in.map(Rows::Streaming));
+                let requests = txn.write_requests();
+                let outcome = executor.read_ahead(reading, &self.caller, txn).await;
+                cursor.rows.take();
+                match outcome {
+                    // It had begun again and found other rows, which is no fault of the write's.
+                    Err(it) if it.error.state == SqlState::INVALID_CURSOR_NAME => continue,
+                    outcome => outcome?,
+                }
+                if txn.write_requests() != requests {
+                    cursor.locked_under.set(Some(savepoint));
+                }
+            }
+            cursor.rows.set(Some(rows));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,51 @@
+//! What ends a session while it waits for its client.
+
+use std::cell::Cell;
+use std::future::pending;
+
+use base::LocalFuture;
+use coordinator::TxnError;
+use futures_lite::future::or;
+use types::{SqlError, SqlState};
+
+use super::{Block, Session};
+use crate::Failure;
+
+impl Session {
+    /// Resolves to its last words, once it has been idle for too long or has lost an advisory lock.
+    /// Most sessions can suffer neither, and pay nothing. No timeout ends it once `is_idle` is false.
+    pub fn expiry<'a>(&'a self, is_idle: &'a Cell<bool>) -> Option<LocalFuture<'a, SqlError>> {
+        let (timeouts, locks) = (self.caller.variables.timeouts(), &self.caller.locks);
+        let (timeout, state, kind) = match self.state.block {
+            Block::Idle => (
+                timeouts.idle_session,
+                SqlState::IDLE_SESSION_TIMEOUT,
+                "idle-session",
+            ),
+            Block::Implicit | Block::Explicit | Block::Failed => (
+                timeouts.idle_in_transaction,
+                SqlState::IDLE_IN_TRANSACTION_SESSION_TIMEOUT,
+                "idle-in-transaction",
+            ),
+        };
+        if timeout.is_none() && !locks.guard_commits() {
+            return None;
+        }
+        let timing_out = async move {
+            match timeout {
+                Some(timeout) => self.engine.host().sleep(timeout).await,
+                None => pending().await,
+            }
+            if !is_idle.get() {
+                return pending().await;
+            }
+            let message = format!("terminating connection due to {kind} timeout");
+            SqlError::new(state, message)
+        };
+        let losing = async {
+            locks.lost().await;
+            Failure::from(TxnError::SessionLockLost).error
+        };
+        Some(Box::pin(or(losing, timing_out)))
+    }
+}

@@ -1,0 +1,573 @@
+//! One connection's standing with the engine: its transaction, variables and prepared statements.
+//!
+//! The states of a transaction block are PostgreSQL's. A transaction takes its snapshot at its first
+//! statement that touches data. Until then the session can be saved in a [`Checkpoint`], from which
+//! that transaction may be run afresh. Nothing here knows how the client speaks.
+
+mod control;
+mod course;
+mod cursors;
+mod fresh;
+mod guess;
+mod identity;
+mod idle;
+mod lookahead;
+mod restart;
+mod savepoints;
+mod snapshot;
+mod statements;
+
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use base::TxnId;
+use bytes::Bytes;
+use coordinator::{CancelFlag, Isolation, Patience, Transaction};
+use types::time::Style;
+use types::{SqlError, SqlState, Value};
+
+use crate::catalog::Occupant;
+pub use crate::execute::SavepointNumber;
+pub use control::Completion;
+pub(crate) use course::TrackRecord;
+pub use cursors::Cursor;
+pub(crate) use fresh::Fresh;
+pub use identity::Login;
+pub use lookahead::Lookahead;
+pub use statements::Described;
+
+use crate::execute::Sequences;
+use crate::variables::{Reported, Severity, Variables};
+use crate::{
+    Caller, Cause, CommandTag, Engine, Failure, Invocation, Loader, Origin, Prepared, RowSink,
+    SimpleStatement,
+};
+use course::Course;
+use cursors::Cursors;
+use guess::Guess;
+use parser::ast::definition::{Command, Definition};
+use parser::ast::{SessionStatement, Statement};
+use savepoints::{Recovery, Savepoints};
+use statements::Statements;
+
+/// Where a session stands in its transaction block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Block {
+    Idle,
+    /// Statements have run without a BEGIN. They commit when the client next waits for an answer.
+    Implicit,
+    Explicit,
+    /// An explicit block has met an error. The client has yet to end it, or go back to a savepoint.
+    Failed,
+}
+
+pub struct Session {
+    engine: Engine,
+    caller: Caller,
+    state: State,
+    /// Present from the block's first statement that touches data. Dropping it rolls it back.
+    transaction: Option<Transaction>,
+    /// Or it is here, after an error under a savepoint.
+    recovery: Option<Recovery>,
+    cursors: Cursors,
+    course: Course,
+    /// The rows that a blind commit has brought back, until the connection takes them.
+    echoes: Option<Vec<Bytes>>,
+    guess: Guess,
+    /// A transaction that has met a conflict or a deadlock, until its rerun begins.
+    predecessor: Option<Transaction>,
+    /// The first run of a transaction that is about to be run again, for whatever cause.
+    first_run: Option<TxnId>,
+    /// Whether a rerun of the block would have the same snapshot, and so meet the same conflict.
+    has_imported_snapshot: bool,
+    cancel: Arc<CancelFlag>,
+    /// Keeps its database from being dropped.
+    _occupant: Option<Rc<Occupant>>,
+}
+
+/// With the variables, all that running a transaction can change, short of committing it. Cheap to clone.
+#[derive(Clone)]
+struct State {
+    block: Block,
+    statements: Statements,
+    savepoints: Savepoints,
+}
+
+/// A session as it was before a transaction took its snapshot.
+pub struct Checkpoint {
+    state: State,
+    variables: Variables,
+    sequences: Rc<Sequences>,
+    just_prepared: Fresh,
+}
+
+impl Checkpoint {
+    /// Whether going back to it would leave some statement of the transaction as it was prepared.
+    pub fn follows_a_preparation(&self) -> bool {
+        !self.just_prepared.is_empty()
+    }
+}
+
+impl Session {
+    /// A session whose variables start from, and are reset to, the settings of its database and its
+    /// role, and over those `parameters`.
+    pub async fn log_in(
+        engine: Engine,
+        user: &str,
+        database: &str,
+        parameters: &[(String, String)],
+    ) -> Result<Self, SqlError> {
+        let shared = engine.executor().catalogs.for_login().await?;
+        let (login, database, variables) = identity::admit(&shared, user, database, parameters)?;
+        let occupant = engine.executor().occupancy.enter(database.oid).await;
+        let caller = Caller {
+            login,
+            database: database.name,
+            database_oid: database.oid,
+            connection_id: 0,
+            last_commit: None,
+            locks: Default::default(),
+            locks_charge: engine.memory().room_for_locks().charge().into(),
+            shield: Default::default(),
+            has_lasting_effect: Default::default(),
+            attempt: Default::default(),
+            sequences: Default::default(),
+            draws: Default::default(),
+            has_read_clock: Default::default(),
+            deferred: Default::default(),
+            is_in_block: false,
+            watches: Default::default(),
+            declared: Vec::new(),
+            just_prepared: Fresh::default(),
+            draft: Default::default(),
+            block_time: engine.wall_time(),
+            statement_time: engine.wall_time(),
+            clearance: Default::default(),
+            variables,
+        };
+        let state = State {
+            block: Block::Idle,
+            statements: Statements::default(),
+            savepoints: Savepoints::default(),
+        };
+        Ok(Self {
+            engine,
+            caller,
+            state,
+            transaction: None,
+            recovery: None,
+            cursors: Cursors::default(),
+            course: Course::Open,
+            echoes: None,
+            guess: Guess::Allowed,
+            predecessor: None,
+            first_run: None,
+            has_imported_snapshot: false,
+            cancel: Arc::default(),
+            _occupant: occupant,
+        })
+    }
+
+    /// Tells a new session which connection it is, and of how many at most.
+    pub fn set_connection(&mut self, id: i32, max_connections: usize) -> Result<(), SqlError> {
+        self.caller.connection_id = id;
+        self.caller.variables.state_max_connections(max_connections)
+    }
+
+    /// Gives it the flag by which a blind commit learns of a cancel, since that must not be dropped.
+    pub fn set_cancel_flag(&mut self, cancel: Arc<CancelFlag>) {
+        self.cancel = cancel;
+    }
+
+    pub fn set_encrypted(&mut self) -> Result<(), SqlError> {
+        self.caller.variables.state_encrypted()
+    }
+
+    pub fn block(&self) -> Block {
+        self.state.block
+    }
+
+    pub fn statement_timeout(&self) -> Option<Duration> {
+        self.caller.variables.timeouts().statement
+    }
+
+    /// What a cancel or a timeout of the next statement must wait for.
+    pub fn shield(&self) -> crate::Shield {
+        self.caller.shield.reset();
+        self.caller.shield.clone()
+    }
+
+    /// The mildest kind of message that the client wants to hear.
+    pub fn least_severity(&self) -> Severity {
+        self.caller.variables.least_severity()
+    }
+
+    /// How dates and times are to be shown to the client.
+    pub fn output_style(&self) -> Rc<Style> {
+        self.caller.variables.style()
+    }
+
+    /// How those that it sends are to be read.
+    pub fn input_style(&self) -> Style {
+        let mut style = self.caller.input_style();
+        if self.state.block == Block::Idle {
+            style.now = Some(self.engine.wall_time());
+        }
+        style
+    }
+
+    /// Calls `report` for each variable that the client must know, and `reported` does not have.
+    pub fn report_variables(&self, reported: &mut Reported, report: impl FnMut(&str, &str)) {
+        self.caller.variables.report(reported, report);
+    }
+
+    /// `None` once data has been touched: there is no going back to the middle of a transaction.
+    pub fn checkpoint(&self) -> Option<Checkpoint> {
+        let is_untouched = !self.has_transaction() && !self.is_provisional();
+        is_untouched.then(|| Checkpoint {
+            state: self.state.clone(),
+            variables: self.caller.variables.clone(),
+            sequences: self.caller.sequences.borrow().clone(),
+            just_prepared: self.caller.just_prepared.clone(),
+        })
+    }
+
+    /// Whether statements have been answered, or described, on a bet. The client must see nothing
+    /// of those answers, and after any error the session must [`rewind`](Self::rewind).
+    pub fn is_provisional(&self) -> bool {
+        self.course.is_provisional() || self.guess.is_provisional()
+    }
+
+    /// Whether it is between transactions and has no advisory locks, so that nobody waits for it.
+    pub fn holds_nothing(&self) -> bool {
+        !self.has_transaction()
+            && !self.course.is_provisional()
+            && !self.caller.locks.guard_commits()
+    }
+
+    fn has_transaction(&self) -> bool {
+        self.transaction.is_some() || self.recovery.is_some()
+    }
+
+    /// Whether running the transaction again could help, and would do nothing twice.
+    pub fn may_rerun(&self, cause: Cause) -> bool {
+        let is_hopeless = match cause {
+            Cause::Conflict | Cause::Redefined => self.has_imported_snapshot,
+            // The session's locks may be part of it, and would be again.
+            Cause::Deadlock => self.caller.locks.guard_commits(),
+            _ => false,
+        };
+        !is_hopeless && !self.caller.has_lasting_effect.get()
+    }
+
+    /// Has the transaction run in the ordinary way, in which a wait can be cancelled.
+    pub fn forgo_blindness(&mut self) {
+        let _already_gathering = self.course.turn_ordinary();
+    }
+
+    /// The client is being answered, so there is no going back to any checkpoint.
+    pub fn note_answered(&mut self) {
+        self.caller.draws.take();
+        self.transaction
+            .iter_mut()
+            .for_each(Transaction::forgo_rerun);
+    }
+
+    /// Undoes all since the checkpoint. Nothing may have committed since.
+    pub fn rewind(&mut self, checkpoint: Checkpoint, cause: Cause) {
+        self.cursors.close_all();
+        self.recovery = None;
+        let mut failed = self.transaction.take();
+        self.first_run = (failed.as_ref().map(Transaction::first_run)).or(self.first_run);
+        if cause == Cause::Deadlock {
+            failed.iter_mut().for_each(Transaction::release);
+        }
+        self.predecessor = failed.filter(|_| matches!(cause, Cause::Conflict | Cause::Deadlock));
+        if self.guess.is_provisional() {
+            // If the course was at fault, the snapshot that is now needed can check a new guess.
+            self.guess = match self.course.is_provisional() {
+                true => Guess::Allowed,
+                false => Guess::Forbidden,
+            };
+        }
+        self.course.rewind();
+        self.state = checkpoint.state;
+        self.caller.just_prepared = checkpoint.just_prepared;
+        self.caller.watches.take();
+        self.caller.variables = checkpoint.variables;
+        self.caller.sequences.replace(checkpoint.sequences);
+        self.caller.draws.get_mut().take_back();
+        self.caller.draft.take();
+        self.caller.deferred.take();
+    }
+
+    /// The statements of a query, to be run once.
+    pub async fn parse(&self, text: &str) -> Result<Rc<[SimpleStatement]>, SqlError> {
+        self.engine.prepare_simple(text).await
+    }
+
+    /// In a failed block, refuses any statement but one that ends it, or its failure.
+    pub fn admit(&self, prepared: &Prepared) -> Result<(), SqlError> {
+        use SessionStatement::{Commit, Rollback, RollbackTo};
+        match prepared.statement() {
+            Statement::Session(Commit(_) | Rollback(_) | RollbackTo(_)) => Ok(()),
+            _ => self.refuse_if_failed(),
+        }
+    }
+
+    /// Runs any statement but a session statement or COPY FROM. After an error, or if the future is
+    /// dropped, the session must [`fail`](Self::fail) or [`rewind`](Self::rewind).
+    pub async fn execute(
+        &mut self,
+        prepared: &Prepared,
+        origin: Origin<'_>,
+        parameters: &Arc<[Value]>,
+        lookahead: Lookahead,
+        sink: &mut impl RowSink,
+    ) -> Result<CommandTag, Failure> {
+        let is_alone = self.state.block == Block::Idle;
+        self.start(prepared.statement())?;
+        if let Statement::Definition(definition) = prepared.statement()
+            && is_alone
+            && definition.commits_apart()
+            // What follows it in a pipeline may yet fail, and must then take it back.
+            && (lookahead == Lookahead::Sync || definition.stands_alone().is_some())
+        {
+            return Box::pin(self.define_apart(definition, sink)).await;
+        }
+        if self.caller.locks.guard_commits() {
+            self.course.turn_ordinary()?;
+        }
+        if self.has_cursors() {
+            Box::pin(self.shield_cursors(prepared)).await?;
+        }
+        if self.may_arrive_whole(lookahead)
+            && !matches!(prepared.statement(), Statement::CopyOut(_))
+        {
+            self.course.consider(&self.engine, prepared, &self.caller);
+        }
+        let invocation = Invocation {
+            prepared,
+            origin,
+            parameters,
+            caller: &self.caller,
+        };
+        if let Some(tag) = self.course.answer(&self.engine, invocation, sink).await? {
+            return Ok(tag);
+        }
+        self.caller.draws.get_mut().keep();
+        self.take_snapshot().await?;
+        if self.isolation() == Isolation::ReadCommitted {
+            let statement = (prepared, origin);
+            return Box::pin(self.execute_with_restarts(statement, parameters, sink)).await;
+        }
+        let transaction = self.transaction.as_mut().expect("it has a snapshot");
+        let invocation = Invocation {
+            prepared,
+            origin,
+            parameters,
+            caller: &self.caller,
+        };
+        self.engine.execute(invocation, transaction, sink).await
+    }
+
+    /// The rows that the last blind commit brought back, for the [`LateRows`](crate::LateRows) of its
+    /// statements.
+    pub fn take_echoes(&mut self) -> Option<Vec<Bytes>> {
+        self.echoes.take()
+    }
+
+    /// Leaves the session between transactions, so that no rerun can take it in.
+    async fn define_apart(
+        &mut self,
+        definition: &Definition,
+        sink: &mut impl RowSink,
+    ) -> Result<CommandTag, Failure> {
+        self.guess.check(None)?;
+        (self.transaction, self.predecessor) = (None, None);
+        let executor = self.engine.executor();
+        let committed = (executor.define_apart(definition, &self.caller, sink)).await?;
+        self.caller.last_commit = committed.or(self.caller.last_commit);
+        Ok(CommandTag::Plain(definition.tag))
+    }
+
+    /// Starts a COPY FROM, and lends it the transaction into which it is to flush.
+    pub async fn load(
+        &mut self,
+        prepared: &Prepared,
+    ) -> Result<(Loader<'_>, &mut Transaction), Failure> {
+        self.start(prepared.statement())?;
+        self.shield_cursors(prepared).await?;
+        self.course.turn_ordinary()?;
+        self.take_snapshot().await?;
+        let transaction = self.transaction.as_mut().expect("it has a snapshot");
+        let loader = self
+            .engine
+            .load(prepared, &self.caller, transaction)
+            .await?;
+        Ok((loader, transaction))
+    }
+
+    /// Makes the statements that follow one transaction, unless they are in one already.
+    pub fn open_implicit_block(&mut self) {
+        if self.state.block == Block::Idle {
+            self.state.block = Block::Implicit;
+            self.caller.variables.open_block();
+            self.caller.has_lasting_effect.set(false);
+            self.has_imported_snapshot = false;
+            self.caller.block_time = self.engine.wall_time();
+        }
+    }
+
+    /// Commits the statements that have run without a BEGIN. Drop this, and the outcome is unknown.
+    pub async fn commit_implicit_block(&mut self) -> Result<(), Failure> {
+        if self.state.block == Block::Idle {
+            self.caller.just_prepared.clear();
+        }
+        match self.state.block {
+            Block::Implicit => self.commit().await,
+            Block::Idle | Block::Explicit | Block::Failed => Ok(()),
+        }
+    }
+
+    /// Rolls back at once, after an error of which the client is being told.
+    pub fn fail(&mut self) {
+        self.caller.just_prepared.clear();
+        if self.state.savepoints.len() > 0 {
+            return self.fail_to_savepoint();
+        }
+        let was_explicit = matches!(self.state.block, Block::Explicit | Block::Failed);
+        self.roll_back();
+        if was_explicit {
+            self.state.block = Block::Failed;
+        }
+    }
+
+    /// Checks that a statement which touches data may run here.
+    fn start(&mut self, statement: &Statement) -> Result<(), SqlError> {
+        self.refuse_if_failed()?;
+        if matches!(statement, Statement::Definition(_)) {
+            self.caller.just_prepared.clear();
+        }
+        match statement {
+            Statement::Vacuum(_) => self.refuse_inside_block("VACUUM")?,
+            Statement::Definition(it) if let Some(name) = it.stands_alone() => {
+                self.refuse_inside_block(name)?
+            }
+            Statement::Definition(it)
+                if matches!(it.command, Command::Lock(_)) && self.state.block == Block::Idle =>
+            {
+                self.refuse_outside_block(it.tag)?
+            }
+            _ => {}
+        }
+        self.note_statement_time();
+        (statement.writes()).map_or(Ok(()), |name| self.caller.refuse_if_read_only(name))
+    }
+
+    /// Also opens a block, if the statement is in none.
+    fn note_statement_time(&mut self) {
+        let is_first = self.state.block == Block::Idle;
+        self.open_implicit_block();
+        self.caller.statement_time = match is_first {
+            true => self.caller.block_time,
+            false => self.engine.wall_time(),
+        };
+    }
+
+    pub fn has_deferred_checks(&self) -> bool {
+        self.state.block != Block::Failed && self.caller.deferred.borrow().has_checks()
+    }
+
+    /// The part of a commit that can wait for locks. Whoever wants to interrupt it runs it first.
+    /// If it fails or is dropped, even before it is polled, so has the commit, and the block is at an end.
+    pub fn check_deferred(&mut self) -> impl Future<Output = Result<(), Failure>> {
+        let block = std::mem::replace(&mut self.state.block, Block::Idle);
+        self.state.savepoints.clear();
+        async move {
+            if let Some(transaction) = &mut self.transaction {
+                transaction.set_lock_timeout(self.caller.variables.timeouts().lock);
+                let executor = self.engine.executor();
+                executor.check_deferred(&self.caller, transaction).await?;
+            }
+            self.state.block = block;
+            Ok(())
+        }
+    }
+
+    /// Ends the block, even if the commit fails.
+    async fn commit(&mut self) -> Result<(), Failure> {
+        // A blind transaction commits only in its own epoch. If it does not, its course is lost.
+        self.guess.check(self.course.catalog_epoch())?;
+        self.state.block = Block::Idle;
+        self.state.savepoints.clear();
+        self.caller.just_prepared.clear();
+        if self.has_deferred_checks() {
+            Box::pin(self.check_deferred()).await?;
+        }
+        self.caller.deferred.take();
+        let patience = self.blind_patience();
+        let (engine, caller) = (&self.engine, &self.caller);
+        let mut timestamp = (self
+            .course
+            .commit(engine, caller, patience, &mut self.echoes))
+        .await?;
+        if let Some(transaction) = self.transaction.take() {
+            self.cursors.stop_streaming();
+            timestamp = self.engine.commit(&self.caller, transaction).await?;
+            self.cursors.keep_held();
+        }
+        self.first_run = None;
+        self.caller.draws.take();
+        self.caller.last_commit = timestamp.or(self.caller.last_commit);
+        self.caller.variables.commit();
+        Ok(())
+    }
+
+    /// A blind commit that waits this long is run again, and only then does a timeout start.
+    fn blind_patience(&self) -> Patience {
+        let timeouts = self.caller.variables.timeouts();
+        let shortest = timeouts.statement.into_iter().chain(timeouts.lock).min();
+        Patience {
+            at_most: shortest.map(|timeout| timeout / 4),
+            cancel: self.cancel.clone(),
+        }
+    }
+
+    fn roll_back(&mut self) {
+        self.state.savepoints.clear();
+        self.caller.just_prepared.clear();
+        self.recovery = None;
+        self.state.block = Block::Idle;
+        self.cursors.close_all();
+        self.transaction = None;
+        (self.predecessor, self.first_run) = (None, None);
+        self.course = Course::Open;
+        self.guess = Guess::Allowed;
+        self.caller.draws.take();
+        self.caller.variables.roll_back();
+        self.caller.draft.take();
+        self.caller.deferred.take();
+    }
+
+    pub fn refuse_if_failed(&self) -> Result<(), SqlError> {
+        match self.state.block {
+            Block::Failed => Err(SqlError::new(
+                SqlState::IN_FAILED_SQL_TRANSACTION,
+                "current transaction is aborted, commands ignored until end of transaction block",
+            )),
+            _ => Ok(()),
+        }
+    }
+
+    fn refuse_inside_block(&self, name: &str) -> Result<(), SqlError> {
+        match self.state.block {
+            Block::Idle => Ok(()),
+            _ => Err(SqlError::new(
+                SqlState::ACTIVE_SQL_TRANSACTION,
+                format!("{name} cannot run inside a transaction block"),
+            )),
+        }
+    }
+}

@@ -1,0 +1,265 @@
+//! SAVEPOINT, RELEASE and ROLLBACK TO, and what an error does to a block that has savepoints.
+//!
+//! As in PostgreSQL, an error at once gives up what was locked since the innermost savepoint, so
+//! that nobody waits for a client that has yet to roll back. Its client is told without waiting for
+//! that: the transaction is *recovered* in the background, and ROLLBACK TO takes it back.
+
+use std::rc::Rc;
+
+use coordinator::{Transaction, TxnError};
+use futures_lite::future::or;
+use tokio::sync::oneshot;
+use types::{SqlError, SqlState};
+
+use super::{Block, Session};
+use crate::catalog::Draft;
+use crate::execute::{Deferred, SavepointNumber};
+use crate::variables::Variables;
+use crate::{Described, Failure};
+use parser::ast::{SessionStatement, Statement};
+
+/// The most that are in force at once. Some drivers never release theirs.
+const MAX_SAVEPOINTS: usize = 250_000;
+
+/// Those in force, outermost first. A checkpoint shares them, so setting one must not copy the rest.
+#[derive(Clone, Default)]
+pub struct Savepoints {
+    stack: Rc<imbl::Vector<Savepoint>>,
+    last_set: SavepointNumber,
+    /// Kept until the failed block ends, or goes back to a savepoint.
+    shortage: Option<Rc<Shortage>>,
+}
+
+/// A lack of room that has failed the block. It can strike even SAVEPOINT and RELEASE, which drivers
+/// send of their own accord and do not expect to fail. So it is told again to one that carries on.
+struct Shortage {
+    error: SqlError,
+    /// The savepoint that it refused. An older one of that name is not the one that the client means.
+    refused: Option<Rc<str>>,
+}
+
+#[derive(Clone)]
+struct Savepoint {
+    name: Rc<str>,
+    number: SavepointNumber,
+    variables: Variables,
+    deferred: Deferred,
+    draft: Draft,
+    /// About how much memory it takes, with all those before it.
+    total_bytes: usize,
+}
+
+/// Where the transaction of a failed block is.
+pub enum Recovery {
+    /// Dropping this rolls it back.
+    UnderWay(oneshot::Receiver<Result<Transaction, TxnError>>),
+    Lost(TxnError),
+}
+
+impl Savepoints {
+    pub fn len(&self) -> usize {
+        self.stack.len()
+    }
+
+    pub fn held_bytes(&self) -> usize {
+        self.stack.last().map_or(0, |last| last.total_bytes)
+    }
+
+    pub fn clear(&mut self) {
+        if self.len() > 0 {
+            self.stack = Rc::default();
+        }
+    }
+
+    pub fn take_shortage(&mut self) -> Option<SqlError> {
+        self.shortage.take().map(|it| it.error.clone())
+    }
+
+    fn refuse(&mut self, name: &str, error: SqlError) -> SqlError {
+        self.shortage = Some(Rc::new(Shortage {
+            error: error.clone(),
+            refused: Some(name.into()),
+        }));
+        error
+    }
+
+    fn depth_of(&self, name: &str) -> Result<usize, SqlError> {
+        let depth = self.stack.iter().rposition(|it| *it.name == *name);
+        depth.ok_or_else(|| {
+            let message = format!("savepoint \"{name}\" does not exist");
+            SqlError::new(SqlState::INVALID_SAVEPOINT_SPECIFICATION, message)
+        })
+    }
+}
+
+impl Session {
+    /// About how much memory its variables, savepoints and old definitions take. Its connection
+    /// is charged for that.
+    pub fn held_bytes(&self) -> usize {
+        self.caller.variables.bytes_apart_from(None)
+            + self.state.savepoints.held_bytes()
+            + self.caller.draft.borrow().kept_bytes()
+            + self.cursors.definition_bytes()
+    }
+
+    /// Called after [`fail`](Self::fail), with the error of which the client is being told.
+    pub fn note_failure(&mut self, error: &SqlError) {
+        if self.state.block == Block::Failed && error.state == SqlState::OUT_OF_MEMORY {
+            let (error, refused) = (error.clone(), None);
+            (self.state.savepoints.shortage).get_or_insert(Rc::new(Shortage { error, refused }));
+        }
+    }
+
+    /// Passes on the error for which a statement could not be prepared or bound. A SAVEPOINT that
+    /// there was no room for is then as refused as if it had been run.
+    pub fn note_refusal(&mut self, statement: &Described, error: SqlError) -> SqlError {
+        let lacks = [SqlState::OUT_OF_MEMORY, SqlState::PROGRAM_LIMIT_EXCEEDED];
+        match statement.prepared.as_ref().map(|it| it.statement()) {
+            Some(Statement::Session(SessionStatement::Savepoint(name)))
+                if self.state.block == Block::Explicit && lacks.contains(&error.state) =>
+            {
+                self.state.savepoints.refuse(name, error)
+            }
+            _ => error,
+        }
+    }
+
+    /// A rollback to this one, or to any before it, closes the portals that are opened now.
+    pub fn last_savepoint(&self) -> SavepointNumber {
+        self.state.savepoints.last_set
+    }
+
+    pub(super) fn next_savepoint_number(&mut self) -> SavepointNumber {
+        let last_set = &mut self.state.savepoints.last_set;
+        last_set.0 += 1;
+        self.caller.watches.get_mut().last_savepoint = *last_set;
+        *last_set
+    }
+
+    pub(super) fn set_savepoint(&mut self, name: &str) -> Result<&'static str, Failure> {
+        self.refuse_if_failed()?;
+        self.refuse_outside_block("SAVEPOINT")?;
+        self.course.turn_ordinary()?;
+        let savepoints = &self.state.savepoints;
+        if savepoints.len() >= MAX_SAVEPOINTS {
+            let message =
+                format!("a transaction cannot have more than {MAX_SAVEPOINTS} savepoints");
+            let error = SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message);
+            let error = error.with_hint("Release those that are done with.");
+            return Err(self.state.savepoints.refuse(name, error).into());
+        }
+        let (variables, deferred) = (&self.caller.variables, self.caller.deferred.get_mut());
+        let last = savepoints.stack.last();
+        let bytes = 2 * size_of::<Savepoint>()
+            + name.len()
+            + variables.bytes_apart_from(last.map(|it| &it.variables))
+            + deferred.bytes_apart_from(last.map(|it| &it.deferred))
+            + (self.caller.draft.get_mut()).bytes_apart_from(last.map(|it| &it.draft));
+        let total_bytes = savepoints.held_bytes() + bytes;
+        let room = self.engine.memory().check(bytes, total_bytes);
+        room.map_err(|error| self.state.savepoints.refuse(name, error))?;
+        let number = self.next_savepoint_number();
+        Rc::make_mut(&mut self.state.savepoints.stack).push_back(Savepoint {
+            name: name.into(),
+            number,
+            variables: self.caller.variables.clone(),
+            deferred: self.caller.deferred.get_mut().clone(),
+            draft: self.caller.draft.get_mut().clone(),
+            total_bytes,
+        });
+        (self.transaction.iter_mut()).for_each(Transaction::set_savepoint);
+        Ok("SAVEPOINT")
+    }
+
+    pub(super) fn release_savepoint(&mut self, name: &str) -> Result<(), SqlError> {
+        self.refuse_if_failed()?;
+        self.refuse_outside_block("RELEASE SAVEPOINT")?;
+        let depth = self.state.savepoints.depth_of(name)?;
+        let stack = Rc::make_mut(&mut self.state.savepoints.stack);
+        (self.caller.variables).restore_access(&stack[depth].variables);
+        stack.truncate(depth);
+        if let Some(transaction) = &mut self.transaction {
+            transaction.release_savepoint(depth);
+        }
+        Ok(())
+    }
+
+    pub(super) async fn roll_back_to(&mut self, name: &str) -> Result<SavepointNumber, Failure> {
+        self.refuse_outside_block("ROLLBACK TO SAVEPOINT")?;
+        if let Some(shortage) = &self.state.savepoints.shortage
+            && shortage.refused.as_deref() == Some(name)
+        {
+            return Err(shortage.error.clone().into());
+        }
+        let depth = self.state.savepoints.depth_of(name)?;
+        if let Err(error) = self.rewind_transaction(depth).await {
+            base::rare!("sql: a transaction is lost, savepoints and all");
+            self.transaction = None;
+            self.recovery = Some(Recovery::Lost(error.clone()));
+            return Err(error.into());
+        }
+        self.go_back_to(depth);
+        self.caller.just_prepared.clear();
+        self.state.block = Block::Explicit;
+        self.state.savepoints.shortage = None;
+        Ok(self.state.savepoints.stack[depth].number)
+    }
+
+    /// Fails the block, but keeps all that it did before its innermost savepoint.
+    pub(super) fn fail_to_savepoint(&mut self) {
+        let depth = self.state.savepoints.len() - 1;
+        self.go_back_to(depth);
+        self.state.block = Block::Failed;
+        let Some(mut transaction) = self.transaction.take() else {
+            return;
+        };
+        transaction.forgo_rerun();
+        let (mut back, recovery) = oneshot::channel();
+        self.recovery = Some(Recovery::UnderWay(recovery));
+        self.engine.host().spawn(async move {
+            let rewinding = async { Some(transaction.roll_back_to(depth).await) };
+            let unwanted = async {
+                back.closed().await;
+                None
+            };
+            if let Some(outcome) = or(unwanted, rewinding).await {
+                let _unwanted = back.send(outcome.map(|()| transaction));
+            }
+        });
+    }
+
+    async fn rewind_transaction(&mut self, depth: usize) -> Result<(), TxnError> {
+        match self.recovery.take() {
+            Some(Recovery::UnderWay(recovery)) => {
+                self.transaction = Some(recovery.await.expect("a recovery runs to its end")?);
+            }
+            Some(Recovery::Lost(error)) => return Err(error),
+            None => {}
+        }
+        match &mut self.transaction {
+            Some(transaction) => transaction.roll_back_to(depth).await,
+            None => Ok(()),
+        }
+    }
+
+    /// Puts back what the session itself keeps for its transaction.
+    fn go_back_to(&mut self, depth: usize) {
+        let stack = Rc::make_mut(&mut self.state.savepoints.stack);
+        stack.truncate(depth + 1);
+        self.caller.variables.go_back_to(&stack[depth].variables);
+        self.caller.deferred = stack[depth].deferred.clone().into();
+        (self.caller.watches.get_mut()).go_back_to(stack[depth].number);
+        self.cursors.go_back_to(stack[depth].number);
+        self.caller.draft.get_mut().go_back_to(&stack[depth].draft);
+    }
+
+    pub(super) fn refuse_outside_block(&self, name: &str) -> Result<(), SqlError> {
+        match self.state.block {
+            Block::Explicit | Block::Failed => Ok(()),
+            Block::Idle | Block::Implicit => Err(SqlError::new(
+                SqlState::NO_ACTIVE_SQL_TRANSACTION,
+                format!("{name} can only be used in transaction blocks"),
+            )),
+        }
+    }
+}

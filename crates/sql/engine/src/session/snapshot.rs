@@ -1,0 +1,133 @@
+//! Which snapshot a statement reads: its transaction's, its own at READ COMMITTED, or one imported.
+//!
+//! `SET TRANSACTION SNAPSHOT` reads as another transaction does, or as of an earlier time.
+//! A snapshot is only a timestamp, so its name works on any coordinator, and outlives its exporter.
+
+use base::Timestamp;
+use coordinator::{Isolation, Transaction};
+use jiff::SignedDuration;
+use parser::ast::IsolationLevel;
+use types::{SqlError, SqlState};
+
+use super::{Block, Session};
+use crate::Failure;
+
+impl Session {
+    /// Readies the block's transaction for a statement. It begins now, if this is its first.
+    pub(super) async fn take_snapshot(&mut self) -> Result<(), Failure> {
+        if let Some(transaction) = &self.transaction {
+            transaction.check_settled()?;
+            self.refresh_snapshot().await?;
+        } else {
+            (self.caller.clearance.get_mut()).start(self.engine.host().now());
+            let mut transaction = match self.predecessor.take() {
+                Some(failed) => self.engine.coordinator().begin_again(failed).await?,
+                None => self.engine.begin().await?,
+            };
+            if let Some(first_run) = self.first_run.take() {
+                transaction.set_first_run(first_run);
+            }
+            self.adopt(transaction);
+        }
+        self.caller.is_in_block = self.state.block == Block::Explicit;
+        let transaction = self.transaction.as_mut().expect("it has begun");
+        transaction.set_lock_timeout(self.caller.variables.timeouts().lock);
+        let actor = self.caller.variables.actor();
+        transaction.act_for([actor.session.0, actor.current.0]);
+        self.guess.check_snapshot(transaction)
+    }
+
+    fn adopt(&mut self, mut transaction: Transaction) -> &mut Transaction {
+        transaction.isolate(self.isolation());
+        transaction.join(&self.caller.locks);
+        (0..self.state.savepoints.len()).for_each(|_| transaction.set_savepoint());
+        self.transaction.insert(transaction)
+    }
+
+    /// At READ COMMITTED, lets the next statement see all that has been acknowledged by now.
+    pub(super) async fn refresh_snapshot(&mut self) -> Result<(), Failure> {
+        if let Some(transaction) = &mut self.transaction
+            && transaction.isolation() == Isolation::ReadCommitted
+            && !base::planted!("keep-the-first-statements-snapshot")
+        {
+            Box::pin(transaction.refresh()).await?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn isolation(&self) -> Isolation {
+        match self.caller.variables.isolation() {
+            IsolationLevel::ReadUncommitted | IsolationLevel::ReadCommitted => {
+                Isolation::ReadCommitted
+            }
+            IsolationLevel::RepeatableRead => Isolation::RepeatableRead,
+            IsolationLevel::Serializable => Isolation::Serializable,
+        }
+    }
+
+    pub(super) async fn import_snapshot(&mut self, name: &str) -> Result<(), Failure> {
+        if self.transaction.is_some() || self.state.savepoints.len() > 0 {
+            let message = "SET TRANSACTION SNAPSHOT must be called before any query";
+            return Err(SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, message).into());
+        }
+        if self.isolation() == Isolation::ReadCommitted {
+            let message = "a snapshot-importing transaction must have isolation level SERIALIZABLE or REPEATABLE READ";
+            return Err(SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, message).into());
+        }
+        self.course.turn_ordinary()?;
+        let transaction = self.engine.begin().await?;
+        let now = transaction.snapshot();
+        let snapshot = moment(name, now).ok_or_else(|| {
+            invalid(name).with_hint(
+                "Give what pg_export_snapshot() returned, a time such as \
+                 '2031-05-17 09:30:00+00', or one such as '2 minutes ago'.",
+            )
+        })?;
+        if snapshot > now {
+            return Err(invalid(name).with_detail("It is in the future.").into());
+        }
+        self.caller.clearance.get_mut().expire();
+        self.adopt(transaction).import_snapshot(snapshot);
+        self.has_imported_snapshot = true;
+        Ok(())
+    }
+}
+
+fn moment(name: &str, now: Timestamp) -> Option<Timestamp> {
+    if let Ok(timestamp) = name.parse() {
+        return Some(Timestamp(timestamp));
+    }
+    let nanoseconds = match name.parse::<jiff::Timestamp>() {
+        Ok(time) => time.as_nanosecond(),
+        Err(_) => i128::from(now.0) + name.parse::<SignedDuration>().ok()?.as_nanos(),
+    };
+    Some(Timestamp(nanoseconds.clamp(0, u64::MAX.into()) as u64))
+}
+
+fn invalid(name: &str) -> SqlError {
+    let message = format!("invalid snapshot identifier: \"{name}\"");
+    SqlError::new(SqlState::INVALID_PARAMETER_VALUE, message)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SECOND: u64 = 1_000_000_000;
+
+    #[test]
+    fn a_moment_is_a_timestamp_a_time_with_its_zone_or_a_time_ago() {
+        let at = |name| moment(name, Timestamp(1000 * SECOND)).map(|it| it.0);
+        assert_eq!(at("77"), Some(77));
+        assert_eq!(
+            at("1970-01-01 00:01:00.5+00"),
+            Some(60 * SECOND + SECOND / 2)
+        );
+        assert_eq!(at("1970-01-01T02:01:00+02:00"), Some(60 * SECOND));
+        assert_eq!(at("2 minutes ago"), Some(880 * SECOND));
+        assert_eq!(at("9999-01-01 00:00:00Z"), Some(u64::MAX));
+        for name in ["", "1970-01-01 00:01:00", "00000003-0000001B-1", "-5"] {
+            assert_eq!(at(name), None, "{name}");
+        }
+    }
+}

@@ -1,0 +1,320 @@
+//! The statements that a session has prepared, by name.
+
+use std::rc::Rc;
+use std::sync::Arc;
+
+use base::HashMap;
+use coordinator::{Isolation, Transaction};
+use types::{Operation, Service, SqlError, SqlState, Type, Value};
+
+use super::course::Course;
+use super::guess::Guess;
+use super::{Session, control};
+use crate::execute::Services;
+use crate::{Charge, Description, Failure, Prepared, ResultColumn};
+use binder::{Preparation, TimeLiterals};
+use catalog::Namespace;
+use parser::ast::{Execute, Prepare, Statement};
+
+/// The most statements that a session may keep under names. One more is refused with 54000.
+const MAX_NAMED: usize = 10_000;
+/// The most text, names included, that they may have between them.
+const MAX_NAMED_BYTES: usize = 64 << 20;
+/// About what each costs, beyond its name and the statement itself.
+const NAMED_ENTRY_BYTES: usize = 256;
+
+/// A prepared statement, with what its client was told of it.
+pub struct Described {
+    /// `None` if the text was empty.
+    pub prepared: Option<Rc<Prepared>>,
+    pub description: Rc<Description>,
+    /// That of its name and its text.
+    size_bytes: usize,
+    /// For its name. The statement has a charge of its own, since sessions share it.
+    charge: Charge,
+}
+
+impl Described {
+    /// What keeping it would cost, if no other session shared it.
+    fn held_bytes(&self) -> usize {
+        self.charge.bytes() + self.prepared.as_ref().map_or(0, |it| it.size_bytes())
+    }
+}
+
+/// Copied on write, so that a checkpoint costs nothing unless names change after it.
+#[derive(Clone, Default)]
+pub struct Statements {
+    unnamed: Option<Rc<Described>>,
+    named: Rc<HashMap<Rc<str>, Rc<Described>>>,
+    named_bytes: usize,
+    named_held_bytes: usize,
+}
+
+impl Statements {
+    fn insert(&mut self, name: &str, statement: Rc<Described>) -> Result<(), SqlError> {
+        if name.is_empty() {
+            self.unnamed = Some(statement);
+            return Ok(());
+        }
+        if self.named.contains_key(name) {
+            let message = format!("prepared statement \"{name}\" already exists");
+            return Err(SqlError::new(
+                SqlState::DUPLICATE_PREPARED_STATEMENT,
+                message,
+            ));
+        }
+        let named_bytes = self.named_bytes + statement.size_bytes;
+        if self.named.len() >= MAX_NAMED || named_bytes > MAX_NAMED_BYTES {
+            let message = "this connection has too many prepared statements";
+            return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message)
+                .with_hint("Close or DEALLOCATE those that are no longer needed."));
+        }
+        self.named_bytes = named_bytes;
+        self.named_held_bytes += statement.held_bytes();
+        Rc::make_mut(&mut self.named).insert(name.into(), statement);
+        Ok(())
+    }
+
+    pub fn close_named(&mut self) {
+        self.named = Rc::default();
+        (self.named_bytes, self.named_held_bytes) = (0, 0);
+    }
+}
+
+impl Session {
+    /// Prepares and describes a statement, and keeps it under `name`, which may be empty.
+    pub async fn prepare(
+        &mut self,
+        name: &str,
+        text: &str,
+        declared: &[Option<Type>],
+    ) -> Result<(), Failure> {
+        if name.is_empty() {
+            self.close_statement(name);
+        }
+        let (prepared, mut description) = match &*self.engine.prepare(text, declared).await? {
+            [] => (None, describe_unbound(declared, None)),
+            [prepared] => {
+                self.admit(prepared)?;
+                (
+                    Some(prepared.clone()),
+                    self.describe(prepared, declared).await?,
+                )
+            }
+            _ => {
+                let message = "cannot insert multiple commands into a prepared statement";
+                return Err(SqlError::new(SqlState::SYNTAX_ERROR, message).into());
+            }
+        };
+        if !name.is_empty() && description.time_literals != TimeLiterals::Absolute {
+            self.open_implicit_block();
+            Rc::make_mut(&mut description).preparation = Some(Preparation {
+                style: self.caller.variables.style_name(),
+                now: self.caller.block_time,
+            });
+        }
+        let infers = description.parameters.len() > declared.iter().flatten().count();
+        if !name.is_empty() && infers && Box::pin(self.has_an_old_catalog()).await? {
+            Rc::make_mut(&mut description).is_beside_a_migration = true;
+        }
+        let size_bytes = name.len() + text.len();
+        let mut charge = self.engine.memory().charge();
+        if !name.is_empty() {
+            charge.set(NAMED_ENTRY_BYTES + name.len());
+        }
+        let statement = Described {
+            prepared,
+            description,
+            size_bytes,
+            charge,
+        };
+        if !name.is_empty() {
+            let held_bytes = self.state.statements.named_held_bytes + statement.held_bytes();
+            let room = self.engine.memory().check(0, held_bytes);
+            room.map_err(|error| self.note_refusal(&statement, error))?;
+        }
+        let description = &statement.description;
+        if !description.parameters.is_empty() || description.columns.is_some() {
+            let outlook = self.caller.outlook();
+            self.caller.just_prepared.note(description, outlook);
+        }
+        let statement = Rc::new(statement);
+        let outcome = self.state.statements.insert(name, statement.clone());
+        Ok(outcome.map_err(|error| self.note_refusal(&statement, error))?)
+    }
+
+    /// Whether any definition has begun or ended since its transaction's snapshot, which it keeps.
+    async fn has_an_old_catalog(&self) -> Result<bool, Failure> {
+        let kept =
+            (self.transaction.as_ref()).filter(|_| self.isolation() != Isolation::ReadCommitted);
+        match kept.map(Transaction::catalog_epoch) {
+            Some(epoch) => Ok(self.engine.begin().await?.catalog_epoch() != epoch),
+            None => Ok(false),
+        }
+    }
+
+    /// Runs PREPARE.
+    pub async fn prepare_by_sql(&mut self, prepare: &Prepare) -> Result<(), Failure> {
+        let names = self.names().await?;
+        let declared = (prepare.types.iter()).map(|it| Ok(Some(binder::named_type(&names, it)?.0)));
+        let declared = declared.collect::<Result<Vec<_>, SqlError>>()?;
+        self.prepare(&prepare.name, &prepare.text, &declared).await
+    }
+
+    /// The statement that EXECUTE names, and the parameters that it gives that.
+    pub async fn resolve(
+        &mut self,
+        execute: &Execute,
+    ) -> Result<(Rc<Described>, Arc<[Value]>), Failure> {
+        let statement = self.statement(&execute.name)?.clone();
+        self.note_statement_time();
+        let names = self.names().await?;
+        self.caller.clearance.get_mut().forget_judge();
+        let arguments = binder::arguments(execute, &statement.description.parameters, &names)?;
+        let is_clock = |it| {
+            matches!(
+                it,
+                Operation::Service(Service::ClockTime | Service::StatementTime)
+            )
+        };
+        if arguments.iter().any(|it| it.contains(&is_clock)) {
+            // As in any statement, the time must follow the locks that come before it.
+            self.course.turn_ordinary()?;
+            if self.isolation() == Isolation::Serializable {
+                self.take_snapshot().await?;
+            }
+        }
+        let reader = self.transaction.as_ref().map(Transaction::reader);
+        let services = Services {
+            executor: self.engine.executor(),
+            caller: &self.caller,
+            catalog: &names.catalog,
+            definer: None,
+            reader: reader.as_ref(),
+        };
+        let values = (arguments.iter()).map(|it| services.evaluate_at_once(it, &[], &[]));
+        Ok((statement, values.collect::<Result<_, _>>()?))
+    }
+
+    /// What names mean now, without taking the snapshot of a transaction that has none.
+    async fn names(&mut self) -> Result<Namespace, Failure> {
+        self.refresh_snapshot().await?;
+        let (executor, caller) = (self.engine.executor(), &self.caller);
+        match &self.transaction {
+            Some(transaction) => executor.names(caller, transaction).await,
+            None => executor.names(caller, &self.engine.begin().await?).await,
+        }
+    }
+
+    pub fn statement(&self, name: &str) -> Result<&Rc<Described>, SqlError> {
+        let Statements { unnamed, named, .. } = &self.state.statements;
+        let missing = |message| SqlError::new(SqlState::INVALID_SQL_STATEMENT_NAME, message);
+        match name {
+            "" => unnamed
+                .as_ref()
+                .ok_or_else(|| missing("unnamed prepared statement does not exist".to_owned())),
+            _ => named
+                .get(name)
+                .ok_or_else(|| missing(format!("prepared statement \"{name}\" does not exist"))),
+        }
+    }
+
+    /// The same, for a portal. An EXECUTE takes the columns of what its name means by now.
+    pub fn statement_to_bind(&self, name: &str) -> Result<Rc<Described>, SqlError> {
+        let statement = self.statement(name)?;
+        let prepared = statement.prepared.as_ref();
+        let Some(Statement::Execute(execute)) = prepared.map(|it| it.statement()) else {
+            return Ok(statement.clone());
+        };
+        Ok(Rc::new(Described {
+            prepared: prepared.cloned(),
+            description: Rc::new(Description {
+                columns: self.columns_of(execute),
+                ..Description::clone(&statement.description)
+            }),
+            size_bytes: statement.size_bytes,
+            charge: Charge::default(),
+        }))
+    }
+
+    fn columns_of(&self, execute: &Execute) -> Option<Vec<ResultColumn>> {
+        let named = self.statement(&execute.name).ok()?;
+        named.description.columns.clone()
+    }
+
+    pub fn close_statement(&mut self, name: &str) {
+        let statements = &mut self.state.statements;
+        if name.is_empty() {
+            statements.unnamed = None;
+        } else if let Some(closed) = Rc::make_mut(&mut statements.named).remove(name) {
+            statements.named_bytes -= closed.size_bytes;
+            statements.named_held_bytes -= closed.held_bytes();
+        }
+    }
+
+    async fn describe(
+        &mut self,
+        prepared: &Prepared,
+        declared: &[Option<Type>],
+    ) -> Result<Rc<Description>, Failure> {
+        let unbound = |columns| Ok(describe_unbound(declared, columns));
+        match prepared.statement() {
+            Statement::Session(statement) => return unbound(control::columns(statement)?),
+            Statement::Cursor(_) | Statement::Prepare(_) => return unbound(None),
+            Statement::Execute(execute) => return unbound(self.columns_of(execute)),
+            _ => {}
+        }
+        if let Some(description) = self.guess_description(prepared) {
+            return Ok(description);
+        }
+        self.refresh_snapshot().await?;
+        match &self.transaction {
+            Some(transaction) => {
+                self.engine
+                    .describe(prepared, &self.caller, transaction)
+                    .await
+            }
+            // A snapshot of its own sees every acknowledged change to the schema, and leaves that
+            // of the session's transaction to be taken when the statement is run.
+            None => {
+                let mut transaction = self.engine.begin().await?;
+                transaction.join(&self.caller.locks);
+                transaction.set_lock_timeout(self.caller.variables.timeouts().lock);
+                (self
+                    .engine
+                    .describe_past_gates(prepared, &self.caller, &mut transaction))
+                .await
+            }
+        }
+    }
+
+    fn guess_description(&mut self, prepared: &Prepared) -> Option<Rc<Description>> {
+        // A replay could not be rewound: each of its answers is given only once.
+        if self.transaction.is_some() || matches!(self.course, Course::Replaying(_)) {
+            return None;
+        }
+        let epoch = match self.guess {
+            Guess::Allowed => self.engine.coordinator().likely_catalog(),
+            Guess::Made(epoch) => epoch,
+            Guess::Forbidden => return None,
+        };
+        let plan = self.engine.ready_plan(prepared, &self.caller, epoch)?;
+        self.guess = Guess::Made(epoch);
+        Some(plan.description.clone())
+    }
+}
+
+/// The description of a statement that the binder never sees.
+fn describe_unbound(
+    declared: &[Option<Type>],
+    columns: Option<Vec<ResultColumn>>,
+) -> Rc<Description> {
+    let parameters = declared.iter().map(|ty| ty.unwrap_or(Type::Text)).collect();
+    Rc::new(Description {
+        parameters,
+        columns,
+        time_literals: TimeLiterals::Absolute,
+        preparation: None,
+        is_beside_a_migration: false,
+    })
+}

@@ -1,0 +1,519 @@
+//! The values of one session's variables. As in PostgreSQL, a SET is undone by a rollback.
+//!
+//! A running statement may read and set them, so they are changed through a shared reference.
+
+mod identity;
+mod rule;
+mod table;
+
+use std::cell::{Cell, Ref, RefCell};
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parser::ast::{Access, IsolationLevel, SetScope};
+use pg_catalog::Setting;
+use types::time::{IntervalStyle, Style};
+use types::{SqlError, SqlState};
+
+pub use identity::Identity;
+pub use table::{
+    DEFAULT_DEFERRABLE, DEFAULT_ISOLATION, DEFAULT_READ_ONLY, DEFERRABLE, ISOLATION, READ_ONLY,
+};
+
+use crate::POSTGRES_VERSION;
+use rule::Rule;
+use table::Variable;
+
+/// The most that a session's variables may hold, names included. More is refused with 54000.
+const MAX_BYTES: usize = 1 << 20;
+/// About what a variable, or a schema of the search path, costs in memory beyond its text.
+const ENTRY_BYTES: usize = 64;
+
+/// How grave a message to the client is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Severity {
+    Notice,
+    Warning,
+    Error,
+    Fatal,
+}
+
+/// How far the transaction has got, which decides whether its mode can still change.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Moment {
+    BeforeQuery,
+    AfterQuery,
+}
+
+/// One value for each variable. Those that statements need are kept ready to use.
+#[derive(Clone, Default)]
+struct Values {
+    /// Those that have been set. Each checkpoint and savepoint may keep a version.
+    texts: imbl::OrdMap<Rc<str>, Rc<str>>,
+    size_bytes: usize,
+    actor: catalog::Actor,
+    are_superusers: [bool; 2],
+    search_path: Rc<[String]>,
+    style: Rc<Style>,
+    style_name: Arc<str>,
+    timeouts: Timeouts,
+    /// Those with which a block begins. `None` until any variable is set.
+    modes: Option<(Access, IsolationLevel)>,
+    /// Whether the level among them was asked for.
+    is_isolation_named: bool,
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct Timeouts {
+    pub statement: Option<Duration>,
+    pub lock: Option<Duration>,
+    pub idle_session: Option<Duration>,
+    pub idle_in_transaction: Option<Duration>,
+}
+
+impl Values {
+    fn held_bytes(&self) -> usize {
+        self.size_bytes + ENTRY_BYTES * (self.texts.len() + self.search_path.len())
+    }
+
+    /// Of two `parameters` with the same name, the later wins.
+    fn new(parameters: &[(String, String)]) -> Result<Self, SqlError> {
+        let mut values = Self::default();
+        let release = env!("CARGO_PKG_VERSION");
+        let version = format!("{POSTGRES_VERSION} (Ledgerline {release})");
+        values.set(table::SERVER_VERSION.name, &version)?;
+        values.set(table::SEARCH_PATH.name, table::SEARCH_PATH.default)?;
+        values.set(table::TIME_ZONE.name, table::TIME_ZONE.default)?;
+        for (name, text) in parameters {
+            let (name, text) = accept(name, text)?;
+            if [READ_ONLY.name, ISOLATION.name, DEFERRABLE.name].contains(&&*name) {
+                let feature = format!("setting \"{name}\" at login");
+                let hint = format!("Set default_{name}.");
+                return Err(SqlError::unsupported(feature).with_hint(hint));
+            }
+            values.set(&name, &text)?;
+        }
+        Ok(values)
+    }
+
+    fn get(&self, variable: &Variable) -> &str {
+        let text = self.texts.get(variable.name);
+        text.map_or(variable.default, |text| text)
+    }
+
+    fn set(&mut self, name: &str, text: &str) -> Result<(), SqlError> {
+        let size_of = |text: &str| name.len() + text.len();
+        let replaced = self.texts.get(name).map_or(0, |text| size_of(text));
+        let size_bytes = self.size_bytes - replaced + size_of(text);
+        if size_bytes > MAX_BYTES {
+            let message = "the variables of this connection are too large";
+            return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
+        }
+        self.size_bytes = size_bytes;
+        self.texts.insert(name.into(), text.into());
+        let timeout = |variable| rule::span(self.get(variable)).filter(|span| !span.is_zero());
+        self.timeouts = Timeouts {
+            statement: timeout(&table::STATEMENT_TIMEOUT),
+            lock: timeout(&table::LOCK_TIMEOUT),
+            idle_session: timeout(&table::IDLE_SESSION_TIMEOUT),
+            idle_in_transaction: timeout(&table::IDLE_IN_TRANSACTION_TIMEOUT),
+        };
+        self.is_isolation_named |= name == DEFAULT_ISOLATION.name;
+        self.modes = Some((
+            rule::access(self.get(&DEFAULT_READ_ONLY)),
+            rule::isolation(self.get(&DEFAULT_ISOLATION)),
+        ));
+        if [table::SEARCH_PATH.name, table::ROLE.name].contains(&name) {
+            let user = self.role_name();
+            let names = rule::names(self.get(&table::SEARCH_PATH))
+                .into_iter()
+                .flatten();
+            // The first role is named as our own schema is, whose tables must not hide its user's.
+            let own_schema = (user != pg_catalog::OWN_SCHEMA).then(|| user.to_owned());
+            let expand = |name| {
+                if name == "$user" {
+                    own_schema.clone()
+                } else {
+                    Some(name)
+                }
+            };
+            self.search_path = names.filter_map(expand).collect();
+        }
+        if name == table::TIME_ZONE.name || name == table::INTERVAL_STYLE.name {
+            let intervals = match self.get(&table::INTERVAL_STYLE) {
+                "iso_8601" => IntervalStyle::Iso8601,
+                _ => IntervalStyle::Postgres,
+            };
+            self.style_name = Style::name(self.get(&table::TIME_ZONE), intervals).into();
+            self.style = Style::named(&self.style_name)?.into();
+        }
+        Ok(())
+    }
+}
+
+/// The values of which a client has been told. At first there are none.
+#[derive(Default)]
+pub struct Reported(Option<Rc<Values>>);
+
+/// Cheap to clone: the values are copied on write.
+#[derive(Clone)]
+pub struct Variables {
+    /// What RESET goes back to.
+    initial: Rc<Values>,
+    /// What a rollback goes back to.
+    committed: Rc<Values>,
+    /// What a commit keeps: all but the effects of SET LOCAL.
+    lasting: RefCell<Rc<Values>>,
+    current: RefCell<Rc<Values>>,
+    /// The open block's. Meaningless while idle.
+    access: Cell<Access>,
+    isolation: Cell<IsolationLevel>,
+    is_isolation_named: Cell<bool>,
+    /// `None` unless the block has set it.
+    is_deferrable: Cell<Option<bool>>,
+}
+
+impl Variables {
+    fn starting_from(values: Values) -> Self {
+        let values = Rc::new(values);
+        Self {
+            initial: values.clone(),
+            committed: values.clone(),
+            lasting: values.clone().into(),
+            current: values.into(),
+            access: Access::ReadWrite.into(),
+            isolation: IsolationLevel::RepeatableRead.into(),
+            is_isolation_named: Cell::default(),
+            is_deferrable: Cell::default(),
+        }
+    }
+
+    /// States that the connection is encrypted. Nothing may have been set yet.
+    pub fn state_encrypted(&mut self) -> Result<(), SqlError> {
+        Rc::make_mut(&mut self.initial).set("ssl", "on")?;
+        self.reset_all();
+        self.commit();
+        Ok(())
+    }
+
+    /// About how much memory its values take, leaving out those that it shares with `other`.
+    pub fn bytes_apart_from(&self, other: Option<&Self>) -> usize {
+        let (own, theirs) = (self.versions(), other.map(Self::versions));
+        let is_new = |(place, values): &(usize, &Rc<Values>)| {
+            let mut counted = own[..*place].iter().chain(theirs.iter().flatten());
+            !counted.any(|it| Rc::ptr_eq(it, values))
+        };
+        let new = own.iter().enumerate().filter(is_new);
+        new.map(|(_, values)| values.held_bytes()).sum()
+    }
+
+    fn versions(&self) -> [Rc<Values>; 3] {
+        let (lasting, current) = (self.lasting.borrow(), self.current.borrow());
+        [&self.committed, &*lasting, &*current].map(Rc::clone)
+    }
+
+    /// States how many clients this coordinator takes. Nothing may have been set yet.
+    pub fn state_max_connections(&mut self, count: usize) -> Result<(), SqlError> {
+        Rc::make_mut(&mut self.initial).set(table::MAX_CONNECTIONS.name, &count.to_string())?;
+        self.reset_all();
+        self.commit();
+        Ok(())
+    }
+
+    fn get(&self, variable: &Variable) -> Ref<'_, str> {
+        Ref::map(self.current.borrow(), |values| values.get(variable))
+    }
+
+    /// A variable's value, as SHOW prints it.
+    pub fn show(&self, name: &str) -> Result<String, SqlError> {
+        match table::find(name) {
+            Some(variable) => Ok(self.shown(variable)),
+            None => (self.current.borrow().texts)
+                .get(&*name.to_ascii_lowercase())
+                .map(|text| text.to_string())
+                .ok_or_else(|| table::unrecognized(name)),
+        }
+    }
+
+    fn shown(&self, variable: &Variable) -> String {
+        if variable.name == READ_ONLY.name {
+            return read_only_text(self.access()).to_owned();
+        }
+        if variable.name == ISOLATION.name {
+            return self.isolation().name().to_owned();
+        }
+        if variable.name == DEFERRABLE.name {
+            let default = self.committed.get(&DEFAULT_DEFERRABLE);
+            return self
+                .deferrable()
+                .map_or(default, |it| on_or_off(it))
+                .to_owned();
+        }
+        self.get(variable).to_owned()
+    }
+
+    /// Every variable but the application's own, by name.
+    pub fn settings(&self) -> Vec<Setting> {
+        let setting = |variable: &Variable| {
+            let shown = self.shown(variable);
+            Setting {
+                name: variable.name,
+                kind: variable.rule.kind(),
+                unit: variable.rule.unit(),
+                is_settable: !matches!(variable.rule, Rule::Fact),
+                current: variable.rule.in_unit(&shown),
+                initial: variable.rule.in_unit(self.initial.get(variable)),
+                default: variable.default,
+                shown,
+            }
+        };
+        let mut settings: Vec<_> = table::all().map(setting).collect();
+        settings.sort_by_key(|setting| setting.name.to_ascii_lowercase());
+        settings
+    }
+
+    /// The schemas that `search_path` names, whether or not they exist.
+    pub fn search_path(&self) -> Rc<[String]> {
+        self.current.borrow().search_path.clone()
+    }
+
+    /// How dates and times are shown.
+    pub fn style(&self) -> Rc<Style> {
+        self.current.borrow().style.clone()
+    }
+
+    /// See [`Style::name`].
+    pub fn style_name(&self) -> Arc<str> {
+        self.current.borrow().style_name.clone()
+    }
+
+    pub fn access(&self) -> Access {
+        self.access.get()
+    }
+
+    fn default_access(&self) -> Access {
+        (self.current.borrow().modes).map_or(Access::ReadWrite, |(access, _)| access)
+    }
+
+    pub fn isolation(&self) -> IsolationLevel {
+        self.isolation.get()
+    }
+
+    /// The open block's level, if its client asked for one. A client that asked for none may have
+    /// been written for PostgreSQL's default, which is READ COMMITTED.
+    pub fn named_isolation(&self) -> Option<IsolationLevel> {
+        self.is_isolation_named.get().then(|| self.isolation())
+    }
+
+    fn default_isolation(&self) -> IsolationLevel {
+        (self.current.borrow().modes).map_or(IsolationLevel::RepeatableRead, |(_, level)| level)
+    }
+
+    /// Whether the open block is deferrable, if its client has said.
+    pub fn deferrable(&self) -> Option<bool> {
+        self.is_deferrable.get()
+    }
+
+    pub fn timeouts(&self) -> Timeouts {
+        self.current.borrow().timeouts
+    }
+
+    pub fn least_severity(&self) -> Severity {
+        match &*self.get(&table::LEAST_SEVERITY) {
+            "error" => Severity::Error,
+            "warning" => Severity::Warning,
+            _ => Severity::Notice,
+        }
+    }
+
+    /// Sets a variable to `text`, or back to its initial value.
+    pub fn set(
+        &self,
+        name: &str,
+        text: Option<&str>,
+        scope: SetScope,
+        moment: Moment,
+    ) -> Result<(), SqlError> {
+        let initial = match table::find(name) {
+            Some(variable) if variable.name == READ_ONLY.name => {
+                read_only_text(self.default_access())
+            }
+            Some(variable) if variable.name == ISOLATION.name => self.default_isolation().name(),
+            Some(variable) => self.initial.get(variable),
+            None => (self.initial.texts.get(&*name.to_ascii_lowercase())).map_or("", |text| text),
+        };
+        let is_reset = text.is_none();
+        let (name, text) = accept(name, text.unwrap_or(initial))?;
+        if name == READ_ONLY.name {
+            return self.set_access(rule::access(&text), moment);
+        }
+        if name == ISOLATION.name {
+            return self.set_isolation(rule::isolation(&text), moment);
+        }
+        if name == DEFERRABLE.name {
+            if !is_reset && moment == Moment::AfterQuery && *text != *self.get(&DEFERRABLE) {
+                let message = "SET TRANSACTION [NOT] DEFERRABLE must be called before any query";
+                return Err(SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
+            }
+            (self.is_deferrable).set((!is_reset).then(|| text == on_or_off(true)));
+            return Ok(());
+        }
+        let set_in = |values: &mut Rc<Values>| {
+            let values = Rc::make_mut(values);
+            values.set(&name, &text)?;
+            if is_reset && name == DEFAULT_ISOLATION.name {
+                values.is_isolation_named = self.initial.is_isolation_named;
+            }
+            Ok(())
+        };
+        if scope == SetScope::Session {
+            set_in(&mut self.lasting.borrow_mut())?;
+        } else if !self.lasting.borrow().texts.contains_key(&*name) && table::is_custom(&name) {
+            // As in PostgreSQL, the variable outlives its value.
+            Rc::make_mut(&mut self.lasting.borrow_mut()).set(&name, "")?;
+        }
+        set_in(&mut self.current.borrow_mut())
+    }
+
+    fn set_access(&self, access: Access, moment: Moment) -> Result<(), SqlError> {
+        let is_widened = (self.access(), access) == (Access::ReadOnly, Access::ReadWrite);
+        if is_widened && moment == Moment::AfterQuery {
+            let message = "transaction read-write mode must be set before any query";
+            return Err(SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
+        }
+        self.access.set(access);
+        Ok(())
+    }
+
+    fn set_isolation(&self, level: IsolationLevel, moment: Moment) -> Result<(), SqlError> {
+        if level != self.isolation() && moment == Moment::AfterQuery {
+            let message = "SET TRANSACTION ISOLATION LEVEL must be called before any query";
+            return Err(SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
+        }
+        self.isolation.set(level);
+        self.is_isolation_named.set(true);
+        Ok(())
+    }
+
+    /// A read-only mode that was set under a savepoint ends with it, even if that is released.
+    pub fn restore_access(&self, earlier: &Self) {
+        self.access.set(earlier.access());
+    }
+
+    pub fn reset_all(&mut self) {
+        *self.lasting.get_mut() = self.initial.clone();
+        self.keep_custom_names();
+    }
+
+    /// Goes back to the lasting values.
+    fn keep_custom_names(&mut self) {
+        let (lasting, current) = (self.lasting.get_mut(), self.current.get_mut());
+        add_custom_names(lasting, current);
+        *current = lasting.clone();
+    }
+
+    /// Undoes all that has been set since `earlier`.
+    pub fn go_back_to(&mut self, earlier: &Self) {
+        let undone = std::mem::replace(self, earlier.clone())
+            .current
+            .into_inner();
+        if !Rc::ptr_eq(&undone, self.current.get_mut()) {
+            add_custom_names(self.lasting.get_mut(), &undone);
+            add_custom_names(self.current.get_mut(), &undone);
+        }
+    }
+
+    pub fn open_block(&mut self) {
+        self.access.set(self.default_access());
+        self.isolation.set(self.default_isolation());
+        self.is_deferrable.set(None);
+        (self.is_isolation_named).set(self.current.get_mut().is_isolation_named);
+    }
+
+    pub fn commit(&mut self) {
+        self.committed = self.lasting.get_mut().clone();
+        *self.current.get_mut() = self.committed.clone();
+    }
+
+    pub fn roll_back(&mut self) {
+        *self.lasting.get_mut() = self.committed.clone();
+        self.keep_custom_names();
+        self.commit();
+    }
+
+    pub fn report(&self, Reported(reported): &mut Reported, mut report: impl FnMut(&str, &str)) {
+        let current = self.current.borrow();
+        let known = reported.replace(current.clone());
+        if (known.as_ref()).is_some_and(|known| Rc::ptr_eq(known, &current)) {
+            return;
+        }
+        for variable in table::REPORTED {
+            let text = current.get(variable);
+            if (known.as_ref()).is_none_or(|known| known.get(variable) != text) {
+                report(variable.name, text);
+            }
+        }
+    }
+}
+
+/// As in PostgreSQL, an application's own variable outlives its value, and is then empty.
+fn add_custom_names(values: &mut Rc<Values>, undone: &Rc<Values>) {
+    if Rc::ptr_eq(values, undone) {
+        return;
+    }
+    for name in undone.texts.keys().filter(|it| table::is_custom(it)) {
+        if !values.texts.contains_key(name) {
+            // One that there is no room for is forgotten.
+            let _ = Rc::make_mut(values).set(name, "");
+        }
+    }
+}
+
+/// The name and the value to keep for `ALTER DATABASE` or `ALTER ROLE` with `SET`.
+pub fn accept_stored(name: &str, items: &[String]) -> Result<(String, String), SqlError> {
+    if name == table::ROLE.name {
+        return Ok((name.to_owned(), items.join(", ")));
+    }
+    let setting = accept(name, &join(name, items))?;
+    // A setting that a login refuses would lock everybody out.
+    Values::new(std::slice::from_ref(&setting))?;
+    Ok(setting)
+}
+
+/// A variable's name and value as they are kept, if it may have that value.
+fn accept(name: &str, text: &str) -> Result<(String, String), SqlError> {
+    match table::find(name) {
+        Some(variable) => Ok((variable.name.to_owned(), variable.accept(text)?)),
+        None if table::is_custom(name) => Ok((name.to_ascii_lowercase(), text.to_owned())),
+        None => Err(table::unrecognized(name)),
+    }
+}
+
+/// The name of the column in which SHOW prints a variable.
+pub fn spelling(name: &str) -> Result<&str, SqlError> {
+    match table::find(name) {
+        Some(variable) => Ok(variable.name),
+        None if table::is_custom(name) => Ok(name),
+        None => Err(table::unrecognized(name)),
+    }
+}
+
+/// The items that SET gives a variable, as one text.
+pub fn join(name: &str, items: &[String]) -> String {
+    match table::find(name).map(|variable| variable.rule) {
+        Some(Rule::Names) => {
+            let quoted: Vec<_> = (items.iter().map(|it| types::identifier::quote(it))).collect();
+            quoted.join(", ")
+        }
+        _ => items.join(", "),
+    }
+}
+
+pub fn read_only_text(access: Access) -> &'static str {
+    on_or_off(access == Access::ReadOnly)
+}
+
+pub fn on_or_off(is_on: bool) -> &'static str {
+    if is_on { "on" } else { "off" }
+}

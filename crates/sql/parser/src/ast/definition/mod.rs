@@ -1,0 +1,212 @@
+//! Statements that define things, as they were written.
+
+mod access;
+mod alter;
+mod table;
+
+pub use access::{
+    CreateRole, Grant, GrantRole, GrantTarget, NamedPrivilege, Password, RoleOptions, Verb,
+};
+pub use alter::{Action, Alter, ColumnAction, LabelPlace, SequenceOption};
+pub use table::{
+    ColumnDefinition, ColumnSource, Constraint, ConstraintKind, CreateIndex, CreateTable,
+    ForeignKey, IndexKey, Key, Like, LikeParts, StorageOption, TableElement,
+};
+
+use catalog::Persistence;
+
+use super::QualifiedName;
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Definition {
+    /// What PostgreSQL calls it, such as `ALTER TABLE`.
+    pub tag: &'static str,
+    pub command: Command,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Command {
+    CreateDatabase(String, Option<Role>),
+    Configure(Configure),
+    CreateSchema(CreateSchema),
+    CreateTable(CreateTable),
+    CreateIndex(CreateIndex),
+    CreateSequence(CreateSequence),
+    CreateView(CreateView),
+    CreateEnum(QualifiedName, Vec<String>),
+    Alter(Alter),
+    Drop(Drop),
+    Comment(Comment),
+    Truncate(Truncate),
+    Reindex(Kind, QualifiedName),
+    Lock(LockTables),
+    CreateRole(CreateRole),
+    AlterRole(Role, RoleOptions),
+    GrantRole(GrantRole),
+    Grant(Grant),
+    DropOwned(Vec<Role>, Behavior),
+    /// From these roles, to that one.
+    ReassignOwned(Vec<Role>, Role),
+}
+
+/// What a statement says that a name is the name of.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    Database,
+    Role,
+    Schema,
+    Table,
+    Index,
+    View,
+    Sequence,
+    Type,
+}
+
+impl Kind {
+    pub fn word(self) -> &'static str {
+        match self {
+            Self::Database => "database",
+            Self::Role => "role",
+            Self::Schema => "schema",
+            Self::Table => "table",
+            Self::Index => "index",
+            Self::View => "view",
+            Self::Sequence => "sequence",
+            Self::Type => "type",
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Role {
+    Named(String),
+    Current,
+    Session,
+}
+
+/// What a DROP does about whatever depends on its target.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Behavior {
+    Restrict,
+    Cascade,
+}
+
+/// `ALTER DATABASE` or `ALTER ROLE`, with `SET` or `RESET`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Configure {
+    pub database: Option<String>,
+    pub role: Option<Role>,
+    /// `None` for all of them.
+    pub variable: Option<String>,
+    /// `None` to reset.
+    pub values: Option<Vec<String>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct CreateSchema {
+    /// `None` if it is named after its owner.
+    pub name: Option<String>,
+    pub owner: Role,
+    pub if_not_exists: bool,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct CreateSequence {
+    pub name: QualifiedName,
+    pub persistence: Persistence,
+    pub if_not_exists: bool,
+    pub options: Vec<SequenceOption>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct CreateView {
+    pub name: QualifiedName,
+    /// New names for the query's leading columns.
+    pub columns: Vec<String>,
+    /// As text, which is how it is kept.
+    pub query: String,
+    pub or_replace: bool,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Drop {
+    pub kind: Kind,
+    pub names: Vec<QualifiedName>,
+    pub if_exists: bool,
+    /// For a database, [`Behavior::Cascade`] stands for `WITH (FORCE)`.
+    pub behavior: Behavior,
+    pub is_concurrent: bool,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Comment {
+    pub subject: Subject,
+    pub name: QualifiedName,
+    /// `None` removes it.
+    pub text: Option<String>,
+}
+
+/// What a comment is about: the thing that it names, or a part of that.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Subject {
+    Whole(Kind),
+    Column(String),
+    Constraint(String),
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Truncate {
+    pub tables: Vec<QualifiedName>,
+    pub restarts_identity: bool,
+    pub behavior: Behavior,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct LockTables {
+    pub tables: Vec<QualifiedName>,
+    pub mode: TableLock,
+    pub is_nowait: bool,
+}
+
+/// PostgreSQL's modes, weakest first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum TableLock {
+    AccessShare,
+    RowShare,
+    RowExclusive,
+    ShareUpdateExclusive,
+    Share,
+    ShareRowExclusive,
+    Exclusive,
+    AccessExclusive,
+}
+
+impl Definition {
+    /// Its name, if it cannot be part of a larger transaction.
+    pub fn stands_alone(&self) -> Option<&'static str> {
+        match &self.command {
+            Command::CreateDatabase(..) => Some(self.tag),
+            Command::Drop(drop) if drop.kind == Kind::Database => Some(self.tag),
+            Command::Drop(drop) if drop.is_concurrent => Some("DROP INDEX CONCURRENTLY"),
+            Command::CreateIndex(it) if it.is_concurrent => Some("CREATE INDEX CONCURRENTLY"),
+            _ => None,
+        }
+    }
+
+    /// Whether, outside a block, it is run in transactions of its own.
+    pub fn commits_apart(&self) -> bool {
+        match &self.command {
+            Command::CreateDatabase(..) | Command::CreateIndex(_) => true,
+            Command::Drop(drop) => drop.kind == Kind::Database,
+            _ => false,
+        }
+    }
+
+    /// Its name, if a read-only transaction must refuse it.
+    pub fn writes(&self) -> Option<&'static str> {
+        match &self.command {
+            Command::Lock(lock) if lock.mode <= TableLock::RowExclusive => None,
+            _ => Some(self.tag),
+        }
+    }
+}

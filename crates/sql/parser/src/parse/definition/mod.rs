@@ -1,0 +1,237 @@
+//! Statements that define things.
+
+mod access;
+mod alter;
+mod cluster;
+mod column;
+mod constraint;
+mod index;
+mod object;
+mod sequence;
+mod table;
+
+use catalog::Persistence;
+use pg_query::NodeEnum;
+use pg_query::protobuf as pg;
+use types::SqlError;
+
+pub use table::select_into;
+
+use super::{Parsed, node, syntax_error};
+use crate::ast::QualifiedName;
+use crate::ast::definition::{
+    Behavior, Command, Definition, GrantTarget, Kind, Role, StorageOption,
+};
+
+/// Any statement that is of no other sort, so this refuses what nothing supports.
+pub fn definition(node: NodeEnum, text: &str) -> Parsed<Definition> {
+    let command = match node {
+        NodeEnum::CreatedbStmt(it) => cluster::create_database(it)?,
+        NodeEnum::DropdbStmt(it) => cluster::drop_database(it),
+        NodeEnum::AlterDatabaseSetStmt(it) => cluster::configure_database(it)?,
+        NodeEnum::AlterRoleSetStmt(it) => cluster::configure_role(it)?,
+        NodeEnum::CreateSchemaStmt(it) => object::create_schema(it)?,
+        NodeEnum::CreateStmt(it) => table::create(it)?,
+        NodeEnum::CreateTableAsStmt(it) => table::create_as(*it)?,
+        NodeEnum::IndexStmt(it) => index::create(*it)?,
+        NodeEnum::ReindexStmt(it) => index::reindex(it)?,
+        NodeEnum::CreateSeqStmt(it) => sequence::create(it)?,
+        NodeEnum::AlterSeqStmt(it) => sequence::alter(it)?,
+        NodeEnum::ViewStmt(it) => object::create_view(*it, text)?,
+        NodeEnum::CreateEnumStmt(it) => object::create_enum(it)?,
+        NodeEnum::AlterEnumStmt(it) => alter::enumeration(it, text)?,
+        NodeEnum::AlterTableStmt(it) => alter::relation(it)?,
+        NodeEnum::RenameStmt(it) => alter::rename(*it)?,
+        NodeEnum::AlterObjectSchemaStmt(it) => alter::set_schema(*it)?,
+        NodeEnum::AlterOwnerStmt(it) => alter::set_owner(*it)?,
+        NodeEnum::DropStmt(it) => object::drop(it)?,
+        NodeEnum::CommentStmt(it) => object::comment(*it)?,
+        NodeEnum::TruncateStmt(it) => table::truncate(it)?,
+        NodeEnum::LockStmt(it) => table::lock(it)?,
+        NodeEnum::CreateRoleStmt(it) => access::create_role(it)?,
+        NodeEnum::AlterRoleStmt(it) => {
+            // It keeps this tag even if, as ALTER GROUP, it only grants or revokes membership.
+            let (tag, command) = ("ALTER ROLE", access::alter_role(it)?);
+            return Ok(Definition { tag, command });
+        }
+        NodeEnum::DropRoleStmt(it) => access::drop_role(it)?,
+        NodeEnum::GrantRoleStmt(it) => access::grant_role(it)?,
+        NodeEnum::GrantStmt(it) => Command::Grant(access::grant(it)?),
+        NodeEnum::AlterDefaultPrivilegesStmt(it) => access::default_privileges(it)?,
+        NodeEnum::DropOwnedStmt(it) => access::drop_owned(it)?,
+        NodeEnum::ReassignOwnedStmt(it) => access::reassign_owned(it)?,
+        other => return Err(refusal(&other)),
+    };
+    Ok(command.into())
+}
+
+/// Says what to do in place of the statements that migrations often have.
+fn refusal(statement: &NodeEnum) -> SqlError {
+    use NodeEnum::*;
+    let hint = match statement {
+        CreateExtensionStmt(_) => {
+            "There are no extensions. gen_random_uuid() and sha256() need none."
+        }
+        CreateFunctionStmt(_) | CreateTrigStmt(_) | DoStmt(_) | CallStmt(_) => {
+            "There are no stored procedures or triggers. Send the statements from the application."
+        }
+        CreateDomainStmt(_) => "Use the base type, with a CHECK on each column.",
+        ListenStmt(_) | NotifyStmt(_) => "Poll a table with FOR UPDATE SKIP LOCKED.",
+        _ => return node::unsupported(statement),
+    };
+    node::unsupported(statement).with_hint(hint)
+}
+
+impl From<Command> for Definition {
+    fn from(command: Command) -> Self {
+        let tags = |kind| match kind {
+            Kind::Database => ("ALTER DATABASE", "DROP DATABASE"),
+            Kind::Role => ("ALTER ROLE", "DROP ROLE"),
+            Kind::Schema => ("ALTER SCHEMA", "DROP SCHEMA"),
+            Kind::Table => ("ALTER TABLE", "DROP TABLE"),
+            Kind::Index => ("ALTER INDEX", "DROP INDEX"),
+            Kind::View => ("ALTER VIEW", "DROP VIEW"),
+            Kind::Sequence => ("ALTER SEQUENCE", "DROP SEQUENCE"),
+            Kind::Type => ("ALTER TYPE", "DROP TYPE"),
+        };
+        let tag = match &command {
+            Command::CreateDatabase(..) => "CREATE DATABASE",
+            Command::Configure(it) if it.role.is_none() && it.database.is_some() => {
+                "ALTER DATABASE"
+            }
+            Command::Configure(_) => "ALTER ROLE",
+            Command::CreateSchema(_) => "CREATE SCHEMA",
+            Command::CreateTable(it) if it.is_from_query() => "CREATE TABLE AS",
+            Command::CreateTable(_) => "CREATE TABLE",
+            Command::CreateIndex(_) => "CREATE INDEX",
+            Command::CreateSequence(_) => "CREATE SEQUENCE",
+            Command::CreateView(_) => "CREATE VIEW",
+            Command::CreateEnum(..) => "CREATE TYPE",
+            Command::Alter(alter) => tags(alter.kind).0,
+            Command::Drop(drop) => tags(drop.kind).1,
+            Command::Comment(_) => "COMMENT",
+            Command::Truncate(_) => "TRUNCATE TABLE",
+            Command::Reindex(..) => "REINDEX",
+            Command::Lock(_) => "LOCK TABLE",
+            Command::CreateRole(_) => "CREATE ROLE",
+            Command::AlterRole(..) => "ALTER ROLE",
+            Command::GrantRole(it) if it.verb.is_grant() => "GRANT ROLE",
+            Command::GrantRole(_) => "REVOKE ROLE",
+            Command::Grant(it) if matches!(it.target, GrantTarget::Future { .. }) => {
+                "ALTER DEFAULT PRIVILEGES"
+            }
+            Command::Grant(it) if it.verb.is_grant() => "GRANT",
+            Command::Grant(_) => "REVOKE",
+            Command::DropOwned(..) => "DROP OWNED",
+            Command::ReassignOwned(..) => "REASSIGN OWNED",
+        };
+        Self { tag, command }
+    }
+}
+
+/// `verb` is for the refusal of any other kind.
+fn kind(verb: &str, object: pg::ObjectType) -> Parsed<Kind> {
+    use pg::ObjectType as Object;
+    Ok(match object {
+        Object::ObjectDatabase => Kind::Database,
+        Object::ObjectRole => Kind::Role,
+        Object::ObjectSchema => Kind::Schema,
+        Object::ObjectTable => Kind::Table,
+        Object::ObjectIndex => Kind::Index,
+        Object::ObjectView => Kind::View,
+        Object::ObjectSequence => Kind::Sequence,
+        Object::ObjectType => Kind::Type,
+        Object::ObjectMatview => return Err(SqlError::unsupported("a materialized view")),
+        other => {
+            let object = other.as_str_name().trim_start_matches("OBJECT_");
+            let feature = format!("{verb} {}", object.replace('_', " "));
+            return Err(SqlError::unsupported(feature));
+        }
+    })
+}
+
+/// The parts of a name, in any of the forms that the grammar gives one.
+fn words(node: NodeEnum) -> Parsed<Vec<String>> {
+    match node {
+        NodeEnum::List(list) => node::each(list.items, node::word),
+        NodeEnum::TypeName(name) if name.array_bounds.is_empty() => {
+            node::each(name.names, node::word)
+        }
+        other => Ok(vec![node::word(other)?]),
+    }
+}
+
+fn name(node: NodeEnum) -> Parsed<QualifiedName> {
+    node::qualified_name(words(node)?)
+}
+
+fn bare(name: String) -> QualifiedName {
+    QualifiedName { schema: None, name }
+}
+
+fn relation(relation: Option<pg::RangeVar>) -> Parsed<QualifiedName> {
+    Ok(node::table(relation)?.name)
+}
+
+fn relations(nodes: Vec<pg::Node>) -> Parsed<Vec<QualifiedName>> {
+    node::each(nodes, |node| match node {
+        NodeEnum::RangeVar(name) => relation(Some(name)),
+        other => Err(node::unsupported(&other)),
+    })
+}
+
+/// The name of something to be made, with which the grammar keeps `UNLOGGED`.
+fn new_relation(name: Option<pg::RangeVar>) -> Parsed<(QualifiedName, Persistence)> {
+    let mut name = node::present(name)?;
+    let mut persistence = Persistence::Permanent;
+    if name.relpersistence == "u" {
+        name.relpersistence.clear();
+        persistence = Persistence::Unlogged;
+    }
+    Ok((relation(Some(name))?, persistence))
+}
+
+fn role(role: pg::RoleSpec) -> Parsed<Role> {
+    match role.roletype() {
+        pg::RoleSpecType::RolespecCstring => Ok(Role::Named(role.rolename)),
+        pg::RoleSpecType::RolespecPublic => Err(SqlError::new(
+            types::SqlState::UNDEFINED_OBJECT,
+            "role \"public\" does not exist",
+        )),
+        pg::RoleSpecType::RolespecSessionUser => Ok(Role::Session),
+        _ => Ok(Role::Current),
+    }
+}
+
+fn behavior(behavior: i32) -> Behavior {
+    match pg::DropBehavior::try_from(behavior) {
+        Ok(pg::DropBehavior::DropCascade) => Behavior::Cascade,
+        _ => Behavior::Restrict,
+    }
+}
+
+fn storage_options(options: Vec<pg::Node>) -> Parsed<Vec<StorageOption>> {
+    node::each(options, |option| {
+        let (name, value) = node::option(option)?;
+        let value = match value {
+            None => "true".to_owned(),
+            // The grammar takes a bare word, such as `off`, for the name of a type.
+            Some(word @ NodeEnum::TypeName(_)) => words(word)?.join("."),
+            Some(constant) => node::constant_text(constant)?,
+        };
+        Ok(StorageOption { name, value })
+    })
+}
+
+/// There is but one.
+fn check_tablespace(name: &str) -> Parsed<()> {
+    super::refuse([(!["", "pg_default"].contains(&name), "TABLESPACE")])
+}
+
+fn collation(name: Vec<pg::Node>) -> Parsed<Option<String>> {
+    Ok(node::each(name, node::word)?.pop())
+}
+
+fn redundant_options() -> SqlError {
+    syntax_error("conflicting or redundant options")
+}

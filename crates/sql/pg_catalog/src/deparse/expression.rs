@@ -1,0 +1,389 @@
+//! Bound expressions. As in PostgreSQL, the casts that the binder added are written out.
+
+use catalog::Table;
+use types::identifier::quote;
+use types::signature::{Coercion, coercion};
+use types::{Comparison, Expr, Function, Modifier, Operation, Pattern, Service, Test, Type, Value};
+
+use super::parentheses::{Shape, Side};
+use super::typing::{declared_as, written};
+use super::{Layout, list};
+use crate::Mirror;
+
+/// Prints expressions over the rows of one table.
+pub struct Printer<'a> {
+    mirror: &'a Mirror,
+    pub(super) table: &'a Table,
+    layout: Layout,
+}
+
+/// With no parentheses around it yet.
+struct Printed(String, Shape);
+
+impl Mirror {
+    pub(super) fn printer<'a>(&'a self, table: &'a Table, layout: Layout) -> Printer<'a> {
+        let mirror = self;
+        Printer {
+            mirror,
+            table,
+            layout,
+        }
+    }
+}
+
+impl Printer<'_> {
+    pub fn whole(&self, expression: &Expr, ty: Type) -> String {
+        self.argument(expression, Some(ty))
+    }
+
+    pub fn plain(&self, expression: &Expr) -> String {
+        self.argument(expression, None)
+    }
+
+    /// What is stored in a column of type `ty`, less the casts that storing it implies.
+    pub fn assigned(&self, expression: &Expr, ty: Type) -> String {
+        let is_implied = |from| coercion(from, ty).is_some_and(|it| it <= Coercion::Assignment);
+        let type_of = |operand: &Expr| match operand {
+            Expr::Constant(Value::Text(_)) => Some(Type::Text),
+            _ => self.type_of(operand),
+        };
+        match expression {
+            Expr::Apply(Operation::Fit(..), operands) => self.assigned(&operands[0], ty),
+            Expr::Apply(Operation::Cast(to), operands)
+                if *to == ty && type_of(&operands[0]).is_some_and(is_implied) =>
+            {
+                self.argument(&operands[0], None)
+            }
+            _ => self.argument(expression, self.type_of(expression).or(Some(ty))),
+        }
+    }
+
+    pub fn index_key(&self, expression: &Expr, ty: Type) -> String {
+        let printed = self.print(expression, Some(ty));
+        let is_column = matches!((expression, printed.1), (Expr::Column(_), Shape::Closed));
+        let is_bare = is_column || printed.1 == Shape::Call;
+        let text = self.within(printed, Shape::Closed, Side::First);
+        if is_bare { text } else { format!("({text})") }
+    }
+
+    fn within(&self, Printed(text, shape): Printed, parent: Shape, side: Side) -> String {
+        let is_enclosed = match self.layout {
+            Layout::Exact => shape.is_open(),
+            Layout::Pretty => shape.needs_parentheses(parent, side),
+        };
+        if is_enclosed {
+            format!("({text})")
+        } else {
+            text
+        }
+    }
+
+    fn argument(&self, expression: &Expr, ty: Option<Type>) -> String {
+        self.within(self.print(expression, ty), Shape::Closed, Side::First)
+    }
+
+    fn arguments(&self, expressions: &[Expr], ty: Option<Type>) -> String {
+        list(expressions.iter().map(|it| self.argument(it, ty)))
+    }
+
+    /// As a value of type `wanted`, if that is given.
+    fn print(&self, expression: &Expr, wanted: Option<Type>) -> Printed {
+        let own = self.type_of(expression);
+        let ty = own.or(wanted);
+        let printed = match expression {
+            Expr::Column(position) => {
+                let name = quote(&self.table.columns[*position].name);
+                Printed(name.into(), Shape::Closed)
+            }
+            Expr::Parameter(index) => Printed(format!("${}", index + 1), Shape::Closed),
+            Expr::Constant(value) => Printed(self.mirror.constant(value, ty), Shape::Closed),
+            Expr::Apply(operation, operands) => self.operation(*operation, operands, ty),
+        };
+        match (own, wanted) {
+            (Some(own), Some(wanted)) if own != wanted => self.cast(printed, wanted, None),
+            _ => printed,
+        }
+    }
+
+    fn operation(&self, operation: Operation, operands: &[Expr], ty: Option<Type>) -> Printed {
+        use Operation::*;
+        let call = |name, ty| {
+            Printed(
+                format!("{name}({})", self.arguments(operands, ty)),
+                Shape::Call,
+            )
+        };
+        let array = |ty| {
+            Printed(
+                format!("ARRAY[{}]", self.arguments(operands, ty)),
+                Shape::Closed,
+            )
+        };
+        match (operation, operands) {
+            (And, _) => self.infix("AND", Shape::And, operands, |_| ty),
+            (Or, _) => self.infix("OR", Shape::Or, operands, |_| ty),
+            (Not, [operand]) => self.negation(operand),
+            (IsNull | IsTrue | IsFalse, [operand]) => self.test(operand, "IS", operation),
+            (IsDistinctFrom, _) => self.comparison("IS DISTINCT FROM", operands),
+            (Compare(comparison), _) => self.comparison(comparison.symbol(), operands),
+            (In, [needle, rest @ ..]) => self.membership(needle, Comparison::Equal, "ANY", rest),
+            (Any(test), [value, array]) => self.quantified(value, test, "ANY", array),
+            (All(test), [value, array]) => self.quantified(value, test, "ALL", array),
+            (Arithmetic(arithmetic, ty), _) => self.arithmetic(arithmetic.symbol(), ty, operands),
+            (Case, _) => self.case(None, operands, ty),
+            (Switch, [subject, arms @ ..]) => self.case(Some(subject), arms, ty),
+            (Coalesce, _) => call("COALESCE", ty),
+            (NullIf, [local, moment, _]) => self.local_null_if(local, moment, ty),
+            (NullIf, _) => call("NULLIF", ty),
+            (Greatest, _) => call("GREATEST", ty),
+            (Least, _) => call("LEAST", ty),
+            (Cast(ty) | Service(self::Service::Reference(ty)), [operand, ..]) => {
+                self.conversion(operand, ty)
+            }
+            (Written(ty), [operand]) => self.print(operand, Some(ty)),
+            (Function(function, ty), [text, ..]) if function.name() == "enum_in" => {
+                self.cast(self.print(text, None), ty, None)
+            }
+            (Fit(ty, modifier) | Cut(ty, modifier), [operand]) => self.fit(operand, ty, modifier),
+            (Array(ty), []) => Printed(
+                format!("ARRAY[]::{}", self.mirror.type_name(ty, None)),
+                Shape::Cast,
+            ),
+            (Array(ty), _) => array(ty.element()),
+            (Matrix(ty), _) => array(Some(ty)),
+            (Subscript | Slice, [array, rest @ ..]) => self.subscript(array, operation, rest),
+            (Record, [fields @ .., _]) => Printed(
+                format!("ROW({})", self.arguments(fields, None)),
+                Shape::Closed,
+            ),
+            (Field(index), [record]) => {
+                let record = self.argument(record, None);
+                Printed(format!("({record}).f{}", index + 1), Shape::Closed)
+            }
+            _ => match declared_as(operation, operands) {
+                Some(function) => self.call(function, written(function, operands)),
+                None => call(&format!("{operation:?}"), None),
+            },
+        }
+    }
+
+    fn local_null_if(&self, local: &Expr, moment: &Expr, ty: Option<Type>) -> Printed {
+        let local = self.argument(local, ty);
+        let moment = self.argument(moment, Some(Type::TimestampTz));
+        Printed(format!("NULLIF({local}, {moment})"), Shape::Call)
+    }
+
+    /// `wanted` gives the type of the operand at each place.
+    fn infix(
+        &self,
+        symbol: &str,
+        shape: Shape,
+        operands: &[Expr],
+        wanted: impl Fn(usize) -> Option<Type>,
+    ) -> Printed {
+        let operands = operands.iter().enumerate().map(|(place, operand)| {
+            let side = if place == 0 { Side::First } else { Side::Later };
+            self.within(self.print(operand, wanted(place)), shape, side)
+        });
+        Printed(Vec::from_iter(operands).join(&format!(" {symbol} ")), shape)
+    }
+
+    fn negation(&self, operand: &Expr) -> Printed {
+        use Operation::{In, IsFalse, IsNull, IsTrue};
+        match (operand, operand.operands()) {
+            (&Expr::Apply(test @ (IsNull | IsTrue | IsFalse), _), [tested]) => {
+                self.test(tested, "IS NOT", test)
+            }
+            (Expr::Apply(In, _), [needle, rest @ ..]) => {
+                self.membership(needle, Comparison::NotEqual, "ALL", rest)
+            }
+            _ => {
+                let operand = self.print(operand, Some(Type::Boolean));
+                let operand = self.within(operand, Shape::Not, Side::First);
+                Printed(format!("NOT {operand}"), Shape::Not)
+            }
+        }
+    }
+
+    fn test(&self, operand: &Expr, verb: &str, test: Operation) -> Printed {
+        let word = match test {
+            Operation::IsTrue => "TRUE",
+            Operation::IsFalse => "FALSE",
+            _ => "NULL",
+        };
+        let operand = self.within(self.print(operand, None), Shape::Operator, Side::First);
+        Printed(format!("{operand} {verb} {word}"), Shape::Operator)
+    }
+
+    /// The type as which values are compared, unless they are integers, which need not agree.
+    fn compared_as<'e>(&self, operands: impl IntoIterator<Item = &'e Expr>) -> Option<Type> {
+        match self.common_type(operands)? {
+            Type::Varchar | Type::Name | Type::Char => Some(Type::Text),
+            Type::Oid => Some(Type::BigInt),
+            ty => Some(ty).filter(|ty| !ty.is_integer()),
+        }
+    }
+
+    fn comparison(&self, symbol: &str, operands: &[Expr]) -> Printed {
+        let ty = self.compared_as(operands);
+        self.infix(symbol, Shape::Operator, operands, |_| ty)
+    }
+
+    fn membership(&self, needle: &Expr, test: Comparison, word: &str, list: &[Expr]) -> Printed {
+        let ty = self.common_type([needle].into_iter().chain(list));
+        match (list, ty.unwrap_or(Type::Text).array()) {
+            ([only], _) => self.comparison(test.symbol(), &[needle.clone(), only.clone()]),
+            (_, array) => {
+                let array = Operation::Array(array.unwrap_or(Type::Void));
+                self.quantified(
+                    needle,
+                    Test::Compare(test),
+                    word,
+                    &Expr::Apply(array, list.to_vec()),
+                )
+            }
+        }
+    }
+
+    fn quantified(&self, value: &Expr, test: Test, word: &str, array: &Expr) -> Printed {
+        let symbol = match test {
+            Test::Compare(comparison) => comparison.symbol(),
+            Test::Function(function) => function.name(),
+        };
+        let ty = match self.type_of(array).and_then(Type::element) {
+            Some(Type::Varchar | Type::Name | Type::Char) => Some(Type::Text),
+            element => element.filter(|ty| !ty.is_integer()),
+        };
+        // A function's two operands need not be of one type.
+        let declared = match test {
+            Test::Function(function) => function.declaration().parameters.first(),
+            Test::Compare(_) => None,
+        };
+        let value = match declared.map(|it| it.pattern) {
+            Some(Pattern::Exactly(declared)) => self.print(value, Some(declared)),
+            Some(_) => self.print(value, None),
+            None => self.print(value, ty),
+        };
+        let value = self.within(value, Shape::Quantified, Side::First);
+        let array = self.argument(array, ty.and_then(Type::array));
+        Printed(
+            format!("{value} {symbol} {word} ({array})"),
+            Shape::Quantified,
+        )
+    }
+
+    fn arithmetic(&self, symbol: &str, ty: Type, operands: &[Expr]) -> Printed {
+        // Integers of two widths give the wider, so only one operand need be of the result's type.
+        let is_evident = operands.iter().any(|it| self.type_of(it) == Some(ty));
+        // A constant may have been written as of that type, and has kept no trace of it.
+        let widened = operands
+            .iter()
+            .position(|it| matches!(it, Expr::Constant(_)));
+        let wanted = |place: usize| match self.type_of(&operands[place]) {
+            Some(own) if own.is_integer() && (is_evident || place != widened.unwrap_or(0)) => None,
+            _ => Some(ty),
+        };
+        self.infix(symbol, Shape::of_operator(symbol), operands, wanted)
+    }
+
+    fn case(&self, subject: Option<&Expr>, operands: &[Expr], ty: Option<Type>) -> Printed {
+        let mut text = "\nCASE".to_owned();
+        let tested = subject
+            .and_then(|it| self.type_of(it))
+            .unwrap_or(Type::Boolean);
+        if let Some(subject) = subject {
+            text += &format!(" {}", self.whole(subject, tested));
+        }
+        for arm in operands.chunks(2) {
+            let result = self.argument(&arm[arm.len() - 1], ty);
+            text += &match arm {
+                [when, _] => format!("\n    WHEN {} THEN {result}", self.whole(when, tested)),
+                _ => format!("\n    ELSE {result}"),
+            };
+        }
+        Printed(text + "\nEND", Shape::Closed)
+    }
+
+    fn cast(&self, operand: Printed, ty: Type, modifier: Option<Modifier>) -> Printed {
+        let operand = self.within(operand, Shape::Cast, Side::First);
+        let ty = self.mirror.type_name(ty, modifier);
+        let text = match self.layout {
+            Layout::Exact => format!("({operand})::{ty}"),
+            Layout::Pretty => format!("{operand}::{ty}"),
+        };
+        Printed(text, Shape::Cast)
+    }
+
+    fn conversion(&self, operand: &Expr, ty: Type) -> Printed {
+        let printed = self.print(operand, None);
+        let is_textual = [self.type_of(operand), Some(ty)].contains(&Some(Type::Text));
+        let shape = match is_textual && printed.1.is_open() {
+            true => Shape::Conversion,
+            false => Shape::Cast,
+        };
+        Printed(self.cast(printed, ty, None).0, shape)
+    }
+
+    fn fit(&self, operand: &Expr, ty: Type, modifier: Modifier) -> Printed {
+        let operand = match operand {
+            Expr::Apply(Operation::Cast(to), operands) if *to == ty => &operands[0],
+            _ => operand,
+        };
+        self.cast(self.print(operand, None), ty, Some(modifier))
+    }
+
+    fn subscript(&self, array: &Expr, operation: Operation, subscripts: &[Expr]) -> Printed {
+        let mut text = match (array, self.argument(array, None)) {
+            (Expr::Column(_), name) => name,
+            (_, array) => format!("({array})"),
+        };
+        for bounds in subscripts.chunks(if operation == Operation::Slice { 2 } else { 1 }) {
+            let bounds = Vec::from_iter(bounds.iter().map(|it| self.argument(it, None)));
+            text += &format!("[{}]", bounds.join(":"));
+        }
+        Printed(text, Shape::Closed)
+    }
+
+    fn call(&self, function: Function, operands: &[Expr]) -> Printed {
+        let (name, parameters) = (function.name(), &function.declaration().parameters);
+        let wanted = |place: usize| match parameters.get(place).or(parameters.last())?.pattern {
+            Pattern::Exactly(ty) => Some(ty),
+            _ => None,
+        };
+        match (operands, Type::from_catalog_name(name)) {
+            ([operand], Some(ty)) => self.cast(self.print(operand, wanted(0)), ty, None),
+            ([zone, time], _) if name == "timezone" => {
+                let (time, zone) = (
+                    self.argument(time, wanted(1)),
+                    self.argument(zone, wanted(0)),
+                );
+                Printed(format!("({time} AT TIME ZONE {zone})"), Shape::Closed)
+            }
+            ([Expr::Constant(Value::Text(field)), time], _) if name == "extract" => {
+                let (field, time) = (quote(field), self.argument(time, wanted(1)));
+                Printed(format!("EXTRACT({field} FROM {time})"), Shape::Call)
+            }
+            ([operand], _) if function.is_operator() => {
+                let operand = self.print(operand, wanted(0));
+                let operand = self.within(operand, Shape::Operator, Side::First);
+                Printed(format!("{name} {operand}"), Shape::Operator)
+            }
+            _ if function.is_operator() => {
+                self.infix(name, Shape::of_operator(name), operands, wanted)
+            }
+            _ => {
+                let operands = operands.iter().enumerate();
+                let arguments = list(operands.map(|(place, it)| self.argument(it, wanted(place))));
+                let is_keyword = types::identifier::RESERVED
+                    .split_whitespace()
+                    .any(|it| it == name);
+                let text = match (is_keyword, &arguments[..]) {
+                    (true, "") => name.to_ascii_uppercase(),
+                    (true, _) => format!("{}({arguments})", name.to_ascii_uppercase()),
+                    (false, _) => format!("{}({arguments})", quote(name)),
+                };
+                Printed(text, Shape::Call)
+            }
+        }
+    }
+}

@@ -1,0 +1,256 @@
+//! The functions that look something up in the catalog. Most are null if it is not there.
+
+mod privileges;
+mod references;
+
+use catalog::{Oid, Relation};
+use types::{Inquiry, Modifier, Pattern, SqlError, SqlState, Type, Value};
+
+use crate::Mirror;
+use crate::cell::Cell;
+use crate::class::Class;
+use crate::deparse::{Layout, Stored};
+use crate::pg_catalog::{self, routines};
+
+impl Mirror {
+    pub fn answer(&self, inquiry: Inquiry, operands: &[Value]) -> Result<Value, SqlError> {
+        let is_strict = !matches!(inquiry, Inquiry::FormatType | Inquiry::TypeOf);
+        if is_strict && operands.iter().any(Value::is_null) {
+            return Ok(Value::Null);
+        }
+        let given = Given(operands);
+        Ok(match inquiry {
+            Inquiry::Find(ty) => self.find_reference(ty, given.text(0).unwrap_or_default())?,
+            Inquiry::Privilege(guarded) => self.has_privilege(guarded, operands)?.into(),
+            Inquiry::AclLines => self.acl_lines(operands.first())?,
+            Inquiry::SerialSequence => self.serial_sequence(given)?.into(),
+            _ => self.describe(inquiry, given).into(),
+        })
+    }
+
+    /// Answers an inquiry that cannot fail.
+    fn describe(&self, inquiry: Inquiry, given: Given<'_>) -> Option<Value> {
+        let (oid, layout) = (given.oid(0), given.layout());
+        Some(match inquiry {
+            Inquiry::FormatType => self.shown_type(oid?, given.integer(1)).into(),
+            Inquiry::TypeList => self.type_list(given.0.first()?)?.into(),
+            Inquiry::TypeOf => {
+                let ty = given.0.last()?.as_array()?.elements().first()?;
+                self.label(Type::RegType, ty.as_integer()?).into()
+            }
+            Inquiry::Expression => self
+                .stored_expression(&Stored::parse(given.text(0)?)?, layout)
+                .into(),
+            Inquiry::IndexDefinition => self.index_part(oid?, given.integer(1), layout).into(),
+            Inquiry::ConstraintDefinition => {
+                let (table, constraint) = self.catalog().constraint(oid?)?;
+                self.constraint_definition(table, constraint, layout).into()
+            }
+            Inquiry::ViewDefinition => {
+                let named = || Some(self.class_written(given.text(0)?).ok()?.oid());
+                self.view_definition(oid.or_else(named)?).into()
+            }
+            Inquiry::FunctionArguments | Inquiry::FunctionResult => {
+                self.signature(inquiry, oid?)?.into()
+            }
+            Inquiry::RoleName => {
+                let unknown = format!("unknown (OID={})", oid?);
+                self.role_name(oid?).unwrap_or(&unknown).into()
+            }
+            Inquiry::Comment => self.comment(oid?, given.text(1)).into(),
+            Inquiry::ColumnComment => {
+                let mut attributes = self.class(oid?)?.attributes().into_iter();
+                attributes
+                    .find(|it| Some(it.number.into()) == given.integer(1))?
+                    .comment
+                    .into()
+            }
+            Inquiry::IsClassVisible => self.is_class_visible(self.class(oid?)?).into(),
+            Inquiry::IsTypeVisible => match self.row_type(oid?) {
+                Some(row) => self.is_row_type_visible(row).into(),
+                None => self.is_type_visible(self.type_of(oid?)?).into(),
+            },
+            Inquiry::CurrentSchema => self.schema_name(*self.named_path().first()?).into(),
+            Inquiry::CurrentSchemas => {
+                let is_whole = given.0 == [true.into()];
+                let path = if is_whole {
+                    self.path()
+                } else {
+                    self.named_path()
+                };
+                Vec::from_iter(path.into_iter().map(|it| self.schema_name(it)))
+                    .value(Type::Name.array()?)
+            }
+            Inquiry::DefaultPrivileges => self.default_privileges(given.text(0)?, given.oid(1)?)?,
+            _ => return None,
+        })
+    }
+
+    fn type_list(&self, oids: &Value) -> Option<String> {
+        let oids = Given(oids.as_array()?.elements());
+        let names = (0..oids.0.len())
+            .filter_map(|place| oids.oid(place))
+            .map(|oid| self.shown_type(oid, None));
+        let names = names.inspect(|_| base::effort::progress(references::EFFORT_FOR_A_NAME));
+        Some(Vec::from_iter(names).join(", "))
+    }
+
+    /// A type's name, or what stands for one that there is not.
+    fn shown_type(&self, oid: Oid, modifier: Option<i64>) -> String {
+        let name = self.format_type(oid, modifier);
+        name.unwrap_or_else(|| if oid == Oid(0) { "-" } else { "???" }.to_owned())
+    }
+
+    /// An index's definition, or else its column with this number.
+    fn index_part(&self, index: Oid, number: Option<i64>, layout: Layout) -> Option<String> {
+        let Relation::Index(table, index) = self.catalog().relation(index)? else {
+            return None;
+        };
+        Some(
+            match usize::try_from(number.unwrap_or(0)).ok()?.checked_sub(1) {
+                None => self.index_definition(table, index, layout),
+                Some(place) => (self.index_column(table, index, place, layout)).unwrap_or_default(),
+            },
+        )
+    }
+
+    /// A modifier of -1 says that there is none, and an absent one that it is not known.
+    pub(crate) fn format_type(&self, oid: Oid, modifier: Option<i64>) -> Option<String> {
+        if let Some(row) = self.row_type(oid) {
+            return Some(self.row_type_name(row));
+        }
+        let Some(ty) = self.type_of(oid) else {
+            return Some(Pattern::pseudo_type_name(oid.0)?.to_owned());
+        };
+        use Type::*;
+        Some(match (ty.scalar(), modifier) {
+            // These are too small to hold a length or a precision.
+            (Bpchar, None) | (Bpchar | Varchar, Some(0..=4)) | (Numeric, Some(0..4)) => {
+                ty.to_string()
+            }
+            (Bpchar | Varchar | Numeric | Time | Timestamp | TimestampTz | Interval, Some(it)) => {
+                self.type_name(ty, Modifier::from_number(it as i32))
+            }
+            (scalar, Some(number @ 0..))
+                if !scalar.is_integer() && !matches!(scalar, Boolean | Real | Double) =>
+            {
+                let brackets = if ty == scalar { "" } else { "[]" };
+                format!("{}({number}){brackets}", self.type_name(scalar, None))
+            }
+            _ => self.type_name(ty, None),
+        })
+    }
+
+    fn signature(&self, part: Inquiry, function: Oid) -> Option<String> {
+        let function = routines::function(function)?;
+        let declaration = function.declaration();
+        let name = |pattern: Pattern| self.format_type(Oid(pattern.oid()), None);
+        if part == Inquiry::FunctionResult {
+            let set = if function.returns_set() { "SETOF " } else { "" };
+            return Some(set.to_owned() + &name(declaration.returns)?);
+        }
+        let names = declaration.parameters.iter().map(|it| name(it.pattern));
+        Some(names.collect::<Option<Vec<_>>>()?.join(", "))
+    }
+
+    /// That on the object with this OID, which must be listed in `catalog` if that is given.
+    fn comment(&self, oid: Oid, catalog: Option<&str>) -> Option<&str> {
+        use pg_catalog::{PG_AUTHID, PG_CLASS, PG_CONSTRAINT, PG_DATABASE, PG_NAMESPACE, PG_TYPE};
+        let all = self.catalog();
+        let comments = [
+            (
+                PG_AUTHID,
+                all.cluster().role(oid).and_then(|it| it.comment.as_deref()),
+            ),
+            (
+                PG_CLASS,
+                all.relation(oid).and_then(|it| Class::Made(it).comment()),
+            ),
+            (
+                PG_CONSTRAINT,
+                all.constraint(oid)
+                    .and_then(|(_, it)| it.comment.as_deref()),
+            ),
+            (
+                PG_NAMESPACE,
+                all.schema(oid).and_then(|it| it.comment.as_deref()),
+            ),
+            (
+                PG_TYPE,
+                all.enumeration(oid).and_then(|it| it.comment.as_deref()),
+            ),
+            (
+                PG_DATABASE,
+                all.cluster()
+                    .database(oid)
+                    .and_then(|it| it.comment.as_deref()),
+            ),
+        ];
+        let (home, comment) = comments
+            .into_iter()
+            .find_map(|(home, it)| Some((home, it?)))?;
+        let home = self.class(home)?.name();
+        catalog
+            .is_none_or(|catalog| catalog == home)
+            .then_some(comment)
+    }
+
+    fn find_reference(&self, ty: Type, name: &str) -> Result<Value, SqlError> {
+        use SqlState as State;
+        match self.look_up(ty, name) {
+            Ok(oid) => Ok(self.label(ty, oid.0.into()).into()),
+            Err(error)
+                if [
+                    State::INVALID_NAME,
+                    State::SYNTAX_ERROR,
+                    State::INSUFFICIENT_PRIVILEGE,
+                ]
+                .contains(&error.state) =>
+            {
+                Err(error)
+            }
+            Err(_) => Ok(Value::Null),
+        }
+    }
+
+    fn serial_sequence(&self, given: Given<'_>) -> Result<Option<String>, SqlError> {
+        let class = self.class_written(given.text(0).unwrap_or_default())?;
+        let name = given.text(1).unwrap_or_default();
+        let Some(column) = class.table().and_then(|table| table.position_of(name)) else {
+            let message = format!(
+                "column \"{name}\" of relation \"{}\" does not exist",
+                class.name()
+            );
+            return Err(SqlError::new(SqlState::UNDEFINED_COLUMN, message));
+        };
+        let table = class.oid();
+        let owner = Some(catalog::Owner { table, column });
+        let sequence = self.catalog().sequences().find(|it| it.owned_by == owner);
+        Ok(sequence.map(|it| self.qualified(it.schema, &it.name)))
+    }
+}
+
+/// A function's operands.
+#[derive(Clone, Copy)]
+struct Given<'a>(&'a [Value]);
+
+impl<'a> Given<'a> {
+    fn integer(self, place: usize) -> Option<i64> {
+        self.0.get(place)?.as_integer()
+    }
+
+    fn oid(self, place: usize) -> Option<Oid> {
+        Some(Oid(self.integer(place)?.try_into().ok()?))
+    }
+
+    fn text(self, place: usize) -> Option<&'a str> {
+        self.0.get(place)?.as_text()
+    }
+
+    fn layout(self) -> Layout {
+        match self.0.last() {
+            Some(Value::Boolean(true)) => Layout::Pretty,
+            _ => Layout::Exact,
+        }
+    }
+}

@@ -1,0 +1,38 @@
+//! The relations and functions by which the database describes itself: `pg_catalog`,
+//! `information_schema` and `ledgerline`.
+//!
+//! A [`Relation`] has columns like any table's, and rows that are computed, never stored. Most are
+//! computed from a [`Mirror`], which is a catalog as one connection sees it.
+//!
+//! Invariants:
+//! - Names, columns and OIDs are PostgreSQL 15's, and every row is true of Ledgerline. The catalog
+//!   of a feature that is missing is empty, and what is not known is null.
+//! - Whatever is printed as SQL means, when read back, what the catalog holds.
+//!
+//! This crate never sees a query: the ordinary executor runs those. It does no I/O.
+
+#[macro_use]
+mod relation;
+
+mod cell;
+mod class;
+mod cluster;
+mod deparse;
+mod functions;
+mod information_schema;
+mod mirror;
+mod pg_catalog;
+mod row_type;
+mod rows;
+mod session;
+
+pub use deparse::show_key;
+pub use mirror::{Mirror, Mirrors};
+pub use relation::{Positions, Relation, Source};
+pub use rows::Rows;
+pub use session::{OpenCursor, Setting};
+
+type Row = Vec<types::Value>;
+
+/// The schema that shows the cluster.
+pub const OWN_SCHEMA: &str = "ledgerline";

@@ -1,0 +1,221 @@
+//! What is said of objects of any kind: what each depends on, and its comment.
+
+use catalog::Relation::Index;
+use catalog::{Constraint, Oid, Rule, Sequence, Source, Table, View};
+use types::{Expr, Type};
+
+use super::classes::{defaults, rule_oid};
+use super::indexes::constrained_columns;
+use super::{PG_ATTRDEF, PG_CLASS, PG_CONSTRAINT, PG_DATABASE, PG_NAMESPACE, PG_REWRITE, PG_TYPE};
+use crate::class::Class;
+use crate::relation::Definition;
+use crate::{Mirror, deparse};
+
+/// An object's catalog, its OID, and the number of a column of it or else 0.
+type Address = (Oid, Oid, i16);
+
+// What becomes of a dependent when the other is dropped.
+const NEEDS_CASCADE: char = 'n';
+const GOES_TOO: char = 'a';
+const IS_PART: char = 'i';
+
+pub const RELATIONS: &[Definition] = &[
+    relation! {
+        pg_depend 2608, Catalog |mirror| for (dependent, on, kind) in Dependencies::of(mirror) =>
+        classid oid = dependent.0,
+        objid oid = dependent.1,
+        objsubid int4 = dependent.2,
+        refclassid oid = on.0,
+        refobjid oid = on.1,
+        refobjsubid int4 = on.2,
+        deptype char = kind,
+    },
+    relation! {
+        pg_description 2609, Catalog |mirror| for (address, comment) in comments(mirror) =>
+        objoid oid = address.1,
+        classoid oid = address.0,
+        objsubid int4 = address.2,
+        description text = comment,
+    },
+    relation! {
+        pg_shdescription 2396, Catalog |mirror|
+        for (oid, catalog, comment) in shared_comments(mirror) =>
+        objoid oid = oid,
+        classoid oid = catalog,
+        description text = comment,
+    },
+];
+
+/// The comments on databases and roles, each with its subject and the catalog that lists that.
+fn shared_comments(mirror: &Mirror) -> impl Iterator<Item = (Oid, Oid, &String)> {
+    let cluster = mirror.catalog().cluster();
+    let databases = cluster
+        .databases()
+        .map(|it| (it.oid, PG_DATABASE, &it.comment));
+    let roles = cluster
+        .roles()
+        .map(|it| (it.oid, super::PG_AUTHID, &it.comment));
+    (databases.chain(roles)).filter_map(|(oid, catalog, it)| Some((oid, catalog, it.as_ref()?)))
+}
+
+fn comments(mirror: &Mirror) -> impl Iterator<Item = (Address, &str)> {
+    let catalog = mirror.catalog();
+    let whole = |catalog, oid| (catalog, oid, 0);
+    let schemas = (catalog.schemas()).map(move |it| (whole(PG_NAMESPACE, it.oid), &it.comment));
+    let enums = (catalog.enums()).map(move |it| (whole(PG_TYPE, it.oid), &it.comment));
+    let constraints =
+        (mirror.constraints()).map(move |(_, it)| (whole(PG_CONSTRAINT, it.oid), &it.comment));
+    let classes = (mirror.classes()).map(move |it| (whole(PG_CLASS, it.oid()), it.comment()));
+    let attributes = mirror.classes().flat_map(Class::attributes);
+    (schemas.chain(enums).chain(constraints))
+        .map(|(address, comment)| (address, comment.as_deref()))
+        .chain(classes)
+        .chain(attributes.map(|it| ((PG_CLASS, it.class.oid(), it.number), it.comment)))
+        .filter_map(|(address, comment)| Some((address, comment?)))
+}
+
+struct Dependencies<'a> {
+    mirror: &'a Mirror,
+    found: Vec<(Address, Address, char)>,
+}
+
+impl<'a> Dependencies<'a> {
+    fn of(mirror: &'a Mirror) -> Vec<(Address, Address, char)> {
+        let found = Vec::new();
+        let (mut all, catalog) = (Self { mirror, found }, mirror.catalog());
+        mirror.classes().for_each(|class| all.add_class(class));
+        (mirror.constraints()).for_each(|(table, it)| all.add_constraint(table, it));
+        catalog.sequences().for_each(|it| all.add_owner(it));
+        catalog.views().for_each(|view| all.add_rule(view));
+        for default in defaults(mirror) {
+            let address = (PG_ATTRDEF, default.oid, 0);
+            let column = (PG_CLASS, default.table.oid, default.column.number);
+            all.found.push((address, column, GOES_TOO));
+            all.add_mentions(address, default.value);
+        }
+        for it in catalog.enums() {
+            let (ty, array) = ((PG_TYPE, it.oid, 0), (PG_TYPE, it.array_oid(), 0));
+            let schema = (PG_NAMESPACE, it.schema, 0);
+            (all.found).extend([(ty, schema, NEEDS_CASCADE), (array, ty, IS_PART)]);
+        }
+        for it in mirror.row_types() {
+            let whole = match it.is_array {
+                true => (PG_TYPE, it.row().oid(), 0),
+                false => (PG_CLASS, it.relation.oid(), 0),
+            };
+            all.found.push(((PG_TYPE, it.oid(), 0), whole, IS_PART));
+        }
+        all.found
+    }
+
+    fn add_class(&mut self, class: Class<'_>) {
+        let address = (PG_CLASS, class.oid(), 0);
+        match class {
+            Class::BuiltIn(_) => {}
+            Class::Made(Index(table, index)) => {
+                let mut constraints = table.constraints.iter();
+                if let Some(kept) = constraints.find(|it| it.index() == Some(index.oid)) {
+                    return (self.found).push((address, (PG_CONSTRAINT, kept.oid, 0), IS_PART));
+                }
+                let read = index.expressions().flat_map(deparse::columns_in);
+                let columns: Vec<_> = read.chain(index.included.iter().copied()).collect();
+                self.add_columns(address, table, &columns, GOES_TOO);
+                (index.expressions()).for_each(|it| self.add_mentions(address, it));
+                (index.expressions()).for_each(|it| self.add_indexes(address, it));
+            }
+            Class::Made(_) => {
+                let schema = (PG_NAMESPACE, class.schema(), 0);
+                self.found.push((address, schema, NEEDS_CASCADE));
+                for it in class.attributes().iter().filter(|it| !it.is_dropped()) {
+                    if let Type::Enum(_) = it.ty.scalar() {
+                        let column = (PG_CLASS, class.oid(), it.number);
+                        self.add_object(column, Oid(it.ty.oid()));
+                    }
+                }
+            }
+        }
+    }
+
+    fn add_constraint(&mut self, table: &Table, constraint: &Constraint) {
+        let address = (PG_CONSTRAINT, constraint.oid, 0);
+        let columns = constrained_columns(table, constraint);
+        self.add_columns(address, table, &columns, GOES_TOO);
+        if let Rule::Check(condition) = &constraint.rule {
+            self.add_mentions(address, condition);
+            self.add_indexes(address, condition);
+        }
+        if let Some(key) = constraint.foreign_key()
+            && let Some(parent) = self.mirror.catalog().table(key.parent)
+        {
+            self.add_columns(address, parent, &key.parent_columns, NEEDS_CASCADE);
+            self.add_object(address, key.parent_index);
+        }
+    }
+
+    fn add_owner(&mut self, sequence: &Sequence) {
+        if let Some(owner) = sequence.owned_by
+            && let Some(table) = self.mirror.catalog().table(owner.table)
+        {
+            let kind = match table.columns[owner.column].source {
+                Source::Identity(_, oid) if oid == sequence.oid => IS_PART,
+                _ => GOES_TOO,
+            };
+            self.add_columns((PG_CLASS, sequence.oid, 0), table, &[owner.column], kind);
+        }
+    }
+
+    fn add_rule(&mut self, view: &View) {
+        let address = (PG_REWRITE, rule_oid(view), 0);
+        self.found.push((address, (PG_CLASS, view.oid, 0), IS_PART));
+        for source in &view.sources {
+            match self.mirror.catalog().table(source.relation) {
+                Some(table) => {
+                    self.add_columns(address, table, &source.read, NEEDS_CASCADE);
+                    // A dump adds keys last, and so must put off a view that needs one.
+                    let mut constraints = table.constraints.iter().filter(|_| source.relies_on_key);
+                    let key = constraints.find(|it| matches!(it.rule, Rule::PrimaryKey(_)));
+                    (self.found)
+                        .extend(key.map(|it| (address, (PG_CONSTRAINT, it.oid, 0), NEEDS_CASCADE)));
+                }
+                None => self.add_object(address, source.relation),
+            }
+        }
+        (view.mentions.iter()).for_each(|oid| self.add_object(address, *oid));
+        for literal in &view.literals {
+            self.add_indexes(address, &Expr::Constant(literal.value.clone()));
+        }
+    }
+
+    /// On the table as a whole, if there are no columns.
+    fn add_columns(&mut self, dependent: Address, table: &Table, columns: &[usize], kind: char) {
+        let mut numbers: Vec<_> = (columns.iter().map(|&it| table.columns[it].number)).collect();
+        numbers.sort_unstable();
+        numbers.dedup();
+        numbers.extend(columns.is_empty().then_some(0));
+        let on = |number| (dependent, (PG_CLASS, table.oid, number), kind);
+        self.found.extend(numbers.into_iter().map(on));
+    }
+
+    fn add_mentions(&mut self, dependent: Address, expression: &Expr) {
+        for oid in self.mirror.catalog().mentions(expression) {
+            self.add_object(dependent, oid);
+        }
+    }
+
+    /// A dump makes indexes last, and so must put off whatever names one.
+    fn add_indexes(&mut self, dependent: Address, expression: &Expr) {
+        for oid in self.mirror.catalog().indexes_named(expression) {
+            self.add_object(dependent, oid);
+        }
+    }
+
+    /// On a class, a type or a schema.
+    fn add_object(&mut self, dependent: Address, oid: Oid) {
+        let catalog = match (self.mirror.class(oid), self.mirror.type_of(oid)) {
+            (Some(_), _) => PG_CLASS,
+            (_, Some(_)) => PG_TYPE,
+            _ => PG_NAMESPACE,
+        };
+        (self.found).push((dependent, (catalog, oid, 0), NEEDS_CASCADE));
+    }
+}

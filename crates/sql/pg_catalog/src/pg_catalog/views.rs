@@ -1,0 +1,74 @@
+//! The views that PostgreSQL keeps for people, who would rather read names than OIDs.
+
+use types::Label;
+use types::sequence::Position;
+
+use super::has_triggers;
+use crate::deparse::Layout;
+use crate::relation::Definition;
+
+pub const RELATIONS: &[Definition] = &[
+    relation! {
+        pg_tables 12033, Catalog |mirror| for it in mirror.classes().filter(|it| it.kind() == 'r') =>
+        schemaname name = mirror.schema_name(it.schema()),
+        tablename name = it.name(),
+        tableowner name = mirror.role_name(it.owner()),
+        tablespace name,
+        hasindexes bool = it.table().is_some_and(|it| it.all_indexes().next().is_some()),
+        hasrules bool = false,
+        hastriggers bool = has_triggers(mirror, it),
+        rowsecurity bool = false,
+    },
+    // Tools list tables by these two. Nothing is counted, so their counts are null.
+    relation! {
+        pg_stat_user_tables 12161, Catalog |mirror| for it in mirror.classes().filter(|it| it.table().is_some()) =>
+        relid oid = it.oid(),
+        schemaname name = mirror.schema_name(it.schema()),
+        relname name = it.name(),
+        seq_scan int8, seq_tup_read int8, idx_scan int8, idx_tup_fetch int8, n_tup_ins int8,
+        n_tup_upd int8, n_tup_del int8, n_tup_hot_upd int8, n_live_tup int8, n_dead_tup int8,
+        n_mod_since_analyze int8, n_ins_since_vacuum int8, last_vacuum timestamptz,
+        last_autovacuum timestamptz, last_analyze timestamptz, last_autoanalyze timestamptz,
+        vacuum_count int8, autovacuum_count int8, analyze_count int8, autoanalyze_count int8,
+    },
+    relation! {
+        pg_statio_all_tables 12170, Catalog |mirror| for it in mirror.classes().filter(|it| it.kind() == 'r') =>
+        relid oid = it.oid(),
+        schemaname name = mirror.schema_name(it.schema()),
+        relname name = it.name(),
+        heap_blks_read int8, heap_blks_hit int8, idx_blks_read int8, idx_blks_hit int8,
+        toast_blks_read int8, toast_blks_hit int8, tidx_blks_read int8, tidx_blks_hit int8,
+    },
+    relation! {
+        pg_views 12028, Catalog |mirror| for it in mirror.classes().filter(|it| it.kind() == 'v') =>
+        schemaname name = mirror.schema_name(it.schema()),
+        viewname name = it.name(),
+        viewowner name = mirror.role_name(it.owner()),
+        definition text = mirror.view_definition(it.oid()),
+    },
+    relation! {
+        pg_indexes 12043, Catalog |mirror| for (table, index) in mirror.indexes() =>
+        schemaname name = mirror.schema_name(table.schema),
+        tablename name = &table.name,
+        indexname name = &index.name,
+        tablespace name,
+        indexdef text = mirror.index_definition(table, index, Layout::Exact),
+    },
+    relation! {
+        pg_sequences 12048, Sequences |(mirror, positions)| for it in mirror.catalog().sequences() =>
+        schemaname name = mirror.schema_name(it.schema),
+        sequencename name = &it.name,
+        sequenceowner name = mirror.role_name(it.owner),
+        data_type regtype = Label { number: it.ty.oid().into(), name: it.ty.to_string().into() },
+        start_value int8 = it.start,
+        min_value int8 = it.min,
+        max_value int8 = it.max,
+        increment_by int8 = it.increment,
+        cycle bool = it.cycles,
+        cache_size int8 = it.cache,
+        last_value int8 = match positions.get(&it.oid) {
+            Some(Position::After(last)) => Some(*last),
+            _ => None,
+        },
+    },
+];

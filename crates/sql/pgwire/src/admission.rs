@@ -1,0 +1,44 @@
+//! Bounds the work that a coordinator takes on, so that an overload waits at the door.
+//!
+//! A connection takes a turn before its transaction first touches data, and holds it until it has
+//! answered that batch. Turns are given in order of arrival. A transaction that has begun needs
+//! none, since others may be waiting for its locks.
+//!
+//! A turn is for working. A statement that is [only waiting](base::waiting), for a lock or for its
+//! own client, gives its turn up and goes on without one. Otherwise a crowd at one row would shut
+//! out those who want other rows.
+
+use std::time::Duration;
+
+use base::Host;
+use tokio::sync::{Semaphore, SemaphorePermit};
+use types::{SqlError, SqlState};
+
+pub type Turn<'a> = SemaphorePermit<'a>;
+
+/// The queue has at most one place for each connection.
+pub struct Admission {
+    turns: Semaphore,
+    patience: Duration,
+}
+
+impl Admission {
+    pub fn new(turns: usize, patience: Duration) -> Self {
+        let turns = Semaphore::new(turns);
+        Self { turns, patience }
+    }
+
+    pub async fn turn(&self, host: &Host) -> Result<Turn<'_>, SqlError> {
+        if let Ok(turn) = self.turns.try_acquire() {
+            return Ok(turn);
+        }
+        match host.timeout(self.patience, self.turns.acquire()).await {
+            Ok(Ok(turn)) => Ok(turn),
+            _ => Err(SqlError::new(
+                SqlState::INSUFFICIENT_RESOURCES,
+                "this coordinator is overloaded, and the transaction was not started",
+            )
+            .with_hint("Try again later, or through another coordinator.")),
+        }
+    }
+}

@@ -1,0 +1,258 @@
+//! The extended protocol: Parse, Bind, Describe, Execute and Close.
+
+use std::iter::repeat_n;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use catalog::Oid;
+use engine::ast::Statement;
+use engine::{Charge, CommandTag, Described, Origin, Prepared, ResultColumn};
+use futures_lite::future::or;
+use types::time::Style;
+use types::{SqlError, SqlState, Type, Value, wire};
+
+use super::Connection;
+use super::answer::Rows;
+use super::portal::{Portal, Stage};
+use super::statement::{Call, contained, interruption};
+use crate::error::Error;
+use crate::socket::chargeable;
+use crate::wire::{Bare, Bind, Formats, Parse, Replies, Target, split_messages, violation};
+
+const UNKNOWN_OID: u32 = 705;
+
+impl Connection<'_> {
+    pub(super) async fn parse(&mut self, parse: &Parse<'_>) -> Result<(), Error> {
+        let declared = parse.parameter_oids.iter().map(|&oid| declared_type(oid));
+        let declared = declared.collect::<Result<Vec<_>, _>>()?;
+        let timeout = self.time_left();
+        let stop = interruption(&self.service.host, &self.seat, timeout);
+        let work = self.session.prepare(parse.statement, parse.text, &declared);
+        or(contained(&self.service.host, work), stop).await?;
+        self.output.replies.bare(Bare::ParseComplete);
+        Ok(())
+    }
+
+    pub(super) async fn bind(&mut self, bind: Bind<'_>) -> Result<(), Error> {
+        let statement = self.session.statement_to_bind(bind.statement)?;
+        if let Some(prepared) = &statement.prepared {
+            self.session.admit(prepared)?;
+        }
+        let (types, style) = (
+            &statement.description.parameters,
+            self.session.input_style(),
+        );
+        let mut room = Charge::default();
+        if let bytes @ 1.. = chargeable(reading_bytes(&bind, types)) {
+            room = self.service.engine.memory().charge();
+            Box::pin(room.await_room(&self.service.host, bytes)).await?;
+        }
+        let reading = async { read_parameters(&bind, types, &style) };
+        let parameters = contained(&self.service.host, reading).await?;
+        let formats = bind.result_formats;
+        if let Some(columns) = self.progress.portals.columns_of(&statement) {
+            formats.check_count(columns.len(), "columns")?;
+        }
+        let portal = Portal {
+            formats,
+            stage: Stage::Ready(statement.clone(), parameters),
+            opened_after: self.session.last_savepoint(),
+        };
+        (self.progress.portals.open(bind.portal, portal))
+            .map_err(|error| self.session.note_refusal(&statement, error))?;
+        drop(room);
+        if let Err(error) = self.charge.try_set(self.held_bytes()) {
+            self.progress.portals.close(bind.portal);
+            return Err(self.session.note_refusal(&statement, error).into());
+        }
+        self.output.replies.bare(Bare::BindComplete);
+        Ok(())
+    }
+
+    pub(super) fn describe(&mut self, target: &Target<'_>) -> Result<(), SqlError> {
+        let (replies, portals) = (&mut self.output.replies, &self.progress.portals);
+        match target {
+            Target::Statement(name) => {
+                let statement = self.session.statement(name)?;
+                replies.parameter_description(&statement.description.parameters);
+                describe_rows(portals.columns_of(statement), &Formats::default(), replies);
+            }
+            Target::Portal(name) => {
+                let portal = portals.get(name)?;
+                describe_rows(portals.columns_in(portal), &portal.formats, replies);
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) async fn execute(&mut self, name: &str, row_limit: usize) -> Result<(), Error> {
+        let Portal { formats, stage, .. } = self.progress.portals.get(name)?.clone();
+        let (statement, rows, tag, is_suspended) = match stage {
+            Stage::Ready(statement, parameters) if !is_read_in_part(&statement, row_limit) => {
+                let Some(prepared) = &statement.prepared else {
+                    self.output.replies.bare(Bare::EmptyQuery);
+                    return Ok(());
+                };
+                let call = Call {
+                    prepared,
+                    origin: Origin::Bound(&statement.description),
+                    parameters: &parameters,
+                };
+                let mut rows = self.rows_of_portal(&formats, row_limit);
+                let tag = self.run(call, &mut rows).await?;
+                match rows.into_held() {
+                    Some(held) => (statement, Bytes::from(held.bytes), tag, true),
+                    None => (statement, Bytes::new(), tag, false),
+                }
+            }
+            Stage::Ready(..) | Stage::Open(_) => {
+                return Box::pin(self.execute_in_part(name, &formats, row_limit)).await;
+            }
+            Stage::Ran {
+                statement,
+                mut rows,
+                tag,
+            } => {
+                self.session.refuse_if_failed()?;
+                if self.progress.portals.columns_of(&statement).is_none() {
+                    let message = format!("portal \"{name}\" cannot be run");
+                    let state = SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE;
+                    return Err(SqlError::new(state, message).into());
+                }
+                let (fetched, count) = split_messages(&mut rows, row_limit);
+                self.output.replies.bytes.extend_from_slice(&fetched);
+                (
+                    statement,
+                    rows,
+                    recount(tag, count as u64),
+                    count == row_limit,
+                )
+            }
+        };
+        match is_suspended {
+            true => self.output.replies.bare(Bare::PortalSuspended),
+            false => self.complete(&statement, tag),
+        }
+        let ran = Stage::Ran {
+            statement,
+            rows,
+            tag,
+        };
+        self.progress.portals.advance(name, ran);
+        Ok(())
+    }
+
+    fn complete(&mut self, statement: &Described, tag: CommandTag) {
+        let start = self.output.replies.bytes.len();
+        self.output.replies.command_complete(tag);
+        let writes = |prepared: &Prepared| match prepared.statement() {
+            // What it names may be a write, even if its tag is that of a query.
+            Statement::Execute(_) => true,
+            statement => statement.writes().is_some(),
+        };
+        if statement.description.columns.is_some()
+            && statement.prepared.as_deref().is_some_and(writes)
+        {
+            self.progress.tag_bytes = self.output.replies.bytes.len() - start;
+        }
+    }
+
+    fn rows_of_portal<'f>(&self, formats: &'f Formats, row_limit: usize) -> Rows<'f> {
+        // Without a limit no row is held back.
+        let charge = match row_limit {
+            usize::MAX => Charge::default(),
+            _ => self.service.engine.memory().charge(),
+        };
+        let (style, room_bytes) = (
+            self.session.output_style(),
+            self.progress.portals.room_bytes(),
+        );
+        Rows::of_portal(formats, style, row_limit, room_bytes, charge)
+    }
+
+    pub(super) fn close(&mut self, target: &Target<'_>) {
+        match target {
+            Target::Statement(name) => self.session.close_statement(name),
+            Target::Portal(name) => self.progress.portals.close(name),
+        }
+        self.output.replies.bare(Bare::CloseComplete);
+    }
+}
+
+/// A write runs to its end however few of its rows are wanted, but a query need not.
+fn is_read_in_part(statement: &Described, row_limit: usize) -> bool {
+    let is_query = |prepared: &Prepared| matches!(prepared.statement(), Statement::Select(_));
+    row_limit < usize::MAX && statement.prepared.as_deref().is_some_and(is_query)
+}
+
+fn declared_type(oid: u32) -> Result<Option<Type>, SqlError> {
+    match oid {
+        0 | UNKNOWN_OID => Ok(None),
+        _ => Oid(oid)
+            .as_type()
+            .map(Some)
+            .ok_or_else(|| SqlError::unsupported(format_args!("the type with OID {oid}"))),
+    }
+}
+
+/// The most memory that reading the parameters can take. An element of an array or of a document may
+/// be sent in two bytes.
+fn reading_bytes(bind: &Bind<'_>, types: &[Type]) -> usize {
+    let cost = |(ty, bytes): (&Type, &Option<&[u8]>)| {
+        let has_elements = ty.scalar() != *ty || *ty == Type::Jsonb;
+        bytes.map_or(0, <[u8]>::len)
+            * if has_elements {
+                size_of::<Value>() / 2
+            } else {
+                1
+            }
+    };
+    types.iter().zip(&bind.parameters).map(cost).sum()
+}
+
+fn read_parameters(
+    bind: &Bind<'_>,
+    types: &[Type],
+    style: &Style,
+) -> Result<Arc<[Value]>, SqlError> {
+    let (given, needed) = (bind.parameters.len(), types.len());
+    bind.parameter_formats.check_count(given, "parameters")?;
+    if given != needed {
+        return Err(violation(format!(
+            "bind message supplies {given} parameters, but statement \"{}\" requires {needed}",
+            bind.statement
+        )));
+    }
+    if needed == 0 {
+        return Ok(Arc::default());
+    }
+    // Filled in place, which takes one allocation where collecting results would take several.
+    let mut parameters: Arc<[Value]> = repeat_n(Value::Null, needed).collect();
+    for (index, value) in Arc::make_mut(&mut parameters).iter_mut().enumerate() {
+        if let Some(bytes) = bind.parameters[index] {
+            *value = wire::read(types[index], bind.parameter_formats.of(index), bytes, style)
+                .map_err(|error| error.with_context(format!("parameter ${}", index + 1)))?;
+        }
+    }
+    Ok(parameters)
+}
+
+fn describe_rows(columns: Option<&[ResultColumn]>, formats: &Formats, replies: &mut Replies) {
+    match columns {
+        Some(columns) => replies.row_description(columns, formats),
+        None => replies.bare(Bare::NoData),
+    }
+}
+
+/// As in PostgreSQL, a portal's tag counts only the rows of its last fetch.
+fn recount(tag: CommandTag, rows: u64) -> CommandTag {
+    match tag {
+        CommandTag::Select(_) => CommandTag::Select(rows),
+        CommandTag::Insert(_) => CommandTag::Insert(rows),
+        CommandTag::Update(_) => CommandTag::Update(rows),
+        CommandTag::Delete(_) => CommandTag::Delete(rows),
+        CommandTag::Merge(_) => CommandTag::Merge(rows),
+        CommandTag::Fetch(_) => CommandTag::Fetch(rows),
+        CommandTag::Copy(_) | CommandTag::Move(_) | CommandTag::Plain(_) => tag,
+    }
+}

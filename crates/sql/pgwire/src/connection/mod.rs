@@ -1,0 +1,282 @@
+//! The loop of one connection: read a batch, run it step by step, answer with one write.
+//!
+//! A step is one message, or one statement of a simple query. When a step fails, its transaction is
+//! either run again unseen (`rerun`), or reported, and all is skipped up to the next Sync.
+
+mod answer;
+mod cursor;
+mod extended;
+mod portal;
+mod rerun;
+mod simple;
+mod statement;
+
+use std::cell::Cell;
+use std::convert::Infallible;
+use std::rc::Rc;
+use std::time::Duration;
+
+use base::effort;
+use base::waiting::{Observer, announced};
+use engine::{Block, Charge, Lookahead, Reported, Session, Severity};
+use futures_lite::future::{or, poll_once};
+use types::SqlError;
+
+use crate::admission::Turn;
+use crate::error::Error;
+use crate::service::{Seat, Service};
+use crate::socket::{Input, Output, chargeable};
+use crate::wire::{Batch, Frame, Request};
+use portal::Portals;
+use rerun::{Attempt, Place};
+use simple::Query;
+
+const EFFORT_FOR_A_STEP: usize = 2048;
+
+pub struct Connection<'a> {
+    service: &'a Service,
+    seat: Seat,
+    /// Whether the running batch has been given a turn, though it may have given that up.
+    is_admitted: bool,
+    turn: Rc<Cell<Option<Turn<'a>>>>,
+    input: &'a mut Input,
+    output: &'a mut Output,
+    session: Session,
+    reported: Reported,
+    progress: Progress,
+    /// How long the running step took in the earlier runs of its transaction that it failed.
+    time_spent: Duration,
+    /// The client has been told that we are ready, and has begun no pipeline since. As in
+    /// PostgreSQL, the idle timeouts count only then.
+    is_idle: Cell<bool>,
+    /// For its variables, savepoints and portals.
+    charge: Charge,
+}
+
+/// All that a step can change besides the session and the output. Cheap to clone.
+#[derive(Clone, Default)]
+struct Progress {
+    /// The messages that have yet to be run.
+    batch: Batch,
+    /// The simple query that is being run, if it has statements left.
+    query: Option<Query>,
+    portals: Portals,
+    /// An error has been reported since the client was last told that we are ready.
+    has_failed: bool,
+    /// The batch ends in a message that is answered by saying so.
+    owes_ready: bool,
+    /// The last message was a Parse, a Bind or a Describe, none of which runs anything.
+    is_preparing: bool,
+    /// The length of the last reply, if that is the tag of a write that has returned rows.
+    tag_bytes: usize,
+}
+
+impl Progress {
+    fn has_steps(&self) -> bool {
+        !self.batch.is_empty() || self.query.is_some()
+    }
+
+    /// Tells the next step from the others of its batch.
+    fn place(&self) -> Place {
+        (
+            self.batch.bytes_left(),
+            self.query.as_ref().map(|it| it.next),
+        )
+    }
+
+    fn lookahead(&self) -> Lookahead {
+        // Even a Parse, a Bind or a Describe may fail, and so undo the running statement.
+        let next = (self.batch.tags()).find(|tag| b"PBDEQS".contains(tag));
+        match next {
+            _ if self.query.is_some() => Lookahead::Statements,
+            Some(b'S') => Lookahead::Sync,
+            Some(_) => Lookahead::Statements,
+            None if self.owes_ready => Lookahead::Sync,
+            None => Lookahead::Flush,
+        }
+    }
+}
+
+impl<'a> Connection<'a> {
+    pub fn new(
+        service: &'a Service,
+        seat: Seat,
+        session: Session,
+        input: &'a mut Input,
+        output: &'a mut Output,
+    ) -> Self {
+        let (reported, progress) = Default::default();
+        let memory = service.engine.memory();
+        input.charge_to(memory);
+        output.charge_to(memory);
+        Self {
+            service,
+            seat,
+            is_admitted: false,
+            turn: Rc::default(),
+            input,
+            output,
+            session,
+            reported,
+            progress,
+            time_spent: Duration::ZERO,
+            is_idle: Cell::new(true),
+            charge: memory.charge(),
+        }
+    }
+
+    /// Serves the client until it leaves. Whatever it has not committed is then rolled back.
+    pub async fn serve(&mut self) -> Result<Infallible, Error> {
+        self.say_ready();
+        let (observer, turn) = (Observer::default(), self.turn.clone());
+        loop {
+            self.seat.unless_expelled(self.output.flush()).await?;
+            self.output.shrink();
+            let dismissal = self.seat.dismissed(self.session.block());
+            let expiry = self.session.expiry(&self.is_idle);
+            let dismissal = async {
+                Err(Error::Fatal(match expiry {
+                    Some(expiry) => or(dismissal, expiry).await,
+                    None => dismissal.await,
+                }))
+            };
+            let reading = self.input.read_batch(|| self.is_idle.set(false));
+            self.progress.batch = or(dismissal, reading).await?;
+            self.seat.ignore_cancellation();
+            // Boxed, so that an idle connection does not hold the state of a running statement.
+            let mut batch = Box::pin(self.run_batch());
+            observer.watch(batch.as_mut(), || turn.set(None)).await?;
+        }
+    }
+
+    async fn run_batch(&mut self) -> Result<(), Error> {
+        let mut attempt = Attempt::default();
+        while self.progress.has_steps() {
+            // A tag that may have to be taken back waits for one more step.
+            if self.output.is_full() && self.progress.tag_bytes == 0 {
+                let flush = self.seat.unless_expelled(self.output.flush());
+                Box::pin(announced(&self.service.host, flush)).await?;
+            }
+            // A long pipeline may never have to wait for anything.
+            effort::spend(EFFORT_FOR_A_STEP);
+            if effort::is_slice_spent() {
+                Box::pin(self.service.host.give_way()).await;
+            }
+            self.note_start(&mut attempt);
+            self.note_step(&mut attempt);
+            let outcome = self.step().await;
+            if !self.session.is_provisional() {
+                let echoes = self.session.take_echoes();
+                (self.output.fill_gaps(echoes.as_deref())).map_err(Error::Fatal)?;
+            }
+            let must_answer =
+                outcome.is_err() || !self.progress.has_steps() || self.output.is_full();
+            match outcome {
+                _ if must_answer && self.session.is_provisional() => {
+                    // Nothing interrupts a blind commit, so one that failed may have outlived its client.
+                    if outcome.is_err()
+                        && let Some(gone) = poll_once(self.input.closed()).await
+                    {
+                        return Err(gone);
+                    }
+                    self.retrace(&mut attempt, outcome.err());
+                }
+                Ok(()) => {}
+                Err(Error::Statement(failure)) => {
+                    if !self.rerun(&mut attempt, failure.cause).await {
+                        self.fail(failure.error);
+                    }
+                }
+                Err(ending) => return Err(ending),
+            }
+        }
+        self.is_admitted = false;
+        self.turn.set(None);
+        self.session.note_answered();
+        // Even when empty, a batch shares the input's buffer, and would keep it from being reused.
+        self.progress.batch = Batch::default();
+        if self.progress.owes_ready {
+            self.say_ready();
+        }
+        self.charge.set(self.held_bytes());
+        Ok(())
+    }
+
+    fn held_bytes(&self) -> usize {
+        chargeable(self.session.held_bytes() + self.progress.portals.held_bytes())
+    }
+
+    async fn step(&mut self) -> Result<(), Error> {
+        if let Some(query) = self.progress.query.take() {
+            return self.continue_query(query).await;
+        }
+        match self.progress.batch.next() {
+            Some(frame) if !self.progress.has_failed || frame.is_heeded_after_error() => {
+                self.answer(&frame).await
+            }
+            _ => Ok(()),
+        }
+    }
+
+    async fn answer(&mut self, frame: &Frame) -> Result<(), Error> {
+        self.progress.owes_ready |= frame.awaits_ready();
+        self.progress.is_preparing = matches!(frame.tag, b'P' | b'B' | b'D');
+        if frame.tag != b'S' {
+            self.progress.tag_bytes = 0;
+        }
+        // Data that is sent outside a COPY is ignored anyway.
+        if frame.is_dropped && frame.tag != b'd' {
+            return Err(self.service.engine.memory().exhausted().into());
+        }
+        match Request::decode(frame)? {
+            Request::Query(text) => self.start_query(text).await?,
+            Request::Parse(parse) => self.parse(&parse).await?,
+            Request::Bind(bind) => self.bind(bind).await?,
+            Request::Describe(target) => self.describe(&target)?,
+            Request::Execute { portal, row_limit } => self.execute(portal, row_limit).await?,
+            Request::Close(target) => self.close(&target),
+            Request::Sync => self.commit_implicit_block().await?,
+            // The output is flushed at the end of every batch.
+            Request::Flush => {}
+            // The rest of a COPY that has failed.
+            Request::CopyData(_) | Request::CopyDone | Request::CopyFail(_) => {}
+            Request::Terminate => return Err(Error::Closed),
+            Request::FunctionCall => {
+                return Err(SqlError::unsupported("the function call message").into());
+            }
+        }
+        Ok(())
+    }
+
+    fn fail(&mut self, mut error: SqlError) {
+        self.session.review(&mut error);
+        // A client that streams rows may read no error behind their tag. A broken constraint is
+        // left where PostgreSQL puts it, but here a commit can also fail with a node.
+        if !error.state.code().starts_with("23") {
+            self.output.take_back_unsent(self.progress.tag_bytes);
+        }
+        self.output.replies.report(Severity::Error, &error);
+        self.session.fail();
+        self.session.note_failure(&error);
+        self.progress.query = None;
+        self.progress.has_failed = true;
+    }
+
+    fn say_ready(&mut self) {
+        self.close_portals_if_idle();
+        let replies = &mut self.output.replies;
+        let report = |name: &str, text: &str| replies.parameter_status(name, text);
+        self.session.report_variables(&mut self.reported, report);
+        replies.ready(self.session.block());
+        self.is_idle.set(true);
+        self.progress.has_failed = false;
+        self.progress.owes_ready = false;
+    }
+
+    /// A portal lasts no longer than its transaction, unless it is a cursor WITH HOLD.
+    fn close_portals_if_idle(&mut self) {
+        if self.session.block() == Block::Idle {
+            self.progress.portals.close_all_but_held();
+        }
+    }
+}

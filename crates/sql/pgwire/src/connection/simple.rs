@@ -1,0 +1,67 @@
+//! Simple queries: text that holds any number of statements, which share an implicit transaction.
+
+use std::rc::Rc;
+
+use engine::SimpleStatement;
+use futures_lite::future::or;
+
+use super::Connection;
+use super::answer::Rows;
+use super::statement::{Call, contained, interruption};
+use crate::error::Error;
+use crate::wire::{Bare, Formats};
+
+#[derive(Clone)]
+pub struct Query {
+    statements: Rc<[SimpleStatement]>,
+    pub next: usize,
+}
+
+impl Connection<'_> {
+    pub(super) async fn start_query(&mut self, text: &str) -> Result<(), Error> {
+        self.session.close_statement("");
+        self.progress.portals.close("");
+        let host = &self.service.host;
+        let stop = interruption(host, &self.seat, self.time_left());
+        let statements = or(contained(host, self.session.parse(text)), stop).await?;
+        if statements.is_empty() {
+            self.commit_implicit_block().await?;
+            self.output.replies.bare(Bare::EmptyQuery);
+        } else {
+            self.progress.query = Some(Query {
+                statements,
+                next: 0,
+            });
+        }
+        Ok(())
+    }
+
+    pub(super) async fn continue_query(&mut self, query: Query) -> Result<(), Error> {
+        let Query { statements, next } = query;
+        if statements.len() > 1 {
+            self.session.open_implicit_block();
+        }
+        let (statement, next) = (&statements[next], next + 1);
+        self.progress.query = (next < statements.len()).then(|| Query {
+            statements: statements.clone(),
+            next,
+        });
+        let call = Call {
+            prepared: &statement.prepared,
+            origin: statement.origin(),
+            parameters: &statement.literals,
+        };
+        let tag = self
+            .run(
+                call,
+                &mut Rows::undescribed(&Formats::default(), self.session.output_style()),
+            )
+            .await?;
+        if self.progress.query.is_none() {
+            // First, so that the last statement is answered by its tag or an error, never both.
+            self.commit_implicit_block().await?;
+        }
+        self.output.replies.command_complete(tag);
+        Ok(())
+    }
+}

@@ -1,0 +1,273 @@
+//! The two halves of a client's byte stream: batches of messages in, buffered replies out.
+//!
+//! Any read or write here may be dropped half-way and started again, with nothing lost.
+//!
+//! Once its client has logged in, each half is charged for its buffer, unless that is small.
+
+use std::future::{pending, poll_fn};
+use std::io;
+use std::mem::{self, MaybeUninit};
+use std::pin::Pin;
+use std::task::{Poll, ready};
+
+use base::LocalFuture;
+use bytes::Bytes;
+use engine::{Charge, Memory};
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf, ReadHalf, WriteHalf};
+use types::{SqlError, SqlState};
+
+use crate::error::Error;
+use crate::wire::{Batch, Framer, Replies};
+
+/// The most that one read takes.
+const READ_BYTES: usize = 32 << 10;
+/// The same before the login, so that a stranger cannot make us keep what follows its message.
+const LOGIN_READ_BYTES: usize = 1 << 10;
+/// How far ahead we read while a statement runs, to learn whether its client has gone.
+const READ_AHEAD_BYTES: usize = 256 << 10;
+/// Replies beyond this much are sent without waiting for the end of their batch.
+const FULL_OUTPUT_BYTES: usize = 128 << 10;
+/// The most that an idle connection keeps in each of its two buffers.
+const IDLE_BUFFER_BYTES: usize = 2 << 10;
+
+pub trait Stream: AsyncRead + AsyncWrite + Unpin {}
+
+impl<T: AsyncRead + AsyncWrite + Unpin> Stream for T {}
+
+/// Waits, without reading, until the client of a stream has gone. Not every stream can tell.
+pub type HangUp = Option<Box<dyn Fn() -> LocalFuture<'static, ()>>>;
+
+pub fn split(stream: Box<dyn Stream>, hang_up: HangUp) -> (Input, Output) {
+    let (reader, writer) = tokio::io::split(stream);
+    let input = Input {
+        reader,
+        hang_up,
+        framer: Framer::default(),
+        charge: Charge::default(),
+    };
+    let output = Output {
+        writer,
+        replies: Replies::default(),
+        sent_bytes: 0,
+        flushes: 0,
+        gaps: Vec::new(),
+        charge: Charge::default(),
+    };
+    (input, output)
+}
+
+/// Small buffers are left out, so that ordinary messages never touch the count that threads share.
+pub fn chargeable(bytes: usize) -> usize {
+    if bytes > Memory::FREE_BYTES { bytes } else { 0 }
+}
+
+pub struct Input {
+    reader: ReadHalf<Box<dyn Stream>>,
+    hang_up: HangUp,
+    framer: Framer,
+    charge: Charge,
+}
+
+impl Input {
+    pub fn charge_to(&mut self, memory: &Memory) {
+        self.charge = memory.charge();
+    }
+
+    /// One of the untagged packets that open a connection.
+    pub async fn read_packet(&mut self) -> Result<Bytes, Error> {
+        loop {
+            match self.framer.take_packet().map_err(Error::Fatal)? {
+                Some(packet) => return Ok(packet),
+                None => self.read(LOGIN_READ_BYTES).await?,
+            }
+        }
+    }
+
+    pub async fn read_password_message(&mut self) -> Result<Bytes, Error> {
+        loop {
+            match self.framer.take_password_message().map_err(Error::Fatal)? {
+                Some(body) => return Ok(body),
+                None => self.read(LOGIN_READ_BYTES).await?,
+            }
+        }
+    }
+
+    /// The batch is charged for until the next is asked for. `on_pipeline` is called as soon as a
+    /// message of the extended protocol is whole, though that is held back for the rest of its batch.
+    pub async fn read_batch(&mut self, on_pipeline: impl Fn()) -> Result<Batch, Error> {
+        self.framer.shrink(IDLE_BUFFER_BYTES);
+        loop {
+            if self.framer.starts_with_a_pipeline() {
+                on_pipeline();
+            }
+            let mut batch = self.framer.take_batch().map_err(Error::Fatal)?;
+            if batch.is_none() && !self.may_grow() {
+                batch = self.framer.shed();
+            }
+            self.charge.set(chargeable(self.framer.held_bytes()));
+            match batch {
+                Some(batch) => return Ok(batch),
+                None => self.read(READ_BYTES).await?,
+            }
+        }
+    }
+
+    /// Resolves if the client goes away. What it sends meanwhile is kept.
+    pub async fn closed(&mut self) -> Error {
+        while self.framer.buffered_bytes() < READ_AHEAD_BYTES && self.may_grow() {
+            if let Err(error) = self.read(READ_BYTES).await {
+                return error;
+            }
+        }
+        match &self.hang_up {
+            Some(hang_up) => hang_up().await,
+            None => pending().await,
+        }
+        Error::Closed
+    }
+
+    fn may_grow(&mut self) -> bool {
+        let bytes = chargeable(self.framer.held_bytes());
+        self.charge.try_set(bytes).is_ok()
+    }
+
+    /// Reads through the stack, so that a connection needs no buffer while it waits.
+    async fn read(&mut self, most_bytes: usize) -> Result<(), Error> {
+        poll_fn(|context| {
+            let mut space = [MaybeUninit::uninit(); READ_BYTES];
+            let mut space = ReadBuf::uninit(&mut space[..most_bytes]);
+            ready!(Pin::new(&mut self.reader).poll_read(context, &mut space))?;
+            if space.filled().is_empty() {
+                return Poll::Ready(Err(Error::Closed));
+            }
+            self.framer.push(space.filled());
+            Poll::Ready(Ok(()))
+        })
+        .await
+    }
+}
+
+pub struct Output {
+    writer: WriteHalf<Box<dyn Stream>>,
+    pub replies: Replies,
+    /// How much of the replies an unfinished flush has sent.
+    sent_bytes: usize,
+    flushes: u64,
+    /// The places at which rows are missing, in order. Nothing is flushed until they are filled.
+    gaps: Vec<(usize, Gap)>,
+    charge: Charge,
+}
+
+/// Writes some rows of a blind transaction, given all that its commit has brought back.
+pub type Gap = Box<dyn FnOnce(&[Bytes], &mut Replies) -> Result<(), SqlError>>;
+
+/// A place in the output.
+#[derive(Clone, Copy)]
+pub struct Mark {
+    flushes: u64,
+    length: usize,
+}
+
+impl Output {
+    pub fn charge_to(&mut self, memory: &Memory) {
+        self.charge = memory.charge();
+    }
+
+    /// Takes back what follows `mark`, and fails, if there is no memory to hold it until it is sent.
+    pub fn make_room_since(&mut self, mark: Mark) -> Result<(), SqlError> {
+        let bytes = chargeable(self.replies.bytes.len()).max(self.charge.bytes());
+        self.charge.try_set(bytes).inspect_err(|_| {
+            self.replies.bytes.truncate(mark.length);
+            self.replies.bytes.shrink_to_fit();
+        })
+    }
+
+    pub fn mark(&self) -> Mark {
+        Mark {
+            flushes: self.flushes,
+            length: self.replies.bytes.len(),
+        }
+    }
+
+    /// Whether the client can have seen nothing of what follows `mark`.
+    pub fn is_unseen_since(&self, mark: Mark) -> bool {
+        self.flushes == mark.flushes
+    }
+
+    /// Takes back what follows `mark`.
+    pub fn rewind(&mut self, mark: Mark) {
+        assert!(
+            self.is_unseen_since(mark),
+            "a reply that was sent cannot be taken back"
+        );
+        self.replies.bytes.truncate(mark.length);
+        self.gaps.retain(|(place, _)| *place < mark.length);
+    }
+
+    /// Takes back the last reply, which has that length, unless it has been sent.
+    pub fn take_back_unsent(&mut self, reply_bytes: usize) {
+        if let Some(length) = self.replies.bytes.len().checked_sub(reply_bytes) {
+            self.replies.bytes.truncate(length);
+        }
+    }
+
+    pub fn leave_gap(&mut self, gap: Gap) {
+        self.gaps.push((self.replies.bytes.len(), gap));
+    }
+
+    /// Without `echoes`, or if they will not do, it takes back all from the first gap on, and fails.
+    pub fn fill_gaps(&mut self, echoes: Option<&[Bytes]>) -> Result<(), SqlError> {
+        let Some(&(first, _)) = self.gaps.first() else {
+            return Ok(());
+        };
+        let (gaps, rest) = (
+            mem::take(&mut self.gaps),
+            self.replies.bytes.split_off(first),
+        );
+        let echoes = echoes.ok_or_else(|| {
+            let message = "the commit was asked for, but its outcome is unknown";
+            SqlError::new(SqlState::STATEMENT_COMPLETION_UNKNOWN, message)
+        })?;
+        let mut copied = 0;
+        for (place, gap) in gaps {
+            (self.replies.bytes).extend_from_slice(&rest[copied..place - first]);
+            copied = place - first;
+            gap(echoes, &mut self.replies)?;
+        }
+        self.replies.bytes.extend_from_slice(&rest[copied..]);
+        Ok(())
+    }
+
+    pub async fn flush(&mut self) -> io::Result<()> {
+        self.flushes += 1;
+        (self.charge).set(chargeable(self.replies.bytes.len()).max(self.charge.bytes()));
+        while self.sent_bytes < self.replies.bytes.len() {
+            match self
+                .writer
+                .write(&self.replies.bytes[self.sent_bytes..])
+                .await?
+            {
+                0 => return Err(io::ErrorKind::WriteZero.into()),
+                written => self.sent_bytes += written,
+            }
+        }
+        self.replies.bytes.clear();
+        self.sent_bytes = 0;
+        self.writer.flush().await
+    }
+
+    /// Ends the stream in good order.
+    pub async fn close(&mut self) -> io::Result<()> {
+        self.writer.shutdown().await
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.replies.bytes.len() >= FULL_OUTPUT_BYTES
+    }
+
+    /// Gives back the memory that a large answer took.
+    pub fn shrink(&mut self) {
+        self.replies.bytes.shrink_to(IDLE_BUFFER_BYTES);
+        self.charge.set(0);
+    }
+}

@@ -1,0 +1,263 @@
+//! A connection's life outside its session: the opening packets, the login and the last words.
+
+use std::convert::Infallible;
+use std::future::pending;
+use std::time::Duration;
+
+use engine::{Failure, Session, Severity};
+use futures_lite::future::or;
+use futures_util::FutureExt;
+use types::{SqlError, SqlState};
+
+use crate::authentication::{Caller, authenticate};
+use crate::connection::Connection;
+use crate::error::Error;
+use crate::negotiation::negotiate;
+use crate::service::{CancelKey, Seats, Service};
+use crate::socket::{Input, Output};
+use crate::wire::{CANCEL_REQUEST, Fields, Framer, GSS_REQUEST, SSL_REQUEST, violation};
+
+const VERSION_3_0: i32 = 3 << 16;
+/// As in PostgreSQL, a longer name of a role is cut short.
+const MAX_NAME_BYTES: usize = 63;
+
+/// A client that has not logged in by now is dropped.
+const LOGIN_PATIENCE: Duration = Duration::from_secs(60);
+/// How long a client has to take the error that ends its connection.
+const FAREWELL_PATIENCE: Duration = Duration::from_secs(10);
+/// How long the end of TLS waits for room in the socket. Short, since a stranger may have filled that.
+const CLOSING_PATIENCE: Duration = Duration::from_secs(1);
+
+/// With no `caller`, the connection is not encrypted, and its user is taken on trust.
+pub async fn serve(
+    service: Service,
+    caller: Option<Box<Caller>>,
+    mut input: Input,
+    mut output: Output,
+) {
+    let is_encrypted = caller.is_some();
+    let Err(ending) = converse(&service, caller, &mut input, &mut output).await;
+    if let Error::Statement(Failure { error, .. }) | Error::Fatal(error) = ending {
+        output.replies.report(Severity::Fatal, &error);
+        let _ = service
+            .host
+            .timeout(FAREWELL_PATIENCE, output.flush())
+            .await;
+    }
+    // Only by this does libpq know that its request to cancel has been heard.
+    if is_encrypted {
+        let _ = service.host.timeout(CLOSING_PATIENCE, output.close()).await;
+    }
+}
+
+async fn converse(
+    service: &Service,
+    caller: Option<Box<Caller>>,
+    input: &mut Input,
+    output: &mut Output,
+) -> Result<Infallible, Error> {
+    // Boxed, so that a connection does not carry the state of its login for life.
+    let mut session = Box::pin(log_in_promptly(service, caller, input, output)).await?;
+    let seat = service.admit(&session)?;
+    session.set_connection((seat.key.0 >> 32) as i32, service.settings.max_connections)?;
+    session.set_cancel_flag(seat.cancel_flag());
+    let _counted = service.seats.quotas.count(session.login_role())?;
+    output.replies.authentication_ok();
+    output.replies.backend_key(seat.key.0);
+    Connection::new(service, seat, session, input, output)
+        .serve()
+        .await
+}
+
+async fn log_in_promptly(
+    service: &Service,
+    mut caller: Option<Box<Caller>>,
+    input: &mut Input,
+    output: &mut Output,
+) -> Result<Session, Error> {
+    let eviction = match &mut caller {
+        Some(caller) => std::mem::replace(&mut caller.eviction, Box::pin(pending())),
+        None => service.host.sleep(LOGIN_PATIENCE),
+    };
+    let evicted = async {
+        eviction.await;
+        Err(Error::Closed)
+    };
+    or(log_in(service, caller.as_deref(), input, output), evicted).await
+}
+
+async fn log_in(
+    service: &Service,
+    caller: Option<&Caller>,
+    input: &mut Input,
+    output: &mut Output,
+) -> Result<Session, Error> {
+    loop {
+        let packet = input.read_packet().await?;
+        let mut fields = Fields(&packet);
+        match fields.int32()? {
+            SSL_REQUEST | GSS_REQUEST if caller.is_none() => {
+                output.replies.decline_encryption();
+                output.flush().await?;
+            }
+            CANCEL_REQUEST => {
+                if let Ok(key) = fields.0.try_into() {
+                    service.seats.cancel(CancelKey(u64::from_be_bytes(key)));
+                }
+                return Err(Error::Closed);
+            }
+            version if version >> 16 == VERSION_3_0 >> 16 => {
+                let parameters = fields.0;
+                let login = Login::decode(fields)?;
+                if version != VERSION_3_0 || !login.protocol_options.is_empty() {
+                    output
+                        .replies
+                        .negotiate_version(VERSION_3_0, &login.protocol_options);
+                }
+                let user = login.into_user()?;
+                let Some(caller) = caller else {
+                    let user = service.engine.trusted_user(user).await?;
+                    return Ok(open_session(service, &user, parameters).await?);
+                };
+                let proof = authenticate(service, caller, user, input, output);
+                let session = async {
+                    proof.await?;
+                    let mut session = open_session(service, user, parameters).await?;
+                    session.set_encrypted()?;
+                    Ok(session)
+                };
+                let session = session.await;
+                audit(user, caller, &session);
+                return session;
+            }
+            version => {
+                let (major, minor) = (version >> 16, version & 0xffff);
+                let feature = format!("frontend protocol {major}.{minor}");
+                return Err(SqlError::unsupported(feature).with_hint("Use 3.0.").into());
+            }
+        }
+    }
+}
+
+#[derive(Default)]
+struct Login<'a> {
+    user: &'a str,
+    database: &'a str,
+    variables: Vec<(String, String)>,
+    /// Extensions of the protocol, none of which we know.
+    protocol_options: Vec<&'a str>,
+}
+
+impl<'a> Login<'a> {
+    fn decode(mut fields: Fields<'a>) -> Result<Self, SqlError> {
+        let mut login = Self::default();
+        loop {
+            let name = fields.string()?;
+            if name.is_empty() {
+                return fields.end().map(|()| login);
+            }
+            match (name, fields.string()?) {
+                ("user", user) => login.user = &user[..user.floor_char_boundary(MAX_NAME_BYTES)],
+                ("database", database) => login.database = database,
+                // These go first, so that a variable that is also named outright wins.
+                ("options", options) => drop(login.variables.splice(..0, switches(options)?)),
+                ("replication", "false" | "off" | "no" | "0") => {}
+                ("replication", _) => return Err(SqlError::unsupported("replication")),
+                _ if name.starts_with("_pq_.") => login.protocol_options.push(name),
+                (_, text) => login.variables.push((name.to_owned(), text.to_owned())),
+            }
+        }
+    }
+
+    /// Drops the variables, which take twenty times the packet's memory, until the user is known.
+    fn into_user(self) -> Result<&'a str, SqlError> {
+        if self.user.is_empty() {
+            let message = "no user name specified in startup packet";
+            return Err(SqlError::new(
+                SqlState::INVALID_AUTHORIZATION_SPECIFICATION,
+                message,
+            ));
+        }
+        Ok(self.user)
+    }
+}
+
+async fn open_session(
+    service: &Service,
+    user: &str,
+    parameters: &[u8],
+) -> Result<Session, SqlError> {
+    let login = Login::decode(Fields(parameters))?;
+    let database = match login.database {
+        "" => login.user,
+        named => named,
+    };
+    let logging_in = Session::log_in(service.engine.clone(), user, database, &login.variables);
+    service.host.contain(logging_in).await?
+}
+
+fn audit(role: &str, caller: &Caller, outcome: &Result<Session, Error>) {
+    let from = caller.address;
+    match outcome {
+        Ok(_) => tracing::info!(target: "audit", role, %from, "logged in"),
+        // A wrong password is logged where it is found, with what the client is not told.
+        Err(Error::Statement(Failure { error, .. }) | Error::Fatal(error))
+            if error.state != SqlState::INVALID_PASSWORD =>
+        {
+            let reason = &*error.message;
+            tracing::warn!(target: "audit", role, %from, reason, "refused a login");
+        }
+        Err(_) => {}
+    }
+}
+
+/// The variables that a command line such as `-c name=text --other=text` sets.
+fn switches(options: &str) -> Result<Vec<(String, String)>, SqlError> {
+    let mut variables = Vec::new();
+    let mut words = words(options).into_iter();
+    while let Some(word) = words.next() {
+        let setting = match word.strip_prefix("-c").or(word.strip_prefix("--")) {
+            Some("") => words.next(),
+            setting => setting.map(str::to_owned),
+        };
+        let Some((name, text)) = setting.as_ref().and_then(|setting| setting.split_once('='))
+        else {
+            return Err(violation(format!("invalid command-line argument: {word}")));
+        };
+        variables.push((name.replace('-', "_"), text.to_owned()));
+    }
+    Ok(variables)
+}
+
+/// Splits at each space that no backslash escapes.
+fn words(line: &str) -> Vec<String> {
+    let mut words = Vec::new();
+    let mut word = String::new();
+    let mut characters = line.chars();
+    while let Some(character) = characters.next() {
+        match character {
+            '\\' => word.extend(characters.next()),
+            ' ' | '\t' | '\n' => words.push(std::mem::take(&mut word)),
+            _ => word.push(character),
+        }
+    }
+    words.push(word);
+    words.retain(|word| !word.is_empty());
+    words
+}
+
+/// The fuzzer's way in: takes any bytes as what a client opens with, before TLS and after.
+pub fn fuzz(input: &[u8]) {
+    let mut stream = tokio::io::join(input, tokio::io::sink());
+    let opening = negotiate(&mut stream, &Seats::default()).now_or_never();
+    assert!(opening.is_some(), "there is nothing to wait for");
+
+    let mut framer = Framer::default();
+    framer.push(input);
+    while let Ok(Some(packet)) = framer.take_packet() {
+        let mut fields = Fields(&packet);
+        if let Ok(login) = fields.int32().and_then(|_| Login::decode(fields)) {
+            drop(login.into_user());
+        }
+    }
+}

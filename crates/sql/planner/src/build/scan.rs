@@ -1,0 +1,284 @@
+//! Reading one table: by its primary key, by one of its indexes, or by several for the arms of an OR.
+
+use std::sync::Arc;
+
+use base::TableId;
+use types::{Direction, Expr, Limit, Output, Padding, Selection};
+
+use super::estimate::{KEY_COST, TABLE_ROWS};
+use super::shape::place_among;
+use super::{Built, Demand, Estimate, cheapest};
+use crate::access::{KeyColumn, MAX_SPLITS};
+use crate::expr::{Id, all_of, conjuncts, disjuncts, fill_slots, fixed_column, place};
+use crate::tree::{Ordered, Scan};
+use crate::{Access, Binding, Choice, Fetch, Planner, Purpose, Read};
+
+/// An OR with more arms than this is not read arm by arm.
+const MAX_ARMS: usize = 16;
+
+/// What the shards are to do for a scan.
+pub(super) struct Task<'a> {
+    pub scan: &'a Scan,
+    /// Its conditions are pure, and each reads a column.
+    pub demand: Demand,
+    pub hoisted: Vec<Binding>,
+    pub guards: Vec<Expr>,
+}
+
+/// Rows or entries, as they are stored.
+pub(super) struct Store {
+    pub id: TableId,
+    pub index: Option<usize>,
+    pub layout: Vec<Id>,
+    /// The columns by which they are in order.
+    pub key: Vec<KeyColumn>,
+    /// How many of those make a key, if none of them is null.
+    pub naming: usize,
+    /// How many of those it was declared with.
+    pub declared: usize,
+    pub entries: f64,
+}
+
+impl Planner {
+    pub(super) fn scan(&mut self, scan: &Scan, mut demand: Demand) -> Built {
+        let is_fixed = |by: &Expr| {
+            let mut fixed = demand.conditions.iter().filter_map(fixed_column);
+            !by.reads_columns() || fixed.any(|(id, _)| *by == Expr::Column(id))
+        };
+        demand.order.retain(|it| !is_fixed(&it.by));
+        let (mut hoisted, mut guards) = (Vec::new(), Vec::new());
+        guards.extend(demand.conditions.extract_if(.., |it| !it.reads_columns()));
+        for condition in &mut demand.conditions {
+            let (mut shipped, mut bindings) = (condition.clone(), Vec::new());
+            self.hoist(&mut shipped, &mut bindings);
+            if shipped.is_pure() {
+                *condition = shipped;
+                bindings.retain(|it| !hoisted.contains(it));
+                hoisted.extend(bindings);
+            }
+        }
+        let (demand, rest) = demand.split(|it| it.is_pure().then(|| it.clone()));
+        let built = self.best_path(&Task {
+            scan,
+            demand,
+            hoisted,
+            guards,
+        });
+        self.meet(built, rest)
+    }
+
+    fn purpose_of(&self, scan: &Scan) -> Purpose {
+        let columns = scan.first..scan.first + scan.table.columns.len();
+        (self.purposes.range(columns).next()).map_or(Purpose::Read, |(_, it)| *it)
+    }
+
+    fn best_path(&mut self, task: &Task<'_>) -> Built {
+        let (table, first, need) = (&task.scan.table, task.scan.first, &task.demand.need);
+        let rows = Store {
+            id: table.id,
+            index: None,
+            layout: (first..first + table.columns.len()).collect(),
+            key: KeyColumn::of_table(table, first).collect(),
+            naming: table.key.len(),
+            declared: table.key.len(),
+            entries: TABLE_ROWS,
+        };
+        let (mut paths, mut conditional) = (
+            vec![self.read(task, &rows, task.demand.clone())],
+            Vec::new(),
+        );
+        for index in (0..table.indexes.len()).filter(|&it| table.indexes[it].is_readable()) {
+            match self
+                .by_index(task, index)
+                .map(|(built, provisos)| (built, all_of(provisos)))
+            {
+                Some((built, None)) => paths.push(built),
+                Some((built, Some(proviso))) => conditional.push((built, proviso)),
+                None => {}
+            }
+        }
+        if !table.indexes.is_empty() {
+            let ors = task.demand.conditions.iter().map(disjuncts);
+            let ors = ors
+                .filter(|arms| (2..=MAX_ARMS).contains(&arms.len()))
+                .take(MAX_SPLITS);
+            paths.extend(
+                ors.map(|arms| self.by_arms(task, &arms))
+                    .collect::<Vec<_>>(),
+            );
+        }
+        let mut best = cheapest(paths, need);
+        let (to_beat, layout) = (
+            best.estimate.price(need),
+            Vec::from_iter(task.demand.columns.clone()),
+        );
+        conditional.retain(|(it, _)| it.estimate.price(need) < to_beat);
+        conditional
+            .sort_by(|(a, _), (b, _)| b.estimate.price(need).total_cmp(&a.estimate.price(need)));
+        for (built, proviso) in conditional {
+            let estimate = built.estimate;
+            let choice = Choice {
+                condition: fill_slots(&proviso, &task.hoisted),
+                then: self.arrange(built, &layout).node,
+                otherwise: self.arrange(best, &layout).node,
+            };
+            best = self.built(choice, layout.clone(), estimate);
+        }
+        best
+    }
+
+    /// Finds the keys for each arm of an OR by whatever suits that arm, and then fetches the rows.
+    fn by_arms(&mut self, task: &Task<'_>, arms: &[&Expr]) -> Built {
+        let key = task.scan.key();
+        let keys_for = |arm: &&Expr| {
+            let conditions = conjuncts(arm)
+                .into_iter()
+                .map(|it| fill_slots(it, &task.hoisted));
+            let demand = Demand {
+                conditions: conditions.chain(task.guards.clone()).collect(),
+                ..Demand::of_columns(key.iter().copied().collect())
+            };
+            let keys = self.scan(task.scan, demand);
+            self.arrange(keys, &key)
+        };
+        let sides = arms.iter().map(keys_for).collect();
+        let keys = self.concatenate(sides, key.clone());
+        let estimate = keys.estimate;
+        let keys = self.deduplicate(keys, &key);
+        self.fetch(task, Built { estimate, ..keys }, task.demand.clone())
+    }
+
+    /// The table's rows for the keys that `input` has, as they are demanded.
+    pub(super) fn fetch(&mut self, task: &Task<'_>, input: Built, mut demand: Demand) -> Built {
+        let Scan { table, first } = task.scan;
+        let stored: Vec<_> = (*first..first + table.columns.len()).collect();
+        let conditions = std::mem::take(&mut demand.conditions);
+        let layout = Vec::from_iter(demand.columns_read());
+        let input = self.arrange(input, &task.scan.key());
+        let output = Output::Rows {
+            columns: layout.iter().map(|id| Expr::Column(id - first)).collect(),
+            order: Vec::new(),
+            limit: None,
+        };
+        let fetch = Fetch {
+            input: input.node,
+            table: table.clone(),
+            hoisted: task.hoisted.clone(),
+            selection: selection(table.padding.clone(), &conditions, &stored, output),
+            purpose: self.purpose_of(task.scan),
+        };
+        let estimate = input.estimate.looking_up(KEY_COST).filtered(&conditions);
+        let built = self.built(fetch, layout, estimate);
+        self.meet(built, demand)
+    }
+
+    /// Meets a demand from the rows of one store.
+    pub(super) fn read(&mut self, task: &Task<'_>, store: &Store, mut demand: Demand) -> Built {
+        let mut conditions = std::mem::take(&mut demand.conditions);
+        let access = Access::over(store.id, &store.key[..store.naming], &mut conditions);
+        if access.names_whole_keys() && (0..store.naming).all(|it| access.has_one_value(it)) {
+            demand.order.clear();
+        }
+        let overall = store.direction(&demand.order, |it| access.has_one_value(it));
+        let direction = overall.or_else(|| store.direction_in_each_span(&access, &demand));
+        let limit = demand
+            .need
+            .count()
+            .map(match direction.is_some() || demand.order.is_empty() {
+                true => Limit::First,
+                false => Limit::Top,
+            });
+        let layout = Vec::from_iter(match overall {
+            Some(_) => demand.columns.clone(),
+            None => demand.columns_read(),
+        });
+        let mut columns = (layout
+            .iter()
+            .map(|&id| place(&Expr::Column(id), &store.layout)))
+        .collect();
+        let order = (demand
+            .order
+            .iter()
+            .filter(|_| direction.is_some() || limit.is_some()))
+        .map(|it| it.at(place_among(place(&it.by, &store.layout), &mut columns)))
+        .collect();
+        let mut estimate = Estimate::reading(&access, store, &conditions);
+        if overall.is_none() && !demand.order.is_empty() && limit.is_some() {
+            estimate.rows = estimate.limited(&demand.need).rows;
+        }
+        let table = &task.scan.table;
+        let padding = (store.index).map_or_else(|| table.padding.clone(), |_| Padding::default());
+        let output = Output::Rows {
+            columns,
+            order,
+            limit,
+        };
+        let read = Read {
+            table: table.clone(),
+            index: store.index,
+            hoisted: task.hoisted.clone(),
+            guard: all_of(task.guards.clone()),
+            access,
+            selection: selection(padding, &conditions, &store.layout, output),
+            direction,
+            width: layout.len(),
+            lock: None,
+            purpose: self.purpose_of(task.scan),
+        };
+        self.annex.keeps_old_rows |= read.purpose != Purpose::Judge;
+        if !self.annex.read.contains(&store.id) {
+            self.annex.read.push(store.id);
+        }
+        let built = self.built(read, layout, estimate);
+        match overall {
+            Some(_) => built,
+            None => self.sort(built, &demand.order, &demand.need),
+        }
+    }
+}
+
+impl Scan {
+    pub(super) fn key(&self) -> Vec<Id> {
+        self.table.key.iter().map(|it| self.first + it).collect()
+    }
+}
+
+impl Store {
+    /// Spans that are each in order can each stop at a limit, though their rows must then be sorted.
+    fn direction_in_each_span(&self, access: &Access, demand: &Demand) -> Option<Direction> {
+        let helps = demand.need.count().is_some() && !access.names_whole_keys();
+        let is_fixed = |position| access.has_one_value_in_each_span(position);
+        self.direction(&demand.order, is_fixed).filter(|_| helps)
+    }
+
+    /// The way to read it that gives rows in this order, if the columns that are `fixed` are so.
+    fn direction(&self, order: &[Ordered], is_fixed: impl Fn(usize) -> bool) -> Option<Direction> {
+        let direction = order.first()?.direction;
+        let mut order = order.iter().peekable();
+        for (position, column) in self.key.iter().enumerate() {
+            let stored = Ordered::as_stored(Expr::Column(column.id), direction);
+            let is_this = |it: &&Ordered| {
+                (&it.by, it.direction) == (&stored.by, direction)
+                    && (column.is_not_null || it.nulls == stored.nulls)
+            };
+            if order.next_if(is_this).is_none() && !is_fixed(position) {
+                return order.peek().is_none().then_some(direction);
+            }
+        }
+        // No two rows have the same key, so nothing further can reorder them.
+        Some(direction)
+    }
+}
+
+fn selection(
+    padding: Padding,
+    conditions: &[Expr],
+    stored: &[Id],
+    output: Output,
+) -> Arc<Selection> {
+    Arc::new(Selection {
+        padding,
+        filter: all_of(conditions.iter().map(|it| place(it, stored)).collect()),
+        output,
+    })
+}

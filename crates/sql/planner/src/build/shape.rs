@@ -1,0 +1,195 @@
+//! Filtering, projecting and sorting what has been built. A projection joins the read beneath it.
+
+use std::sync::Arc;
+
+use types::{Expr, Output, Padding, Selection, SortKey};
+
+use super::{Built, Need};
+use crate::expr::{Id, all_of, place, place_of, substitute};
+use crate::tree::Ordered;
+use crate::{Fetch, Filter, Operator, Planner, Project, Read, Sort};
+
+impl Planner {
+    pub(super) fn filter(&mut self, input: Built, conditions: &[Expr]) -> Built {
+        let Some(condition) = all_of(
+            conditions
+                .iter()
+                .map(|it| place(it, &input.layout))
+                .collect(),
+        ) else {
+            return input;
+        };
+        let estimate = input.estimate.costing(1.0).filtered(conditions);
+        let filter = Filter {
+            input: input.node,
+            condition,
+        };
+        self.built(filter, input.layout, estimate)
+    }
+
+    /// Gives it exactly these columns, in this order.
+    pub(super) fn arrange(&mut self, input: Built, columns: &[Id]) -> Built {
+        self.project(input, columns.iter().map(|&id| (id, Expr::Column(id))))
+    }
+
+    pub(super) fn project(
+        &mut self,
+        input: Built,
+        outputs: impl IntoIterator<Item = (Id, Expr)>,
+    ) -> Built {
+        let placed = (outputs.into_iter()).map(|(id, it)| (id, place(&it, &input.layout)));
+        let (layout, outputs): (Vec<_>, Vec<_>) = placed.unzip();
+        if (outputs.iter().cloned()).eq((0..input.layout.len()).map(Expr::Column)) {
+            return Built { layout, ..input };
+        }
+        let operator = self.absorb(&input.node.operator, &outputs);
+        let input_node = input.node;
+        let operator = operator.unwrap_or_else(|| {
+            let input = input_node;
+            Project { input, outputs }.into()
+        });
+        self.built(operator, layout, input.estimate)
+    }
+
+    /// The operator, changed to give these outputs of its rows instead, if it can be.
+    fn absorb(&self, operator: &Operator, outputs: &[Expr]) -> Option<Operator> {
+        Some(match operator {
+            Operator::Read(read) => Operator::from(Read {
+                selection: reselect(&read.selection, outputs)?,
+                width: outputs.len(),
+                ..Read::clone(read)
+            }),
+            Operator::Fetch(fetch) => Operator::from(Fetch {
+                selection: reselect(&fetch.selection, outputs)?,
+                ..Fetch::clone(fetch)
+            }),
+            Operator::Project(project) => {
+                let picks = outputs.iter().map(|it| match it {
+                    Expr::Column(place) => project.outputs.get(*place).cloned(),
+                    _ => None,
+                });
+                let times_picked = |place| {
+                    outputs
+                        .iter()
+                        .filter(|it| **it == Expr::Column(place))
+                        .count()
+                };
+                let keeps_calls = (project.outputs.iter().enumerate())
+                    .all(|(place, it)| it.is_pure() || times_picked(place) == 1);
+                Operator::from(Project {
+                    input: project.input.clone(),
+                    outputs: picks.collect::<Option<_>>().filter(|_| keeps_calls)?,
+                })
+            }
+            _ => return None,
+        })
+    }
+
+    /// Adds a column for each of these expressions, and has the expression read that instead.
+    pub(super) fn precompute<'a>(
+        &mut self,
+        input: Built,
+        exprs: impl IntoIterator<Item = &'a mut Expr>,
+    ) -> Built {
+        let mut outputs: Vec<_> = (input.layout.iter().map(|&id| (id, Expr::Column(id)))).collect();
+        for expr in exprs {
+            let id = self.new_column();
+            outputs.push((id, std::mem::replace(expr, Expr::Column(id))));
+        }
+        self.project(input, outputs)
+    }
+
+    pub(super) fn sort(&mut self, input: Built, order: &[Ordered], need: &Need) -> Built {
+        if order.is_empty() {
+            return input;
+        }
+        let mut order = order.to_vec();
+        let keys = order.iter_mut().map(|it| &mut it.by);
+        let input = self.precompute(input, keys.filter(|it| !matches!(it, Expr::Column(_))));
+        let output = Output::Rows {
+            columns: Vec::new(),
+            order: sort_keys(&order, &input.layout),
+            limit: need.count().map(types::Limit::Top),
+        };
+        let sort = Sort {
+            input: input.node,
+            selection: unfiltered(output),
+        };
+        self.built(sort, input.layout, input.estimate.costing(1.0).gathered())
+    }
+}
+
+impl Need {
+    pub(super) fn count(&self) -> Option<Expr> {
+        match self {
+            Self::AtMost(count) => Some(count.clone()),
+            Self::All | Self::Few => None,
+        }
+    }
+}
+
+/// Of an order by plain columns.
+pub(super) fn sort_keys(order: &[Ordered], layout: &[Id]) -> Vec<SortKey> {
+    let key = |ordered: &Ordered| match ordered.by {
+        Expr::Column(id) => ordered.at(place_of(id, layout)),
+        _ => unreachable!("it has been precomputed"),
+    };
+    order.iter().map(key).collect()
+}
+
+impl Ordered {
+    pub(super) fn at(&self, column: usize) -> SortKey {
+        SortKey {
+            column,
+            direction: self.direction,
+            nulls: self.nulls,
+        }
+    }
+}
+
+/// A selection for the coordinator to run over whole rows.
+pub(super) fn unfiltered(output: Output) -> Arc<Selection> {
+    Arc::new(Selection {
+        padding: Padding::default(),
+        filter: None,
+        output,
+    })
+}
+
+/// Where `expr` is among the columns, to which it is added if it is not there yet.
+pub(super) fn place_among(expr: Expr, columns: &mut Vec<Expr>) -> usize {
+    let is_same = |it: &Expr| matches!(it, Expr::Column(_)) && *it == expr;
+    columns.iter().position(is_same).unwrap_or_else(|| {
+        columns.push(expr);
+        columns.len() - 1
+    })
+}
+
+/// A selection that gives these outputs of another's rows, and after them whatever it sorts by.
+fn reselect(selection: &Selection, outputs: &[Expr]) -> Option<Arc<Selection>> {
+    let Output::Rows {
+        columns: before,
+        order,
+        limit,
+    } = &selection.output
+    else {
+        return None;
+    };
+    let composed =
+        (outputs.iter()).map(|it| substitute(it, |at| before.get(at)).filter(Expr::is_pure));
+    let mut columns = composed.collect::<Option<Vec<_>>>()?;
+    let moved = |key: &SortKey| SortKey {
+        column: place_among(before[key.column].clone(), &mut columns),
+        ..*key
+    };
+    let order = order.iter().map(moved).collect();
+    Some(Arc::new(Selection {
+        padding: selection.padding.clone(),
+        filter: selection.filter.clone(),
+        output: Output::Rows {
+            columns,
+            order,
+            limit: limit.clone(),
+        },
+    }))
+}

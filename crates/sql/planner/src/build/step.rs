@@ -1,0 +1,202 @@
+//! How one more member is joined: looked up for each row so far, or read once and hashed.
+//!
+//! Which is better depends on sizes that nobody knows. So where a key allows lookups, the join starts
+//! with those, and may turn to hashing as it runs.
+
+use types::{Expr, Output};
+
+use super::estimate::HOLD_COST;
+use super::graph::Conditions;
+use super::order::{MAX_EFFORT, Search};
+use super::{Built, Estimate, Need};
+use crate::expr::{equal_sides, rewrite};
+use crate::tree::Member;
+use crate::{Binding, JoinKind, Operator, Planner};
+
+pub(super) struct Step {
+    pub kind: JoinKind,
+    pub method: Method,
+    /// Conditions for the joined rows.
+    pub after: Vec<Expr>,
+    pub estimate: Estimate,
+}
+
+pub(super) enum Method {
+    /// With what it may turn to.
+    Lookup(Lookup, Option<Whole>),
+    Hash(Whole),
+    /// It is the rows so far that are held, being the fewer.
+    TurnedHash(Whole),
+}
+
+/// The member's rows that go with one of the rows so far, and the slots that tell it which.
+pub(super) struct Lookup {
+    pub rows: Built,
+    pub bindings: Vec<Binding>,
+}
+
+/// All of the member's rows, and what pairs them with the rows so far.
+pub(super) struct Whole {
+    pub rows: Built,
+    pub conditions: Vec<Expr>,
+}
+
+impl Search<'_> {
+    /// The ways to join a member to the rows so far.
+    pub fn steps(
+        &mut self,
+        planner: &mut Planner,
+        joined: &[usize],
+        (member, conditions): (usize, &Conditions),
+        (so_far, is_sorted): (Estimate, bool),
+    ) -> Vec<Step> {
+        let Member { kind, bindings, .. } = &self.graph.members[member];
+        let (kind, is_lateral, linking) = (*kind, !bindings.is_empty(), &conditions.linking);
+        let may_look_up = is_lateral || !linking.is_empty() && planner.effort <= 2 * MAX_EFFORT;
+        let lookup = may_look_up.then(|| self.lookup(planner, joined, member, conditions));
+        let lookup = lookup.filter(|it| is_lateral || !it.rows.node.has_effects);
+        let whole = (!is_lateral).then(|| Whole {
+            rows: self.member(
+                planner,
+                member,
+                self.demand_of(member, conditions.own.clone()),
+            ),
+            conditions: linking.clone(),
+        });
+        let partners = (lookup.as_ref().map(|it| it.rows.estimate))
+            .or(whole.as_ref().map(|it| it.rows.estimate.filtered(linking)))
+            .map_or(1.0, |it| it.rows);
+        let may_turn = kind.gives_pairs() && !is_sorted;
+        let ways = match (lookup, whole) {
+            (Some(lookup), Some(whole)) if lookup.may_turn_to(&whole) => {
+                let mut estimate = so_far.looking_up(lookup.cost(kind));
+                let hashed = whole.estimate(so_far, partners);
+                estimate.cost = estimate.cost.min(estimate.startup + hashed.cost);
+                vec![(estimate, Method::Lookup(lookup, Some(whole)))]
+            }
+            (lookup, whole) => {
+                let looked_up =
+                    |it: Lookup| (so_far.looking_up(it.cost(kind)), Method::Lookup(it, None));
+                let hashed = |it: Whole| match may_turn && so_far.rows < it.rows.estimate.rows {
+                    true => (it.turned_estimate(so_far, partners), Method::TurnedHash(it)),
+                    false => (it.estimate(so_far, partners), Method::Hash(it)),
+                };
+                lookup
+                    .map(looked_up)
+                    .into_iter()
+                    .chain(whole.map(hashed))
+                    .collect()
+            }
+        };
+        let rows = so_far.rows * if kind.gives_pairs() { partners } else { 1.0 };
+        let step = |(estimate, method)| Step {
+            kind,
+            method,
+            after: conditions.after.clone(),
+            estimate: Estimate { rows, ..estimate }.filtered(&conditions.after),
+        };
+        ways.into_iter().map(step).collect()
+    }
+
+    fn lookup(
+        &mut self,
+        planner: &mut Planner,
+        joined: &[usize],
+        member: usize,
+        conditions: &Conditions,
+    ) -> Lookup {
+        let Member { kind, bindings, .. } = &self.graph.members[member];
+        let (kind, mut bindings, graph) = (*kind, bindings.clone(), &self.graph);
+        let mut through_slots = |part: &Expr| {
+            let is_outer = matches!(part, Expr::Column(id) if graph.owner(*id) != member);
+            is_outer.then(|| planner.bind(part, &mut bindings))
+        };
+        let mut plain = conditions.own.clone();
+        plain.extend((conditions.linking.iter()).map(|it| rewrite(it, &mut through_slots)));
+        let volatile: Vec<_> = plain.extract_if(.., |it| planner.is_volatile(it)).collect();
+        let (mut demand, overall) = (self.demand_of(member, plain), self.demand);
+        // The first few rows of all are among the first few of each lookup.
+        let leads_order = kind == JoinKind::Inner
+            && overall.need.count().is_some()
+            && graph.members_of(overall.order.iter().map(|it| &it.by)) == [member]
+            && graph.loses_no_rows_after(&[joined, &[member]].concat());
+        if leads_order {
+            (demand.order, demand.need) = (overall.order.clone(), overall.need.clone());
+        } else if volatile.is_empty() {
+            demand.need = kind.need();
+        }
+        let mut rows = self.member(planner, member, demand);
+        if leads_order {
+            rows = planner.cut(rows, &overall.need);
+        }
+        let rows = planner.filter(rows, &volatile);
+        Lookup { rows, bindings }
+    }
+}
+
+impl Lookup {
+    fn cost(&self, kind: JoinKind) -> f64 {
+        let found = self.rows.estimate.limited(&kind.need());
+        1.0 + found.cost + found.rows
+    }
+
+    /// Whether it has a key that the whole lacks, and the whole can be read a page at a time.
+    fn may_turn_to(&self, whole: &Whole) -> bool {
+        let read = match &whole.rows.node.operator {
+            Operator::Fetch(fetch) => &fetch.input.operator,
+            other => other,
+        };
+        matches!(read, Operator::Read(it) if matches!(it.selection.output, Output::Rows { .. }))
+            && whole.has_key()
+            && self.rows.estimate.has_key_unlike(whole.rows.estimate)
+    }
+}
+
+impl Whole {
+    fn has_key(&self) -> bool {
+        self.conditions.iter().any(|it| equal_sides(it).is_some())
+    }
+
+    fn estimate(&self, so_far: Estimate, partners: f64) -> Estimate {
+        hashing(
+            self.rows.estimate,
+            so_far,
+            so_far.rows * self.tried(partners),
+        )
+    }
+
+    fn turned_estimate(&self, so_far: Estimate, partners: f64) -> Estimate {
+        hashing(
+            so_far,
+            self.rows.estimate,
+            so_far.rows * self.tried(partners),
+        )
+    }
+
+    /// How many of its rows each of the rows so far is tried with.
+    fn tried(&self, partners: f64) -> f64 {
+        match self.has_key() {
+            true => partners,
+            false => self.rows.estimate.rows,
+        }
+    }
+}
+
+fn hashing(held: Estimate, streamed: Estimate, pairs: f64) -> Estimate {
+    let startup = held.costing(HOLD_COST).cost;
+    Estimate {
+        rows: pairs,
+        startup: startup + streamed.startup,
+        cost: startup + streamed.costing(1.0).cost + pairs,
+    }
+}
+
+impl JoinKind {
+    /// How many of its partners a left row needs.
+    fn need(self) -> Need {
+        match self.gives_pairs() {
+            true => Need::All,
+            false => Need::AtMost(Expr::Constant(1.into())),
+        }
+    }
+}

@@ -1,0 +1,139 @@
+//! Decides how a bound statement will run: which keys it touches, and what the shards do for it.
+//!
+//! The algebra is first put in a form that can be rearranged (`tree`). Nodes are then chosen for
+//! that from the top down (`build`), and each scan finds its keys in its conditions (`access`).
+//!
+//! Invariants:
+//! - A plan holds no parameter's value and uses no statistics, so one serves every run of its
+//!   statement until the schema changes.
+//! - Whatever is sent to a shard is pure. What is volatile is evaluated only for the rows that it
+//!   was written for, and never twice.
+//! - Planning is synchronous and bounded, and so is all that follows from a plan and its parameters.
+//!
+//! This crate does no I/O, and knows nothing of sessions or of which node holds a row.
+
+mod access;
+mod blind;
+mod build;
+mod choosing;
+mod expr;
+mod interplay;
+mod node;
+mod outline;
+mod picks;
+mod planner;
+mod tag;
+mod tree;
+mod write;
+
+use std::collections::BTreeSet;
+use std::rc::Rc;
+
+use binder::algebra::{Nested, Relation};
+use binder::{BoundStatement, Description, ResultColumn, Work};
+use catalog::{Catalog, Oid, Permit, Table};
+
+pub use access::{Access, Reach, Span};
+pub use node::*;
+pub use outline::{Outline, Outliner};
+pub use picks::Picks;
+pub use planner::{Annex, CommonBody, CommonTable, Planner, Subquery};
+pub use tag::CommandTag;
+pub use write::*;
+
+type Planned<T> = Result<T, types::SqlError>;
+
+pub struct Plan {
+    pub description: Rc<Description>,
+    pub root: Root,
+    pub annex: Rc<Annex>,
+    /// The tables whose rows it may write or lock, or look into for a foreign key.
+    pub written: Vec<Rc<Table>>,
+    /// Those, and every other relation, schema and type on whose definition it rests.
+    pub used: Vec<Oid>,
+    pub permit: Rc<Permit>,
+    /// Whether it can be part of a blind transaction.
+    pub is_blind: bool,
+    pub picks: Option<Picks>,
+}
+
+pub enum Root {
+    Query(Node),
+    Declare(Node, Vec<ResultColumn>),
+    Write(Write),
+    Load(Rc<Load>),
+    Explain(Box<Root>),
+    /// Run straight from its statement.
+    Utility,
+}
+
+pub fn plan(mut statement: BoundStatement, catalog: &Rc<Catalog>) -> Planned<Plan> {
+    let uses = Uses::of(&mut statement.work, &mut statement.nested);
+    let (locking_clauses, takes_first) = (uses.locking_clauses, uses.takes_first);
+    let may_be_a_claim = uses.rereads_what_it_locks();
+    let slots = statement.description.parameters.len()..statement.slots;
+    let picks = match &statement.work {
+        Work::Select(query) => Picks::of(query, &statement.nested),
+        _ => None,
+    };
+    let mut planner = Planner::new(catalog, statement.nested, slots, uses)?;
+    let root = match statement.work {
+        Work::Select(query) => Root::Query(planner.query(&query)?),
+        Work::Declare(query, columns) => Root::Declare(planner.query(&query)?, columns),
+        Work::Write(write) => Root::Write(planner.write(write)?),
+        Work::Load(load) => Root::Load(Load::new(load, catalog).into()),
+        Work::Utility => Root::Utility,
+    };
+    let mut annex = planner.finish()?;
+    annex.goes_row_by_row = interplay::must_go_row_by_row(&root, &annex);
+    annex.reads_only_to_choose = choosing::reads_only_to_choose(&root, &annex);
+    annex.locks_to_choose = choosing::locks_to_choose(&root, locking_clauses);
+    annex.chooses_afresh = choosing::chooses_afresh(&root, takes_first);
+    annex.may_be_a_claim = may_be_a_claim;
+    let written = written_by(&root, &annex);
+    let named = statement.permit.needs().objects();
+    let used = BTreeSet::from_iter(named.chain(written.iter().map(|table| table.oid)));
+    let root = match statement.is_explained {
+        true => Root::Explain(root.into()),
+        false => root,
+    };
+    Ok(Plan {
+        description: Rc::new(statement.description),
+        written,
+        used: used.into_iter().collect(),
+        is_blind: blind::is_blind_statement(&root, &annex),
+        picks,
+        root,
+        annex: Rc::new(annex),
+        permit: statement.permit,
+    })
+}
+
+fn written_by(root: &Root, annex: &Annex) -> Vec<Rc<Table>> {
+    let mut tables = match root {
+        Root::Write(write) => write.reach(&annex.catalog),
+        Root::Load(load) => load.target.with_parents(),
+        Root::Query(_) | Root::Declare(..) | Root::Explain(_) | Root::Utility => Vec::new(),
+    };
+    for table in &annex.common_tables {
+        if let CommonBody::Write(write) = &table.body {
+            tables.extend(write.reach(&annex.catalog));
+        }
+    }
+    tables.extend_from_slice(&annex.locked);
+    tables.sort_by_key(|table| table.oid);
+    tables.dedup_by_key(|table| table.oid);
+    tables
+}
+
+/// The plan of a query that has no parameters and no subqueries.
+pub fn lone_query(query: &Relation, catalog: &Rc<Catalog>) -> Planned<(Node, Annex)> {
+    let mut planner = Planner::new(catalog, Nested::default(), 0..0, Uses::default())?;
+    Ok((planner.query(query)?, planner.finish()?))
+}
+
+/// Likewise, of a write.
+pub fn lone_write(write: binder::Write, catalog: &Rc<Catalog>) -> Planned<(Write, Annex)> {
+    let mut planner = Planner::new(catalog, Nested::default(), 0..0, Uses::default())?;
+    Ok((planner.write(write)?, planner.finish()?))
+}

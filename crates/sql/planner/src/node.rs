@@ -1,0 +1,409 @@
+//! The operators that a query runs as. Each pulls rows from its inputs.
+//!
+//! Rows are positional: an `Expr::Column(i)` reads the input row of the operator that holds it.
+
+use std::rc::Rc;
+use std::sync::Arc;
+
+use binder::algebra::{SetCall, SetOperator, WindowCall};
+use catalog::Table;
+use types::{Direction, Duplicates, Expr, Selection, SortKey, Value};
+
+use crate::Access;
+
+/// Cheap to clone.
+#[derive(Clone)]
+pub struct Node {
+    pub operator: Operator,
+    /// Whether it, or anything below it, locks rows or calls something volatile. Such a node must
+    /// make no row that is not wanted.
+    pub has_effects: bool,
+}
+
+macro_rules! operators {
+    ($($name:ident),*) => {
+        #[derive(Clone)]
+        pub enum Operator {
+            $($name(Rc<$name>)),*
+        }
+
+        impl Node {
+            /// Tells it from every other node of its plan.
+            pub fn identity(&self) -> usize {
+                match &self.operator {
+                    $(Operator::$name(it) => Rc::as_ptr(it).addr()),*
+                }
+            }
+        }
+
+        $(impl From<$name> for Operator {
+            fn from(operator: $name) -> Self {
+                Self::$name(Rc::new(operator))
+            }
+        })*
+    };
+}
+
+operators!(
+    Read,
+    Fetch,
+    Choice,
+    Probe,
+    System,
+    Values,
+    CommonRows,
+    WorkingRows,
+    Filter,
+    Project,
+    ProjectSet,
+    HashJoin,
+    LookupJoin,
+    Aggregate,
+    Window,
+    Distinct,
+    Sort,
+    Limit,
+    Append,
+    Tally,
+    Recursive,
+    Lock
+);
+
+/// A slot among the parameters, and what to put in it.
+pub type Binding = (usize, Expr);
+
+/// Runs a selection over the rows of a table, or over the entries of one of its indexes.
+#[derive(Clone)]
+pub struct Read {
+    pub table: Rc<Table>,
+    /// Its place among the table's indexes.
+    pub index: Option<usize>,
+    /// What the shards cannot work out, and so are told. These read no columns.
+    pub hoisted: Vec<Binding>,
+    /// Nothing is read unless this holds. It reads no columns.
+    pub guard: Option<Expr>,
+    pub access: Access,
+    pub selection: Arc<Selection>,
+    /// The way through the keys that gives rows in the selection's order, if one does.
+    pub direction: Option<Direction>,
+    /// How many columns to pass on. Any after those are only there to be sorted by.
+    pub width: usize,
+    /// If present, the access names whole keys, and they are read by being locked.
+    pub lock: Option<RowLock>,
+    pub purpose: Purpose,
+}
+
+/// What a statement does with the rows that one scan finds.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Purpose {
+    /// It uses them as they are.
+    Read,
+    /// It changes them, or locks those that are free, and judges each as it then is.
+    Judge,
+    /// The same, for a locking clause that is meant to give all the rows that match.
+    LockAll,
+    /// The same, for one that may stop early, as under a LIMIT. If it runs out of rows first, it was
+    /// meant to give them all.
+    LockSome,
+}
+
+/// Runs a selection over the rows of a table whose keys the input gives, in that order.
+#[derive(Clone)]
+pub struct Fetch {
+    pub input: Node,
+    pub table: Rc<Table>,
+    pub hoisted: Vec<Binding>,
+    pub selection: Arc<Selection>,
+    pub purpose: Purpose,
+}
+
+/// One of two ways to the same rows, the first of which is open only to some parameters.
+pub struct Choice {
+    /// Reads no columns. It may compare the query's constants with an index's that are of other
+    /// types, so one that cannot be worked out does not hold.
+    pub condition: Expr,
+    pub then: Node,
+    pub otherwise: Node,
+}
+
+/// The rows of `whole`, which is the same on every run, whose key has these values.
+pub struct Probe {
+    pub whole: Node,
+    pub key: Vec<Expr>,
+    /// These read no columns.
+    pub values: Vec<Expr>,
+    /// Gives those of them that are needed, without reading the others.
+    pub direct: Node,
+}
+
+/// Some columns of those rows of a system relation that have these values in these columns.
+pub struct System {
+    pub relation: pg_catalog::Relation,
+    pub key_columns: Vec<usize>,
+    pub key: Vec<Expr>,
+    pub columns: Vec<usize>,
+}
+
+pub struct Values {
+    pub rows: Vec<Vec<Expr>>,
+}
+
+/// Some columns of one of the [common tables](crate::Annex::common_tables).
+pub struct CommonRows {
+    pub index: usize,
+    pub arguments: Vec<Expr>,
+    pub columns: Vec<usize>,
+}
+
+/// The last round's rows of the [`Recursive`] that fills this slot.
+pub struct WorkingRows {
+    pub slot: usize,
+}
+
+pub struct Filter {
+    pub input: Node,
+    pub condition: Expr,
+}
+
+pub struct Project {
+    pub input: Node,
+    pub outputs: Vec<Expr>,
+}
+
+/// As [in the algebra](binder::algebra::ProjectSet).
+pub struct ProjectSet {
+    pub input: Node,
+    pub calls: Vec<SetCall>,
+    pub ordinality: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum JoinKind {
+    Inner,
+    Left,
+    Right,
+    Full,
+    /// Each left row that has a partner, once.
+    Semi,
+    /// Each left row that has none.
+    Anti,
+}
+
+impl JoinKind {
+    pub fn gives_pairs(self) -> bool {
+        !matches!(self, Self::Semi | Self::Anti)
+    }
+}
+
+/// What a join makes of a left row and its partners.
+pub struct Pairing {
+    pub kind: JoinKind,
+    pub left_width: usize,
+    /// Those to pass on, of the left row followed by the right.
+    pub columns: Vec<usize>,
+}
+
+/// Holds all the right rows, by their keys, and streams the left ones past them in order. With no
+/// keys it is a nested loop.
+pub struct HashJoin {
+    pub left: Node,
+    pub right: Node,
+    pub left_key: Vec<Expr>,
+    pub right_key: Vec<Expr>,
+    /// Reads the left row followed by the right.
+    pub condition: Option<Expr>,
+    pub pairing: Pairing,
+}
+
+/// Runs the right side once for each left row, many at a time. All that it gives are partners.
+pub struct LookupJoin {
+    pub left: Node,
+    pub right: Node,
+    /// These read the left row.
+    pub bindings: Vec<Binding>,
+    pub pairing: Pairing,
+    /// The same join, to turn to if there prove to be many left rows and few right ones.
+    pub instead: Option<Rc<HashJoin>>,
+}
+
+/// Groups its input at the coordinator.
+pub struct Aggregate {
+    pub input: Node,
+    pub selection: Arc<Selection>,
+}
+
+/// As [in the algebra](binder::algebra::Window), but the input comes by partition, and in order.
+pub struct Window {
+    pub input: Node,
+    pub partition: Vec<usize>,
+    pub order: Vec<SortKey>,
+    pub calls: Vec<WindowCall>,
+}
+
+impl Window {
+    /// Whether two rows are of one partition.
+    pub fn are_together(&self, a: &[Value], b: &[Value]) -> bool {
+        self.partition.iter().all(|&column| a[column] == b[column])
+    }
+}
+
+/// The first row for each value of these columns.
+pub struct Distinct {
+    pub input: Node,
+    pub on: Vec<usize>,
+}
+
+pub struct Sort {
+    pub input: Node,
+    /// Passes every row through, in the order and up to the limit wanted.
+    pub selection: Arc<Selection>,
+}
+
+/// As [in the algebra](binder::algebra::Limit).
+pub struct Limit {
+    pub input: Node,
+    pub offset: Option<Expr>,
+    pub count: Option<Expr>,
+    pub ties: Option<Vec<usize>>,
+}
+
+pub struct Append {
+    pub inputs: Vec<Node>,
+}
+
+/// INTERSECT or EXCEPT: counts the right rows, and holds each left one against that count.
+pub struct Tally {
+    pub operator: SetOperator,
+    pub duplicates: Duplicates,
+    pub left: Node,
+    pub right: Node,
+}
+
+/// As [in the algebra](binder::algebra::Recursive).
+pub struct Recursive {
+    pub slot: usize,
+    pub duplicates: Duplicates,
+    pub seed: Node,
+    pub step: Node,
+}
+
+/// Locks the table rows that each input row names, and fills it in from the versions locked.
+pub struct Lock {
+    pub input: Node,
+    pub targets: Vec<LockTarget>,
+    /// Of the rows that it gives.
+    pub width: usize,
+    /// These are judged again, in order, for a row that is filled in from newer versions.
+    pub outer_joins: Vec<OuterJoin>,
+    /// Must then still hold for such a row.
+    pub recheck: Option<Expr>,
+    /// And so must this, for one that has been followed to another key.
+    pub recheck_keys: Option<Expr>,
+    /// Whether all that is used of its rows, or judged again, comes of the tables that it locks.
+    pub uses_only_its_targets: bool,
+    /// Whether the statement has said in what order to lock.
+    pub is_ordered: bool,
+    /// Whether any of its rows are found for [`Purpose::LockSome`].
+    pub may_stop_early: bool,
+}
+
+pub struct LockTarget {
+    pub table: Rc<Table>,
+    pub lock: RowLock,
+    /// Where the table's key is in the row.
+    pub key: Vec<usize>,
+    /// Places in the row, each with the table's column that goes there.
+    pub fills: Vec<(usize, usize)>,
+    /// The places from which lateral items were computed. A newer value in one is a conflict.
+    pub lateral: Vec<usize>,
+    /// The places by which its rows are joined to others. A newer value in one may have other partners.
+    pub joined_by: Vec<usize>,
+}
+
+/// Unless `condition` holds, the places in `nullable` are null.
+pub struct OuterJoin {
+    pub condition: Expr,
+    pub nullable: Vec<usize>,
+}
+
+#[derive(Clone, Copy)]
+pub struct RowLock {
+    pub request: coordinator::Lock,
+    pub if_moved: IfMoved,
+}
+
+/// What a statement at READ COMMITTED does about a row whose primary key has changed since its
+/// snapshot.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum IfMoved {
+    /// The statement would not want the row at any other key.
+    PassOver,
+    /// It meets a conflict, and so begins again if it can, since it may still want the row.
+    Fail,
+    /// The same, but if it cannot begin again it locks the row at its new key.
+    Follow,
+}
+
+impl Operator {
+    pub fn inputs(&self) -> Vec<&Node> {
+        match self {
+            Self::Read(_)
+            | Self::System(_)
+            | Self::Values(_)
+            | Self::CommonRows(_)
+            | Self::WorkingRows(_) => Vec::new(),
+            Self::Fetch(it) => vec![&it.input],
+            Self::Choice(it) => vec![&it.then, &it.otherwise],
+            Self::Probe(it) => vec![&it.direct, &it.whole],
+            Self::Filter(it) => vec![&it.input],
+            Self::Project(it) => vec![&it.input],
+            Self::ProjectSet(it) => vec![&it.input],
+            Self::HashJoin(it) => vec![&it.left, &it.right],
+            Self::LookupJoin(it) => vec![&it.left, &it.right],
+            Self::Aggregate(it) => vec![&it.input],
+            Self::Window(it) => vec![&it.input],
+            Self::Distinct(it) => vec![&it.input],
+            Self::Sort(it) => vec![&it.input],
+            Self::Limit(it) => vec![&it.input],
+            Self::Append(it) => it.inputs.iter().collect(),
+            Self::Tally(it) => vec![&it.left, &it.right],
+            Self::Recursive(it) => vec![&it.seed, &it.step],
+            Self::Lock(it) => vec![&it.input],
+        }
+    }
+
+    /// Those of its own expressions that may call services and subqueries.
+    pub fn exprs(&self) -> Vec<&Expr> {
+        fn values(bindings: &[Binding]) -> impl Iterator<Item = &Expr> {
+            bindings.iter().map(|(_, value)| value)
+        }
+        match self {
+            Self::Read(it) => values(&it.hoisted).chain(&it.guard).collect(),
+            Self::Fetch(it) => values(&it.hoisted).collect(),
+            Self::Choice(it) => vec![&it.condition],
+            Self::Probe(it) => it.key.iter().chain(&it.values).collect(),
+            Self::System(it) => it.key.iter().collect(),
+            Self::Values(it) => it.rows.iter().flatten().collect(),
+            Self::CommonRows(it) => it.arguments.iter().collect(),
+            Self::Filter(it) => vec![&it.condition],
+            Self::Project(it) => it.outputs.iter().collect(),
+            Self::ProjectSet(it) => it.calls.iter().map(|call| &call.call).collect(),
+            Self::HashJoin(it) => (it.left_key.iter().chain(&it.right_key))
+                .chain(&it.condition)
+                .collect(),
+            Self::LookupJoin(it) => values(&it.bindings).collect(),
+            Self::Limit(it) => it.offset.iter().chain(&it.count).collect(),
+            Self::Lock(it) => (it.outer_joins.iter().map(|join| &join.condition))
+                .chain(&it.recheck)
+                .collect(),
+            Self::WorkingRows(_)
+            | Self::Aggregate(_)
+            | Self::Window(_)
+            | Self::Distinct(_)
+            | Self::Sort(_)
+            | Self::Append(_)
+            | Self::Tally(_)
+            | Self::Recursive(_) => Vec::new(),
+        }
+    }
+}

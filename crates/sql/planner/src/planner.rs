@@ -1,0 +1,393 @@
+//! What is shared while one statement is planned: its slots, subqueries and common tables.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::rc::Rc;
+
+use base::{HashMap, TableId};
+use binder::algebra::{self, CommonTableBody, Nested, Relation, SubqueryKind};
+use catalog::{Catalog, Table};
+use types::{Expr, Operation, Service, SqlError, SqlState, Value, Volatility};
+
+use crate::build::{Demand, Estimate, Need};
+use crate::expr::Id;
+use crate::tree::Shaped;
+use crate::{Binding, Node, Operator, Planned, Purpose, Uses, Write};
+
+/// How deep a query may be, as a tree to plan and as streams that pull from each other.
+const MAX_DEPTH: usize = 300;
+/// How many of the latest slots are searched for one that already holds a value.
+const MAX_SLOTS_SEARCHED: usize = 64;
+
+/// What a plan's nodes refer to.
+pub struct Annex {
+    /// That from which it was made.
+    pub catalog: Rc<Catalog>,
+    pub subqueries: Vec<Subquery>,
+    pub common_tables: Vec<CommonTable>,
+    /// The tables and indexes that it may read.
+    pub read: Vec<TableId>,
+    /// The tables whose rows it may lock, other than to write them.
+    pub locked: Vec<Rc<Table>>,
+    /// Whether it changes or locks rows of its snapshot, which may have changed since.
+    pub follows_rows: bool,
+    /// Whether any part of it has `ON CONFLICT`.
+    pub upserts: bool,
+    /// Whether it also goes by its snapshot: for rows that it reads without a lock or locks for KEY
+    /// SHARE, or to tell that a locking clause has left none out.
+    pub keeps_old_rows: bool,
+    /// Whether what it reads without a lock only chooses the rows that it locks.
+    pub reads_only_to_choose: bool,
+    /// Whether a locking clause may have a part in that choice.
+    pub locks_to_choose: bool,
+    /// Whether it begins again if that choice is stale.
+    pub chooses_afresh: bool,
+    /// Whether it chooses by the very table that it locks, as a worker does that claims the first job.
+    pub may_be_a_claim: bool,
+    /// Whether each row must pass all the steps that have effects before the next one starts.
+    pub goes_row_by_row: bool,
+}
+
+/// As [in the algebra](algebra::Subquery).
+pub struct Subquery {
+    pub kind: SubqueryKind,
+    pub slots: Vec<usize>,
+    pub node: Node,
+}
+
+/// As [in the algebra](algebra::CommonTable).
+pub struct CommonTable {
+    pub name: String,
+    pub slots: Vec<usize>,
+    pub body: CommonBody,
+}
+
+pub enum CommonBody {
+    Query(Node),
+    Write(Box<Write>),
+}
+
+pub struct Planner {
+    pub(crate) annex: Annex,
+    pub(crate) uses: Uses,
+    /// By one of its columns, for each scan whose rows are locked or changed.
+    pub(crate) purposes: BTreeMap<Id, Purpose>,
+    subqueries: Rc<[algebra::Subquery]>,
+    common_estimates: Vec<Estimate>,
+    /// How many parameters are the same throughout the statement, as the slots after them are not.
+    pub(crate) clients_parameters: usize,
+    /// The first that the binder has not allotted.
+    first_slot: usize,
+    /// What each slot that the planner has allotted is for.
+    slots: Vec<Option<Expr>>,
+    working_slots: HashMap<usize, usize>,
+    columns: usize,
+    depth: usize,
+    /// How many alternatives have been weighed.
+    pub(crate) effort: usize,
+}
+
+impl Planner {
+    /// Plans what is `nested` in a statement to which the binder has allotted these `slots`.
+    pub fn new(
+        catalog: &Rc<Catalog>,
+        mut nested: Nested,
+        slots: Range<usize>,
+        uses: Uses,
+    ) -> Planned<Self> {
+        contain_effects(&mut nested);
+        let mut planner = Self {
+            annex: Annex::new(catalog),
+            uses,
+            purposes: BTreeMap::new(),
+            subqueries: nested.subqueries.into(),
+            common_estimates: Vec::new(),
+            clients_parameters: slots.start,
+            first_slot: slots.end,
+            slots: Vec::new(),
+            working_slots: HashMap::default(),
+            columns: 0,
+            depth: 0,
+            effort: 0,
+        };
+        for table in nested.common_tables {
+            planner.plan_common_table(table)?;
+        }
+        for subquery in planner.subqueries().iter() {
+            planner.plan_subquery(subquery)?;
+        }
+        Ok(planner)
+    }
+
+    pub fn catalog(&self) -> &Rc<Catalog> {
+        &self.annex.catalog
+    }
+
+    /// A node that gives the relation's rows.
+    pub fn query(&mut self, relation: &Relation) -> Planned<Node> {
+        let shaped = self.lower(relation)?;
+        self.node_for(&shaped)
+    }
+
+    /// The same, if its first column is of the rows that a write is to change.
+    pub(crate) fn rows_to_change(&mut self, relation: &Relation) -> Planned<Node> {
+        let shaped = self.lower(relation)?;
+        self.purposes.insert(shaped.columns[0], Purpose::Judge);
+        self.node_for(&shaped)
+    }
+
+    fn node_for(&mut self, shaped: &Shaped) -> Planned<Node> {
+        let node = self.whole(shaped).node;
+        self.annex.check_depth(&node)?;
+        Ok(node)
+    }
+
+    pub fn finish(self) -> Planned<Annex> {
+        for subquery in &self.annex.subqueries {
+            self.annex.check_depth(&subquery.node)?;
+        }
+        Ok(self.annex)
+    }
+
+    fn plan_common_table(&mut self, table: algebra::CommonTable) -> Planned<()> {
+        let (body, estimate) = match table.body {
+            CommonTableBody::Query(relation) => {
+                let shaped = self.lower(&relation)?;
+                let built = self.whole(&shaped);
+                (CommonBody::Query(built.node), built.estimate)
+            }
+            CommonTableBody::Write(it) => {
+                (CommonBody::Write(self.write(*it)?.into()), Estimate::FEW)
+            }
+        };
+        self.common_estimates.push(estimate);
+        let (name, slots) = (table.name, table.slots);
+        (self.annex.common_tables).push(CommonTable { name, slots, body });
+        Ok(())
+    }
+
+    fn plan_subquery(&mut self, subquery: &algebra::Subquery) -> Planned<()> {
+        let shaped = self.lower(&subquery.relation)?;
+        let one = || Demand {
+            need: Need::AtMost(Expr::Constant(Value::Integer(1))),
+            ..Demand::default()
+        };
+        let built = match subquery.kind {
+            SubqueryKind::Exists => self.build(&shaped.tree, one()),
+            _ => self.whole(&shaped),
+        };
+        self.annex.subqueries.push(Subquery {
+            kind: subquery.kind.clone(),
+            slots: subquery.slots.clone(),
+            node: built.node,
+        });
+        Ok(())
+    }
+
+    /// Replaces with slots the parts of `expr` that only a coordinator can answer and that are the
+    /// same for every row, and adds to `bindings` what is to fill those.
+    pub fn hoist(&mut self, expr: &mut Expr, bindings: &mut Vec<Binding>) {
+        self.hoist_if(expr, bindings, |_| true);
+    }
+
+    fn hoist_if(&mut self, expr: &mut Expr, bindings: &mut Vec<Binding>, may: fn(&Expr) -> bool) {
+        if expr.is_pure() {
+            return;
+        }
+        if may(expr) && !expr.reads_columns() && !self.is_volatile(expr) {
+            return *expr = self.bind(expr, bindings);
+        }
+        let Expr::Apply(operation, operands) = expr else {
+            return;
+        };
+        // What might never have been evaluated is hoisted only if it cannot fail.
+        let is_safe =
+            |it: &Expr| matches!(it, Expr::Apply(Operation::Service(_), all) if all.is_empty());
+        let is_lazy = matches!(
+            operation,
+            Operation::Case | Operation::Switch | Operation::Coalesce
+        );
+        for (place, operand) in operands.iter_mut().enumerate() {
+            let may = if is_lazy && place > 0 { is_safe } else { may };
+            self.hoist_if(operand, bindings, may);
+        }
+    }
+
+    /// The slot that is to hold `value`, having added that to `bindings`.
+    pub(crate) fn bind(&mut self, value: &Expr, bindings: &mut Vec<Binding>) -> Expr {
+        let mut latest = self.slots.iter().enumerate().rev().take(MAX_SLOTS_SEARCHED);
+        let known = latest.find(|(_, it)| it.as_ref() == Some(value));
+        let slot = match known {
+            Some((place, _)) => self.first_slot + place,
+            None => self.new_slot(Some(value.clone())),
+        };
+        if is_unbound(slot, bindings) {
+            bindings.push((slot, value.clone()));
+        }
+        Expr::Parameter(slot)
+    }
+
+    pub(crate) fn new_slot(&mut self, value: Option<Expr>) -> usize {
+        self.slots.push(value);
+        self.first_slot + self.slots.len() - 1
+    }
+
+    pub(crate) fn working_slot(&mut self, recursive: usize) -> usize {
+        let known = self.working_slots.get(&recursive).copied();
+        let slot = known.unwrap_or_else(|| self.new_slot(None));
+        self.working_slots.insert(recursive, slot);
+        slot
+    }
+
+    /// Whether it matters how often, and for which rows, the expression is evaluated.
+    pub fn is_volatile(&self, expr: &Expr) -> bool {
+        expr.contains(&|operation| match operation {
+            Operation::Service(service) => service.volatility() == Volatility::Volatile,
+            Operation::Subquery(index) => {
+                let subquery = &self.subqueries[index];
+                subquery.has_effects && !subquery.slots.is_empty()
+            }
+            _ => false,
+        })
+    }
+
+    /// Whether the expression must be evaluated even if nothing reads its value.
+    pub(crate) fn must_run(&self, expr: &Expr) -> bool {
+        expr.contains(&|operation| match operation {
+            Operation::Service(Service::ChangingVariable) => false,
+            Operation::Service(service) => service.volatility() == Volatility::Volatile,
+            Operation::Subquery(index) => self.subqueries[index].has_effects,
+            _ => false,
+        })
+    }
+
+    pub(crate) fn new_column(&mut self) -> Id {
+        self.new_columns(1).0
+    }
+
+    /// The first of them, and all of them.
+    pub(crate) fn new_columns(&mut self, count: usize) -> (Id, Vec<Id>) {
+        let first = self.columns;
+        self.columns += count;
+        (first, (first..self.columns).collect())
+    }
+
+    pub(crate) fn subqueries(&self) -> Rc<[algebra::Subquery]> {
+        self.subqueries.clone()
+    }
+
+    pub(crate) fn common_estimate(&self, index: usize) -> Estimate {
+        (self.common_estimates.get(index).copied()).unwrap_or(Estimate::FEW)
+    }
+
+    pub(crate) fn descend<T>(&mut self, work: impl FnOnce(&mut Self) -> Planned<T>) -> Planned<T> {
+        if self.depth == MAX_DEPTH {
+            return Err(too_deep());
+        }
+        self.depth += 1;
+        let result = work(self);
+        self.depth -= 1;
+        result
+    }
+}
+
+fn is_unbound(slot: usize, bindings: &[Binding]) -> bool {
+    !(bindings.iter().rev().take(MAX_SLOTS_SEARCHED)).any(|(it, _)| *it == slot)
+}
+
+/// A subquery that has effects and is not correlated is to run just once, wherever its calls are
+/// moved or copied, so it is made a common table.
+fn contain_effects(nested: &mut Nested) {
+    for subquery in &mut nested.subqueries {
+        if subquery.has_effects && subquery.slots.is_empty() {
+            let reading = Relation::CommonTable {
+                index: nested.common_tables.len(),
+                arguments: Vec::new(),
+                width: subquery.relation.width(),
+            };
+            nested.common_tables.push(algebra::CommonTable {
+                name: "subquery".to_owned(),
+                body: CommonTableBody::Query(std::mem::replace(&mut subquery.relation, reading)),
+                slots: Vec::new(),
+            });
+        }
+    }
+}
+
+impl Annex {
+    /// That of a statement with nothing in it yet.
+    pub fn new(catalog: &Rc<Catalog>) -> Self {
+        Self {
+            catalog: catalog.clone(),
+            subqueries: Vec::new(),
+            common_tables: Vec::new(),
+            read: Vec::new(),
+            locked: Vec::new(),
+            follows_rows: false,
+            upserts: false,
+            keeps_old_rows: false,
+            reads_only_to_choose: false,
+            locks_to_choose: false,
+            chooses_afresh: false,
+            may_be_a_claim: false,
+            goes_row_by_row: false,
+        }
+    }
+
+    /// Whether any of its common tables is a write.
+    pub fn has_writes(&self) -> bool {
+        (self.common_tables.iter()).any(|it| matches!(it.body, CommonBody::Write(_)))
+    }
+
+    /// Those that these expressions call, of the subqueries planned so far.
+    pub(crate) fn subqueries_in(&self, mut exprs: Vec<&Expr>) -> Vec<&Subquery> {
+        let mut subqueries = Vec::new();
+        while let Some(expr) = exprs.pop() {
+            if let Expr::Apply(Operation::Subquery(index), _) = expr {
+                subqueries.extend(self.subqueries.get(*index));
+            }
+            exprs.extend(expr.operands());
+        }
+        subqueries.reverse();
+        subqueries
+    }
+
+    /// The subqueries and the common table that a node itself runs.
+    fn nested_in(&self, operator: &Operator) -> Vec<&Node> {
+        let subqueries = self.subqueries_in(operator.exprs()).into_iter();
+        let mut nested: Vec<_> = subqueries.map(|it| &it.node).collect();
+        if let Operator::CommonRows(rows) = operator
+            && let Some(CommonBody::Query(node)) =
+                self.common_tables.get(rows.index).map(|it| &it.body)
+        {
+            nested.push(node);
+        }
+        nested
+    }
+
+    fn check_depth(&self, root: &Node) -> Planned<()> {
+        let (mut deepest, mut unseen) = (HashMap::default(), vec![(root, 1)]);
+        while let Some((node, depth)) = unseen.pop() {
+            if depth > MAX_DEPTH {
+                return Err(too_deep());
+            }
+            let known = deepest.entry(node.identity()).or_insert(0);
+            if std::mem::replace(known, depth.max(*known)) < depth {
+                let below =
+                    (node.operator.inputs().into_iter()).chain(self.nested_in(&node.operator));
+                unseen.extend(below.map(|node| (node, depth + 1)));
+            }
+        }
+        Ok(())
+    }
+}
+
+fn too_deep() -> SqlError {
+    SqlError::new(
+        SqlState::STATEMENT_TOO_COMPLEX,
+        "stack depth limit exceeded",
+    )
+    .with_detail(format!(
+        "A query may be {MAX_DEPTH} operators deep, with its views, subqueries and WITH queries."
+    ))
+}

@@ -1,0 +1,359 @@
+//! From the algebra to a [`Tree`].
+
+use std::rc::Rc;
+
+use binder::algebra::{self, Relation, SetCall, SetOperator};
+use types::{Duplicates, Expr, Operation, Service, SortKey};
+
+use super::{
+    Grouping, Limit, Lock, Member, Ordered, ProjectSet, Region, Scan, Shaped, Tree, Window,
+};
+use crate::expr::{Id, conjuncts, renumber, rewrite};
+use crate::{JoinKind, Planned, Planner};
+
+impl Shaped {
+    /// An expression that reads its row by position, as one that reads it by id.
+    pub fn name(&self, expr: &Expr) -> Expr {
+        renumber(expr, |position| self.columns[position])
+    }
+
+    fn name_conditions<'a>(&self, condition: impl IntoIterator<Item = &'a Expr>) -> Vec<Expr> {
+        let conditions = condition.into_iter().flat_map(conjuncts);
+        conditions.map(|it| self.name(it)).collect()
+    }
+
+    fn ids(&self, positions: &[usize]) -> Vec<Id> {
+        positions.iter().map(|&it| self.columns[it]).collect()
+    }
+
+    fn order(&self, keys: &[SortKey]) -> Vec<Ordered> {
+        let ordered = |key: &SortKey| Ordered {
+            by: Expr::Column(self.columns[key.column]),
+            direction: key.direction,
+            nulls: key.nulls,
+        };
+        keys.iter().map(ordered).collect()
+    }
+
+    /// The same columns, and any that are `added`, from a tree that is made over this one's.
+    fn under(&self, added: &[Id], over: impl FnOnce(Rc<Tree>) -> Tree) -> Self {
+        Self::new(over(self.tree.clone()), [&self.columns, added].concat())
+    }
+}
+
+impl Planner {
+    pub(crate) fn lower(&mut self, relation: &Relation) -> Planned<Shaped> {
+        self.descend(|planner| match relation {
+            Relation::Scan(_)
+            | Relation::System(_)
+            | Relation::Values(_)
+            | Relation::CommonTable { .. }
+            | Relation::WorkingTable { .. } => Ok(planner.lower_leaf(relation)),
+            Relation::Filter { input, condition } => {
+                let input = planner.lower(input)?;
+                let conditions = input.name_conditions([condition]);
+                planner.filtered(input, conditions)
+            }
+            Relation::Project { input, outputs } => {
+                let input = planner.lower(input)?;
+                let output = |it| planner.with_settings_read_here(input.name(it), &input.tree);
+                let outputs = outputs.iter().map(output).collect();
+                Ok(planner.computed(input.tree, outputs))
+            }
+            Relation::ProjectSet(set) => planner.lower_project_set(set),
+            Relation::Join(join) => planner.lower_join(join),
+            Relation::Aggregate {
+                input,
+                keys,
+                aggregates,
+            } => planner.lower_grouping(input, keys, aggregates),
+            Relation::Window(window) => planner.lower_window(window),
+            Relation::Distinct { input, on } => planner.lower(input).map(|shaped| {
+                let on = shaped.ids(on);
+                shaped.under(&[], |input| Tree::Distinct { input, on })
+            }),
+            Relation::Sort { input, keys } => planner.lower(input).map(|shaped| {
+                let order = shaped.order(keys);
+                shaped.under(&[], |input| Tree::Sort { input, order })
+            }),
+            Relation::Limit(limit) => planner.lower_limit(limit),
+            Relation::SetOperation(operation) => planner.lower_set_operation(operation),
+            Relation::Recursive(recursive) => planner.lower_recursive(recursive),
+            Relation::Lock(lock) => planner.lower_lock(lock),
+        })
+    }
+
+    fn lower_leaf(&mut self, relation: &Relation) -> Shaped {
+        let (first, columns) = self.new_columns(relation.width());
+        let tree = match relation.clone() {
+            Relation::Scan(table) => Tree::Scan(Scan { table, first }),
+            Relation::System(relation) => Tree::System { relation, first },
+            Relation::Values(rows) => Tree::Values { rows, first },
+            Relation::CommonTable {
+                index, arguments, ..
+            } => Tree::Common {
+                index,
+                arguments,
+                first,
+            },
+            Relation::WorkingTable { id, .. } => Tree::Working {
+                slot: self.working_slot(id),
+                columns: columns.clone(),
+            },
+            _ => unreachable!("it has inputs"),
+        };
+        Shaped::new(tree, columns)
+    }
+
+    /// PostgreSQL merges a plain view or subquery into its reader, so a setting that it shows is read
+    /// after any `set_config` to the left of that column.
+    fn with_settings_read_here(&self, output: Expr, input: &Tree) -> Expr {
+        let is_setting = |it| it == Operation::Service(Service::ChangingVariable);
+        rewrite(&output, &mut |part| match part {
+            Expr::Column(id) => definition_in(input, *id)
+                .filter(|it| it.contains(&is_setting) && !self.must_run(it))
+                .cloned(),
+            _ => None,
+        })
+    }
+
+    /// A tree whose columns are the values of these expressions.
+    pub(crate) fn computed(&mut self, input: Rc<Tree>, outputs: Vec<Expr>) -> Shaped {
+        let mut added = Vec::new();
+        let column = |output| match output {
+            Expr::Column(id) => id,
+            other => {
+                added.push((self.new_column(), other));
+                added[added.len() - 1].0
+            }
+        };
+        let columns = outputs.into_iter().map(column).collect();
+        let tree = match added.is_empty() {
+            true => input,
+            false => Rc::new(Tree::Compute { input, added }),
+        };
+        Shaped { tree, columns }
+    }
+
+    pub(crate) fn filtered(&mut self, input: Shaped, conditions: Vec<Expr>) -> Planned<Shaped> {
+        let (columns, mut region) = (input.columns.clone(), self.region_of(input));
+        for condition in conditions {
+            match self.unnest(&condition)? {
+                Some(member) => region.members.push(member),
+                None => region.conditions.push(condition),
+            }
+        }
+        Ok(Shaped::new(Tree::Region(region), columns))
+    }
+
+    /// A volatile condition must see just the rows that it was written for, so its region is closed.
+    fn region_of(&self, shaped: Shaped) -> Region {
+        match &*shaped.tree {
+            Tree::Region(region) if !region.conditions.iter().any(|it| self.is_volatile(it)) => {
+                region.clone()
+            }
+            _ => Region {
+                members: vec![Member::inner(shaped)],
+                conditions: Vec::new(),
+            },
+        }
+    }
+
+    fn lower_join(&mut self, join: &algebra::Join) -> Planned<Shaped> {
+        let (left, right) = (self.lower(&join.left)?, self.lower(&join.right)?);
+        let mut both = left.clone();
+        both.columns.extend(&right.columns);
+        let conditions = both.name_conditions(&join.condition);
+        let bindings = (join.bindings.iter()).map(|(slot, value)| (*slot, left.name(value)));
+        let bindings: Vec<_> = bindings.collect();
+        let (first, second, kind) = match join.kind {
+            algebra::JoinKind::Inner => (left, right, JoinKind::Inner),
+            algebra::JoinKind::Left => (left, right, JoinKind::Left),
+            algebra::JoinKind::Right => (right, left, JoinKind::Left),
+            algebra::JoinKind::Full => {
+                let sides = [left, right];
+                return Ok(Shaped::new(
+                    Tree::FullJoin { sides, conditions },
+                    both.columns,
+                ));
+            }
+        };
+        let mut region = self.region_of(first);
+        let mut added = match kind == JoinKind::Inner && bindings.is_empty() {
+            true => self.region_of(second),
+            false => Region {
+                members: vec![Member {
+                    kind,
+                    bindings,
+                    ..Member::inner(second)
+                }],
+                conditions: Vec::new(),
+            },
+        };
+        match kind {
+            JoinKind::Inner => added.conditions.extend(conditions),
+            _ => added.members[0].on = conditions,
+        }
+        region.members.extend(added.members);
+        region.conditions.extend(added.conditions);
+        Ok(Shaped::new(Tree::Region(region), both.columns))
+    }
+
+    fn lower_project_set(&mut self, set: &algebra::ProjectSet) -> Planned<Shaped> {
+        let shaped = self.lower(&set.input)?;
+        let named = |call: &SetCall| SetCall {
+            call: shaped.name(&call.call),
+            width: call.width,
+        };
+        let width: usize = set.calls.iter().map(|call| call.width).sum();
+        let (_, added) = self.new_columns(width + usize::from(set.ordinality));
+        Ok(shaped.under(&added, |input| {
+            Tree::ProjectSet(ProjectSet {
+                input,
+                calls: set.calls.iter().map(named).collect(),
+                ordinality: set.ordinality,
+                added: added.clone(),
+            })
+        }))
+    }
+
+    fn lower_grouping(
+        &mut self,
+        input: &Relation,
+        keys: &[Expr],
+        aggregates: &[types::Aggregate],
+    ) -> Planned<Shaped> {
+        let input = self.lower(input)?;
+        let (first, columns) = self.new_columns(keys.len() + aggregates.len());
+        let mut grouping = Grouping {
+            input: input.tree.clone(),
+            keys: keys.to_vec(),
+            aggregates: aggregates.to_vec(),
+            first,
+        };
+        (grouping.exprs_mut()).for_each(|it| *it = input.name(it));
+        Ok(Shaped::new(Tree::Grouping(grouping), columns))
+    }
+
+    fn lower_window(&mut self, window: &algebra::Window) -> Planned<Shaped> {
+        let shaped = self.lower(&window.input)?;
+        let (first, added) = self.new_columns(window.calls.len());
+        let mut calls = window.calls.clone();
+        (calls.iter_mut().flat_map(|call| call.exprs_mut())).for_each(|it| *it = shaped.name(it));
+        Ok(shaped.under(&added, |input| {
+            Tree::Window(Window {
+                input,
+                partition: shaped.ids(&window.partition),
+                order: shaped.order(&window.order),
+                calls,
+                first,
+            })
+        }))
+    }
+
+    fn lower_limit(&mut self, limit: &algebra::Limit) -> Planned<Shaped> {
+        let shaped = self.lower(&limit.input)?;
+        Ok(shaped.under(&[], |input| {
+            Tree::Limit(Limit {
+                input,
+                offset: limit.offset.clone(),
+                count: limit.count.clone(),
+                ties: limit.ties.as_ref().map(|ties| shaped.ids(ties)),
+            })
+        }))
+    }
+
+    fn lower_set_operation(&mut self, operation: &algebra::SetOperation) -> Planned<Shaped> {
+        let (operator, duplicates) = (operation.operator, operation.duplicates);
+        if operator != SetOperator::Union {
+            let sides = [self.lower(&operation.left)?, self.lower(&operation.right)?];
+            let columns = sides[0].columns.clone();
+            let tally = Tree::Tally {
+                operator,
+                duplicates,
+                sides,
+            };
+            return Ok(Shaped::new(tally, columns));
+        }
+        let (mut sides, mut unseen) = (Vec::new(), vec![&operation.right, &operation.left]);
+        while let Some(side) = unseen.pop() {
+            match side {
+                Relation::SetOperation(inner)
+                    if inner.operator == operator
+                        && (duplicates == Duplicates::Drop || inner.duplicates == duplicates) =>
+                {
+                    unseen.extend([&inner.right, &inner.left]);
+                }
+                _ => sides.push(self.lower(side)?),
+            }
+        }
+        let (first, on) = self.new_columns(sides[0].columns.len());
+        let all = Shaped::new(Tree::Append { sides, first }, on.clone());
+        Ok(match duplicates {
+            Duplicates::Keep => all,
+            Duplicates::Drop => all.under(&[], |input| Tree::Distinct { input, on }),
+        })
+    }
+
+    fn lower_recursive(&mut self, recursive: &algebra::Recursive) -> Planned<Shaped> {
+        let seed = self.lower(&recursive.seed)?;
+        let (_, columns) = self.new_columns(seed.columns.len());
+        let tree = Tree::Recursive {
+            slot: self.working_slot(recursive.id),
+            duplicates: recursive.duplicates,
+            sides: [seed, self.lower(&recursive.step)?],
+            columns: columns.clone(),
+        };
+        Ok(Shaped::new(tree, columns))
+    }
+
+    fn lower_lock(&mut self, lock: &algebra::Lock) -> Planned<Shaped> {
+        let shaped = self.lower(&lock.input)?;
+        let with_columns = |target: &algebra::LockTarget| {
+            let columns = &shaped.columns[target.first_column..][..target.table.columns.len()];
+            (target.clone(), columns.to_vec())
+        };
+        let outer_join = |join: &algebra::OuterJoin| {
+            let nullable = shaped.columns[join.nullable.clone()].to_vec();
+            (shaped.name_conditions(&join.conditions), nullable)
+        };
+        Ok(shaped.under(&[], |input| {
+            Tree::Lock(Lock {
+                input,
+                targets: lock.targets.iter().map(with_columns).collect(),
+                recheck: shaped.name_conditions(&lock.recheck.conditions),
+                outer_joins: lock.recheck.outer_joins.iter().map(outer_join).collect(),
+                lateral: lock
+                    .recheck
+                    .lateral
+                    .iter()
+                    .map(|it| shaped.name(it))
+                    .collect(),
+                is_ordered: lock.is_ordered,
+            })
+        }))
+    }
+}
+
+impl Grouping {
+    pub fn exprs_mut(&mut self) -> impl Iterator<Item = &mut Expr> {
+        let each =
+            (self.aggregates.iter_mut()).map(|it| it.arguments.iter_mut().chain(&mut it.filter));
+        self.keys.iter_mut().chain(each.flatten())
+    }
+}
+
+/// How `tree` computes a column, if only filters and inner joins come after that.
+fn definition_in(tree: &Tree, id: Id) -> Option<&Expr> {
+    match tree {
+        Tree::Compute { input, added } => match added.iter().find(|(it, _)| *it == id) {
+            Some((_, definition)) => Some(definition),
+            None => definition_in(input, id),
+        },
+        Tree::Region(region) => (region.members.iter())
+            .filter(|it| it.kind == JoinKind::Inner && it.bindings.is_empty())
+            .find(|it| it.shaped.columns.contains(&id))
+            .and_then(|it| definition_in(&it.shaped.tree, id)),
+        _ => None,
+    }
+}

@@ -1,0 +1,125 @@
+//! Changes that are sent together, in as few rounds as can be without making a deadlock.
+//!
+//! A round goes to all of its shards at once. Two transactions that insert the same row must not
+//! each win one of its keys, so keys that a rival may also want are claimed in different rounds:
+//! the row's first, then those of its unique indexes, in order. That is also the order in which
+//! PostgreSQL would find a duplicate.
+
+use base::Key;
+use coordinator::{Aim, Change, Mode};
+
+use super::Link;
+
+/// A batch is full once it is this large, so that it fits in a frame.
+const MAX_BYTES: usize = 1 << 20;
+
+pub type Changes = Vec<(Key, Change)>;
+
+#[derive(Default)]
+pub struct Batch {
+    /// The rows whose unique columns change. Each is locked outright before its entries are, which
+    /// is the order in which a child locks them.
+    rekeyed: Vec<Key>,
+    /// Apart from the other rounds, since most batches have no others.
+    first: Changes,
+    later: Vec<Changes>,
+    /// The parents that its rows need.
+    links: Vec<Link>,
+    bytes: usize,
+}
+
+impl Batch {
+    pub fn add(&mut self, round: usize, key: Key, change: Change) {
+        self.bytes += key.as_bytes().len() + change.size_bytes();
+        self.round(round).push((key, change));
+    }
+
+    /// Adds a change to the first round that takes `extra_bytes` more to send than it says.
+    pub(super) fn add_heavy(&mut self, key: Key, change: Change, extra_bytes: usize) {
+        self.bytes += extra_bytes;
+        self.add(0, key, change);
+    }
+
+    pub(super) fn add_rekeyed(&mut self, row: Key) {
+        self.bytes += size_of::<Key>() + row.as_bytes().len();
+        self.rekeyed.push(row);
+    }
+
+    /// The locks to take before the first round.
+    pub fn take_rekeyed(&mut self) -> Changes {
+        let lock = |row| (row, Change::lock(Mode::Update, Aim::Key));
+        self.rekeyed.drain(..).map(lock).collect()
+    }
+
+    pub fn add_link(&mut self, link: Link) {
+        self.bytes += link.size_bytes();
+        self.links.push(link);
+    }
+
+    /// Each of `other`'s changes comes after those that its round has already.
+    pub fn append(&mut self, other: Self) {
+        for (round, changes) in [other.first].into_iter().chain(other.later).enumerate() {
+            self.round(round).extend(changes);
+        }
+        self.rekeyed.extend(other.rekeyed);
+        self.links.extend(other.links);
+        self.bytes += other.bytes;
+    }
+
+    /// The keys of the first round.
+    pub fn keys(&self) -> impl Iterator<Item = &Key> {
+        self.first.iter().map(|(key, _)| key)
+    }
+
+    /// In the order in which they take effect.
+    pub fn changes(&self) -> impl Iterator<Item = &(Key, Change)> {
+        self.rounds().flatten()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.bytes == 0
+    }
+
+    pub fn is_full(&self, max_rows: usize) -> bool {
+        self.bytes >= MAX_BYTES || self.rounds().any(|round| round.len() >= max_rows)
+    }
+
+    /// Whether any of it could meet a duplicate.
+    pub fn inserts(&self) -> bool {
+        (self.rounds().flatten()).any(|(_, change)| matches!(change, Change::Insert(_)))
+    }
+
+    /// About how much memory it takes.
+    pub fn size_bytes(&self) -> usize {
+        self.bytes + self.rounds().flatten().count() * size_of::<(Key, Change)>()
+    }
+
+    /// The rounds to send, and the links whose parents are locked by the last changes of the first.
+    pub fn into_rounds(mut self) -> (impl Iterator<Item = Changes>, Vec<Link>) {
+        self.later.retain(|round| !round.is_empty());
+        if self.first.is_empty() && !self.later.is_empty() {
+            self.first = self.later.remove(0);
+        }
+        // Of links that are alike, one that needs its parent comes first, and is the one kept.
+        (self.links).sort_unstable_by(|a, b| a.order(b).then(a.may_dangle.cmp(&b.may_dangle)));
+        self.links.dedup_by(|a, b| a.order(b).is_eq());
+        let lock = |link: &Link| (link.parent_key.clone(), Change::KEY_SHARE);
+        self.first.extend(self.links.iter().map(lock));
+        let first = (!self.first.is_empty()).then_some(self.first);
+        (first.into_iter().chain(self.later), self.links)
+    }
+
+    fn rounds(&self) -> impl Iterator<Item = &Changes> {
+        [&self.first].into_iter().chain(&self.later)
+    }
+
+    fn round(&mut self, round: usize) -> &mut Changes {
+        let Some(place) = round.checked_sub(1) else {
+            return &mut self.first;
+        };
+        if self.later.len() <= place {
+            self.later.resize_with(round, Vec::new);
+        }
+        &mut self.later[place]
+    }
+}

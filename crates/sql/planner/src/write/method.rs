@@ -1,0 +1,252 @@
+//! Chooses how a write is carried out.
+
+use binder::algebra::{Lock, LockStrength, LockTarget, LockWait, Recheck, Relation};
+use binder::{Choice, Insertion, WriteKind};
+use catalog::Table;
+use types::{
+    Action, Assignment, Direction, Echo, Expr, Mutation, Nulls, Operation, SortKey, Value,
+};
+
+use super::target::reads;
+use super::{Given, Insert, Keys, Method, Mutate, Overlap, Rewrite, Target, Upsert, Write};
+use crate::expr::{all_of, conjuncts, fixes_columns};
+use crate::{Access, CommandTag, IfMoved, Planned, Planner};
+
+impl Planner {
+    pub(crate) fn write(&mut self, write: binder::Write) -> Planned<Write> {
+        let binder::Write {
+            table,
+            kind,
+            returning,
+        } = write;
+        self.annex.follows_rows |=
+            !matches!(&kind, WriteKind::Insert(it) if it.on_conflict.is_none());
+        let draws_keys = matches!(&kind, WriteKind::Insert(it) if it.draws_keys);
+        let target = Target::new(&table, self.catalog(), draws_keys);
+        let overlap = self.uses.overlap(table.oid);
+        let changing = |choice, assignments| Changing {
+            target: &target,
+            choice,
+            assignments,
+            returning: returning.as_deref(),
+        };
+        let mut blind_method = None;
+        let (method, tag): (_, fn(_) -> _) = match kind {
+            WriteKind::Insert(insertion) => {
+                let insert = self.insert(*insertion, &table)?;
+                self.annex.upserts |= insert.upsert.is_some();
+                if let Some(upsert) = &insert.upsert
+                    && let ([None], Some(resolution)) = (&upsert.arbiters[..], &upsert.resolution)
+                    && resolution.view.is_none()
+                {
+                    let returning = returning.as_deref();
+                    blind_method =
+                        self.mutate_each_proposed(&target, resolution, returning, overlap)?;
+                }
+                (Method::Insert(insert), CommandTag::Insert)
+            }
+            WriteKind::Update(choice, assignments) => {
+                let changing = changing(choice, Some(assignments));
+                blind_method = self.mutate_each_joined(&changing, overlap)?;
+                (self.change(changing, overlap)?, CommandTag::Update)
+            }
+            WriteKind::Merge(rows, merging) => {
+                let if_moved = if_moved(&table, std::slice::from_ref(&merging.condition));
+                let rows = self.rows_to_change(&rows)?;
+                (Method::Merge(rows, merging, if_moved), CommandTag::Merge)
+            }
+            WriteKind::Delete(choice) => {
+                let changing = changing(choice, None);
+                blind_method = self.mutate_each_joined(&changing, overlap)?;
+                (self.change(changing, overlap)?, CommandTag::Delete)
+            }
+        };
+        let mut write = Write {
+            target,
+            method,
+            blind_method: None,
+            returning: returning.map(Into::into),
+            tag,
+            overlap,
+        };
+        let blind_method = blind_method.filter(|it| write.may_mutate_blind(&it.mutate));
+        write.blind_method = blind_method.map(Box::new);
+        Ok(write)
+    }
+
+    fn insert(&mut self, insertion: Insertion, table: &Table) -> Planned<Insert> {
+        let given_columns = (0..insertion.given.width()).map(Expr::Column);
+        let is_whole = insertion.completion.iter().cloned().eq(given_columns);
+        Ok(Insert {
+            given: match insertion.given {
+                Relation::Values(rows) => Given::Listed(rows),
+                query => Given::Found(self.query(&query)?),
+            },
+            completion: (!is_whole).then_some(insertion.completion),
+            upsert: (insertion.on_conflict).map(|clause| Upsert::new(clause, table).into()),
+        })
+    }
+
+    fn change(&mut self, changing: Changing<'_>, overlap: Overlap) -> Planned<Method> {
+        if !overlap.is_read
+            && let Some(mutate) = self.mutate(&changing, overlap)?
+        {
+            return Ok(Method::Mutate(mutate));
+        }
+        self.rewrite(changing).map(Method::Rewrite)
+    }
+
+    /// `None` if it takes more than a shard can do.
+    pub(super) fn mutate(
+        &mut self,
+        changing: &Changing<'_>,
+        overlap: Overlap,
+    ) -> Planned<Option<Mutate>> {
+        let (target, table) = (changing.target, &changing.target.table);
+        let conditions = changing.choice.filter.iter().flat_map(conjuncts).cloned();
+        let is_guard = |it: &Expr| has_subquery(it) && !it.reads_columns() && !self.is_volatile(it);
+        let (guards, conditions): (Vec<_>, Vec<_>) = conditions.partition(is_guard);
+        let is_joined = !matches!(changing.choice.rows, Relation::Scan(_))
+            || conditions.iter().any(has_subquery);
+        let (guard, mut filter) = (all_of(guards), all_of(conditions));
+        let mut assignments = changing.assignments.clone();
+        // A subquery with effects must not run unless there is a row to change.
+        let stays_here =
+            |it: &Assignment| target.is_structural(it.column) || self.must_run(&it.value);
+        let needs_session = assignments.is_some() && !table.row_rules.are_pure();
+        if is_joined || needs_session || assignments.iter().flatten().any(stays_here) {
+            return Ok(None);
+        }
+        let mut hoisted = Vec::new();
+        let values = assignments.iter_mut().flatten().map(|it| &mut it.value);
+        for expr in values.chain(&mut filter) {
+            self.hoist(expr, &mut hoisted);
+            if !expr.is_pure() {
+                return Ok(None);
+            }
+        }
+        let (keys, filter) = match Access::naming_whole_keys(table, filter.as_ref()) {
+            Some((access, rest)) => (Keys::Named(access), rest),
+            None if guard.is_some() || overlap.is_written => return Ok(None),
+            None => (Keys::Found(self.rows_to_change(&changing.keys())?), filter),
+        };
+        let mutation = Mutation {
+            reservable: (0..table.columns.len())
+                .filter(|&column| table.columns[column].is_reservable)
+                .collect(),
+            filter,
+            echo: changing.echo(),
+            action: assignments.map_or(Action::Delete, |assignments| Action::Update {
+                assignments,
+                constraints: table.row_rules.clone(),
+            }),
+            padding: table.padding.clone(),
+        };
+        Ok(Some(Mutate {
+            keys,
+            guard,
+            if_moved: if_moved(table, changing.choice.filter.as_slice()),
+            hoisted,
+            mutation_bytes: mutation.size_bytes(),
+            mutation: mutation.into(),
+        }))
+    }
+
+    fn rewrite(&mut self, changing: Changing<'_>) -> Planned<Rewrite> {
+        let (table, may_repeat) = (&changing.target.table, changing.is_joined());
+        let rows = changing.chosen();
+        let is_wanted = |column: usize| {
+            let mut returning = changing.returning.into_iter().flatten();
+            column < table.columns.len() || returning.any(|it| reads(it, column))
+        };
+        let passed = (0..rows.width()).map(|column| match is_wanted(column) {
+            true => Expr::Column(column),
+            false => Expr::Constant(Value::Null),
+        });
+        let assignments = changing.assignments.iter().flatten();
+        let outputs = passed.chain(assignments.map(|it| it.value.clone()));
+        let lock = Lock {
+            input: rows,
+            targets: vec![LockTarget {
+                table: table.clone(),
+                first_column: 0,
+                // A row that moves is locked outright when it is deleted from its old key.
+                strength: match changing.assignments {
+                    Some(_) => LockStrength::NoKeyUpdate,
+                    None => LockStrength::Update,
+                },
+                wait: LockWait::Wait,
+            }],
+            recheck: Recheck {
+                conditions: Vec::from_iter(changing.choice.filter),
+                ..Recheck::default()
+            },
+            is_ordered: false,
+            is_inherited: false,
+        };
+        let columns = |all: &Vec<Assignment>| all.iter().map(|it| it.column).collect();
+        Ok(Rewrite {
+            rows: self.rows_to_change(&Relation::Lock(lock.into()).project(outputs.collect()))?,
+            assigned: changing.assignments.as_ref().map(columns),
+            may_repeat,
+        })
+    }
+}
+
+/// `conditions` read a row that begins with the table's columns.
+fn if_moved(table: &Table, conditions: &[Expr]) -> IfMoved {
+    match fixes_columns(conditions, &table.key, &(0..table.columns.len()).collect()) {
+        true => IfMoved::PassOver,
+        false => IfMoved::Fail,
+    }
+}
+
+fn has_subquery(expr: &Expr) -> bool {
+    expr.contains(&|it| matches!(it, Operation::Subquery(_)))
+}
+
+/// An UPDATE, or with no assignments a DELETE.
+pub(super) struct Changing<'a> {
+    pub target: &'a Target,
+    pub choice: Choice,
+    pub assignments: Option<Vec<Assignment>>,
+    pub returning: Option<&'a [Expr]>,
+}
+
+impl Changing<'_> {
+    /// Whether other rows than its own have a say in which are chosen.
+    fn is_joined(&self) -> bool {
+        !matches!(self.choice.rows, Relation::Scan(_))
+            || self.choice.filter.iter().any(has_subquery)
+    }
+
+    /// Those of one table come in order, so that two statements lock a shard's rows in the same one.
+    fn chosen(&self) -> Relation {
+        let Choice { rows, filter } = &self.choice;
+        let ascending = |&column| SortKey {
+            column,
+            direction: Direction::Ascending,
+            nulls: Nulls::Last,
+        };
+        let key = self.target.table.key.iter().filter(|_| !self.is_joined());
+        (rows.clone().filter(filter.clone())).sort(key.map(ascending).collect())
+    }
+
+    fn keys(&self) -> Relation {
+        let key = self.target.table.key.iter().copied().map(Expr::Column);
+        self.chosen().project(key.collect())
+    }
+
+    fn echo(&self) -> Echo {
+        let has_effects = match &self.assignments {
+            Some(assignments) => assignments.iter().any(|it| self.target.minds(it.column)),
+            None => self.target.minds_deletion(),
+        };
+        let mut returning = self.returning.into_iter().flatten();
+        match (has_effects, returning.any(Expr::reads_columns)) {
+            (true, _) => Echo::Before,
+            (false, true) => Echo::Row,
+            (false, false) => Echo::Nothing,
+        }
+    }
+}

@@ -1,0 +1,137 @@
+//! Writes, as changes to be sent to the rows' shards.
+//!
+//! An INSERT makes its rows here. An UPDATE or DELETE is shipped to the shards as a mutation if it
+//! needs nothing but the row, and is otherwise worked out here, from rows that are locked first.
+//! Either way a [`Target`] then says what else must change.
+
+mod batch;
+mod children;
+mod each;
+mod method;
+mod overlap;
+mod reference;
+mod target;
+mod upsert;
+
+use std::rc::Rc;
+use std::sync::Arc;
+
+use base::Key;
+use binder::{Merging, ResultColumn};
+use catalog::{Catalog, Table};
+use coordinator::Change;
+use types::{Echo, Expr, Mutation, Value};
+
+pub use batch::{Batch, Changes};
+pub use children::{action, any_child};
+pub use each::MutateEach;
+pub use overlap::{Overlap, Uses};
+pub use reference::{Departure, End, Link, Reference};
+pub use target::{Effects, NewRow, Target};
+pub use upsert::{Claim, Upsert};
+
+use crate::{Access, Binding, CommandTag, IfMoved, Node};
+
+pub struct Write {
+    pub target: Target,
+    pub method: Method,
+    /// What a blind transaction may try in place of `method`.
+    pub blind_method: Option<Box<MutateEach>>,
+    /// These read each row as it was written, or as it was before being deleted, followed by the
+    /// rows of other tables that it was joined to.
+    pub returning: Option<Rc<[Expr]>>,
+    pub tag: fn(u64) -> CommandTag,
+    pub overlap: Overlap,
+}
+
+pub enum Method {
+    Insert(Insert),
+    Mutate(Mutate),
+    Rewrite(Rewrite),
+    Merge(Node, Merging, IfMoved),
+}
+
+pub struct Insert {
+    pub given: Given,
+    /// A value for each stored column, unless the given rows are just that. These read such a row.
+    pub completion: Option<Vec<Expr>>,
+    pub upsert: Option<Box<Upsert>>,
+}
+
+pub enum Given {
+    Listed(Vec<Vec<Expr>>),
+    Found(Node),
+}
+
+/// Has the shards change each row, on its newest version if need be.
+pub struct Mutate {
+    pub keys: Keys,
+    /// Nothing is changed unless this holds. It reads no columns.
+    pub guard: Option<Expr>,
+    pub if_moved: IfMoved,
+    /// What the shards cannot work out, and so are told.
+    pub hoisted: Vec<Binding>,
+    pub mutation: Arc<Mutation>,
+    /// The size of the mutation, which travels with every key.
+    mutation_bytes: usize,
+}
+
+pub enum Keys {
+    /// The statement names them, so nothing is read first.
+    Named(Access),
+    /// Its rows are their values.
+    Found(Node),
+}
+
+pub struct Rewrite {
+    /// Each is a row of the table, which is locked, then those that it was joined to, then a value
+    /// for each column that is assigned.
+    pub rows: Node,
+    /// `None` for a DELETE.
+    pub assigned: Option<Vec<usize>>,
+    /// Whether a row of the table can come twice. Only its first time counts.
+    pub may_repeat: bool,
+}
+
+/// COPY FROM.
+pub struct Load {
+    pub target: Target,
+    pub sent: Vec<ResultColumn>,
+    /// A value for each stored column. These read a row that was sent.
+    pub completion: Vec<Expr>,
+}
+
+impl Load {
+    pub(crate) fn new(load: binder::Load, catalog: &Catalog) -> Self {
+        Self {
+            target: Target::new(&load.table, catalog, load.draws_keys),
+            sent: load.sent,
+            completion: load.completion,
+        }
+    }
+}
+
+impl Write {
+    /// Its table, and every other that it may write, lock or look into for a foreign key.
+    pub fn reach(&self, catalog: &Catalog) -> Vec<Rc<Table>> {
+        match &self.method {
+            Method::Mutate(it) if it.mutation.echo != Echo::Before => {
+                vec![self.target.table.clone()]
+            }
+            Method::Insert(Insert { upsert: None, .. }) => self.target.with_parents(),
+            _ => self.target.with_relatives(catalog),
+        }
+    }
+}
+
+impl Mutate {
+    pub fn add(&self, key: Key, parameters: &Arc<[Value]>, batch: &mut Batch) {
+        let change = Change::Mutate(self.mutation.clone(), parameters.clone());
+        batch.add_heavy(key, change, self.mutation_bytes);
+    }
+
+    /// Fails if it is too large to be sent with these parameters.
+    pub fn check_sendable(&self, parameters: &[Value]) -> Result<(), types::SqlError> {
+        types::check_sendable(self.mutation_bytes, parameters)
+    }
+}

@@ -1,0 +1,121 @@
+//! Whether the parts of one statement could meet in a table that it writes.
+
+use base::HashMap;
+use binder::algebra::{CommonTableBody, Nested, Relation};
+use binder::{Work, WriteKind};
+use catalog::Oid;
+use types::AggregateFunction::{Max, Min};
+
+/// What else its statement does with the table of a write.
+#[derive(Clone, Copy, Default)]
+pub struct Overlap {
+    /// Other than to choose the rows of an UPDATE or a DELETE. Such a read must not see what is written.
+    pub is_read: bool,
+    /// By a locking clause, which is such a read, and would be given the newest version of each row.
+    pub is_locked: bool,
+    /// By another write, which must not change the same rows.
+    pub is_written: bool,
+}
+
+/// How often one statement reads and writes each table.
+#[derive(Default)]
+pub struct Uses {
+    tables: HashMap<Oid, Count>,
+    pub locking_clauses: usize,
+    /// Whether a LIMIT, `min` or `max` takes the first few of some rows that are not locked.
+    pub takes_first: bool,
+}
+
+#[derive(Default)]
+struct Count {
+    scans: usize,
+    /// How many of those choose the rows of an UPDATE or a DELETE.
+    choices: usize,
+    is_locked: bool,
+    writes: usize,
+}
+
+impl Uses {
+    pub fn of(work: &mut Work, nested: &mut Nested) -> Self {
+        let mut uses = Self::default();
+        match work {
+            Work::Select(query) | Work::Declare(query, _) => uses.add_query(query),
+            Work::Write(write) => uses.add_write(write),
+            Work::Load(_) | Work::Utility => {}
+        }
+        for table in &mut nested.common_tables {
+            match &mut table.body {
+                CommonTableBody::Query(query) => uses.add_query(query),
+                CommonTableBody::Write(write) => uses.add_write(write),
+            }
+        }
+        for subquery in &mut nested.subqueries {
+            uses.add_query(&mut subquery.relation);
+        }
+        uses
+    }
+
+    /// Whether a table whose rows are locked is also read elsewhere in the statement.
+    pub fn rereads_what_it_locks(&self) -> bool {
+        self.tables.values().any(|it| it.is_locked && it.scans > 1)
+    }
+
+    pub(super) fn overlap(&self, table: Oid) -> Overlap {
+        self.tables
+            .get(&table)
+            .map_or_else(Overlap::default, |count| Overlap {
+                is_read: count.scans > count.choices,
+                is_locked: count.is_locked,
+                is_written: count.writes > 1,
+            })
+    }
+
+    fn add_write(&mut self, write: &mut binder::Write) {
+        let count = self.tables.entry(write.table.oid).or_default();
+        count.writes += 1;
+        count.choices += usize::from(matches!(
+            write.kind,
+            WriteKind::Update(..) | WriteKind::Delete(_)
+        ));
+        self.add_query(write.source_mut());
+    }
+
+    fn add_query(&mut self, query: &mut Relation) {
+        let mut unseen = vec![query];
+        while let Some(relation) = unseen.pop() {
+            match relation {
+                Relation::Scan(table) => self.tables.entry(table.oid).or_default().scans += 1,
+                Relation::Lock(lock) => {
+                    self.locking_clauses += 1;
+                    for target in &lock.targets {
+                        self.tables.entry(target.table.oid).or_default().is_locked = true;
+                    }
+                }
+                _ => {}
+            }
+            self.takes_first |= takes_first(relation) && !has_lock(relation);
+            unseen.extend(relation.inputs_mut());
+        }
+    }
+}
+
+fn takes_first(relation: &Relation) -> bool {
+    match relation {
+        Relation::Limit(limit) => limit.count.is_some(),
+        Relation::Aggregate { aggregates, .. } => {
+            (aggregates.iter()).any(|it| matches!(it.function, Min | Max))
+        }
+        _ => false,
+    }
+}
+
+fn has_lock(query: &mut Relation) -> bool {
+    let mut unseen = vec![query];
+    while let Some(relation) = unseen.pop() {
+        if matches!(relation, Relation::Lock(_)) {
+            return true;
+        }
+        unseen.extend(relation.inputs_mut());
+    }
+    false
+}

@@ -1,0 +1,331 @@
+//! All that must be written, locked or looked into when one row of a table comes, changes or goes.
+
+use std::collections::BTreeSet;
+use std::rc::Rc;
+
+use base::Key;
+use bytes::Bytes;
+use catalog::{Catalog, Entry, Index, IndexState, ReferentialAction, Source, Table};
+use coordinator::Change;
+use types::{Expr, SqlError, Value};
+
+use super::{Batch, Departure, Link, Reference};
+
+/// A table that is written to, with the foreign keys at both of its ends.
+pub struct Target {
+    pub table: Rc<Table>,
+    parents: Vec<Rc<Reference>>,
+    children: Vec<Rc<Reference>>,
+    /// Whether each new row's key is drawn by a default, so that no rival wants it too.
+    draws_keys: bool,
+}
+
+/// A row that meets the rules which it can be held to alone.
+pub struct NewRow {
+    pub values: Vec<Value>,
+    pub key: Key,
+    pub encoded: Bytes,
+}
+
+/// What follows from changing rows.
+#[derive(Default)]
+pub struct Effects {
+    pub batch: Batch,
+    /// The keys that rows and their entries move to. These may wait until all have left their old
+    /// ones, so that none meets another that is about to leave, nor is found again further on.
+    pub arrivals: Batch,
+    pub departures: Vec<Departure>,
+}
+
+impl Target {
+    pub(super) fn new(table: &Rc<Table>, catalog: &Catalog, draws_keys: bool) -> Self {
+        let parents = (table.foreign_keys())
+            .filter_map(|(constraint, _)| Reference::new(table, constraint, catalog));
+        let children = (catalog.referrers(table.oid))
+            .filter_map(|(child, constraint, _)| Reference::new(child, constraint, catalog));
+        Self {
+            table: table.clone(),
+            parents: parents.map(Rc::new).collect(),
+            children: children.map(Rc::new).collect(),
+            draws_keys,
+        }
+    }
+
+    /// One whose foreign keys are somebody else's business.
+    pub fn unrelated(table: &Rc<Table>) -> Self {
+        Self {
+            table: table.clone(),
+            parents: Vec::new(),
+            children: Vec::new(),
+            draws_keys: true,
+        }
+    }
+
+    /// Its table, and those in which a new row may lock a parent.
+    pub(crate) fn with_parents(&self) -> Vec<Rc<Table>> {
+        let parents = self.parents.iter().map(|it| it.parent.clone());
+        [self.table.clone()].into_iter().chain(parents).collect()
+    }
+
+    /// Whether a row that is given a parent must read an index to find that parent's row.
+    pub(crate) fn looks_up_parents(&self) -> bool {
+        self.parents.iter().any(|it| it.secondary_index().is_some())
+    }
+
+    /// Its table, those to which the actions of foreign keys may lead, and all of their parents and
+    /// children.
+    pub(super) fn with_relatives(&self, catalog: &Catalog) -> Vec<Rc<Table>> {
+        let acts = |it| {
+            !matches!(
+                it,
+                ReferentialAction::NoAction | ReferentialAction::Restrict
+            )
+        };
+        let mut relatives = BTreeSet::from([self.table.oid]);
+        let (mut written, mut unseen) = (relatives.clone(), vec![&self.table]);
+        while let Some(table) = unseen.pop() {
+            relatives.extend(table.foreign_keys().map(|(_, key)| key.parent));
+            for (child, _, key) in catalog.referrers(table.oid) {
+                relatives.insert(child.oid);
+                if (acts(key.on_delete) || acts(key.on_update)) && written.insert(child.oid) {
+                    unseen.push(child);
+                }
+            }
+        }
+        let tables = relatives.into_iter().filter_map(|oid| catalog.table(oid));
+        tables.cloned().collect()
+    }
+
+    /// Whether anything but the row itself must be seen to when it is deleted.
+    pub(super) fn minds_deletion(&self) -> bool {
+        !(self.table.indexes.is_empty() && self.children.is_empty())
+    }
+
+    /// Whether anything but the row itself must be seen to when this column changes. One that is
+    /// referred to is in the key or in an index.
+    pub(super) fn minds(&self, column: usize) -> bool {
+        let mut indexed = self.table.indexes.iter().flat_map(Index::expressions);
+        let refers = |parent: &Rc<Reference>| parent.key.columns.contains(&column);
+        indexed.any(|expr| reads(expr, column)) || self.parents.iter().any(refers)
+    }
+
+    /// Whether changing this column takes more than a shard can do to the row where it is.
+    pub(super) fn is_structural(&self, column: usize) -> bool {
+        let derives =
+            |source: &Source| matches!(source, Source::Generated(it) if reads(it, column));
+        self.table.key.contains(&column)
+            || matches!(self.table.columns[column].source, Source::Generated(_))
+            || self.table.columns.iter().any(|it| derives(&it.source))
+    }
+
+    /// Works out a row's generated columns, and holds it to its `NOT NULL`s and `CHECK`s.
+    pub fn admit(
+        &self,
+        mut values: Vec<Value>,
+        evaluate: impl Fn(&Expr, &[Value]) -> Result<Value, SqlError>,
+    ) -> Result<NewRow, SqlError> {
+        for (position, column) in self.table.columns.iter().enumerate() {
+            if let Source::Generated(expr) = &column.source {
+                values[position] = expr.evaluate(&values[..], &[])?;
+            }
+        }
+        let (key, encoded) = self.table.admit(&values, evaluate)?;
+        Ok(NewRow {
+            values,
+            key,
+            encoded,
+        })
+    }
+
+    /// Adds all of a new row to `batch`, but for the keys that are `claimed` already.
+    pub fn insert(
+        &self,
+        row: NewRow,
+        claimed: &[Key],
+        batch: &mut Batch,
+    ) -> Result<Vec<Value>, SqlError> {
+        if !claimed.contains(&row.key) {
+            batch.add(0, row.key, Change::Insert(row.encoded));
+        }
+        let mut placing = Placing::from_round(usize::from(!self.draws_keys));
+        for index in &self.table.indexes {
+            let entry = self.entry_to_add(index, &row.values)?;
+            let unclaimed = entry.filter(|entry| !claimed.contains(&entry.key));
+            placing.add(unclaimed, batch);
+        }
+        for parent in &self.parents {
+            if let Some(link) = parent.link_from(&row.values)? {
+                batch.add_link(link);
+            }
+        }
+        Ok(row.values)
+    }
+
+    /// Replaces a row that is locked.
+    pub fn update(
+        &self,
+        old: &[Value],
+        new: NewRow,
+        effects: &mut Effects,
+    ) -> Result<Vec<Value>, SqlError> {
+        let old_key = self.table.key_of(old);
+        if old_key == new.key {
+            (effects.batch).add(0, new.key, Change::Put(Some(new.encoded)));
+        } else {
+            let marker = coordinator::move_marker(&old_key);
+            effects.batch.add(0, old_key, Change::Put(None));
+            let news = coordinator::Move::new(old, &new.values, new.key.clone()).encode();
+            effects.batch.add(0, marker, Change::Put(Some(news)));
+            (effects.arrivals).add(0, new.key, Change::Insert(new.encoded));
+        }
+        self.follow_update(old, &new.values, effects)?;
+        Ok(new.values)
+    }
+
+    /// Deletes a row that is locked.
+    pub fn delete(&self, old: &[Value], effects: &mut Effects) -> Result<(), SqlError> {
+        (effects.batch).add(0, self.table.key_of(old), Change::Put(None));
+        self.follow_deletion(old, effects)
+    }
+
+    /// Sees to all but the row itself.
+    pub fn follow_update(
+        &self,
+        old: &[Value],
+        new: &[Value],
+        effects: &mut Effects,
+    ) -> Result<(), SqlError> {
+        let differs = |columns: &[usize]| columns.iter().any(|&it| old[it] != new[it]);
+        let moves = differs(&self.table.key);
+        if !moves && self.table.is_rekeyed(old, new) {
+            effects.batch.add_rekeyed(self.table.key_of(old));
+        }
+        let mut placing = Placing::from_round(usize::from(moves));
+        for index in &self.table.indexes {
+            let (before, after) = (
+                self.entry_to_remove(index, old)?,
+                self.entry_to_add(index, new)?,
+            );
+            if before != after {
+                let before = before.filter(|_| !base::planted!("keep-an-old-entry"));
+                remove(before, &mut effects.batch);
+                placing.add(after, &mut effects.arrivals);
+            }
+        }
+        // Whoever is deleting the parent of a row that moves would look for it at its old key.
+        let is_new_child = moves && !base::planted!("move-a-child-without-its-parent");
+        for parent in (self.parents.iter()).filter(|it| is_new_child || differs(&it.key.columns)) {
+            let may_dangle = !parent.is_validated && !differs(&parent.key.columns);
+            match parent.link_from(new) {
+                Ok(Some(link)) => effects.batch.add_link(Link { may_dangle, ..link }),
+                Err(error) if !may_dangle => return Err(error),
+                _ => {}
+            }
+        }
+        // A child follows its parent even to a key that is equal, as from 1.0 to 1.00.
+        let changes = |columns: &[usize]| columns.iter().any(|&it| !old[it].is_identical(&new[it]));
+        let left = (self.children.iter()).filter(|it| changes(&it.key.parent_columns));
+        let departures = left.filter_map(|child| child.departure(old, Some(new)));
+        effects.departures.extend(departures);
+        Ok(())
+    }
+
+    /// Likewise.
+    pub fn follow_deletion(&self, old: &[Value], effects: &mut Effects) -> Result<(), SqlError> {
+        for index in &self.table.indexes {
+            remove(self.entry_to_remove(index, old)?, &mut effects.batch);
+        }
+        let departures = (self.children.iter()).filter_map(|child| child.departure(old, None));
+        effects.departures.extend(departures);
+        Ok(())
+    }
+
+    fn entry_to_add(&self, index: &Index, row: &[Value]) -> Result<Option<Entry>, SqlError> {
+        match index.state {
+            IndexState::DeleteOnly => Ok(None),
+            _ => self.table.entry(index, row),
+        }
+    }
+
+    /// Until an index is ready, a row for which no entry can be worked out has none: it would fail
+    /// the build, and it must be possible to mend it. After that it may have one from an earlier
+    /// version, which must not outlive it.
+    fn entry_to_remove(&self, index: &Index, row: &[Value]) -> Result<Option<Entry>, SqlError> {
+        match self.table.entry(index, row) {
+            Err(_) if index.state != IndexState::Ready => Ok(None),
+            entry => entry,
+        }
+    }
+}
+
+/// Deals one row's entries into rounds.
+struct Placing {
+    /// The first in which no rival can be writing the same row.
+    first: usize,
+    next_unique: usize,
+}
+
+impl Placing {
+    fn from_round(first: usize) -> Self {
+        Self {
+            first,
+            next_unique: first,
+        }
+    }
+
+    fn add(&mut self, entry: Option<Entry>, batch: &mut Batch) {
+        match entry {
+            Some(entry) if entry.is_unique && !base::planted!("overwrite-a-unique-entry") => {
+                batch.add(self.next_unique, entry.key, Change::Insert(entry.row));
+                self.next_unique += 1;
+            }
+            Some(entry) => batch.add(self.first, entry.key, Change::Put(Some(entry.row))),
+            None => {}
+        }
+    }
+}
+
+/// While a unique index is being built, the entry at a row's key may be that of its duplicate.
+fn remove(entry: Option<Entry>, batch: &mut Batch) {
+    if let Some(Entry { key, row, .. }) = entry {
+        batch.add(0, key, Change::Remove(row));
+    }
+}
+
+pub(super) fn reads(expr: &Expr, column: usize) -> bool {
+    *expr == Expr::Column(column) || expr.operands().iter().any(|it| reads(it, column))
+}
+
+#[cfg(test)]
+mod tests {
+    use base::TableId;
+    use catalog::{IndexMethod, Oid, Uniqueness};
+    use types::Type;
+
+    use super::*;
+
+    fn deletes_beside_a_failing_index(state: IndexState) -> bool {
+        let mut table = Table::new(Oid(1), Oid(2), "t", Oid(3), TableId(1));
+        table.indexes.push(Index {
+            oid: Oid(4),
+            name: "i".to_owned(),
+            id: TableId(2),
+            keys: Vec::new(),
+            included: Vec::new(),
+            predicate: Some(Expr::Column(0).cast(Type::Text, Type::Boolean)),
+            uniqueness: Uniqueness::NotUnique,
+            state,
+            method: IndexMethod::Btree,
+            options: Vec::new(),
+            comment: None,
+        });
+        let target = Target::unrelated(&Rc::new(table));
+        (target.delete(&["neither".into()], &mut Effects::default())).is_ok()
+    }
+
+    #[test]
+    fn a_row_is_not_deleted_without_its_entry_in_an_index_that_is_read() {
+        assert!(deletes_beside_a_failing_index(IndexState::Backfilling));
+        assert!(!deletes_beside_a_failing_index(IndexState::Ready));
+    }
+}

@@ -1,0 +1,42 @@
+//! ON CONFLICT: the keys by which a proposed row could meet an existing one.
+
+use base::Key;
+use binder::{OnConflict, Resolution};
+use bytes::Bytes;
+use catalog::{Index, Table};
+use types::SqlError;
+
+use super::NewRow;
+
+pub struct Upsert {
+    /// The unique indexes that have a say, in order. `None` is the primary key.
+    pub arbiters: Vec<Option<Index>>,
+    /// `None` for DO NOTHING.
+    pub resolution: Option<Resolution>,
+}
+
+/// A key that a row wants, and what it would put there.
+pub type Claim = (Key, Bytes);
+
+impl Upsert {
+    pub(super) fn new(clause: OnConflict, table: &Table) -> Self {
+        let arbiter = |oid| table.indexes.iter().find(|it| it.oid == oid).cloned();
+        Self {
+            arbiters: clause.arbiters.into_iter().map(arbiter).collect(),
+            resolution: clause.resolution,
+        }
+    }
+
+    /// What `row` wants in an arbiter, unless it can meet no other row there.
+    pub fn claim(
+        table: &Table,
+        arbiter: Option<&Index>,
+        row: &NewRow,
+    ) -> Result<Option<Claim>, SqlError> {
+        let Some(index) = arbiter else {
+            return Ok(Some((row.key.clone(), row.encoded.clone())));
+        };
+        let entry = table.entry(index, &row.values)?.filter(|it| it.is_unique);
+        Ok(entry.map(|entry| (entry.key, entry.row)))
+    }
+}

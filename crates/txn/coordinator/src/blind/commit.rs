@@ -1,0 +1,157 @@
+//! Commits a blind transaction at once, or failing that in order.
+
+use std::time::Duration;
+
+use base::{Instant, Timestamp};
+use bytes::Bytes;
+use futures_lite::future::or;
+use futures_util::future::try_join_all;
+use oracle::Stamp;
+use protocol::{Footing, Fused, Refusal, ToShard, Written};
+
+use super::{Blind, BlindCommit, BlindError, NEEDS_SNAPSHOT, Patience};
+use crate::deal::{across_splits, deal, in_order};
+use crate::{CancelFlag, Coordinator, Transaction, TxnError};
+
+/// How long it may take to prepare. No timeout interrupts it, and shards forget its name.
+const PATIENCE: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy)]
+struct Deadline<'a> {
+    at: Instant,
+    cancel: &'a CancelFlag,
+}
+
+impl Coordinator {
+    pub(crate) async fn commit_blind_here(
+        &self,
+        blind: Blind,
+        patience: Patience,
+    ) -> Result<BlindCommit, BlindError> {
+        let deadline = Deadline {
+            at: self.0.host.now() + patience.at_most.map_or(PATIENCE, |it| it.min(PATIENCE)),
+            cancel: &patience.cancel,
+        };
+        match self.commit_at_once(&blind, deadline).await? {
+            Some(commit) => Ok(commit),
+            None => Box::pin(self.commit_in_order(blind, deadline)).await,
+        }
+    }
+
+    /// `None` if it has left no trace, and should be run in order.
+    async fn commit_at_once(
+        &self,
+        blind: &Blind,
+        deadline: Deadline<'_>,
+    ) -> Result<Option<BlindCommit>, BlindError> {
+        // Its start only names it, so any timestamp will do that nobody else has.
+        let name = self.before(deadline, self.0.oracle.recent()).await?;
+        let start = Stamp::new(name.or(Err(BlindError::NeedsSnapshot))?, blind.catalog);
+        let mut transaction = Transaction::new(&self.0, start, Footing::Blind);
+        let echoes = match self.before(deadline, transaction.fuse(blind)).await? {
+            Ok(echoes) => echoes,
+            Err(Refusal::Unmatched) => return Err(BlindError::Mispredicted),
+            Err(_) => return Ok(None),
+        };
+        let stamp = transaction.commit_stamp().await;
+        let stamp = stamp.or(Err(BlindError::NeedsSnapshot))?;
+        let decision = transaction.decide(blind.home(), stamp, async |_| refuse_new_schema());
+        conclude(decision.await, echoes).map(Some)
+    }
+
+    async fn commit_in_order(
+        &self,
+        blind: Blind,
+        deadline: Deadline<'_>,
+    ) -> Result<BlindCommit, BlindError> {
+        base::rare!("txn: a blind transaction is run in order");
+        let (transaction, written) = self.before(deadline, self.write_in_order(blind)).await??;
+        let committed = transaction.commit_checked(async |_| refuse_new_schema());
+        let committed = committed.await.and_then(|at| at.ok_or(NEEDS_SNAPSHOT));
+        conclude(committed, echoes_of(&written))
+    }
+
+    /// An error is confirmed by no commit, so it rests on a fresh timestamp: that checks the
+    /// schema, and makes each leader show by its lease that it is not out of date.
+    async fn write_in_order(
+        &self,
+        blind: Blind,
+    ) -> Result<(Transaction, Vec<Written>), BlindError> {
+        let start = self.0.oracle.now().await.ok();
+        let start = start.filter(|start| start.catalog == blind.catalog);
+        let start = start.ok_or(BlindError::NeedsSnapshot)?;
+        let mut transaction = Transaction::new(&self.0, start, Footing::Blind);
+        let mut written = Vec::new();
+        for (place, changes) in blind.rounds.into_iter().enumerate() {
+            match transaction.write(changes).await {
+                Ok(answers) => written.extend(answers),
+                Err(error @ (TxnError::Sql(_) | TxnError::Duplicate(_))) => {
+                    return Err(BlindError::Round(place, error));
+                }
+                Err(_) => return Err(BlindError::NeedsSnapshot),
+            }
+        }
+        Ok((transaction, written))
+    }
+
+    async fn before<F: Future>(
+        &self,
+        deadline: Deadline<'_>,
+        work: F,
+    ) -> Result<F::Output, BlindError> {
+        let expiry = async {
+            let timer = self.0.host.sleep_until(deadline.at);
+            or(timer, deadline.cancel.raised()).await;
+            Err(BlindError::OutOfPatience)
+        };
+        or(async { Ok(work.await) }, expiry).await
+    }
+}
+
+impl Transaction {
+    /// Sends each shard its one message, and returns the rows that they send back.
+    async fn fuse(&self, blind: &Blind) -> Result<Vec<Bytes>, Refusal> {
+        let (router, txn, home) = (&self.shared.router, self.id, blind.home());
+        let send = async |(route, changes)| {
+            let verb = Fused { txn, home, changes };
+            router.call(&ToShard { route, verb }).await
+        };
+        across_splits(|| async {
+            let changes = blind.rounds.iter().flatten().cloned();
+            let (shares, order) = deal(router, changes, |(key, _)| key.slot());
+            self.enlist(shares.iter().map(|(route, _)| route.slots));
+            let answers = try_join_all(shares.into_iter().map(&send)).await?;
+            self.note_latest_seen(answers.iter().map(|(_, last)| *last));
+            let answers = answers.into_iter().map(|(written, _)| written);
+            Ok(match blind.echoes {
+                0 => Vec::new(),
+                _ => echoes_of(&in_order(answers, &order)),
+            })
+        })
+        .await
+    }
+}
+
+fn conclude(
+    decision: Result<Timestamp, TxnError>,
+    echoes: Vec<Bytes>,
+) -> Result<BlindCommit, BlindError> {
+    match decision {
+        Ok(timestamp) => Ok(BlindCommit { timestamp, echoes }),
+        Err(TxnError::OutcomeUnknown) => Err(BlindError::OutcomeUnknown(echoes)),
+        Err(_) => Err(BlindError::NeedsSnapshot),
+    }
+}
+
+fn echoes_of(written: &[Written]) -> Vec<Bytes> {
+    written.iter().filter_map(Written::row).cloned().collect()
+}
+
+/// A blind transaction was planned on a guess at the schema, which only its commit checks.
+fn refuse_new_schema() -> Result<(), TxnError> {
+    if base::planted!("trust-a-guessed-schema") {
+        return Ok(());
+    }
+    base::rare!("txn: the schema changed under a blind transaction");
+    Err(NEEDS_SNAPSHOT)
+}

@@ -1,0 +1,199 @@
+//! Commits a transaction that arrives whole and reads nothing, without a snapshot.
+//!
+//! Its statements are first run in a *speculative* transaction, which sends nothing. That gathers
+//! their changes, and answers each as if it had succeeded. A row that a change should send back is
+//! not known until the commit.
+//!
+//! Such a transaction holds a lock on every row that it depends on, so it can work on the newest
+//! versions and in effect run at its commit timestamp. It never conflicts. There are three ways to
+//! commit it, each the fallback of the one before:
+//!
+//! 1. *At once*: one message to each shard locks, changes and prepares. It succeeds or says nothing.
+//! 2. *In order*: a statement at a time, waiting for locks as the application meant it to, so that
+//!    the first statement to fail is the one reported.
+//! 3. As an ordinary transaction, which is the caller's business.
+
+mod commit;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use base::{Key, Slot, Timestamp};
+use bytes::Bytes;
+use oracle::{CatalogEpoch, Stamp};
+use protocol::{Change, Footing, Written};
+use types::Echo;
+
+use crate::{CancelFlag, Coordinator, Interruption, Transaction, TxnError};
+
+/// The most rows that a blind transaction changes.
+const MAX_CHANGES: usize = 256;
+
+const NEEDS_SNAPSHOT: TxnError = TxnError::Interrupted(Interruption::NeedsSnapshot);
+
+/// The changes of a whole transaction, each of which is expected to find its row.
+pub struct Blind {
+    /// The schema that they were planned for.
+    catalog: CatalogEpoch,
+    /// Each holds the changes that an ordinary transaction would have sent together.
+    rounds: Vec<Vec<(Key, Change)>>,
+    /// How many of the changes send their row back.
+    echoes: usize,
+    /// How much more it may gather, so that each shard's share fits in one request.
+    room_bytes: usize,
+    upserts: Upserts,
+}
+
+/// What a blind transaction expects `ON CONFLICT DO UPDATE` to do.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub enum Upserts {
+    #[default]
+    Update,
+    Insert,
+}
+
+/// How long a blind transaction may wait to prepare. Nothing interrupts its decision.
+pub struct Patience {
+    pub at_most: Option<Duration>,
+    pub cancel: Arc<CancelFlag>,
+}
+
+pub struct BlindCommit {
+    pub timestamp: Timestamp,
+    /// The rows that were sent back, in the order of their changes.
+    pub echoes: Vec<Bytes>,
+}
+
+/// After each of these but [`BlindError::OutcomeUnknown`], the transaction has left no trace.
+#[derive(Debug)]
+pub enum BlindError {
+    /// The rounds before this one succeed, and it fails.
+    Round(usize, TxnError),
+    /// A change did not find what was expected, so it must be run as an ordinary transaction.
+    Mispredicted,
+    /// It must be run so for some other reason.
+    NeedsSnapshot,
+    /// It waited too long, most likely for a lock, or was cancelled. It can be run again either way.
+    OutOfPatience,
+    /// With the [echoes](BlindCommit::echoes) that hold if it has committed.
+    OutcomeUnknown(Vec<Bytes>),
+}
+
+impl Blind {
+    pub fn catalog_epoch(&self) -> CatalogEpoch {
+        self.catalog
+    }
+
+    pub fn rounds(&self) -> usize {
+        self.rounds.len()
+    }
+
+    /// Whether it changes a row at which its order among other writers can be told.
+    pub fn takes_a_turn(&self) -> bool {
+        let mut changes = self.rounds.iter().flatten();
+        changes.any(|(_, change)| matches!(change, Change::Mutate(it, _) if !it.may_be_reserved()))
+    }
+
+    pub fn upserts(&self) -> Upserts {
+        self.upserts
+    }
+
+    pub fn echoes(&self) -> usize {
+        self.echoes
+    }
+
+    /// Adds a round, and answers it as expected. A change whose row comes back is answered with
+    /// [`Written::Mutated`] all the same. Fails if that makes too many changes, or two to one row.
+    pub(crate) fn gather(&mut self, changes: Vec<(Key, Change)>) -> Result<Vec<Written>, TxnError> {
+        let earlier = || self.rounds.iter().flatten();
+        let size = |(key, change): &(Key, Change)| key.as_bytes().len() + change.size_bytes();
+        let bytes: usize = changes.iter().map(size).sum();
+        if !(1..=MAX_CHANGES - earlier().count()).contains(&changes.len())
+            || bytes > self.room_bytes
+        {
+            return Err(NEEDS_SNAPSHOT);
+        }
+        let predict = |(place, (key, change)): (usize, &(Key, Change))| {
+            let clashes = |other: &(Key, Change)| other.0 == *key && !other.1.is_key_share();
+            match change {
+                Change::Lock(_) => is_parents_lock(change).then_some(Written::Locked(None)),
+                _ if earlier().chain(&changes[..place]).any(clashes) => None,
+                Change::Insert(_) | Change::InsertOrFind(..) => Some(Written::Inserted),
+                Change::Mutate(it, _) => (it.echo != Echo::Before).then_some(Written::Mutated),
+                Change::Put(_) => Some(Written::Mutated),
+                Change::Remove(_) => None,
+            }
+        };
+        let written: Option<Vec<_>> = changes.iter().enumerate().map(predict).collect();
+        let written = written.ok_or(NEEDS_SNAPSHOT)?;
+        self.room_bytes -= bytes;
+        self.echoes += changes.iter().filter(|it| is_echoed(&it.1)).count();
+        self.rounds.push(changes);
+        Ok(written)
+    }
+
+    fn home(&self) -> Slot {
+        self.rounds[0][0].0.slot()
+    }
+}
+
+fn is_echoed(change: &Change) -> bool {
+    matches!(change, Change::Mutate(it, _) if it.echo == Echo::Row)
+}
+
+fn is_parents_lock(change: &Change) -> bool {
+    matches!((change, Change::KEY_SHARE), (Change::Lock(lock), Change::Lock(it)) if *lock == it)
+}
+
+impl Transaction {
+    pub fn is_speculative(&self) -> bool {
+        self.gathered.is_some()
+    }
+
+    /// What it has gathered so far, if it is speculative.
+    pub fn gathered(&self) -> Option<&Blind> {
+        self.gathered.as_ref()
+    }
+
+    /// The same, unless that is nothing.
+    pub fn into_gathered(mut self) -> Option<Blind> {
+        self.gathered.take().filter(|blind| blind.rounds() > 0)
+    }
+}
+
+impl Coordinator {
+    /// The schema that is most likely in force.
+    pub fn likely_catalog(&self) -> CatalogEpoch {
+        self.0.oracle.likely_catalog()
+    }
+
+    /// Starts a speculative transaction under that schema. Whatever it would read fails.
+    pub fn speculate(&self, upserts: Upserts) -> Transaction {
+        let (timestamp, catalog) = (Timestamp::ZERO, self.likely_catalog());
+        let mut transaction =
+            Transaction::new(&self.0, Stamp::new(timestamp, catalog), Footing::Blind);
+        transaction.snapshot.is_readable = false;
+        transaction.gathered = Some(Blind {
+            catalog,
+            rounds: Vec::with_capacity(4),
+            echoes: 0,
+            room_bytes: self.0.host.limits().piece_bytes,
+            upserts,
+        });
+        transaction
+    }
+
+    /// Commits what one has gathered. Drop this, and the outcome is unknown.
+    pub async fn commit_blind(
+        &self,
+        blind: Blind,
+        patience: Patience,
+    ) -> Result<BlindCommit, BlindError> {
+        let desk = self.0.desk.borrow().clone();
+        match desk {
+            Some(desk) => desk.commit(blind, patience).await,
+            // Boxed, so that it does not swell the future of every connection.
+            None => Box::pin(self.commit_blind_here(blind, patience)).await,
+        }
+    }
+}

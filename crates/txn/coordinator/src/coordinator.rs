@@ -1,0 +1,129 @@
+//! What all of a coordinator's transactions share.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use base::{Generation, HashMap, Host, SharedCell, SlotRange, Timestamp, TxnId};
+use oracle::{Stamp, Unavailable};
+use protocol::Router;
+use protocol::{Footing, KEEP_ALIVE_EVERY, KeepAlive, ToShard};
+use shard::BulkLane;
+use tokio::sync::oneshot;
+
+use crate::holds::Holds;
+use crate::{Desk, Interruption, Transaction, TxnError};
+
+/// How long a rerun has to take over its predecessor's locks. If it goes another way it may wait for
+/// someone who waits for them, and no deadlock detector would see that.
+const PREDECESSOR_LIFE: Duration = Duration::from_millis(250);
+/// How long a transaction that holds locks waits for the oracle: time enough for a failover.
+const LOCKED_PATIENCE: Duration = Duration::from_secs(2);
+
+#[derive(Clone)]
+pub struct Coordinator(pub(crate) Rc<Shared>);
+
+pub struct Shared {
+    pub host: Host,
+    pub oracle: oracle::Client,
+    pub router: Router,
+    /// Where scans with large selections take turns.
+    pub bulk_lane: BulkLane,
+    pub holds: Rc<Holds>,
+    /// Where blind transactions are committed, if not on this thread.
+    pub desk: SharedCell<Option<Desk>>,
+    /// The slots in which each running transaction may hold locks.
+    pub writers: SharedCell<HashMap<TxnId, Vec<SlotRange>>>,
+}
+
+impl Coordinator {
+    pub fn new(host: &Host, oracle: oracle::Client, router: Router) -> Self {
+        let shared = Rc::new(Shared {
+            host: host.clone(),
+            oracle,
+            router,
+            bulk_lane: BulkLane::new(host),
+            holds: Rc::default(),
+            desk: SharedCell::default(),
+            writers: SharedCell::default(),
+        });
+        host.spawn(shared.clone().keep_writers_alive());
+        let holds = shared.holds.clone();
+        host.spawn(holds.keep_telling(host.clone(), shared.oracle.clone()));
+        Self(shared)
+    }
+
+    /// Starts a transaction that sees all that was acknowledged before this call.
+    pub async fn begin(&self) -> Result<Transaction, TxnError> {
+        let start = self.0.oracle.now().await?;
+        Ok(Transaction::new(&self.0, start, Footing::Snapshot))
+    }
+
+    /// Starts the rerun of a transaction that has lost a race. That one keeps any locks that it has
+    /// while the new snapshot is taken, so the rerun cannot lose the same race again.
+    pub async fn begin_again(&self, failed: Transaction) -> Result<Transaction, TxnError> {
+        let start = self.0.while_holding_locks(self.0.oracle.now()).await?;
+        let mut rerun = Transaction::new(&self.0, start, Footing::Snapshot);
+        rerun.seniority = failed.seniority;
+        let (line, dropped) = oneshot::channel();
+        rerun.predecessor = Some((failed.id, line));
+        let host = self.0.host.clone();
+        self.0.host.spawn(async move {
+            let _either_way = host.timeout(PREDECESSOR_LIFE, dropped).await;
+            drop(failed);
+        });
+        Ok(rerun)
+    }
+
+    pub async fn now(&self) -> Result<Timestamp, TxnError> {
+        Ok(self.0.oracle.now().await?.timestamp)
+    }
+}
+
+impl Shared {
+    /// Waits for the oracle, but not for long. It may be only this coordinator that cannot reach it,
+    /// and then other coordinators' writers are waiting too.
+    pub async fn while_holding_locks(
+        &self,
+        stamp: impl Future<Output = Result<Stamp, Unavailable>>,
+    ) -> Result<Stamp, Unavailable> {
+        let stamp = self.host.timeout(LOCKED_PATIENCE, stamp).await;
+        stamp.unwrap_or(Err(Unavailable))
+    }
+
+    /// Fails if a timestamp of `generation` may be below commits that came before it, or have been
+    /// used to read a copy that was given up.
+    pub fn check_generation(&self, generation: Generation) -> Result<(), TxnError> {
+        if self.oracle.is_superseded(generation) && !base::planted!("outlive-a-generation") {
+            return Err(TxnError::Interrupted(Interruption::Recovered));
+        }
+        Ok(())
+    }
+
+    async fn keep_writers_alive(self: Rc<Self>) {
+        loop {
+            self.host.sleep(KEEP_ALIVE_EVERY).await;
+            let mut by_shard = BTreeMap::new();
+            for (txn, enlisted) in self.writers.borrow().iter() {
+                for route in enlisted.iter().flat_map(|slots| self.router.routes(*slots)) {
+                    let verb = KeepAlive { txns: Vec::new() };
+                    let request = by_shard.entry(route.shard);
+                    request
+                        .or_insert(ToShard { route, verb })
+                        .verb
+                        .txns
+                        .push(*txn);
+                }
+            }
+            (by_shard.into_values()).for_each(|request| self.keep_alive(request));
+        }
+    }
+
+    pub fn keep_alive(self: &Rc<Self>, request: ToShard<KeepAlive>) {
+        let shared = self.clone();
+        self.host.spawn(async move {
+            let call = shared.router.call(&request);
+            let _repeated_soon = shared.host.timeout(KEEP_ALIVE_EVERY, call).await;
+        });
+    }
+}

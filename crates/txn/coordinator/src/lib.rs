@@ -1,0 +1,63 @@
+//! The coordinator's half of a transaction: reads at a snapshot, and two-phase commit over shards.
+//!
+//! That is REPEATABLE READ, which keeps `notes` of what it read so that it can `refresh` its snapshot.
+//! READ COMMITTED takes a snapshot for each statement, and SERIALIZABLE checks its notes at its commit.
+//!
+//! Invariants:
+//! - A statement has its snapshot before it reads or locks anything, and only a shard answers for a row.
+//! - The commit timestamp is taken after every shard has answered its prepare. So it is above every
+//!   snapshot that could have seen the old rows.
+//! - A client is told of a commit only once its home has logged it.
+//! - Once a decision has been asked for, only the home's answer says how the transaction ended.
+//!   Without one the outcome is unknown, and nothing is rolled back.
+//! - Whatever a session commits while it has advisory locks was guarded by them without a break.
+//! - A read settles each prepared row that it meets with the writer's home, and waits for no
+//!   coordinator.
+//!
+//! Nothing here is durable. This crate knows nothing of SQL or tables, and never reruns anything.
+
+mod blind;
+mod cancel;
+mod commit;
+mod coordinator;
+mod deal;
+mod desk;
+mod doubts;
+mod ending;
+mod error;
+mod footholds;
+mod holds;
+mod mixed;
+mod moves;
+mod notes;
+mod outwait;
+mod pieces;
+mod reader;
+mod refresh;
+mod savepoints;
+mod scan;
+mod sequence;
+mod session_locks;
+mod snapshot;
+mod traffic;
+mod transaction;
+
+pub use blind::{Blind, BlindCommit, BlindError, Patience, Upserts};
+pub use cancel::CancelFlag;
+pub use coordinator::Coordinator;
+pub use desk::Desk;
+pub use error::{Interruption, TxnError};
+pub use mixed::MixedRead;
+pub use moves::Move;
+pub use oracle::CatalogEpoch;
+pub use protocol::{
+    ALWAYS_UNDOABLE, Aim, Change, Footing, IfHeld, Lock, Mode, Written, move_marker,
+};
+pub use reader::Reader;
+pub use scan::{Order, OwnWrites, Pages, Scan};
+pub use sequence::Counter;
+pub use session_locks::SessionLocks;
+pub use shard::history::grave;
+pub use snapshot::Isolation;
+pub use traffic::Traffic;
+pub use transaction::Transaction;

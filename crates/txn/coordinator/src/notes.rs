@@ -1,0 +1,157 @@
+//! What a transaction has read, in bounded memory.
+//!
+//! Noting more than was read is safe: it can only fail the transaction needlessly.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use base::{Key, KeySpan, SlotRange, TableId, Timestamp};
+use protocol::Reads;
+use shard::history::grave_key;
+
+/// Past this, the table with the most notes is noted whole. The notes travel with the decision.
+const MAX_BYTES: usize = 1 << 20;
+/// What a note counts for besides its keys. A span costs a request at each of its shards.
+const KEY_BYTES: usize = 16;
+const SPAN_BYTES: usize = 256;
+
+#[derive(Clone, Default)]
+pub struct Notes {
+    /// Whether a write or a foreign key may have told the transaction of a row that is newer than
+    /// its snapshot.
+    pub has_seen_past_snapshot: bool,
+    tables: BTreeMap<TableId, TableNotes>,
+    bytes: usize,
+}
+
+#[derive(Clone, Default)]
+struct TableNotes {
+    is_whole: bool,
+    keys: BTreeSet<Key>,
+    spans: Vec<(SlotRange, KeySpan)>,
+    bytes: usize,
+}
+
+impl Notes {
+    pub fn add_key(&mut self, key: &Key) {
+        let table = self.tables.entry(key.table()).or_default();
+        if !table.is_whole && table.keys.insert(key.clone()) {
+            self.grow(key.table(), KEY_BYTES + key.as_bytes().len());
+        }
+    }
+
+    pub fn add_span(&mut self, slots: SlotRange, span: KeySpan) {
+        let id = table_of(&span);
+        let table = self.tables.entry(id).or_default();
+        if table.is_whole || span.is_empty() {
+            return;
+        }
+        let touches = |(other_slots, other): &&mut (SlotRange, KeySpan)| {
+            *other_slots == slots && other.start <= span.end && span.start <= other.end
+        };
+        if let Some((_, other)) = table.spans.iter_mut().rfind(touches) {
+            let before = other.start.len() + other.end.len();
+            other.start = span.start.min(other.start.clone());
+            other.end = span.end.max(other.end.clone());
+            let growth_bytes = (other.start.len() + other.end.len()).saturating_sub(before);
+            return self.grow(id, growth_bytes);
+        }
+        let bytes = SPAN_BYTES + span.start.len() + span.end.len();
+        table.spans.push((slots, span));
+        self.grow(id, bytes);
+    }
+
+    /// Takes back what [`add_key`](Self::add_key) has noted. A span that covers the key still does.
+    pub fn remove_key(&mut self, key: &Key) {
+        if let Some(table) = self.tables.get_mut(&key.table()) {
+            table.keys.remove(key);
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        (self.tables.values()).all(|it| !it.is_whole && it.keys.is_empty() && it.spans.is_empty())
+    }
+
+    /// About how much memory they take, in trees whose nodes are half empty.
+    pub fn size_bytes(&self) -> usize {
+        let keys: usize = self.tables.values().map(|it| it.keys.len()).sum();
+        self.bytes + keys * 2 * size_of::<Key>()
+    }
+
+    pub fn covers(&self, key: &Key) -> bool {
+        let has_it = |(slots, span): &(SlotRange, KeySpan)| {
+            slots.contains(key.slot()) && span.contains(key.as_bytes())
+        };
+        (self.tables.get(&key.table())).is_some_and(|table| {
+            table.is_whole || table.keys.contains(key) || table.spans.iter().any(has_it)
+        })
+    }
+
+    /// Adds all that `other` has noted.
+    pub fn absorb(&mut self, other: Self) {
+        self.has_seen_past_snapshot |= other.has_seen_past_snapshot;
+        if let Some(reads) = other.into_reads(Timestamp::ZERO) {
+            reads.keys.iter().for_each(|key| self.add_key(key));
+            (reads.spans.into_iter()).for_each(|(slots, span)| self.add_span(slots, span));
+        }
+    }
+
+    fn grow(&mut self, table: TableId, bytes: usize) {
+        self.tables.entry(table).or_default().bytes += bytes;
+        self.bytes += bytes;
+        if self.bytes > MAX_BYTES
+            && let Some(largest) = self.tables.values_mut().max_by_key(|it| it.bytes)
+        {
+            self.bytes -= largest.bytes;
+            *largest = TableNotes {
+                is_whole: true,
+                ..TableNotes::default()
+            };
+        }
+    }
+
+    /// `None` if nothing was read.
+    pub fn into_reads(self, snapshot: Timestamp) -> Option<Reads> {
+        let (mut keys, mut spans) = (Vec::new(), Vec::new());
+        for (id, table) in self.tables {
+            keys.extend(table.keys);
+            spans.extend(table.spans);
+            spans.extend(table.is_whole.then(|| (SlotRange::ALL, KeySpan::table(id))));
+        }
+        (keys.len() + spans.len() > 0).then_some(Reads {
+            snapshot,
+            keys,
+            spans,
+        })
+    }
+}
+
+/// Adds the grave of each table that was read.
+pub fn note_graves(reads: &mut Reads) {
+    reads.keys.retain(|key| key.table() != TableId::GRAVES);
+    let scanned = reads.spans.iter().map(|(_, span)| table_of(span));
+    let tables: BTreeSet<_> = reads.keys.iter().map(Key::table).chain(scanned).collect();
+    (reads.keys).extend(tables.into_iter().map(grave_key));
+}
+
+fn table_of(span: &KeySpan) -> TableId {
+    let id = span.start.first_chunk().expect("a span is of one table");
+    TableId(u64::from_be_bytes(*id))
+}
+
+#[cfg(test)]
+mod tests {
+    use base::Slot;
+
+    use super::*;
+
+    #[test]
+    fn a_table_with_too_many_notes_is_noted_whole_and_the_others_are_not() {
+        let key = |table, number: usize| Key::new(TableId(table), &number.to_be_bytes(), Slot(0));
+        let mut notes = Notes::default();
+        notes.add_key(&key(1, 0));
+        (0..MAX_BYTES / KEY_BYTES).for_each(|number| notes.add_key(&key(2, number)));
+        let reads = notes.into_reads(Timestamp::ZERO).unwrap();
+        assert_eq!(reads.keys, [key(1, 0)]);
+        assert_eq!(reads.spans, [(SlotRange::ALL, KeySpan::table(TableId(2)))]);
+    }
+}

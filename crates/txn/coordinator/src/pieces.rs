@@ -1,0 +1,110 @@
+//! Makes a list of changes in as many round trips as their size, and that of their answers, needs.
+//!
+//! A coordinator knows how large its changes are, and sends a piece at a time. Only a shard knows how
+//! large the rows are that come back, so it stops when they fill a page, and is sent the rest again.
+//! The changes to any one row stay in order.
+//!
+//! That also covers a split. Both halves count a write that was under way, though one may have had no
+//! row of it. That half takes the next write for a copy, answers none of its changes, and is asked again.
+
+use std::collections::VecDeque;
+
+use base::{Key, Timestamp};
+use protocol::{Aim, Change, Written, too_large};
+
+use crate::{Transaction, TxnError};
+
+/// The rows that one list of changes brings back may take as much as this many of the widest.
+const MAX_ECHOED_ROWS: usize = 8;
+
+/// How often one list of changes may move the snapshot forward.
+const MAX_REFRESHES: usize = 64;
+
+/// What became of one change of a piece.
+pub(crate) enum Fate {
+    Made(Written),
+    /// Its shard stopped before it.
+    Left((Key, Change)),
+    /// Its row is newer than the snapshot.
+    Stale((Key, Change)),
+}
+
+impl Fate {
+    /// Pairs one shard's changes with its answers to the first of them.
+    pub fn of_share(changes: Vec<(Key, Change)>, written: Vec<Written>) -> Vec<Self> {
+        let mut written = written.into_iter();
+        let fate = |change| match written.next() {
+            Some(Written::Stale) => Self::Stale(change),
+            Some(written) => Self::Made(written),
+            None => Self::Left(change),
+        };
+        changes.into_iter().map(fate).collect()
+    }
+}
+
+impl Transaction {
+    pub(crate) async fn write_in_pieces(
+        &mut self,
+        mut snapshot: Timestamp,
+        changes: Vec<(Key, Change)>,
+        read: &[Option<(Key, Aim)>],
+    ) -> Result<Vec<Written>, TxnError> {
+        let limits = self.shared.host.limits();
+        let (mut echoed_bytes, max_echoed_bytes) = (0, MAX_ECHOED_ROWS * limits.row_bytes());
+        let (mut answers, mut refreshes) = (vec![None; changes.len()], 0);
+        let mut unmade: VecDeque<_> = changes.into_iter().enumerate().collect();
+        while !unmade.is_empty() {
+            let size = |(_, (key, change)): &(_, (Key, Change))| {
+                key.as_bytes().len() + change.size_bytes()
+            };
+            let length = piece_length(unmade.iter().map(size), limits.piece_bytes);
+            let (places, piece): (Vec<_>, Vec<_>) = unmade.drain(..length).unzip();
+            let fates = self.write_piece(snapshot, piece).await?;
+            let mut stale = None;
+            for (place, fate) in places.into_iter().zip(fates).rev() {
+                match fate {
+                    Fate::Made(written) => {
+                        echoed_bytes += written.row().map_or(0, |row| row.len());
+                        answers[place] = Some(written);
+                    }
+                    Fate::Left(_) if base::planted!("skip-what-a-shard-left") => {
+                        answers[place] = Some(Written::Unmatched);
+                    }
+                    Fate::Left(change) => unmade.push_front((place, change)),
+                    Fate::Stale(change) => {
+                        stale = Some(change.0.clone());
+                        unmade.push_front((place, change));
+                    }
+                }
+            }
+            if let Some(key) = stale {
+                (refreshes, self.has_pins) = (refreshes + 1, true);
+                if refreshes > MAX_REFRESHES {
+                    return Err(TxnError::Conflict(key));
+                }
+                self.note_write(read, &answers);
+                Box::pin(self.refresh_reads(&key)).await?;
+                snapshot = self.snapshot();
+            }
+            if echoed_bytes > max_echoed_bytes {
+                let what = "the batch of rows that a write brings back";
+                return Err(too_large(what, max_echoed_bytes).into());
+            }
+        }
+        self.note_write(read, &answers);
+        Ok(answers.into_iter().flatten().collect())
+    }
+}
+
+/// How many items of these sizes go in one request: up to the first that fills it.
+pub(crate) fn piece_length(sizes: impl Iterator<Item = usize>, piece_bytes: usize) -> usize {
+    let (mut length, mut bytes) = (0, 0);
+    for size in sizes {
+        if bytes >= piece_bytes {
+            base::rare!("txn: a request is cut into pieces");
+            break;
+        }
+        (length, bytes) = (length + 1, bytes + size);
+    }
+    length
+}

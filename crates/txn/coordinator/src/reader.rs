@@ -1,0 +1,206 @@
+//! Reads rows as of one snapshot, whatever its transaction goes on to do.
+
+use std::collections::BTreeSet;
+use std::rc::Rc;
+
+use base::{Key, ShardId, Slot, SlotRange, TableId, Timestamp, TxnId};
+use bytes::Bytes;
+use futures_util::future::{try_join, try_join_all};
+use protocol::{
+    Caller, Found, Read, Reads, Refusal, Route, ToShard, Written, move_marker, replacement_marker,
+};
+use smallvec::SmallVec;
+
+use crate::coordinator::Shared;
+use crate::deal::{across_splits, deal, in_order};
+use crate::doubts::{Verdicts, rereading};
+use crate::footholds::Footholds;
+use crate::pieces::piece_length;
+use crate::snapshot::Snapshot;
+use crate::traffic::Meter;
+use crate::{OwnWrites, Pages, Scan, TxnError};
+
+/// The most keys in one read, so that the reply stays well within a frame.
+const MAX_READ_KEYS: usize = 1024;
+/// What a gradual scan allows for each row of its first page, and for that page at least.
+const ROW_BYTES: usize = 256;
+const LEAST_PAGE_BYTES: usize = 2048;
+
+/// It shows what its transaction had written when it was made, and perhaps what that writes later.
+#[derive(Clone)]
+pub struct Reader {
+    pub(crate) shared: Rc<Shared>,
+    pub(crate) txn: TxnId,
+    pub(crate) snapshot: Snapshot,
+    pub(crate) meter: Meter,
+    pub(crate) progress: Footholds,
+    pub(crate) written_tables: SmallVec<[TableId; 4]>,
+}
+
+impl Reader {
+    pub fn txn(&self) -> TxnId {
+        self.txn
+    }
+
+    pub fn snapshot(&self) -> Timestamp {
+        let read_set = self.snapshot.read_set.as_ref();
+        let moved_to = read_set.and_then(|it| it.borrow().moved_to);
+        moved_to.unwrap_or(self.snapshot.timestamp)
+    }
+
+    /// Whether its transaction is speculative, so that it can read nothing.
+    pub fn is_speculative(&self) -> bool {
+        !self.snapshot.is_readable
+    }
+
+    /// What this one reads is not in the read set, and shows none of its transaction's writes.
+    #[must_use]
+    pub fn detached(mut self) -> Self {
+        self.snapshot.timestamp = self.snapshot();
+        self.snapshot.read_set = None;
+        self.written_tables.clear();
+        self
+    }
+
+    /// A [detached](Self::detached) one, at a timestamp from its snapshot up to the present.
+    pub(crate) fn later(&self, timestamp: Timestamp) -> Self {
+        let mut later = self.clone().detached();
+        (later.snapshot.timestamp, later.snapshot.guarded_reads) = (timestamp, None);
+        later
+    }
+
+    /// Notes these as if it had read them.
+    pub fn note_keys<'a>(&self, keys: impl IntoIterator<Item = &'a Key>) {
+        self.snapshot.note_keys(keys);
+    }
+
+    pub(crate) async fn now(&self) -> Result<Timestamp, TxnError> {
+        let shared = &self.shared;
+        Ok((shared.while_holding_locks(shared.oracle.now()).await?).timestamp)
+    }
+
+    /// The commits since its snapshot that have changed any of `keys`, up to and including `through`.
+    pub(crate) async fn commits_to(
+        &self,
+        keys: Vec<Key>,
+        through: Timestamp,
+    ) -> Result<BTreeSet<Timestamp>, TxnError> {
+        let reads = Reads {
+            snapshot: self.snapshot(),
+            keys,
+            spans: Vec::new(),
+        };
+        Ok(self
+            .shared
+            .router
+            .commits(self.txn, &reads, through, drop)
+            .await?)
+    }
+
+    /// What a lock on each of `keys` would answer, had its transaction not written there. Since it
+    /// has, nobody else can, and the last committed version is the one that it overwrote.
+    pub async fn before_own_writes(&self, keys: &[Key]) -> Result<Vec<Written>, TxnError> {
+        let now = self.now().await?;
+        let [early, late] = [self.snapshot(), now].map(|it| self.later(it));
+        let (seen, last) = try_join(early.get(keys), late.get(keys)).await?;
+        let mut answers = Vec::with_capacity(keys.len());
+        for (key, rows) in keys.iter().zip(seen.into_iter().zip(last)) {
+            answers.push(match rows {
+                (None, _) => Written::Unmatched,
+                (seen, last) if seen == last => Written::Locked(last),
+                (_, last) => {
+                    let markers = vec![move_marker(key), replacement_marker(key)];
+                    if !self.commits_to(markers, now).await?.is_empty() {
+                        return Err(TxnError::Conflict(key.clone()));
+                    }
+                    last.map_or(Written::Unmatched, Written::LockedNewer)
+                }
+            });
+        }
+        Ok(answers)
+    }
+
+    /// The row at each key, if there is one.
+    pub async fn get(&self, keys: &[Key]) -> Result<Vec<Option<Bytes>>, TxnError> {
+        self.snapshot.check_readable()?;
+        let (_under_way, mut rows) = (self.begin_read(), Vec::with_capacity(keys.len()));
+        for keys in keys.chunks(MAX_READ_KEYS) {
+            self.snapshot.note_keys(keys);
+            let found = rereading(|| self.get_some(keys)).await;
+            self.snapshot.check_generation(&self.shared)?;
+            rows.extend(found?);
+        }
+        Ok(rows)
+    }
+
+    async fn get_some(&self, keys: &[Key]) -> Result<Vec<Option<Bytes>>, TxnError> {
+        let found = across_splits(|| self.read_all(keys)).await?;
+        let doubts = found.iter().filter_map(|found| match found {
+            Found::Certain(_) => None,
+            Found::InDoubt(doubt) => Some(doubt),
+        });
+        let (known, router) = (Verdicts::default(), &self.shared.router);
+        let verdicts = known.on(doubts, router, self.snapshot()).await?;
+        let settle = |found| match found {
+            Found::Certain(row) => Ok(row),
+            Found::InDoubt(doubt) => verdicts.settle(doubt),
+        };
+        found.into_iter().map(settle).collect()
+    }
+
+    async fn read_all(&self, keys: &[Key]) -> Result<Vec<Found>, Refusal> {
+        let (shares, order) = deal(&self.shared.router, keys.iter().cloned(), Key::slot);
+        let reads = shares.iter().map(|(route, keys)| self.read(*route, keys));
+        Ok(in_order(try_join_all(reads).await?, &order))
+    }
+
+    async fn read(&self, route: Route, keys: &[Key]) -> Result<Vec<Found>, Refusal> {
+        let own_writes = |key: &Key| self.own_writes_to(key.table());
+        let mut found = Vec::new();
+        while let rest @ [first, ..] = &keys[found.len()..] {
+            let caller = self.caller(route.slots, own_writes(first));
+            let alike = (rest.iter()).take_while(|key| own_writes(key) == own_writes(first));
+            let sizes = alike.map(|key| key.as_bytes().len());
+            let keys = rest[..piece_length(sizes, self.shared.host.limits().piece_bytes)].to_vec();
+            let _trip = self.meter.leave_for([route.shard]);
+            let verb = Read { caller, keys };
+            found.extend(self.shared.router.call(&ToShard { route, verb }).await?);
+        }
+        Ok(found)
+    }
+
+    /// What a scan of `table` must show, for it to show all that had been written.
+    pub fn own_writes_to(&self, table: TableId) -> OwnWrites {
+        match self.written_tables.contains(&table) {
+            true => OwnWrites::Seen,
+            false => OwnWrites::Ignored,
+        }
+    }
+
+    pub fn scan(&self, scan: Scan) -> Pages {
+        Pages::new(self, scan, usize::MAX)
+    }
+
+    /// For a reader that may want only about `rows`. Pages start small and grow, and until they are
+    /// large none is read ahead.
+    pub fn scan_gradually(&self, scan: Scan, rows: usize) -> Pages {
+        Pages::new(self, scan, (rows * ROW_BYTES).max(LEAST_PAGE_BYTES))
+    }
+
+    /// The shards that hold this slot, or all of them.
+    pub fn shards(&self, slot: Option<Slot>) -> Vec<ShardId> {
+        let routes = self
+            .shared
+            .router
+            .routes(slot.map_or(SlotRange::ALL, SlotRange::only));
+        routes.map(|route| route.shard).collect()
+    }
+
+    pub(crate) fn caller(&self, slots: SlotRange, own_writes: OwnWrites) -> Caller {
+        Caller {
+            txn: self.txn,
+            snapshot: self.snapshot(),
+            progress: (self.progress.get(slots)).filter(|_| own_writes == OwnWrites::Seen),
+        }
+    }
+}

@@ -1,0 +1,171 @@
+//! Savepoints. Setting and releasing one sends nothing: each write says which are in force, and the
+//! shards keep the notes. A rollback goes to those that were written to since.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use base::{SharedCell, Slot, SlotRange};
+use futures_util::future::try_join_all;
+use protocol::{self, Reach, Refusal, Rewind, Route, Savepoint, ToShard};
+
+use crate::deal::across_splits;
+use crate::notes::Notes;
+use crate::{Interruption, Transaction, TxnError};
+
+const RELEASE_PATIENCE: Duration = Duration::from_millis(100);
+
+#[derive(Default)]
+pub struct Savepoints {
+    last_set: Savepoint,
+    /// Outermost first.
+    levels: Vec<Level>,
+    pub activity: Activity,
+    /// See [`Transaction::hold_tentatively`].
+    pub is_tentative: bool,
+}
+
+/// Whether the transaction knows how far it has got at each shard.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub enum Activity {
+    #[default]
+    Settled,
+    /// A write is running, or has failed or been dropped. Only a rollback can follow.
+    Writing,
+    /// The same of a rollback. Nothing can follow.
+    Rewinding,
+}
+
+struct Level {
+    savepoint: Savepoint,
+    /// Where it has written since, but for what later levels account for.
+    touched: Vec<SlotRange>,
+    home: Option<Slot>,
+    reach: Reach,
+    has_pins: bool,
+    /// The rows that it has read and kept locked since. A rollback leaves them merely read.
+    guarded_reads: Rc<SharedCell<Notes>>,
+}
+
+impl Savepoints {
+    pub fn in_force(&self) -> Option<protocol::Savepoints> {
+        Some(protocol::Savepoints {
+            outermost: self.levels.first()?.savepoint,
+            innermost: self.levels.last()?.savepoint,
+        })
+    }
+
+    pub fn touch(&mut self, ranges: impl Iterator<Item = SlotRange>) {
+        if let Some(Level { touched, .. }) = self.levels.last_mut() {
+            touched.extend(ranges);
+            touched.sort_unstable_by_key(|it| (it.first, it.last));
+            touched.dedup();
+        }
+    }
+
+    /// Where to note a row that is read and kept locked, if a rollback could release it.
+    pub fn guarded_reads(&self) -> Option<&Rc<SharedCell<Notes>>> {
+        Some(&self.levels.last()?.guarded_reads)
+    }
+
+    fn keep(&mut self, count: usize) {
+        self.is_tentative = false;
+        let released = self.levels.split_off(count);
+        self.touch(released.iter().flat_map(|it| &it.touched).copied());
+        if let Some(guarded_reads) = self.guarded_reads() {
+            let mut notes = guarded_reads.borrow_mut();
+            (released.iter()).for_each(|level| notes.absorb(level.guarded_reads.take()));
+        }
+    }
+}
+
+impl Transaction {
+    /// How many are in force.
+    pub fn savepoints(&self) -> usize {
+        self.savepoints.levels.len()
+    }
+
+    pub fn set_savepoint(&mut self) {
+        self.savepoints.last_set.0 += 1;
+        self.savepoints.levels.push(Level {
+            savepoint: self.savepoints.last_set,
+            touched: Vec::new(),
+            home: self.home,
+            reach: self.reach,
+            has_pins: self.has_pins,
+            guarded_reads: Rc::default(),
+        });
+    }
+
+    /// Until a savepoint is next released or rolled back to, it is the victim of any deadlock that it
+    /// is in. That is for one that takes locks in an order which its client did not ask for.
+    pub fn hold_tentatively(&mut self) {
+        self.savepoints.is_tentative = true;
+    }
+
+    /// Releases the savepoint at this depth, which is 0 for the outermost, and all within it.
+    pub fn release_savepoint(&mut self, depth: usize) {
+        self.savepoints.keep(depth);
+    }
+
+    /// Undoes all that was written and locked since the savepoint at this depth, which stays in
+    /// force. This may follow any failure, or a call that was dropped. If it fails or is dropped
+    /// itself, the transaction is lost.
+    pub async fn roll_back_to(&mut self, depth: usize) -> Result<(), TxnError> {
+        self.end_all_peeks();
+        self.savepoints.keep(depth + 1);
+        let level = &mut self.savepoints.levels[depth];
+        (self.home, self.reach, self.has_pins) = (level.home, level.reach, level.has_pins);
+        if let Some(read_set) = &self.snapshot.read_set {
+            (read_set.borrow_mut().notes).absorb(level.guarded_reads.take());
+        }
+        let (touched, to) = (std::mem::take(&mut level.touched), level.savepoint);
+        self.rewind(&touched, to).await
+    }
+
+    /// The same as dropping it. But if it has taken locks on purpose it waits a moment for their
+    /// release, since its client may go on to have another session try them without waiting.
+    pub async fn roll_back(mut self) {
+        if self.has_pins {
+            let host = self.shared.host.clone();
+            let _dropped_anyway = host.timeout(RELEASE_PATIENCE, self.let_go()).await;
+        }
+    }
+
+    /// Releases all of its locks before it returns. Fails if any had been lost by the time of the call.
+    pub(crate) async fn let_go(&mut self) -> Result<(), TxnError> {
+        let everywhere: Vec<_> = self.progress.iter().map(|(slots, _)| slots).collect();
+        self.rewind(&everywhere, Savepoint::START).await
+    }
+
+    /// Fails if a write or a rollback has ended midway, so that its shards may lack some of its changes.
+    pub fn check_settled(&self) -> Result<(), TxnError> {
+        match self.savepoints.activity {
+            Activity::Settled => Ok(()),
+            _ => Err(TxnError::Interrupted(Interruption::LocksLost)),
+        }
+    }
+
+    async fn rewind(&mut self, ranges: &[SlotRange], to: Savepoint) -> Result<(), TxnError> {
+        if self.savepoints.activity == Activity::Rewinding {
+            return Err(TxnError::Interrupted(Interruption::LocksLost));
+        }
+        self.savepoints.activity = Activity::Rewinding;
+        let router = &self.shared.router;
+        let rewind = async |route: Route| {
+            let caller = self.caller(route.slots);
+            let verb = Rewind { caller, to };
+            Ok::<_, Refusal>((route.slots, router.call(&ToShard { route, verb }).await?))
+        };
+        let rewound = across_splits(|| {
+            let mut routes = Vec::from_iter(ranges.iter().flat_map(|it| router.routes(*it)));
+            routes.sort_unstable_by_key(|route| route.slots.first);
+            routes.dedup();
+            try_join_all(routes.into_iter().map(&rewind))
+        });
+        for (slots, progress) in rewound.await? {
+            self.progress.set(slots, progress);
+        }
+        self.savepoints.activity = Activity::Settled;
+        Ok(())
+    }
+}

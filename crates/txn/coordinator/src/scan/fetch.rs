@@ -1,0 +1,255 @@
+//! Asks shards for pages, and settles the rows in them that are in doubt.
+//!
+//! Shards keep their rows in one order, so where one splits both halves go on from the same key.
+
+use std::rc::Rc;
+use std::sync::Arc;
+
+use base::{LocalFuture, SharedCell, SlotRange};
+use futures_lite::future::or;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use protocol::{self, Page, PageEnd, Refusal, ToShard};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
+use types::{Selected, SqlError};
+
+use super::sender::Sender;
+use super::size_bytes;
+use crate::coordinator::Shared;
+use crate::doubts::{Verdicts, rereading};
+use crate::snapshot::Snapshot;
+use crate::traffic::Meter;
+use crate::{Reader, TxnError};
+
+/// Each page of a gradual scan is this many times the one before.
+pub const PAGE_GROWTH: usize = 8;
+const LARGE_PAGE_BYTES: usize = 512 << 10;
+/// A page is wide if it ends with a row that takes this much memory.
+const WIDE_BYTES: usize = 4 << 20;
+/// The most that one scan's wide pages may take while they wait for its reader, unless there is but one.
+const MAX_WAITING_BYTES: usize = 128 << 20;
+
+pub type Request = ToShard<protocol::Scan>;
+/// Those of the latest page that had doubts. A large writer's rows fill many pages in a row.
+type LatestVerdicts = Rc<SharedCell<Rc<Verdicts>>>;
+
+/// The pages that are on their way, each under the number of a lane. Dropping this stops them.
+pub struct Fetches {
+    shared: Rc<Shared>,
+    sender: Rc<Sender>,
+    snapshot: Snapshot,
+    meter: Meter,
+    slots: SlotRange,
+    pending: FuturesUnordered<LocalFuture<'static, Result<(usize, Fetched), TxnError>>>,
+    last_page_bytes: usize,
+    verdicts: LatestVerdicts,
+    /// The bytes that wide pages may yet take.
+    room: Arc<Semaphore>,
+}
+
+pub struct Fetched {
+    /// Of the rows that were certain, and then of any that were in doubt.
+    pub selected: Vec<Selected>,
+    pub rest: Option<Request>,
+}
+
+impl Fetched {
+    /// What it needs of its scan's room. A wide row ends its page, so only the last is looked at.
+    pub fn room_bytes(&self) -> u32 {
+        let of_part = |selected: &Selected| match selected {
+            Selected::Rows(rows) => size_bytes(&rows[rows.len().saturating_sub(1)..]),
+            Selected::Groups(groups) => groups.size_bytes(),
+        };
+        match self.selected.iter().map(of_part).sum() {
+            ..WIDE_BYTES => 0,
+            bytes => bytes.min(MAX_WAITING_BYTES) as u32,
+        }
+    }
+}
+
+impl Fetches {
+    pub fn new(reader: &Reader, sender: Sender, slots: SlotRange) -> Self {
+        Self {
+            shared: reader.shared.clone(),
+            sender: sender.into(),
+            snapshot: reader.snapshot.clone(),
+            meter: reader.meter.clone(),
+            slots,
+            pending: FuturesUnordered::new(),
+            last_page_bytes: 0,
+            verdicts: Rc::default(),
+            room: Semaphore::new(MAX_WAITING_BYTES).into(),
+        }
+    }
+
+    /// In a task of its own, which goes on while the reader is busy or its client is idle.
+    pub fn start(&mut self, lane: usize, request: Request) {
+        let (mut answer, receiver) = oneshot::channel();
+        let (shared, ToShard { route, verb }) = (self.shared.clone(), request);
+        let (verdicts, snapshot) = (self.verdicts.clone(), self.snapshot.clone());
+        let (sender, slots) = (self.sender.clone(), self.within(route.slots));
+        let read = move || {
+            let request = ToShard {
+                route,
+                verb: verb.clone(),
+            };
+            fetch(
+                shared.clone(),
+                sender.clone(),
+                verdicts.clone(),
+                (snapshot.clone(), slots),
+                request,
+            )
+        };
+        let fetch = within_room(self.room.clone(), read);
+        let trip = self.meter.leave_for([route.shard]);
+        self.shared.host.spawn(async move {
+            let dropped = async {
+                answer.closed().await;
+                None
+            };
+            if let Some(fetched) = or(dropped, async { Some(fetch.await) }).await {
+                drop(trip);
+                let _unwanted = answer.send(fetched);
+            }
+        });
+        let fetched = async move {
+            let (fetched, _room) = receiver.await.expect("a fetch answers")?;
+            Ok((lane, fetched))
+        };
+        self.pending.push(Box::pin(fetched));
+    }
+
+    pub async fn next(&mut self) -> Result<Option<(usize, Fetched)>, TxnError> {
+        let next = self.pending.next().await;
+        self.snapshot.check_generation(&self.shared)?;
+        let next = next.transpose()?;
+        if let Some((_, fetched)) = &next
+            && let [Selected::Rows(rows), ..] = &fetched.selected[..]
+        {
+            self.last_page_bytes = rows.len() * size_bytes(&rows[..rows.len().min(1)]);
+        }
+        Ok(next)
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.pending.is_empty()
+    }
+
+    /// Asks for the next page of an unsorted scan, which has but one lane.
+    pub fn go_on(&mut self, rest: &Request) {
+        for request in self.onward(rest) {
+            self.start(0, request);
+        }
+    }
+
+    pub fn expected_bytes(&self) -> usize {
+        let count = self.pending.len();
+        (count * self.last_page_bytes).min(count * WIDE_BYTES + MAX_WAITING_BYTES)
+    }
+
+    /// A request for each shard that now holds any of the slots that `rest` was for.
+    pub fn onward(&self, rest: &Request) -> Vec<Request> {
+        let slots = self.within(rest.route.slots);
+        let request = |route| {
+            let verb = rest.verb.clone();
+            ToShard { route, verb }
+        };
+        self.shared.router.routes(slots).map(request).collect()
+    }
+
+    fn within(&self, slots: SlotRange) -> SlotRange {
+        SlotRange {
+            first: slots.first.max(self.slots.first),
+            last: slots.last.min(self.slots.last),
+        }
+    }
+}
+
+/// Whether its reader has yet to show that it wants many rows.
+pub fn is_small(request: &Request) -> bool {
+    request.verb.page_bytes < LARGE_PAGE_BYTES
+}
+
+/// Every shard is asked at once, before anyone knows how wide its page is. So a wide one that finds
+/// no room is dropped, and read again when there is some.
+async fn within_room<Read: Future<Output = Result<Fetched, TxnError>>>(
+    room: Arc<Semaphore>,
+    read: impl Fn() -> Read,
+) -> Result<(Fetched, Option<OwnedSemaphorePermit>), TxnError> {
+    let mut taken = None;
+    loop {
+        let fetched = rereading(&read).await?;
+        let bytes = fetched.room_bytes();
+        if bytes == 0 || taken.is_some() {
+            return Ok((fetched, taken));
+        }
+        if let Ok(taken) = room.clone().try_acquire_many_owned(bytes) {
+            return Ok((fetched, Some(taken)));
+        }
+        drop(fetched);
+        let waiting = room.clone().acquire_many_owned(bytes);
+        taken = Some(waiting.await.expect("the room is never closed"));
+    }
+}
+
+async fn fetch(
+    shared: Rc<Shared>,
+    sender: Rc<Sender>,
+    latest: LatestVerdicts,
+    (snapshot, slots): (Snapshot, SlotRange),
+    mut request: Request,
+) -> Result<Fetched, TxnError> {
+    snapshot.check_readable()?;
+    let Page {
+        selected,
+        doubts,
+        end,
+    } = match sender.call(&shared, &mut request).await {
+        Err(Refusal::Ceded(_)) => {
+            base::rare!("txn: a scan goes on in both halves of a shard");
+            let (selected, rest) = (Vec::new(), Some(request));
+            return Ok(Fetched { selected, rest });
+        }
+        Err(refusal) => {
+            // The error may tell of any row that the page could have reached.
+            snapshot.note_span(slots, || request.verb.span.clone());
+            return Err(refusal.into());
+        }
+        Ok(page) => page,
+    };
+    let scan = &request.verb;
+    snapshot.note_span(slots, || match &end {
+        PageEnd::Finished => scan.span.clone(),
+        PageEnd::SatisfiedBefore(key) | PageEnd::FullBefore(key) => {
+            scan.span.cut_before(key, scan.direction).0
+        }
+    });
+    let mut selected = vec![selected];
+    if !doubts.is_empty() {
+        base::rare!("txn: a scan meets prepared rows");
+        let (known, snapshot) = (latest.borrow().clone(), scan.caller.snapshot);
+        let verdicts = Rc::new(known.on(doubts.iter(), &shared.router, snapshot).await?);
+        latest.replace(verdicts.clone());
+        let mut selector = sender.selector();
+        let feeding = async {
+            for doubt in doubts {
+                if let Some(row) = verdicts.settle(doubt)?
+                    && !selector.is_satisfied()
+                {
+                    selector.feed(&row)?;
+                }
+            }
+            Ok::<_, TxnError>(())
+        };
+        (shared.host.contain(feeding).await).map_err(SqlError::from)??;
+        selected.push(selector.finish());
+    }
+    let mut rest = None;
+    if let PageEnd::FullBefore(key) = end {
+        (_, request.verb.span) = scan.span.cut_before(&key, scan.direction);
+        request.verb.page_bytes = request.verb.page_bytes.saturating_mul(PAGE_GROWTH);
+        rest = Some(request);
+    }
+    Ok(Fetched { selected, rest })
+}

@@ -1,0 +1,123 @@
+//! Runs a selection on many shards at once, a page at a time.
+//!
+//! Only a page or two is read ahead at each shard, so a scan goes no faster than its reader.
+
+mod fetch;
+mod sender;
+mod sorted;
+
+use std::sync::Arc;
+
+use base::{Direction, KeySpan, Slot, SlotRange};
+use protocol::{self, PackedSelection, ToShard};
+use types::{Selected, Selection, Value, row};
+
+use self::fetch::{Fetches, Request, is_small};
+use self::sender::Sender;
+use self::sorted::Merge;
+use crate::refresh::ReadUnderWay;
+use crate::{Reader, TxnError};
+
+pub struct Scan {
+    pub span: KeySpan,
+    /// The slot of every key in the span, if they have but one.
+    pub slot: Option<Slot>,
+    /// Which way through the span each shard goes.
+    pub direction: Direction,
+    pub selection: Arc<Selection>,
+    pub parameters: Arc<[Value]>,
+    pub order: Order,
+    pub own_writes: OwnWrites,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Order {
+    /// As the pages arrive.
+    Any,
+    /// That of the selection's rows, which must also be the order in which their keys are met.
+    Sorted,
+}
+
+/// Whether a scan shows what its own transaction has written.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum OwnWrites {
+    /// All so far, and perhaps what it writes while the scan goes on.
+    Seen,
+    Ignored,
+}
+
+/// What the selection made of each page. With a limit, the pages hold more than the answer, which
+/// the caller cuts.
+pub struct Pages {
+    fetches: Fetches,
+    /// Present if the rows are to be sorted.
+    merge: Option<Merge>,
+    ready: Vec<Selected>,
+    /// What is left at shards whose pages are still small, until more is asked for.
+    put_off: Vec<Request>,
+    /// Until the last page has been taken.
+    under_way: Option<ReadUnderWay>,
+}
+
+impl Pages {
+    pub(crate) fn new(reader: &Reader, scan: Scan, page_bytes: usize) -> Self {
+        let slots = scan.slot.map_or(SlotRange::ALL, SlotRange::only);
+        let mut fetches = Fetches::new(reader, Sender::new(&scan), slots);
+        let mut merge = (scan.order == Order::Sorted).then(|| Merge::new(&scan.selection));
+        for route in reader.shared.router.routes(slots) {
+            let verb = protocol::Scan {
+                caller: reader.caller(route.slots, scan.own_writes),
+                direction: scan.direction,
+                span: scan.span.clone(),
+                // The sender fills it in.
+                selection: PackedSelection::default(),
+                page_bytes,
+            };
+            let lane = merge.as_mut().map_or(0, Merge::add_lane);
+            fetches.start(lane, ToShard { route, verb });
+        }
+        Self {
+            fetches,
+            merge,
+            ready: Vec::new(),
+            put_off: Vec::new(),
+            under_way: reader.begin_read(),
+        }
+    }
+
+    pub async fn next(&mut self) -> Result<Option<Selected>, TxnError> {
+        let page = self.next_page().await?;
+        self.under_way.take_if(|_| page.is_none());
+        Ok(page)
+    }
+
+    async fn next_page(&mut self) -> Result<Option<Selected>, TxnError> {
+        if let Some(merge) = &mut self.merge {
+            return Ok(merge.next(&mut self.fetches).await?.map(Selected::Rows));
+        }
+        while self.ready.is_empty() {
+            if self.fetches.is_idle() {
+                (self.put_off.drain(..)).for_each(|rest| self.fetches.go_on(&rest));
+            }
+            let Some((_, fetched)) = self.fetches.next().await? else {
+                break;
+            };
+            self.ready = fetched.selected;
+            match fetched.rest {
+                Some(rest) if is_small(&rest) => self.put_off.push(rest),
+                Some(rest) => self.fetches.go_on(&rest),
+                None => {}
+            }
+        }
+        Ok(self.ready.pop())
+    }
+
+    /// About how much memory the rows that are read ahead take, or soon will.
+    pub fn ahead_bytes(&self) -> usize {
+        self.fetches.expected_bytes() + self.merge.as_ref().map_or(0, Merge::size_bytes)
+    }
+}
+
+fn size_bytes(rows: &[Vec<Value>]) -> usize {
+    rows.iter().map(|values| row::held_bytes(values)).sum()
+}

@@ -1,0 +1,77 @@
+//! Moves sequences, which no transaction holds up or takes back.
+
+use base::{Key, Timestamp};
+use oracle::Stamp;
+use protocol::{Advance, Advanced, Motion};
+use types::sequence::{Position, Progression, Run};
+
+use crate::{Coordinator, TxnError};
+
+/// A sequence: where its position is kept, and how that moves.
+#[derive(Clone)]
+pub struct Counter {
+    pub key: Key,
+    pub progression: Progression,
+}
+
+impl Coordinator {
+    /// At least one and at most `wanted` of its next numbers, or `None` if it has none left. They
+    /// come after all that were drawn before this call, on any coordinator.
+    pub async fn draw(&self, counter: Counter, wanted: u64) -> Result<Option<Run>, TxnError> {
+        if let Some(recent) = self.0.oracle.spare()
+            && let Some(drawn) = self.draw_on_a_lease(&counter, wanted, recent).await?
+        {
+            return Ok(drawn.run);
+        }
+        let drawn = self.advance(&counter, Motion::Draw(wanted), None).await?;
+        Ok(drawn.run)
+    }
+
+    pub async fn position_of(&self, counter: Counter) -> Result<Position, TxnError> {
+        Ok(self.advance(&counter, Motion::Stay, None).await?.position)
+    }
+
+    pub async fn set_position(&self, counter: Counter, to: Position) -> Result<(), TxnError> {
+        let now = self.0.oracle.now().await?;
+        let motion = Motion::Jump(to, now.timestamp);
+        self.advance(&counter, motion, None).await?;
+        // One that is too old is taken for a late copy, and moves nothing.
+        self.0.check_generation(now.generation)
+    }
+
+    /// Draws in one round trip. `None` if the leader that answered may have been deposed.
+    async fn draw_on_a_lease(
+        &self,
+        counter: &Counter,
+        wanted: u64,
+        recent: Stamp,
+    ) -> Result<Option<Advanced>, TxnError> {
+        let now = self.0.oracle.now();
+        let drawn = (self.advance(counter, Motion::Draw(wanted), Some(recent.timestamp))).await?;
+        let is_covered = now.await.is_ok_and(|now| {
+            now.timestamp <= drawn.lease && !self.0.oracle.is_superseded(recent.generation)
+        });
+        if is_covered || base::planted!("trust-a-draw-past-the-lease") {
+            return Ok(Some(drawn));
+        }
+        // A lease may lapse under a sound leader, and to draw again would then leave a gap.
+        base::rare!("txn: a draw is confirmed after its lease");
+        let later = self.advance(counter, Motion::Stay, None).await?;
+        Ok((later.leader == drawn.leader).then_some(drawn))
+    }
+
+    async fn advance(
+        &self,
+        Counter { key, progression }: &Counter,
+        motion: Motion,
+        recent: Option<Timestamp>,
+    ) -> Result<Advanced, TxnError> {
+        let verb = Advance {
+            key: key.clone(),
+            progression: *progression,
+            motion,
+            recent,
+        };
+        Ok(self.0.router.call_at(key.slot(), verb).await?)
+    }
+}

@@ -1,0 +1,488 @@
+//! A running transaction: its snapshot, and how far it has got at each shard.
+
+use std::cell::Cell;
+use std::pin::pin;
+use std::rc::Rc;
+use std::slice::from_ref;
+use std::sync::Arc;
+use std::time::Duration;
+
+use base::waiting::Observer;
+use base::{Key, Slot, SlotRange, TableId, Timestamp, TxnId};
+use bytes::Bytes;
+use futures_util::future::try_join_all;
+use oracle::{CatalogEpoch, Stamp};
+use protocol::{
+    Aim, Attest, Caller, Change, Footing, KeepAlive, OnConflict, Outcome, Principals, Reach,
+    Refusal, Route, ToShard, Verb, Write, Written, Wrote,
+};
+
+use smallvec::SmallVec;
+use tokio::sync::oneshot;
+use types::{SqlError, SqlState};
+
+use crate::coordinator::Shared;
+use crate::deal::{deal, in_order, tell_all};
+use crate::ending::Ending;
+use crate::footholds::Footholds;
+use crate::pieces::Fate;
+use crate::savepoints::{Activity, Savepoints};
+use crate::session_locks::Company;
+use crate::snapshot::Snapshot;
+use crate::traffic::{Meter, Traffic};
+use crate::{Blind, Isolation, OwnWrites, Pages, Reader, Scan, TxnError};
+
+/// A shard logs a span of keys for each table in which a large transaction has rows or locks.
+const MAX_WRITTEN_TABLES: usize = 16_384;
+
+/// Dropping a transaction, even in the middle of a call, rolls it back. After an error it can only be
+/// dropped, or [rolled back to a savepoint](Self::roll_back_to).
+pub struct Transaction {
+    pub(crate) shared: Rc<Shared>,
+    pub(crate) id: TxnId,
+    pub(crate) isolation: Isolation,
+    pub(crate) snapshot: Snapshot,
+    /// The snapshots to which its peeks will return.
+    pub(crate) set_aside: Vec<Snapshot>,
+    /// Shards refuse a writer whose start is no longer held.
+    first_snapshot: Snapshot,
+    /// The first of its runs.
+    pub(crate) seniority: TxnId,
+    pub(crate) on_conflict: OnConflict,
+    pub(crate) lock_timeout: Option<Duration>,
+    principals: Principals,
+    evictable: Option<Arc<[u32]>>,
+    pub(crate) savepoints: Savepoints,
+    pub(crate) company: Company,
+    /// Whether it has locked anything that it has not changed.
+    pub(crate) has_pins: bool,
+    /// The latest that any of its shards had seen when it prepared there.
+    pub(crate) latest_seen: Cell<Timestamp>,
+    pub(crate) footing: Footing,
+    pub(crate) progress: Footholds,
+    /// While it is speculative, its changes are only gathered here.
+    pub(crate) gathered: Option<Blind>,
+    meter: Meter,
+    /// Where its decision will be logged: with the first row that it changed.
+    pub(crate) home: Option<Slot>,
+    pub(crate) reach: Reach,
+    written_tables: SmallVec<[TableId; 4]>,
+    /// The transaction of which this is a rerun, and a line whose dropping ends that one.
+    pub(crate) predecessor: Option<(TxnId, oneshot::Sender<()>)>,
+    pub(crate) ending: Ending,
+}
+
+impl Transaction {
+    pub(crate) fn new(shared: &Rc<Shared>, start: Stamp, footing: Footing) -> Self {
+        let id = TxnId(start.timestamp);
+        let snapshot = match footing {
+            Footing::Blind | Footing::Standing => Snapshot::unheld(start),
+            _ => Snapshot::held(shared, start),
+        };
+        Self {
+            shared: shared.clone(),
+            id,
+            isolation: Isolation::RepeatableRead,
+            first_snapshot: snapshot.clone(),
+            snapshot,
+            set_aside: Vec::new(),
+            seniority: id,
+            on_conflict: OnConflict::Rerun,
+            lock_timeout: None,
+            principals: Principals::default(),
+            evictable: None,
+            savepoints: Savepoints::default(),
+            company: Company::Alone,
+            has_pins: false,
+            latest_seen: Cell::default(),
+            footing,
+            progress: Footholds::default(),
+            gathered: None,
+            meter: Meter::default(),
+            home: None,
+            reach: Reach::Rows,
+            written_tables: SmallVec::new(),
+            predecessor: None,
+            ending: Ending::Finish(Outcome::Aborted),
+        }
+    }
+
+    pub fn id(&self) -> TxnId {
+        self.id
+    }
+
+    /// Its own id, unless it is a rerun.
+    pub fn first_run(&self) -> TxnId {
+        self.seniority
+    }
+
+    /// Makes it a rerun, which takes no lock that an earlier run has left for a rival's.
+    pub fn set_first_run(&mut self, first_run: TxnId) {
+        self.seniority = first_run;
+    }
+
+    /// The epoch in which it began.
+    pub fn first_epoch(&self) -> CatalogEpoch {
+        self.first_snapshot.catalog
+    }
+
+    /// Counts its requests from now on, and those of the readers that it makes.
+    pub fn start_counting(&mut self) {
+        self.meter = Meter::running();
+    }
+
+    pub fn stop_counting(&mut self) -> Traffic {
+        std::mem::take(&mut self.meter).reading()
+    }
+
+    /// Notes that it will not be run again, whatever it meets.
+    pub fn forgo_rerun(&mut self) {
+        self.on_conflict = OnConflict::Fail;
+        // Only one that may yet be run again needs its rows to itself.
+        self.predecessor = None;
+    }
+
+    /// Has its changes wait for each row and then work on the newest version, as at READ COMMITTED.
+    pub fn work_on_newest(&mut self) {
+        self.footing = Footing::Newest;
+    }
+
+    pub fn set_lock_timeout(&mut self, timeout: Option<Duration>) {
+        self.lock_timeout = timeout;
+    }
+
+    /// Says on whose behalf it takes its locks, for those who may evict only some principals.
+    pub fn act_for(&mut self, principals: [u32; 2]) {
+        self.principals = Principals(principals);
+    }
+
+    /// Has its locks that evict spare all but these principals' transactions. `None` spares none.
+    pub fn set_evictable(&mut self, principals: Option<Arc<[u32]>>) {
+        self.evictable = principals;
+    }
+
+    /// Makes its commit start a new [`CatalogEpoch`].
+    pub fn changes_catalog(&mut self) {
+        self.reach = Reach::Catalog;
+    }
+
+    pub fn has_changed_catalog(&self) -> bool {
+        matches!(self.reach, Reach::Catalog)
+    }
+
+    pub fn has_changed_rows(&self) -> bool {
+        self.home.is_some()
+    }
+
+    /// Whether it holds locks and has changed nothing, so that its commit takes no timestamp.
+    pub fn has_only_locked(&self) -> bool {
+        self.has_pins && self.home.is_none()
+    }
+
+    pub fn has_locked_nothing(&self) -> bool {
+        self.progress.iter().next().is_none()
+    }
+
+    /// A count that rises whenever it locks or changes anything.
+    pub fn write_requests(&self) -> u64 {
+        (self.progress.iter().map(|(_, it)| u64::from(it.writes))).sum()
+    }
+
+    pub fn reader(&self) -> Reader {
+        Reader {
+            shared: self.shared.clone(),
+            txn: self.id,
+            snapshot: self.snapshot.clone(),
+            meter: self.meter.clone(),
+            progress: self.progress.clone(),
+            written_tables: self.written_tables.clone(),
+        }
+    }
+
+    /// The row at each key, if there is one.
+    pub async fn get(&self, keys: &[Key]) -> Result<Vec<Option<Bytes>>, TxnError> {
+        self.reader().get(keys).await
+    }
+
+    pub fn own_writes_to(&self, table: TableId) -> OwnWrites {
+        self.reader().own_writes_to(table)
+    }
+
+    /// How many tables and indexes it has written or locked in.
+    pub fn tables_written(&self) -> usize {
+        self.written_tables.len()
+    }
+
+    /// Has its reads ignore its writes again, in all but the first `count` of those. Every change
+    /// that it made in the others must have been rolled back.
+    pub fn forget_tables_after(&mut self, count: usize) {
+        if !base::planted!("count-undone-writes") {
+            self.written_tables.truncate(count);
+        }
+    }
+
+    pub fn scan(&self, scan: Scan) -> Pages {
+        self.reader().scan(scan)
+    }
+
+    /// Makes the changes, at all their shards at once, and says what each did.
+    pub fn write(
+        &mut self,
+        changes: Vec<(Key, Change)>,
+    ) -> impl Future<Output = Result<Vec<Written>, TxnError>> {
+        self.write_as_of(self.snapshot(), changes)
+    }
+
+    /// Writes rows that a reader has found. A cursor at READ COMMITTED keeps an older snapshot than
+    /// its transaction has by now.
+    pub fn write_found(
+        &mut self,
+        found_by: &Reader,
+        changes: Vec<(Key, Change)>,
+    ) -> impl Future<Output = Result<Vec<Written>, TxnError>> {
+        self.write_as_of(found_by.snapshot(), changes)
+    }
+
+    async fn write_as_of(
+        &mut self,
+        snapshot: Timestamp,
+        mut changes: Vec<(Key, Change)>,
+    ) -> Result<Vec<Written>, TxnError> {
+        self.check_settled()?;
+        if let Some(blind) = &mut self.gathered {
+            return blind.gather(changes);
+        }
+        self.savepoints.activity = Activity::Writing;
+        self.reserve_only_the_unread(&mut changes);
+        let slots: Vec<_> = changes.iter().map(|(key, _)| key.slot()).collect();
+        for (key, _) in &changes {
+            self.note_table(key.table())?;
+        }
+        let read = (self.snapshot.read_set.as_ref()).map(|_| keys_read_by(&changes));
+        let read = read.unwrap_or_default();
+        if !self.set_aside.is_empty() {
+            self.snapshot.note_keys(changes.iter().map(|(key, _)| key));
+        }
+        let written = self.write_in_pieces(snapshot, changes, &read).await;
+        let written = match self.snapshot.check_generation(&self.shared).and(written) {
+            Ok(written) => written,
+            Err(error) => return Err(Box::pin(self.note_failure(&read, error)).await),
+        };
+        self.savepoints.activity = Activity::Settled;
+        self.has_pins |= written.iter().any(Written::has_pinned_row);
+        let changed = written.iter().position(Written::has_changed_row);
+        self.home = self.home.or(changed.map(|place| slots[place]));
+        Ok(written)
+    }
+
+    /// The same, but each is made only once those before it have been, as taking locks in a fixed
+    /// order demands. That takes a round trip for each run of keys that share a shard.
+    pub async fn write_in_order(
+        &mut self,
+        found_by: &Reader,
+        changes: Vec<(Key, Change)>,
+    ) -> Result<Vec<Written>, TxnError> {
+        let (mut changes, mut written) = (changes.into_iter(), Vec::new());
+        while let [(first, _), ..] = changes.as_slice() {
+            let slots = self.shared.router.route(first.slot()).slots;
+            let is_there = |(key, _): &&(Key, Change)| slots.contains(key.slot());
+            let run = changes.as_slice().iter().take_while(is_there).count();
+            let run = changes.by_ref().take(run).collect();
+            written.extend(self.write_found(found_by, run).await?);
+        }
+        Ok(written)
+    }
+
+    /// An addition to a row that has been read may depend on what was seen. So above READ COMMITTED
+    /// it is an ordinary update, and conflicts with others, even if its columns are reservable.
+    fn reserve_only_the_unread(&self, changes: &mut [(Key, Change)]) {
+        let Some(read_set) = &self.snapshot.read_set else {
+            return;
+        };
+        for (key, change) in changes {
+            if let Change::Mutate(mutation, _) = change
+                && mutation.is_reservable()
+                && read_set.borrow().notes.covers(key)
+                && !base::planted!("reserve-what-was-read")
+            {
+                Arc::make_mut(mutation).reservable.clear();
+            }
+        }
+    }
+
+    /// A serializable transaction may have chosen a key because its snapshot lacks it. If so it
+    /// has lost a race, which is worth a retry, and has made no mistake.
+    async fn check_duplicate(&self, key: &Key) -> Result<(), TxnError> {
+        let notes = self.reads_to_check().map(|it| it.borrow().notes.clone());
+        let Some(reads) = notes.and_then(|notes| notes.into_reads(self.snapshot())) else {
+            return Ok(());
+        };
+        if self.reader().detached().get(from_ref(key)).await? != [None] {
+            return Ok(());
+        }
+        let now = self.shared.while_holding_locks(self.shared.oracle.now());
+        self.verify(&reads, now.await?.timestamp).await
+    }
+
+    /// A row that a change has looked at and not kept locked has been read like any other.
+    pub(crate) fn note_write(&mut self, read: &[Option<(Key, Aim)>], answers: &[Option<Written>]) {
+        let Some(read_set) = &self.snapshot.read_set else {
+            return;
+        };
+        for (read, answer) in read.iter().zip(answers) {
+            let (Some((key, aim)), Some(written)) = (read, answer) else {
+                continue;
+            };
+            let is_kept = written.has_changed_row() || matches!(written, Written::Locked(Some(_)));
+            if *aim == Aim::Row && !is_kept && !base::planted!("leave-a-passed-row-unnoted") {
+                read_set.borrow_mut().notes.add_key(key);
+            } else if let Some(guarded) = self.savepoints.guarded_reads() {
+                let mut guarded = guarded.borrow_mut();
+                guarded.add_key(key);
+                guarded.has_seen_past_snapshot |= *aim == Aim::NewestRow;
+            }
+        }
+    }
+
+    /// The error of a write may tell of any of its rows. Returns what the client is to be told.
+    async fn note_failure(&mut self, read: &[Option<(Key, Aim)>], error: TxnError) -> TxnError {
+        let stale = match &error {
+            TxnError::Duplicate(key) => self.check_duplicate(key).await.err(),
+            _ => None,
+        };
+        self.snapshot
+            .note_keys(read.iter().flatten().map(|(key, _)| key));
+        if let Some(read_set) = &self.snapshot.read_set {
+            read_set.borrow_mut().notes.has_seen_past_snapshot = true;
+        }
+        stale.unwrap_or(error)
+    }
+
+    fn note_table(&mut self, table: TableId) -> Result<(), SqlError> {
+        if self.written_tables.contains(&table) {
+            return Ok(());
+        }
+        if self.written_tables.len() >= MAX_WRITTEN_TABLES {
+            let message =
+                format!("a transaction can write at most {MAX_WRITTEN_TABLES} tables and indexes");
+            return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
+        }
+        self.written_tables.push(table);
+        Ok(())
+    }
+
+    /// Sends each shard its share of the changes in one request.
+    pub(crate) async fn write_piece(
+        &mut self,
+        snapshot: Timestamp,
+        changes: Vec<(Key, Change)>,
+    ) -> Result<Vec<Fate>, Refusal> {
+        let (router, slot) = (&self.shared.router, |(key, _): &(Key, Change)| key.slot());
+        let (mut shares, mut order) = deal(router, changes, slot);
+        self.enlist(shares.iter().map(|(route, _)| route.slots));
+        (self.savepoints).touch(shares.iter().map(|(route, _)| route.slots));
+        loop {
+            let writes: Vec<_> = shares
+                .into_iter()
+                .map(|it| self.to_write(snapshot, it))
+                .collect();
+            let shards = writes.iter().map(|write| write.route.shard);
+            let (_trip, sent) = (self.meter.leave_for(shards), self.shared.host.now());
+            match try_join_all(writes.iter().map(|write| self.send(write))).await {
+                Err(Refusal::Ceded(_)) => {}
+                answers => {
+                    let fates = writes.into_iter().zip(answers?).map(|(write, wrote)| {
+                        self.progress.set(write.route.slots, wrote.progress);
+                        Fate::of_share(write.verb.changes, wrote.written)
+                    });
+                    return Ok(in_order(fates, &order));
+                }
+            }
+            base::rare!("txn: a write is dealt again after a split");
+            let waited = self.shared.host.now() - sent;
+            let left = |ToShard { verb, .. }: ToShard<Write>| {
+                verb.after_waiting(waited).unwrap_or(verb).changes
+            };
+            let changes = in_order(writes.into_iter().map(left), &order);
+            (shares, order) = deal(router, changes, slot);
+        }
+    }
+
+    /// A shard cannot tell a first write from a late copy of one, and takes no wait of such a copy for
+    /// part of a deadlock. So if this waits, the shard is told at once that the transaction lives.
+    async fn send(&self, write: &ToShard<Write>) -> Result<Wrote, Refusal> {
+        let call = pin!(self.shared.router.call(write));
+        if write.verb.caller.progress.is_some() {
+            return call.await;
+        }
+        let outer = Observer::current();
+        let on_wait = || {
+            outer.iter().for_each(Observer::tell);
+            let (route, txns) = (write.route, vec![self.id]);
+            let verb = KeepAlive { txns };
+            self.shared.keep_alive(ToShard { route, verb });
+        };
+        Observer::default().watch(call, on_wait).await
+    }
+
+    fn to_write(
+        &self,
+        snapshot: Timestamp,
+        (route, changes): (Route, Vec<(Key, Change)>),
+    ) -> ToShard<Write> {
+        let (mut caller, mut footing) = (self.caller(route.slots), self.footing);
+        caller.snapshot = snapshot;
+        if let (Footing::Snapshot, Some(own)) = (footing, self.set_aside.first()) {
+            (caller.snapshot, footing) = (own.timestamp, Footing::Peek);
+        }
+        let verb = Write {
+            caller,
+            footing,
+            predecessor: self.predecessor.as_ref().map(|(txn, _)| *txn),
+            seniority: self.seniority,
+            is_tentative: self.savepoints.is_tentative,
+            on_conflict: self.on_conflict_with(&changes),
+            lock_timeout: self.lock_timeout,
+            savepoints: self.savepoints.in_force(),
+            companions: self.company.companions(),
+            principals: self.principals,
+            evictable: self.evictable.clone(),
+            changes,
+        };
+        ToShard { route, verb }
+    }
+
+    /// Fails unless it has held all of its locks without a break until after this call.
+    pub async fn confirm_locks(&self) -> Result<(), TxnError> {
+        let (router, txn) = (&self.shared.router, self.id);
+        let ask = |(slots, progress)| tell_all(router, slots, Attest { txn, progress });
+        try_join_all(self.progress.iter().map(ask)).await?;
+        Ok(())
+    }
+
+    pub(crate) fn caller(&self, slots: SlotRange) -> Caller {
+        Caller {
+            txn: self.id,
+            snapshot: self.snapshot(),
+            progress: self.progress.get(slots),
+        }
+    }
+
+    /// Notes where locks may be taken, before any is.
+    pub(crate) fn enlist(&self, ranges: impl Iterator<Item = SlotRange>) {
+        let mut writers = self.shared.writers.borrow_mut();
+        let enlisted = writers.entry(self.id).or_default();
+        enlisted.extend(ranges.filter(|new| self.progress.get(*new).is_none()));
+    }
+}
+
+/// The key of each change whose answer depends on its row, and on which version of that.
+fn keys_read_by(changes: &[(Key, Change)]) -> Vec<Option<(Key, Aim)>> {
+    let key_read = |(key, change): &(Key, Change)| match change {
+        Change::Put(_) | Change::Remove(_) => None,
+        Change::Lock(lock) if lock.aim == Aim::Key => None,
+        Change::Lock(lock) => Some((key.clone(), lock.aim)),
+        _ => Some((key.clone(), Aim::Row)),
+    };
+    changes.iter().map(key_read).collect()
+}

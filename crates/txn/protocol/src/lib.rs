@@ -1,0 +1,493 @@
+//! What can be asked of a shard's leader, in the order in which a transaction asks it.
+
+mod packed;
+mod router;
+mod sequence;
+mod write;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use base::{Address, Direction, Key, KeySpan, Limits, ShardId, Slot, SlotRange, Timestamp, TxnId};
+use bytes::Bytes;
+use oracle::{CatalogEpoch, Stamp};
+use rpc::{Message, Method, Request};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use types::{Increment, Selected, SqlError, SqlState};
+
+pub use self::packed::PackedSelection;
+pub use self::router::Router;
+pub use self::sequence::{Advance, Advanced, Motion};
+pub use self::write::{
+    ALWAYS_UNDOABLE, Aim, Attest, Change, Footing, IfHeld, Lock, Mode, OnConflict, Principals,
+    Rewind, Savepoint, Savepoints, Write, Written, Wrote, move_marker, replacement_marker,
+};
+
+/// How often a coordinator says which of its transactions are still running.
+pub const KEEP_ALIVE_EVERY: Duration = Duration::from_millis(200);
+
+/// One kind of request to a shard.
+pub trait Verb: Serialize + DeserializeOwned + 'static {
+    type Answer: Serialize + DeserializeOwned;
+    const METHOD: Method;
+    /// After this long with no answer, the request is sent again.
+    const PATIENCE: Duration = Duration::from_secs(2);
+    /// Whether a healthy leader may take any time over it.
+    const WAITS_FOR_LOCKS: bool = false;
+    /// Whether it carries expressions that a client wrote.
+    const EVALUATES: bool = false;
+    /// Whether its work is dropped once its caller has stopped waiting. It must be safe to drop at
+    /// any of its waits.
+    const IS_CANCELLABLE: bool = false;
+    /// Whether some of its kind [want a receipt](Self::wants_receipt).
+    const HAS_RECEIPTS: bool = false;
+
+    /// Whether it is so large that a node which falls silent may have done so on its account.
+    fn is_heavy(&self) -> bool {
+        false
+    }
+
+    /// Whether it takes so long to send that it goes by another connection. Other transactions'
+    /// requests, and the [`KeepAlive`]s on which their locks depend, must not wait behind it.
+    fn is_wide(&self) -> bool {
+        self.is_heavy()
+    }
+
+    /// Whether it waits for its link to have little else to send.
+    fn is_bulky(&self, _: Limits) -> bool {
+        false
+    }
+
+    /// Whether its caller is told at once that it has arrived, and is waiting for its answer.
+    fn wants_receipt(&self, _: Limits) -> bool {
+        false
+    }
+
+    /// What to send in its place once it has waited for so long, if that differs.
+    fn after_waiting(&self, _: Duration) -> Option<Self> {
+        None
+    }
+}
+
+/// A request is [heavy](Verb::is_heavy) if its expressions and parameters take more than this, and
+/// [wide](Verb::is_wide) if all of it does.
+const HEAVY_BYTES: usize = 4 << 20;
+
+/// A shard, and all the slots that the caller takes it to hold.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Route {
+    pub shard: ShardId,
+    pub slots: SlotRange,
+}
+
+/// A shard that another has ceded slots to, as it was then.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Heir {
+    pub route: Route,
+    pub replicas: Vec<Address>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct ToShard<V> {
+    pub route: Route,
+    pub verb: V,
+}
+
+impl<V: Verb> Message for ToShard<V> {
+    const METHOD: Method = V::METHOD;
+}
+
+impl<V: Verb> Request for ToShard<V> {
+    type Reply = Result<V::Answer, Refusal>;
+    const IS_CANCELLABLE: bool = V::IS_CANCELLABLE;
+    const MAY_WAIT: bool = V::WAITS_FOR_LOCKS || V::HAS_RECEIPTS;
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Refusal {
+    /// Ask another replica, perhaps this one. The request may have taken effect.
+    NotLeader(Option<Address>),
+    /// This replica has started a new leader since the request came, which may have taken effect.
+    /// Or the view from which it read a page was spoiled meanwhile.
+    AskAgain,
+    /// Some of the route's slots have gone to these. If an earlier copy of the request took effect,
+    /// each of them knows.
+    Ceded(Vec<Heir>),
+    /// The transaction's locks went with an earlier leader, or it was taken for abandoned.
+    LocksLost,
+    /// A version newer than the snapshot has committed. The locks are kept, for a rerun.
+    Conflict(Key),
+    Duplicate(Key),
+    Deadlock,
+    /// Another holds the row, and the lock said [`IfHeld::Fail`].
+    Held(Key),
+    LockTimeout(Key),
+    /// A [`Fused`] request would have had to wait for a lock, or a blind transaction to spill.
+    Busy,
+    /// A blind write found no row to change, or found one where it would insert unless there was.
+    /// Only a snapshot can vouch for that.
+    /// Or it is too costly for a commit that cannot be cancelled.
+    Unmatched,
+    /// The snapshot is below the horizon, or the writer below the cutoff.
+    TooOld,
+    /// The home no longer knows how the transaction ended. It is prepared nowhere any more.
+    Forgotten,
+    /// The commit timestamp is too low, and the home could not show that the premises hold at a
+    /// later one. This copy decided nothing.
+    Overtaken,
+    Sql(SqlError),
+}
+
+/// The error for something that cannot be split, and is longer than `limit_bytes`.
+pub fn too_large(what: &str, limit_bytes: usize) -> SqlError {
+    let message = format!("{what} is too big: the limit is {limit_bytes} bytes");
+    SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message)
+}
+
+impl From<multiraft::Deposed> for Refusal {
+    fn from(_: multiraft::Deposed) -> Self {
+        Self::NotLeader(None)
+    }
+}
+
+impl From<SqlError> for Refusal {
+    fn from(error: SqlError) -> Self {
+        Self::Sql(error)
+    }
+}
+
+/// How far a transaction has got at one shard. Locks live in one leader's memory, so each later
+/// request shows this to prove that none has been lost.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Progress {
+    pub stay: Stay,
+    pub writes: u32,
+}
+
+/// Names one unbroken holding of a transaction's locks at a shard. If they are lost or released, and
+/// a late copy of its first write takes some again, that is another stay. Each leader counts from a
+/// random start.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stay(pub u64);
+
+/// A transaction, with its progress if it has written at this shard.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Caller {
+    pub txn: TxnId,
+    /// Its start, unless it has imported an earlier one.
+    pub snapshot: Timestamp,
+    pub progress: Option<Progress>,
+}
+
+/// A row that others have prepared changes to, which only those writers' homes can settle.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Doubt {
+    pub before: Option<Bytes>,
+    pub edits: Vec<Edit>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Edit {
+    pub writer: TxnId,
+    pub home: Slot,
+    pub effect: Effect,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Effect {
+    Replace(Option<Bytes>),
+    Add(Increment),
+}
+
+impl Doubt {
+    /// The row, given which of its writers the snapshot sees.
+    pub fn settle(self, sees: impl Fn(TxnId) -> bool) -> Result<Option<Bytes>, SqlError> {
+        let mut seen = self.edits.into_iter().filter(|edit| sees(edit.writer));
+        seen.try_fold(self.before, |row, edit| match edit.effect {
+            Effect::Replace(new) => Ok(new),
+            Effect::Add(increment) => row.map(|row| increment.add_to(&row)).transpose(),
+        })
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        let rows = self.edits.iter().filter_map(|edit| match &edit.effect {
+            Effect::Replace(row) => row.as_ref(),
+            Effect::Add(_) => None,
+        });
+        let row_bytes: usize = rows.chain(&self.before).map(Bytes::len).sum();
+        row_bytes + size_of_val(&self.edits[..])
+    }
+}
+
+/// Reads rows by key: of as many of the leading keys as fill a page, and at least of one.
+#[derive(Serialize, Deserialize)]
+pub struct Read {
+    pub caller: Caller,
+    pub keys: Vec<Key>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Found {
+    Certain(Option<Bytes>),
+    InDoubt(Doubt),
+}
+
+impl Verb for Read {
+    type Answer = Vec<Found>;
+    const METHOD: Method = Method::Read;
+}
+
+/// Runs a selection over the first page of a span.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Scan {
+    pub caller: Caller,
+    pub span: KeySpan,
+    pub direction: Direction,
+    pub selection: PackedSelection,
+    /// The page ends once it holds this much, if the shard would allow more.
+    pub page_bytes: usize,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Page {
+    pub selected: Selected,
+    /// Rows of this page that have not been through the selection.
+    pub doubts: Vec<Doubt>,
+    pub end: PageEnd,
+}
+
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PageEnd {
+    /// With the span.
+    Finished,
+    /// The selection wants no rows from this key on.
+    SatisfiedBefore(Vec<u8>),
+    /// The next page starts with this key.
+    FullBefore(Vec<u8>),
+}
+
+impl Verb for Scan {
+    type Answer = Page;
+    const METHOD: Method = Method::Scan;
+    const EVALUATES: bool = true;
+    const IS_CANCELLABLE: bool = true;
+    const PATIENCE: Duration = Duration::from_secs(8);
+    const HAS_RECEIPTS: bool = true;
+
+    fn is_heavy(&self) -> bool {
+        self.selection.size_bytes() > HEAVY_BYTES
+    }
+
+    /// Large scans take turns to be sent: those of more than 256 KiB, by default.
+    fn wants_receipt(&self, limits: Limits) -> bool {
+        self.selection.size_bytes() > limits.frame_bytes / 256
+    }
+}
+
+/// Asks a home, for each writer, whether it committed at or below `snapshot`. A "no" is final.
+#[derive(Serialize, Deserialize)]
+pub struct Ask {
+    pub snapshot: Timestamp,
+    pub writers: Vec<TxnId>,
+}
+
+impl Verb for Ask {
+    type Answer = Vec<bool>;
+    const METHOD: Method = Method::Ask;
+}
+
+/// Logs a transaction's writes, so that it can commit whatever happens to this leader. Any
+/// timestamp that is taken after the answer is above every snapshot that passed over those rows.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Prepare {
+    pub txn: TxnId,
+    pub progress: Progress,
+    /// A slot rather than a shard, since shards split.
+    pub home: Slot,
+}
+
+impl Verb for Prepare {
+    /// The latest commit or snapshot that the shard has seen. Only an oracle that has been given up
+    /// can issue a lower timestamp afterwards.
+    type Answer = Timestamp;
+    const METHOD: Method = Method::Prepare;
+}
+
+/// All of a blind transaction's [`Write`]s at one shard, and its [`Prepare`]. These go to every
+/// shard at once, in no order, so waiting for a lock could make a deadlock. They wait for none.
+#[derive(Serialize, Deserialize)]
+pub struct Fused {
+    pub txn: TxnId,
+    pub home: Slot,
+    pub changes: Vec<(Key, Change)>,
+}
+
+impl Verb for Fused {
+    /// With the latest timestamp, as for a [`Prepare`].
+    type Answer = (Vec<Written>, Timestamp);
+    const METHOD: Method = Method::Fused;
+
+    fn is_wide(&self) -> bool {
+        let sizes = self.changes.iter().map(|(_, change)| change.size_bytes());
+        sizes.sum::<usize>() > HEAVY_BYTES
+    }
+
+    fn is_bulky(&self, limits: Limits) -> bool {
+        write::are_bulky(&self.changes, limits)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    Committed(Timestamp),
+    Aborted,
+}
+
+/// Asks a home to log an outcome. The answer is the one that stands.
+#[derive(Serialize, Deserialize)]
+pub struct Decide {
+    pub txn: TxnId,
+    pub proposal: Outcome,
+    pub reach: Reach,
+    /// What the home must uphold, if it replaces the commit timestamp.
+    pub premises: Premises,
+}
+
+/// What a coordinator found to be so at the commit timestamp that it proposes.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Premises {
+    /// Its writes suit the schema of this epoch.
+    pub catalog: Option<CatalogEpoch>,
+    /// None of these had changed.
+    pub reads: Option<Arc<Reads>>,
+    /// How many earlier proposals were [overtaken](Refusal::Overtaken).
+    pub attempts: u32,
+}
+
+/// What a serializable transaction has read, and as of when.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Reads {
+    pub snapshot: Timestamp,
+    pub keys: Vec<Key>,
+    pub spans: Vec<(SlotRange, KeySpan)>,
+}
+
+/// Fails with a conflict if another transaction has changed any of some rows since `snapshot`.
+/// Whoever changes them afterwards must commit above `commit`.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Verify {
+    pub txn: TxnId,
+    pub snapshot: Timestamp,
+    pub commit: Timestamp,
+    pub if_older: IfOlder,
+    pub rows: Rows,
+}
+
+/// What a [`Verify`] does about a row that an older transaction has prepared to change.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum IfOlder {
+    Wait,
+    /// For a check that holds readers back, and so must wait for no coordinator.
+    Fail,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Rows {
+    Keys(Vec<Key>),
+    Span(SlotRange, KeySpan),
+}
+
+impl Verb for Verify {
+    /// The key of a span from which it has yet to look.
+    type Answer = Option<Vec<u8>>;
+    const METHOD: Method = Method::Verify;
+    const PATIENCE: Duration = Scan::PATIENCE;
+}
+
+/// Asks which commits have changed any of some rows. Fails with a conflict if they are very many.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Commits {
+    pub txn: TxnId,
+    pub after: Timestamp,
+    pub through: Timestamp,
+    pub rows: Rows,
+}
+
+impl Verb for Commits {
+    /// Their timestamps, the rows that they changed, and the key of a span from which it has yet to look.
+    type Answer = (Vec<Timestamp>, Vec<Key>, Option<Vec<u8>>);
+    const METHOD: Method = Method::Commits;
+    const PATIENCE: Duration = Scan::PATIENCE;
+    const IS_CANCELLABLE: bool = true;
+}
+
+impl Decide {
+    pub fn abort(txn: TxnId) -> Self {
+        Self {
+            txn,
+            proposal: Outcome::Aborted,
+            reach: Reach::Rows,
+            premises: Premises::default(),
+        }
+    }
+}
+
+/// What a transaction changed, which decides how its commit timestamp is taken.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reach {
+    Rows,
+    Catalog,
+}
+
+impl Reach {
+    pub async fn commit_stamp(self, oracle: &oracle::Client) -> Result<Stamp, oracle::Unavailable> {
+        match self {
+            Self::Rows => oracle.now().await,
+            Self::Catalog => oracle.change_catalog().await,
+        }
+    }
+}
+
+impl Verb for Decide {
+    type Answer = Outcome;
+    const METHOD: Method = Method::Decide;
+}
+
+/// Tells a shard how a transaction ended. If this is lost, the shard asks the home.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Finish {
+    pub txn: TxnId,
+    pub outcome: Outcome,
+}
+
+impl Verb for Finish {
+    type Answer = ();
+    const METHOD: Method = Method::Finish;
+}
+
+/// Asks which other transactions that began before some time hold locks in these tables.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Holders {
+    pub tables: Arc<[base::TableId]>,
+    pub asker: TxnId,
+    pub before: Timestamp,
+}
+
+impl Verb for Holders {
+    /// The oldest few that are still writing, and whether any other is committing.
+    type Answer = (Vec<TxnId>, bool);
+    const METHOD: Method = Method::Holders;
+}
+
+/// Says that these transactions' coordinator is still at work on them. It is answered, so that an
+/// idle coordinator learns of a new leader.
+#[derive(Serialize, Deserialize)]
+pub struct KeepAlive {
+    pub txns: Vec<TxnId>,
+}
+
+impl Verb for KeepAlive {
+    type Answer = ();
+    const METHOD: Method = Method::KeepAlive;
+}

@@ -1,0 +1,265 @@
+//! Finds the shard that holds a slot, and its leader, and asks it for as long as that is worth it.
+//!
+//! The map is only a first guess. A replica that does not lead says who does, and a shard that has
+//! split says who its heirs are.
+
+mod atlas;
+mod verify;
+
+use std::cell::Cell;
+use std::iter;
+use std::rc::Rc;
+use std::time::Duration;
+
+use base::{Address, Generation, HashMap, Host, ShardId, SharedCell, Slot, SlotRange};
+use rpc::{CallError, Link, Links};
+use types::{SqlError, SqlState};
+
+use self::atlas::Atlas;
+use crate::{Heir, Refusal, Route, ToShard, Verb, too_large};
+
+/// How long a shard may go without a leader before its callers give up.
+const PATIENCE: Duration = Duration::from_secs(10);
+/// Less than a node that has died needs to start again and lead.
+const PROBE_PATIENCE: Duration = Duration::from_millis(200);
+const RETRY_PAUSE: Duration = Duration::from_millis(30);
+
+#[derive(Clone)]
+pub struct Router(Rc<State>);
+
+struct State {
+    host: Host,
+    links: Links,
+    lane: fn(&Links, &Address) -> Link,
+    placement: placement::Client,
+    atlas: SharedCell<Atlas>,
+    /// The replica of each shard that is asked first.
+    guesses: SharedCell<HashMap<ShardId, Link>>,
+    /// Of the map under which the guesses were made.
+    generation: Cell<Generation>,
+}
+
+impl Router {
+    pub fn new(host: &Host, links: &Links, placement: placement::Client) -> Self {
+        Self::on(Links::paced_to, host, links, placement)
+    }
+
+    /// A router to `heir` alone, whose links carry no transactions.
+    pub fn for_copying_to(&self, heir: &Heir) -> Self {
+        let own = &self.0;
+        let router = Self::on(Links::bulk_to, &own.host, &own.links, own.placement.clone());
+        router.0.atlas.borrow_mut().locate(heir);
+        router
+    }
+
+    fn on(
+        lane: fn(&Links, &Address) -> Link,
+        host: &Host,
+        links: &Links,
+        placement: placement::Client,
+    ) -> Self {
+        Self(Rc::new(State {
+            host: host.clone(),
+            links: links.clone(),
+            lane,
+            placement,
+            atlas: SharedCell::default(),
+            guesses: SharedCell::default(),
+            generation: Cell::default(),
+        }))
+    }
+
+    pub fn route(&self, slot: Slot) -> Route {
+        let mut atlas = self.0.atlas.borrow_mut();
+        atlas.read(&self.0.placement.map());
+        atlas.route(slot)
+    }
+
+    /// The routes that cover `slots`, in order.
+    pub fn routes(&self, slots: SlotRange) -> impl Iterator<Item = Route> {
+        iter::successors(Some(self.route(slots.first)), move |route| {
+            let last = route.slots.last;
+            (last < slots.last).then(|| self.route(Slot(last.0 + 1)))
+        })
+    }
+
+    /// Takes a shard's word for whom it has ceded slots to.
+    pub fn learn(&self, heirs: &[Heir]) {
+        let mut atlas = self.0.atlas.borrow_mut();
+        heirs.iter().for_each(|heir| atlas.learn(heir));
+    }
+
+    /// How to name a shard of the map to routers that may not have that map.
+    pub fn introduce(&self, heir: &placement::ShardInfo) -> Heir {
+        let (shard, slots) = (heir.id, heir.slots);
+        let map = self.0.placement.map();
+        let nodes = heir.holders().filter_map(|id| map.find_node(id));
+        Heir {
+            route: Route { shard, slots },
+            replicas: nodes.map(|node| node.address.clone()).collect(),
+        }
+    }
+
+    /// Sends `verb` to the shard's likely leader, or loses it.
+    pub fn send(&self, route: Route, verb: impl Verb) {
+        if let Some(link) = self.guess(route.shard) {
+            link.send(&ToShard { route, verb });
+        }
+    }
+
+    /// Sends `message` to one replica, or loses it.
+    pub fn forward(&self, replica: &Address, message: &ToShard<impl Verb>) {
+        self.0.links.to(replica).send(message);
+    }
+
+    /// Asks whichever shard holds `slot`.
+    pub async fn call_at<V: Verb>(&self, slot: Slot, verb: V) -> Result<V::Answer, Refusal> {
+        let route = self.route(slot);
+        let mut request = ToShard { route, verb };
+        loop {
+            match self.call(&request).await {
+                Err(Refusal::Ceded(_)) => request.route = self.route(slot),
+                answer => return answer,
+            }
+        }
+    }
+
+    /// Repeats `request` until a leader answers. [`Refusal::NotLeader`] means that none was found.
+    /// After [`Refusal::Ceded`] this router has narrower routes for the request's slots.
+    pub async fn call<V: Verb>(&self, request: &ToShard<V>) -> Result<V::Answer, Refusal> {
+        let (host, route) = (&self.0.host, request.route);
+        let (began, mut deadline, mut lost, mut revised) = (host.now(), None, None, None);
+        let is_wide = request.verb.is_wide();
+        while let Some(link) = self.guess(route.shard) {
+            let apart = is_wide.then(|| self.link_beside(&link));
+            let way = apart.as_ref().unwrap_or(&link);
+            if is_wide || request.verb.is_bulky(host.limits()) {
+                Box::pin(way.await_room()).await;
+            }
+            let copy = revised.as_deref().unwrap_or(request);
+            match way.call(copy, V::PATIENCE).await {
+                Ok(Err(Refusal::NotLeader(hint))) => self.redirect(route.shard, &link, hint),
+                Ok(Err(Refusal::Ceded(heirs))) => {
+                    self.learn(&heirs);
+                    if self.route(route.slots.first) != route {
+                        return Err(Refusal::Ceded(heirs));
+                    }
+                }
+                Ok(Err(Refusal::AskAgain)) => {}
+                Ok(answer) => return answer,
+                Err(CallError::TooLarge) => {
+                    let what = "a request to a shard, or its reply,";
+                    return Err(too_large(what, host.limits().frame_bytes).into());
+                }
+                Err(CallError::TimedOut) if V::WAITS_FOR_LOCKS => deadline = None,
+                // The node is alive. If it has stopped leading, it will say so.
+                Err(CallError::TimedOut | CallError::Overloaded) => {}
+                Err(CallError::Severed) if V::EVALUATES => {
+                    self.redirect(route.shard, &link, None);
+                    let first = lost.get_or_insert_with(|| link.address().clone());
+                    if first != link.address()
+                        && !base::planted!("resend-to-every-leader")
+                        && self.has_died(&link).await
+                    {
+                        return Err(suspected_of_harm().into());
+                    }
+                }
+                // Only its own connection is held up, as by others' wide requests.
+                Err(CallError::Silent) if is_wide && !self.has_died(&link).await => {}
+                Err(CallError::Silent) if request.verb.is_heavy() => {
+                    self.redirect(route.shard, &link, None);
+                    if lost.get_or_insert_with(|| link.address().clone()) != link.address() {
+                        return Err(suspected_of_harm().into());
+                    }
+                }
+                Err(_) => self.redirect(route.shard, &link, None),
+            }
+            match deadline {
+                None => deadline = Some(host.now() + PATIENCE),
+                Some(deadline) if host.now() < deadline => {
+                    host.sleep(host.jitter(RETRY_PAUSE)).await;
+                }
+                Some(_) => break,
+            }
+            let verb = request.verb.after_waiting(host.now() - began);
+            revised = verb.map(|verb| Box::new(ToShard { route, verb }));
+        }
+        base::rare!("shard: no leader within a caller's patience");
+        Err(Refusal::NotLeader(None))
+    }
+
+    /// The way to the same node for a [wide](Verb::is_wide) request. It is often slow to answer, so
+    /// only `link` can tell that it needs a detour.
+    fn link_beside(&self, link: &Link) -> Link {
+        link.probe();
+        let apart = self.0.links.bulk_to(link.address());
+        match link.is_down() {
+            true => apart,
+            false => apart.direct(),
+        }
+    }
+
+    /// A broken connection may only be an old one, to a process that lost its power long ago.
+    async fn has_died(&self, link: &Link) -> bool {
+        let host = &self.0.host;
+        let deadline = host.now() + PROBE_PATIENCE;
+        while host.now() < deadline && !base::planted!("take-a-stale-link-for-a-death") {
+            if link.answers(PROBE_PATIENCE).await {
+                return false;
+            }
+            host.sleep(RETRY_PAUSE).await;
+        }
+        true
+    }
+
+    /// Two copies that were given up may still run, and have a leader that answers.
+    fn guess(&self, shard: ShardId) -> Option<Link> {
+        let generation = self.0.placement.map().generation();
+        if self.0.generation.replace(generation) != generation
+            && !base::planted!("keep-to-an-evicted-leader")
+        {
+            self.0.guesses.borrow_mut().clear();
+        }
+        let known = self.0.guesses.borrow().get(&shard).cloned();
+        known.or_else(|| Some(self.try_next(shard, self.replicas(shard).first()?)))
+    }
+
+    /// Moves on from a replica that did not serve, unless another caller already has.
+    fn redirect(&self, shard: ShardId, from: &Link, hint: Option<Address>) {
+        let from = from.address();
+        if self.guess(shard).is_none_or(|it| it.address() != from) {
+            return;
+        }
+        let hint = hint.filter(|it| !self.0.placement.map().has_evicted(it));
+        let next = hint.or_else(|| {
+            let replicas = self.replicas(shard);
+            // Always going back to the first could bounce for ever off its stale hint.
+            let any = || self.0.host.random() as usize;
+            let place = replicas.iter().position(|it| it == from);
+            let place = place.map_or_else(any, |place| place + 1);
+            Some(replicas[place.checked_rem(replicas.len())?].clone())
+        });
+        if let Some(next) = next {
+            self.try_next(shard, &next);
+        }
+    }
+
+    fn try_next(&self, shard: ShardId, replica: &Address) -> Link {
+        let link = (self.0.lane)(&self.0.links, replica);
+        self.0.guesses.borrow_mut().insert(shard, link.clone());
+        link
+    }
+
+    fn replicas(&self, shard: ShardId) -> Vec<Address> {
+        (self.0.atlas.borrow()).replicas(&self.0.placement.map(), shard)
+    }
+}
+
+/// One node that dies while it has a request, or falls silent under a heavy one, is a failover. After
+/// two, the request may be the cause, so it goes no further, and its statement is not run again
+/// unless the client asks.
+fn suspected_of_harm() -> SqlError {
+    let message = "two data nodes were lost while they were running this statement";
+    SqlError::new(SqlState::SERIALIZATION_FAILURE, message)
+        .with_hint("Nothing was committed. Look at their logs before you run it again.")
+}

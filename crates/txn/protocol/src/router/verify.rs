@@ -1,0 +1,114 @@
+//! Has all of a serializable transaction's reads checked, each where its rows are.
+//!
+//! Its coordinator does this, and so does a home that replaces its commit timestamp. The commits
+//! that have changed some rows are listed in the same way.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use base::{Key, KeySpan, SlotRange, Timestamp, TxnId};
+use futures_util::future::try_join_all;
+
+use super::Router;
+use crate::{Commits, IfOlder, Reads, Refusal, Route, Rows, ToShard, Verify};
+
+/// The most keys in one request, so that a leader is not held up by it.
+const MAX_KEYS: usize = 256;
+
+impl Router {
+    /// Fails with a conflict unless `reads` would give the same at `commit`.
+    pub async fn verify(
+        &self,
+        txn: TxnId,
+        reads: &Reads,
+        commit: Timestamp,
+        if_older: IfOlder,
+    ) -> Result<(), Refusal> {
+        let snapshot = reads.snapshot;
+        loop {
+            let shares = self
+                .share_keys(&reads.keys)
+                .chain(self.share_spans(&reads.spans));
+            let checks = shares.map(|(route, rows)| {
+                let verb = Verify {
+                    txn,
+                    snapshot,
+                    commit,
+                    if_older,
+                    rows,
+                };
+                self.verify_pages(ToShard { route, verb })
+            });
+            match try_join_all(checks).await {
+                Err(Refusal::Ceded(_)) => {}
+                verdict => return verdict.map(drop),
+            }
+        }
+    }
+
+    /// The commits that have changed any of `reads`, up to and including `through`. `on_changed` is
+    /// told of each row that they changed, perhaps more than once.
+    pub async fn commits(
+        &self,
+        txn: TxnId,
+        reads: &Reads,
+        through: Timestamp,
+        on_changed: impl Fn(Key),
+    ) -> Result<BTreeSet<Timestamp>, Refusal> {
+        let list = async |(route, rows)| {
+            let verb = Commits {
+                txn,
+                after: reads.snapshot,
+                through,
+                rows,
+            };
+            let (mut request, mut commits) = (ToShard { route, verb }, BTreeSet::new());
+            loop {
+                let (more, changed, rest) = self.call(&request).await?;
+                commits.extend(more);
+                changed.into_iter().for_each(&on_changed);
+                match (rest, &mut request.verb.rows) {
+                    (Some(rest), Rows::Span(_, span)) => span.start = rest,
+                    _ => return Ok(commits),
+                }
+            }
+        };
+        loop {
+            let shares = (self.share_keys(&reads.keys)).chain(self.share_spans(&reads.spans));
+            match try_join_all(shares.map(list)).await {
+                Err(Refusal::Ceded(_)) => {}
+                lists => return Ok(lists?.into_iter().flatten().collect()),
+            }
+        }
+    }
+
+    fn share_keys(&self, keys: &[Key]) -> impl Iterator<Item = (Route, Rows)> {
+        let mut by_shard = BTreeMap::new();
+        for key in keys {
+            let route = self.route(key.slot());
+            let (_, share) = by_shard.entry(route.shard).or_insert((route, Vec::new()));
+            share.push(key.clone());
+        }
+        by_shard.into_values().flat_map(|(route, keys)| {
+            Vec::from_iter(
+                keys.chunks(MAX_KEYS)
+                    .map(|keys| (route, Rows::Keys(keys.to_vec()))),
+            )
+        })
+    }
+
+    fn share_spans(&self, spans: &[(SlotRange, KeySpan)]) -> impl Iterator<Item = (Route, Rows)> {
+        spans.iter().flat_map(|(slots, span)| {
+            self.routes(*slots)
+                .map(|route| (route, Rows::Span(*slots, span.clone())))
+        })
+    }
+
+    async fn verify_pages(&self, mut request: ToShard<Verify>) -> Result<(), Refusal> {
+        while let Some(rest) = self.call(&request).await?
+            && let Rows::Span(_, span) = &mut request.verb.rows
+        {
+            span.start = rest;
+        }
+        Ok(())
+    }
+}

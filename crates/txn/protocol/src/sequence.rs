@@ -1,0 +1,47 @@
+//! The one request about a sequence, which belongs to no transaction.
+
+use base::{Key, ShardId, Term, Timestamp};
+use rpc::Method;
+use serde::{Deserialize, Serialize};
+use types::sequence::{Position, Progression, Run};
+
+use super::Verb;
+
+/// Moves the sequence whose position is kept at `key`. No transaction may touch that key.
+#[derive(Serialize, Deserialize)]
+pub struct Advance {
+    pub key: Key,
+    pub progression: Progression,
+    pub motion: Motion,
+    /// A timestamp that was issued lately, for the lease to cover. With none, the leader asks its
+    /// followers whether it still leads, and its answer needs no check.
+    pub recent: Option<Timestamp>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Advanced {
+    /// Where the sequence now stands.
+    pub position: Position,
+    /// The numbers drawn, unless none was asked for or none is left.
+    pub run: Option<Run>,
+    /// The answer stands if a timestamp that was issued after the call began is at most this.
+    pub lease: Timestamp,
+    /// Who answered. The answer also stands if the same leader gives a later one that does.
+    pub leader: (ShardId, Term),
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum Motion {
+    Stay,
+    /// Over as many as this of its next numbers. If this arrives twice, some are never used.
+    Draw(u64),
+    /// With a fresh timestamp, so that a late copy does not take the sequence back again.
+    Jump(Position, Timestamp),
+}
+
+impl Verb for Advance {
+    type Answer = Advanced;
+    const METHOD: Method = Method::Advance;
+    /// A request that waits for a new leader may be sent again, and only the last copy should draw.
+    const IS_CANCELLABLE: bool = true;
+}

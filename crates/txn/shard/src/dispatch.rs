@@ -1,0 +1,179 @@
+//! Hands each request to its shard's leader, or says where else to take it.
+
+use std::cmp::Ordering;
+use std::pin::pin;
+use std::rc::Rc;
+use std::time::Duration;
+
+use base::waiting::Observer;
+use base::{Address, LocalFuture, ShardId, Slot, SlotRange};
+use multiraft::Deposed;
+use protocol::{Finish, Refusal, Route, ToShard, Verb};
+use rpc::Server;
+
+use crate::leader::Leader;
+use crate::seat::{Seat, Tenure};
+use crate::{Shards, split, verbs};
+
+/// How long a request is held by a replica that is elected and, because of a split, not serving.
+const HOLD_PATIENCE: Duration = Duration::from_secs(1);
+
+impl Shards {
+    pub(crate) fn listen(&self, server: &Server) {
+        self.serve(server, verbs::read);
+        self.serve(server, verbs::scan);
+        self.serve(server, verbs::ask);
+        self.serve(server, verbs::write);
+        self.serve(server, verbs::rewind);
+        self.serve(server, verbs::attest);
+        self.serve(server, verbs::prepare);
+        self.serve(server, verbs::fused);
+        self.serve(server, verbs::verify);
+        self.serve(server, verbs::commits);
+        self.serve(server, verbs::decide);
+        self.serve(server, verbs::keep_alive);
+        self.serve(server, verbs::holders);
+        self.serve(server, verbs::advance);
+        self.heed_finishes(server);
+        self.serve_heirs(server, split::receive);
+        self.serve_heirs(server, split::inherit);
+        self.serve_heirs(server, split::muster);
+    }
+
+    fn serve<V: Verb + Send, Work>(&self, server: &Server, work: fn(Rc<Leader>, V) -> Work)
+    where
+        Work: Future<Output = Result<V::Answer, Refusal>> + 'static,
+    {
+        let shards = self.clone();
+        server.on_costly_request(move |ToShard { route, verb }, responder| {
+            let (host, shards) = (&shards.node.host, shards.clone());
+            if V::wants_receipt(&verb, host.limits()) {
+                responder.say_waiting();
+            }
+            host.start(async move {
+                if !V::IS_CANCELLABLE {
+                    let answer = pin!(shards.answer(route, verb, work));
+                    let answer = match V::WAITS_FOR_LOCKS {
+                        true => {
+                            (Observer::default().watch(answer, || responder.say_waiting())).await
+                        }
+                        false => answer.await,
+                    };
+                    return responder.reply(&answer);
+                }
+                let answer = Box::pin(responder.unless_cancelled(shards.answer(route, verb, work)));
+                if let Some(answer) = answer.await {
+                    responder.reply(&answer);
+                }
+            });
+        });
+    }
+
+    async fn answer<V: Verb, Work>(
+        &self,
+        route: Route,
+        verb: V,
+        work: fn(Rc<Leader>, V) -> Work,
+    ) -> Result<V::Answer, Refusal>
+    where
+        Work: Future<Output = Result<V::Answer, Refusal>> + 'static,
+    {
+        let leader = (self.find_leader(route.shard).await).map_err(Refusal::NotLeader)?;
+        leader.check_route(route)?;
+        leader.meter.count();
+        match leader.within_term(work(leader.clone(), verb)).await {
+            Ok(answer) => answer,
+            Err(Deposed) => Err(match self.find_leader(route.shard).await {
+                Ok(_) => Refusal::AskAgain,
+                Err(hint) => Refusal::NotLeader(hint),
+            }),
+        }
+    }
+
+    /// Nobody waits for these, so their senders cannot be redirected. They are passed on.
+    fn heed_finishes(&self, server: &Server) {
+        let shards = self.clone();
+        server.on_message(move |finish: ToShard<Finish>| {
+            let (host, shards) = (&shards.node.host, shards.clone());
+            host.start(async move {
+                match shards.find_leader(finish.route.shard).await {
+                    Ok(leader) => {
+                        leader.pass_to_heirs(&finish);
+                        let work = verbs::finish(leader.clone(), finish.verb);
+                        let _deposed = leader.within_term(work).await;
+                    }
+                    Err(Some(other)) => shards.node.router.forward(&other, &finish),
+                    Err(None) => {}
+                }
+            });
+        });
+    }
+
+    /// Like `serve`, for what a source sends to an heir, which has no leader of its own yet.
+    fn serve_heirs<V: Verb, Work>(&self, server: &Server, work: fn(Rc<Seat>, Rc<Tenure>, V) -> Work)
+    where
+        Work: Future<Output = Result<V::Answer, Refusal>> + 'static,
+    {
+        let shards = self.clone();
+        server.on_request(move |ToShard { route, verb }, responder| {
+            let (host, shards) = (&shards.node.host, shards.clone());
+            host.spawn(async move {
+                let hint = shards.node.replicas.await_leader(route.shard.into()).await;
+                let seat = shards.seat(route.shard);
+                let Some((tenure, seat)) = seat.and_then(|it| Some((it.tenure()?, it))) else {
+                    return responder.reply(&Err(Refusal::NotLeader(hint.map(|it| it.address))));
+                };
+                let work = work(seat.clone(), tenure.clone(), verb);
+                let answer = seat.within(&tenure, work).await;
+                responder.reply(&answer.unwrap_or_else(|deposed| Err(deposed.into())));
+            });
+        });
+    }
+
+    /// The leader here, even if it is only about to serve; or else where it most likely is.
+    async fn find_leader(&self, shard: ShardId) -> Result<Rc<Leader>, Option<Address>> {
+        let leader = || self.seat(shard)?.leader();
+        if let Some(leader) = leader() {
+            return Ok(leader);
+        }
+        let hint = self.await_leader(shard).await;
+        leader().ok_or(hint)
+    }
+
+    /// Boxed, so that it does not swell the task of every request.
+    fn await_leader(&self, shard: ShardId) -> LocalFuture<'_, Option<Address>> {
+        Box::pin(async move {
+            let node = &self.node;
+            let hint = node.replicas.await_leader(shard.into()).await;
+            if let Some(seat) = self.seat(shard) {
+                let _either_way = node.host.timeout(HOLD_PATIENCE, seat.await_service()).await;
+            }
+            hint.map(|member| member.address)
+        })
+    }
+}
+
+impl Leader {
+    /// A request is dealt for a whole route, so it is good only for a leader with just those slots.
+    fn check_route(&self, Route { slots, .. }: Route) -> Result<(), Refusal> {
+        match slots.last.cmp(&self.slots.last) {
+            Ordering::Equal => Ok(()),
+            Ordering::Greater if base::planted!("serve-ceded-slots") => Ok(()),
+            Ordering::Greater => Err(Refusal::Ceded(self.heirs.clone())),
+            // The caller knows of a split that this leader does not, which a successor has made.
+            Ordering::Less => Err(Refusal::NotLeader(None)),
+        }
+    }
+
+    fn pass_to_heirs(&self, &ToShard { route, verb }: &ToShard<Finish>) {
+        if route.slots.last > self.slots.last {
+            base::rare!("shard: a finish is passed on to an heir");
+            let (first, last) = (Slot(self.slots.last.0 + 1), route.slots.last);
+            let router = &self.node.router;
+            router.learn(&self.heirs);
+            for route in router.routes(SlotRange { first, last }) {
+                router.send(route, verb);
+            }
+        }
+    }
+}

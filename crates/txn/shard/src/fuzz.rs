@@ -1,0 +1,18 @@
+//! This crate's private messages, for the fuzzer.
+
+use protocol::ToShard;
+use rpc::fuzz::{Bodies, round_trip};
+
+use crate::history::Reckon;
+use crate::machine::Command;
+use crate::split::{Inherit, Muster, Parcel};
+
+pub const RECKON: Bodies = Bodies::request::<Reckon>();
+pub const PARCEL: Bodies = Bodies::request::<ToShard<Parcel>>();
+pub const INHERIT: Bodies = Bodies::request::<ToShard<Inherit>>();
+pub const MUSTER: Bodies = Bodies::request::<ToShard<Muster>>();
+
+/// Reads any bytes as the head of a command of a shard's log.
+pub fn command(input: &[u8]) {
+    round_trip::<Command>(input);
+}

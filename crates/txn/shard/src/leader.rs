@@ -1,0 +1,255 @@
+//! A shard's leader, until its term ends or it splits. All that it holds and runs ends with it.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+
+use base::{GroupId, HashMap, HashSet, Key, ShardId, SlotRange, Term, Timestamp, TxnId, codec};
+use futures_lite::future::or;
+use multiraft::{Deposed, Leadership};
+use protocol::{Caller, Heir, Mode, Outcome, Progress, Refusal, replacement_marker};
+use tokio::sync::Notify;
+
+use crate::arrivals::Arrivals;
+use crate::bequest::Bequest;
+use crate::decisions::Undecided;
+use crate::ended::Ended;
+use crate::history::Bounds;
+use crate::lease::Lease;
+use crate::locks::{Adder, Locks, Tally, Want};
+use crate::machine::{self, Changes, Command, Part, PartId};
+use crate::meter::Meter;
+use crate::owners::Owners;
+use crate::participant::{Participant, Stage};
+use crate::refusals::Refusals;
+use crate::seat::Seat;
+use crate::shards::DataNode;
+use crate::spill::{Spills, UnderWay};
+use crate::verbs::{CheckedSpans, OpenSequence};
+use crate::versions::{Version, Versions};
+
+pub struct Leader {
+    pub node: Rc<DataNode>,
+    pub shard: ShardId,
+    pub slots: SlotRange,
+    pub heirs: Vec<Heir>,
+    pub salvages: u32,
+    pub leadership: Leadership,
+    pub lease: Lease,
+    /// No version of any of its rows is later than this.
+    pub last_commit: Cell<Timestamp>,
+    pub bounds: Cell<Bounds>,
+    pub locks: RefCell<Locks>,
+    pub spills: Rc<RefCell<Spills>>,
+    pub under_way: UnderWay,
+    pub undecided: Undecided,
+    pub arrivals: RefCell<Arrivals>,
+    pub finished: Ended,
+    pub refusals: Refusals,
+    pub owners: Owners,
+    pub sequences: RefCell<HashMap<Key, Rc<OpenSequence>>>,
+    pub checked_spans: CheckedSpans,
+    pub meter: Meter,
+    has_ended: Cell<bool>,
+    /// How many more times it will report its waits in haste.
+    pub alert_looks: Cell<u32>,
+    pub has_reported_waits: Cell<bool>,
+    ended: Notify,
+}
+
+impl Leader {
+    /// Takes over from earlier leaders, all of whose commands the seat has applied.
+    pub fn start(
+        seat: &Seat,
+        leadership: Leadership,
+        slots: SlotRange,
+        bequest: Option<Bequest>,
+    ) -> Rc<Self> {
+        let (node, state) = (&seat.node, seat.state.borrow());
+        let leader = Rc::new(Self {
+            node: node.clone(),
+            shard: seat.shard,
+            slots,
+            heirs: state.holding.heirs.clone(),
+            salvages: state.salvages,
+            leadership,
+            lease: Lease::inherit(state.lease),
+            last_commit: state.last_commit.into(),
+            bounds: state.bounds.into(),
+            locks: Locks::new(node.host.random()).into(),
+            spills: state.spills.clone(),
+            under_way: UnderWay::default(),
+            undecided: Undecided::above(state.lease),
+            arrivals: Arrivals::above(state.lease).into(),
+            finished: Ended::default(),
+            refusals: Refusals::default(),
+            owners: Owners::after(state.last_commit),
+            sequences: RefCell::default(),
+            checked_spans: CheckedSpans::default(),
+            meter: Meter::starting(node.host.now()),
+            has_ended: Cell::default(),
+            alert_looks: Cell::default(),
+            has_reported_waits: Cell::default(),
+            ended: Notify::new(),
+        });
+        for part in state.parts() {
+            let (id, part) = node.host.or_halt(part);
+            leader.inherit(id, part);
+        }
+        if let Some(bequest) = bequest {
+            leader.honour(bequest);
+        }
+        leader.spawn(leader.clone().watch_inherited_lease());
+        leader.spawn(leader.clone().sweep());
+        leader.spawn(leader.clone().fold());
+        leader
+    }
+
+    /// Locks the rows of a part that an earlier leader prepared.
+    fn inherit(
+        &self,
+        PartId { txn, number }: PartId,
+        Part {
+            home,
+            changes,
+            pins,
+        }: Part,
+    ) {
+        base::rare!("shard: a new leader inherits prepared rows");
+        let mut locks = self.locks.borrow_mut();
+        let participant = locks.enlist(txn);
+        participant.enter(Stage::Prepared { home });
+        // News of its outcome has likely gone to the old leader, so it is asked for at once.
+        participant.silent_sweeps.set(u32::MAX);
+        if let Some(pins) = pins {
+            locks.inherit_pins(&participant, *pins);
+        }
+        match changes {
+            Changes::Writes(writes) => {
+                participant.part.set(Some(number));
+                let keys = HashSet::from_iter(writes.iter().map(|(key, _)| key.clone()));
+                for (key, write) in writes {
+                    // A row that takes another's place looks like an update, but was first a deletion.
+                    let mode = match keys.contains(&replacement_marker(&key)) {
+                        true => Mode::Update,
+                        false => write.mode(),
+                    };
+                    locks.seize(&participant, &key, Want::Write(mode));
+                    locks.set_write(&key, write);
+                }
+            }
+            Changes::Spilled => {
+                base::rare!("shard: a new leader inherits a prepared spill");
+                participant.part.set(Some(number));
+            }
+            Changes::Addition(key, increment) => {
+                let open = |key: &Key| self.reopen_tally(key);
+                locks.inherit_addition(&participant, (key, increment, Adder::Committing), open);
+                let mut additions = participant.additions.borrow_mut();
+                additions.last_mut().expect("it was just added").part = Some(number);
+            }
+        }
+    }
+
+    /// An empty tally on the newest version of a row, if the row exists.
+    pub fn open_tally(&self, key: &Key) -> Option<Tally> {
+        Tally::on(self.latest(key)?)
+    }
+
+    /// The same for an inherited addition, whose row is gone only if its table has been dropped.
+    pub fn reopen_tally(&self, key: &Key) -> Tally {
+        let tally = self.latest_stored(key).and_then(Tally::reopen);
+        tally.unwrap_or_default()
+    }
+
+    pub fn end(&self) {
+        self.has_ended.set(true);
+        self.ended.notify_waiters();
+    }
+
+    /// Runs `work`, but not one step further once this leader has ended.
+    pub async fn within_term<T>(&self, work: impl Future<Output = T>) -> Result<T, Deposed> {
+        let ending = async {
+            if !self.has_ended.get() && self.leadership.is_current() {
+                self.ended.notified().await;
+            }
+            Err(Deposed)
+        };
+        or(ending, async { Ok(work.await) }).await
+    }
+
+    pub fn spawn(self: &Rc<Self>, task: impl Future<Output = ()> + 'static) {
+        let leader = self.clone();
+        self.node.host.spawn(async move {
+            let _deposed = leader.within_term(task).await;
+        });
+    }
+
+    /// Proposes `command` now, and resolves once it is applied.
+    pub fn log(&self, command: &Command) -> impl Future<Output = Result<(), Deposed>> + use<> {
+        self.leadership.propose(codec::encode(command))
+    }
+
+    pub fn term(&self) -> Term {
+        self.leadership.term()
+    }
+
+    pub fn group(&self) -> GroupId {
+        self.shard.into()
+    }
+
+    pub fn versions(&self) -> Versions<'_> {
+        Versions {
+            store: &*self.node.store,
+            group: self.group(),
+        }
+    }
+
+    /// The newest version of a row, whether or not the store has it yet.
+    pub fn latest(&self, key: &Key) -> Option<Version> {
+        self.latest_unstored(key)
+            .or_else(|| self.latest_stored(key))
+    }
+
+    pub fn latest_unstored(&self, key: &Key) -> Option<Version> {
+        self.locks.borrow().unstored(key, Timestamp(u64::MAX))
+    }
+
+    pub fn latest_stored(&self, key: &Key) -> Option<Version> {
+        self.node.host.or_halt(self.versions().latest(key))
+    }
+
+    /// How `txn` ended, or `None` if it has not.
+    pub fn decision(&self, txn: TxnId) -> Result<Option<Outcome>, Refusal> {
+        let decision = machine::logged_decision(&*self.node.store, self.group(), txn);
+        match self.node.host.or_halt(decision) {
+            None => self.check_mark(txn).map(|()| None),
+            logged => Ok(logged),
+        }
+    }
+
+    /// The participant that has made all of `progress`, if this leader still has it.
+    pub fn resume(&self, txn: TxnId, progress: Progress) -> Result<Rc<Participant>, Refusal> {
+        let locks = self.locks.borrow();
+        let participant = locks.participant(txn).filter(|participant| {
+            progress.stay == participant.stay.get() && participant.has_completed(progress.writes)
+        });
+        let Some(participant) = participant else {
+            self.check_cutoff(txn)?;
+            base::rare!("shard: a transaction finds its locks lost");
+            return Err(Refusal::LocksLost);
+        };
+        participant.silent_sweeps.set(0);
+        participant.is_known_to_live.set(true);
+        Ok(participant.clone())
+    }
+
+    /// Waits until `reader` may be answered from this leader's locks and store.
+    pub async fn admit(self: &Rc<Self>, reader: Caller) -> Result<(), Refusal> {
+        self.lease_for(reader.snapshot).await;
+        self.check_horizon(reader.snapshot)?;
+        if let Some(progress) = reader.progress {
+            self.resume(reader.txn, progress)?.check_writing()?;
+        }
+        Ok(())
+    }
+}

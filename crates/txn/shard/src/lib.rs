@@ -1,0 +1,123 @@
+//! A data node's half of a transaction: row versions, locks, prepared rows and decisions.
+//!
+//! A shard's leader judges each request against what it holds in memory and in the store, and logs
+//! only the conclusion. Replicas apply the log blindly. The `protocol` crate lists what can be asked, and
+//! `verbs` has a file for each request.
+//!
+//! Invariants:
+//! - A row has one uncommitted write, its lock holder's, or else any number of additions that
+//!   succeed in any order. Its versions are written in the order of their timestamps.
+//! - No two transactions hold a row in modes that conflict, unless they are of one session.
+//! - A version bears its commit timestamp, or else the start of a large transaction that `spill`
+//!   accounts for. What one transaction holds of a node's memory is bounded.
+//! - Nothing is answered at a snapshot above the leader's lease, and no prepare or commit is
+//!   acknowledged until the oracle has passed every earlier leader's lease.
+//! - Only the very next leader to serve takes up what a leader bequeaths.
+//! - A transaction has at most one decision, logged at its home. None means undecided, unless the
+//!   transaction is below the mark, where it means nothing.
+//! - Nothing is answered at a snapshot below the horizon, and nothing is prepared below the cutoff.
+//! - A slot is served by at most one shard, whose own log says so. Slots never come back to it.
+//! - A sequence's row is outside all of that: it is overwritten in place, and no snapshot reads it.
+//! - A command that is logged holds about a spill's worth, and then at most one row and the version
+//!   that it replaces. So it fits in a frame.
+//! - Every request may arrive twice, or late.
+//!
+//! This crate knows nothing of tables, SQL or clients.
+
+mod arrivals;
+mod bequest;
+pub mod deadlock;
+mod decisions;
+mod dispatch;
+mod ended;
+mod folder;
+mod footprint;
+pub mod fuzz;
+pub mod history;
+pub mod inspect;
+mod journal;
+mod leader;
+mod lease;
+mod locks;
+mod machine;
+mod meter;
+mod owners;
+mod page_turns;
+mod participant;
+mod preview;
+mod refusals;
+mod seat;
+mod shards;
+mod spill;
+mod split;
+mod sweeper;
+mod uncommitted;
+mod verbs;
+mod versions;
+mod waits;
+mod wide_rows;
+
+use std::time::Duration;
+
+pub use deadlock::serve_deadlock_detector;
+pub use shards::{Shards, salvage_commands};
+pub use spill::BulkLane;
+pub use versions::{Version, Versions};
+
+#[derive(Clone, Debug)]
+pub struct Settings {
+    /// How far past a snapshot a lease reaches. Shorter than an election, so that a new leader
+    /// seldom has to wait it out.
+    pub lease: Duration,
+    /// A transaction spills its rows at a shard whenever they take this much memory,
+    pub spill_bytes: usize,
+    /// or sooner, unless it is small, while all of a node's locked rows take more than this,
+    pub max_locked_bytes: usize,
+    /// or its changed rows more than this. A node that is stopping must log those within seconds.
+    /// So journals spill too while all that is locked takes more, and small transactions do if they alone do.
+    pub max_unspilled_bytes: usize,
+    /// A large write is refused if, with it, those that wait for locks would take more than this.
+    pub max_waiting_bytes: usize,
+    /// Beyond this much its pins are blanketed, or its journal is forgotten.
+    pub max_note_bytes: usize,
+    /// A row takes no more additions while those that are not yet stored take this much memory.
+    pub max_tally_bytes: usize,
+    /// A write of this many rows, in order, reads them in one pass.
+    pub preview_rows: usize,
+    /// While more than this many wait for a row,
+    pub max_crowd: usize,
+    /// whoever has seen others served for this long is refused.
+    pub crowd_patience: Duration,
+    /// A page of a scan ends when it has examined this many rows,
+    pub page_rows: usize,
+    /// or passed this many locks,
+    pub page_locks: usize,
+    /// or gathered this much. A write also ends once it has this much to send back.
+    pub page_bytes: usize,
+    /// A shard that splits sends its heir lots of about this size,
+    pub lot_bytes: usize,
+    /// and starts afresh if this much is waiting.
+    pub max_backlog_bytes: usize,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            lease: Duration::from_millis(500),
+            spill_bytes: 1 << 20,
+            max_locked_bytes: 1 << 30,
+            max_unspilled_bytes: 64 << 20,
+            max_waiting_bytes: 1 << 30,
+            max_note_bytes: 32 << 20,
+            max_tally_bytes: 1 << 20,
+            preview_rows: 64,
+            max_crowd: 64,
+            crowd_patience: Duration::from_secs(2),
+            page_rows: 256 << 10,
+            page_locks: 4096,
+            page_bytes: 512 << 10,
+            lot_bytes: 128 << 10,
+            max_backlog_bytes: 64 << 20,
+        }
+    }
+}

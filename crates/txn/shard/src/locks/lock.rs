@@ -1,0 +1,202 @@
+//! Who holds one row, and whom that keeps out.
+//!
+//! A row has at most one writer, or else a [`Tally`]. Beside either it may have *pins*: locks that
+//! guard no change, as `SELECT FOR UPDATE`, foreign keys and advisory locks take. A writer and a
+//! tally count as a [`Mode`] too, so one table of conflicts serves for all three.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use base::{Key, TxnId};
+use protocol::{Caller, Effect, Mode};
+use serde::{Deserialize, Serialize};
+
+use super::{Queue, Tally};
+use crate::participant::Participant;
+use crate::uncommitted::Uncommitted;
+use crate::versions::{RowWrite, Version};
+
+#[derive(Default)]
+pub struct Lock {
+    pub(super) holders: Holders,
+    pub queue: Queue,
+    /// Oldest first.
+    pub(super) unstored: Vec<Version>,
+}
+
+#[derive(Default)]
+pub(super) struct Holders {
+    pub hold: Hold,
+    /// Strongest first, so that those which conflict with any one mode come before all others.
+    pins: BTreeMap<(Reverse<Mode>, TxnId), Rc<Participant>>,
+}
+
+#[derive(Default)]
+pub(super) enum Hold {
+    #[default]
+    Free,
+    /// The write is `None` until the holder has looked at the row.
+    Exclusive(Rc<Participant>, Mode, Option<RowWrite>),
+    Shared(Box<Tally>),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Want {
+    Pin(Mode),
+    Write(Mode),
+    /// To join the row's tally, or else to be its writer, and so be able to open one.
+    Add,
+}
+
+/// What one transaction has of a row.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Held {
+    pub pin: Option<Mode>,
+    pub write: Option<Mode>,
+}
+
+impl Want {
+    pub fn mode(self) -> Mode {
+        match self {
+            Self::Pin(mode) | Self::Write(mode) => mode,
+            Self::Add => Mode::NoKeyUpdate,
+        }
+    }
+}
+
+impl Lock {
+    pub fn as_seen_by(&self, reader: Caller) -> Option<Uncommitted> {
+        let Caller { txn, snapshot, .. } = reader;
+        let (committed, prepared) = match &self.holders.hold {
+            Hold::Exclusive(holder, _, Some(write)) if holder.txn != txn => {
+                let edit = holder.edit_for(snapshot, || Effect::Replace(write.row.clone()));
+                (Vec::new(), Vec::from_iter(edit))
+            }
+            Hold::Exclusive(_, _, Some(write)) if reader.progress.is_some() => {
+                return Some(Uncommitted::Own(write.row.clone()));
+            }
+            Hold::Free | Hold::Exclusive(..) => Default::default(),
+            Hold::Shared(tally) => (tally.certain_for(reader), tally.in_doubt_for(reader)),
+        };
+        let unstored = self.unstored_by(snapshot);
+        let is_plain = unstored.is_none() && committed.is_empty() && prepared.is_empty();
+        (!is_plain).then_some(Uncommitted::Others {
+            unstored,
+            committed,
+            prepared,
+        })
+    }
+
+    /// Gives every waiter whose turn it is what it wants.
+    pub(super) fn serve(&mut self, key: &Key) {
+        while let Some((next, want)) = self.queue.next(&self.holders) {
+            self.holders.grant(key, &next, want);
+            next.awaited.take();
+            next.changed.notify();
+        }
+        if self.shared().is_some() {
+            // One of its adders may be waiting for a pin to go.
+            self.queue.nudge();
+        }
+    }
+
+    pub(super) fn is_unused(&self) -> bool {
+        let Holders { hold, pins } = &self.holders;
+        let is_free = matches!(hold, Hold::Free) && pins.is_empty();
+        is_free && self.queue.len() == 0 && self.unstored.is_empty()
+    }
+}
+
+impl Holders {
+    pub fn held_by(&self, txn: TxnId) -> Held {
+        let has = |mode: &Mode| self.pins.contains_key(&(Reverse(*mode), txn));
+        let write = match &self.hold {
+            Hold::Exclusive(holder, mode, _) if holder.txn == txn => Some(*mode),
+            _ => None,
+        };
+        let pin = Mode::ALL.into_iter().find(has);
+        Held { pin, write }
+    }
+
+    /// Whether `asker` or its session holds any of the row.
+    pub fn include(&self, asker: &Participant) -> bool {
+        let companions = asker.companions.borrow();
+        let mut own = companions.iter().flat_map(|it| &**it).chain([&asker.txn]);
+        own.any(|txn| self.held_by(*txn) != Held::default())
+    }
+
+    pub fn admit(&self, asker: &Participant, mode: Mode) -> bool {
+        // A tally that is only waiting to be stored has nobody to blame.
+        let is_tallied = matches!(self.hold, Hold::Shared(_)) && mode > Mode::KeyShare;
+        !is_tallied && self.blockers(asker, mode).next().is_none()
+    }
+
+    /// Those who keep `asker` from `mode`.
+    pub fn blockers(
+        &self,
+        asker: &Participant,
+        mode: Mode,
+    ) -> impl Iterator<Item = &Rc<Participant>> {
+        let (writer, tally) = match &self.hold {
+            Hold::Free => (None, None),
+            Hold::Exclusive(holder, held, _) => (held.conflicts_with(mode).then_some(holder), None),
+            Hold::Shared(tally) => (None, (mode > Mode::KeyShare).then_some(&**tally)),
+        };
+        let writers = (writer.into_iter()).chain(tally.into_iter().flat_map(Tally::holders));
+        let pins = self.pins.iter();
+        let pins = pins.take_while(move |((Reverse(held), _), _)| held.conflicts_with(mode));
+        let pins = pins.filter(|_| !base::planted!("ignore-pins"));
+        let rivals = pins.map(|(_, holder)| holder);
+        let rivals = rivals.filter(|holder| !asker.is_companion(holder.txn));
+        writers
+            .chain(rivals)
+            .filter(|holder| holder.txn != asker.txn)
+    }
+
+    /// Adds to what `participant` has, which is returned. Nobody else may be the row's writer.
+    pub fn grant(&mut self, key: &Key, participant: &Rc<Participant>, want: Want) -> Held {
+        let before = self.held_by(participant.txn);
+        if want.mode() == Mode::Update {
+            participant.owned_tables.borrow_mut().insert(key.table());
+        }
+        match (want, &mut self.hold) {
+            (Want::Pin(mode), _) => {
+                if before.pin.is_none() {
+                    participant.pinned.borrow_mut().push(key.clone());
+                }
+                self.repin(participant, before.pin, before.pin.max(Some(mode)));
+            }
+            (_, Hold::Exclusive(_, mode, _)) if before.write.is_some() => {
+                *mode = want.mode().max(*mode);
+            }
+            (_, Hold::Free) => {
+                participant.keys.borrow_mut().push(key.clone());
+                self.hold = Hold::Exclusive(participant.clone(), want.mode(), None);
+            }
+            _ => unreachable!("one writer to a row"),
+        }
+        before
+    }
+
+    /// Leaves `participant` with no more than `most`. Its lists are the caller's business.
+    pub fn lower(&mut self, participant: &Rc<Participant>, most: Held) {
+        let held = self.held_by(participant.txn);
+        self.repin(participant, held.pin, held.pin.min(most.pin));
+        match (&mut self.hold, held.write.min(most.write)) {
+            _ if held.write.is_none() => {}
+            (Hold::Exclusive(_, mode, _), Some(lower)) => *mode = lower,
+            (hold, _) => *hold = Hold::Free,
+        }
+    }
+
+    fn repin(&mut self, participant: &Rc<Participant>, from: Option<Mode>, to: Option<Mode>) {
+        let place = |mode| (Reverse(mode), participant.txn);
+        if let Some(mode) = from {
+            self.pins.remove(&place(mode));
+        }
+        if let Some(mode) = to {
+            self.pins.insert(place(mode), participant.clone());
+        }
+    }
+}

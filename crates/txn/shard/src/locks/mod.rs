@@ -1,0 +1,345 @@
+//! A leader's row locks, with the uncommitted change that each one guards.
+//!
+//! Readers take no locks, and heed only changes. A [`Lock`] says who holds a row, and waiters take
+//! turns in its [`Queue`]. Nobody who could be served is ever left waiting: whatever frees anything
+//! goes through [`Locks::amend`].
+
+mod fingerprints;
+mod lock;
+mod open;
+mod pins;
+mod queue;
+mod shared;
+mod tally;
+mod unstored;
+
+use std::cmp::Reverse;
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Bound::{Excluded, Included};
+use std::rc::{Rc, Weak};
+
+use base::{HashMap, Key, KeySpan, Signal, TxnId};
+use protocol::{Mode, Refusal, Stay};
+
+pub use self::fingerprints::{
+    Fingerprints, HandedFingerprints, Lot, Shelf, Shelves, fingerprint_of,
+};
+use self::lock::Hold;
+pub use self::lock::{Held, Lock, Want};
+use self::pins::Blanket;
+pub use self::pins::{PinnedKeys, Pins};
+pub use self::queue::{DEFERRING_SWEEPS, Queue, Temper, Vigil};
+pub use self::shared::Adding;
+pub use self::tally::{Adder, Place, Tally};
+use crate::participant::{Participant, Stage};
+use crate::versions::RowWrite;
+
+/// A waiter names no more of those that it waits for. The others are named as these end.
+const MAX_BLOCKERS: usize = 256;
+
+/// Is told of each key at which a lock is released, since its row may then have changed.
+pub trait ReleaseWatcher {
+    fn note_release(&self, key: &Key);
+}
+
+#[derive(Default)]
+pub struct Locks {
+    rows: BTreeMap<Key, Lock>,
+    blankets: Vec<(TxnId, Blanket)>,
+    pub fingerprints: HashMap<TxnId, Fingerprints>,
+    participants: HashMap<TxnId, Rc<Participant>>,
+    last_stay: Stay,
+    /// How many additions each committed transaction has that are not yet in the store.
+    folding: HashMap<TxnId, usize>,
+    /// Tallies that may have something to fold.
+    ripe: VecDeque<Key>,
+    pub ripened: Rc<Signal>,
+    watches: Vec<Weak<dyn ReleaseWatcher>>,
+}
+
+impl Locks {
+    /// Numbers its participants' stays from a random start.
+    pub fn new(random: u64) -> Self {
+        Self {
+            last_stay: Stay(random),
+            ..Self::default()
+        }
+    }
+
+    pub fn participant(&self, txn: TxnId) -> Option<&Rc<Participant>> {
+        self.participants.get(&txn)
+    }
+
+    pub fn participants(&self) -> impl Iterator<Item = &Rc<Participant>> {
+        self.participants.values()
+    }
+
+    pub fn enlist(&mut self, txn: TxnId) -> Rc<Participant> {
+        if !base::planted!("reuse-a-stay") {
+            self.last_stay.0 = self.last_stay.0.wrapping_add(1);
+        }
+        let participant = self.participants.entry(txn);
+        let new = || Participant::new(txn, self.last_stay).into();
+        participant.or_insert_with(new).clone()
+    }
+
+    pub fn get(&self, key: &Key) -> Option<&Lock> {
+        self.rows.get(key)
+    }
+
+    /// The locks in a span that is not empty.
+    pub fn within(&self, span: &KeySpan) -> impl DoubleEndedIterator<Item = (&Key, &Lock)> {
+        let bounds = (Included(&span.start[..]), Excluded(&span.end[..]));
+        self.rows.range::<[u8], _>(bounds)
+    }
+
+    pub fn held(&self, txn: TxnId, key: &Key) -> Held {
+        let lock = self.rows.get(key);
+        lock.map_or_else(Held::default, |lock| lock.holders.held_by(txn))
+    }
+
+    /// Whether anyone is changing the row in memory, or about to.
+    pub fn has_writer(&self, key: &Key) -> bool {
+        (self.rows.get(key)).is_some_and(|lock| !matches!(lock.holders.hold, Hold::Free))
+    }
+
+    /// The holders of the row who keep `asker` from `mode`.
+    pub fn blockers(&self, asker: &Participant, key: &Key, mode: Mode) -> Vec<Rc<Participant>> {
+        let lock = self.rows.get(key).into_iter();
+        let blockers = lock.flat_map(|lock| lock.holders.blockers(asker, mode));
+        blockers.take(MAX_BLOCKERS).cloned().collect()
+    }
+
+    /// Whom `waiter` is waiting for.
+    pub fn awaited_by(&self, waiter: &Participant) -> Vec<TxnId> {
+        if let Some((key, mode)) = &*waiter.awaited.borrow() {
+            let blockers = self.blockers(waiter, key, *mode);
+            return blockers.iter().map(|holder| holder.txn).collect();
+        }
+        Vec::from_iter(waiter.behind.borrow().as_deref().map(|(txn, ..)| *txn))
+    }
+
+    /// The waiters that `waiter` lets go first, if no holder keeps it out.
+    pub fn deferred_to_by(&self, waiter: &Participant) -> Vec<TxnId> {
+        let Some((key, mode)) = &*waiter.awaited.borrow() else {
+            return Vec::new();
+        };
+        let lock = (self.rows.get(key)).filter(|lock| lock.holders.admit(waiter, *mode));
+        let ahead = lock.into_iter().flat_map(|it| it.queue.ahead_of(waiter));
+        ahead.take(MAX_BLOCKERS).collect()
+    }
+
+    /// Serves `waiter` before those that it has deferred to.
+    pub fn let_ahead(&mut self, waiter: &Participant) {
+        let awaited = waiter.awaited.borrow().clone();
+        if let Some((key, _)) = awaited {
+            self.amend(key, |lock| lock.queue.let_ahead(waiter));
+        }
+    }
+
+    /// Whether `asker` could have the row in `mode` only by going ahead of a waiter.
+    pub fn would_overtake(&self, asker: &Participant, key: &Key, mode: Mode) -> bool {
+        self.rows
+            .get(key)
+            .is_some_and(|Lock { holders, queue, .. }| {
+                queue.bars(mode) && holders.admit(asker, mode) && !holders.include(asker)
+            })
+    }
+
+    /// What `txn` has made of the row, if that is in memory.
+    pub fn write(&self, txn: TxnId, key: &Key) -> Option<&RowWrite> {
+        match &self.rows.get(key)?.holders.hold {
+            Hold::Exclusive(holder, _, write) if holder.txn == txn => write.as_ref(),
+            _ => None,
+        }
+    }
+
+    pub fn writes<'a>(&'a self, txn: TxnId, keys: &'a [Key]) -> Vec<(&'a Key, &'a RowWrite)> {
+        let write = |key| self.write(txn, key).expect("a writer has a write");
+        keys.iter().map(|key| (key, write(key))).collect()
+    }
+
+    /// Says what the row's writer has made of it.
+    pub fn set_write(&mut self, key: &Key, write: RowWrite) {
+        let Hold::Exclusive(_, mode, slot) = &mut self.lock(key).holders.hold else {
+            unreachable!("a write has a writer");
+        };
+        *mode = write.mode().max(*mode);
+        *slot = Some(write);
+    }
+
+    /// Gives `asker` what it wants, if that needs no waiting. Returns what it had before.
+    pub fn try_take(
+        &mut self,
+        asker: &Rc<Participant>,
+        key: &Key,
+        want: Want,
+        temper: Temper,
+    ) -> Option<Held> {
+        let Lock { holders, queue, .. } = self.rows.entry(key.clone()).or_default();
+        let must_defer = || queue.bars(want.mode()) && temper.defers(asker, holders);
+        if !holders.admit(asker, want.mode()) || must_defer() {
+            return None;
+        }
+        queue.rouse();
+        Some(holders.grant(key, asker, want))
+    }
+
+    /// Gives `participant` what it is known to be entitled to.
+    pub fn seize(&mut self, participant: &Rc<Participant>, key: &Key, want: Want) {
+        let lock = self.rows.entry(key.clone()).or_default();
+        lock.holders.grant(key, participant, want);
+    }
+
+    /// Takes the row from a transaction that has failed before it prepared, and gives its rerun what
+    /// it wants, ahead of the queue. If that queued afresh it could fail the same way for ever.
+    pub fn take_over(
+        &mut self,
+        key: &Key,
+        earlier: &Rc<Participant>,
+        (rerun, want): (&Rc<Participant>, Want),
+    ) -> Option<Held> {
+        base::rare!("shard: a rerun takes over a lock");
+        earlier.enter(Stage::Failed(Refusal::LocksLost));
+        if earlier.adds_to(key) {
+            self.keep_additions(earlier, key, 0);
+            return self.try_take(rerun, key, want, Temper::Patient);
+        }
+        self.amend(key.clone(), |Lock { holders, .. }| {
+            holders.lower(earlier, Held::default());
+            (holders.admit(rerun, want.mode())).then(|| holders.grant(key, rerun, want))
+        })
+    }
+
+    /// Queues for a row that others hold. `waiter.awaited` is cleared when its turn comes.
+    pub fn queue(&mut self, waiter: &Rc<Participant>, key: &Key, want: Want, temper: Temper) {
+        self.lock(key).queue.join(waiter, want, temper);
+        waiter.awaited.replace(Some((key.clone(), want.mode())));
+        if waiter.waiting_sweeps.get() >= DEFERRING_SWEEPS {
+            self.reconsider(key.clone());
+        }
+    }
+
+    /// Ends whatever wait `waiter` is in.
+    pub fn withdraw(&mut self, waiter: &Rc<Participant>) {
+        waiter.behind.take();
+        if let Some((key, _)) = waiter.awaited.take() {
+            self.amend(key, |lock| lock.queue.leave(waiter));
+        }
+    }
+
+    /// Fails the request that `waiter` is waiting in.
+    pub fn turn_away(&mut self, waiter: &Rc<Participant>, why: Refusal) {
+        waiter.turned_away.set(Some(why.into()));
+        waiter.changed.notify();
+        self.withdraw(waiter);
+    }
+
+    /// Serves those who have deferred to other waiters for long enough.
+    pub fn reconsider(&mut self, key: Key) {
+        self.amend(key, |_| ());
+    }
+
+    /// Leaves `participant` with no more of the row than `most`.
+    pub fn lower(&mut self, participant: &Rc<Participant>, key: &Key, most: Held) {
+        if matches!(participant.stage(), Stage::Gone(_)) {
+            // Whatever is held in its name is another stay's.
+            return;
+        }
+        let held = self.held(participant.txn, key);
+        // What is given back was most likely taken last.
+        let place = |keys: &[Key]| keys.iter().rposition(|it| it == key).expect("it is listed");
+        if held.write.is_some() && most.write.is_none() {
+            let mut keys = participant.keys.borrow_mut();
+            let place = place(&keys);
+            keys.remove(place);
+        }
+        if held.pin.is_some() && most.pin.is_none() {
+            let mut pinned = participant.pinned.borrow_mut();
+            let place = place(pinned.keys());
+            pinned.remove(place);
+        }
+        if held.pin > most.pin || held.write > most.write {
+            self.amend(key.clone(), |lock| lock.holders.lower(participant, most));
+        }
+    }
+
+    /// Ends its being the writer of rows that have been taken from its list.
+    fn release_writes(&mut self, writer: &Rc<Participant>, keys: impl Iterator<Item = Key>) {
+        let (pin, write) = (Some(Mode::Update), None);
+        for key in keys {
+            self.amend(key, |lock| lock.holders.lower(writer, Held { pin, write }));
+        }
+    }
+
+    /// Gives back the rows that a change had claimed and not written, when it failed or was cut short.
+    pub fn release_unwritten(&mut self, writer: &Rc<Participant>) {
+        let keys = writer.keys.take().into_iter();
+        let (written, unwritten): (Vec<_>, _) =
+            keys.partition(|key| self.write(writer.txn, key).is_some());
+        writer.keys.replace(written.into());
+        self.release_writes(writer, unwritten.into_iter());
+    }
+
+    /// Releases all that a participant holds in memory.
+    pub fn release_all(&mut self, participant: &Rc<Participant>) {
+        self.withdraw(participant);
+        self.release_writes(participant, participant.keys.take().into_iter());
+        self.release_pins(participant);
+        self.lift_blankets(participant.txn);
+        for addition in participant.additions.take() {
+            assert!(addition.part.is_none());
+            self.cancel(addition);
+        }
+    }
+
+    /// Forgets a participant that has nothing in the log, and releases all that it holds.
+    pub fn dismiss(&mut self, participant: &Rc<Participant>, why: Refusal) {
+        if matches!(participant.stage(), Stage::Gone(_)) {
+            return;
+        }
+        assert!(participant.part.get().is_none());
+        self.release_all(participant);
+        self.participants.remove(&participant.txn);
+        participant.enter(Stage::Gone(why));
+    }
+
+    /// Lets those who wait for rows that `keeper` has spilled or blanketed look at them again. They
+    /// have no queue, so the longest waiting must look first, or a rerun could starve them.
+    pub fn wake_behind(&self, keeper: TxnId) {
+        let is_behind = |it: &&Rc<Participant>| it.row_awaited_from(keeper).is_some();
+        let mut waiters = Vec::from_iter(self.participants().filter(is_behind));
+        waiters.sort_by_key(|it| (Reverse(it.waiting_sweeps.get()), it.seniority.get(), it.txn));
+        waiters.iter().for_each(|waiter| waiter.changed.notify());
+    }
+
+    /// Tells `watch` of every lock that is released, for as long as it lives.
+    pub fn watch(&mut self, watch: Rc<dyn ReleaseWatcher>) {
+        self.watches.retain(|watch| watch.strong_count() > 0);
+        self.watches.push(Rc::downgrade(&watch));
+    }
+
+    /// Changes a lock, and then serves whoever can be served.
+    fn amend<T>(&mut self, key: Key, change: impl FnOnce(&mut Lock) -> T) -> T {
+        let tell = |watch: Rc<dyn ReleaseWatcher>| watch.note_release(&key);
+        (self.watches).retain(|watch| watch.upgrade().map(tell).is_some());
+        let Entry::Occupied(mut entry) = self.rows.entry(key) else {
+            // A rerun has taken the row over, and finished with it.
+            return change(&mut Lock::default());
+        };
+        let outcome = change(entry.get_mut());
+        if entry.get().queue.len() > 0 {
+            let key = entry.key().clone();
+            entry.get_mut().serve(&key);
+        }
+        if entry.get().is_unused() {
+            entry.remove();
+        }
+        outcome
+    }
+
+    fn lock(&mut self, key: &Key) -> &mut Lock {
+        self.rows.get_mut(key).expect("the row is locked")
+    }
+}

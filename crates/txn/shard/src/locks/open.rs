@@ -1,0 +1,100 @@
+//! The life of an open addition: made again, taken back, turned into a write, or prepared.
+
+use std::rc::Rc;
+
+use base::Key;
+use protocol::Mode;
+use types::Reservation;
+
+use super::{Adder, Adding, Hold, Lock, Locks, Tally, Temper, Want};
+use crate::participant::Participant;
+use crate::versions::RowWrite;
+
+impl Locks {
+    /// Whether a tally would take an addition now, if it fitted and nobody were waiting.
+    pub fn is_open_to(&self, key: &Key) -> bool {
+        (self.get(key).and_then(Lock::shared)).is_some_and(Tally::admits_more)
+    }
+
+    /// Adds to a tally that `holder` is in already. Those who wait for it cannot go first.
+    pub fn add_again(
+        &mut self,
+        holder: &Rc<Participant>,
+        key: &Key,
+        adding: Adding<'_>,
+        max_bytes: usize,
+    ) -> bool {
+        let tally = self.tally(key);
+        let has_room = tally.admits_more() && tally.bytes() < max_bytes;
+        match tally.judge(adding.mutation, adding.parameters) {
+            Reservation::Granted(increment) if has_room => {
+                let place = tally.reserve(holder, increment, adding.adder);
+                holder.note_addition(key.clone(), place, adding.adder);
+                true
+            }
+            _ => false,
+        }
+    }
+
+    /// Cancels all but the first `count` of its additions to a row. None may have been logged.
+    pub fn keep_additions(&mut self, holder: &Participant, key: &Key, count: usize) {
+        while holder.additions_to(key) > count {
+            let mut additions = holder.additions.borrow_mut();
+            let last = additions.iter().rposition(|it| it.key == *key);
+            let addition = additions.remove(last.expect("it was counted"));
+            drop(additions);
+            self.cancel(addition);
+        }
+    }
+
+    /// Whether its own additions are all that keeps `holder` from having the row in `mode`.
+    pub fn has_tally_alone(&self, holder: &Participant, key: &Key, mode: Mode) -> bool {
+        self.get(key).is_some_and(|lock| {
+            lock.shared().is_some_and(|it| it.holds_only(holder.txn))
+                && lock.holders.blockers(holder, mode).next().is_none()
+        })
+    }
+
+    /// Queues ahead of all others, who are waiting for `holder` anyway.
+    pub fn queue_first(&mut self, holder: &Rc<Participant>, key: &Key, want: Want, temper: Temper) {
+        let queue = &mut self.lock(key).queue;
+        queue.join(holder, want, temper);
+        queue.waiters.rotate_right(1);
+        holder.awaited.replace(Some((key.clone(), want.mode())));
+    }
+
+    /// Keeps newcomers out of a tally, for as long as it has open additions.
+    pub fn close_tally(&mut self, key: &Key) {
+        self.tally(key).close();
+    }
+
+    /// Replaces a tally that holds only `holder`'s additions with the write that they come to.
+    pub fn unshare(&mut self, holder: &Rc<Participant>, key: &Key, write: RowWrite) {
+        holder.additions.borrow_mut().retain(|it| it.key != *key);
+        holder.keys.borrow_mut().push(key.clone());
+        let lock = self.lock(key);
+        lock.holders.hold = Hold::Exclusive(holder.clone(), Mode::NoKeyUpdate, Some(write));
+    }
+
+    /// Makes one addition of all that `holder` has open on each row.
+    ///
+    /// Folds heed them only from now on. Its commit timestamp is yet to be taken, so it will be above
+    /// every commit whose news has come.
+    pub fn prepare_additions(&mut self, holder: &Rc<Participant>) {
+        let first_open = || {
+            let additions = holder.additions.borrow();
+            let open = additions.iter().find(|it| it.adder != Adder::Committing);
+            open.map(|it| it.key.clone())
+        };
+        while let Some(key) = first_open() {
+            let additions = holder.additions.take().into_iter();
+            let (here, elsewhere): (Vec<_>, _) = additions.partition(|it| it.key == key);
+            holder.additions.replace(elsewhere.into());
+            let place = (self.tally(&key)).prepare(holder, here.iter().map(|it| it.place));
+            let queue = &mut self.lock(&key).queue;
+            queue.note_turn();
+            queue.nudge();
+            holder.note_addition(key, place, Adder::Committing);
+        }
+    }
+}

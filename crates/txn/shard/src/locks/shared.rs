@@ -1,0 +1,220 @@
+//! The life of a lock that is a [`Tally`]: opened by one addition, and passed on when the last is in
+//! the store.
+
+use std::rc::Rc;
+
+use base::{Key, Timestamp, TxnId};
+use types::{Increment, Mutation, Reservation, SqlError, Value};
+
+use super::queue::Waiter;
+use super::{Adder, Hold, Lock, Locks, Tally, Want};
+use crate::machine::{Fold, PartId};
+use crate::participant::{Addition, Participant};
+
+/// A change that only adds to its row, and whose sum nobody needs to see.
+#[derive(Clone, Copy)]
+pub struct Adding<'a> {
+    pub mutation: &'a Mutation,
+    pub parameters: &'a [Value],
+    pub adder: Adder,
+}
+
+impl Locks {
+    /// Turns the lock that `participant` has just taken into a tally, with its addition.
+    pub fn share(
+        &mut self,
+        participant: &Rc<Participant>,
+        mut tally: Tally,
+        (increment, adder): (Increment, Adder),
+    ) {
+        let key = participant.keys.borrow_mut().pop();
+        let key = key.expect("it holds a lock");
+        let place = tally.reserve(participant, increment, adder);
+        let lock = self.lock(&key);
+        lock.holders.hold = Hold::Shared(tally.into());
+        for waiter in &mut lock.queue.waiters {
+            waiter.watching_since = None;
+        }
+        lock.queue.nudge();
+        participant.note_addition(key, place, adder);
+    }
+
+    /// Whether the row's tally has room within its bounds for this addition.
+    pub fn would_grant(&self, key: &Key, adding: Adding<'_>) -> bool {
+        let judge = |tally: &Tally| tally.judge(adding.mutation, adding.parameters);
+        let verdict = self.get(key).and_then(Lock::shared).map(judge);
+        matches!(verdict, Some(Reservation::Granted(_)))
+    }
+
+    /// Adds to a tally that [is open to it](Self::is_open_to), or learns that the mutation must fail. `None` if there is no tally,
+    /// or another waits for the lock first, or it cannot be told yet, or the tally already
+    /// takes `max_bytes`.
+    pub fn try_add(
+        &mut self,
+        participant: &Rc<Participant>,
+        key: &Key,
+        Adding {
+            mutation,
+            parameters,
+            adder,
+        }: Adding<'_>,
+        max_bytes: usize,
+    ) -> Option<Result<(), SqlError>> {
+        let lock = self.rows.get_mut(key)?;
+        let is_ours = |waiter: &&mut Waiter| Rc::ptr_eq(&waiter.participant, participant);
+        let mut waiters = lock.queue.waiters.iter_mut();
+        let first = waiters.find(|waiter| is_ours(waiter) || waiter.watching_since.is_none());
+        let (Hold::Shared(tally), true) =
+            (&mut lock.holders.hold, first.as_ref().is_none_or(is_ours))
+        else {
+            return None;
+        };
+        let place = match tally.judge(mutation, parameters) {
+            Reservation::Granted(_)
+                if tally.bytes() >= max_bytes && !base::planted!("add-without-bound") =>
+            {
+                base::rare!("shard: an addition waits for room in a tally");
+                return None;
+            }
+            Reservation::Granted(increment) => tally.reserve(participant, increment, adder),
+            Reservation::Doomed(error) => return Some(Err(error)),
+            Reservation::Irregular => return None,
+            Reservation::Uncertain(error) => {
+                base::rare!("shard: an addition must wait for its row to settle");
+                let watching_since = &mut first?.watching_since;
+                let Some(since) = *watching_since else {
+                    *watching_since = Some(tally.next_place());
+                    lock.queue.nudge();
+                    return None;
+                };
+                // Those that came later are its contemporaries, and it may fail before them all.
+                let is_due = tally.is_settled_before(since) || base::planted!("decline-too-soon");
+                return error.filter(|_| is_due).map(Err);
+            }
+        };
+        if participant.awaited.take().is_some() {
+            lock.queue.leave(participant);
+        }
+        if adder != Adder::Committing {
+            // Those who wait only for holders that are committing must not wait for this one.
+            lock.queue.rouse();
+        }
+        participant.note_addition(key.clone(), place, adder);
+        Some(Ok(()))
+    }
+
+    /// Puts back an addition that an earlier leader held, on a tally that `open` makes if need be.
+    pub fn inherit_addition(
+        &mut self,
+        participant: &Rc<Participant>,
+        (key, increment, adder): (Key, Increment, Adder),
+        open: impl FnOnce(&Key) -> Tally,
+    ) {
+        if !self.has_writer(&key) {
+            self.seize(participant, &key, Want::Add);
+            return self.share(participant, open(&key), (increment, adder));
+        }
+        let place = self.tally(&key).reserve(participant, increment, adder);
+        participant.note_addition(key, place, adder);
+    }
+
+    pub fn increment(&self, addition: &Addition) -> &Increment {
+        match self.rows.get(&addition.key).map(|lock| &lock.holders.hold) {
+            Some(Hold::Shared(tally)) => tally.increment(addition.place),
+            _ => unreachable!("an addition has a tally"),
+        }
+    }
+
+    /// See [`Tally::has_shown`].
+    pub fn has_shown(&mut self, addition: &Addition, at: Timestamp) -> bool {
+        self.tally(&addition.key).has_shown(at)
+    }
+
+    pub fn commit(&mut self, Addition { key, place, .. }: Addition, part: PartId, at: Timestamp) {
+        self.tally(&key).commit(place, part, at);
+        *self.folding.entry(part.txn).or_default() += 1;
+        self.ripen(key);
+    }
+
+    /// Whether `txn` has committed an addition that the log still holds as prepared.
+    pub fn is_folding(&self, txn: TxnId) -> bool {
+        self.folding.contains_key(&txn)
+    }
+
+    pub fn cancel(&mut self, Addition { key, place, .. }: Addition) {
+        self.tally(&key).cancel(place);
+        self.ripen(key.clone());
+        self.review(key);
+    }
+
+    /// The versions that can now be made, up to about `max_bytes` of them. Each is to be logged in
+    /// order, then [retired](Self::retire).
+    pub fn fold(&mut self, max_bytes: usize) -> Vec<Fold> {
+        let (mut folds, mut bytes) = (Vec::with_capacity(self.ripe.len()), 0);
+        while let Some(key) = self.ripe.pop_front() {
+            let mut tally = self.rows.get_mut(&key).and_then(Lock::tally);
+            while let Some((part, at, write)) = tally.as_mut().and_then(|tally| tally.fold()) {
+                bytes += key.as_bytes().len() + write.size_bytes();
+                folds.push(Fold {
+                    part,
+                    at,
+                    key: key.clone(),
+                    write,
+                });
+                if bytes >= max_bytes {
+                    base::rare!("shard: folds fill a round");
+                    self.ripe.push_back(key);
+                    return folds;
+                }
+            }
+        }
+        folds
+    }
+
+    pub fn retire(&mut self, key: Key) {
+        let txn = self.tally(&key).retire();
+        match self.folding.get_mut(&txn) {
+            Some(count @ 2..) => *count -= 1,
+            _ => drop(self.folding.remove(&txn)),
+        }
+        let lock = self.lock(&key);
+        // The fold was logged after these, and readers must not start from them now that it is gone.
+        lock.unstored.clear();
+        lock.queue.note_turn();
+        self.review(key);
+    }
+
+    fn ripen(&mut self, key: Key) {
+        self.ripe.push_back(key);
+        self.ripened.notify();
+    }
+
+    /// The tally has shrunk, so a waiter may fit now.
+    fn review(&mut self, key: Key) {
+        let lock = self.lock(&key);
+        lock.queue.nudge();
+        if lock.tally().is_some_and(|tally| tally.is_empty()) {
+            self.amend(key, |lock| lock.holders.hold = Hold::Free);
+        }
+    }
+
+    pub(super) fn tally(&mut self, key: &Key) -> &mut Tally {
+        self.lock(key).tally().expect("an addition has a tally")
+    }
+}
+
+impl Lock {
+    pub(super) fn shared(&self) -> Option<&Tally> {
+        match &self.holders.hold {
+            Hold::Free | Hold::Exclusive(..) => None,
+            Hold::Shared(tally) => Some(tally),
+        }
+    }
+
+    fn tally(&mut self) -> Option<&mut Tally> {
+        match &mut self.holders.hold {
+            Hold::Free | Hold::Exclusive(..) => None,
+            Hold::Shared(tally) => Some(tally),
+        }
+    }
+}

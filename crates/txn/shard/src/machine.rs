@@ -1,0 +1,534 @@
+//! What a shard's replicas agree on, and the log commands that change it.
+
+mod custody;
+mod estate;
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::ops::ControlFlow;
+use std::rc::Rc;
+
+use base::codec::{self, Malformed};
+use base::{GroupId, HashMap, Key, ShardId, Slot, TableId, Term, Timestamp, TxnId};
+use bytes::Bytes;
+use protocol::Outcome;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use storage::{Batch, DiskError, Space, View};
+use types::Increment;
+
+pub use self::custody::{Custody, item_kept_for};
+pub use self::estate::Estate;
+use crate::bequest::Bequest;
+use crate::history::Bounds;
+use crate::journal;
+use crate::locks::{Lot, Pins};
+use crate::spill::{Spills, Undo};
+use crate::split::{Holding, Step};
+use crate::versions::RowWrite;
+
+// The first byte of each key in `Space::State`.
+const BOUNDS: u8 = b'b';
+const CUSTODY: u8 = b'k';
+const DECISION: u8 = b'd';
+pub const FINGERPRINT: u8 = b'f';
+const HOLDING: u8 = b's';
+const KEPT_ITEM: u8 = b'i';
+const LAST_COMMIT: u8 = b'c';
+const LEASE: u8 = b'l';
+pub const NOTES: u8 = b'n';
+const PART: u8 = b'p';
+const PIECE: u8 = b'w';
+const PURGE: u8 = b'g';
+const SALVAGES: u8 = b'v';
+pub const SPILL: u8 = b'x';
+
+#[derive(Serialize, Deserialize)]
+pub enum Command {
+    /// The leader may serve snapshots up to this timestamp.
+    Lease(Timestamp),
+    /// Followed by the [`Part`], which replicas keep as it came until it is finished.
+    Prepare(PartId),
+    Decide(TxnId, Outcome),
+    Finish(PartId, Outcome),
+    /// Followed by the [`Fold`].
+    Fold,
+    /// A sequence's new position or a grave's deletion, and the timestamp that it bears.
+    Overwrite(Box<(Key, RowWrite, Timestamp)>),
+    Advance(Bounds),
+    /// A dropped table no longer counts towards the shard's size.
+    Bury(TableId),
+    /// A table was dropped by this time, and its versions up to then are leftovers.
+    Purge(TableId, Timestamp),
+    /// Followed by the rows.
+    Spill(TxnId),
+    Undo(Undo),
+    Split(Step),
+    /// Followed by the bytes of a [`Bequest`] that start at this offset.
+    Bequeath {
+        offset: usize,
+    },
+    /// The last command of a term whose leader hands over. It lowers the lease to `served`.
+    Retire {
+        term: Term,
+        served: Timestamp,
+        bequest_bytes: usize,
+    },
+    /// The shard goes on from its last copy.
+    Salvage,
+    /// Followed by the [`Lot`].
+    Fingerprints,
+    /// Followed by the next bytes of a very wide command.
+    Piece,
+    /// Applies the command that the pieces make up.
+    JoinPieces {
+        bytes: usize,
+    },
+    ForgetPieces,
+    /// Followed by the notes of the [`journal::Lot`] that has this name.
+    Notes(TxnId, u64),
+}
+
+/// Finishes a part that is a committed addition, by writing the version that it comes to.
+#[derive(Serialize, Deserialize)]
+pub struct Fold<Row = Bytes> {
+    pub part: PartId,
+    pub at: Timestamp,
+    pub key: Key,
+    pub write: RowWrite<Row>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct PartId {
+    pub txn: TxnId,
+    pub number: u32,
+}
+
+/// Some of a transaction's prepared changes, which are finished together.
+#[derive(Serialize, Deserialize)]
+pub struct Part<Write = (Key, RowWrite)> {
+    pub home: Slot,
+    pub changes: Changes<Write>,
+    /// These go with its writes, even if there are none.
+    pub pins: Option<Box<Pins>>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Changes<Write> {
+    /// All of its writes at this shard.
+    Writes(Vec<Write>),
+    /// All of its writes at this shard, which are in the store already.
+    Spilled,
+    Addition(Key, Increment),
+}
+
+/// The part of a shard's replicated state that is kept in memory, and saved only now and then.
+/// Most parts are finished before that, and so cost the store nothing.
+pub struct Replicated {
+    group: GroupId,
+    pub holding: Holding,
+    pub lease: Timestamp,
+    /// The latest that it has decided or finished.
+    pub last_commit: Timestamp,
+    pub bounds: Bounds,
+    /// How often its slots have gone on from a last copy, in which a sequence may have gone back.
+    pub salvages: u32,
+    /// The dropped tables of which this replica may still store rows. Each replica removes its own.
+    pub purging: BTreeMap<TableId, Timestamp>,
+    /// The last key that this replica has deleted of a table that it has yet to finish purging.
+    /// Starting over in each round would step over all of those deletions again.
+    pub last_purged: Option<(TableId, Vec<u8>)>,
+    /// Whether more has become a leftover since the store was last given a sieve.
+    pub is_sieve_stale: bool,
+    /// Whether anything may have been left to reclaim since the node last looked.
+    pub has_changed: bool,
+    custody: BTreeMap<ShardId, Custody>,
+    parts: HashMap<PartId, KeptPart>,
+    /// Parts that are finished, and that the store still has.
+    stale: Vec<PartId>,
+    /// The latest bequest, and the term that it ended once it is whole. It is never saved: without
+    /// it transactions lose their locks, and no more.
+    bequest: (Vec<u8>, Option<Term>),
+    /// What has come of a very wide command. Saves are put off while there is any.
+    pieces: Vec<Vec<u8>>,
+    /// How many pieces the store has.
+    saved_pieces: u32,
+    /// The leader reads this too.
+    pub spills: Rc<RefCell<Spills>>,
+}
+
+type LoggedWrite<'a> = (Key, RowWrite<&'a [u8]>);
+/// A part of one small row needs no allocation.
+type PartBytes = SmallVec<[u8; 64]>;
+
+type Records<Id> = Vec<(Result<Id, Malformed>, PartBytes)>;
+
+struct KeptPart {
+    bytes: PartBytes,
+    is_saved: bool,
+}
+
+/// Why a committed command cannot be applied. The node halts.
+#[derive(Debug, thiserror::Error)]
+pub enum Misfit {
+    #[error(transparent)]
+    Malformed(#[from] Malformed),
+    #[error(
+        "this replica of group {0} has a history that its leader's log does not continue: it is told \
+         to finish a transaction that it does not hold. That happens after `ledgerline vouch` for a \
+         disk that was old, or the loss of two disks\n\
+         hint: this node's folder may hold commits that the others have lost, so keep a copy; then \
+         start the node on an empty folder, and it refills from its peers"
+    )]
+    Diverged(GroupId),
+}
+
+impl Replicated {
+    pub fn new(group: GroupId) -> Self {
+        Self {
+            group,
+            holding: Holding::default(),
+            lease: Timestamp::ZERO,
+            last_commit: Timestamp::ZERO,
+            bounds: Bounds::default(),
+            salvages: 0,
+            purging: BTreeMap::new(),
+            last_purged: None,
+            is_sieve_stale: false,
+            has_changed: true,
+            custody: BTreeMap::new(),
+            parts: HashMap::default(),
+            stale: Vec::new(),
+            bequest: Default::default(),
+            pieces: Vec::new(),
+            saved_pieces: 0,
+            spills: Rc::default(),
+        }
+    }
+
+    pub fn load(&mut self, store: &dyn View) -> Result<(), DiskError> {
+        *self = Self::new(self.group);
+        if let Some(lease) = store.get(self.group, Space::State, &[LEASE])? {
+            self.lease = codec::decode(&lease)?;
+        }
+        if let Some(at) = store.get(self.group, Space::State, &[LAST_COMMIT])? {
+            self.last_commit = codec::decode(&at)?;
+        }
+        if let Some(holding) = store.get(self.group, Space::State, &[HOLDING])? {
+            self.holding = codec::decode(&holding)?;
+        }
+        if let Some(bounds) = store.get(self.group, Space::State, &[BOUNDS])? {
+            self.bounds = codec::decode(&bounds)?;
+        }
+        if let Some(salvages) = store.get(self.group, Space::State, &[SALVAGES])? {
+            self.salvages = codec::decode(&salvages)?;
+        }
+        self.spills.replace(Spills::load(store, self.group)?);
+        self.spills.borrow_mut().forget(self.bounds.horizon);
+        for (id, bytes) in self.records(store, PART)? {
+            let is_saved = true;
+            self.parts.insert(id?, KeptPart { bytes, is_saved });
+        }
+        for (table, dropped_by) in self.records(store, PURGE)? {
+            self.purging.insert(table?, codec::decode(&dropped_by)?);
+        }
+        for (heir, custody) in self.records(store, CUSTODY)? {
+            self.custody.insert(heir?, codec::decode(&custody)?);
+        }
+        for (_, piece) in self.records::<[u8; 4]>(store, PIECE)? {
+            self.pieces.push(piece.into_vec());
+            self.saved_pieces += 1;
+        }
+        Ok(())
+    }
+
+    /// The records of `Space::State` whose keys begin with `kind`, each under the rest of its key.
+    fn records<Id: DeserializeOwned>(
+        &self,
+        store: &dyn View,
+        kind: u8,
+    ) -> Result<Records<Id>, DiskError> {
+        let mut records = Vec::new();
+        let mut collect = |key: &[u8], value: &[u8]| {
+            records.push((codec::decode(&key[1..]), PartBytes::from_slice(value)));
+            ControlFlow::Continue(())
+        };
+        store.scan(
+            self.group,
+            Space::State,
+            &[kind],
+            Some(&[kind + 1]),
+            &mut collect,
+        )?;
+        Ok(records)
+    }
+
+    pub fn save(&mut self, batch: &mut Batch) {
+        let (group, lease) = (self.group, codec::encode(&self.lease));
+        batch.put(group, Space::State, &[&[LEASE]], &[&lease]);
+        let last_commit = codec::encode(&self.last_commit);
+        batch.put(group, Space::State, &[&[LAST_COMMIT]], &[&last_commit]);
+        let holding = codec::encode(&self.holding);
+        batch.put(group, Space::State, &[&[HOLDING]], &[&holding]);
+        let bounds = codec::encode(&self.bounds);
+        batch.put(group, Space::State, &[&[BOUNDS]], &[&bounds]);
+        if self.salvages > 0 {
+            let salvages = codec::encode(&self.salvages);
+            batch.put(group, Space::State, &[&[SALVAGES]], &[&salvages]);
+        }
+        for id in self.stale.drain(..) {
+            batch.delete(group, Space::State, &[&[PART], &codec::encode(&id)]);
+        }
+        for (id, part) in self.parts.iter_mut().filter(|(_, part)| !part.is_saved) {
+            let id = codec::encode(id);
+            batch.put(group, Space::State, &[&[PART], &id], &[&part.bytes]);
+            part.is_saved = true;
+        }
+        self.save_pieces(batch);
+    }
+
+    fn save_pieces(&mut self, batch: &mut Batch) {
+        for number in 0..std::mem::take(&mut self.saved_pieces) {
+            batch.delete(self.group, Space::State, &[&[PIECE], &number.to_be_bytes()]);
+        }
+        for piece in (self.pieces.iter()).filter(|_| !base::planted!("save-among-pieces")) {
+            let number = self.saved_pieces.to_be_bytes();
+            batch.put(self.group, Space::State, &[&[PIECE], &number], &[piece]);
+            self.saved_pieces += 1;
+        }
+    }
+
+    pub fn apply(&mut self, mut command: &[u8], batch: &mut Batch) -> Result<(), Misfit> {
+        let group = self.group;
+        let head = codec::take(&mut command)?;
+        self.take_note_of(&head);
+        match head {
+            Command::Lease(until) => {
+                self.lease = self.lease.max(until);
+                // Someone is serving, so this is only in the way.
+                if !base::planted!("honour-an-old-bequest") {
+                    self.bequest = Default::default();
+                }
+            }
+            Command::Bequeath { offset } => self.add_to_bequest(offset, command),
+            Command::Retire {
+                term,
+                served,
+                bequest_bytes,
+            } => {
+                self.lease = served;
+                // A replica that started in the middle of a bequest has only its end.
+                self.bequest.1 = (self.bequest.0.len() == bequest_bytes).then_some(term);
+            }
+            Command::Piece => self.pieces.push(command.to_vec()),
+            Command::JoinPieces { bytes } => self.join_pieces(bytes, batch)?,
+            Command::ForgetPieces => self.pieces = Vec::new(),
+            Command::Salvage if base::planted!("salvage-without-counting") => {}
+            Command::Salvage => self.salvages += 1,
+            Command::Advance(to) => self.advance(to),
+            Command::Bury(table) => self.holding.sizes.forget(table),
+            Command::Purge(table, dropped_by) => self.begin_purge(table, dropped_by, batch),
+            Command::Prepare(id) => self.keep_part(id, command),
+            Command::Decide(txn, outcome) => {
+                let outcome = codec::encode(&outcome);
+                batch.put(group, Space::State, &[&decision_key(txn)], &[&outcome]);
+            }
+            Command::Finish(id, outcome) => {
+                let part = self.take_part(id)?;
+                if let Outcome::Committed(at) = outcome {
+                    self.commit_part(id.txn, codec::decode(&part)?, at, batch);
+                }
+            }
+            Command::Fold => {
+                let fold: Fold<&[u8]> = codec::decode(command)?;
+                self.take_part(fold.part)?;
+                self.commit(&fold.key, &fold.write, fold.at, batch);
+            }
+            Command::Overwrite(overwrite) => {
+                let (key, write, at) = *overwrite;
+                (self.holding.sizes).grow(key.table(), write.growth_bytes(&key));
+                write.commit(group, &key, at, batch);
+            }
+            Command::Spill(txn) => self.spill(txn, &codec::decode::<Vec<_>>(command)?, batch),
+            Command::Fingerprints => codec::decode::<Lot>(command)?.apply(group, batch),
+            Command::Notes(txn, name) => {
+                let key = journal::lot_key(txn, name);
+                batch.put(group, Space::State, &[&key], &[command]);
+            }
+            Command::Undo(undo) => self.undo(undo, batch),
+            Command::Split(step) => self.apply_step(step, batch)?,
+        }
+        Ok(())
+    }
+
+    fn add_to_bequest(&mut self, offset: usize, bytes: &[u8]) {
+        if offset == 0 {
+            self.bequest = Default::default();
+        }
+        self.bequest.0.extend_from_slice(bytes);
+    }
+
+    fn join_pieces(&mut self, bytes: usize, batch: &mut Batch) -> Result<(), Misfit> {
+        let whole = Some(std::mem::take(&mut self.pieces).concat()).filter(|it| it.len() == bytes);
+        self.apply(&whole.ok_or(Misfit::Diverged(self.group))?, batch)
+    }
+
+    pub fn has_pieces(&self) -> bool {
+        !self.pieces.is_empty()
+    }
+
+    fn take_note_of(&mut self, command: &Command) {
+        self.has_changed |= !matches!(command, Command::Advance(_));
+        if let Command::Decide(_, outcome) | Command::Finish(_, outcome) = command
+            && let Outcome::Committed(at) = outcome
+        {
+            self.last_commit = self.last_commit.max(*at);
+        }
+    }
+
+    fn commit(&mut self, key: &Key, write: &RowWrite<&[u8]>, at: Timestamp, batch: &mut Batch) {
+        self.last_commit = self.last_commit.max(at);
+        (self.holding.sizes).grow(key.table(), write.growth_bytes(key));
+        write.commit(self.group, key, at, batch);
+    }
+
+    fn spill(&mut self, txn: TxnId, rows: &[LoggedWrite], batch: &mut Batch) {
+        for (key, write) in rows {
+            self.commit(key, write, txn.start(), batch);
+        }
+        let keys = rows.iter().map(|(key, _)| key);
+        self.spills.borrow_mut().cover(self.group, txn, keys, batch);
+    }
+
+    fn undo(&mut self, undo: Undo, batch: &mut Batch) {
+        for row in &undo.rows {
+            self.holding.sizes.grow(row.key.table(), row.growth_bytes);
+        }
+        self.spills.borrow_mut().undo(self.group, undo, batch);
+    }
+
+    fn commit_part(
+        &mut self,
+        txn: TxnId,
+        part: Part<LoggedWrite>,
+        at: Timestamp,
+        batch: &mut Batch,
+    ) {
+        match part.changes {
+            Changes::Writes(writes) => {
+                for (key, write) in writes {
+                    self.commit(&key, &write, at, batch);
+                }
+            }
+            Changes::Spilled => (self.spills.borrow_mut()).commit(self.group, txn, at, batch),
+            Changes::Addition(..) => {}
+        }
+    }
+
+    /// What the leader of `term` left, if it handed over.
+    pub fn bequest_of(&self, term: Term) -> Result<Option<Bequest>, Malformed> {
+        let (bytes, retired) = &self.bequest;
+        let is_due =
+            retired.is_some_and(|it| it == term || base::planted!("honour-an-old-bequest"));
+        is_due.then(|| codec::decode(bytes)).transpose()
+    }
+
+    fn advance(&mut self, to: Bounds) {
+        self.bounds = self.bounds.raised_to(to);
+        self.spills.borrow_mut().forget(self.bounds.horizon);
+        self.is_sieve_stale = true;
+    }
+
+    /// The horizon, or the start of a spill that some snapshot may not show, if that is earlier.
+    pub fn row_horizon(&self) -> Timestamp {
+        self.spills.borrow().hold_back(self.bounds.horizon)
+    }
+
+    fn begin_purge(&mut self, table: TableId, dropped_by: Timestamp, batch: &mut Batch) {
+        let (id, time) = (codec::encode(&table), codec::encode(&dropped_by));
+        batch.put(self.group, Space::State, &[&[PURGE], &id], &[&time]);
+        self.purging.insert(table, dropped_by);
+        self.last_purged.take_if(|(of, _)| *of == table);
+        self.is_sieve_stale = true;
+    }
+
+    /// This replica's store has none of the table's rows, once `batch` is written.
+    pub fn end_purge(&mut self, table: TableId, batch: &mut Batch) {
+        batch.delete(
+            self.group,
+            Space::State,
+            &[&[PURGE], &codec::encode(&table)],
+        );
+        self.purging.remove(&table);
+    }
+
+    fn keep_part(&mut self, id: PartId, bytes: &[u8]) {
+        let (bytes, is_saved) = (PartBytes::from_slice(bytes), false);
+        self.parts.insert(id, KeptPart { bytes, is_saved });
+    }
+
+    fn take_part(&mut self, id: PartId) -> Result<PartBytes, Misfit> {
+        let part = self.parts.remove(&id).ok_or(Misfit::Diverged(self.group))?;
+        if part.is_saved {
+            self.stale.push(id);
+        }
+        Ok(part.bytes)
+    }
+
+    pub fn oldest_prepared(&self) -> Option<TxnId> {
+        self.parts.keys().map(|id| id.txn).min()
+    }
+
+    /// The parts that are prepared and not finished, each transaction's in order.
+    pub fn parts(&self) -> impl Iterator<Item = Result<(PartId, Part), Malformed>> {
+        let parts: BTreeMap<_, _> = self.parts.iter().collect();
+        let parts = parts.into_iter();
+        parts.map(|(id, part)| Ok((*id, codec::decode(&part.bytes)?)))
+    }
+}
+
+/// How `txn` ended, if `group` is its home and has logged that.
+pub fn logged_decision(
+    store: &dyn View,
+    group: GroupId,
+    txn: TxnId,
+) -> Result<Option<Outcome>, DiskError> {
+    let stored = store.get(group, Space::State, &decision_key(txn))?;
+    Ok(stored.map(|bytes| codec::decode(&bytes)).transpose()?)
+}
+
+/// Decisions sort by age, so that the oldest can be dropped together.
+fn decision_key(txn: TxnId) -> [u8; 9] {
+    let mut key = [DECISION; 9];
+    key[1..].copy_from_slice(&txn.start().0.to_be_bytes());
+    key
+}
+
+pub fn is_purge_marker(key: &[u8]) -> bool {
+    key.first() == Some(&PURGE)
+}
+
+/// Whose decision a key of `Space::State` holds, if anyone's.
+pub fn decision_of(key: &[u8]) -> Option<TxnId> {
+    let start = key.strip_prefix(&[DECISION])?.try_into().ok()?;
+    Some(TxnId(Timestamp(u64::from_be_bytes(start))))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn finishing_a_part_that_was_never_prepared_blames_the_history_and_not_the_code() {
+        let (txn, number) = (TxnId(Timestamp(7)), 0);
+        let finish = codec::encode(&Command::Finish(PartId { txn, number }, Outcome::Aborted));
+        let applied = Replicated::new(GroupId(16)).apply(&finish, &mut Batch::default());
+        assert!(
+            applied
+                .unwrap_err()
+                .to_string()
+                .contains("ledgerline vouch")
+        );
+    }
+}

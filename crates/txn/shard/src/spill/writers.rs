@@ -1,0 +1,269 @@
+//! The leader spills a writer's rows, and tells other writers whose they are.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use base::{HashSet, Key, TxnId, codec};
+use protocol::{Footing, Mode, Refusal, replacement_marker};
+
+use super::lane::Room;
+use crate::footprint::{SMALL_BYTES, TINY_BYTES, pins_cost};
+use crate::leader::Leader;
+use crate::machine::Command;
+use crate::participant::Participant;
+use crate::versions::{RowWrite, Version};
+
+/// The transactions for which the leader is at work on the log.
+#[derive(Default)]
+pub struct UnderWay {
+    pub(super) spilling: RefCell<HashSet<TxnId>>,
+    pub(super) undoing: RefCell<HashSet<TxnId>>,
+}
+
+impl Leader {
+    /// Whether `txn` has uncommitted rows in the store, or on their way there.
+    pub fn has_spilled(&self, txn: TxnId) -> bool {
+        self.is_spilling(txn) || self.spills.borrow().is_open(txn)
+    }
+
+    pub(super) fn is_spilling(&self, txn: TxnId) -> bool {
+        self.under_way.spilling.borrow().contains(&txn)
+    }
+
+    /// Sees to it that the participant keeps within its bounds, after each change.
+    pub async fn make_room(
+        self: &Rc<Self>,
+        participant: &Rc<Participant>,
+        footing: Footing,
+    ) -> Result<(), Refusal> {
+        let (footprint, limit_bytes) = (&participant.footprint, self.node.settings.spill_bytes);
+        match footing {
+            // It has no hold on history, which a spill needs.
+            Footing::Blind if footprint.is_too_large(&self.node, limit_bytes) => {
+                footprint.is_small().then_some(()).ok_or(Refusal::Busy)
+            }
+            Footing::Blind | Footing::Standing => Ok(()),
+            Footing::Snapshot | Footing::Peek | Footing::Newest => {
+                footprint.check_room(&self.node)?;
+                self.bound_notes(participant);
+                self.spill_notes(participant, SMALL_BYTES).await?;
+                if self.must_spill_fingerprints(participant) {
+                    Box::pin(self.spill_fingerprints(participant)).await?;
+                }
+                self.spill_if_large(participant).await
+            }
+        }
+    }
+
+    /// Whether the participant is one of so many small ones that a handover could not log them all.
+    pub fn must_leave_little(&self, participant: &Participant, footing: Footing) -> bool {
+        self.node.small_bytes.get() > self.node.settings.max_unspilled_bytes
+            && !matches!(footing, Footing::Blind | Footing::Standing)
+            && (participant.footprint.bytes()).max(participant.journal.borrow().bytes())
+                > TINY_BYTES
+            && !base::planted!("spill-nothing-small")
+    }
+
+    /// Is called as a request ends, and not after each change, so that it costs few rounds of the log.
+    pub async fn leave_little(
+        self: &Rc<Self>,
+        participant: &Rc<Participant>,
+    ) -> Result<(), Refusal> {
+        self.spill_notes(participant, TINY_BYTES).await?;
+        match participant.footprint.bytes() > TINY_BYTES {
+            true => self.spill_in_turn(participant).await,
+            false => Ok(()),
+        }
+    }
+
+    /// Returns what its pins take.
+    pub fn count_notes(&self, participant: &Participant) -> usize {
+        let (pinned, footprint) = (participant.pinned.borrow(), &participant.notes_footprint);
+        let pin_bytes = pins_cost(pinned.keys().len(), pinned.key_bytes());
+        footprint.clear();
+        footprint.grow(&self.node, pin_bytes + participant.journal.borrow().bytes());
+        pin_bytes
+    }
+
+    fn bound_notes(&self, participant: &Rc<Participant>) {
+        let pin_bytes = self.count_notes(participant);
+        let mut journal = participant.journal.borrow_mut();
+        let room_bytes =
+            (self.node.settings.max_note_bytes).saturating_sub(journal.spilled_bytes());
+        if !(participant.notes_footprint).is_too_large(&self.node, room_bytes) {
+            return;
+        }
+        if pin_bytes <= journal.bytes() + journal.spilled_bytes() {
+            return journal.forget();
+        }
+        self.locks.borrow_mut().blanket_pins(participant);
+        self.count_fingerprints(participant);
+    }
+
+    pub async fn spill_if_large(
+        self: &Rc<Self>,
+        participant: &Rc<Participant>,
+    ) -> Result<(), Refusal> {
+        match self.must_spill(participant) {
+            true => self.spill_in_turn(participant).await,
+            false => Ok(()),
+        }
+    }
+
+    /// One lot gathers while the last is on its way, and no more, so a writer goes no faster than
+    /// the log.
+    async fn spill_in_turn(self: &Rc<Self>, participant: &Rc<Participant>) -> Result<(), Refusal> {
+        if participant.keys.borrow().is_empty() {
+            // A rewind has taken its rows back, and a spill of none could not be undone.
+            participant.footprint.clear();
+            return Ok(());
+        }
+        self.await_spill(participant).await?;
+        let room = self.enter_lane(participant.footprint.bytes()).await;
+        participant.check_writing()?;
+        if self.goes_in_pieces(&room, participant.footprint.bytes()) {
+            return Box::pin(self.spill_in_pieces(participant, room)).await;
+        }
+        // Once it is open it holds the sieve back, but not before.
+        self.check_horizon(participant.txn.start())?;
+        self.spill(participant, Some(room));
+        Ok(())
+    }
+
+    pub(super) async fn enter_lane(&self, bytes: usize) -> Room {
+        let node = &self.node;
+        node.bulk_lane.enter_for(&*node.store, bytes).await
+    }
+
+    /// Its rows stay as they are meanwhile, unless a later request overtakes this one.
+    async fn spill_in_pieces(
+        self: &Rc<Self>,
+        participant: &Rc<Participant>,
+        room: Room,
+    ) -> Result<(), Refusal> {
+        let (txn, request) = (participant.txn, participant.writes.get());
+        let rows: Vec<_> = {
+            let (locks, keys) = (self.locks.borrow(), participant.keys.borrow());
+            let rows = locks.writes(txn, &keys).into_iter();
+            rows.map(|(key, it)| (key.clone(), it.clone())).collect()
+        };
+        let encode = move || codec::encode(&(Command::Spill(txn), rows));
+        let command = self.node.host.offload(encode).await;
+        let remainder = self.send_ahead(command, &room).await?;
+        participant.check_writing()?;
+        if participant.writes.get() != request {
+            return Err(Refusal::NotLeader(None));
+        }
+        self.check_horizon(txn.start())?;
+        participant.footprint.clear();
+        let keys = participant.keys.take().into_vec();
+        self.send_to_store(participant, remainder.into_command(), keys, Some(room));
+        Ok(())
+    }
+
+    pub fn must_spill(&self, participant: &Participant) -> bool {
+        let (node, footprint) = (&self.node, &participant.footprint);
+        let is_crowded = node.unspilled_bytes.get() > node.settings.max_unspilled_bytes;
+        footprint.is_too_large(node, node.settings.spill_bytes)
+            || (is_crowded && !footprint.is_small())
+    }
+
+    /// Waits for the row to reach the store, if `writer` is spilling it.
+    pub async fn come_back_to(&self, writer: &Participant, key: &Key) -> Result<(), Refusal> {
+        if self.is_spilling(writer.txn) && self.locks.borrow().write(writer.txn, key).is_some() {
+            base::rare!("shard: a transaction comes back to a row that it is spilling");
+            self.await_spill(writer).await?;
+        }
+        Ok(())
+    }
+
+    pub async fn await_spill(&self, participant: &Participant) -> Result<(), Refusal> {
+        let has_landed = || (!self.is_spilling(participant.txn)).then_some(());
+        participant.while_writing(has_landed).await
+    }
+
+    /// Logs all of the participant's rows. They stay locked until the store has them, even if it
+    /// is dismissed meanwhile. The few that are left when it prepares need no `room`.
+    pub fn spill(self: &Rc<Self>, participant: &Rc<Participant>, room: Option<Room>) {
+        let (txn, keys) = (participant.txn, participant.keys.take());
+        let mut command = codec::encode(&Command::Spill(txn));
+        command.reserve(participant.footprint.bytes());
+        participant.footprint.clear();
+        codec::encode_into(&self.locks.borrow().writes(txn, &keys), &mut command);
+        self.send_to_store(participant, command, keys.into_vec(), room);
+    }
+
+    /// Logs a change to the participant's spilled rows, and releases `keys` once the store has it.
+    pub(super) fn send_to_store(
+        self: &Rc<Self>,
+        participant: &Rc<Participant>,
+        command: Vec<u8>,
+        keys: Vec<Key>,
+        room: Option<Room>,
+    ) {
+        let txn = participant.txn;
+        let logged = self.leadership.propose(command);
+        self.under_way.spilling.borrow_mut().insert(txn);
+        let (leader, participant) = (self.clone(), participant.clone());
+        self.spawn(async move {
+            if logged.await.is_ok() {
+                (leader.locks.borrow_mut()).release_spilled(&participant, keys);
+                leader.under_way.spilling.borrow_mut().remove(&txn);
+                participant.changed.notify();
+            }
+            drop(room);
+        });
+    }
+
+    /// The transaction, other than `writer`, that has spilled this row and so still holds it.
+    pub fn spiller(&self, key: &Key, writer: TxnId) -> Option<TxnId> {
+        let spills = self.spills.borrow();
+        let mut others = spills.open().filter(|txn| *txn != writer);
+        if !others.any(|txn| spills.may_have(txn, key))
+            || base::planted!("write-over-a-spilled-row")
+        {
+            return None;
+        }
+        let stamp = TxnId(self.latest(key)?.committed);
+        (stamp != writer && spills.is_open(stamp)).then_some(stamp)
+    }
+
+    /// The other transactions that hold the row against `mode`, without a lock in memory.
+    pub fn keepers(&self, asker: &Participant, key: &Key, mode: Mode) -> Vec<TxnId> {
+        let spiller = self.spiller(key, asker.txn);
+        let spiller = spiller.filter(|it| mode > Mode::KeyShare || self.has_spilled_key(*it, key));
+        let blanketers = self.locks.borrow().blanketers(asker, key, mode, self);
+        spiller.into_iter().chain(blanketers).collect()
+    }
+
+    /// The row's newest version, if `txn` has spilled it and not committed.
+    pub fn spilled_by(&self, txn: TxnId, key: &Key) -> Option<Version> {
+        let is_open = self.spills.borrow().is_open(txn);
+        let latest = is_open.then(|| self.latest(key))??;
+        (latest.committed == txn.start()).then_some(latest)
+    }
+
+    /// A row's newest version that has committed, given its newest of all.
+    pub fn beneath_spill(&self, key: &Key, latest: Version) -> Option<Version> {
+        if !self.spills.borrow().is_open(TxnId(latest.committed)) {
+            return Some(latest);
+        }
+        let replaced = self
+            .versions()
+            .replaced_at(key.as_bytes(), latest.committed);
+        self.node.host.or_halt(replaced)
+    }
+
+    /// Whether the row that `spiller` has spilled comes, goes or is replaced, rather than only changing.
+    fn has_spilled_key(&self, spiller: TxnId, key: &Key) -> bool {
+        let marker = replacement_marker(key);
+        let replaces = self.versions().replaced_at(key.as_bytes(), spiller.start());
+        let write = RowWrite {
+            row: self.latest(key).and_then(|latest| latest.row),
+            replaces: self.node.host.or_halt(replaces),
+        };
+        write.mode() == Mode::Update
+            || self.locks.borrow().write(spiller, &marker).is_some()
+            || self.spilled_by(spiller, &marker).is_some()
+    }
+}

@@ -1,0 +1,142 @@
+//! A leader's rounds: it clears up after silent coordinators, thins crowds, and reports waits
+//! that last.
+//!
+//! Silence is counted in sweeps that this node has run, so its own pauses blame nobody. Being wrong
+//! about a coordinator costs it a transaction, never a promise.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use protocol::{Decide, Finish, Outcome, Refusal};
+use types::{SqlError, SqlState};
+
+use crate::leader::Leader;
+use crate::locks::DEFERRING_SWEEPS;
+use crate::participant::{Participant, Stage};
+use crate::verbs;
+
+pub const SWEEP_EVERY: Duration = Duration::from_millis(50);
+/// A transaction of which nothing is heard for this long is abandoned.
+const ABANDONED_SWEEPS: u32 = 24;
+/// A blind transaction has at least this long to reach all of its shards.
+const GENERATION_SWEEPS: u64 = 30;
+
+impl Leader {
+    pub async fn sweep(self: Rc<Self>) {
+        for sweep in 1u64.. {
+            if sweep % GENERATION_SWEEPS == 0 {
+                self.arrivals.borrow_mut().age();
+                self.checked_spans.expire(self.node.host.now());
+                self.refusals.expire(self.node.host.now());
+            }
+            let participants: Vec<_> = self.locks.borrow().participants().cloned().collect();
+            for participant in &participants {
+                self.check_on(participant);
+                (participant.answered_sweeps).update(|sweeps| sweeps.saturating_add(1));
+                self.note_waiting(participant);
+                self.thin_crowd(participant);
+                self.evict_blockers(participant);
+            }
+            self.report_lasting_waits();
+            drop(participants);
+            self.undo_orphans();
+            self.node.host.sleep(SWEEP_EVERY).await;
+        }
+    }
+
+    fn check_on(self: &Rc<Self>, participant: &Rc<Participant>) {
+        if let (Stage::Writing, Err(too_old)) =
+            (participant.stage(), self.check_cutoff(participant.txn))
+            && !participant.is_standing.get()
+        {
+            return self.locks.borrow_mut().dismiss(participant, too_old);
+        }
+        let silent_sweeps = &participant.silent_sweeps;
+        silent_sweeps.update(|sweeps| sweeps.saturating_add(1));
+        let is_hasty = silent_sweeps.get() > 2 && base::planted!("abandon-a-slow-client");
+        if silent_sweeps.get() <= ABANDONED_SWEEPS && !is_hasty {
+            return;
+        }
+        silent_sweeps.set(0);
+        match participant.stage() {
+            Stage::Writing | Stage::Failed(_) => {
+                base::rare!("shard: an abandoned transaction loses its locks");
+                let mut locks = self.locks.borrow_mut();
+                locks.dismiss(participant, Refusal::LocksLost);
+            }
+            Stage::Preparing { home } | Stage::Prepared { home } => {
+                self.spawn(self.clone().settle(participant.clone(), home));
+            }
+            Stage::Finishing { .. } | Stage::Gone(_) => {}
+        }
+    }
+
+    /// Asks the home for an abort, which loses to a commit already there, and applies the answer.
+    async fn settle(self: Rc<Self>, participant: Rc<Participant>, home: base::Slot) {
+        let (router, txn) = (&self.node.router, participant.txn);
+        let outcome = match router.call_at(home, Decide::abort(txn)).await {
+            Ok(_) if base::planted!("abort-without-the-home") => Outcome::Aborted,
+            Ok(outcome) => outcome,
+            // If this still leads, the rows were never finished, and so never counted as prepared.
+            Err(Refusal::Forgotten) if self.leadership.confirm().await.is_ok() => Outcome::Aborted,
+            Err(_) => return,
+        };
+        if outcome == Outcome::Aborted {
+            base::rare!("shard: an abandoned prepare is aborted");
+        } else {
+            base::rare!("shard: an abandoned prepare turns out committed");
+        }
+        verbs::finish(self, Finish { txn, outcome }).await;
+    }
+
+    fn note_waiting(&self, participant: &Participant) {
+        if participant.is_waiting() {
+            (participant.waiting_sweeps).update(|sweeps| sweeps.saturating_add(1));
+        }
+        let awaited = participant.awaited.borrow().clone();
+        if let Some((key, _)) = awaited
+            && participant.waiting_sweeps.get() == DEFERRING_SWEEPS
+        {
+            self.locks.borrow_mut().reconsider(key);
+        }
+    }
+
+    /// Each eviction hands the row to the next in its queue, who is evicted in turn. A holder that is
+    /// committing is left to finish.
+    pub fn evict_blockers(&self, waiter: &Participant) {
+        let waited = || SWEEP_EVERY * waiter.waiting_sweeps.get();
+        if waiter.evicts_after.get().is_none_or(|it| waited() < it)
+            || base::planted!("let-a-holder-put-off-a-revocation")
+        {
+            return;
+        }
+        let mut locks = self.locks.borrow_mut();
+        let may_evict = |holder: &&Rc<Participant>| waiter.may_evict(holder);
+        while let Some(holder) = (locks.awaited_by(waiter).into_iter())
+            .find_map(|txn| locks.participant(txn).filter(may_evict).cloned())
+        {
+            base::rare!("shard: a holder is evicted");
+            locks.dismiss(&holder, Refusal::LocksLost);
+        }
+    }
+
+    /// Time spent behind one holder hardly counts, so a long transaction fails none of its waiters.
+    fn thin_crowd(&self, participant: &Rc<Participant>) {
+        let mut locks = self.locks.borrow_mut();
+        let awaited = participant.awaited.borrow().clone();
+        let Some(queue) = awaited.and_then(|(key, _)| Some(&locks.get(&key)?.queue)) else {
+            return;
+        };
+        let (passed, settings) = (SWEEP_EVERY * queue.watch(participant), &self.node.settings);
+        if participant.minds_crowds.get()
+            && queue.len() > settings.max_crowd
+            && passed >= settings.crowd_patience
+        {
+            base::rare!("shard: a waiter in a crowd is refused");
+            let message = "more transactions want this row than can be served";
+            let error = SqlError::new(SqlState::INSUFFICIENT_RESOURCES, message)
+                .with_hint("Nothing was committed. Try again later.");
+            locks.turn_away(participant, error.into());
+        }
+    }
+}

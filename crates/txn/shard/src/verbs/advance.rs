@@ -1,0 +1,260 @@
+//! Moves a sequence, with no lock, and usually with no round of the log.
+//!
+//! Its position is a row that is overwritten in place, so copies and splits carry it like any
+//! other. As in PostgreSQL, the row runs ahead of the true position by a *reserve* of numbers,
+//! which the leader hands out from memory. A number is given only once the log has passed it, so a
+//! crash skips the rest of the reserve and repeats nothing. A leader that leaves on purpose, or
+//! whose sequence falls idle, logs the true position, and nothing is skipped.
+//!
+//! A deposed leader may still have a reserve, and its numbers would be out of order. So the answer
+//! says how far the lease reaches, which the caller compares with a fresh timestamp, and a
+//! successor moves no sequence until that lease is over.
+//!
+//! A shard that has gone on from its last copy may have missed draws. So a sequence *leaps* once for
+//! each such loss that its row does not yet count, and one with no row leaps for all of them.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use base::{Key, Signal, Timestamp};
+use futures_lite::future::zip;
+use protocol::{Advance, Advanced, Motion, Refusal};
+use types::SqlError;
+use types::sequence::{Position, Progression, Run};
+
+use crate::leader::Leader;
+use crate::machine::Command;
+use crate::versions::{RowWrite, Version};
+
+/// A sequence's first reserve, which is as large as PostgreSQL's.
+const MIN_RESERVE: u64 = 32;
+/// The reserve doubles whenever draws outrun the log, up to this.
+const MAX_RESERVE: u64 = 1024;
+/// A sequence that has not moved for this long gives back its reserve, and leaves memory.
+const IDLE_TIME: Duration = Duration::from_secs(1);
+
+/// A sequence that this leader has moved lately.
+pub struct OpenSequence {
+    key: Key,
+    state: RefCell<State>,
+    became_logged: Signal,
+}
+
+/// The three counts are of numbers since the sequence was opened. They never fall: numbers that are
+/// given back count as used. One draw may take 2^63, and a sequence that cycles has no end of them.
+struct State {
+    position: Position,
+    /// The definition by which the reserve was worked out.
+    progression: Progression,
+    /// The timestamp of the last [`Motion::Jump`], which the row bears.
+    jumped: Timestamp,
+    /// The row as it will be once all proposals are applied.
+    proposed_row: Option<Version>,
+    /// How many losses the position has leapt past.
+    leaps: u32,
+    reserve: u64,
+    used: u128,
+    proposed: u128,
+    logged: u128,
+}
+
+pub async fn advance(leader: Rc<Leader>, request: Advance) -> Result<Advanced, Refusal> {
+    if !base::planted!("draw-within-an-earlier-lease") {
+        leader.lease.outlast_earlier_leaders().await;
+    }
+    let sequence = leader.open_sequence(&request.key, request.progression)?;
+    let run = match request.motion {
+        Motion::Stay => None,
+        Motion::Draw(wanted) => sequence.draw(&leader, request.progression, wanted),
+        Motion::Jump(to, at) => {
+            sequence.jump(&leader, to, at);
+            None
+        }
+    };
+    let (position, used) = sequence.position(request.progression);
+    let (lease, ()) = zip(leader.prove_leadership(&request), sequence.await_log(used)).await;
+    Ok(Advanced {
+        position,
+        run,
+        lease: lease?,
+        leader: (leader.shard, leader.term()),
+    })
+}
+
+impl Leader {
+    /// Logs the true position of every sequence. The leader must stop before it draws again.
+    pub fn give_back_reserves(&self) {
+        for sequence in self.sequences.borrow().values() {
+            if sequence.has_reserve() && !base::planted!("leave-with-a-reserve") {
+                drop(self.log(&sequence.give_back_reserve()));
+            }
+        }
+    }
+
+    /// Returns a timestamp that the oracle must pass before any successor moves a sequence.
+    async fn prove_leadership(self: &Rc<Self>, request: &Advance) -> Result<Timestamp, Refusal> {
+        let Some(recent) = request.recent else {
+            self.leadership.confirm().await?;
+            return Ok(Timestamp(u64::MAX));
+        };
+        self.lease_for(recent).await;
+        Ok(self.lease.until())
+    }
+
+    fn open_sequence(
+        self: &Rc<Self>,
+        key: &Key,
+        progression: Progression,
+    ) -> Result<Rc<OpenSequence>, SqlError> {
+        if let Some(open) = self.sequences.borrow().get(key)
+            && !base::planted!("draw-from-what-is-applied")
+        {
+            return Ok(open.clone());
+        }
+        let stored = self.latest_stored(key);
+        let row = stored.as_ref().and_then(|version| version.row.as_deref());
+        let (position, leaps) = row.map_or(Ok((progression.origin, 0)), Position::decode)?;
+        let state = State {
+            position: (leaps..self.salvages).fold(position, |it, _| progression.leap(it)),
+            leaps: self.salvages,
+            progression,
+            jumped: stored.as_ref().map_or(Timestamp::ZERO, |it| it.committed),
+            proposed_row: stored,
+            reserve: MIN_RESERVE,
+            used: 0,
+            proposed: 0,
+            logged: 0,
+        };
+        let sequence = Rc::new(OpenSequence {
+            key: key.clone(),
+            state: state.into(),
+            became_logged: Signal::default(),
+        });
+        (self.sequences.borrow_mut()).insert(key.clone(), sequence.clone());
+        if leaps < self.salvages {
+            sequence.propose(self, &sequence.give_back_reserve());
+        }
+        self.spawn(self.clone().close_when_idle(sequence.clone()));
+        Ok(sequence)
+    }
+
+    async fn close_when_idle(self: Rc<Self>, sequence: Rc<OpenSequence>) {
+        loop {
+            let before = sequence.state.borrow().used;
+            self.node.host.sleep(IDLE_TIME).await;
+            if sequence.state.borrow().used != before {
+                continue;
+            }
+            if sequence.has_reserve() {
+                sequence.propose(&self, &sequence.give_back_reserve());
+            } else if sequence.state.borrow().logged == before {
+                self.sequences.borrow_mut().remove(&sequence.key);
+                return;
+            }
+        }
+    }
+}
+
+impl OpenSequence {
+    fn draw(
+        self: &Rc<Self>,
+        leader: &Rc<Leader>,
+        progression: Progression,
+        wanted: u64,
+    ) -> Option<Run> {
+        let mut state = self.state.borrow_mut();
+        if state.proposed_row.is_none() {
+            state.position = progression.origin;
+        }
+        let run = progression.draw(&mut state.position, wanted)?;
+        // Numbers that were reserved under another definition may not be among this one's.
+        if state.progression != progression {
+            (state.progression, state.used) = (progression, state.proposed);
+        }
+        state.used += u128::from(run.count_left());
+        if state.used + u128::from(state.reserve / 2) <= state.proposed {
+            return Some(run);
+        }
+        if state.used > state.logged && state.proposed > state.logged {
+            state.reserve = MAX_RESERVE.min(2 * state.reserve);
+        }
+        let (ahead, count) = progression.look_ahead(state.position, state.reserve);
+        let covered = state.used + u128::from(count);
+        if covered > state.proposed {
+            state.proposed = covered;
+            let command = state.overwrite(&self.key, ahead);
+            drop(state);
+            self.propose(leader, &command);
+        }
+        Some(run)
+    }
+
+    fn jump(self: &Rc<Self>, leader: &Rc<Leader>, to: Position, at: Timestamp) {
+        let mut state = self.state.borrow_mut();
+        if at > state.jumped {
+            (state.position, state.jumped) = (to, at);
+            drop(state);
+            self.propose(leader, &self.give_back_reserve());
+        }
+    }
+
+    /// Where it stands, and how far the log must have got before that may be shown.
+    fn position(&self, progression: Progression) -> (Position, u128) {
+        let state = self.state.borrow();
+        match state.proposed_row {
+            Some(_) => (state.position, state.used),
+            None => (progression.origin, state.used),
+        }
+    }
+
+    async fn await_log(&self, used: u128) {
+        let is_logged = || {
+            self.state.borrow().logged >= used
+                || base::planted!("answer-a-draw-before-it-is-logged")
+        };
+        self.became_logged.wait_until(is_logged).await;
+    }
+
+    fn has_reserve(&self) -> bool {
+        let state = self.state.borrow();
+        state.proposed > state.used
+    }
+
+    /// The command that takes the row to the true position. No earlier one covers a later draw.
+    fn give_back_reserve(&self) -> Command {
+        let mut state = self.state.borrow_mut();
+        state.proposed += 1;
+        state.used = state.proposed;
+        let position = state.position;
+        state.overwrite(&self.key, position)
+    }
+
+    /// Logs the latest command that the state has made.
+    fn propose(self: &Rc<Self>, leader: &Rc<Leader>, command: &Command) {
+        let (logging, sequence) = (leader.log(command), self.clone());
+        let proposed = self.state.borrow().proposed;
+        leader.spawn(async move {
+            if logging.await.is_ok() {
+                let mut state = sequence.state.borrow_mut();
+                state.logged = state.logged.max(proposed);
+                sequence.became_logged.notify();
+            }
+        });
+    }
+}
+
+impl State {
+    fn overwrite(&mut self, key: &Key, position: Position) -> Command {
+        let version = |row| Version {
+            committed: self.jumped,
+            row,
+        };
+        let row = Some(position.encode(self.leaps));
+        let before = self.proposed_row.replace(version(row.clone()));
+        // A version that is replaced by one of its own age leaves no history.
+        let replaces = before.map(|it| version(it.row));
+        let write = RowWrite { row, replaces };
+        Command::Overwrite(Box::new((key.clone(), write, self.jumped)))
+    }
+}

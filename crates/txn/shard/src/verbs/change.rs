@@ -1,0 +1,508 @@
+//! What one change makes of one row.
+
+use base::{Key, Timestamp, TxnId};
+use bytes::Bytes;
+use protocol::{
+    Aim, Caller, Change, Footing, Found, Lock, Mode, OnConflict, Refusal, Written, too_large,
+};
+use types::Echo;
+
+use super::claim::Claim;
+use super::costly::{Computed, Evaluation, Job, Unjudged, applies_to, matches_cheaply};
+use super::write::{IfLocked, Writer};
+use crate::footprint::row_cost;
+use crate::journal::Note;
+use crate::locks::{Held, Want};
+use crate::versions::{RowWrite, Version};
+
+/// A row as a change finds it.
+struct Target<'a> {
+    key: &'a Key,
+    /// The transaction's own, or else the newest.
+    row: Option<&'a Bytes>,
+    /// The newest version, if it is another's and the snapshot does not show it.
+    unseen: Option<&'a Version>,
+    /// Whether the change works on a version that committed after its statement's snapshot.
+    is_newer: bool,
+}
+
+impl Target<'_> {
+    /// Whether `lock` must report that the row has changed. A KEY SHARE does so on a snapshot's
+    /// footing too, since only the coordinator can tell whether a unique column has.
+    fn is_news_to(&self, lock: Lock) -> bool {
+        let is_key_share = lock.mode == Mode::KeyShare && lock.aim == Aim::Row;
+        self.is_newer || is_key_share && self.unseen.is_some()
+    }
+}
+
+/// What has become of the row that a statement found at a key.
+enum Identity {
+    /// It is still there, or has been deleted.
+    InPlace,
+    Moved,
+    /// It has moved, and the key has a row again.
+    Displaced,
+    /// The statement found none there, or the one that it found has been replaced.
+    Another,
+}
+
+/// What a change leaves behind.
+enum Mark {
+    Nothing,
+    Pin(Mode),
+    Row(Option<Bytes>),
+}
+
+impl Writer<'_> {
+    /// `previewed` may know the row's newest version, once the row is held.
+    pub(super) async fn change(
+        &self,
+        key: &Key,
+        change: Change,
+        previewed: impl FnOnce() -> Option<Option<Version>>,
+    ) -> Result<Written, Refusal> {
+        let (leader, participant) = (self.leader, self.participant);
+        if change.is_key_share() && participant.adds_to(key) {
+            return Ok(Written::Locked(None));
+        }
+        leader.come_back_to(participant, key).await?;
+        self.await_turn_at(key).await?;
+        self.note_in_journal(key);
+        if participant.has_open_addition(key) {
+            return match Box::pin(self.change_added_row(key, change)).await {
+                Err(Refusal::Conflict(_)) if self.may_refresh() => Ok(Written::Stale),
+                outcome => outcome,
+            };
+        }
+        let claim = match self.try_claim(key, &change).transpose() {
+            Some(claim) => claim,
+            None => Box::pin(self.await_claim(key, &change)).await,
+        };
+        let before = match claim {
+            Err(Refusal::Conflict(_)) if self.may_refresh() => return Ok(Written::Stale),
+            Err(refusal) => return Err(refusal),
+            Ok(Claim::Settled(written)) => return Ok(written),
+            Ok(Claim::Granted(before)) => before,
+        };
+        let mut previewed = previewed();
+        if matches!(change, Change::Insert(_) | Change::InsertOrFind(..)) {
+            let stored = previewed.get_or_insert_with(|| leader.latest_stored(key));
+            if self.is_vacated(key, stored.as_ref()) {
+                previewed = None;
+                Box::pin(self.mark_replacement(key)).await?;
+            }
+        }
+        let pin_if_stale = names_a_row(&change).then(|| self.want(&change).mode());
+        let outcome = match self.change_held_row(key, change, before, previewed, &[]) {
+            Ok(written) => Ok(written),
+            Err(Unjudged::Refused(refusal)) => Err(refusal),
+            Err(Unjudged::TooCostly(job)) => Box::pin(self.change_costly(key, job, before)).await,
+        };
+        if matches!(outcome, Err(Refusal::Conflict(_))) && self.may_refresh() {
+            base::rare!("shard: a writer is told to refresh its snapshot");
+            self.keep_only(key, before, pin_if_stale);
+            return Ok(Written::Stale);
+        }
+        outcome
+    }
+
+    async fn await_turn_at(&self, key: &Key) -> Result<(), Refusal> {
+        let (node, keys) = (&self.leader.node, std::slice::from_ref(key));
+        node.wide_rows.await_turn(&node.host, keys).await;
+        self.participant.check_writing()
+    }
+
+    fn may_refresh(&self) -> bool {
+        self.if_locked == IfLocked::Wait(OnConflict::Refresh)
+    }
+
+    /// Leaves the transaction with what it had of the row `before`, and with `pin`.
+    fn keep_only(&self, key: &Key, before: Held, pin: Option<Mode>) {
+        let mut locks = self.leader.locks.borrow_mut();
+        if let Some(mode) = pin {
+            locks.seize(self.participant, key, Want::Pin(mode));
+        }
+        let pin = before.pin.max(pin);
+        locks.lower(self.participant, key, Held { pin, ..before });
+    }
+
+    /// The row is held meanwhile, so the second judgement finds the row that the first one did.
+    async fn change_costly(
+        &self,
+        key: &Key,
+        mut job: Box<Job>,
+        before: Held,
+    ) -> Result<Written, Refusal> {
+        let mut computed = Vec::new();
+        loop {
+            let change = job.change();
+            computed.push(self.compute(*job).await?);
+            self.await_turn_at(key).await?;
+            match self.change_held_row(key, change, before, None, &computed) {
+                Ok(written) => return Ok(written),
+                Err(Unjudged::Refused(refusal)) => return Err(refusal),
+                Err(Unjudged::TooCostly(again)) => job = again,
+            }
+        }
+    }
+
+    fn note_in_journal(&self, key: &Key) {
+        let Some(under) = self.noted_under else {
+            return;
+        };
+        let (leader, txn) = (self.leader, self.participant.txn);
+        let mut held = leader.locks.borrow().held(txn, key);
+        held.pin = held
+            .pin
+            .max(leader.locks.borrow().blanketed_pin(txn, key, &**leader));
+        let own = leader.locks.borrow().write(txn, key).cloned();
+        let own = own.map(|write| write.row);
+        let own = own.or_else(|| Some(leader.spilled_by(txn, key)?.row));
+        if let Some(row) = &own {
+            held.write = held.write.max(Some(Mode::NoKeyUpdate));
+            if row.is_none() {
+                // If it puts a row there and spills it, nothing else shows that it may go again.
+                let (mut locks, want) = (leader.locks.borrow_mut(), Want::Pin(Mode::Update));
+                locks.seize(self.participant, key, want);
+            }
+        }
+        self.participant.journal.borrow_mut().note(Note {
+            under,
+            key: key.clone(),
+            held,
+            row: own.flatten(),
+            additions: self.participant.additions_to(key),
+        });
+    }
+
+    /// `before` is what the transaction had of the row until it claimed it for this change.
+    fn change_held_row(
+        &self,
+        key: &Key,
+        change: Change,
+        before: Held,
+        previewed: Option<Option<Version>>,
+        computed: &[Computed],
+    ) -> Result<Written, Unjudged> {
+        let (leader, participant) = (self.leader, self.participant);
+        if self.footing != Footing::Standing {
+            // For each row, since it may have waited long for this one.
+            leader.check_horizon(self.caller.snapshot)?;
+        }
+        let own = (before.write).and_then(|_| {
+            let locks = leader.locks.borrow();
+            locks.write(participant.txn, key).cloned()
+        });
+        let held_bytes = own.as_ref().map(|own| row_cost(key, own));
+        let RowWrite { row, replaces } = own.unwrap_or_else(|| {
+            let stored = || previewed.unwrap_or_else(|| leader.latest_stored(key));
+            // Only a KEY SHARE gets past another's spilled row, and must not go by that.
+            let replaces = (leader.latest_unstored(key).or_else(stored)).and_then(|it| {
+                match it.committed == participant.txn.start() {
+                    true => Some(it),
+                    false => leader.beneath_spill(key, it),
+                }
+            });
+            let row = replaces.as_ref().and_then(|latest| latest.row.clone());
+            RowWrite { row, replaces }
+        });
+        let row_bytes = row.as_ref().map_or(0, Bytes::len);
+        base::effort::spend(row_bytes);
+        leader.node.wide_rows.note(key, row_bytes);
+        let is_unseen = |latest: &&Version| held_bytes.is_none() && self.is_unseen(latest);
+        let target = Target {
+            key,
+            row: row.as_ref(),
+            unseen: replaces.as_ref().filter(is_unseen),
+            is_newer: held_bytes.is_none()
+                && self.starts_from_newest(&change)
+                && (replaces.as_ref()).is_some_and(|it| self.is_after_snapshot(it)),
+        };
+        let (mark, written) = self.judge(&target, change, computed)?;
+        let max_row_bytes = leader.node.host.limits().row_bytes();
+        match mark {
+            Mark::Nothing => self.keep_only(key, before, None),
+            Mark::Pin(mode) => self.keep_only(key, before, Some(mode)),
+            Mark::Row(Some(row)) if row.len() > max_row_bytes => {
+                return Err(Refusal::Sql(too_large("a row", max_row_bytes)).into());
+            }
+            Mark::Row(row) => {
+                let write = RowWrite { row, replaces };
+                leader.node.wide_rows.note(key, write.size_bytes());
+                let growth_bytes = row_cost(key, &write).saturating_sub(held_bytes.unwrap_or(0));
+                participant.footprint.grow(&leader.node, growth_bytes);
+                leader.locks.borrow_mut().set_write(key, write);
+            }
+        }
+        Ok(written)
+    }
+
+    /// Fails if it cannot be told whether the row at the key is the one that the snapshot has there.
+    fn check_identity(
+        &self,
+        target: &Target,
+        change: &Change,
+        computed: &[Computed],
+    ) -> Result<Identity, Unjudged> {
+        let (key, is_there) = (target.key, target.row.is_some());
+        let conflict = || Err(Refusal::Conflict(key.clone()).into());
+        if !target.is_newer {
+            // A child may not refer to a parent that its own snapshot lacks.
+            let is_for_a_parent = matches!(change, Change::Lock(it) if it.aim == Aim::NewestRow);
+            let is_new = |_| self.row_in_snapshot(key).is_none();
+            return match is_there && is_for_a_parent && target.unseen.is_some_and(is_new) {
+                true => conflict(),
+                false => Ok(Identity::InPlace),
+            };
+        }
+        let seen = self.row_in_snapshot(key);
+        if !seen.map_or(Ok(false), |row| applies_to(change, &row, computed))? {
+            return Ok(Identity::Another);
+        }
+        if self.has_moved(key) {
+            base::rare!("shard: a writer finds that its row has moved to another key");
+            // A marker does not say whether the row came back, or another took its place.
+            return match is_there {
+                true if matches!(change, Change::Lock(_)) => Ok(Identity::Displaced),
+                true => conflict(),
+                false => Ok(Identity::Moved),
+            };
+        }
+        Ok(match is_there && self.is_replaced(key) {
+            true => Identity::Another,
+            false => Identity::InPlace,
+        })
+    }
+
+    /// What a lock is told of a row that has changed since its snapshot. See [`crate::owners`].
+    fn news(&self, key: &Key, lock: Lock, row: &Bytes) -> Written {
+        let is_news = (lock.mode, self.footing) != (Mode::KeyShare, Footing::Newest)
+            || (self.leader.owners).may_have_changed(key, self.caller.snapshot);
+        match is_news {
+            true => Written::LockedNewer(row.clone()),
+            false => Written::Locked(None),
+        }
+    }
+
+    fn judge(
+        &self,
+        target: &Target,
+        change: Change,
+        computed: &[Computed],
+    ) -> Result<(Mark, Written), Unjudged> {
+        match self.check_identity(target, &change, computed)? {
+            Identity::InPlace => {}
+            Identity::Moved => return Ok((Mark::Nothing, Written::Moved)),
+            Identity::Displaced => return Ok((Mark::Nothing, Written::Displaced)),
+            Identity::Another => return Ok((Mark::Nothing, Written::Unmatched)),
+        }
+        Ok(match (change, target.row) {
+            (Change::Lock(lock), Some(row)) if target.is_news_to(lock) => {
+                (Mark::Pin(lock.mode), self.news(target.key, lock, row))
+            }
+            (Change::Insert(_), Some(_)) => {
+                return Err(Refusal::Duplicate(target.key.clone()).into());
+            }
+            (Change::Insert(_) | Change::InsertOrFind(..), _) if target.unseen.is_some() => {
+                return Err(Refusal::Conflict(target.key.clone()).into());
+            }
+            (Change::Insert(new) | Change::InsertOrFind(new, _), None) => {
+                (Mark::Row(Some(new)), Written::Inserted)
+            }
+            (Change::InsertOrFind(..), Some(_))
+                if self.footing == Footing::Blind && !base::planted!("take-a-repeat-for-new") =>
+            {
+                return Err(Refusal::Unmatched.into());
+            }
+            (Change::InsertOrFind(_, mode), Some(row)) => {
+                let mark = mode.map_or(Mark::Nothing, Mark::Pin);
+                (mark, Written::Existing(row.clone()))
+            }
+            (Change::Put(new), _) => (Mark::Row(new), Written::Mutated),
+            (Change::Remove(old), row) if row == Some(&old) => (Mark::Row(None), Written::Mutated),
+            (Change::Remove(_), _) if base::planted!("remove-what-is-absent-unlocked") => {
+                (Mark::Nothing, Written::Unmatched)
+            }
+            (Change::Remove(_), _) => (Mark::Pin(Mode::Update), Written::Unmatched),
+            (Change::Lock(Lock { mode, aim, .. }), row)
+                if aim == Aim::Key || row.is_some() && mode == Mode::KeyShare =>
+            {
+                let row = row.filter(|_| mode > Mode::KeyShare);
+                (Mark::Pin(mode), Written::Locked(row.cloned()))
+            }
+            (ref change @ Change::Mutate(ref mutation, ref parameters), _) => {
+                let evaluation = Evaluation {
+                    mutation,
+                    parameters,
+                    computed,
+                };
+                self.judge_mutation(target, change, evaluation)?
+            }
+            (ref change @ Change::Lock(Lock { mode, .. }), _) => {
+                match self.matching_row(target, change, |_| Ok(true))? {
+                    Some(row) => (Mark::Pin(mode), Written::Locked(Some(row))),
+                    None => self.unmatched()?,
+                }
+            }
+        })
+    }
+
+    fn judge_mutation(
+        &self,
+        target: &Target,
+        change: &Change,
+        evaluation: Evaluation,
+    ) -> Result<(Mark, Written), Unjudged> {
+        let Some(old) = self.matching_row(target, change, |row| evaluation.matches(row))? else {
+            return Ok(self.unmatched()?);
+        };
+        let new = evaluation.apply(&old)?;
+        let written = match (evaluation.mutation.echo, &new) {
+            (Echo::Nothing, _) => Written::Mutated,
+            (Echo::Row, Some(new)) => Written::Updated(new.clone()),
+            (Echo::Before, Some(_)) => Written::Replaced(old),
+            (Echo::Row | Echo::Before, None) => Written::Deleted(old),
+        };
+        Ok((Mark::Row(new), written))
+    }
+
+    fn unmatched(&self) -> Result<(Mark, Written), Refusal> {
+        match self.footing {
+            Footing::Blind => Err(Refusal::Unmatched),
+            _ => Ok((Mark::Nothing, Written::Unmatched)),
+        }
+    }
+
+    /// The row that a mutation or a lock is to work on, if there is one.
+    fn matching_row(
+        &self,
+        target: &Target,
+        change: &Change,
+        matches: impl Fn(&Bytes) -> Result<bool, Unjudged>,
+    ) -> Result<Option<Bytes>, Unjudged> {
+        let unseen = target.unseen.filter(|_| self.starts_from_snapshot(change));
+        let seen = match unseen {
+            Some(_) => self.row_in_snapshot(target.key),
+            None => target.row.cloned(),
+        };
+        let is_lost = unseen.is_some() || self.footing == Footing::Peek && target.unseen.is_some();
+        match seen {
+            Some(row) if !matches(&row)? => Ok(None),
+            Some(_) if is_lost && !base::planted!("ignore-write-conflict") => {
+                Err(Refusal::Conflict(target.key.clone()).into())
+            }
+            None if base::planted!("take-a-missing-row-for-a-conflict") => {
+                Err(Refusal::Conflict(target.key.clone()).into())
+            }
+            seen => Ok(seen),
+        }
+    }
+
+    /// What a change that would have to wait comes to, if no holder of the row can alter that.
+    pub(super) fn foregone(&self, key: &Key, change: &Change) -> Result<Option<Written>, Refusal> {
+        let leader = self.leader;
+        match change {
+            _ if self.footing == Footing::Blind => Ok(None),
+            Change::Put(_) | Change::Remove(_) | Change::Lock(Lock { aim: Aim::Key, .. }) => {
+                Ok(None)
+            }
+            Change::InsertOrFind(_, Some(_)) => Ok(None),
+            Change::Insert(_) | Change::InsertOrFind(_, None) => {
+                let is_changing = leader.locks.borrow().has_writer(key)
+                    || leader.spiller(key, self.participant.txn).is_some();
+                let latest = leader.latest(key);
+                let Some(latest) = latest.filter(|it| it.row.is_some() && !is_changing) else {
+                    return Ok(None);
+                };
+                let target = Target {
+                    key,
+                    row: latest.row.as_ref(),
+                    unseen: Some(&latest).filter(|latest| self.is_unseen(latest)),
+                    is_newer: false,
+                };
+                match self.judge(&target, change.clone(), &[]) {
+                    Ok((_, written)) => Ok(Some(written)),
+                    Err(Unjudged::Refused(refusal)) => Err(refusal),
+                    Err(Unjudged::TooCostly(_)) => Ok(None),
+                }
+            }
+            Change::Mutate(..) | Change::Lock(_) => {
+                let mut caller = self.caller;
+                leader.check_horizon(caller.snapshot)?;
+                if !self.starts_from_snapshot(change) && !self.starts_from_newest(change) {
+                    caller.snapshot = Timestamp(u64::MAX - 1);
+                }
+                let is_unmatched = match leader.find(caller, &leader.sight(caller), key)? {
+                    Found::Certain(Some(row)) => matches_cheaply(change, &row)? == Some(false),
+                    Found::Certain(None) => true,
+                    Found::InDoubt(_) => false,
+                };
+                let is_another = self.starts_from_newest(change)
+                    && self.is_replaced(key)
+                    && !self.has_moved(key);
+                Ok((is_unmatched || is_another).then_some(Written::Unmatched))
+            }
+        }
+    }
+
+    /// Whether `change` is certain to meet a conflict once it has the lock.
+    pub(super) fn has_lost(&self, key: &Key, change: &Change) -> bool {
+        let leader = self.leader;
+        let is_own = leader.locks.borrow().write(self.caller.txn, key).is_some();
+        if !self.minds_newer_versions(change) || is_own || base::planted!("ignore-write-conflict") {
+            return false;
+        }
+        // A spilled version may yet be undone.
+        let has_won = |it: &Version| self.is_unseen(it) && !leader.has_spilled(TxnId(it.committed));
+        leader.latest(key).as_ref().is_some_and(has_won)
+            && leader.check_horizon(self.caller.snapshot).is_ok()
+            && (self.row_in_snapshot(key))
+                .is_some_and(|seen| matches!(matches_cheaply(change, &seen), Ok(Some(true))))
+    }
+
+    pub(super) fn minds_newer_versions(&self, change: &Change) -> bool {
+        self.starts_from_snapshot(change) && !change.is_key_share() && self.adding(change).is_none()
+    }
+
+    fn starts_from_snapshot(&self, change: &Change) -> bool {
+        self.footing == Footing::Snapshot && names_a_row(change)
+    }
+
+    fn starts_from_newest(&self, change: &Change) -> bool {
+        self.footing == Footing::Newest && names_a_row(change)
+    }
+
+    /// Whether another transaction committed `version` after the snapshot.
+    pub(super) fn is_after_snapshot(&self, version: &Version) -> bool {
+        let spills = self.leader.spills.borrow();
+        !spills.is_open(TxnId(version.committed))
+            && spills.commit_of(version.committed) > self.caller.snapshot
+    }
+
+    pub(super) fn is_unseen(&self, version: &Version) -> bool {
+        matches!(self.footing, Footing::Snapshot | Footing::Peek)
+            && version.committed != self.caller.txn.start()
+            && self.leader.spills.borrow().commit_of(version.committed) > self.caller.snapshot
+    }
+
+    pub(super) fn row_in_snapshot(&self, key: &Key) -> Option<Bytes> {
+        let (leader, progress) = (self.leader, None);
+        if let Some(version) = leader.locks.borrow().unstored(key, self.caller.snapshot) {
+            return version.row;
+        }
+        let sight = leader.sight(Caller {
+            progress,
+            ..self.caller
+        });
+        let row = (leader.versions()).row_in_sight(key, leader.latest_stored(key), &sight);
+        leader.node.host.or_halt(row).map(|(_, row)| row)
+    }
+}
+
+/// Whether `change` is meant for a row that its statement found, and not for whatever is at the key.
+fn names_a_row(change: &Change) -> bool {
+    matches!(
+        change,
+        Change::Mutate(..) | Change::Lock(Lock { aim: Aim::Row, .. })
+    )
+}

@@ -1,0 +1,253 @@
+//! How a change comes by its row: at once, by joining a tally, or when its turn comes.
+//!
+//! A row that is spilled, or under a blanket, has no lock to queue at. Whoever wants it waits
+//! *behind* its keeper, holding nothing, so the keeper can always come back to it.
+
+use std::rc::Rc;
+
+use base::{Key, TxnId};
+use futures_lite::future::or;
+use protocol::{Aim, Change, IfHeld, Mode, OnConflict, Refusal, Written};
+use types::{Action, Reservation};
+
+use super::write::{IfLocked, Writer};
+use crate::footprint::WaitingWrite;
+use crate::locks::{Adding, Held, Tally, Temper, Want};
+use crate::participant::{Participant, Stage};
+
+pub enum Claim {
+    /// With what the transaction had of the row before.
+    Granted(Held),
+    /// There is nothing more to do.
+    Settled(Written),
+}
+
+impl Writer<'_> {
+    /// `None` if it would have to wait.
+    pub(super) fn try_claim(&self, key: &Key, change: &Change) -> Result<Option<Claim>, Refusal> {
+        let (want, locks) = (self.want(change), &self.leader.locks);
+        if self.keeper(key, want.mode()).is_some() {
+            return Ok(None);
+        }
+        if let Change::Lock(lock) = change
+            && lock.keeps_its_place()
+            && !lock.if_held.waits()
+            && (locks.borrow()).would_overtake(self.participant, key, lock.mode)
+        {
+            return turn_down(key, lock.if_held).map(Some);
+        }
+        let temper = self.temper(change);
+        let taken = (locks.borrow_mut()).try_take(self.participant, key, want, temper);
+        match taken.or_else(|| self.succeed(key, want)) {
+            Some(before) => Ok(Some(self.granted(key, change, before))),
+            None => self.try_add(key, change).transpose(),
+        }
+    }
+
+    pub(super) async fn await_claim(&self, key: &Key, change: &Change) -> Result<Claim, Refusal> {
+        if self.if_locked == IfLocked::Refuse {
+            return Err(Refusal::Busy);
+        }
+        if self.leader.finished.contains(self.participant.txn)
+            && !base::planted!("let-a-late-copy-wait")
+        {
+            base::rare!("shard: a late copy of a write would have waited");
+            return Err(Refusal::LocksLost);
+        }
+        if let Some(written) = self.foregone(key, change)? {
+            return Ok(Claim::Settled(written));
+        }
+        let before = self.leader.locks.borrow().held(self.participant.txn, key);
+        (self.endure(key, change, before, self.wait(key, change, before))).await
+    }
+
+    /// Waits for a claim, unless there comes a reason to stop.
+    pub(super) async fn endure(
+        &self,
+        key: &Key,
+        change: &Change,
+        before: Held,
+        claim: impl Future<Output = Result<Claim, Refusal>>,
+    ) -> Result<Claim, Refusal> {
+        let (leader, participant) = (self.leader, self.participant);
+        participant.waiting_sweeps.set(0);
+        participant.turned_away.take();
+        let is_for_a_key = matches!(change, Change::Lock(lock) if lock.aim == Aim::Key);
+        participant.minds_crowds.set(!is_for_a_key);
+        participant.evicts_after.set(match change {
+            Change::Lock(lock) => lock.if_held.evicts_after(),
+            _ => None,
+        });
+        let giving_up = participant.while_writing(|| self.reason_to_stop(key, change));
+        let waiting = or(async { giving_up.await? }, async {
+            let _counted = WaitingWrite::admit(&leader.node, self.request_bytes)?;
+            claim.await
+        });
+        let waiting = base::waiting::announced(&leader.node.host, waiting);
+        let claim = match self.lock_timeout {
+            Some(_) if base::planted!("time-out-a-lock-wait-at-once") => {
+                Err(Refusal::LockTimeout(key.clone()))
+            }
+            Some(timeout) => (leader.node.host.timeout(timeout, waiting).await)
+                .unwrap_or_else(|_| Err(Refusal::LockTimeout(key.clone()))),
+            None => waiting.await,
+        };
+        if !matches!(claim, Ok(Claim::Granted(_))) {
+            // Its turn may have come in the same instant.
+            let mut locks = leader.locks.borrow_mut();
+            locks.withdraw(participant);
+            locks.lower(participant, key, before);
+        }
+        claim
+    }
+
+    async fn wait(&self, key: &Key, change: &Change, before: Held) -> Result<Claim, Refusal> {
+        let (participant, locks, want) = (self.participant, &self.leader.locks, self.want(change));
+        loop {
+            let is_unkept = || {
+                let keeper = self.keeper(key, want.mode());
+                (participant.behind)
+                    .replace(keeper.map(|txn| (txn, key.clone(), want.mode()).into()));
+                keeper.is_none()
+            };
+            participant.changed.wait_until(is_unkept).await;
+            if let Some(claim) = self.try_claim(key, change)? {
+                return Ok(claim);
+            }
+            (locks.borrow_mut()).queue(participant, key, want, self.temper(change));
+            self.leader.evict_blockers(participant);
+            let turn = || {
+                let is_granted = participant.awaited.borrow().is_none();
+                let granted = is_granted.then_some(Ok(Claim::Granted(before)));
+                granted.or_else(|| self.try_add(key, change))
+            };
+            match participant.changed.wait_for(turn).await? {
+                Claim::Granted(_) if self.keeper(key, want.mode()).is_some() => {
+                    base::rare!("shard: a row is spilled or blanketed while it is waited for");
+                    locks.borrow_mut().lower(participant, key, before);
+                }
+                Claim::Granted(_) => return Ok(self.granted(key, change, before)),
+                settled => return Ok(settled),
+            }
+        }
+    }
+
+    fn reason_to_stop(&self, key: &Key, change: &Change) -> Option<Result<Claim, Refusal>> {
+        if let Some(refusal) = self.participant.turned_away.take() {
+            return Some(Err(*refusal));
+        }
+        if self.if_locked == IfLocked::Wait(OnConflict::Fail) && self.has_lost(key, change) {
+            base::rare!("shard: a waiter gives up a race that it has lost");
+            return Some(Err(Refusal::Conflict(key.clone())));
+        }
+        match change {
+            Change::Lock(lock) if lock.if_held.waits() => None,
+            Change::Lock(lock) if self.is_held_by_the_running(key, lock.mode) => {
+                Some(turn_down(key, lock.if_held))
+            }
+            _ => None,
+        }
+    }
+
+    /// An earlier run of the same transaction is no rival. It is about to end, and is waited for.
+    fn is_held_by_the_running(&self, key: &Key, mode: Mode) -> bool {
+        let locks = self.leader.locks.borrow();
+        let keeper = self.keeper(key, mode);
+        let keeper = keeper.and_then(|txn| locks.participant(txn));
+        let blockers = locks.blockers(self.participant, key, mode);
+        let mut holders = blockers.iter().chain(keeper);
+        holders.any(|it| it.is_running() && !it.is_earlier_run_of(self.participant))
+    }
+
+    /// Another transaction that holds the row against `mode`, without a lock in memory.
+    fn keeper(&self, key: &Key, mode: Mode) -> Option<TxnId> {
+        let keepers = self.leader.keepers(self.participant, key, mode);
+        keepers.first().copied()
+    }
+
+    /// Keeps a rerun from waiting for its own earlier runs, which no deadlock detector would see.
+    fn succeed(&self, key: &Key, want: Want) -> Option<Held> {
+        let (rerun, predecessor) = (self.participant, self.predecessor?);
+        let mut locks = self.leader.locks.borrow_mut();
+        if let Some(waiting) = locks.participant(predecessor)
+            && waiting.awaited.borrow().is_some()
+            && waiting.check_writing().is_ok()
+        {
+            waiting.enter(Stage::Failed(Refusal::LocksLost));
+        }
+        let is_earlier_run = |holder: &Rc<Participant>| {
+            (holder.txn == predecessor || holder.is_earlier_run_of(rerun))
+                && matches!(holder.stage(), Stage::Writing | Stage::Failed(_))
+                && !self.leader.has_spilled(holder.txn)
+        };
+        let blockers = locks.blockers(rerun, key, want.mode());
+        let mut earlier_runs = blockers.into_iter().filter(is_earlier_run);
+        earlier_runs.find_map(|earlier| locks.take_over(key, &earlier, (rerun, want)))
+    }
+
+    /// Turns the lock that has just been granted into a tally, if the change is an addition.
+    fn granted(&self, key: &Key, change: &Change, before: Held) -> Claim {
+        let locks = &self.leader.locks;
+        let has_locked = before.write.is_some() || before.pin > Some(Mode::KeyShare);
+        if let Some(adding @ Adding { adder, .. }) = self.adding(change).filter(|_| !has_locked)
+            && self.is_meant(key, adding)
+            && self.fits_snapshot(key, adding)
+            && let Some(tally) = self.leader.open_tally(key).filter(Tally::is_narrow)
+            && let Reservation::Granted(increment) = tally.judge(adding.mutation, adding.parameters)
+        {
+            (locks.borrow_mut()).share(self.participant, tally, (increment, adder));
+            return Claim::Settled(Written::Mutated);
+        }
+        Claim::Granted(before)
+    }
+
+    fn try_add(&self, key: &Key, change: &Change) -> Option<Result<Claim, Refusal>> {
+        let (adding, locks) = (self.adding(change)?, &self.leader.locks);
+        if !locks.borrow().is_open_to(key) {
+            return None;
+        }
+        // To wait for the tally to drain would only put the conflict off.
+        let conflict = || Err(Refusal::Conflict(key.clone()));
+        if !self.is_meant(key, adding) {
+            return self.is_outdated(key).then(conflict);
+        }
+        if !self.fits_snapshot(key, adding) && locks.borrow().would_grant(key, adding) {
+            return Some(conflict());
+        }
+        let max_bytes = self.leader.node.settings.max_tally_bytes;
+        let added = (locks.borrow_mut()).try_add(self.participant, key, adding, max_bytes)?;
+        Some((added.map(|()| Claim::Settled(Written::Mutated))).map_err(Refusal::from))
+    }
+
+    pub(super) fn want(&self, change: &Change) -> Want {
+        match change {
+            _ if self.adding(change).is_some() => Want::Add,
+            Change::Lock(lock) => Want::Pin(lock.mode),
+            Change::Mutate(mutation, _) if matches!(mutation.action, Action::Delete) => {
+                Want::Write(Mode::Update)
+            }
+            Change::Put(None) | Change::Remove(_) | Change::InsertOrFind(_, Some(Mode::Update)) => {
+                Want::Write(Mode::Update)
+            }
+            _ => Want::Write(Mode::NoKeyUpdate),
+        }
+    }
+
+    pub(super) fn temper(&self, change: &Change) -> Temper {
+        let may_lose = self.if_locked == IfLocked::Wait(OnConflict::Fail);
+        match change {
+            Change::Lock(lock) if !lock.if_held.waits() => Temper::Impatient,
+            Change::Lock(lock) if lock.keeps_its_place() => Temper::Orderly,
+            _ if may_lose && self.minds_newer_versions(change) => Temper::Wary,
+            _ => Temper::Patient,
+        }
+    }
+}
+
+/// What becomes of a lock that cannot be had, and does not wait.
+fn turn_down(key: &Key, if_held: IfHeld) -> Result<Claim, Refusal> {
+    match if_held {
+        IfHeld::Skip => Ok(Claim::Settled(Written::Skipped)),
+        _ => Err(Refusal::Held(key.clone())),
+    }
+}

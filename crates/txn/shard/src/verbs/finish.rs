@@ -1,0 +1,98 @@
+//! A shard stamps or drops a transaction's rows, and releases their locks.
+//!
+//! Until a lock is released, readers ask the home about its row, and are told the same outcome. The
+//! locks go as soon as the outcome is proposed to the log, unless it concerns rows that were spilled.
+
+use std::rc::Rc;
+
+use base::{Key, Timestamp, TxnId};
+use protocol::{Finish, Mode, Outcome, Refusal};
+
+use crate::leader::Leader;
+use crate::machine::{Command, PartId};
+use crate::participant::{Addition, Participant, Stage};
+
+pub async fn finish(leader: Rc<Leader>, Finish { txn, outcome }: Finish) {
+    leader.finished.note(txn);
+    leader.refusals.forget(txn);
+    let Some(participant) = leader.locks.borrow().participant(txn).cloned() else {
+        return;
+    };
+    match participant.stage() {
+        Stage::Writing | Stage::Failed(_) => {}
+        Stage::Preparing { home } | Stage::Prepared { home } => {
+            participant.enter(Stage::Finishing { home });
+        }
+        Stage::Finishing { .. } | Stage::Gone(_) => return,
+    }
+    if let Outcome::Committed(at) = outcome {
+        leader.last_commit.update(|last| last.max(at));
+        note_owned_rows(&leader, &participant, at);
+    }
+    for addition in participant.additions.take() {
+        finish_addition(&leader, txn, addition, outcome);
+    }
+    let has_spilled = leader.has_spilled(txn);
+    if let Some(number) = participant.part.take() {
+        let finish = Command::Finish(PartId { txn, number }, outcome);
+        let logged = leader.log(&finish);
+        let is_early = !has_spilled && !base::planted!("release-once-finish-is-logged");
+        let unstored = is_early.then(|| release(&leader, &participant, outcome));
+        if logged.await.is_err() {
+            return;
+        }
+        if let (Some(keys), Outcome::Committed(at)) = (unstored, outcome) {
+            let mut locks = leader.locks.borrow_mut();
+            keys.into_iter().for_each(|key| locks.note_stored(key, at));
+        }
+    }
+    (leader.locks.borrow_mut()).dismiss(&participant, Refusal::LocksLost);
+    if has_spilled {
+        leader.locks.borrow().wake_behind(txn);
+        leader.undo_orphans();
+    }
+}
+
+fn note_owned_rows(leader: &Leader, participant: &Participant, at: Timestamp) {
+    let (locks, txn) = (leader.locks.borrow(), participant.txn);
+    // The log, a spill and a blanket do not say how each written row was locked.
+    if txn.start() <= leader.lease.inherited {
+        leader.owners.note_unknown(at);
+    } else if leader.has_spilled(txn) || locks.fingerprints.contains_key(&txn) {
+        for table in participant.owned_tables.borrow().iter() {
+            leader.owners.note_unknown_in(*table, at);
+        }
+    }
+    for key in participant.keys.borrow().iter() {
+        let held = locks.held(txn, key);
+        if held.pin.max(held.write) == Some(Mode::Update) && locks.write(txn, key).is_some() {
+            leader.owners.note(key, at);
+        }
+    }
+}
+
+/// Releases all of its locks, and returns the keys at which it leaves unstored versions.
+fn release(leader: &Leader, participant: &Rc<Participant>, outcome: Outcome) -> Vec<Key> {
+    let mut locks = leader.locks.borrow_mut();
+    let unstored = match outcome {
+        Outcome::Committed(at) => locks.release_committed(participant, at),
+        Outcome::Aborted => Vec::new(),
+    };
+    locks.release_all(participant);
+    unstored
+}
+
+fn finish_addition(leader: &Leader, txn: TxnId, addition: Addition, outcome: Outcome) {
+    let mut locks = leader.locks.borrow_mut();
+    match (addition.part.map(|number| PartId { txn, number }), outcome) {
+        (Some(part), Outcome::Committed(at)) if !locks.has_shown(&addition, at) => {
+            locks.commit(addition, part, at)
+        }
+        (Some(part), _) => {
+            // Whatever is logged for this row next comes after this, so there is no need to wait.
+            drop(leader.log(&Command::Finish(part, outcome)));
+            locks.cancel(addition);
+        }
+        (None, _) => locks.cancel(addition),
+    }
+}

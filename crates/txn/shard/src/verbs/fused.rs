@@ -1,0 +1,52 @@
+//! Locks, changes and prepares a blind transaction's rows, all for one message.
+
+use std::rc::Rc;
+
+use base::Timestamp;
+use protocol::{
+    Caller, Footing, Fused, OnConflict, Prepare, Principals, Progress, Refusal, Write, Written,
+};
+
+use crate::leader::Leader;
+use crate::verbs::prepare;
+use crate::verbs::write::{IfLocked, write_rows};
+
+pub async fn fused(
+    leader: Rc<Leader>,
+    Fused { txn, home, changes }: Fused,
+) -> Result<(Vec<Written>, Timestamp), Refusal> {
+    let write = Write {
+        caller: Caller {
+            txn,
+            snapshot: txn.start(),
+            progress: None,
+        },
+        footing: Footing::Blind,
+        predecessor: None,
+        seniority: txn,
+        is_tentative: false,
+        on_conflict: OnConflict::Fail,
+        lock_timeout: None,
+        savepoints: None,
+        companions: None,
+        principals: Principals::default(),
+        evictable: None,
+        changes,
+    };
+    let earlier = leader.locks.borrow().participant(txn).cloned();
+    let (progress, written) = match earlier.filter(|earlier| earlier.has_completed(1)) {
+        // An earlier copy has made the changes, perhaps at the leader that handed over to this one.
+        Some(earlier) => {
+            let (stay, writes) = (earlier.stay.get(), 1);
+            let written = earlier.last_write.borrow().written()?;
+            (Progress { stay, writes }, written)
+        }
+        None => write_rows(&leader, write, IfLocked::Refuse).await?,
+    };
+    let request = Prepare {
+        txn,
+        progress,
+        home,
+    };
+    Ok((written, prepare(leader, request).await?))
+}

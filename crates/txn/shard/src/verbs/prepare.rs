@@ -1,0 +1,115 @@
+//! A shard logs a transaction's writes, and gives up its own say in how it ends.
+//!
+//! Only the leader that took the locks acknowledges, or one that they were bequeathed to. One that
+//! finds only a prepare in its log refuses, and the coordinator, which has told its client nothing,
+//! aborts.
+
+use std::rc::Rc;
+
+use base::{Key, Slot, Timestamp, TxnId, codec};
+use protocol::{Prepare, Refusal};
+
+use crate::leader::Leader;
+use crate::machine::{Changes, Command, Part, PartId};
+use crate::participant::{Participant, Stage};
+use crate::versions::RowWrite;
+
+pub async fn prepare(leader: Rc<Leader>, request: Prepare) -> Result<Timestamp, Refusal> {
+    let room = match large_footprint(&leader, request.txn) {
+        Some(bytes) => {
+            let node = &leader.node;
+            Some(Box::pin(node.prepare_lane.enter_for(&*node.store, bytes)).await)
+        }
+        None => None,
+    };
+    let participant = match leader.resume(request.txn, request.progress) {
+        Err(_) if base::planted!("prepare-without-locks") => return Ok(Timestamp::ZERO),
+        resumed => resumed?,
+    };
+    if let Stage::Writing = participant.stage() {
+        leader.check_cutoff(request.txn)?;
+        participant.enter(Stage::Preparing { home: request.home });
+        log_changes(&leader, &participant, request.home).await?;
+    }
+    drop(room);
+    // A deposed leader may still pass over these rows, at any snapshot within its lease.
+    leader.lease.outlast_earlier_leaders().await;
+    let served = || match base::planted!("ignore-earlier-lease") {
+        true => Timestamp::ZERO,
+        false => leader.lease.served(),
+    };
+    let verdict = || match participant.stage() {
+        Stage::Preparing { .. } => None,
+        Stage::Prepared { .. } => Some(Ok(leader.last_commit.get().max(served()))),
+        _ => Some(Err(Refusal::LocksLost)),
+    };
+    participant.changed.wait_for(verdict).await
+}
+
+/// What `txn` has yet to log, if hundreds like it would keep a transfer waiting.
+fn large_footprint(leader: &Leader, txn: TxnId) -> Option<usize> {
+    let locks = leader.locks.borrow();
+    let participant = locks.participant(txn)?;
+    let is_large = !participant.footprint.is_small()
+        && matches!(participant.stage(), Stage::Writing)
+        && !base::planted!("prepare-large-transactions-at-once");
+    is_large.then(|| participant.footprint.bytes())
+}
+
+/// Logs what is not yet logged of its additions, its writes and its pins.
+pub async fn log_changes(
+    leader: &Rc<Leader>,
+    participant: &Rc<Participant>,
+    home: Slot,
+) -> Result<(), Refusal> {
+    check_preparing(participant)?;
+    leader.locks.borrow_mut().prepare_additions(participant);
+    let (txn, mut numbers) = (participant.txn, participant.next_part()..);
+    let mut last = None;
+    let mut log_part = |changes: Changes<(&Key, &RowWrite)>, pins| {
+        let number = numbers.next().expect("parts are fewer than their numbers");
+        let mut command = codec::encode(&Command::Prepare(PartId { txn, number }));
+        let part = Part {
+            home,
+            changes,
+            pins,
+        };
+        codec::encode_into(&part, &mut command);
+        last = Some(leader.leadership.propose(command));
+        Some(number)
+    };
+    let is_unlogged = participant.part.get().is_none();
+    let pins = is_unlogged.then(|| leader.locks.borrow().pins(participant));
+    let pins = pins.filter(|it| !it.is_empty() && !base::planted!("prepare-without-pins"));
+    let pins = pins.map(|it| it.within(leader.node.settings.spill_bytes).into());
+    let has_writes = is_unlogged && (pins.is_some() || !participant.keys.borrow().is_empty());
+    for addition in participant.additions.borrow_mut().iter_mut() {
+        if addition.part.is_none() {
+            let increment = leader.locks.borrow().increment(addition).clone();
+            let changes = Changes::Addition(addition.key.clone(), increment);
+            addition.part = log_part(changes, None);
+        }
+    }
+    if is_unlogged && leader.has_spilled(txn) {
+        leader.spill(participant, None);
+        participant.part.set(log_part(Changes::Spilled, pins));
+    } else if has_writes {
+        let (locks, keys) = (leader.locks.borrow(), participant.keys.borrow());
+        let changes = Changes::Writes(locks.writes(txn, &keys));
+        participant.part.set(log_part(changes, pins));
+    }
+    if let Some(logged) = last {
+        logged.await?;
+    }
+    check_preparing(participant)?;
+    participant.enter(Stage::Prepared { home });
+    Ok(())
+}
+
+fn check_preparing(participant: &Participant) -> Result<(), Refusal> {
+    if let Stage::Preparing { .. } = participant.stage() {
+        return Ok(());
+    }
+    base::rare!("shard: a transaction is aborted while it prepares");
+    Err(Refusal::LocksLost)
+}

@@ -1,0 +1,51 @@
+//! Reads rows by key, at the caller's snapshot.
+
+use std::rc::Rc;
+
+use base::Key;
+use base::effort::memory::afford;
+use protocol::{Caller, Found, Read, Refusal};
+use types::SqlError;
+
+use crate::leader::Leader;
+use crate::spill::Sight;
+use crate::versions::Version;
+
+pub async fn read(leader: Rc<Leader>, Read { caller, keys }: Read) -> Result<Vec<Found>, Refusal> {
+    let wide_rows = &leader.node.wide_rows;
+    wide_rows.await_turn(&leader.node.host, &keys).await;
+    leader.admit(caller).await?;
+    let sight = leader.sight(caller);
+    let (mut page, mut bytes) = (Vec::with_capacity(keys.len()), 0);
+    for key in &keys {
+        let found = leader.find(caller, &sight, key)?;
+        let row_bytes = match &found {
+            Found::Certain(row) => row.as_ref().map_or(0, |row| row.len()),
+            Found::InDoubt(doubt) => doubt.size_bytes(),
+        };
+        wide_rows.note(key, row_bytes);
+        bytes += row_bytes;
+        page.push(found);
+        if bytes >= leader.node.settings.page_bytes {
+            break;
+        }
+    }
+    // It may wait long to be sent, behind others.
+    afford(bytes).map_err(SqlError::from)?;
+    Ok(page)
+}
+
+impl Leader {
+    pub fn find(&self, reader: Caller, sight: &Sight, key: &Key) -> Result<Found, Refusal> {
+        let (latest, locks) = (self.latest_stored(key), self.locks.borrow());
+        let locked = locks.get(key).and_then(|lock| lock.as_seen_by(reader));
+        let spilled = |latest: &Version| sight.uncommitted(latest.committed, latest.row.as_deref());
+        let uncommitted = locked.or_else(|| spilled(latest.as_ref()?));
+        let stored = self.versions().row_in_sight(key, latest, sight);
+        let stored = self.node.host.or_halt(stored);
+        Ok(match uncommitted {
+            Some(uncommitted) => uncommitted.over(stored)?,
+            None => Found::Certain(stored.map(|(_, row)| row)),
+        })
+    }
+}

@@ -1,0 +1,133 @@
+//! Additions by transactions whose clients are still at work, and what they do to the row next.
+//!
+//! Such an addition is an *open* reservation in the row's tally, until its transaction prepares. It
+//! goes beside any others, which is escrow (O'Neil, 1986). Only one to reservable columns may: any
+//! other could be meant as a lock, so it is an ordinary write and holds its row until its outcome.
+//!
+//! A transaction that wants any more of the row waits until the tally holds only its own additions,
+//! and those then become an ordinary write.
+
+use base::Key;
+use protocol::{Change, Footing, OnConflict, Refusal, Savepoint, Written};
+use types::Echo;
+
+use super::claim::Claim;
+use super::write::{IfLocked, Writer};
+use crate::footprint::row_cost;
+use crate::locks::{Adder, Adding};
+use crate::versions::RowWrite;
+
+/// A transaction's further additions at one shard lock their rows, and so can be spilled.
+const MAX_OPEN_ADDITIONS: usize = 64;
+
+impl Writer<'_> {
+    /// How `change` would join a tally, if it could.
+    pub(super) fn adding<'a>(&self, change: &'a Change) -> Option<Adding<'a>> {
+        let Change::Mutate(mutation, parameters) = change else {
+            return None;
+        };
+        let is_reservable = mutation.is_reservable() || base::planted!("reserve-any-column");
+        let adder = match self.footing {
+            Footing::Blind => Adder::Committing,
+            Footing::Newest | Footing::Snapshot if is_reservable => Adder::Beside,
+            Footing::Newest | Footing::Snapshot | Footing::Peek | Footing::Standing => return None,
+        };
+        let is_possible = mutation.echo == Echo::Nothing
+            && mutation.is_additive()
+            && (adder == Adder::Committing || self.may_reserve_more());
+        is_possible.then_some(Adding {
+            mutation,
+            parameters,
+            adder,
+        })
+    }
+
+    /// A rerun that has lost a race must keep its rows to itself, or it could lose for ever.
+    fn may_reserve_more(&self) -> bool {
+        let is_rerun = self.predecessor.is_some() && self.footing == Footing::Snapshot;
+        !(is_rerun && self.if_locked != IfLocked::Wait(OnConflict::Fail))
+            && self.participant.additions.borrow().len() < MAX_OPEN_ADDITIONS
+            && !self.leader.has_spilled(self.participant.txn)
+    }
+
+    /// Makes a change to a row to which the transaction has open additions.
+    pub(super) async fn change_added_row(
+        &self,
+        key: &Key,
+        change: Change,
+    ) -> Result<Written, Refusal> {
+        if self.add_again(key, &change) {
+            base::rare!("shard: a transaction adds to a row twice");
+            return Ok(Written::Mutated);
+        }
+        let (participant, locks) = (self.participant, &self.leader.locks);
+        let before = locks.borrow().held(participant.txn, key);
+        let want = self.want(&change);
+        let is_alone = || {
+            locks
+                .borrow()
+                .has_tally_alone(participant, key, want.mode())
+        };
+        if !is_alone() {
+            base::rare!("shard: an adder waits to have its row to itself");
+            let waiting = async {
+                // It is no part of the crowd, which is waiting for it.
+                (participant.minds_crowds).set(base::planted!("turn-an-adder-out-of-its-row"));
+                let temper = self.temper(&change);
+                (locks.borrow_mut()).queue_first(participant, key, want, temper);
+                participant.changed.wait_until(is_alone).await;
+                locks.borrow_mut().withdraw(participant);
+                Ok(Claim::Granted(before))
+            };
+            if let Claim::Settled(written) = self.endure(key, &change, before, waiting).await? {
+                return Ok(written);
+            }
+        }
+        if let Some(written) = self.foregone(key, &change)? {
+            return Ok(written);
+        }
+        let is_newer = self.take_added_row(key)?;
+        Ok(match Box::pin(self.change(key, change, || None)).await? {
+            Written::Locked(Some(row)) if is_newer => Written::LockedNewer(row),
+            written => written,
+        })
+    }
+
+    fn add_again(&self, key: &Key, change: &Change) -> bool {
+        let max_bytes = self.leader.node.settings.max_tally_bytes;
+        let adding = self.adding(change).filter(|it| it.adder == Adder::Beside);
+        let adding = adding.filter(|it| self.fits_snapshot(key, *it));
+        let mut locks = self.leader.locks.borrow_mut();
+        adding.is_some_and(|adding| locks.add_again(self.participant, key, adding, max_bytes))
+    }
+
+    /// Turns its additions, which are all that the tally holds, into a write. Returns whether they
+    /// were made to a version that is newer than the snapshot.
+    fn take_added_row(&self, key: &Key) -> Result<bool, Refusal> {
+        let (leader, participant) = (self.leader, self.participant);
+        // The row is gone only if its table has been dropped.
+        let latest = leader.latest(key).ok_or(Refusal::LocksLost)?;
+        if self.is_unseen(&latest) && !base::planted!("overwrite-what-was-added-unseen") {
+            // If it can move its snapshot and try again, the row must not change meanwhile.
+            leader.locks.borrow_mut().close_tally(key);
+            return Err(Refusal::Conflict(key.clone()));
+        }
+        // The notes on its additions are about to change.
+        while leader.recall_notes(participant, Savepoint::START)? {}
+        let mut row = latest.row.clone().ok_or(Refusal::LocksLost)?;
+        let (is_newer, mut locks) = (self.is_after_snapshot(&latest), leader.locks.borrow_mut());
+        let mut sums = Vec::new();
+        for addition in (participant.additions.borrow().iter()).filter(|it| it.key == *key) {
+            row = locks.increment(addition).add_to(&row)?;
+            sums.push(row.clone());
+        }
+        (participant.journal.borrow_mut()).note_sums(key, &sums);
+        let write = RowWrite {
+            row: Some(row),
+            replaces: Some(latest),
+        };
+        (participant.footprint).grow(&leader.node, row_cost(key, &write));
+        locks.unshare(participant, key, write);
+        Ok(is_newer && self.footing == Footing::Newest)
+    }
+}

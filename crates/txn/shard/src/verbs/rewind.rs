@@ -1,0 +1,190 @@
+//! Takes back what a transaction has done here since a savepoint, and releases the locks.
+//!
+//! Each step bears repeating, and is struck from the journal only once it is done, so another
+//! leader can carry on from any point.
+
+use std::collections::BTreeSet;
+use std::rc::Rc;
+
+use base::{Key, Phase};
+use protocol::{Footing, Mode, Progress, Refusal, Rewind, Savepoint};
+use types::{SqlError, SqlState};
+
+use super::write::{ROWS_IN_A_TURN, begin, find_or_enlist, first_answer};
+use crate::footprint::{SMALL_BYTES, row_cost};
+use crate::journal::{Note, Way};
+use crate::leader::Leader;
+use crate::locks::{Held, Temper, Want};
+use crate::participant::{Course, Participant};
+use crate::versions::RowWrite;
+
+pub async fn rewind(
+    leader: Rc<Leader>,
+    Rewind { caller, to }: Rewind,
+) -> Result<Progress, Refusal> {
+    if to == Savepoint::START {
+        leader.leadership.confirm().await?;
+    }
+    // The number between is that of a write which may have been cut short, or may be yet to come.
+    let step = if base::planted!("rewind-as-the-next-write") {
+        1
+    } else {
+        2
+    };
+    let participant = find_or_enlist(&leader, caller, Footing::Newest)
+        .map_err(|lost| leader.refusals.recall(caller, step).unwrap_or(lost))?;
+    let progress = participant.progress_after(caller, step);
+    if !begin(&participant, progress) {
+        return first_answer(&participant, progress).await.map(|_| progress);
+    }
+    leader.locks.borrow_mut().withdraw(&participant);
+    participant.turned_away.take();
+    participant.changed.notify();
+    if let Err(refusal) = go_back(&leader, &participant, to).await {
+        (leader.refusals).note(caller, progress, &refusal, leader.node.host.now());
+        (leader.locks.borrow_mut()).dismiss(&participant, refusal.clone());
+        return Err(refusal);
+    }
+    leader.count_fingerprints(&participant);
+    leader.locks.borrow().wake_behind(participant.txn);
+    leader.retract_waits();
+    participant.conclude(Course::Done);
+    Ok(progress)
+}
+
+async fn go_back(
+    leader: &Rc<Leader>,
+    participant: &Rc<Participant>,
+    to: Savepoint,
+) -> Result<(), Refusal> {
+    let way = participant.journal.borrow().way_to(to);
+    match way {
+        Way::LetGo => let_go(leader, participant).await,
+        Way::Retrace => retrace(leader, participant, to).await,
+        Way::Forgotten => {
+            let message = "too much has been changed since this savepoint to roll back to it";
+            let error = SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message);
+            Err(error.with_hint("Roll back the whole transaction.").into())
+        }
+    }
+}
+
+async fn let_go(leader: &Rc<Leader>, participant: &Rc<Participant>) -> Result<(), Refusal> {
+    leader.locks.borrow_mut().release_all(participant);
+    participant.footprint.clear();
+    if leader.has_spilled(participant.txn) {
+        base::rare!("shard: a rewind undoes all that was spilled");
+        leader.await_spill(participant).await?;
+        leader.unspill_all(participant).await?;
+    }
+    participant.journal.take();
+    participant.notes_footprint.clear();
+    Ok(())
+}
+
+async fn retrace(
+    leader: &Rc<Leader>,
+    participant: &Rc<Participant>,
+    to: Savepoint,
+) -> Result<(), Refusal> {
+    // A spill may come before the notes on those rows are reached, and needs a write for each.
+    leader.locks.borrow_mut().release_unwritten(participant);
+    loop {
+        leader.spill_fingerprints(participant).await?;
+        leader.spill_if_large(participant).await?;
+        let notes = participant.journal.borrow().since(to, ROWS_IN_A_TURN);
+        if notes.is_empty() {
+            if !leader.recall_notes(participant, to)? {
+                break;
+            }
+            leader.node.host.give_way().await;
+            participant.check_writing()?;
+            continue;
+        }
+        leader.await_spill(participant).await?;
+        let (mut count, mut unwritten) = (0, BTreeSet::new());
+        for note in notes {
+            if note.held.write.is_none() && leader.has_spilled(participant.txn) {
+                unwritten.insert(note.key.clone());
+            }
+            restore(leader, participant, note).await?;
+            count += 1;
+            if leader.must_spill(participant) && !base::planted!("rewind-without-bound") {
+                base::rare!("shard: a rewind stops to spill");
+                break;
+            }
+        }
+        leader.unspill(participant, unwritten).await?;
+        participant.journal.borrow_mut().strike(count);
+        if count == ROWS_IN_A_TURN {
+            leader.node.host.end_of_turn(Phase::Send).await;
+        }
+    }
+    // Older notes may have been read back with these, or by a write that then failed.
+    leader.count_notes(participant);
+    leader.spill_notes(participant, SMALL_BYTES).await?;
+    // The rows that it has put back are in memory again.
+    if leader.must_leave_little(participant, Footing::Newest) {
+        Box::pin(leader.leave_little(participant)).await?;
+    }
+    Ok(())
+}
+
+/// Puts one row back as it was, but for what has been spilled of a row that was not written then.
+async fn restore(
+    leader: &Leader,
+    participant: &Rc<Participant>,
+    Note {
+        key,
+        held,
+        row,
+        additions,
+        ..
+    }: Note,
+) -> Result<(), Refusal> {
+    if !base::planted!("rewind-no-addition") {
+        (leader.locks.borrow_mut()).keep_additions(participant, &key, additions);
+    }
+    (leader.locks.borrow_mut()).uncover(participant, &key, held.pin, leader);
+    let own = leader.locks.borrow().write(participant.txn, &key).cloned();
+    // An earlier leader may have acted on this note and on an older one, and so released the row.
+    let is_still_held = own.is_some() || leader.spilled_by(participant.txn, &key).is_some();
+    if held.write.is_some() && is_still_held && !base::planted!("keep-a-write-over-ones-own") {
+        let held_bytes = own.as_ref().map_or(0, |own| row_cost(&key, own));
+        if own.is_none() {
+            retake(leader, participant, &key).await?;
+        }
+        let replaces = own.map_or_else(|| leader.latest(&key), |own| own.replaces);
+        let write = RowWrite { row, replaces };
+        let growth_bytes = row_cost(&key, &write).saturating_sub(held_bytes);
+        participant.footprint.grow(&leader.node, growth_bytes);
+        // Its mode stays high enough for the write, whatever was noted.
+        let mut locks = leader.locks.borrow_mut();
+        let most = held.write.max(Some(write.mode()));
+        locks.set_write(&key, write);
+        locks.lower(
+            participant,
+            &key,
+            Held {
+                write: most,
+                ..held
+            },
+        );
+    } else {
+        leader.locks.borrow_mut().lower(participant, &key, held);
+    }
+    Ok(())
+}
+
+/// Becomes the writer of a row that it has spilled. Others hold that only for an instant.
+async fn retake(leader: &Leader, spiller: &Rc<Participant>, key: &Key) -> Result<(), Refusal> {
+    base::rare!("shard: a rewind writes a spilled row again");
+    let (locks, want) = (&leader.locks, Want::Write(Mode::NoKeyUpdate));
+    let taken = (locks.borrow_mut()).try_take(spiller, key, want, Temper::Impatient);
+    if taken.is_none() {
+        (locks.borrow_mut()).queue(spiller, key, want, Temper::Impatient);
+    }
+    let turn = || spiller.awaited.borrow().is_none().then_some(());
+    spiller.while_writing(turn).await?;
+    spiller.turned_away.take().map_or(Ok(()), |why| Err(*why))
+}

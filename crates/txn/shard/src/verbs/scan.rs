@@ -1,0 +1,341 @@
+//! Runs a selection over one page of a span, off the node's thread.
+//!
+//! The store and the locks are captured in one instant. Rows in doubt go back to the coordinator
+//! with both their versions, so a scan is never repeated and never waits for a writer. A page is
+//! abandoned when its caller stops waiting for it.
+
+use std::iter::{self, Peekable};
+use std::ops::ControlFlow::{self, Break, Continue};
+use std::rc::Rc;
+use std::slice;
+use std::sync::Arc;
+
+use base::effort::{self, BUDGET, Effort, Fault, SLICE};
+use base::host::Pool;
+use base::{Direction, GroupId, Host, Key, SlotRange, Timestamp, codec};
+use bytes::Bytes;
+use protocol::{Doubt, Found, Page, PageEnd, Refusal, Scan, too_large};
+use storage::{DiskError, Space, Stretch, View};
+use tokio::sync::Semaphore;
+use types::{Selector, SqlError};
+
+use crate::Settings;
+use crate::leader::Leader;
+use crate::shards::DataNode;
+use crate::spill::Sight;
+use crate::uncommitted::Uncommitted;
+use crate::versions::{self, Versions};
+
+/// Finding an earlier version costs as much as passing this many rows, and counts so towards a page.
+/// Otherwise a page at an old snapshot could outlast its caller's patience, every time.
+const ROWS_IN_A_LOOKUP: usize = 64;
+
+/// A page ends after so much effort, so that costly scans take turns.
+const PAGE_EFFORT: u64 = 64 * SLICE;
+/// A page is read among the brief jobs if it costs no more than this, and this for each row.
+const BRIEF_EFFORT: u64 = 4 * SLICE;
+const BRIEF_EFFORT_FOR_A_ROW: u64 = 1024;
+/// Passing a row of this size is paid for by the byte, whatever is selected of it.
+const COSTLY_ROW_BYTES: usize = 64 << 10;
+/// A page is wide if it passes a row of this size, or comes to more than that.
+const WIDE_BYTES: usize = 2 << 20;
+/// Threads read wide pages far faster than the node sends them, so a node has only so many at once,
+/// and as many that are costly.
+pub const MAX_WIDE_PAGES: usize = 4;
+
+pub async fn scan(leader: Rc<Leader>, mut request: Scan) -> Result<Page, Refusal> {
+    leader.admit(request.caller).await?;
+    let (uncommitted, cut) = uncommitted_rows(&leader, &request);
+    if let Some(cut) = &cut {
+        base::rare!("shard: locks cut a page short");
+        (request.span, _) = request.span.cut_before(cut, request.direction);
+    }
+    let (sight, mut settings) = (leader.sight(request.caller), leader.node.settings.clone());
+    settings.page_bytes = settings.page_bytes.min(request.page_bytes);
+    let (snapshot, oldest_spiller) = (sight.snapshot, leader.spills.borrow().open().next());
+    let txn = request.caller.txn;
+    let capture = Capture {
+        store: leader.node.store.freeze(),
+        group: leader.group(),
+        slots: leader.slots,
+        sight,
+        uncommitted,
+        cut,
+        request,
+        settings,
+        max_reply_bytes: 2 * leader.node.host.limits().row_bytes(),
+    };
+    let reading = read_in_turn(&leader.node, capture.into());
+    let page = leader.node.page_turns.take(txn, reading).await;
+    let page = leader.node.host.or_halt(page.map_err(SqlError::from)?);
+    // The sieve has gone on meanwhile, in the frozen view too.
+    leader.check_horizon(snapshot)?;
+    if oldest_spiller.is_some_and(|txn| leader.may_have_sifted(txn)) {
+        return Err(Refusal::AskAgain);
+    }
+    Ok(page?)
+}
+
+/// All that a page is read from, as of one instant.
+struct Capture {
+    store: Box<dyn View + Send + Sync>,
+    group: GroupId,
+    slots: SlotRange,
+    sight: Sight,
+    uncommitted: Vec<(Key, Uncommitted)>,
+    cut: Option<Vec<u8>>,
+    request: Scan,
+    settings: Settings,
+    max_reply_bytes: usize,
+}
+
+type Reading = Result<Result<Page, SqlError>, DiskError>;
+
+/// A page that proves wide is read again once it has a place. Its reply takes long to copy, so that
+/// is made in a turn of its own.
+async fn read_in_turn(node: &DataNode, capture: Arc<Capture>) -> Result<Reading, Fault> {
+    let host = &node.host;
+    if let Some(reading) = read_narrow_page(host, capture.clone()).await? {
+        return Ok(reading);
+    }
+    let read_in = async |places: &Semaphore, pool, budget| {
+        let (_place, capture) = (places.acquire().await, capture.clone());
+        let read = move || capture.read(usize::MAX).expect("it may be of any width");
+        let reading = host.compute_in(pool, budget, read).await?;
+        host.give_way().await;
+        Ok(reading)
+    };
+    match Box::pin(read_in(
+        &node.wide_pages,
+        Pool::Moderate,
+        effort::MODERATE_BUDGET,
+    ))
+    .await
+    {
+        Err(Fault::TooCostly) => {
+            Box::pin(read_in(
+                &node.costly_wide_pages,
+                Pool::Costly,
+                PAGE_EFFORT + BUDGET,
+            ))
+            .await
+        }
+        reading => reading,
+    }
+}
+
+/// A page that proves costly is begun again in another pool, where it delays no audit.
+async fn read_narrow_page(host: &Host, capture: Arc<Capture>) -> Result<Option<Reading>, Fault> {
+    let read = move || capture.read(WIDE_BYTES);
+    match (host.compute_in(Pool::Brief, BRIEF_EFFORT, read.clone())).await {
+        Err(Fault::TooCostly) => host.compute(PAGE_EFFORT + BUDGET, read).await,
+        reading => reading,
+    }
+}
+
+impl Capture {
+    /// Gives up if a row, or the page, is larger than `max_bytes`.
+    fn read(&self, max_bytes: usize) -> Option<Reading> {
+        let (store, group) = (&*self.store, self.group);
+        let (selection, parameters) = match self.request.selection.unpack() {
+            Ok(unpacked) => unpacked,
+            Err(error) => return Some(Ok(Err(error))),
+        };
+        let walk = Walk {
+            versions: Versions { store, group },
+            slots: self.slots,
+            direction: self.request.direction,
+            sight: &self.sight,
+            uncommitted: self.uncommitted.iter().peekable(),
+            selector: Selector::new(&selection, &parameters),
+            doubts: Vec::new(),
+            doubt_bytes: 0,
+            rows: 0,
+            effort: Effort::from_now(),
+            settings: &self.settings,
+            max_reply_bytes: self.max_reply_bytes,
+            max_bytes,
+        };
+        walk.page(&self.request, self.cut.clone())
+    }
+}
+
+/// The uncommitted rows that the page must heed, and where it must end if there are many locks.
+fn uncommitted_rows(leader: &Leader, scan: &Scan) -> (Vec<(Key, Uncommitted)>, Option<Vec<u8>>) {
+    if scan.span.is_empty() {
+        return (Vec::new(), None);
+    }
+    let locks = leader.locks.borrow();
+    let mut all = locks.within(&scan.span);
+    let mut within = iter::from_fn(|| scan.direction.next(&mut all));
+    let passed = within.by_ref().take(leader.node.settings.page_locks);
+    let rows = passed.filter_map(|(key, lock)| Some((key.clone(), lock.as_seen_by(scan.caller)?)));
+    let rows = rows.collect();
+    (rows, within.next().map(|(key, _)| key.as_bytes().to_vec()))
+}
+
+/// A merge, in key order, of committed and uncommitted rows.
+struct Walk<'a> {
+    versions: Versions<'a>,
+    slots: SlotRange,
+    direction: Direction,
+    sight: &'a Sight,
+    uncommitted: Peekable<slice::Iter<'a, (Key, Uncommitted)>>,
+    selector: Selector<'a>,
+    doubts: Vec<Doubt>,
+    doubt_bytes: usize,
+    rows: usize,
+    effort: Effort,
+    settings: &'a Settings,
+    max_reply_bytes: usize,
+    max_bytes: usize,
+}
+
+/// Why a walk ended before its span did.
+enum Stop {
+    Page(PageEnd),
+    Wide,
+    Sql(SqlError),
+    Disk(DiskError),
+}
+
+impl Walk<'_> {
+    fn page(mut self, scan: &Scan, cut: Option<Vec<u8>>) -> Option<Reading> {
+        let end = match self.walk(scan) {
+            Ok(()) => cut.map_or(PageEnd::Finished, |key| self.end_before(key)),
+            Err(Stop::Page(end)) => end,
+            Err(Stop::Wide) => return None,
+            Err(Stop::Sql(error)) => return Some(Ok(Err(error))),
+            Err(Stop::Disk(error)) => return Some(Err(error)),
+        };
+        let held_bytes = self.selector.size_bytes();
+        if held_bytes + self.doubt_bytes > self.max_bytes {
+            return None;
+        }
+        // An array or a `jsonb` takes far less room in a reply than in memory.
+        let selected = self.selector.finish();
+        if held_bytes > self.max_reply_bytes
+            && codec::encode_metered(&selected, self.max_reply_bytes).is_none()
+        {
+            let what = "what is selected from one row";
+            return Some(Ok(Err(too_large(what, self.max_reply_bytes))));
+        }
+        Some(Ok(Ok(Page {
+            selected,
+            doubts: self.doubts,
+            end,
+        })))
+    }
+
+    fn walk(&mut self, Scan { span, .. }: &Scan) -> Result<(), Stop> {
+        if span.is_empty() {
+            return Ok(());
+        }
+        let Versions { store, group } = self.versions;
+        let stretch = Stretch {
+            group,
+            space: Space::Latest,
+            start: &span.start,
+            end: Some(&span.end),
+            direction: self.direction,
+        };
+        let mut result = Ok(());
+        let mut visit = |key: &[u8], stored: &[u8]| -> ControlFlow<()> {
+            result = self.committed(key, stored);
+            if result.is_ok() {
+                Continue(())
+            } else {
+                Break(())
+            }
+        };
+        store.walk(stretch, &mut visit).map_err(Stop::Disk)?;
+        result?;
+        self.inserted_before(None)
+    }
+
+    fn committed(&mut self, key: &[u8], stored: &[u8]) -> Result<(), Stop> {
+        self.inserted_before(Some(key))?;
+        self.make_room(key)?;
+        if stored.len() > self.max_bytes {
+            return Err(Stop::Wide);
+        } else if stored.len() >= COSTLY_ROW_BYTES {
+            effort::spend(stored.len());
+        }
+        // Ceded rows linger until the store's sieve comes to them.
+        let is_ceded = Key::slot_in(key).is_some_and(|slot| !self.slots.contains(slot));
+        if is_ceded && !base::planted!("scan-ceded-rows") {
+            return Ok(());
+        }
+        let (committed, row) = versions::split(stored).map_err(Stop::Disk)?;
+        let mut stored = row.map(|row| (committed, row));
+        let earlier;
+        let mut spilled = None;
+        if !self.sight.shows(committed) {
+            self.rows += ROWS_IN_A_LOOKUP;
+            spilled = self.sight.uncommitted(committed, row);
+            let row = self.versions.earlier_row(key, committed, self.sight);
+            earlier = row.map_err(Stop::Disk)?;
+            stored = earlier.as_ref().map(|(at, row)| (*at, &row[..]));
+        }
+        let locked = self.uncommitted.next_if(|(next, _)| next.as_bytes() == key);
+        match locked.map(|(_, row)| row.clone()).or(spilled) {
+            Some(uncommitted) => {
+                let stored = stored.map(|(at, row)| (at, Bytes::copy_from_slice(row)));
+                self.locked(uncommitted, stored)
+            }
+            None => self.feed(stored.map(|(_, row)| row)),
+        }
+    }
+
+    /// Takes the uncommitted rows before `key`, or all that are left. None has a committed version.
+    fn inserted_before(&mut self, key: Option<&[u8]>) -> Result<(), Stop> {
+        let direction = self.direction;
+        let is_before = |(next, _): &&(Key, _)| {
+            key.is_none_or(|key| direction.orient(next.as_bytes().cmp(key)).is_lt())
+        };
+        while let Some((next, row)) = self.uncommitted.next_if(is_before) {
+            self.make_room(next.as_bytes())?;
+            self.locked(row.clone(), None)?;
+        }
+        Ok(())
+    }
+
+    /// Counts the row at `key`, unless the page ends before it. A page has at least one row.
+    fn make_room(&mut self, key: &[u8]) -> Result<(), Stop> {
+        let is_full = self.rows >= self.settings.page_rows
+            || self.effort.spent() >= PAGE_EFFORT
+            || self.selector.size_bytes() + self.doubt_bytes >= self.settings.page_bytes;
+        if self.selector.is_satisfied() || is_full && self.rows > 0 {
+            return Err(Stop::Page(self.end_before(key.to_vec())));
+        }
+        self.rows += 1;
+        effort::extend_budget(BRIEF_EFFORT_FOR_A_ROW);
+        Ok(())
+    }
+
+    fn end_before(&self, key: Vec<u8>) -> PageEnd {
+        match self.selector.is_satisfied() {
+            true => PageEnd::SatisfiedBefore(key),
+            false => PageEnd::FullBefore(key),
+        }
+    }
+
+    fn locked(
+        &mut self,
+        uncommitted: Uncommitted,
+        stored: Option<(Timestamp, Bytes)>,
+    ) -> Result<(), Stop> {
+        match uncommitted.over(stored).map_err(Stop::Sql)? {
+            Found::Certain(row) => self.feed(row.as_deref()),
+            Found::InDoubt(doubt) => {
+                self.doubt_bytes += doubt.size_bytes();
+                self.doubts.push(doubt);
+                Ok(())
+            }
+        }
+    }
+
+    fn feed(&mut self, row: Option<&[u8]>) -> Result<(), Stop> {
+        row.map_or(Ok(()), |row| self.selector.feed(row).map_err(Stop::Sql))
+    }
+}

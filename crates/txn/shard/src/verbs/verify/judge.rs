@@ -1,0 +1,122 @@
+//! Tells whether a row has changed between two timestamps, from its versions and its lock.
+
+use std::collections::BTreeMap;
+use std::ops::ControlFlow::{Break, Continue};
+
+use base::{Key, KeySpan, Slot, Timestamp, TxnId};
+use protocol::{Caller, Edit, Refusal};
+use storage::{DiskError, Space};
+
+use crate::locks::Lock;
+use crate::spill::Sight;
+use crate::uncommitted::Uncommitted;
+use crate::versions::{self, Versions};
+
+/// The writers that have prepared changes to the rows, each with its home and one of those rows.
+pub type Rivals = BTreeMap<TxnId, (Slot, Key)>;
+
+pub struct Judge {
+    /// The transaction whose reads are checked, at the later timestamp.
+    pub reader: Caller,
+    pub earlier: Sight,
+    later: Sight,
+    pub rivals: Rivals,
+    /// Whether any row has a version that another transaction has spilled and not yet committed.
+    pub has_met_a_spill: bool,
+}
+
+pub enum Finding {
+    /// The span has this many rows.
+    Unchanged(usize),
+    UnchangedBefore(Vec<u8>),
+    Changed(Key),
+}
+
+impl Judge {
+    pub fn new(reader: Caller, earlier: Sight, later: Sight) -> Self {
+        Self {
+            reader,
+            earlier,
+            later,
+            rivals: Rivals::new(),
+            has_met_a_spill: false,
+        }
+    }
+
+    /// Judges a stored row, given the stamp of its newest version.
+    pub fn has_changed(
+        &mut self,
+        versions: Versions<'_>,
+        key: &[u8],
+        stamp: Timestamp,
+    ) -> Result<bool, DiskError> {
+        if self.earlier.shows(stamp) || stamp == self.reader.txn.start() {
+            return Ok(false);
+        }
+        if !self.later.is_open(stamp) {
+            return Ok(true);
+        }
+        self.has_met_a_spill = true;
+        if let Some(Uncommitted::Others { prepared, .. }) = self.later.uncommitted(stamp, None) {
+            self.note_rivals(&versions::key(key)?, prepared);
+        }
+        let beneath = |sight| versions.earlier_row(key, stamp, sight);
+        Ok(beneath(&self.earlier)? != beneath(&self.later)?)
+    }
+
+    /// Judges what is in memory of a row.
+    pub fn pass_lock(&mut self, key: &Key, lock: &Lock) -> Result<(), Refusal> {
+        if let Some(Uncommitted::Others {
+            unstored,
+            committed,
+            prepared,
+        }) = lock.as_seen_by(self.reader)
+        {
+            let unstored = unstored.filter(|_| !base::planted!("verify-only-what-is-stored"));
+            let added = committed.iter().map(|(at, _)| *at);
+            let mut commits = added.chain(unstored.map(|it| it.committed));
+            if commits.any(|at| at > self.earlier.snapshot) {
+                return Err(Refusal::Conflict(key.clone()));
+            }
+            self.note_rivals(key, prepared);
+        }
+        Ok(())
+    }
+
+    /// Judges up to `most` of the stored rows of a span, those in slots that were read.
+    pub fn pass_versions(
+        &mut self,
+        versions: Versions<'_>,
+        span: &KeySpan,
+        most: usize,
+        is_read: impl Fn(Slot) -> bool,
+    ) -> Result<Finding, DiskError> {
+        let (mut finding, mut rows) = (None, 0);
+        let mut judge = |key: &[u8], stored: &[u8]| {
+            if rows == most {
+                return Ok(Some(Finding::UnchangedBefore(key.to_vec())));
+            }
+            rows += 1;
+            let (stamp, _) = versions::split(stored)?;
+            if Key::slot_in(key).is_some_and(&is_read) && self.has_changed(versions, key, stamp)? {
+                return Ok(Some(Finding::Changed(versions::key(key)?)));
+            }
+            Ok(None)
+        };
+        let mut visit = |key: &[u8], stored: &[u8]| {
+            finding = judge(key, stored).transpose();
+            finding.as_ref().map_or(Continue(()), |_| Break(()))
+        };
+        let Versions { store, group } = versions;
+        let end = Some(&span.end[..]);
+        store.scan(group, Space::Latest, &span.start, end, &mut visit)?;
+        finding.unwrap_or(Ok(Finding::Unchanged(rows)))
+    }
+
+    fn note_rivals(&mut self, key: &Key, prepared: Vec<Edit>) {
+        for edit in prepared {
+            let rival = self.rivals.entry(edit.writer);
+            rival.or_insert_with(|| (edit.home, key.clone()));
+        }
+    }
+}

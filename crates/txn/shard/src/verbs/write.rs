@@ -1,0 +1,271 @@
+//! Locks rows and works out what becomes of them. Nothing is logged until the prepare, unless
+//! there is too much to hold.
+//!
+//! A late copy of a request cannot commit a finished transaction twice. It may take locks for a
+//! while, but in a new [stay](protocol::Stay), which no prepare names. A blind transaction's
+//! one message names no stay, so that may arrive only once.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use base::{Key, Phase, TxnId, effort};
+use futures_lite::future::or;
+use protocol::{
+    Caller, Change, Footing, OnConflict, Progress, Refusal, Savepoint, Write, Written, Wrote,
+};
+
+use crate::leader::Leader;
+use crate::participant::{Course, Participant, Stage};
+
+/// A large request lets the node's other work go on after this many rows, or fewer costly ones.
+pub(super) const ROWS_IN_A_TURN: usize = 256;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum IfLocked {
+    Wait(OnConflict),
+    Refuse,
+}
+
+/// A request at work on its rows.
+pub(super) struct Writer<'a> {
+    pub leader: &'a Rc<Leader>,
+    pub participant: &'a Rc<Participant>,
+    /// With its progress, so that it sees its own changes.
+    pub caller: Caller,
+    pub footing: Footing,
+    pub if_locked: IfLocked,
+    pub lock_timeout: Option<Duration>,
+    pub predecessor: Option<TxnId>,
+    /// The savepoint under which its changes are noted in the journal.
+    pub noted_under: Option<Savepoint>,
+    /// About how much memory the request's changes take.
+    pub request_bytes: usize,
+}
+
+pub async fn write(leader: Rc<Leader>, request: Write) -> Result<Wrote, Refusal> {
+    let if_locked = IfLocked::Wait(request.on_conflict);
+    let (progress, written) = write_rows(&leader, request, if_locked).await?;
+    Ok(Wrote { progress, written })
+}
+
+pub async fn write_rows(
+    leader: &Rc<Leader>,
+    mut request: Write,
+    if_locked: IfLocked,
+) -> Result<(Progress, Vec<Written>), Refusal> {
+    let participant = find_or_enlist(leader, request.caller, request.footing)
+        .map_err(|lost| leader.refusals.recall(request.caller, 1).unwrap_or(lost))?;
+    let progress = participant.progress_after(request.caller, 1);
+    if !begin(&participant, progress) {
+        // The first copy has the same changes, and this one may wait for as long.
+        drop(request.changes);
+        return Ok((progress, first_answer(&participant, progress).await?));
+    }
+    describe(&participant, &mut request);
+    let writer = Writer {
+        leader,
+        participant: &participant,
+        caller: Caller {
+            progress: Some(progress),
+            ..request.caller
+        },
+        footing: request.footing,
+        if_locked,
+        lock_timeout: request.lock_timeout,
+        predecessor: request.predecessor,
+        noted_under: participant.journal.borrow_mut().open(request.savepoints),
+        request_bytes: request.changes.iter().map(|it| it.1.held_bytes()).sum(),
+    };
+    let outcome = match request.savepoints {
+        Some(_) => Box::pin(writer.change_rows_under_a_savepoint(request.changes)).await,
+        None => writer.change_rows(request.changes).await,
+    };
+    match outcome {
+        Ok(()) => {
+            if participant.is_standing.get() {
+                // It will never wait again, and each of a session's locks names all the earlier ones.
+                participant.companions.take();
+            }
+            participant.conclude(Course::Done);
+            Ok((progress, participant.last_write.borrow().written()?))
+        }
+        // A rewind has given up on this write, and the transaction may since have prepared.
+        Err(refusal)
+            if participant.writes.get() != progress.writes
+                && !base::planted!("fail-with-an-overtaken-write") =>
+        {
+            Err(refusal)
+        }
+        Err(refusal) if request.savepoints.is_some() && participant.check_writing().is_ok() => {
+            Err(refusal)
+        }
+        Err(conflict @ Refusal::Conflict(_))
+            if if_locked == IfLocked::Wait(OnConflict::Rerun)
+                && !leader.has_spilled(participant.txn) =>
+        {
+            participant.enter(Stage::Failed(conflict.clone()));
+            Err(conflict)
+        }
+        Err(refusal) => {
+            (leader.refusals).note(request.caller, progress, &refusal, leader.node.host.now());
+            (leader.locks.borrow_mut()).dismiss(&participant, refusal.clone());
+            Err(refusal)
+        }
+    }
+}
+
+/// Takes in what a request says of its transaction.
+fn describe(participant: &Participant, request: &mut Write) {
+    participant.seniority.set(request.seniority);
+    participant.is_tentative.set(request.is_tentative);
+    participant.companions.replace(request.companions.take());
+    participant.principals.set(request.principals);
+    participant.evictable.replace(request.evictable.take());
+    (participant.is_standing).set(request.footing == Footing::Standing);
+}
+
+pub(super) fn find_or_enlist(
+    leader: &Leader,
+    Caller { txn, progress, .. }: Caller,
+    footing: Footing,
+) -> Result<Rc<Participant>, Refusal> {
+    let known = match progress {
+        Some(progress) => Some(leader.resume(txn, progress)?),
+        None => leader.locks.borrow().participant(txn).cloned(),
+    };
+    if let Some(participant) = known {
+        return participant.check_writing().map(|()| participant);
+    }
+    if leader.has_spilled(txn) {
+        base::rare!("shard: a transaction comes back while its spilled rows are being undone");
+        return Err(Refusal::LocksLost);
+    }
+    // Were it to spill again, its committed rows would be taken for uncommitted ones.
+    if leader.spills.borrow().has_committed(txn) && !base::planted!("spill-again-after-a-commit") {
+        return Err(Refusal::LocksLost);
+    }
+    // Another leader would take this stay and the prepared addition for one participant.
+    if leader.locks.borrow().is_folding(txn) && !base::planted!("come-back-while-folding") {
+        return Err(Refusal::LocksLost);
+    }
+    if footing == Footing::Blind
+        && !leader.arrivals.borrow_mut().is_first(txn)
+        && !base::planted!("admit-a-blind-write-twice")
+    {
+        base::rare!("shard: a blind transaction may have been here before");
+        return Err(Refusal::LocksLost);
+    }
+    Ok(leader.locks.borrow_mut().enlist(txn))
+}
+
+/// Makes the request that leads to `progress` the running one, unless a copy of it has run.
+pub(super) fn begin(participant: &Participant, progress: Progress) -> bool {
+    let (begun, mut last_write) = (&participant.writes, participant.last_write.borrow_mut());
+    if begun.get() == progress.writes && matches!(last_write.course, Course::Interrupted) {
+        base::rare!("shard: a write goes on where an earlier leader left it");
+    } else if begun.get() >= progress.writes && !base::planted!("repeat-a-repeated-write") {
+        base::rare!("shard: a write arrives twice");
+        return false;
+    } else {
+        begun.set(progress.writes);
+        last_write.rows.clear();
+    }
+    last_write.course = Course::Running;
+    true
+}
+
+/// What the first copy of a request answered, or will. Only the newest copy waits for that.
+pub(super) async fn first_answer(
+    participant: &Participant,
+    copy: Progress,
+) -> Result<Vec<Written>, Refusal> {
+    participant.copies.update(|copies| copies + 1);
+    participant.answered_sweeps.set(0);
+    participant.changed.notify();
+    let copies = participant.copies.get();
+    let answer = || {
+        if participant.writes.get() > copy.writes || participant.copies.get() > copies {
+            // Whoever still wants this answer will ask again.
+            return Some(Err(Refusal::NotLeader(None)));
+        }
+        participant.last_write.borrow().answer()
+    };
+    participant.while_writing(answer).await?
+}
+
+/// A write keeps its changes while it waits, and its answer until the next, for however long.
+fn afford(bytes: usize) -> Result<(), Refusal> {
+    effort::memory::afford(bytes).map_err(|fault| Refusal::Sql(fault.into()))
+}
+
+impl Writer<'_> {
+    /// A failure leaves the transaction as it stands, for a rewind. That may also come sooner, and
+    /// then this takes not one step further.
+    async fn change_rows_under_a_savepoint(
+        &self,
+        changes: Vec<(Key, Change)>,
+    ) -> Result<(), Refusal> {
+        let (participant, number) = (self.participant, self.participant.writes.get());
+        let overtaken = async {
+            let is_overtaken = || participant.writes.get() != number;
+            participant.changed.wait_until(is_overtaken).await;
+            base::rare!("shard: a rewind overtakes a write");
+            Err(Refusal::NotLeader(None))
+        };
+        let changing = async {
+            let outcome = self.change_rows(changes).await;
+            outcome.inspect_err(|why| participant.conclude(Course::Refused(why.clone().into())))
+        };
+        or(overtaken, changing).await
+    }
+
+    async fn change_rows(&self, changes: Vec<(Key, Change)>) -> Result<(), Refusal> {
+        let (leader, participant) = (self.leader, self.participant);
+        let seen = self.caller.snapshot.max(participant.txn.start());
+        afford(self.request_bytes)?;
+        leader.lease_for(seen).await;
+        let mut preview = leader.preview(&changes).await;
+        participant.check_writing()?;
+        if base::planted!("restart-an-interrupted-write") {
+            participant.last_write.borrow_mut().rows.clear();
+        }
+        let done = participant.last_write.borrow().rows.len();
+        if done > 0 {
+            // An earlier leader may have stopped between a change and the spill that it called for.
+            leader.make_room(participant, self.footing).await?;
+        }
+        let (mut echoed_bytes, count) = (
+            participant.last_write.borrow().echoed_bytes(),
+            changes.len(),
+        );
+        for (place, (key, change)) in changes.into_iter().enumerate().skip(done) {
+            if echoed_bytes >= leader.node.settings.page_bytes {
+                base::rare!("shard: a write ends early, with a full reply");
+                // A fused write goes on to prepare, so it must make all of its changes or none.
+                return (self.if_locked != IfLocked::Refuse)
+                    .then_some(())
+                    .ok_or(Refusal::Busy);
+            }
+            let outcome = self.change(&key, change, || preview.take(place)).await?;
+            echoed_bytes += outcome.row().map_or(0, |row| row.len());
+            let is_stale = outcome == Written::Stale;
+            (participant.last_write.borrow_mut().rows).push((key.slot(), outcome));
+            if is_stale {
+                return Ok(());
+            }
+            afford(echoed_bytes)?;
+            leader.make_room(participant, self.footing).await?;
+            if effort::is_slice_spent() && place + 1 < count {
+                Box::pin(leader.node.host.give_way()).await;
+                participant.check_writing()?;
+            } else if (place + 1) % ROWS_IN_A_TURN == 0 {
+                leader.node.host.end_of_turn(Phase::Send).await;
+                participant.check_writing()?;
+            }
+        }
+        if leader.must_leave_little(participant, self.footing) {
+            Box::pin(leader.leave_little(participant)).await?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,197 @@
+//! Everything about a run that its seed decides in advance.
+
+use std::time::Duration;
+
+use base::Limits;
+use node::Settings;
+use simhost::{Computing, Random};
+
+use crate::cluster::{Balancing, Layout};
+use crate::faults::{Fault, Faults, Targets, is_wider};
+use crate::workload::Load;
+
+/// Time enough for an ambush, and for all that it demands of the cluster afterwards.
+const AMBUSH_SPAN: Duration = Duration::from_secs(30);
+
+#[derive(Clone, Debug)]
+pub struct Scenario {
+    pub layout: Layout,
+    pub load: Load,
+    pub faults: Faults,
+    /// How long the faults go on.
+    pub span: Duration,
+}
+
+impl Scenario {
+    pub fn draw(random: &Random, seed: u64) -> Self {
+        let mut scenario = Self {
+            layout: Layout {
+                data_nodes: random.pick(&[3, 3, 3, 4, 5]),
+                coordinators: random.pick(&[2, 2, 3]),
+                shards: random.pick(&[1, 2, 2, 3, 3, 5]),
+                settings: draw_settings(random),
+                balancing: None,
+            },
+            load: Load::draw(random),
+            faults: Faults::draw(random, seed),
+            span: Duration::from_secs(random.pick(&[3, 4, 6, 6, 8, 14])),
+        };
+        if scenario.faults.targets == Targets::Everything && random.chance(0.5) {
+            scenario.layout.balancing = Some(draw_balancing(random));
+        }
+        scenario
+    }
+
+    /// Makes `fault` the only one, in a cluster that suits it.
+    pub fn narrow_to(&mut self, fault: Fault, random: &Random) {
+        self.faults = Faults::only(fault);
+        if !Fault::AMBUSHES.contains(&fault) {
+            return;
+        }
+        self.span = AMBUSH_SPAN;
+        let (layout, whole) = (&mut self.layout, multiraft::Settings::default());
+        let replica = &mut layout.settings.replica;
+        layout.shards = layout.shards.min(2);
+        if fault == Fault::ResendSnapshot {
+            (replica.flush_every_bytes, replica.log_tail_bytes) = (1, 1);
+            replica.snapshot_chunk_bytes = 1;
+            layout.settings.history.retention = Duration::ZERO;
+            layout.balancing = None;
+            return;
+        }
+        if random.chance(0.7) {
+            // Newcomers are taught the log from its start, and slowly.
+            replica.flush_every_bytes = whole.flush_every_bytes;
+            (replica.max_entry_bytes, replica.copy_bytes_per_second) = (300, 100_000);
+        }
+        layout.data_nodes = 5;
+        layout.balancing = Some(Balancing {
+            spares: 0,
+            zones: 1,
+            settings: placement::Settings {
+                calm: Duration::from_millis(100),
+                ..Default::default()
+            },
+        });
+    }
+}
+
+/// Now and then a run has an ambush in place of its other faults.
+pub fn draw_ambush(random: &Random, seed: u64) -> Option<Fault> {
+    (is_wider(seed) && random.chance(0.05)).then(|| random.pick(&Fault::AMBUSHES))
+}
+
+/// Now and then frames are so small that requests are cut into pieces, and whatever is not cut to
+/// size fails an assertion. The settings that size a piece are held in proportion.
+pub fn draw_limits(random: &Random, settings: &mut Settings) -> Limits {
+    let frame_bytes = random.pick(&[Limits::default().frame_bytes, 32 << 10]);
+    let Settings { replica, shard, .. } = settings;
+    let pieces = [
+        &mut replica.max_entry_bytes,
+        &mut replica.snapshot_chunk_bytes,
+        &mut shard.spill_bytes,
+        &mut shard.page_bytes,
+    ];
+    for piece_bytes in pieces {
+        *piece_bytes = (*piece_bytes).min(frame_bytes / 4);
+    }
+    shard.lot_bytes = shard.lot_bytes.min(frame_bytes / 32);
+    shard.page_bytes = shard
+        .page_bytes
+        .min(random.pick(&[usize::MAX, usize::MAX, 10]));
+    shard.max_tally_bytes = random.pick(&[shard.max_tally_bytes, 1, 400]);
+    let piece_bytes = random.pick(&[frame_bytes / 32, frame_bytes / 32, 1, 100]);
+    Limits {
+        frame_bytes,
+        piece_bytes,
+    }
+}
+
+/// So hasty that most faults find a move or a split under way, and many set off a repair.
+fn draw_balancing(random: &Random) -> Balancing {
+    let ms = Duration::from_millis;
+    Balancing {
+        spares: random.pick(&[1, 1, 2, 3]),
+        zones: random.pick(&[1, 1, 1, 2, 3]),
+        settings: placement::Settings {
+            replace_after: random.pick(&[ms(300), ms(1000), ms(3000)]),
+            calm: random.pick(&[ms(100), ms(100), ms(500)]),
+            max_shard_bytes: random.pick(&[u64::MAX, u64::MAX, 4000, 1000]),
+        },
+    }
+}
+
+/// Effort always takes about the time that it stands for. Mostly, all other work takes a little too.
+///
+/// Runs that bound the time of a read are left out: that bound is meant for waiting, and tiny pages
+/// bring a read close to it with no computing at all.
+pub fn draw_computing(random: &Random, faults: &Faults) -> Computing {
+    if faults.targets == Targets::OtherCoordinators {
+        return Computing::default();
+    }
+    Computing {
+        longest_poll: Duration::from_micros(random.pick(&[0, 2, 10, 30])),
+        unit_of_effort: Duration::from_nanos(random.pick(&[1, 1, 3])),
+    }
+}
+
+/// Now and then a node keeps its whole log, though its peers cut theirs.
+pub fn vary_node(random: &Random, settings: &mut Settings) {
+    if random.chance(0.25) {
+        settings.replica.log_tail_bytes = usize::MAX / 2;
+        settings.replica.flush_every_bytes = usize::MAX / 2;
+    }
+}
+
+/// Each setting is production's, or small enough for a short run to reach.
+fn draw_settings(random: &Random) -> Settings {
+    fn vary<T: Clone>(random: &Random, setting: &mut T, others: &[T]) {
+        if random.chance(0.7) {
+            *setting = random.pick(others);
+        }
+    }
+    let ms = Duration::from_millis;
+    let mut settings = Settings::default();
+    let Settings {
+        replica,
+        oracle,
+        placement: _,
+        shard,
+        history,
+        sql,
+        postgres,
+    } = &mut settings;
+    vary(random, &mut replica.max_entry_bytes, &[1, 300]);
+    vary(random, &mut replica.max_unapplied_bytes, &[500, 4000]);
+    vary(random, &mut replica.apply_bytes_per_turn, &[1, 500]);
+    vary(random, &mut replica.cache_bytes, &[1, 1000]);
+    vary(random, &mut replica.flush_every_bytes, &[1, 1000, 5000]);
+    vary(random, &mut replica.log_tail_bytes, &[1, 500, 3000]);
+    vary(random, &mut replica.snapshot_chunk_bytes, &[1, 100, 1000]);
+    vary(random, &mut replica.copy_bytes_per_second, &[500_000]);
+    vary(random, &mut oracle.window, &[ms(200), ms(10_000)]);
+    vary(random, &mut shard.lease, &[ms(20), ms(2000), ms(5000)]);
+    vary(random, &mut shard.spill_bytes, &[1, 700, 1500]);
+    vary(random, &mut shard.max_note_bytes, &[1, 1200, 100_000]);
+    vary(random, &mut shard.max_crowd, &[0, 2]);
+    vary(random, &mut shard.crowd_patience, &[ms(50)]);
+    vary(random, &mut shard.preview_rows, &[1, 2]);
+    vary(random, &mut shard.page_rows, &[3, 10]);
+    vary(random, &mut shard.page_locks, &[1, 3]);
+    vary(random, &mut shard.page_bytes, &[100, 400]);
+    vary(
+        random,
+        &mut history.retention,
+        &[ms(0), ms(0), ms(200), ms(1500)],
+    );
+    vary(random, &mut history.longest_snapshot, &[ms(2000), ms(5000)]);
+    vary(random, &mut shard.lot_bytes, &[40, 300, 2000]);
+    vary(random, &mut shard.max_backlog_bytes, &[500, 5000]);
+    vary(random, &mut sql.max_batch_rows, &[1, 3]);
+    vary(
+        random,
+        &mut postgres.rerun_patience,
+        &[ms(0), ms(500), ms(60_000)],
+    );
+    settings
+}

@@ -1,0 +1,38 @@
+//! History is reclaimed on both sides of a split, and neither side lets go of what the other needs.
+
+use protocol::{Outcome, Refusal};
+
+use crate::history::tell;
+use crate::stage::{Alice, Bob};
+
+#[test]
+fn an_heir_has_its_sources_horizon_and_every_version_above_it() {
+    tell(&["read-below-the-horizon"], async |bank| {
+        let reader = bank.begin().await;
+        bank.pay_bob().await;
+        bank.pass_ages().await;
+        let mut auditor = bank.reader().await;
+        auditor.balances().await;
+        let _holder = bank.reader_at(reader.snapshot()).await;
+        bank.pay_bob().await;
+
+        // The first snapshot is held now, so the heir's horizon cannot come from a reckoner.
+        bank.split_off(Alice).await;
+        bank.pass_ages().await;
+        assert_eq!(auditor.balances().await, [90, 110]);
+        let too_late = bank.call(Alice, reader.read(Alice)).await;
+        assert!(matches!(too_late, Err(Refusal::TooOld)));
+    });
+}
+
+#[test]
+fn a_prepared_row_that_goes_to_an_heir_still_keeps_its_decision_at_the_home() {
+    tell(&["forget-what-is-still-prepared"], async |bank| {
+        let transfer = bank.prepared_transfer().await;
+        let committed = Outcome::Committed(transfer.commit().await);
+        transfer.tell_node(&bank.leader(Alice), Alice, committed);
+        bank.split_off(Bob).await;
+        bank.pass_ages().await;
+        assert_eq!(bank.balances().await, [90, 110]);
+    });
+}

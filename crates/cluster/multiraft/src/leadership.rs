@@ -8,7 +8,7 @@ use base::{GroupId, Signal, Term};
 
 use crate::agenda::Agenda;
 use crate::context::Context;
-use crate::message::push_bytes;
+use crate::message::{Position, push_bytes};
 
 /// The leadership ended first. A proposal may or may not commit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -30,6 +30,7 @@ struct Tenure {
     /// Shared by all who have asked for a confirmation since the last round left.
     next_round: RefCell<Option<Outcome>>,
     is_copying: Cell<bool>,
+    applied: Cell<Position>,
     end: Outcome,
 }
 
@@ -47,6 +48,8 @@ pub(crate) struct Outcome(Rc<Announcement>);
 #[derive(Default)]
 struct Announcement {
     result: Cell<Option<Result<(), Deposed>>>,
+    /// Where the proposals were logged, once they have been.
+    position: Cell<Position>,
     made: Signal,
 }
 
@@ -71,6 +74,27 @@ impl Leadership {
     /// The queue drains only as fast as the group commits, so callers bound what they have
     /// outstanding, and keep each command within [`base::Limits::command_bytes`].
     pub fn propose(&self, command: Vec<u8>) -> impl Future<Output = Result<(), Deposed>> + use<> {
+        self.queue(command).wait()
+    }
+
+    /// The same as [`propose`](Self::propose), but also says which entry holds the command.
+    pub fn append(
+        &self,
+        command: Vec<u8>,
+    ) -> impl Future<Output = Result<Position, Deposed>> + use<> {
+        let outcome = self.queue(command);
+        async move {
+            outcome.clone().wait().await?;
+            Ok(outcome.0.position.get())
+        }
+    }
+
+    /// The last entry that this leader has applied, which is therefore committed.
+    pub fn applied(&self) -> Position {
+        self.0.applied.get()
+    }
+
+    fn queue(&self, command: Vec<u8>) -> Outcome {
         let fits_a_frame = command.len() <= self.0.max_command_bytes;
         assert!(fits_a_frame, "a command is too long");
         self.request(|tenure| {
@@ -83,7 +107,6 @@ impl Leadership {
             push_bytes(&mut draft.commands, &command);
             draft.outcome.clone()
         })
-        .wait()
     }
 
     /// Resolves once a majority has said, after this call, that it knows of no later term. So no
@@ -130,8 +153,13 @@ impl Leadership {
             drafts: RefCell::default(),
             next_round: RefCell::default(),
             is_copying: Cell::default(),
+            applied: Cell::default(),
             end: Outcome::default(),
         }))
+    }
+
+    pub(crate) fn set_applied(&self, position: Position) {
+        self.0.applied.set(position);
     }
 
     pub(crate) fn is_copying(&self) -> bool {
@@ -170,6 +198,10 @@ impl Leadership {
 }
 
 impl Outcome {
+    pub fn set_position(&self, position: Position) {
+        self.0.position.set(position);
+    }
+
     pub fn settle(&self, result: Result<(), Deposed>) {
         self.0.result.set(Some(result));
         self.0.made.notify();

@@ -42,6 +42,7 @@ mod throttle;
 pub use context::Settings;
 pub use group::{Claim, Remnant, Salvage, TERMS_LEAPT, Testimony};
 pub use leadership::{Deposed, Leadership};
+pub use message::Position;
 pub use replicas::Replicas;
 pub use spec::{Founding, GroupSpec, Member, Roster, StateMachine};
 pub use status::{Delays, ReplicaStatus, Role, Sickness, VouchError, Wait};

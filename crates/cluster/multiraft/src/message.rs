@@ -16,10 +16,16 @@ use crate::configuration::Configuration;
 pub const MAX_COUNT: u64 = 1 << 62;
 
 /// The place of an entry in a log. Of two logs, the one whose last position is greater is better.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Position {
     pub term: Term,
     pub index: u64,
+}
+
+impl Default for Position {
+    fn default() -> Self {
+        Self::ORIGIN
+    }
 }
 
 impl Position {

@@ -13,7 +13,7 @@ use super::teach::{Chase, Lessons};
 use super::{Group, MAX_APPENDS_IN_FLIGHT, raft_id};
 use crate::leadership::Outcome;
 use crate::log::ENTRY_OVERHEAD_BYTES;
-use crate::message::{Condition, Message};
+use crate::message::{Condition, Message, Position};
 use crate::{Deposed, Leadership};
 
 /// A follower that has said nothing for this long no longer counts towards a majority.
@@ -180,6 +180,7 @@ impl Group {
             let is_logged = self.raft.append_entry(&mut [entry]);
             assert!(is_logged, "`raft` is given no bound of its own");
             let index = self.raft.raft_log.last_index();
+            (draft.outcome).set_position(Position::new(self.raft.term, index));
             office.proposals.push_back((index, draft.outcome));
             self.raft.bcast_append();
             self.follow_raft();
@@ -191,6 +192,7 @@ impl Group {
         let (Some(office), Some(applied)) = (&mut self.office, self.contents.applied()) else {
             return;
         };
+        office.leadership.set_applied(applied);
         let is_applied = |(index, _): &mut (u64, Outcome)| *index <= applied.index;
         while let Some((_, outcome)) = office.proposals.pop_front_if(is_applied) {
             outcome.settle(Ok(()));

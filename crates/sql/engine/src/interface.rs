@@ -12,6 +12,7 @@ use types::{SqlError, SqlState, Value};
 
 use crate::authorization::Clearance;
 use crate::catalog::Draft;
+use crate::effects::Effects;
 use crate::execute::{Attempt, Deferred, Draws, LateRows, Sequences, Watches};
 use crate::variables::Variables;
 use crate::{Description, Prepared, ResultColumn};
@@ -36,7 +37,7 @@ pub enum Origin<'a> {
     Lifted(&'a str),
 }
 
-/// What SQL can ask about its own connection.
+/// The state of a session, as its statements see and change it. `session::restore` undoes it.
 pub struct Caller {
     /// The role that logged in, as it then was.
     pub login: Rc<catalog::Role>,
@@ -49,9 +50,7 @@ pub struct Caller {
     pub(crate) locks: coordinator::SessionLocks,
     pub(crate) locks_charge: RefCell<crate::Charge>,
     pub(crate) shield: crate::Shield,
-    /// Whether the open block has taken or released one of those, set a sequence or moved a held
-    /// cursor, which no rollback undoes.
-    pub(crate) has_lasting_effect: Cell<bool>,
+    pub(crate) effects: Effects,
     /// Lives while the running statement could be taken back, and begin again unseen.
     pub(crate) attempt: Weak<Attempt>,
     /// Whether its transaction was opened by BEGIN, and so may stay open for long.

@@ -21,6 +21,7 @@
 
 mod authorization;
 mod catalog;
+mod effects;
 mod engine;
 mod execute;
 mod failure;
@@ -30,6 +31,7 @@ mod lift;
 mod memory;
 mod prepared;
 mod session;
+mod track_record;
 mod variables;
 
 pub use self::catalog::Shield;

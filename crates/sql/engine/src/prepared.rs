@@ -11,7 +11,7 @@ use types::{SqlError, Type, Value};
 
 use crate::catalog::ByEpoch;
 use crate::lift::Lifted;
-use crate::session::TrackRecord;
+use crate::track_record::TrackRecord;
 use crate::{Charge, Memory, Origin, Outlook};
 use binder::Inference;
 use parser::ast::Statement;

@@ -68,14 +68,6 @@ pub(super) enum Order {
     AtOnce,
 }
 
-impl Caller {
-    /// Neither the statement nor its transaction may be run again unseen.
-    pub(crate) fn note_lasting_effect(&self) {
-        self.has_lasting_effect.set(true);
-        (self.attempt.upgrade()).inspect(|it| it.is_final.set(true));
-    }
-}
-
 impl Attempt {
     pub fn first(plan: &Plan, txn: &Transaction) -> Self {
         Self {
@@ -186,7 +178,8 @@ pub(super) type Judging = Vec<Option<(Key, Lock)>>;
 impl Context<'_> {
     /// Present if the statement could begin again.
     pub(super) fn attempt(&self) -> Option<Rc<Attempt>> {
-        (self.caller.attempt.upgrade()).filter(|it| !it.is_final())
+        (self.caller.attempt.upgrade())
+            .filter(|it| !it.is_final() && self.caller.effects.allow_statement_retry())
     }
 
     /// Whether it would begin again for what may be no torn read, or for a row that it cannot keep still.
@@ -318,7 +311,6 @@ impl Context<'_> {
 
     /// For an advisory lock that it has just taken for its session.
     pub(super) fn note_session_lock(&self, key: Key, mode: Mode, if_held: IfHeld) {
-        self.caller.has_lasting_effect.set(true);
         let Some(attempt) = self.attempt() else {
             return;
         };

@@ -102,6 +102,11 @@ impl Watches {
         }
     }
 
+    /// For the end of the transaction, which closes its cursors.
+    pub fn clear(&mut self) {
+        self.all.clear();
+    }
+
     fn live(&self) -> impl Iterator<Item = Rc<Watch>> {
         self.all.iter().filter_map(Weak::upgrade)
     }

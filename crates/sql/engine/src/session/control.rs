@@ -3,6 +3,7 @@
 use types::{SqlError, SqlState, Type, Value};
 
 use super::identity::IdentityChange;
+use super::restore::Undo;
 use super::savepoints::Recovery;
 use super::{Block, SavepointNumber, Session};
 use crate::variables::{
@@ -93,7 +94,7 @@ impl Session {
     async fn end_without_a_commit(&mut self, statement: &SessionStatement) -> Result<(), Failure> {
         let (transaction, recovery) = (self.transaction.take(), self.recovery.take());
         let shortage = self.state.savepoints.take_shortage();
-        self.roll_back();
+        self.restore(Undo::Rollback);
         if let Some(transaction) = transaction {
             Box::pin(transaction.roll_back()).await;
         }

@@ -5,17 +5,17 @@
 //! answers are *provisional*: the connection must show the client none of them, and if anything
 //! else comes first, or goes wrong, it must rewind and run the same statements again.
 
-use std::cell::Cell;
 use std::collections::VecDeque;
 use std::mem;
 use std::rc::Rc;
 
 use base::Timestamp;
 use bytes::Bytes;
-use coordinator::{Blind, BlindError, CatalogEpoch, Patience, Transaction, TxnError, Upserts};
+use coordinator::{Blind, BlindError, CatalogEpoch, Patience, Transaction, TxnError};
 use parser::ast::IsolationLevel;
 use planner::Plan;
 
+use crate::track_record::TrackRecord;
 use crate::{Caller, CommandTag, Engine, Failure, Invocation, Prepared, RowSink};
 
 /// How often a transaction that has run out of patience is tried blind again. Run in the ordinary way
@@ -56,33 +56,6 @@ struct Answer {
     rounds: usize,
 }
 
-/// How well the blind transactions that begin with one statement have predicted their answers. A
-/// wrong prediction costs a round of the log, so one that is mostly wrong is seldom tried.
-#[derive(Default)]
-pub struct TrackRecord {
-    doubt: Cell<u8>,
-    /// Each miss tries the other outcome, so that the commoner one is mostly expected.
-    upserts: Cell<Upserts>,
-}
-
-impl TrackRecord {
-    const DOUBT_OF_A_MISS: u8 = 3;
-    const MAX_DOUBT: u8 = 16;
-
-    fn is_worth_a_try(&self) -> bool {
-        self.doubt.replace(self.doubt.get().saturating_sub(1)) <= Self::MAX_DOUBT
-    }
-
-    fn note_miss(&self) {
-        let raised = self.doubt.get() + Self::DOUBT_OF_A_MISS;
-        self.doubt.set(raised.min(2 * Self::MAX_DOUBT));
-        self.upserts.update(|it| match it {
-            Upserts::Update => Upserts::Insert,
-            Upserts::Insert => Upserts::Update,
-        });
-    }
-}
-
 impl Course {
     pub fn is_provisional(&self) -> bool {
         matches!(self, Self::Speculating(_) | Self::Lost(_))
@@ -116,7 +89,7 @@ impl Course {
         if plan.is_some_and(|it| it.is_blind) && prepared.track_record.is_worth_a_try() {
             caller.clearance.borrow_mut().start(engine.host().now());
             *self = Self::Speculating(Box::new(Speculation {
-                transaction: coordinator.speculate(prepared.track_record.upserts.get()),
+                transaction: coordinator.speculate(prepared.track_record.upserts()),
                 answers: Vec::with_capacity(4),
                 timeouts,
                 track_record: prepared.track_record.clone(),

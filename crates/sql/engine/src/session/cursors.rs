@@ -11,6 +11,7 @@ use types::{SqlError, SqlState, Value};
 
 use super::{Block, Session};
 use crate::catalog::Draft;
+use crate::effects::Effect;
 use crate::engine::Admitted;
 use crate::execute::{Held, Reading, SavepointNumber};
 use crate::interface::Nowhere;
@@ -245,7 +246,7 @@ impl Session {
                 return Err(Failure::needs_snapshot());
             }
             if self.has_transaction() {
-                self.caller.has_lasting_effect.set(true);
+                self.caller.effects.note(Effect::MovedHeldCursor);
             }
         }
         let mut rows = cursor.take_rows()?;

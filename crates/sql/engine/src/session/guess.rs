@@ -35,6 +35,16 @@ impl Guess {
         }
     }
 
+    /// For a retry. If the transaction was blind, the snapshot that it now needs can check a new guess.
+    pub fn rewind(&mut self, was_blind: bool) {
+        if self.is_provisional() {
+            *self = match was_blind {
+                true => Self::Allowed,
+                false => Self::Forbidden,
+            };
+        }
+    }
+
     pub fn check_snapshot(&mut self, transaction: &Transaction) -> Result<(), Failure> {
         self.check(Some(transaction.catalog_epoch()))
     }

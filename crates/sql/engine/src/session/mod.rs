@@ -13,6 +13,7 @@ mod identity;
 mod idle;
 mod lookahead;
 mod restart;
+mod restore;
 mod savepoints;
 mod snapshot;
 mod statements;
@@ -30,15 +31,14 @@ use types::{SqlError, SqlState, Value};
 use crate::catalog::Occupant;
 pub use crate::execute::SavepointNumber;
 pub use control::Completion;
-pub(crate) use course::TrackRecord;
 pub use cursors::Cursor;
 pub(crate) use fresh::Fresh;
 pub use identity::Login;
 pub use lookahead::Lookahead;
+pub use restore::Checkpoint;
 pub use statements::Described;
 
-use crate::execute::Sequences;
-use crate::variables::{Reported, Severity, Variables};
+use crate::variables::{Reported, Severity};
 use crate::{
     Caller, Cause, CommandTag, Engine, Failure, Invocation, Loader, Origin, Prepared, RowSink,
     SimpleStatement,
@@ -48,6 +48,7 @@ use cursors::Cursors;
 use guess::Guess;
 use parser::ast::definition::{Command, Definition};
 use parser::ast::{SessionStatement, Statement};
+use restore::Undo;
 use savepoints::{Recovery, Savepoints};
 use statements::Statements;
 
@@ -79,34 +80,16 @@ pub struct Session {
     predecessor: Option<Transaction>,
     /// The first run of a transaction that is about to be run again, for whatever cause.
     first_run: Option<TxnId>,
-    /// Whether a rerun of the block would have the same snapshot, and so meet the same conflict.
-    has_imported_snapshot: bool,
     cancel: Arc<CancelFlag>,
     /// Keeps its database from being dropped.
     _occupant: Option<Rc<Occupant>>,
 }
 
-/// With the variables, all that running a transaction can change, short of committing it. Cheap to clone.
-#[derive(Clone)]
+/// What the client has opened, by name or by BEGIN.
 struct State {
     block: Block,
     statements: Statements,
     savepoints: Savepoints,
-}
-
-/// A session as it was before a transaction took its snapshot.
-pub struct Checkpoint {
-    state: State,
-    variables: Variables,
-    sequences: Rc<Sequences>,
-    just_prepared: Fresh,
-}
-
-impl Checkpoint {
-    /// Whether going back to it would leave some statement of the transaction as it was prepared.
-    pub fn follows_a_preparation(&self) -> bool {
-        !self.just_prepared.is_empty()
-    }
 }
 
 impl Session {
@@ -130,7 +113,7 @@ impl Session {
             locks: Default::default(),
             locks_charge: engine.memory().room_for_locks().charge().into(),
             shield: Default::default(),
-            has_lasting_effect: Default::default(),
+            effects: Default::default(),
             attempt: Default::default(),
             sequences: Default::default(),
             draws: Default::default(),
@@ -163,7 +146,6 @@ impl Session {
             guess: Guess::Allowed,
             predecessor: None,
             first_run: None,
-            has_imported_snapshot: false,
             cancel: Arc::default(),
             _occupant: occupant,
         })
@@ -222,17 +204,6 @@ impl Session {
         self.caller.variables.report(reported, report);
     }
 
-    /// `None` once data has been touched: there is no going back to the middle of a transaction.
-    pub fn checkpoint(&self) -> Option<Checkpoint> {
-        let is_untouched = !self.has_transaction() && !self.is_provisional();
-        is_untouched.then(|| Checkpoint {
-            state: self.state.clone(),
-            variables: self.caller.variables.clone(),
-            sequences: self.caller.sequences.borrow().clone(),
-            just_prepared: self.caller.just_prepared.clone(),
-        })
-    }
-
     /// Whether statements have been answered, or described, on a bet. The client must see nothing
     /// of those answers, and after any error the session must [`rewind`](Self::rewind).
     pub fn is_provisional(&self) -> bool {
@@ -252,13 +223,9 @@ impl Session {
 
     /// Whether running the transaction again could help, and would do nothing twice.
     pub fn may_rerun(&self, cause: Cause) -> bool {
-        let is_hopeless = match cause {
-            Cause::Conflict | Cause::Redefined => self.has_imported_snapshot,
-            // The session's locks may be part of it, and would be again.
-            Cause::Deadlock => self.caller.locks.guard_commits(),
-            _ => false,
-        };
-        !is_hopeless && !self.caller.has_lasting_effect.get()
+        // The session's locks may be part of a deadlock, and would be again.
+        let is_hopeless = cause == Cause::Deadlock && self.caller.locks.guard_commits();
+        !is_hopeless && self.caller.effects.allow_transaction_retry(cause)
     }
 
     /// Has the transaction run in the ordinary way, in which a wait can be cancelled.
@@ -276,30 +243,7 @@ impl Session {
 
     /// Undoes all since the checkpoint. Nothing may have committed since.
     pub fn rewind(&mut self, checkpoint: Checkpoint, cause: Cause) {
-        self.cursors.close_all();
-        self.recovery = None;
-        let mut failed = self.transaction.take();
-        self.first_run = (failed.as_ref().map(Transaction::first_run)).or(self.first_run);
-        if cause == Cause::Deadlock {
-            failed.iter_mut().for_each(Transaction::release);
-        }
-        self.predecessor = failed.filter(|_| matches!(cause, Cause::Conflict | Cause::Deadlock));
-        if self.guess.is_provisional() {
-            // If the course was at fault, the snapshot that is now needed can check a new guess.
-            self.guess = match self.course.is_provisional() {
-                true => Guess::Allowed,
-                false => Guess::Forbidden,
-            };
-        }
-        self.course.rewind();
-        self.state = checkpoint.state;
-        self.caller.just_prepared = checkpoint.just_prepared;
-        self.caller.watches.take();
-        self.caller.variables = checkpoint.variables;
-        self.caller.sequences.replace(checkpoint.sequences);
-        self.caller.draws.get_mut().take_back();
-        self.caller.draft.take();
-        self.caller.deferred.take();
+        self.restore(Undo::RetryTransaction(&checkpoint, cause));
     }
 
     /// The statements of a query, to be run once.
@@ -414,8 +358,7 @@ impl Session {
         if self.state.block == Block::Idle {
             self.state.block = Block::Implicit;
             self.caller.variables.open_block();
-            self.caller.has_lasting_effect.set(false);
-            self.has_imported_snapshot = false;
+            self.caller.effects.begin_block();
             self.caller.block_time = self.engine.wall_time();
         }
     }
@@ -433,12 +376,11 @@ impl Session {
 
     /// Rolls back at once, after an error of which the client is being told.
     pub fn fail(&mut self) {
-        self.caller.just_prepared.clear();
         if self.state.savepoints.len() > 0 {
             return self.fail_to_savepoint();
         }
         let was_explicit = matches!(self.state.block, Block::Explicit | Block::Failed);
-        self.roll_back();
+        self.restore(Undo::Rollback);
         if was_explicit {
             self.state.block = Block::Failed;
         }
@@ -533,22 +475,6 @@ impl Session {
             at_most: shortest.map(|timeout| timeout / 4),
             cancel: self.cancel.clone(),
         }
-    }
-
-    fn roll_back(&mut self) {
-        self.state.savepoints.clear();
-        self.caller.just_prepared.clear();
-        self.recovery = None;
-        self.state.block = Block::Idle;
-        self.cursors.close_all();
-        self.transaction = None;
-        (self.predecessor, self.first_run) = (None, None);
-        self.course = Course::Open;
-        self.guess = Guess::Allowed;
-        self.caller.draws.take();
-        self.caller.variables.roll_back();
-        self.caller.draft.take();
-        self.caller.deferred.take();
     }
 
     pub fn refuse_if_failed(&self) -> Result<(), SqlError> {

@@ -18,6 +18,7 @@ use parser::ast::{Motion, Statement};
 use types::time::Style;
 use types::{SqlError, Value, row};
 
+use super::restore::Undo;
 use super::{Cursor, Session};
 use crate::engine::Admitted;
 use crate::execute::Attempt;
@@ -122,12 +123,9 @@ impl Session {
             return run(self, plan, &mut sink).await;
         }
 
-        let number = self.next_savepoint_number();
-        let (caller, txn) = (&self.caller, self.transaction.as_mut());
-        let txn = txn.expect("it has a snapshot");
-        let (variables, deferred) = (caller.variables.clone(), caller.deferred.borrow().clone());
-        let (draft, depth) = (caller.draft.borrow().clone(), txn.savepoints());
-        let (sequences, tables) = (caller.sequences.borrow().clone(), txn.tables_written());
+        let start = self.save_for_statement();
+        let txn = self.transaction.as_mut().expect("it has a snapshot");
+        let (depth, tables) = (txn.savepoints(), txn.tables_written());
         txn.set_savepoint();
         let attempt = Attempt::first(&plan.0, txn);
         sink.held = Some(self.hold_results(attempt));
@@ -140,6 +138,9 @@ impl Session {
                 Some(Cause::Deadlock) if has_retaken => false,
                 _ => break,
             };
+            if !self.caller.effects.allow_statement_retry() {
+                break;
+            }
             let Some(Results { attempt, .. }) = sink.held.take_if(Results::can_be_undone) else {
                 break;
             };
@@ -152,11 +153,7 @@ impl Session {
             }
 
             base::rare!("sql: a statement is run again at a later snapshot");
-            self.caller.variables = variables.clone();
-            self.caller.sequences.replace(sequences.clone());
-            self.caller.deferred = deferred.clone().into();
-            self.caller.draft.get_mut().go_back_to(&draft);
-            self.caller.watches.get_mut().go_back_to(number);
+            self.restore(Undo::RetryStatement(&start));
             sink.held = Some(self.hold_results(attempt.next(&self.engine.executor().memory)));
             has_retaken = attempt.keeps_locks() || is_conflict && attempt.has_noted_locks();
             let again = async {

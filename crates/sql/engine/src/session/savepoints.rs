@@ -11,10 +11,9 @@ use futures_lite::future::or;
 use tokio::sync::oneshot;
 use types::{SqlError, SqlState};
 
+use super::restore::{Saved, Undo};
 use super::{Block, Session};
-use crate::catalog::Draft;
-use crate::execute::{Deferred, SavepointNumber};
-use crate::variables::Variables;
+use crate::execute::SavepointNumber;
 use crate::{Described, Failure};
 use parser::ast::{SessionStatement, Statement};
 
@@ -41,10 +40,7 @@ struct Shortage {
 #[derive(Clone)]
 struct Savepoint {
     name: Rc<str>,
-    number: SavepointNumber,
-    variables: Variables,
-    deferred: Deferred,
-    draft: Draft,
+    saved: Saved,
     /// About how much memory it takes, with all those before it.
     total_bytes: usize,
 }
@@ -69,6 +65,14 @@ impl Savepoints {
         if self.len() > 0 {
             self.stack = Rc::default();
         }
+    }
+
+    pub fn truncate(&mut self, count: usize) {
+        Rc::make_mut(&mut self.stack).truncate(count);
+    }
+
+    pub fn last_set(&self) -> SavepointNumber {
+        self.last_set
     }
 
     pub fn take_shortage(&mut self) -> Option<SqlError> {
@@ -149,7 +153,7 @@ impl Session {
             return Err(self.state.savepoints.refuse(name, error).into());
         }
         let (variables, deferred) = (&self.caller.variables, self.caller.deferred.get_mut());
-        let last = savepoints.stack.last();
+        let last = savepoints.stack.last().map(|it| &it.saved);
         let bytes = 2 * size_of::<Savepoint>()
             + name.len()
             + variables.bytes_apart_from(last.map(|it| &it.variables))
@@ -158,13 +162,10 @@ impl Session {
         let total_bytes = savepoints.held_bytes() + bytes;
         let room = self.engine.memory().check(bytes, total_bytes);
         room.map_err(|error| self.state.savepoints.refuse(name, error))?;
-        let number = self.next_savepoint_number();
+        let saved = self.save_for_savepoint();
         Rc::make_mut(&mut self.state.savepoints.stack).push_back(Savepoint {
             name: name.into(),
-            number,
-            variables: self.caller.variables.clone(),
-            deferred: self.caller.deferred.get_mut().clone(),
-            draft: self.caller.draft.get_mut().clone(),
+            saved,
             total_bytes,
         });
         (self.transaction.iter_mut()).for_each(Transaction::set_savepoint);
@@ -176,7 +177,7 @@ impl Session {
         self.refuse_outside_block("RELEASE SAVEPOINT")?;
         let depth = self.state.savepoints.depth_of(name)?;
         let stack = Rc::make_mut(&mut self.state.savepoints.stack);
-        (self.caller.variables).restore_access(&stack[depth].variables);
+        (self.caller.variables).restore_access(&stack[depth].saved.variables);
         stack.truncate(depth);
         if let Some(transaction) = &mut self.transaction {
             transaction.release_savepoint(depth);
@@ -199,10 +200,9 @@ impl Session {
             return Err(error.into());
         }
         self.go_back_to(depth);
-        self.caller.just_prepared.clear();
         self.state.block = Block::Explicit;
         self.state.savepoints.shortage = None;
-        Ok(self.state.savepoints.stack[depth].number)
+        Ok(self.state.savepoints.stack[depth].saved.number)
     }
 
     /// Fails the block, but keeps all that it did before its innermost savepoint.
@@ -242,15 +242,9 @@ impl Session {
         }
     }
 
-    /// Puts back what the session itself keeps for its transaction.
     fn go_back_to(&mut self, depth: usize) {
-        let stack = Rc::make_mut(&mut self.state.savepoints.stack);
-        stack.truncate(depth + 1);
-        self.caller.variables.go_back_to(&stack[depth].variables);
-        self.caller.deferred = stack[depth].deferred.clone().into();
-        (self.caller.watches.get_mut()).go_back_to(stack[depth].number);
-        self.cursors.go_back_to(stack[depth].number);
-        self.caller.draft.get_mut().go_back_to(&stack[depth].draft);
+        let saved = self.state.savepoints.stack[depth].saved.clone();
+        self.restore(Undo::Savepoint(&saved));
     }
 
     pub(super) fn refuse_outside_block(&self, name: &str) -> Result<(), SqlError> {

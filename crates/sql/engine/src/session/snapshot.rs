@@ -11,6 +11,7 @@ use types::{SqlError, SqlState};
 
 use super::{Block, Session};
 use crate::Failure;
+use crate::effects::Effect;
 
 impl Session {
     /// Readies the block's transaction for a statement. It begins now, if this is its first.
@@ -88,7 +89,7 @@ impl Session {
         }
         self.caller.clearance.get_mut().expire();
         self.adopt(transaction).import_snapshot(snapshot);
-        self.has_imported_snapshot = true;
+        self.caller.effects.note(Effect::ImportedSnapshot);
         Ok(())
     }
 }

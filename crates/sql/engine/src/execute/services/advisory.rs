@@ -4,6 +4,7 @@ use base::TableId;
 use coordinator::{Aim, Change, IfHeld, Lock, Mode, Written};
 use types::{Advice, Advisory, Sharing, Value, key};
 
+use crate::effects::Effect;
 use crate::execute::Context;
 use crate::{Caller, Failure};
 
@@ -57,6 +58,7 @@ impl Context<'_> {
                 room.check(LOCK_BYTES, (locks.count() + 1) * LOCK_BYTES)?;
                 let is_taken = locks.lock(&txn, key.clone(), mode, if_held).await?;
                 if is_taken {
+                    self.caller.effects.note(Effect::TookSessionLock);
                     self.note_session_lock(key, mode, if_held);
                 }
                 is_taken
@@ -64,7 +66,7 @@ impl Context<'_> {
             Advice::Unlock => {
                 let was_held = locks.unlock(key, mode).await?;
                 if was_held {
-                    self.caller.note_lasting_effect();
+                    self.caller.effects.note(Effect::ReleasedSessionLock);
                 }
                 was_held
             }
@@ -82,7 +84,7 @@ impl Context<'_> {
 
     pub(super) async fn unlock_all(&self) -> Result<Value, Failure> {
         self.caller.unlock_all().await?;
-        self.caller.note_lasting_effect();
+        self.caller.effects.note(Effect::ReleasedSessionLock);
         Ok(void())
     }
 }

@@ -14,6 +14,7 @@ use types::{Label, SqlError, SqlState, Value, key};
 use super::Services;
 use crate::Failure;
 use crate::catalog::{Author, with_sequences};
+use crate::effects::Effect;
 use crate::execute::{Context, Executor, Row};
 
 /// What a session remembers of them. No rollback touches this, but a rerun starts from it as it was.
@@ -221,7 +222,7 @@ impl Services<'_> {
             );
             return Err(SqlError::new(SqlState::NUMERIC_VALUE_OUT_OF_RANGE, message).into());
         }
-        self.caller.note_lasting_effect();
+        self.caller.effects.note(Effect::SetSequence);
         (self
             .executor
             .coordinator

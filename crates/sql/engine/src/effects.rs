@@ -1,0 +1,68 @@
+//! The one record of what a session has done that no rollback undoes.
+//!
+//! A statement or a transaction is retried unseen only if its client cannot tell. Whatever would
+//! then be done twice, or be left done by a run that never happened, must be noted here.
+
+use std::cell::Cell;
+
+use crate::Cause;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Effect {
+    SetSequence,
+    TookSessionLock,
+    ReleasedSessionLock,
+    /// It has read from a cursor that an earlier transaction declared WITH HOLD.
+    MovedHeldCursor,
+    ImportedSnapshot,
+}
+
+#[derive(Default)]
+pub struct Effects(Cell<Forbidden>);
+
+/// The retries that the effects so far rule out.
+#[derive(Clone, Copy, Default)]
+struct Forbidden {
+    statement: bool,
+    transaction: bool,
+    /// A retry of the transaction would have the same snapshot, and so lose the same race.
+    later_snapshot: bool,
+}
+
+impl Effects {
+    pub fn note(&self, effect: Effect) {
+        let mut forbidden = self.0.get();
+        match effect {
+            Effect::SetSequence | Effect::ReleasedSessionLock | Effect::MovedHeldCursor => {
+                (forbidden.statement, forbidden.transaction) = (true, true);
+            }
+            // A statement that is retried first releases the session locks that it has taken.
+            Effect::TookSessionLock => forbidden.transaction = true,
+            Effect::ImportedSnapshot => forbidden.later_snapshot = true,
+        }
+        self.0.set(forbidden);
+    }
+
+    pub fn begin_block(&self) {
+        self.0.take();
+    }
+
+    /// What earlier statements have done is no bar to retrying this one.
+    pub fn begin_statement(&self) {
+        self.0.update(|forbidden| Forbidden {
+            statement: false,
+            ..forbidden
+        });
+    }
+
+    pub fn allow_statement_retry(&self) -> bool {
+        !self.0.get().statement
+    }
+
+    pub fn allow_transaction_retry(&self, cause: Cause) -> bool {
+        let forbidden = self.0.get();
+        let is_hopeless =
+            forbidden.later_snapshot && matches!(cause, Cause::Conflict | Cause::Redefined);
+        !forbidden.transaction && !is_hopeless
+    }
+}

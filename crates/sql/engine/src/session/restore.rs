@@ -1,0 +1,229 @@
+//! The one place where a session is taken back: for a retry, to a savepoint, or by a rollback.
+//!
+//! [`Session::restore`] takes the session and its [`Caller`] apart with no `..`, so a new field
+//! does not compile until its fate in each kind of [`Undo`] has been decided.
+//!
+//! A *retry* is unseen, so it undoes all that it can. A rollback is one that the client knows of,
+//! and leaves what PostgreSQL's does, such as `currval` and prepared statements.
+
+use std::rc::Rc;
+
+use coordinator::Transaction;
+
+use super::course::Course;
+use super::guess::Guess;
+use super::savepoints::Savepoints;
+use super::statements::Statements;
+use super::{Block, Fresh, Session};
+use crate::catalog::Draft;
+use crate::execute::{Deferred, SavepointNumber, Sequences};
+use crate::variables::Variables;
+use crate::{Caller, Cause};
+
+/// How far back to go, and why.
+#[derive(Clone, Copy)]
+pub(super) enum Undo<'a> {
+    RetryStatement(&'a StatementStart),
+    /// To the savepoint that was set with this state.
+    Savepoint(&'a Saved),
+    RetryTransaction(&'a Checkpoint, Cause),
+    Rollback,
+}
+
+/// What a point within a transaction keeps of the session. Cheap to clone.
+#[derive(Clone)]
+pub(super) struct Saved {
+    pub number: SavepointNumber,
+    /// How many savepoints are in force once the session is back here.
+    savepoints: usize,
+    pub variables: Variables,
+    pub deferred: Deferred,
+    pub draft: Draft,
+}
+
+/// A session as it was before a statement that may be retried.
+pub(super) struct StatementStart {
+    saved: Saved,
+    sequences: Rc<Sequences>,
+}
+
+/// A session as it was before a transaction took its snapshot.
+pub struct Checkpoint {
+    block: Block,
+    statements: Statements,
+    savepoints: Savepoints,
+    variables: Variables,
+    sequences: Rc<Sequences>,
+    just_prepared: Fresh,
+}
+
+impl Checkpoint {
+    /// Whether going back to it would leave some statement of the transaction as it was prepared.
+    pub fn follows_a_preparation(&self) -> bool {
+        !self.just_prepared.is_empty()
+    }
+}
+
+impl Session {
+    /// `None` once data has been touched: there is no going back to the middle of a transaction.
+    pub fn checkpoint(&self) -> Option<Checkpoint> {
+        let is_untouched = !self.has_transaction() && !self.is_provisional();
+        is_untouched.then(|| Checkpoint {
+            block: self.state.block,
+            statements: self.state.statements.clone(),
+            savepoints: self.state.savepoints.clone(),
+            variables: self.caller.variables.clone(),
+            sequences: self.caller.sequences.borrow().clone(),
+            just_prepared: self.caller.just_prepared.clone(),
+        })
+    }
+
+    /// The state for a savepoint that is about to be set.
+    pub(super) fn save_for_savepoint(&mut self) -> Saved {
+        self.save(self.state.savepoints.len() + 1)
+    }
+
+    pub(super) fn save_for_statement(&mut self) -> StatementStart {
+        self.caller.effects.begin_statement();
+        let sequences = self.caller.sequences.borrow().clone();
+        let saved = self.save(self.state.savepoints.len());
+        StatementStart { saved, sequences }
+    }
+
+    fn save(&mut self, savepoints: usize) -> Saved {
+        Saved {
+            number: self.next_savepoint_number(),
+            savepoints,
+            variables: self.caller.variables.clone(),
+            deferred: self.caller.deferred.get_mut().clone(),
+            draft: self.caller.draft.get_mut().clone(),
+        }
+    }
+
+    /// Puts back all that the session itself keeps. Within a transaction, whoever calls this also
+    /// has the shards undo their part, which must be waited for.
+    pub(super) fn restore(&mut self, undo: Undo<'_>) {
+        let Self {
+            caller,
+            state:
+                super::State {
+                    block,
+                    statements,
+                    savepoints,
+                },
+            transaction,
+            recovery,
+            cursors,
+            course,
+            guess,
+            predecessor,
+            first_run,
+            // The connection takes these straight after the commit that brought them.
+            echoes: _,
+            // These last as long as the connection.
+            engine: _,
+            cancel: _,
+            _occupant,
+        } = self;
+        match undo {
+            Undo::RetryStatement(_) => {}
+            Undo::Savepoint(saved) => {
+                savepoints.truncate(saved.savepoints);
+                cursors.go_back_to(saved.number);
+            }
+            Undo::RetryTransaction(checkpoint, cause) => {
+                cursors.close_all();
+                *recovery = None;
+                let mut failed = transaction.take();
+                *first_run = (failed.as_ref().map(Transaction::first_run)).or(*first_run);
+                if cause == Cause::Deadlock {
+                    failed.iter_mut().for_each(Transaction::release);
+                }
+                *predecessor =
+                    failed.filter(|_| matches!(cause, Cause::Conflict | Cause::Deadlock));
+                guess.rewind(course.is_provisional());
+                course.rewind();
+                *block = checkpoint.block;
+                *statements = checkpoint.statements.clone();
+                *savepoints = checkpoint.savepoints.clone();
+            }
+            Undo::Rollback => {
+                cursors.close_all();
+                (*recovery, *transaction) = (None, None);
+                (*predecessor, *first_run) = (None, None);
+                (*guess, *course) = (Guess::Allowed, Course::Open);
+                *block = Block::Idle;
+                savepoints.clear();
+            }
+        }
+        caller.restore(undo);
+    }
+}
+
+impl Caller {
+    fn restore(&mut self, undo: Undo<'_>) {
+        let Self {
+            variables,
+            sequences,
+            draws,
+            deferred,
+            draft,
+            watches,
+            just_prepared,
+            // No rollback undoes these. `effects` knows when that forbids a retry.
+            locks: _,
+            locks_charge: _,
+            last_commit: _,
+            effects: _,
+            // An entry lives as long as its cursor.
+            declared: _,
+            // These are set afresh for each block, transaction or statement.
+            block_time: _,
+            statement_time: _,
+            clearance: _,
+            is_in_block: _,
+            has_read_clock: _,
+            attempt: _,
+            shield: _,
+            // These are fixed at login.
+            login: _,
+            database: _,
+            database_oid: _,
+            connection_id: _,
+        } = self;
+        match undo {
+            Undo::RetryStatement(StatementStart { saved, .. }) | Undo::Savepoint(saved) => {
+                *deferred.get_mut() = saved.deferred.clone();
+                draft.get_mut().go_back_to(&saved.draft);
+                watches.get_mut().go_back_to(saved.number);
+            }
+            Undo::RetryTransaction(..) | Undo::Rollback => {
+                deferred.take();
+                draft.take();
+                watches.get_mut().clear();
+            }
+        }
+        match undo {
+            Undo::RetryStatement(start) => {
+                *variables = start.saved.variables.clone();
+                *sequences.get_mut() = start.sequences.clone();
+            }
+            Undo::Savepoint(saved) => {
+                variables.go_back_to(&saved.variables);
+                just_prepared.clear();
+            }
+            Undo::RetryTransaction(checkpoint, _) => {
+                *variables = checkpoint.variables.clone();
+                *sequences.get_mut() = checkpoint.sequences.clone();
+                *just_prepared = checkpoint.just_prepared.clone();
+                draws.get_mut().take_back();
+                watches.get_mut().last_savepoint = checkpoint.savepoints.last_set();
+            }
+            Undo::Rollback => {
+                variables.roll_back();
+                just_prepared.clear();
+                draws.take();
+            }
+        }
+    }
+}

@@ -1,0 +1,36 @@
+//! Decides whether a transaction is worth trying blind, by how such tries have gone before.
+
+use std::cell::Cell;
+
+use coordinator::Upserts;
+
+/// How well the blind transactions that begin with one statement have predicted their answers. A
+/// wrong prediction costs a round of the log, so one that is mostly wrong is seldom tried.
+#[derive(Default)]
+pub struct TrackRecord {
+    doubt: Cell<u8>,
+    /// Each miss tries the other outcome, so that the commoner one is mostly expected.
+    upserts: Cell<Upserts>,
+}
+
+impl TrackRecord {
+    const DOUBT_OF_A_MISS: u8 = 3;
+    const MAX_DOUBT: u8 = 16;
+
+    pub fn upserts(&self) -> Upserts {
+        self.upserts.get()
+    }
+
+    pub fn is_worth_a_try(&self) -> bool {
+        self.doubt.replace(self.doubt.get().saturating_sub(1)) <= Self::MAX_DOUBT
+    }
+
+    pub fn note_miss(&self) {
+        let raised = self.doubt.get() + Self::DOUBT_OF_A_MISS;
+        self.doubt.set(raised.min(2 * Self::MAX_DOUBT));
+        self.upserts.update(|it| match it {
+            Upserts::Update => Upserts::Insert,
+            Upserts::Insert => Upserts::Update,
+        });
+    }
+}

@@ -6,27 +6,32 @@
 //! The files also keep track of how far they are synced, and refuse to be cut short of that.
 
 use std::io::{self, Seek, SeekFrom, Write};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 
 use raft_engine::env::{DefaultFileSystem, FileSystem, Handle, Permission, WriteExt};
 
+use super::inventory::Inventory;
 use super::seal::{self, Series, Synced};
+use super::tail;
 
 type RealHandle = <DefaultFileSystem as FileSystem>::Handle;
 type RealWriter = <DefaultFileSystem as FileSystem>::Writer;
 
 /// Larger writes would be cached in larger pieces, which makes each small write to them dearer.
-const ZEROS: &[u8] = &[0; 16 << 10];
+pub const WRITE_BYTES: usize = 16 << 10;
+const ZEROS: &[u8] = &[0; WRITE_BYTES];
 
 pub struct Files {
     health: Arc<Health>,
     reusing: Mutex<()>,
+    inventory: Mutex<Inventory>,
 }
 
 #[derive(Default)]
 struct Health {
+    folder: PathBuf,
     failure: OnceLock<String>,
     synced: Mutex<Synced>,
     #[cfg(test)]
@@ -45,13 +50,20 @@ impl Health {
 }
 
 impl Files {
-    pub fn new(synced: Synced) -> Self {
-        let health = Health::default();
-        *health.synced() = synced;
-        Self {
+    /// Fails if a file is missing. Otherwise all that the files hold is then durable.
+    pub fn open(folder: &Path, synced: Synced) -> io::Result<Self> {
+        let inventory = Inventory::check(folder)?;
+        tail::write_again(folder, synced)?;
+        let health = Health {
+            folder: folder.to_owned(),
+            synced: synced.into(),
+            ..Health::default()
+        };
+        Ok(Self {
             health: health.into(),
             reusing: Mutex::default(),
-        }
+            inventory: inventory.into(),
+        })
     }
 
     pub fn synced(&self) -> Synced {
@@ -75,6 +87,15 @@ impl Files {
     #[cfg(test)]
     pub fn fail_next_sync(&self) {
         self.health.fail_next_sync.store(true, SeqCst);
+    }
+
+    fn give_up(&self, path: &Path) -> io::Result<()> {
+        let mut inventory = (self.inventory.lock()).unwrap_or_else(PoisonError::into_inner);
+        // The engine carries on after an error from here, so the next write must fail.
+        if let Err(error) = self.check().and_then(|()| inventory.give_up(path)) {
+            self.fail(format!("cannot record a purge: {error}"));
+        }
+        self.check()
     }
 
     fn watch(&self, path: &Path, real: RealHandle) -> File {
@@ -102,12 +123,12 @@ impl FileSystem for Files {
     }
 
     fn delete<P: AsRef<Path>>(&self, path: P) -> io::Result<()> {
-        self.check()?;
+        self.give_up(path.as_ref())?;
         DefaultFileSystem.delete(path)
     }
 
     fn rename<P: AsRef<Path>>(&self, from: P, to: P) -> io::Result<()> {
-        self.check()?;
+        self.give_up(from.as_ref())?;
         let _no_reads = self.exclude_reuse();
         DefaultFileSystem.rename(from, to)
     }
@@ -163,6 +184,7 @@ impl Handle for File {
         let written = self.written.load(SeqCst);
         if let Err(error) = self.try_sync() {
             (self.health.failure).get_or_init(|| format!("fsync failed: {error}"));
+            tail::note_failed_sync(&self.health.folder);
         } else if let Some((series, number)) = self.name {
             self.health.synced().raise(series, (number, written));
         }
@@ -226,7 +248,8 @@ mod tests {
     /// This is how the engine closes a file whose last batch has found room for only its start.
     #[test]
     fn a_write_that_is_taken_back_is_not_counted_as_synced() {
-        let (folder, files) = (tempfile::tempdir().unwrap(), Files::new(Synced::default()));
+        let folder = tempfile::tempdir().unwrap();
+        let files = Files::open(folder.path(), Synced::default()).unwrap();
         let file = Arc::new(files.create(folder.path().join("1.raftlog")).unwrap());
         let mut writer = files.new_writer(file.clone()).unwrap();
         writer.write_all(&[1; 100]).unwrap();

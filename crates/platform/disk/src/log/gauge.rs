@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use storage::DiskError;
 
-use super::seal::{self, Sealer, Synced};
+use super::seal::{self, Sealer, Series, Synced};
 use crate::worker::{Work, Worker};
 
 const FILE: &str = "SYNCED";
@@ -52,10 +52,9 @@ pub fn is_cut_short(folder: &Path, sealer: &Sealer) -> io::Result<bool> {
         read => read?,
     };
     let mut ends = Synced::default();
-    for entry in fs::read_dir(folder)? {
-        let entry = entry?;
-        if let Some((series, number)) = seal::identify(&entry.path()) {
-            ends.raise(series, (number, entry.metadata()?.len()));
+    for series in Series::ALL {
+        if let Some((number, path)) = seal::files(folder, series)?.pop() {
+            ends.raise(series, (number, path.metadata()?.len()));
         }
     }
     Ok(sealer.unseal(&seal).is_some_and(|it| it.goes_beyond(ends)))

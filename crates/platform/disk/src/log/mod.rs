@@ -2,13 +2,16 @@
 //!
 //! A torn tail is cut off at opening: to the replicas that is one more old disk. Damage anywhere
 //! before the last sync that the log itself tells of is an error, at opening or when the entry is read.
+//! So is a missing file.
 //! Damage that takes the very end looks like a torn tail, and is cut off too, but each group is told.
 
 mod files;
 mod gauge;
+mod inventory;
 mod layout;
 mod purger;
 mod seal;
+mod tail;
 #[cfg(test)]
 mod tests;
 mod writer;
@@ -87,7 +90,7 @@ impl SharedLog {
         };
         let sealer = Sealer::open(path).map_err(|error| failure(path, error))?;
         let synced = sealer.search(path).map_err(|error| failure(path, error))?;
-        let files = Arc::new(Files::new(synced));
+        let files = Arc::new(Files::open(path, synced).map_err(|error| failure(path, error))?);
         let engine = Engine::open_with_file_system(config, files.clone());
         let shared = Arc::new(Shared {
             path: path.to_owned(),
@@ -116,8 +119,7 @@ impl SharedLog {
     }
 }
 
-/// A killed process leaves writes that only the kernel's cache holds. They are about to be
-/// reported as recovered, so they must be durable first.
+/// What opening has cut or created is about to be relied on, so it must be durable first.
 fn sync_all(path: &Path) -> io::Result<()> {
     for entry in fs::read_dir(path)? {
         folder::sync(&entry?.path())?;

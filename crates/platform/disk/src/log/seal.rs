@@ -11,7 +11,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Read};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use base::codec;
 
@@ -20,10 +20,19 @@ const APPEND_SUFFIX: &str = "raftlog";
 const REWRITE_SUFFIX: &str = "rewrite";
 
 /// The engine writes two series of files: new batches to one, and what purges copy to the other.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Series {
     Append,
     Rewrite,
+}
+
+impl Series {
+    pub const ALL: [Self; 2] = [Self::Append, Self::Rewrite];
+
+    pub fn file_name(self, number: u64) -> String {
+        let suffix = [APPEND_SUFFIX, REWRITE_SUFFIX][self as usize];
+        format!("{number:016}.{suffix}")
+    }
 }
 
 /// A file's number in its series, and an offset in it.
@@ -58,6 +67,19 @@ pub fn identify(path: &Path) -> Option<(Series, u64)> {
     Some((series, path.file_stem()?.to_str()?.parse().ok()?))
 }
 
+/// The files of one series, with their numbers, oldest first.
+pub fn files(folder: &Path, series: Series) -> io::Result<Vec<(u64, PathBuf)>> {
+    let mut files = Vec::new();
+    for entry in fs::read_dir(folder)? {
+        let path = entry?.path();
+        if let Some((_, number)) = identify(&path).filter(|(it, _)| *it == series) {
+            files.push((number, path));
+        }
+    }
+    files.sort();
+    Ok(files)
+}
+
 pub struct Sealer {
     secret: [u8; 16],
 }
@@ -89,16 +111,8 @@ impl Sealer {
 
     /// All that the seals in the two newest files say, since the newest may have none yet.
     pub fn search(&self, folder: &Path) -> io::Result<Synced> {
-        let mut files = Vec::new();
-        for entry in fs::read_dir(folder)? {
-            let path = entry?.path();
-            if let Some((Series::Append, number)) = identify(&path) {
-                files.push((number, path));
-            }
-        }
-        files.sort();
         let mut synced = Synced::default();
-        for (_, path) in files.iter().rev().take(2) {
+        for (_, path) in files(folder, Series::Append)?.iter().rev().take(2) {
             let bytes = fs::read(path)?;
             let starts = memchr::memmem::find_iter(&bytes, &self.secret);
             for Synced([append, rewrite]) in starts.filter_map(|at| self.unseal(&bytes[at..])) {

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::os::unix::fs::FileExt;
+use std::time::UNIX_EPOCH;
 
 use base::Term;
 use bytes::Bytes;
@@ -9,6 +10,7 @@ use futures_lite::future::{block_on, poll_once};
 use proptest::prelude::*;
 use tempfile::TempDir;
 
+use super::seal::Series;
 use super::*;
 
 const SMALL: Sizes = Sizes {
@@ -292,6 +294,79 @@ fn after_one_failed_fsync_nothing_is_ever_acknowledged() {
         let error = block_on(log.write(Vec::new(), Durability::Synced)).unwrap_err();
         assert!(error.to_string().contains("fsync failed"), "{error}");
     }
+}
+
+#[test]
+fn what_a_failed_fsync_left_is_written_again_at_the_next_start() {
+    let folder = TempDir::new().unwrap();
+    let path = folder.path().join("log");
+    let log = open(&folder).unwrap();
+    log.shared.files.fail_next_sync();
+    let changes = vec![(GROUP, LogChange::Append(entries(1..2, 1)))];
+    block_on(log.write(changes, Durability::Synced)).unwrap_err();
+    close(log);
+    assert!(path.join("SYNC_FAILED").exists());
+
+    let newest = fs::File::open(path.join(Series::Append.file_name(1))).unwrap();
+    newest.set_modified(UNIX_EPOCH).unwrap();
+    let synced = Sealer::open(&path).unwrap().search(&path).unwrap();
+    Files::open(&path, synced).unwrap();
+    assert!(newest.metadata().unwrap().modified().unwrap() > UNIX_EPOCH);
+    assert!(!path.join("SYNC_FAILED").exists());
+    assert_eq!(
+        read_all(&open(&folder).unwrap(), GROUP).unwrap(),
+        entries(1..2, 1)
+    );
+}
+
+/// Writes until purges have deleted, reused and copied forward, and the copies fill several files.
+fn purge_often(folder: &TempDir) {
+    let (path, busy) = (folder.path().join("log"), GroupId(17));
+    for first in (1..).step_by(10) {
+        let log = open(folder).unwrap();
+        for index in first..first + 10 {
+            append_singly(&log, index..index + 1);
+            let entries = entries(8 * index..8 * index + 8, 1);
+            write(&log, busy, LogChange::Append(entries)).unwrap();
+            write(&log, busy, LogChange::CutBefore(8 * index)).unwrap();
+        }
+        close(log);
+        if seal::files(&path, Series::Rewrite).unwrap().len() > 1 {
+            return;
+        }
+    }
+}
+
+#[test]
+fn a_log_that_lacks_any_earlier_file_is_an_error_and_is_left_alone() {
+    let folder = TempDir::new().unwrap();
+    let (path, aside) = (folder.path().join("log"), folder.path().join("aside"));
+    purge_often(&folder);
+    let roomy = Sizes {
+        purge_above_bytes: 1 << 30,
+        ..SMALL
+    };
+    let log = SharedLog::open(&path, roomy).unwrap();
+    let next = log.recover(GROUP).unwrap().indexes.end;
+    append_singly(&log, next..next + 30);
+    let whole = read_all(&log, GROUP).unwrap();
+    close(log);
+
+    for series in Series::ALL {
+        let mut earlier = seal::files(&path, series).unwrap();
+        earlier.pop();
+        assert!(!earlier.is_empty());
+        for (number, file) in earlier {
+            fs::rename(&file, &aside).unwrap();
+            let before = contents(&folder);
+            let error = open(&folder).err().expect("it is missed").to_string();
+            let name = series.file_name(number);
+            assert!(error.contains(&format!("{name} is missing")), "{error}");
+            assert!(contents(&folder) == before);
+            fs::rename(&aside, &file).unwrap();
+        }
+    }
+    assert_eq!(read_all(&open(&folder).unwrap(), GROUP).unwrap(), whole);
 }
 
 #[test]

@@ -81,6 +81,16 @@ impl TestCluster {
         }
     }
 
+    /// The stopped cluster in `dir`, which is within `folder`.
+    pub async fn open(dir: &Path, folder: TempDir) -> Self {
+        Self {
+            _room: room().await,
+            cluster: Cluster::open(Path::new(BINARY), dir).unwrap(),
+            undertaker: undertaker(dir),
+            _folder: folder,
+        }
+    }
+
     pub fn sql_port(&self, coordinator: usize) -> u16 {
         self.shape().sql_port.unwrap() + coordinator as u16
     }

@@ -9,6 +9,7 @@ mod damage;
 mod demo;
 mod drills;
 mod fixture;
+mod formats;
 mod greedy;
 mod growth;
 mod history;

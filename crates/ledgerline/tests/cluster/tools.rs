@@ -237,7 +237,7 @@ pub fn tool(cluster: &TestCluster, coordinator: usize, words: &str) -> Command {
     command
 }
 
-fn output(command: &mut Command) -> String {
+pub fn output(command: &mut Command) -> String {
     let output = (command.output()).expect("PostgreSQL's client programs are installed");
     let complaints = String::from_utf8_lossy(&output.stderr);
     let is_clean = output.status.success() && !complaints.contains("ERROR");

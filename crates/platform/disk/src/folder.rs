@@ -9,9 +9,12 @@ use storage::DiskError;
 use crate::failure::failure;
 
 /// Raised with every change to what is stored, since encodings carry no tags.
-const FORMAT: &str = "ledgerline folder, format 3\n";
-/// It lacks only some kinds of command and key, so a folder of it needs nothing but the new mark.
-const EARLIER_FORMAT: &str = "ledgerline folder, format 2\n";
+const FORMAT: &str = "ledgerline folder, format 4\n";
+/// Folders of these are opened in place. They get the new mark first, which keeps earlier releases away.
+const EARLIER_FORMATS: [&str; 2] = [
+    "ledgerline folder, format 2\n",
+    "ledgerline folder, format 3\n",
+];
 const FORMAT_FILE: &str = "FORMAT";
 const FORMAT_DRAFT_FILE: &str = "FORMAT.draft";
 /// Locked by the process that uses the folder, and holds its pid.
@@ -60,7 +63,7 @@ impl Folder {
         fs::create_dir_all(path).map_err(unusable)?;
         let format = read_format(path).map_err(unusable)?;
         match format {
-            Some(found) if found != FORMAT && found != EARLIER_FORMAT => {
+            Some(found) if found != FORMAT && !EARLIER_FORMATS.contains(&&*found) => {
                 let (path, found) = (path.to_owned(), found.trim().to_owned());
                 return Err(FolderError::Format { path, found });
             }

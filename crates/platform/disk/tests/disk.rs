@@ -107,20 +107,20 @@ fn a_folder_of_the_first_format_is_refused_untouched_and_nobody_is_told_to_empty
 }
 
 #[test]
-fn a_folder_of_the_second_format_is_taken_up_and_marked_so_that_its_own_version_refuses_it() {
-    let folder = TempDir::new().unwrap();
-    let (mark, second) = (
-        folder.path().join("FORMAT"),
-        "ledgerline folder, format 2\n",
-    );
-    let in_use = Folder::claim(folder.path()).unwrap();
-    fs::write(&mark, second).unwrap();
-    let refusal = Folder::claim(folder.path());
-    assert!(matches!(refusal, Err(FolderError::InUse { .. })));
-    assert_eq!(fs::read_to_string(&mark).unwrap(), second);
-    drop(in_use);
-    Folder::claim(folder.path()).unwrap();
-    assert_eq!(fs::read(mark).unwrap(), b"ledgerline folder, format 3\n");
+fn a_folder_of_an_earlier_format_is_taken_up_and_marked_so_that_its_own_version_refuses_it() {
+    for format in [2, 3] {
+        let folder = TempDir::new().unwrap();
+        let mark = folder.path().join("FORMAT");
+        let earlier = format!("ledgerline folder, format {format}\n");
+        let in_use = Folder::claim(folder.path()).unwrap();
+        fs::write(&mark, &earlier).unwrap();
+        let refusal = Folder::claim(folder.path());
+        assert!(matches!(refusal, Err(FolderError::InUse { .. })));
+        assert_eq!(fs::read_to_string(&mark).unwrap(), earlier);
+        drop(in_use);
+        Folder::claim(folder.path()).unwrap();
+        assert_eq!(fs::read(mark).unwrap(), b"ledgerline folder, format 4\n");
+    }
 }
 
 #[test]

@@ -1,0 +1,138 @@
+//! What earlier releases stored must open whole. The README in `tests/formats` explains the fixtures.
+
+use std::env;
+use std::fs::File;
+use std::path::Path;
+use std::process::Command;
+
+use tempfile::TempDir;
+
+use crate::fixture::{BINARY, TestCluster};
+use crate::tools::output;
+
+/// Each statement, and its rows or its error. They hold however far the load had got.
+const ANSWERS: [(&str, &str); 14] = [
+    (
+        "SELECT id, mood, joined, tags, profile FROM people WHERE lower(email) = 'ann@example.com'",
+        r#"1|sad|2001-02-03 04:05:06+00|{a,b}|{"a": [1, null]}"#,
+    ),
+    (
+        "SELECT id FROM people WHERE lower(email) = lower('JOSÉ@example.com')",
+        "2",
+    ),
+    (
+        "INSERT INTO people (email) VALUES ('ANN@example.com')",
+        "23505",
+    ),
+    ("INSERT INTO visits VALUES (3, '2000-01-01')", "23503"),
+    ("UPDATE people SET joined = '1990-01-01'", "23514"),
+    (
+        "SET ROLE auditor; SELECT * FROM sad_people",
+        "ann@example.com",
+    ),
+    ("SET ROLE auditor; SELECT * FROM people", "42501"),
+    (
+        "SELECT count(*), min(total) > 0 FROM pools WHERE total = (SELECT count(*) FROM drops WHERE pool = pools.id)",
+        "4|t",
+    ),
+    (
+        "SELECT count(*) = (SELECT sum(total) FROM pools) FROM drops",
+        "t",
+    ),
+    (
+        "SELECT count(*) = 600 * (SELECT count(*) FROM batches) FROM bulk",
+        "t",
+    ),
+    (
+        "SELECT count(*) FROM bulk WHERE batch NOT IN (SELECT id FROM batches)",
+        "0",
+    ),
+    // No lock is left behind, and no sequence repeats.
+    (
+        "SET lock_timeout = '60s'; BEGIN; UPDATE pools SET total = 0; UPDATE accounts SET balance = balance; \
+         INSERT INTO bulk SELECT generate_series(1, 500), 0, ''; ROLLBACK",
+        "",
+    ),
+    ("SELECT nextval('drops_id_seq') > max(id) FROM drops", "t"),
+    (
+        "CREATE TABLE later (id int PRIMARY KEY); SELECT count(*) FROM later; DROP TABLE later",
+        "0",
+    ),
+];
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_dump_of_format_1_is_restored_whole() {
+    let (fixture, cluster) = (unpack(1), TestCluster::start().await);
+    let restore = |name| {
+        let mut psql = cluster.with_environment("psql");
+        psql.args(["-X", "-f"]).arg(fixture.path().join(name));
+        psql
+    };
+    // It complains that the built-in roles exist already.
+    assert!(restore("roles.sql").output().unwrap().status.success());
+    output(&mut restore("ledgerline.sql"));
+    assert_whole(&cluster, fixture.path());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn folders_of_format_2_that_were_killed_under_load_open_whole() {
+    assert_opens_whole(2).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn folders_of_format_3_that_were_killed_under_load_open_whole() {
+    assert_opens_whole(3).await;
+}
+
+async fn assert_opens_whole(format: u32) {
+    // The folders name their ports, so runs on one machine take turns.
+    let turn =
+        File::create(env::temp_dir().join(format!("ledgerline-format-{format}.lock"))).unwrap();
+    turn.lock().unwrap();
+    let folder = unpack(format);
+    let fixture = folder.path().to_owned();
+    let cluster = TestCluster::open(&fixture.join("cluster"), folder).await;
+    cluster.heal().await;
+    assert_whole(&cluster, &fixture);
+
+    let mut run = cluster.with_environment(BINARY);
+    let words = "workload quillpay run --style all --seconds 1 --clients 8 --records";
+    output(run.args(words.split(' ')).arg(fixture.join("records")));
+    cluster.stop().unwrap();
+    cluster.heal().await;
+    assert_whole(&cluster, &fixture);
+}
+
+fn unpack(format: u32) -> TempDir {
+    let folder = TempDir::new().unwrap();
+    let archive = format!("../../tests/formats/format-{format}.tar.xz");
+    let archive = Path::new(env!("CARGO_MANIFEST_DIR")).join(archive);
+    output(
+        Command::new("tar")
+            .arg("-xJf")
+            .arg(archive)
+            .current_dir(&folder),
+    );
+    folder
+}
+
+fn assert_whole(cluster: &TestCluster, fixture: &Path) {
+    let mut verify = cluster.with_environment(BINARY);
+    verify.args(["workload", "quillpay", "verify", "--records"]);
+    output(verify.arg(fixture.join("records")));
+
+    let answer = |sql: &str| {
+        let mut psql = cluster.with_environment("psql");
+        let psql = psql.args(["-XAtq", "-v", "VERBOSITY=sqlstate", "-c", sql]);
+        let said = psql.env("PGCLIENTENCODING", "UTF8").output().unwrap();
+        let said = String::from_utf8([said.stdout, said.stderr].concat()).unwrap();
+        said.trim_start_matches("ERROR:").trim().to_owned()
+    };
+    for (sql, expected) in ANSWERS {
+        assert_eq!(answer(sql), expected, "{sql}");
+    }
+    for index in ["people_by_email", "drops_by_pool"] {
+        let check = format!("SELECT ledgerline.check_index('{index}')");
+        output(cluster.with_environment("psql").args(["-Xc", &check]));
+    }
+}

@@ -235,8 +235,6 @@ impl<'a> Trial<'a> {
             self.demand("let its sideshow be judged", troupe.judge())
                 .await?;
         }
-        self.await_rebalancing("come to rest", cluster.at_rest())
-            .await?;
         self.settle().await?;
         let versions = cluster.versions().into_iter();
         let versions: Vec<_> = versions.filter_map(|it| self.decode(it)).collect();
@@ -361,10 +359,21 @@ impl<'a> Trial<'a> {
         })
     }
 
+    /// Waits for the balancer to rest, and then for the replicas to agree.
+    ///
+    /// A pause between two waves of moves looks like rest. So the time to agree counts from the
+    /// map's last change, unless that came after the balancer's own time was up.
     async fn settle(&self) -> Result<(), Violation> {
-        let deadline = self.sim.now() + MAX_RECOVERY;
+        let rest_deadline = self.sim.now() + MAX_REBALANCING;
+        self.await_rebalancing("come to rest", self.cluster.at_rest())
+            .await?;
+        let mut version = self.cluster.map().version();
+        let mut deadline = self.sim.now() + MAX_RECOVERY;
         loop {
             self.sim.sleep(SETTLE_POLL).await;
+            if self.cluster.map().version() != version && self.sim.now() < rest_deadline {
+                (version, deadline) = (self.cluster.map().version(), self.sim.now() + MAX_RECOVERY);
+            }
             let reclaimed = || match self.cluster.history.retention < MAX_RECOVERY / 4 {
                 true => self.cluster.check_reclaimed(),
                 false => Ok(()),

@@ -171,7 +171,9 @@ fn draw_settings(random: &Random) -> Settings {
     vary(random, &mut replica.copy_bytes_per_second, &[500_000]);
     vary(random, &mut oracle.window, &[ms(200), ms(10_000)]);
     vary(random, &mut shard.lease, &[ms(20), ms(2000), ms(5000)]);
-    vary(random, &mut shard.spill_bytes, &[1, 700, 1500]);
+    // The least is below any row's size. It also sizes a handover's log entries, and a byte to each
+    // would make one take longer than recovery may.
+    vary(random, &mut shard.spill_bytes, &[16, 700, 1500]);
     vary(random, &mut shard.max_note_bytes, &[1, 1200, 100_000]);
     vary(random, &mut shard.max_crowd, &[0, 2]);
     vary(random, &mut shard.crowd_patience, &[ms(50)]);

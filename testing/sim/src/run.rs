@@ -45,9 +45,9 @@ pub struct Summary {
 ///
 /// A node's failed assertion comes out as a panic.
 pub fn run_seed(sim: &Sim, only: Option<Fault>, bill: Option<Bill>) -> Result<Summary, Violation> {
-    let mut scenario = Scenario::draw(sim.random(), sim.seed());
+    let mut scenario = Scenario::draw(sim.random());
     let plot = Random::new(sim.seed().rotate_left(16) ^ 1);
-    let only = only.or(scenario::draw_ambush(&plot, sim.seed()).filter(|_| bill.is_none()));
+    let only = only.or(scenario::draw_ambush(&plot).filter(|_| bill.is_none()));
     if let Some(fault) = only {
         scenario.narrow_to(fault, &plot);
     }

@@ -7,7 +7,7 @@ use node::Settings;
 use simhost::{Computing, Random};
 
 use crate::cluster::{Balancing, Layout};
-use crate::faults::{Fault, Faults, Targets, is_wider};
+use crate::faults::{Fault, Faults, Targets};
 use crate::workload::Load;
 
 /// Time enough for an ambush, and for all that it demands of the cluster afterwards.
@@ -23,7 +23,7 @@ pub struct Scenario {
 }
 
 impl Scenario {
-    pub fn draw(random: &Random, seed: u64) -> Self {
+    pub fn draw(random: &Random) -> Self {
         let mut scenario = Self {
             layout: Layout {
                 data_nodes: random.pick(&[3, 3, 3, 4, 5]),
@@ -33,7 +33,7 @@ impl Scenario {
                 balancing: None,
             },
             load: Load::draw(random),
-            faults: Faults::draw(random, seed),
+            faults: Faults::draw(random),
             span: Duration::from_secs(random.pick(&[3, 4, 6, 6, 8, 14])),
         };
         if scenario.faults.targets == Targets::Everything && random.chance(0.5) {
@@ -77,8 +77,8 @@ impl Scenario {
 }
 
 /// Now and then a run has an ambush in place of its other faults.
-pub fn draw_ambush(random: &Random, seed: u64) -> Option<Fault> {
-    (is_wider(seed) && random.chance(0.05)).then(|| random.pick(&Fault::AMBUSHES))
+pub fn draw_ambush(random: &Random) -> Option<Fault> {
+    random.chance(0.05).then(|| random.pick(&Fault::AMBUSHES))
 }
 
 /// Now and then frames are so small that requests are cut into pieces, and whatever is not cut to

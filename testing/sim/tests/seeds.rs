@@ -1,5 +1,9 @@
 //! The simulator's fixed seeds, and the proof that its checks can fail.
 
+use std::collections::BTreeMap;
+use std::sync::Mutex;
+use std::{env, fs, thread};
+
 use clap::ValueEnum;
 use sim::{Bill, Fault, Finding, Search};
 use simhost::Sim;
@@ -8,6 +12,8 @@ const FIXED_SEEDS: u64 = 200;
 const SEEDS_FOR_ONE_FAULT: u64 = 6;
 /// Each planted bug must be caught by one of this many seeds, however the code changes.
 const MAX_SEEDS_TO_CATCH: u64 = 5000;
+/// The seed that last caught each planted bug. It only saves time.
+const RECORD: &str = "tests/catching-seeds.txt";
 
 fn assert_passes(search: &Search) {
     let findings = search.run(|findings| findings.failures.is_empty());
@@ -15,6 +21,24 @@ fn assert_passes(search: &Search) {
         let replay = search.replay_command(*seed);
         panic!("seed {seed} failed: {what}\nreplay: {replay}");
     }
+}
+
+fn one_seed(seed: u64) -> Search {
+    Search {
+        threads: 1,
+        ..Search::of(seed..seed + 1)
+    }
+}
+
+/// Shares the jobs among the cores, and starts them in order.
+fn on_every_core<T>(jobs: impl Iterator<Item = T> + Send, work: impl Fn(T) + Sync) {
+    let jobs = Mutex::new(jobs);
+    let next = || jobs.lock().unwrap().next();
+    thread::scope(|scope| {
+        for _ in 0..thread::available_parallelism().map_or(1, usize::from) {
+            scope.spawn(|| std::iter::from_fn(next).for_each(&work));
+        }
+    });
 }
 
 #[test]
@@ -39,29 +63,29 @@ fn the_fixed_seeds_pass_beside_locked_audits() {
 }
 
 #[test]
-fn the_faults_that_no_fixed_seed_draws_pass() {
+fn the_faults_that_few_seeds_draw_pass() {
     let repeats = [Fault::RepeatRequests, Fault::RepeatAcrossSplit];
-    for fault in Fault::AMBUSHES.into_iter().chain(repeats) {
+    on_every_core(Fault::AMBUSHES.into_iter().chain(repeats), |fault| {
         assert_passes(&Search {
             fault: Some(fault),
             ..Search::of(0..SEEDS_FOR_ONE_FAULT)
         });
-    }
+    });
 }
 
 #[test]
 fn every_seed_that_ever_failed_passes() {
     let lines = include_str!("failed-seeds.txt").lines();
-    for line in lines.filter(|line| !line.starts_with('#')) {
+    on_every_core(lines.filter(|line| !line.starts_with('#')), |line| {
         let words = Vec::from_iter(line.split(' '));
         let option = |name| Some(words[words.iter().position(|it| *it == name)? + 1]);
         let seed: u64 = words[0].parse().unwrap();
         assert_passes(&Search {
             fault: option("--fault").map(|it| Fault::from_str(it, false).unwrap()),
             sideshow: option("--sideshow").map(|it| Bill::named(it).unwrap()),
-            ..Search::of(seed..seed + 1)
+            ..one_seed(seed)
         });
-    }
+    });
 }
 
 #[test]
@@ -108,27 +132,75 @@ fn shortcut(bug: &str) -> Option<Fault> {
     })
 }
 
+fn catches(seed: u64, bug: &'static str) -> bool {
+    let search = Search {
+        planted: Some(bug),
+        fault: shortcut(bug),
+        ..one_seed(seed)
+    };
+    if search.run(|_| true).failures.is_empty() {
+        return false;
+    }
+    // A seed that fails anyway would seem to catch every bug.
+    assert_passes(&Search {
+        planted: None,
+        sideshow: search.bill(),
+        ..search
+    });
+    true
+}
+
+/// The bugs that the variable `PLANTED` names, with spaces or commas between them, or else all.
+fn chosen_bugs() -> Vec<&'static str> {
+    let (all, names) = (sim::bugs_to_catch(), env::var("PLANTED"));
+    assert!(all.len() >= 10);
+    let find = |name| match all.iter().find(|bug| **bug == name) {
+        Some(bug) => *bug,
+        None => panic!("{name} is no planted bug, or a story stages it"),
+    };
+    let names = names.iter().flat_map(|names| names.split([' ', ',']));
+    let named = Vec::from_iter(names.filter(|name| !name.is_empty()).map(find));
+    if named.is_empty() { all } else { named }
+}
+
+fn recorded_seeds() -> BTreeMap<&'static str, u64> {
+    let (record, bugs) = (fs::read_to_string(RECORD).unwrap(), sim::bugs_to_catch());
+    let entry = |line: &str| {
+        let (name, seed) = line.split_once(' ')?;
+        Some((*bugs.iter().find(|it| **it == name)?, seed.parse().unwrap()))
+    };
+    record.lines().filter_map(entry).collect()
+}
+
+fn record(seeds: &BTreeMap<&str, u64>) {
+    let head =
+        "# The seed that last caught each planted bug. `./dev planted --record` writes this.\n";
+    let lines = seeds.iter().map(|(bug, seed)| format!("{bug} {seed}\n"));
+    fs::write(RECORD, head.to_owned() + &String::from_iter(lines)).unwrap();
+}
+
+/// `./dev planted` runs this alone.
 #[test]
 fn each_planted_bug_is_caught() {
-    let escapes = |bug: &&'static str| {
-        let search = Search {
-            planted: Some(bug),
-            fault: shortcut(bug),
-            ..Search::of(0..MAX_SEEDS_TO_CATCH)
-        };
-        let findings = search.run(|findings| findings.failures.is_empty());
-        // A seed that fails anyway would seem to catch every bug.
-        if let Some(Finding { seed, .. }) = findings.failures.first() {
-            assert_passes(&Search {
-                fault: search.fault,
-                sideshow: search.bill(),
-                ..Search::of(*seed..seed + 1)
-            });
+    let (bugs, mut seeds) = (chosen_bugs(), recorded_seeds());
+    let caught = Mutex::new(BTreeMap::new());
+    let is_at_large = |bug: &str| !caught.lock().unwrap().contains_key(bug);
+    let try_seed = |(bug, seed)| {
+        if is_at_large(bug) && catches(seed, bug) {
+            caught.lock().unwrap().entry(bug).or_insert(seed);
         }
-        findings.failures.is_empty()
     };
-    let bugs = sim::bugs_to_catch();
-    assert!(bugs.len() >= 10);
-    let escaped: Vec<_> = bugs.into_iter().filter(escapes).collect();
+    let recorded = bugs.iter().filter_map(|bug| Some((*bug, *seeds.get(bug)?)));
+    on_every_core(recorded, try_seed);
+    let missed = Vec::from_iter(bugs.iter().copied().filter(|bug| is_at_large(bug)));
+    println!("searching for those that no recorded seed caught: {missed:?}");
+    let each_with = |seed| missed.iter().map(move |bug| (*bug, seed));
+    on_every_core((0..MAX_SEEDS_TO_CATCH).flat_map(each_with), try_seed);
+
+    let escaped = Vec::from_iter(missed.into_iter().filter(|bug| is_at_large(bug)));
+    if env::var_os("RECORD_SEEDS").is_some() {
+        seeds.extend(caught.into_inner().unwrap());
+        record(&seeds);
+    }
     assert!(escaped.is_empty(), "never caught: {escaped:?}");
 }

@@ -31,12 +31,6 @@ const MAX_AMBUSH: Duration = Duration::from_millis(1500);
 const BURST_MS: u64 = 20;
 const LONGEST_MS: u64 = 30_000;
 
-/// Whether `seed` may draw repeated requests and ambushes. A new kind of fault changes all that a seed
-/// draws, and those that are fixed or once failed must keep their faults. Some were taken from the clock.
-pub fn is_wider(seed: u64) -> bool {
-    !matches!(seed, ..10_000_000 | 1_799_060_000_000_000..1_799_090_000_000_000)
-}
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum Fault {
     Crash,
@@ -91,7 +85,7 @@ pub enum Fault {
     /// The power fails while shards move, move back or split, or as an oracle is replaced. One machine
     /// stays off, and an operator vouches.
     Blackout,
-    /// Requests that were sent before or during a split arrive again after it. This runs only by name.
+    /// Requests that were sent before or during a split arrive again after it.
     RepeatAcrossSplit,
 }
 
@@ -128,15 +122,14 @@ pub enum Targets {
 
 impl Faults {
     /// A few kinds at a time, since a run with all of them gives none the room to do its worst.
-    pub fn draw(random: &Random, seed: u64) -> Self {
+    pub fn draw(random: &Random) -> Self {
         use Fault::*;
         let overlap = random.pick(&[1, 1, 2, 2, 3, 5]);
         let (targets, mut kinds) = match random.chance(0.12) {
             true => (Targets::OtherCoordinators, vec![Crash, Freeze, Isolate]),
             false => (Targets::Everything, Fault::value_variants().to_vec()),
         };
-        kinds.retain(|it| !Fault::AMBUSHES.contains(it) && *it != RepeatAcrossSplit);
-        kinds.retain(|it| *it != RepeatRequests || is_wider(seed));
+        kinds.retain(|it| !Fault::AMBUSHES.contains(it));
         random.shuffle(&mut kinds);
         kinds.truncate(random.pick(&[1, 2, 2, 3, 4, 6, kinds.len()]));
         Self {

@@ -29,10 +29,6 @@ const CHANCE: f64 = 0.4;
 
 const COSTLY_CHANCE: f64 = 0.15;
 
-/// How many of the sideshows a seed chooses from. The others run only by name, since another number
-/// here would give each seed that has ever failed another workload.
-const DRAWN: usize = 13;
-
 /// Every sideshow.
 pub const BILLS: &[Bill] = &[
     constraints::CONSTRAINTS,
@@ -63,7 +59,7 @@ pub struct Bill {
 
 impl Bill {
     pub fn draw(random: &Random) -> Option<Self> {
-        random.chance(CHANCE).then(|| random.pick(&BILLS[..DRAWN]))
+        random.chance(CHANCE).then(|| random.pick(BILLS))
     }
 
     pub fn named(name: &str) -> Option<Self> {

@@ -5,11 +5,11 @@ use std::future::poll_fn;
 use std::rc::Rc;
 use std::time::Duration;
 
-use base::ClusterId;
+use base::{ClusterId, codec};
 use futures_lite::future::zip;
-use rpc::{CallError, Link, Links, Message, Method, Request, Server};
+use rpc::{CallError, Label, Link, Links, Message, Method, Request, Server};
 use serde::{Deserialize, Serialize};
-use simhost::{Machine, Sim};
+use simhost::{Fate, Machine, Sim};
 
 const SECOND: Duration = Duration::from_secs(1);
 const OURS: ClusterId = ClusterId(1);
@@ -182,21 +182,48 @@ fn a_malformed_request_fails_alone() {
 fn garbage_closes_its_own_connection_and_no_other() {
     tell(async |peers, link| {
         let (host, address) = (peers.caller.host(), peers.server.address());
-        let header = [2, 1, 1, 0, 0, 0, 0, 0, 0, 0];
+        let header = peers.header_of_a_real_frame(&link).await;
+        let is_answered = async |frame: &[u8]| {
+            let mut line = host.network().connect(&address).await.unwrap();
+            line.outgoing.send(frame).await.unwrap();
+            let answer = poll_fn(|context| line.incoming.poll_receive(context));
+            answer.await.is_ok()
+        };
+        // So the header is not why the others are refused.
+        let ping = [&header[..], &codec::encode(&Label::Ping), &[0; 4]].concat();
+        assert!(is_answered(&ping).await);
+
         let endless_parcel = [&header[..], &[1, 1, 9, 255, 255, 255, 255]].concat();
         let unknown_label = [&header[..], &[200; 30]].concat();
         let reply = link.call(&Echo(500), SECOND);
         for garbage in [&b""[..], b"GET / HTTP/1.1", &endless_parcel, &unknown_label] {
-            let mut line = host.network().connect(&address).await.unwrap();
-            line.outgoing.send(garbage).await.unwrap();
-            let answer = poll_fn(|context| line.incoming.poll_receive(context));
-            assert!(answer.await.is_err());
+            assert!(!is_answered(garbage).await);
         }
         assert_eq!(reply.await, Ok(500));
     });
 }
 
 impl Peers<'_> {
+    /// What a link sends before a frame's first parcel.
+    async fn header_of_a_real_frame(&self, link: &Link) -> Vec<u8> {
+        let sent = Rc::new(RefCell::new(Vec::new()));
+        let tapped = sent.clone();
+        self.sim.network().intercept(move |frame| {
+            if rpc::labels(frame.bytes).any(|it| matches!(it, Label::Request(..))) {
+                tapped.replace(frame.bytes.to_vec());
+            }
+            Fate::Deliver
+        });
+        link.call(&Echo(1), SECOND).await.unwrap();
+        self.sim.network().release();
+        let mut frame = sent.take();
+        let label = codec::encode(&rpc::labels(&frame).next().unwrap());
+        let parcel = [&label[..], &1u32.to_le_bytes(), &codec::encode(&Echo(1))].concat();
+        assert!(frame.ends_with(&parcel));
+        frame.truncate(frame.len() - parcel.len());
+        frame
+    }
+
     /// A link that knows of these relays, each of which is started.
     fn link_by_way_of(&self, relays: &[&Machine]) -> (Link, Links) {
         for relay in relays {

@@ -19,6 +19,7 @@ as_owner() {
 
 start_servers() {
   unset "${!PG@}"
+  export PGBENCH_RANDOM_SEED=1
   export PATH=/usr/lib/postgresql/15/bin:$PROGRAMS:$PATH
   export CLUSTER POSTGRES_PORT LEDGERLINE_PORTS
   CLUSTER=$(mktemp -d)

@@ -1,7 +1,7 @@
 # sysbench prepares, runs and cleans up oltp_read_write, which deletes rows and puts them back.
 oltp() {
   sysbench oltp_read_write --db-driver=pgsql --pgsql-host="$PGHOST" --pgsql-port="$PGPORT" \
-    --pgsql-user="$PGUSER" --pgsql-db="$PGDATABASE" --tables=2 --table-size=10000 --threads=2 "$@"
+    --pgsql-user="$PGUSER" --pgsql-db="$PGDATABASE" --tables=2 --table-size=10000 --threads=2 --rand-seed=1 "$@"
 }
 
 bench() {

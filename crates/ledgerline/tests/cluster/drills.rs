@@ -22,7 +22,7 @@ async fn a_short_drill_finds_every_promise_about_faults_kept() {
     let (_room, folder) = (room().await, TempDir::new().unwrap());
     let dir = folder.path().display();
     let printed = succeed(&format!(
-        "drill --schedule short --hold-seconds 1 --coordinators 2 {LIGHT_LOAD} --dir {dir}"
+        "drill --seed 1 --schedule short --hold-seconds 1 --coordinators 2 {LIGHT_LOAD} --dir {dir}"
     ));
     let is_kept = |promise| {
         let mut lines = printed.lines();
@@ -39,7 +39,7 @@ async fn a_drill_of_changes_breaks_no_promise_and_fails_no_open_transaction() {
     let dir = folder.path().display();
     let schedule = "kill-splitting:data,drain:data,replace:primary";
     succeed(&format!(
-        "drill --schedule {schedule} --hold-seconds 1 --coordinators 2 {LIGHT_LOAD} --dir {dir}"
+        "drill --seed 1 --schedule {schedule} --hold-seconds 1 --coordinators 2 {LIGHT_LOAD} --dir {dir}"
     ));
 }
 
@@ -66,6 +66,6 @@ async fn one_command_gets_over_a_power_cut_less_a_machine_and_one_over_a_last_co
     let (_room, folder) = (room().await, TempDir::new().unwrap());
     let dir = folder.path().display();
     succeed(&format!(
-        "drill --schedule losses --hold-seconds 1 --coordinators 2 {LIGHT_LOAD} --dir {dir}"
+        "drill --seed 1 --schedule losses --hold-seconds 1 --coordinators 2 {LIGHT_LOAD} --dir {dir}"
     ));
 }

@@ -7,7 +7,7 @@ use std::fs;
 use std::io::ErrorKind;
 use std::time::{Duration, Instant};
 
-use anyhow::bail;
+use anyhow::{bail, ensure};
 use base::{Address, Host};
 use host::enrolment::Honoured;
 use node::{Admin, InitError, InitOptions};
@@ -92,6 +92,7 @@ fn make_secrets(operator: &OperatorFolder, oracles: &[Address]) -> anyhow::Resul
     let founders: Vec<_> = oracles.iter().map(Address::as_str).collect();
     files::write(&operator.path().join(FOUNDERS_FILE), &founders.join("\n"))?;
     operator.furnish()?;
+    operator.begin_founding()?;
     let path = operator.path().join(TOKEN_FILE);
     let token = operator.token(Kind::Joiner, TOKEN_LIFETIME)?;
     files::write(&path, &format!("{}\n", token.expose()))?;
@@ -120,8 +121,8 @@ fn check_founders(operator: &OperatorFolder, oracles: &[Address]) -> anyhow::Res
     }
 }
 
-/// The operator's folder may be a copy from before the founding, and the true oracles only down. So a
-/// plain token earns the authority only once every oracle has answered, and none knows of a cluster.
+/// A plain token earns the authority only in the first founding, and only once every oracle has
+/// answered and none knows of a cluster.
 fn enrol_founders(
     operator: &OperatorFolder,
     oracles: &[Address],
@@ -146,6 +147,15 @@ fn enrol_founders(
         return Ok(());
     }
     if certified.is_empty() || is_founded(operator, &certified)? == Some(false) {
+        ensure!(
+            operator.is_founding(),
+            "the oracle at {} has a plain token, which founds a cluster only within a day of its \
+             authority being made, and never from a copy of {}\n\
+             hint: if this is a new cluster, start its oracles with the token of \
+             `ledgerline token --oracle`",
+            waiting[0],
+            operator.path().display(),
+        );
         visit(&waiting, Honoured::AllTokens)?;
     }
     Ok(())

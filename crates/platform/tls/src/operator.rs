@@ -5,9 +5,12 @@
 //! authority.pem     the authority's key; or, under an operator's own, admin.crt and admin.key
 //! password          the superuser's first password
 //! superuser.scram   its verifier and a random key, which nodes are given with their certificates
+//! founding          lets plain tokens found the cluster: for a day, and never from a copy of the folder
 //! founded           says that `init` must give the authority to nobody else
 //! ```
 
+use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -18,13 +21,15 @@ use rustls::pki_types::PrivatePkcs8KeyDer;
 use crate::authority::{Subject, new_key, random};
 use crate::config::{Configs, Identity};
 use crate::token::LATECOMER;
-use crate::{Authority, Credentials, Error, Kind, Token, credentials, files};
+use crate::{Authority, Credentials, Error, Kind, TOKEN_LIFETIME, Token, credentials, files};
 
 const PASSWORD: &str = "password";
 const PASSWORD_BYTES: usize = 18;
 const DECOY_KEY_BYTES: usize = 32;
 /// Exists once the cluster of this folder is known to be founded.
 const FOUNDED: &str = "founded";
+/// Holds the identity of the authority's file, which no copy or restore preserves.
+const FOUNDING: &str = "founding";
 /// A command's certificate lives in its memory alone, and must outlast the longest drain.
 const COMMAND_LIFETIME: Duration = Duration::from_hours(30 * 24);
 
@@ -87,7 +92,30 @@ impl OperatorFolder {
         self.0.join(FOUNDED)
     }
 
+    /// Lets this very folder, whose authority is new, give that to oracles that show only a plain token.
+    pub fn begin_founding(&self) -> Result<(), Error> {
+        files::write(
+            &self.0.join(FOUNDING),
+            &self.new_authority().unwrap_or_default(),
+        )
+    }
+
+    /// Whether `init` is still the first founding. Run from a backup it would look the same to the
+    /// nodes, and would give the authority to whoever had a token and the dead oracles' addresses.
+    pub fn is_founding(&self) -> bool {
+        let noted = files::read(&self.0.join(FOUNDING)).ok();
+        noted.is_some() && noted == self.new_authority()
+    }
+
+    /// The identity of the authority's file, unless that is older than its first token.
+    fn new_authority(&self) -> Option<String> {
+        let file = fs::metadata(self.0.join(files::AUTHORITY)).ok()?;
+        let age = file.modified().ok()?.elapsed().unwrap_or_default();
+        (age < TOKEN_LIFETIME).then(|| format!("{} {:?}\n", file.ino(), file.created().ok()))
+    }
+
     pub fn note_founded(&self) -> Result<(), Error> {
+        files::write(&self.0.join(FOUNDING), "")?;
         files::write(&self.founded_path(), "")
     }
 
@@ -131,6 +159,32 @@ impl OperatorFolder {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    fn founding() -> (tempfile::TempDir, OperatorFolder) {
+        let folder = tempfile::tempdir().unwrap();
+        let operator = OperatorFolder::at(folder.path());
+        operator.furnish().unwrap();
+        assert!(!operator.is_founding());
+        operator.begin_founding().unwrap();
+        assert!(operator.is_founding());
+        (folder, operator)
+    }
+
+    #[test]
+    fn a_founding_ends_once_it_is_done() {
+        let (_folder, operator) = founding();
+        operator.note_founded().unwrap();
+        assert!(!operator.is_founding());
+    }
+
+    #[test]
+    fn a_founding_ends_with_its_first_token() {
+        let (folder, operator) = founding();
+        let authority = fs::File::open(folder.path().join(files::AUTHORITY)).unwrap();
+        let yesterday = std::time::SystemTime::now() - TOKEN_LIFETIME;
+        authority.set_modified(yesterday).unwrap();
+        assert!(!operator.is_founding());
+    }
 
     #[test]
     fn an_empty_first_password_is_refused() {

@@ -3,6 +3,7 @@
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 
 use tls::{Kind, TOKEN_LIFETIME, Token, files};
 
@@ -127,6 +128,38 @@ async fn nor_does_it_from_an_old_backup_while_the_other_oracles_are_down() {
         .await;
     assert_refused(fleet.run("init --wait 2"), "gave up");
     assert!(!folder.join("certs/authority.pem").exists());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nor_to_impostors_at_every_address_from_a_backup_that_predates_the_founding() {
+    let mut fleet = Fleet::plan().await;
+    printed(fleet.run("init --secrets-only"));
+    let (token, backup) = (fleet.token(""), fleet.path("backup"));
+    let mut copy = Command::new("cp");
+    printed(
+        copy.arg("-a")
+            .arg(fleet.operator().path())
+            .arg(&backup)
+            .output()
+            .unwrap(),
+    );
+    for name in fleet.founders() {
+        fleet.start(&name, &token);
+    }
+    let init = format!("init --credentials {}", backup.display());
+    assert_refused(fleet.run(&init), "never from a copy");
+    let oracles = ["oracle-1", "oracle-2", "oracle-3"];
+    for name in oracles {
+        assert!(!fleet.node(name).dir.join("certs/authority.pem").exists());
+    }
+
+    // If it was a new cluster after all, the hint founds it.
+    let token = fleet.token("--oracle");
+    for name in oracles {
+        fleet.kill(name);
+        fleet.start(name, &token);
+    }
+    printed(fleet.run(&init));
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -2,16 +2,6 @@
 # Both speak TLS, with one certificate, and the environment has clients verify it.
 # PROGRAMS names the folder with our binaries.
 
-# Prints a port that nothing listens on, nor on the next. It is below the ephemeral range.
-free_port() {
-  local port next
-  while port=$((20000 + RANDOM % 10000)); do
-    for next in 0 1; do (: <"/dev/tcp/127.0.0.1/$((port + next))") 2>/dev/null && continue 2; done
-    echo "$port"
-    return
-  done
-}
-
 # PostgreSQL refuses to run as root.
 as_owner() {
   if ((EUID == 0)); then (cd / && runuser -u postgres -- "$@"); else "$@"; fi
@@ -26,25 +16,30 @@ start_servers() {
   postgres=$(as_owner mktemp -d)
   trap stop_servers EXIT
 
-  local port part
-  port=$(free_port)
-  LEDGERLINE_PORTS="$port $((port + 1))"
-  ledgerline local start --dir "$CLUSTER" --coordinators 2 --port "$port" >/dev/null
+  # It reserves its ports for as long as it runs, so nobody takes those of a node that a check has crashed.
+  local said part
+  exec {said}< <(exec ledgerline local run --dir "$CLUSTER" --coordinators 2 --port 0)
+  cluster_pid=$!
+  grep --quiet '^serving SQL' <&"$said"
   eval "$(ledgerline local env --dir "$CLUSTER" | grep '^export PG')"
+  LEDGERLINE_PORTS="$PGPORT $((PGPORT + 1))"
   unset PGPORT PGDATABASE
   export PGUSER=postgres
 
-  POSTGRES_PORT=$(free_port)
   as_owner initdb -U postgres -A trust --locale=C --encoding=UTF8 --no-sync "$postgres" >/dev/null
   for part in crt key; do
     as_owner sh -c 'umask 077; cat >"$0"' "$postgres/server.$part" <"$CLUSTER/secrets/coordinator-1/node.$part"
   done
-  as_owner pg_ctl start -s -w -D "$postgres" -l "$postgres/log" \
-    -o "-h $PGHOST -p $POSTGRES_PORT -k '' -c timezone=UTC -c jit=off -c fsync=off -c ssl=on"
+  # Binding a port is the only test of it that nobody can overtake. These are below the ephemeral range.
+  for POSTGRES_PORT in $(shuf -i 20000-29999 -n 10); do
+    as_owner pg_ctl start -s -w -D "$postgres" -l "$postgres/log" \
+      -o "-h $PGHOST -p $POSTGRES_PORT -k '' -c timezone=UTC -c jit=off -c fsync=off -c ssl=on" && return
+  done
+  return 1
 }
 
 stop_servers() {
-  ledgerline local stop --dir "$CLUSTER" >/dev/null || true
+  kill "$cluster_pid" && wait "$cluster_pid" || true
   as_owner pg_ctl stop -s -m immediate -D "$postgres" || true
   rm -rf "$CLUSTER" "$postgres"
 }

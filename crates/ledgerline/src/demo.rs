@@ -1,17 +1,14 @@
 //! `ledgerline demo`: Quillpay's day on a throwaway cluster, from the first account to the last check.
 
 use std::num::NonZero;
-use std::thread::{self, JoinHandle};
-use std::time::Duration;
+use std::thread;
 
-use anyhow::Context;
 use indicatif::HumanCount;
 use local::{Cluster, Shape};
-use tempfile::TempDir;
-use tokio::sync::oneshot;
 use workload::quillpay::{self, LoadOptions, Run, RunOptions};
 use workload::{Interrupt, Interrupts, Login, Target};
 
+use crate::foreground::{Foreground, temporary_folder};
 use crate::output::say;
 
 const ACCOUNTS_PER_CORE: usize = 50_000;
@@ -20,7 +17,6 @@ const CLIENTS_PER_CORE: usize = 8;
 const MAX_CLIENTS: usize = 256;
 /// Machines with this many cores get a second coordinator and a fourth data node.
 const ROOMY_CORES: usize = 8;
-const STOP_POLL: Duration = Duration::from_millis(25);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -33,20 +29,20 @@ pub struct Args {
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let mut interrupts = Interrupts::catch()?;
     let cores = thread::available_parallelism().map_or(1, NonZero::get);
-    let mut cluster = Throwaway::create(cores)?;
-    let outcome = present(&mut cluster, cores, args.seconds, &mut interrupts).await;
-    drop(cluster);
+    let mut nodes = throwaway(cores)?;
+    let outcome = present(&mut nodes, cores, args.seconds, &mut interrupts).await;
+    drop(nodes);
     outcome?;
     say("\nThe cluster is stopped, and its folder is removed.")
 }
 
 async fn present(
-    cluster: &mut Throwaway,
+    nodes: &mut Foreground,
     cores: usize,
     seconds: Option<u32>,
     interrupts: &mut Interrupts,
 ) -> anyhow::Result<()> {
-    let Some(run) = interrupts.race(open(cluster, cores, seconds)).await else {
+    let Some(run) = interrupts.race(open(nodes, cores, seconds)).await else {
         return Ok(());
     };
     let run = run?;
@@ -57,13 +53,13 @@ async fn present(
             Interrupt::Termination => return Ok(()),
         },
     }
-    let closed = interrupts.race(close(&cluster.target()?, run)).await;
+    let closed = interrupts.race(close(&target(&nodes.cluster)?, run)).await;
     closed.unwrap_or(Ok(()))
 }
 
 /// Starts the cluster, loads the accounts and sets the transfers going.
-async fn open(cluster: &mut Throwaway, cores: usize, seconds: Option<u32>) -> anyhow::Result<Run> {
-    let (shape, dir) = (cluster.nodes.shape(), cluster.nodes.dir().to_owned());
+async fn open(nodes: &mut Foreground, cores: usize, seconds: Option<u32>) -> anyhow::Result<Run> {
+    let (shape, dir) = (nodes.cluster.shape(), nodes.cluster.dir().to_owned());
     say(format_args!(
         "Starting 3 oracles, {} data nodes and {} in {}",
         shape.data_nodes,
@@ -73,9 +69,9 @@ async fn open(cluster: &mut Throwaway, cores: usize, seconds: Option<u32>) -> an
         },
         dir.display(),
     ))?;
-    cluster.start().await?;
+    nodes.start().await?;
 
-    let target = cluster.target()?;
+    let target = target(&nodes.cluster)?;
     let load = LoadOptions {
         accounts: MAX_ACCOUNTS.min(cores * ACCOUNTS_PER_CORE) as i64,
         replace: false,
@@ -115,50 +111,19 @@ async fn close(target: &Target, run: Run) -> anyhow::Result<()> {
     found.wrong_answers.expect_none()
 }
 
-/// A local cluster whose processes and folder go when it is dropped.
-struct Throwaway {
-    nodes: Cluster,
-    starter: Option<JoinHandle<()>>,
-    _folder: TempDir,
+fn throwaway(cores: usize) -> anyhow::Result<Foreground> {
+    let folder = temporary_folder("ledgerline-demo-")?;
+    let extra = usize::from(cores >= ROOMY_CORES);
+    let shape = Shape {
+        data_nodes: 3 + extra,
+        coordinators: 1 + extra,
+        ..Shape::default()
+    };
+    let cluster = Cluster::create(&std::env::current_exe()?, folder.path(), shape)?;
+    Ok(Foreground::new(cluster, Some(folder)))
 }
 
-impl Throwaway {
-    fn create(cores: usize) -> anyhow::Result<Self> {
-        let folder = TempDir::with_prefix("ledgerline-demo-").context("making a folder")?;
-        let extra = usize::from(cores >= ROOMY_CORES);
-        let shape = Shape {
-            data_nodes: 3 + extra,
-            coordinators: 1 + extra,
-            ..Shape::default()
-        };
-        Ok(Self {
-            nodes: Cluster::create(&std::env::current_exe()?, folder.path(), shape)?,
-            starter: None,
-            _folder: folder,
-        })
-    }
-
-    async fn start(&mut self) -> anyhow::Result<()> {
-        let (nodes, (report, outcome)) = (self.nodes.clone(), oneshot::channel());
-        self.starter = Some(thread::spawn(move || drop(report.send(nodes.start()))));
-        Ok(outcome.await??)
-    }
-
-    fn target(&self) -> anyhow::Result<Target> {
-        let login = Login::superuser(self.nodes.operator().as_ref())?;
-        Ok(Target::new(self.nodes.sql_addresses(), login))
-    }
-}
-
-impl Drop for Throwaway {
-    fn drop(&mut self) {
-        // An interrupted start goes on launching nodes until it sees one of them die.
-        while self.starter.as_ref().is_some_and(|it| !it.is_finished()) && self.nodes.stop().is_ok()
-        {
-            thread::sleep(STOP_POLL);
-        }
-        if let Err(error) = self.nodes.stop() {
-            let _ = say(format_args!("warning: a node is still running: {error}"));
-        }
-    }
+fn target(cluster: &Cluster) -> anyhow::Result<Target> {
+    let login = Login::superuser(cluster.operator().as_ref())?;
+    Ok(Target::new(cluster.sql_addresses(), login))
 }

@@ -7,8 +7,10 @@ use anyhow::bail;
 use local::{Cluster, LocalNode, Security, Shape};
 use node::{ClusterStatus, NodeStatus, Role};
 use serde_json::json;
+use workload::Interrupts;
 
 use crate::address::DEFAULT_SQL_PORT;
+use crate::foreground::{Foreground, temporary_folder};
 use crate::output::{cell, say, table};
 use crate::start::role_parser;
 use crate::status::{self, Detail};
@@ -16,7 +18,23 @@ use crate::status::{self, Detail};
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Start a new cluster, or whatever is not running of an existing one, and wait until it serves
-    Start(StartArgs),
+    Start {
+        #[command(flatten)]
+        place: Place,
+        #[command(flatten)]
+        shape: ShapeArgs,
+    },
+    /// The same, but stay in the foreground, and stop the cluster on SIGTERM or Ctrl-C
+    ///
+    /// This suits a container, or an application's CI. It prints "serving SQL on" once clients can
+    /// connect. The other `local` commands work meanwhile.
+    Run {
+        /// The cluster's folder [default: a temporary one, which is removed at the end]
+        #[arg(long)]
+        dir: Option<PathBuf>,
+        #[command(flatten)]
+        shape: ShapeArgs,
+    },
     /// Add a node to a running cluster. A data node is given its share by itself
     Add {
         #[command(flatten)]
@@ -59,16 +77,14 @@ pub struct Place {
 }
 
 #[derive(clap::Args)]
-pub struct StartArgs {
-    #[command(flatten)]
-    place: Place,
+pub struct ShapeArgs {
     /// How many data nodes [default: 3]
     #[arg(long, value_name = "N")]
     data_nodes: Option<usize>,
     /// How many coordinators [default: 1]
     #[arg(long, value_name = "M")]
     coordinators: Option<usize>,
-    /// The first coordinator's SQL port. The others' follow it [default: 5433]
+    /// The first coordinator's SQL port. The others' follow it. With 0, any that are free [default: 5433]
     #[arg(long, value_name = "P")]
     port: Option<u16>,
     // It saves passwords, and about a tenth of the nodes' CPU for a pipelined transfer (178 to 183
@@ -78,14 +94,23 @@ pub struct StartArgs {
     /// Use no certificates, passwords or encryption, so that anyone on this machine may do anything
     #[arg(long)]
     insecure: bool,
+    // It lets a container publish the port. It is off because a cluster on a developer's machine
+    // should not be open to its network. See journal/packaging.md.
+    /// Accept SQL clients at every address of this machine, and not only at 127.0.0.1
+    #[arg(long)]
+    public: bool,
 }
 
-impl StartArgs {
+impl ShapeArgs {
     fn shape(&self, default: Shape) -> Shape {
         Shape {
             data_nodes: self.data_nodes.unwrap_or(default.data_nodes),
             coordinators: self.coordinators.unwrap_or(default.coordinators),
-            sql_port: self.port.or(default.sql_port).or(Some(DEFAULT_SQL_PORT)),
+            sql_port: match self.port {
+                Some(0) => default.sql_port,
+                port => port.or(default.sql_port).or(Some(DEFAULT_SQL_PORT)),
+            },
+            is_public: self.public || default.is_public,
             wiring: default.wiring,
             security: match self.insecure {
                 true => Security::Off,
@@ -97,7 +122,8 @@ impl StartArgs {
 
 pub fn run(command: Command) -> anyhow::Result<()> {
     match command {
-        Command::Start(args) => start(&args),
+        Command::Start { place, shape } => start(&place.dir, &shape),
+        Command::Run { dir, shape } => run_in_foreground(dir, &shape),
         Command::Add { place, role, count } => (0..count).try_for_each(|_| add(&place.dir, role)),
         Command::Status { place, json: true } => say(status_json(&open(&place.dir)?)),
         Command::Status { place, .. } => say(status_text(&open(&place.dir)?)),
@@ -119,8 +145,7 @@ pub fn open(dir: &Path) -> Result<Cluster, local::Error> {
     Cluster::open(&env::current_exe()?, dir)
 }
 
-fn start(args: &StartArgs) -> anyhow::Result<()> {
-    let dir = &args.place.dir;
+fn open_or_create(dir: &Path, args: &ShapeArgs) -> anyhow::Result<Cluster> {
     let cluster = match open(dir) {
         Err(local::Error::NoCluster(_)) => {
             let created = Cluster::create(&env::current_exe()?, dir, args.shape(Shape::default()));
@@ -133,6 +158,9 @@ fn start(args: &StartArgs) -> anyhow::Result<()> {
     if args.insecure && shape.security == Security::On {
         bail!("{dir} holds a secure cluster\nhint: leave out --insecure, or give another --dir");
     }
+    if args.public && !shape.is_public {
+        bail!("{dir} holds a private cluster\nhint: leave out --public, or give another --dir");
+    }
     if args.shape(shape) != shape {
         bail!(
             "{dir} holds a cluster with --data-nodes {} --coordinators {} --port {}\n\
@@ -142,13 +170,48 @@ fn start(args: &StartArgs) -> anyhow::Result<()> {
             cell(shape.sql_port),
         );
     }
+    Ok(cluster)
+}
+
+fn start(dir: &Path, args: &ShapeArgs) -> anyhow::Result<()> {
+    let cluster = open_or_create(dir, args)?;
     cluster.start()?;
+    let stop = format!("ledgerline local stop --dir {}", dir.display());
+    announce(&cluster, dir, &stop)
+}
+
+#[tokio::main(flavor = "current_thread")]
+async fn run_in_foreground(dir: Option<PathBuf>, args: &ShapeArgs) -> anyhow::Result<()> {
+    let mut interrupts = Interrupts::catch()?;
+    let (dir, temporary) = match dir {
+        Some(dir) => (dir, None),
+        None => temporary_folder("ledgerline-").map(|it| (it.path().to_owned(), Some(it)))?,
+    };
+    let mut nodes = Foreground::new(open_or_create(&dir, args)?, temporary);
+    say(format_args!("starting a cluster in {}", dir.display()))?;
+    if let Some(started) = interrupts.race(nodes.start()).await {
+        started?;
+        announce(&nodes.cluster, &dir, "Ctrl-C, or SIGTERM")?;
+        interrupts.race(nodes.watch()).await.transpose()?;
+        nodes.shut_down()?;
+    } else {
+        drop(nodes);
+    }
+    say("The cluster is stopped.")
+}
+
+fn announce(cluster: &Cluster, dir: &Path, how_to_stop: &str) -> anyhow::Result<()> {
+    let (dir, shape) = (dir.display(), cluster.shape());
     say(format_args!(
-        "serving SQL on {}{}\n\n  \
+        "serving SQL on {}{}{}\n\n  \
          connect:  eval \"$(ledgerline local env --dir {dir})\" && psql\n  \
          inspect:  ledgerline status --dir {dir}\n  \
-         stop:     ledgerline local stop --dir {dir}",
+         stop:     {how_to_stop}",
         cluster.sql_addresses().join(" and "),
+        match shape.is_public {
+            true => ", and at every other address of this machine",
+            false => "",
+        },
         match shape.security {
             Security::On => "",
             Security::Off => ", to anyone, with no password and no encryption",

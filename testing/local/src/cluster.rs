@@ -1,6 +1,7 @@
 //! A local cluster's folder, and what can be done to each of its processes.
 
 use std::fs::{self, File};
+use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
@@ -71,6 +72,11 @@ impl Cluster {
             reservations: Vec::new(),
             defaults: Vec::new(),
         })
+    }
+
+    /// Another handle, which knows of the nodes that others have added or removed since.
+    pub fn reopen(&self) -> Result<Self, Error> {
+        Self::open(&self.binary, &self.dir)
     }
 
     /// Gives a variable to the nodes that this handle launches, unless they inherit it.
@@ -246,8 +252,12 @@ impl Cluster {
         command.args(["--listen", node.address().as_str()]);
         command.args(["--advertise", node.advertised_address().as_str()]);
         command.args(["--join", &join.collect::<Vec<_>>().join(",")]);
-        if let Some(address) = node.sql_address() {
-            command.args(["--sql-listen", address.as_str()]);
+        if let Some(port) = node.sql_port {
+            let host = match self.shape.is_public {
+                true => Ipv4Addr::UNSPECIFIED,
+                false => Ipv4Addr::LOCALHOST,
+            };
+            command.args(["--sql-listen", &format!("{host}:{port}")]);
             if env::var_os("LEDGERLINE_THREADS").is_none() {
                 command.args(["--threads", &self.threads_per_coordinator().to_string()]);
             }

@@ -22,6 +22,8 @@ pub struct Shape {
     pub coordinators: usize,
     /// The first of the coordinators' consecutive SQL ports, or `None` for any that are free.
     pub sql_port: Option<u16>,
+    /// Whether the SQL ports are open at every address, and not only on loopback.
+    pub is_public: bool,
     pub wiring: Wiring,
     pub security: Security,
 }
@@ -32,6 +34,7 @@ impl Default for Shape {
             data_nodes: 3,
             coordinators: 1,
             sql_port: None,
+            is_public: false,
             wiring: Wiring::Direct,
             security: Security::On,
         }
@@ -98,6 +101,8 @@ pub struct Plan {
     wiring: Wiring,
     #[serde(default)]
     security: Security,
+    #[serde(default)]
+    is_public: bool,
     /// Once set, `init` is never run again: emptied folders must not become a new cluster.
     pub founded: bool,
 }
@@ -129,6 +134,7 @@ impl Plan {
             seats: Vec::new(),
             wiring: shape.wiring,
             security: shape.security,
+            is_public: shape.is_public,
             founded: false,
         };
         let node_ports = plan.ports_for(ORACLES + shape.data_nodes + shape.coordinators);
@@ -194,6 +200,7 @@ impl Plan {
             data_nodes: count(Role::Data),
             coordinators: count(Role::Coordinator),
             sql_port: self.present().find_map(|seat| seat.sql_port),
+            is_public: self.is_public,
             wiring: self.wiring,
             security: self.security,
         }

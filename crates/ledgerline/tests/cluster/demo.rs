@@ -2,26 +2,30 @@
 
 use std::fs;
 use std::io::{BufRead, BufReader, Lines};
-use std::process::{Child, ChildStdout, Command, Stdio};
+use std::process::{Child, ChildStdout, Command, ExitStatus, Stdio};
 
 use tempfile::TempDir;
 use tokio::sync::SemaphorePermit;
 
-use crate::fixture::{BINARY, ROOM};
+use crate::fixture::{BINARY, room};
 
-struct Demo {
+/// A command that runs a cluster in the foreground.
+pub struct Running {
     process: Child,
     output: Lines<BufReader<ChildStdout>>,
     temporary: TempDir,
-    _room: SemaphorePermit<'static>,
+    _room: Option<SemaphorePermit<'static>>,
 }
 
-impl Demo {
-    async fn start(arguments: &[&str]) -> Self {
-        let room = ROOM.acquire().await.unwrap();
+impl Running {
+    pub async fn start(words: &str) -> Self {
+        Self::start_in(Some(room().await), words)
+    }
+
+    pub fn start_in(room: Option<SemaphorePermit<'static>>, words: &str) -> Self {
         let temporary = TempDir::new().unwrap();
         let mut command = Command::new(BINARY);
-        command.arg("demo").args(arguments);
+        command.args(words.split(' '));
         command.env("TMPDIR", temporary.path());
         let mut process = command.stdout(Stdio::piped()).spawn().unwrap();
         let output = BufReader::new(process.stdout.take().unwrap()).lines();
@@ -34,21 +38,25 @@ impl Demo {
     }
 
     #[track_caller]
-    fn expect_line(&mut self, text: &str) -> String {
+    pub fn expect_line(&mut self, text: &str) -> String {
         let mut lines = self.output.by_ref().map(Result::unwrap);
         let found = lines.find(|line| line.contains(text));
-        found.unwrap_or_else(|| panic!("the demo ended without saying {text:?}"))
+        found.unwrap_or_else(|| panic!("it ended without saying {text:?}"))
     }
 
-    fn signal(&self, signal: &str) {
+    pub fn signal(&self, signal: &str) {
         let kill = format!("kill -{signal} {}", self.process.id());
         let status = Command::new("sh").args(["-c", &kill]).status();
         assert!(status.unwrap().success());
     }
 
-    fn expect_clean_end(mut self) {
+    pub fn wait(&mut self) -> ExitStatus {
+        self.process.wait().unwrap()
+    }
+
+    pub fn expect_clean_end(mut self) {
         self.expect_line("The cluster is stopped");
-        assert!(self.process.wait().unwrap().success());
+        assert!(self.wait().success());
         let folder = self.temporary.path();
         assert_eq!(fs::read_dir(folder).unwrap().count(), 0);
         for process in fs::read_dir("/proc").unwrap().flatten() {
@@ -58,9 +66,18 @@ impl Demo {
     }
 }
 
+impl Drop for Running {
+    fn drop(&mut self) {
+        if self.process.try_wait().is_ok_and(|status| status.is_none()) {
+            self.signal("TERM");
+            self.wait();
+        }
+    }
+}
+
 #[tokio::test]
 async fn a_timed_demo_verifies_its_transfers_and_leaves_nothing_behind() {
-    let mut demo = Demo::start(&["--seconds", "2"]).await;
+    let mut demo = Running::start("demo --seconds 2").await;
     demo.expect_line("&& psql");
     demo.expect_line("commits/s");
     demo.expect_line("found unaltered");
@@ -69,7 +86,7 @@ async fn a_timed_demo_verifies_its_transfers_and_leaves_nothing_behind() {
 
 #[tokio::test]
 async fn ctrl_c_while_the_cluster_starts_leaves_nothing_behind() {
-    let mut demo = Demo::start(&[]).await;
+    let mut demo = Running::start("demo").await;
     demo.expect_line("Starting");
     demo.signal("INT");
     demo.expect_clean_end();
@@ -77,7 +94,7 @@ async fn ctrl_c_while_the_cluster_starts_leaves_nothing_behind() {
 
 #[tokio::test]
 async fn termination_once_the_accounts_are_loaded_leaves_nothing_behind() {
-    let mut demo = Demo::start(&[]).await;
+    let mut demo = Running::start("demo").await;
     let psql = demo.expect_line("&& psql") + " -X -c 'SELECT * FROM accounts LIMIT 1'";
     let mut joining = Command::new("sh");
     joining.args(["-c", &psql]).env_remove("PGDATABASE");

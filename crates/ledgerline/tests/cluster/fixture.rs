@@ -23,7 +23,8 @@ const PATIENCE: Duration = Duration::from_secs(120);
 const CORES_PER_CLUSTER: usize = 4;
 const LOG_LINES_SHOWN: usize = 15;
 
-pub static ROOM: LazyLock<Semaphore> = LazyLock::new(|| {
+/// For `cargo test`. Under nextest each test is a process, and `.config/nextest.toml` does this.
+static ROOM: LazyLock<Semaphore> = LazyLock::new(|| {
     let cores = thread::available_parallelism().map_or(1, usize::from);
     Semaphore::new(cores.div_ceil(CORES_PER_CLUSTER))
 });

@@ -9,6 +9,7 @@ mod damage;
 mod demo;
 mod drills;
 mod fixture;
+mod foreground;
 mod formats;
 mod greedy;
 mod growth;

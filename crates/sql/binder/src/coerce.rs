@@ -91,6 +91,9 @@ impl Scope<'_> {
     fn read_literal(&mut self, text: &str, ty: Type) -> Bound<Expr> {
         let times = TimeLiterals::of(ty, text);
         self.inputs.time_literals = self.inputs.time_literals.max(times);
+        if ty.scalar() == Type::RegRole {
+            self.note_role_constant()?;
+        }
         // A plan outlives the day, and the roles that there are.
         if (times == TimeLiterals::Relative && self.names.now.is_none())
             || ty.scalar() == Type::RegRole

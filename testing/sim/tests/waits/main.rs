@@ -12,6 +12,7 @@ mod pair;
 mod queues;
 mod range_locks;
 mod rechecks;
+mod rival_definitions;
 mod sequences;
 mod table_locks;
 mod torn_reads;

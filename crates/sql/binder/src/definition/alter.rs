@@ -35,6 +35,10 @@ impl Editor<'_> {
             return self.rename_role(oid, name);
         }
         self.require_ownership(oid)?;
+        self.touched.insert(match self.catalog().relation(oid) {
+            Some(Relation::Index(table, _)) => table.oid,
+            _ => oid,
+        });
         let mut actions: Vec<Action> = alter.actions.clone();
         while let Some(next) = (0..actions.len()).min_by_key(|&it| pass(&actions[it])) {
             let action = actions.remove(next);

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use base::TableId;
-use catalog::{Catalog, IndexState, Object, Oid, Persistence, Relation, Table, Version};
+use catalog::{Catalog, IndexState, Object, Oid, Persistence, Relation, Securable, Table, Version};
 
 use super::AccessChange;
 use super::access_change::losers;
@@ -75,6 +75,23 @@ pub enum Claim {
     Gates(base::Timestamp),
 }
 
+impl Claim {
+    /// One for all of a holder's, or transactions could exceed their bound together.
+    pub(super) fn settings_of(holder: Option<Oid>) -> Self {
+        Self::Name(None, format!("settings of {holder:?}"))
+    }
+
+    pub(super) fn default_acl(
+        database: Oid,
+        role: Oid,
+        schema: Option<Oid>,
+        kind: Securable,
+    ) -> Self {
+        let name = format!("default privileges {role} {schema:?} {kind:?}");
+        Self::Name(Some(database), name)
+    }
+}
+
 /// Weakest first. They conflict as PostgreSQL's four row locks do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Hold {
@@ -90,7 +107,7 @@ pub enum Hold {
 }
 
 impl Editor<'_> {
-    pub fn finish(mut self) -> Alteration {
+    pub fn finish(mut self, is_meant_to_revoke: bool) -> Alteration {
         let work = self.settle_rows();
         let before = self.before();
         let is_changed = |oid: &Oid| before.object(*oid) != self.catalog().object(*oid);
@@ -133,8 +150,8 @@ impl Editor<'_> {
         let access_change = |oid: &Oid| AccessChange::between(before, self.catalog(), *oid);
         let access_changes = Vec::from_iter(changed.iter().filter_map(access_change));
         Alteration {
-            urgent: self.urgent(&changed, &claims),
-            revokes: access_changes.iter().any(|it| it.is_revocation),
+            urgent: self.urgent(&changed, &claims, is_meant_to_revoke),
+            revokes: is_meant_to_revoke || access_changes.iter().any(|it| it.is_revocation),
             only_removes: false,
             access_changes,
             numbered: numbered_by(before, &kept),
@@ -155,7 +172,12 @@ impl Editor<'_> {
     }
 
     /// Only whoever is in charge of an object may evict all who have locked it.
-    fn urgent(&self, changed: &BTreeSet<Oid>, claims: &BTreeMap<Claim, Hold>) -> BTreeSet<Claim> {
+    fn urgent(
+        &self,
+        changed: &BTreeSet<Oid>,
+        claims: &BTreeMap<Claim, Hold>,
+        is_meant_to_revoke: bool,
+    ) -> BTreeSet<Claim> {
         let (before, after, rights) = (self.before(), self.catalog(), self.rights());
         let (mut urgent, mut restricts_a_role) = (BTreeSet::new(), false);
         for &oid in changed {
@@ -169,6 +191,16 @@ impl Editor<'_> {
                 && rights.acts_as(owner)
             {
                 urgent.insert(Claim::Object(oid));
+            }
+        }
+        // It may find nothing to revoke only because the grant is still open.
+        for &oid in self.touched.iter().filter(|_| is_meant_to_revoke) {
+            match before.object(oid).filter(|_| !changed.contains(&oid)) {
+                Some(Object::Role(_)) => restricts_a_role = true,
+                Some(it) if it.owner().is_some_and(|it| rights.acts_as(it)) => {
+                    urgent.insert(Claim::Object(oid));
+                }
+                _ => {}
             }
         }
         if restricts_a_role && rights.has_attribute(|it| it.creates_roles) {
@@ -302,6 +334,9 @@ impl Editor<'_> {
             }
         };
         (self.held.iter()).for_each(|(oid, hold)| claim(Claim::Object(*oid), *hold));
+        // What it leaves as it finds it, a rival may be changing. It must then come after that rival.
+        (self.touched.iter()).for_each(|oid| claim(Claim::Object(*oid), Hold::Amend));
+        (self.sought.iter()).for_each(|name| claim(name.clone(), Hold::Replace));
         for &oid in changed {
             let roles = [before, self.catalog()].map(|it| it.cluster().role(oid));
             if let [Some(old), Some(new)] = roles
@@ -371,17 +406,10 @@ fn names_of(catalog: &Catalog, object: &Object) -> Vec<Claim> {
     match object {
         Object::Database(_) => within(None),
         Object::Role(it) => vec![Claim::Name(None, format!("role {}", it.name))],
-        Object::Setting(it) => {
-            // One for all of a holder's, or transactions could exceed their bound together.
-            let name = format!("settings of {:?}", it.role.or(it.database));
-            vec![Claim::Name(None, name)]
-        }
+        Object::Setting(it) => vec![Claim::settings_of(it.role.or(it.database))],
         Object::DefaultAcl(it) => {
-            let name = format!(
-                "default privileges {} {:?} {:?}",
-                it.role, it.schema, it.kind
-            );
-            vec![Claim::Name(Some(catalog.database()), name)]
+            let database = catalog.database();
+            vec![Claim::default_acl(database, it.role, it.schema, it.kind)]
         }
         Object::Schema(_) => within(Some(catalog.database())),
         Object::Enum(it) => within(Some(it.schema)),

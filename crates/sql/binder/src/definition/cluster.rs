@@ -6,7 +6,7 @@ use parser::ast::definition::{Configure, CreateSchema, Kind, Role};
 use types::SqlState;
 
 use super::editor::Editor;
-use super::refuse;
+use super::{Claim, refuse};
 use crate::Bound;
 
 /// The most that is stored for one role in all databases, or for one database for all roles.
@@ -68,6 +68,7 @@ impl Editor<'_> {
             .map(|role| self.role(role))
             .transpose()?;
         self.check_may_configure(database, role)?;
+        self.sought.insert(Claim::settings_of(role.or(database)));
         let variable = configure.variable.as_deref();
         for old in self.before().cluster().settings() {
             if (old.database, &old.role) == (database, &role)

@@ -8,7 +8,7 @@ use types::SqlState;
 
 use super::editor::Editor;
 use super::grant::{Edit, privileges_of};
-use super::refuse;
+use super::{Claim, refuse};
 use crate::Bound;
 
 impl Editor<'_> {
@@ -51,6 +51,8 @@ impl Editor<'_> {
                 owner,
             };
             for &schema in &schemas {
+                let database = self.catalog().database();
+                (self.sought).insert(Claim::default_acl(database, owner, schema, grant.kind));
                 let unsaid = unsaid(owner, schema, grant.kind);
                 let old = self.default_acl(owner, schema, grant.kind).cloned();
                 let mut acl = old.as_ref().map_or(&unsaid, |it| &it.acl).clone();

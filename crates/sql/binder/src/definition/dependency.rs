@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use catalog::{Catalog, Object, Oid, Rule, Source, Table, View};
+use catalog::{Catalog, Object, Oid, Relation, Rule, Source, Table, View};
 use types::{Expr, Type};
 
 use super::expression::columns_read;
@@ -62,6 +62,16 @@ struct List<'a> {
 pub fn depended_on(catalog: &Catalog, object: &Object) -> BTreeSet<Oid> {
     let all = dependencies(catalog, object);
     all.iter().map(|it| it.on.object).collect()
+}
+
+/// The indexes that `object` cannot do without.
+pub fn indexes_depended_on(catalog: &Catalog, object: &Object) -> BTreeSet<Oid> {
+    let index = |it: Dependency| match it.on.piece {
+        Piece::Index(oid) => Some(oid),
+        _ => None,
+    };
+    let all = dependencies(catalog, object).into_iter();
+    all.filter_map(index).collect()
 }
 
 pub fn dependencies(catalog: &Catalog, object: &Object) -> Vec<Dependency> {
@@ -188,6 +198,9 @@ impl List<'_> {
         let types = types.filter_map(enum_in);
         let mentioned = types.chain(view.mentions.iter().copied());
         self.add(whole, mentioned.map(Part::whole), Tie::Blocks);
+        for literal in &view.literals {
+            self.add_indexes(whole, &Expr::Constant(literal.value.clone()));
+        }
     }
 
     /// `tie` is to the columns that it reads.
@@ -196,6 +209,16 @@ impl List<'_> {
         self.add(of, read.map(|it| Piece::Column(it).of(of.object)), tie);
         let mentioned = self.catalog.mentions(expr);
         self.add(of, mentioned.into_iter().map(Part::whole), Tie::Blocks);
+        self.add_indexes(of, expr);
+    }
+
+    /// On the indexes that `expr` names, each as a `regclass`.
+    fn add_indexes(&mut self, of: Part, expr: &Expr) {
+        for oid in self.catalog.indexes_named(expr) {
+            if let Some(Relation::Index(table, _)) = self.catalog.relation(oid) {
+                self.add(of, [Piece::Index(oid).of(table.oid)], Tie::Blocks);
+            }
+        }
     }
 }
 

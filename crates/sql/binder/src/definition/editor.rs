@@ -10,7 +10,7 @@ use parser::ast::definition::Kind;
 use types::{SqlError, SqlState};
 
 use super::work::Conversion;
-use super::{Circumstances, Hold, refuse};
+use super::{Circumstances, Claim, Hold, refuse};
 use crate::Bound;
 
 /// Schemas that are in no catalog, and that nothing can be made in.
@@ -21,7 +21,10 @@ pub struct Editor<'a> {
     /// As edited so far.
     pub names: Namespace,
     pub next_free: Oid,
+    /// What it has put or removed, or set out to alter, even if that then stays as it was.
     pub touched: BTreeSet<Oid>,
+    /// The names of what it would have changed or removed, had there been any such thing.
+    pub sought: BTreeSet<Claim>,
     /// How the rows that tables had become rows of their new definitions.
     pub conversions: BTreeMap<Oid, Conversion>,
     /// What the statement asks to hold, besides what it changes.
@@ -44,6 +47,7 @@ impl<'a> Editor<'a> {
             names: given.names.clone(),
             next_free: given.first_free,
             touched: BTreeSet::new(),
+            sought: BTreeSet::new(),
             conversions: BTreeMap::new(),
             held: BTreeMap::new(),
             seized: BTreeSet::new(),

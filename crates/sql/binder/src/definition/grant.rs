@@ -114,8 +114,10 @@ impl Editor<'_> {
             it.1 & Securable::Column.privileges()
         });
         let is_all = grant.privileges.iter().any(|it| it.name.is_none());
+        let mut has_an_option = false;
         for (extent, privileges) in wanted.into_iter().filter(|it| !it.1.is_empty()) {
             let done = self.grant_at(&mut object, extent, (grant.verb, privileges), grantees)?;
+            has_an_option |= !done.is_empty();
             if done.is_empty() || (done != privileges && !is_all) {
                 self.warnings
                     .push(shortfall(grant.verb, done, object.name()));
@@ -128,7 +130,10 @@ impl Editor<'_> {
         for extent in Vec::from_iter(columns.map(|it| Extent::Column(it.0))) {
             self.grant_at(&mut object, extent, (grant.verb, of_columns), grantees)?;
         }
-        self.put(object);
+        // A role that can change nothing here must not get the object's lock by trying.
+        if has_an_option || object != self.object(oid) {
+            self.put(object);
+        }
         Ok(())
     }
 

@@ -1,13 +1,14 @@
 //! CREATE INDEX, and the steps by which an index is built beside its table's writers.
 
-use catalog::{Index, IndexKey, IndexMethod, IndexState, Oid, Relation, Table};
+use catalog::{Catalog, Index, IndexKey, IndexMethod, IndexState, Oid, Relation, Table};
 use parser::ast::definition::{CreateIndex, Kind};
 use types::{Direction, Expr, Nulls, Operation, SqlError, SqlState, Type};
 
 use super::constraint::{check_constraint_name, key_column};
+use super::dependency::indexes_depended_on;
 use super::editor::Editor;
 use super::naming::told_apart;
-use super::{options, refuse};
+use super::{Hold, options, refuse};
 use crate::Bound;
 
 /// PostgreSQL's limit.
@@ -195,4 +196,30 @@ fn key_name(value: &Expr, table: &Table) -> String {
         _ => "expr",
     }
     .to_owned()
+}
+
+impl Editor<'_> {
+    /// Keeps the indexes on which the statement has made something depend. Dropping one only amends
+    /// its table, and a build that fails removes its index whatever depends on that.
+    pub fn hold_indexes_depended_on(&mut self) -> Bound<()> {
+        let (before, after) = (self.before(), self.names.catalog.clone());
+        let of = |catalog: &Catalog, oid| {
+            let object = catalog.object(oid);
+            object.map_or_else(Default::default, |it| indexes_depended_on(catalog, &it))
+        };
+        for &oid in &self.touched {
+            for named in &of(&after, oid) - &of(before, oid) {
+                let Some(Relation::Index(table, index)) = after.relation(named) else {
+                    continue;
+                };
+                if !index.is_complete() {
+                    let message = format!("index \"{}\" is still being built", index.name);
+                    return refuse(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message);
+                }
+                let hold = self.held.entry(table.oid).or_insert(Hold::Write);
+                *hold = Hold::Write.max(*hold);
+            }
+        }
+        Ok(())
+    }
 }

@@ -98,9 +98,10 @@ pub fn define(step: Step<'_>, circumstances: Circumstances<'_>) -> Bound<Alterat
     };
     outcome.map_err(|error| name_enums(&editor.names, error))?;
     editor.require_for_outcome()?;
+    editor.hold_indexes_depended_on()?;
     editor.apply_default_acls();
-    let mut alteration = editor.finish();
-    alteration.revokes |= matches!(step, Step::Run(command) if is_meant_to_revoke(command));
+    let revokes = matches!(step, Step::Run(command) if is_meant_to_revoke(command));
+    let mut alteration = editor.finish(revokes);
     alteration.only_removes = matches!(step, Step::Run(command) if only_removes(command));
     Ok(alteration)
 }

@@ -101,7 +101,9 @@ impl Editor<'_> {
                         format!("no privileges could be revoked for \"{}\"", object.name());
                     (self.warnings).push(SqlError::new(SqlState::PRIVILEGE_NOT_REVOKED, message));
                 }
-                self.put(object);
+                if object != self.object(object.oid()) {
+                    self.put(object);
+                }
             }
         }
         Ok(())

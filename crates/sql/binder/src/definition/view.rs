@@ -42,6 +42,11 @@ impl Editor<'_> {
             Some(Relation::View(old)) if create.or_replace => {
                 self.require_ownership(old.oid)?;
                 succeed(old, &mut view)?;
+                if view.mentions.contains(&view.oid) {
+                    let error = SqlError::unsupported("a view that names itself in a constant");
+                    let hint = "No dump could restore it. Use to_regclass or to_regtype.";
+                    return Err(error.with_hint(hint));
+                }
                 if self.reads(&view, view.oid) {
                     let message =
                         format!("infinite recursion detected in rules for relation \"{name}\"");

@@ -11,11 +11,11 @@ use parser::Mention;
 use parser::ast::{ColumnName, Location, QualifiedName, TypeName};
 use types::identifier::quote;
 use types::time::{Style, Zone};
-use types::{Modifier, SqlError, Type, Value, wire};
+use types::{Modifier, SqlError, SqlState, Type, Value, wire};
 
 use super::Views;
 use super::view::is_spelled;
-use crate::scope::{Scope, Typed};
+use crate::scope::{Clause, Scope, Typed};
 use crate::type_name::{modified, named_type};
 use crate::{Bound, ResultColumn, TimeLiterals};
 
@@ -31,6 +31,7 @@ pub struct Wording {
     /// What FROM calls the tables and views whose whole rows are read.
     whole_rows: BTreeSet<String>,
     pub types: Vec<ViewType>,
+    names_a_role: bool,
 }
 
 enum Star {
@@ -107,6 +108,15 @@ impl Scope<'_> {
         }
     }
 
+    /// Nothing keeps a role for a definition that names it, so as in PostgreSQL none may.
+    pub fn note_role_constant(&mut self) -> Bound<()> {
+        self.wording.names_a_role |= matches!(self.views, Views::Defining(_));
+        match self.clause() {
+            Clause::Stored(place) if place != Clause::TRANSFORM => Err(role_constant()),
+            _ => Ok(()),
+        }
+    }
+
     pub fn note_star(&mut self, table: Option<&QualifiedName>, Location(offset): Location) {
         // That of `TABLE t` stands nowhere.
         if matches!(self.views, Views::Defining(_))
@@ -135,6 +145,11 @@ impl Scope<'_> {
             self.wording.whole_rows.insert(relation.to_owned());
         }
     }
+}
+
+fn role_constant() -> SqlError {
+    let message = "constant of the type regrole cannot be used here";
+    SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, message)
 }
 
 fn spelling(column: &ColumnName) -> String {
@@ -245,6 +260,9 @@ impl Wording {
     /// A dump hides a table that has changed behind a subquery, if `query` takes its columns by their
     /// places. That subquery has no key, and not the table's whole row, so the view must need neither.
     pub fn check_restorable(&self, query: &str, sources: &[ViewSource]) -> Bound<()> {
+        if self.names_a_role {
+            return Err(role_constant());
+        }
         if self.whole_rows.is_empty() && !sources.iter().any(|it| it.relies_on_key) {
             return Ok(());
         }

@@ -18,7 +18,7 @@ use crate::Failure;
 impl Draft {
     /// Whether it has changed `sequence`, or is in the middle of that.
     pub fn is_changing(&self, sequence: Oid) -> bool {
-        self.holds(&Claim::Object(sequence), Hold::Amend)
+        self.holds(&Claim::Object(sequence), Hold::Replace)
     }
 
     /// Whether a restart of `sequence` could not tell that this transaction has drawn from it, were

@@ -12,7 +12,7 @@ use types::wire::Format;
 use types::{Array, SqlError, SqlState, Type, Value, wire};
 
 use crate::catalog::Occupancy;
-use crate::catalog::{Admission, Catalogs, Table, shared_epoch};
+use crate::catalog::{Admission, Catalogs, shared_epoch};
 use crate::execute::{Executor, Reading, Run};
 use crate::lift::lift;
 use crate::prepared::{StatementCache, kept_bytes, script};
@@ -290,20 +290,6 @@ impl Engine {
         let plans = prepared.plans.borrow();
         let plan = plans.get(epoch, &caller.outlook())?;
         (!meets_a_gate(plan)).then(|| plan.clone())
-    }
-
-    /// The tables whose rows the statement may change. If it has no plan that says, that is all.
-    pub(crate) async fn written_by(
-        &self,
-        prepared: &Prepared,
-        caller: &Caller,
-        txn: &Transaction,
-    ) -> Result<Vec<Rc<Table>>, Failure> {
-        if let Ok(plan) = self.plan(prepared, caller, txn).await {
-            return Ok(plan.written.clone());
-        }
-        let names = self.executor.names(caller, txn).await?;
-        Ok(names.catalog.tables().cloned().collect())
     }
 
     pub(crate) fn executor(&self) -> &Executor {

@@ -41,6 +41,7 @@ mod session_locks;
 mod snapshot;
 mod traffic;
 mod transaction;
+mod views;
 
 pub use blind::{Blind, BlindCommit, BlindError, Patience, Upserts};
 pub use cancel::CancelFlag;
@@ -50,9 +51,7 @@ pub use error::{Interruption, TxnError};
 pub use mixed::MixedRead;
 pub use moves::Move;
 pub use oracle::CatalogEpoch;
-pub use protocol::{
-    ALWAYS_UNDOABLE, Aim, Change, Footing, IfHeld, Lock, Mode, Written, move_marker,
-};
+pub use protocol::{Aim, Change, Footing, IfHeld, Lock, Mode, Written, move_marker};
 pub use reader::Reader;
 pub use scan::{Order, OwnWrites, Pages, Scan};
 pub use sequence::Counter;
@@ -61,3 +60,4 @@ pub use shard::history::grave;
 pub use snapshot::Isolation;
 pub use traffic::Traffic;
 pub use transaction::Transaction;
+pub use views::ReadView;

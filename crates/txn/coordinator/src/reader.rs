@@ -26,7 +26,8 @@ const MAX_READ_KEYS: usize = 1024;
 const ROW_BYTES: usize = 256;
 const LEAST_PAGE_BYTES: usize = 2048;
 
-/// It shows what its transaction had written when it was made, and perhaps what that writes later.
+/// It shows what its transaction had written when it was made. It may show later writes too, unless
+/// a [view](crate::Transaction::keep_view) is kept for it.
 #[derive(Clone)]
 pub struct Reader {
     pub(crate) shared: Rc<Shared>,

@@ -30,6 +30,7 @@ use crate::savepoints::{Activity, Savepoints};
 use crate::session_locks::Company;
 use crate::snapshot::Snapshot;
 use crate::traffic::{Meter, Traffic};
+use crate::views::OpenViews;
 use crate::{Blind, Isolation, OwnWrites, Pages, Reader, Scan, TxnError};
 
 /// A shard logs a span of keys for each table in which a large transaction has rows or locks.
@@ -53,6 +54,7 @@ pub struct Transaction {
     principals: Principals,
     evictable: Option<Arc<[u32]>>,
     pub(crate) savepoints: Savepoints,
+    pub(crate) views: OpenViews,
     pub(crate) company: Company,
     /// Whether it has locked anything that it has not changed.
     pub(crate) has_pins: bool,
@@ -92,6 +94,7 @@ impl Transaction {
             principals: Principals::default(),
             evictable: None,
             savepoints: Savepoints::default(),
+            views: OpenViews::default(),
             company: Company::Alone,
             has_pins: false,
             latest_seen: Cell::default(),
@@ -444,6 +447,7 @@ impl Transaction {
             on_conflict: self.on_conflict_with(&changes),
             lock_timeout: self.lock_timeout,
             savepoints: self.savepoints.in_force(),
+            views: self.views.at(route.slots),
             companions: self.company.companions(),
             principals: self.principals,
             evictable: self.evictable.clone(),

@@ -20,8 +20,8 @@ pub use self::packed::PackedSelection;
 pub use self::router::Router;
 pub use self::sequence::{Advance, Advanced, Motion};
 pub use self::write::{
-    ALWAYS_UNDOABLE, Aim, Attest, Change, Footing, IfHeld, Lock, Mode, OnConflict, Principals,
-    Rewind, Savepoint, Savepoints, Write, Written, Wrote, move_marker, replacement_marker,
+    Aim, Attest, Change, Footing, IfHeld, Lock, Mode, OnConflict, Principals, ReadViews, Rewind,
+    Savepoint, Savepoints, Write, Written, Wrote, move_marker, replacement_marker,
 };
 
 /// How often a coordinator says which of its transactions are still running.

@@ -28,6 +28,7 @@ pub struct Write {
     pub lock_timeout: Option<Duration>,
     /// While there are any, a failure costs it none of its locks. It must [`Rewind`].
     pub savepoints: Option<Savepoints>,
+    pub views: Option<Box<ReadViews>>,
     /// What else holds locks for its session. Their pins do not keep it out, and whoever waits for
     /// them waits for it.
     pub companions: Option<Arc<[TxnId]>>,
@@ -45,8 +46,15 @@ pub struct Principals(pub [u32; 2]);
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Savepoint(pub u64);
 
-/// A shard can always take back this many changes, however short of memory it is.
-pub const ALWAYS_UNDOABLE: usize = 8;
+/// The cursors that must go on reading a transaction's own writes at one shard as they were. Each is
+/// known by the count of [`Progress::writes`] at which it was opened, and which its reads show.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadViews {
+    pub oldest: u32,
+    pub newest: u32,
+    /// The tables and indexes that any of them reads.
+    pub tables: Vec<TableId>,
+}
 
 /// The first and last of those that are in force.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -21,6 +21,7 @@ use crate::journal::Journal;
 use crate::leader::Leader;
 use crate::locks::{Adder, Fingerprints, HandedFingerprints, Locks, Pins, Want};
 use crate::machine::Command;
+use crate::own_history::OwnHistory;
 use crate::participant::{LastWrite, Participant, Stage};
 use crate::verbs;
 use crate::versions::RowWrite;
@@ -49,10 +50,11 @@ struct Bequeathed {
     pins: Pins,
     fingerprints: HandedFingerprints,
     journal: Journal,
+    history: OwnHistory,
     additions: Vec<(Key, Increment, Adder)>,
 }
 
-/// Whose the locks are. The first two variants read as the flag that an earlier version logged here.
+/// Whose the locks are.
 #[derive(Clone, Serialize, Deserialize)]
 enum Party {
     Unnamed,
@@ -69,7 +71,7 @@ impl Leader {
         let piece_bytes = self.node.settings.spill_bytes;
         for (number, piece) in bequest.chunks(piece_bytes).enumerate() {
             let offset = number * piece_bytes;
-            let mut command = codec::encode(&Command::Bequeath { offset });
+            let mut command = codec::encode(&Command::HandOver { offset });
             command.extend_from_slice(piece);
             drop(self.leadership.propose(command));
         }
@@ -144,6 +146,7 @@ impl Leader {
         }
         participant.seniority.set(bequeathed.seniority);
         participant.journal.replace(bequeathed.journal);
+        participant.history.replace(bequeathed.history);
         participant.enter(bequeathed.stage);
         participant.writes.set(bequeathed.writes);
         participant.last_write.replace(bequeathed.last_write);
@@ -223,6 +226,7 @@ fn describe(participant: &Participant, locks: &Locks) -> Option<Bequeathed> {
         },
         fingerprints: HandedFingerprints::of(fingerprints.cloned()),
         journal: participant.journal.borrow().clone(),
+        history: participant.history.borrow().clone(),
         additions: unlogged.collect(),
         stage,
     })
@@ -235,6 +239,7 @@ impl Bequest {
             participant.locks.retain(|(key, ..)| is_kept(key.slot()));
             participant.pins.retain(&is_kept);
             participant.journal.retain(&is_kept);
+            participant.history.retain(&is_kept);
             participant
                 .additions
                 .retain(|(key, ..)| is_kept(key.slot()));

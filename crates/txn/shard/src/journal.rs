@@ -1,50 +1,44 @@
-//! What a transaction held at one shard before each change that it may yet take back.
+//! A transaction's undo log at one shard: what it held of each row before each change that it may
+//! yet take back.
 //!
 //! Nothing is noted outside savepoints, nor under one that was set before the transaction came
 //! here: going back to that is letting go of everything. So a savepoint costs no message until it
 //! is rolled back to, and a load that is wrapped in one costs no memory.
 //!
-//! At a node that holds much, the oldest notes spill to the store, a [`Lot`] at a time. A journal is
-//! a stack, so they come back newest first, and only when a rewind has come down to them.
+//! The oldest notes spill to the store, a [`Lot`] at a time. Each stored lot names the one before,
+//! and memory keeps only the name of the last, so a log of any length takes bounded memory:
+//!
+//! ```text
+//! store:  lot <- lot <- lot <-+
+//! memory:                     +- note, note, note     (newest)
+//! ```
+//!
+//! A note never changes once it is made. Lots come back newest first, and only when a rewind has
+//! come down to them.
+
+use std::collections::VecDeque;
 
 use base::{Key, Slot, SlotRange, Timestamp, TxnId};
-use bytes::Bytes;
-use protocol::{ALWAYS_UNDOABLE, Mode, Savepoint, Savepoints};
+use protocol::{Savepoint, Savepoints};
 use serde::{Deserialize, Serialize};
 
 use crate::locks::Held;
 use crate::machine::NOTES;
+use crate::uncommitted::OwnVersion;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Journal {
-    past: Past,
-    /// The notes under this one and all before it are gone, for want of room.
-    forgotten: Savepoint,
-    /// Those that are in memory, which are the newest.
-    notes: Vec<Note>,
+    /// The savepoint under which the transaction came here. `None` while it holds nothing.
+    arrived_under: Option<Savepoint>,
+    /// The savepoint of the oldest note, while there is one.
+    oldest_under: Savepoint,
+    last_lot: Option<Lot>,
+    /// Those that are in memory, which are the newest. Oldest first.
+    notes: VecDeque<Note>,
     bytes: usize,
 }
 
-#[derive(Clone, Default, Serialize, Deserialize)]
-#[serde(from = "HandedPast", into = "HandedPast")]
-struct Past {
-    /// The savepoint under which the transaction came here. `None` while it holds nothing.
-    arrived_under: Option<Savepoint>,
-    /// Oldest first.
-    lots: Vec<Lot>,
-    /// The size of them all.
-    lot_bytes: usize,
-}
-
-/// The first two variants read as the option that an earlier version logged here.
-#[derive(Serialize, Deserialize)]
-enum HandedPast {
-    None,
-    Arrived(Savepoint),
-    Spilled(Savepoint, Vec<Lot>),
-}
-
-/// What memory keeps of some notes that the store has.
+/// Names some notes that the store has.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Lot {
     /// It is drawn at random, and nothing else is ever stored under it.
@@ -52,7 +46,13 @@ pub struct Lot {
     /// The latest savepoint that any of them is under.
     latest: Savepoint,
     count: usize,
-    bytes: usize,
+}
+
+/// What the store has under a lot's name.
+#[derive(Serialize, Deserialize)]
+pub struct StoredLot<N = Note> {
+    previous: Option<Lot>,
+    notes: Vec<N>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -61,22 +61,18 @@ pub struct Note {
     pub key: Key,
     /// As if nothing had been spilled.
     pub held: Held,
-    /// What it had made of the row, if it was the row's writer.
-    pub row: Option<Bytes>,
-    /// Or how many open additions it had made to it.
-    pub additions: usize,
+    pub version: OwnVersion,
 }
 
 /// What it takes to go back to a savepoint.
 pub enum Way {
     LetGo,
     Retrace,
-    Forgotten,
 }
 
 impl Note {
     fn size_bytes(&self) -> usize {
-        size_of::<Self>() + self.key.as_bytes().len() + self.row.as_ref().map_or(0, Bytes::len)
+        size_of::<Self>() + self.key.as_bytes().len() + self.version.heap_bytes()
     }
 }
 
@@ -84,30 +80,19 @@ impl Journal {
     /// Is told of each request. Returns the savepoint under which to note its changes, if any.
     pub fn open(&mut self, savepoints: Option<Savepoints>) -> Option<Savepoint> {
         let is_released = |under| savepoints.is_none_or(|live| under < live.outermost);
-        if self.savepoints().next().is_some_and(is_released) {
-            self.clear();
+        if !self.is_empty() && is_released(self.oldest_under) {
+            (self.last_lot, self.notes, self.bytes) = Default::default();
         }
         let under = savepoints.map_or(Savepoint::START, |live| live.innermost);
-        let arrived_under = *self.past.arrived_under.get_or_insert(under);
-        (under > arrived_under.max(self.forgotten)).then_some(under)
+        (under > *self.arrived_under.get_or_insert(under)).then_some(under)
     }
 
     pub fn note(&mut self, note: Note) {
-        if note.under > self.forgotten {
-            self.bytes += note.size_bytes();
-            self.notes.push(note);
+        if self.is_empty() {
+            self.oldest_under = note.under;
         }
-    }
-
-    /// Open additions to a row have become a write. `sums` has the row as it was after each.
-    /// No note may be in the store.
-    pub fn note_sums(&mut self, key: &Key, sums: &[Bytes]) {
-        let is_of_additions = |note: &&mut Note| note.additions > 0 && note.key == *key;
-        for note in self.notes.iter_mut().filter(is_of_additions) {
-            let sum = &sums[std::mem::take(&mut note.additions) - 1];
-            self.bytes += sum.len();
-            (note.held.write, note.row) = (Some(Mode::NoKeyUpdate), Some(sum.clone()));
-        }
+        self.bytes += note.size_bytes();
+        self.notes.push_back(note);
     }
 
     /// How much memory it takes.
@@ -115,67 +100,49 @@ impl Journal {
         self.bytes
     }
 
-    /// How much more it would take if nothing had spilled.
-    pub fn spilled_bytes(&self) -> usize {
-        self.past.lot_bytes
-    }
-
     /// The oldest notes in memory: as many as fit in `max_bytes`, or else one.
-    pub fn next_lot(&self, name: u64, max_bytes: usize) -> (Lot, &[Note]) {
-        let mut lot = Lot {
-            name,
-            latest: Savepoint::START,
-            count: 0,
-            bytes: 0,
-        };
+    pub fn next_lot(&self, name: u64, max_bytes: usize) -> (Lot, StoredLot<&Note>) {
+        let (mut notes, mut bytes) = (Vec::new(), 0);
         for note in &self.notes {
-            if lot.count > 0 && lot.bytes + note.size_bytes() > max_bytes {
+            bytes += note.size_bytes();
+            if bytes > max_bytes && !notes.is_empty() {
                 break;
             }
-            lot.latest = lot.latest.max(note.under);
-            (lot.count, lot.bytes) = (lot.count + 1, lot.bytes + note.size_bytes());
+            notes.push(note);
         }
-        (lot, &self.notes[..lot.count])
+        let lot = Lot {
+            name,
+            latest: (notes.iter().map(|it| it.under).max()).unwrap_or_default(),
+            count: notes.len(),
+        };
+        let previous = (self.last_lot).filter(|_| !base::planted!("break-the-chain-of-lots"));
+        (lot, StoredLot { previous, notes })
     }
 
     /// The store has the [next lot](Self::next_lot), and the journal has not changed meanwhile.
     pub fn note_stored(&mut self, lot: Lot) {
         let stored = self.notes.drain(..lot.count);
         self.bytes -= stored.map(|note| note.size_bytes()).sum::<usize>();
-        self.past.lots.push(lot);
-        self.past.lot_bytes += lot.bytes;
+        self.last_lot = Some(lot);
     }
 
     /// The newest lot, if it has notes that were made since `savepoint`.
     pub fn lot_since(&self, savepoint: Savepoint) -> Option<Lot> {
-        (self.past.lots.last().copied()).filter(|lot| lot.latest >= savepoint)
+        self.last_lot.filter(|lot| lot.latest >= savepoint)
     }
 
     /// Takes back the newest lot's notes, but for those of slots that have been ceded since.
-    pub fn recall(&mut self, mut notes: Vec<Note>, slots: SlotRange) {
-        self.past.lot_bytes -= self.past.lots.pop().expect("a lot was read").bytes;
-        notes.retain(|note| slots.contains(note.key.slot()));
-        self.bytes += notes.iter().map(Note::size_bytes).sum::<usize>();
-        self.notes.splice(..0, notes);
-    }
-
-    /// Drops the notes for want of room, unless they are very few.
-    pub fn forget(&mut self) {
-        let spilled: usize = self.past.lots.iter().map(|lot| lot.count).sum();
-        if spilled + self.notes.len() <= ALWAYS_UNDOABLE
-            && !base::planted!("forget-a-short-journal")
-        {
-            return;
+    pub fn recall(&mut self, StoredLot { previous, notes }: StoredLot, slots: SlotRange) {
+        self.last_lot = previous;
+        for note in (notes.into_iter().rev()).filter(|note| slots.contains(note.key.slot())) {
+            self.bytes += note.size_bytes();
+            self.notes.push_front(note);
         }
-        base::rare!("shard: a journal outgrows its room");
-        self.forgotten = self.savepoints().fold(self.forgotten, Ord::max);
-        self.clear();
     }
 
     pub fn way_to(&self, savepoint: Savepoint) -> Way {
-        match self.past.arrived_under {
-            Some(arrival) if savepoint > arrival && savepoint > self.forgotten => Way::Retrace,
-            Some(arrival) if savepoint > arrival => Way::Forgotten,
+        match self.arrived_under {
+            Some(arrival) if savepoint > arrival => Way::Retrace,
             _ => Way::LetGo,
         }
     }
@@ -189,7 +156,8 @@ impl Journal {
 
     /// Drops that many of the newest notes, which have been acted on.
     pub fn strike(&mut self, count: usize) {
-        self.truncate(self.notes.len() - count);
+        let struck = self.notes.drain(self.notes.len() - count..);
+        self.bytes -= struck.map(|note| note.size_bytes()).sum::<usize>();
     }
 
     pub fn retain(&mut self, is_kept: impl Fn(Slot) -> bool) {
@@ -197,60 +165,24 @@ impl Journal {
         self.bytes = self.notes.iter().map(Note::size_bytes).sum();
     }
 
-    /// That of each lot, and of each note in memory.
-    fn savepoints(&self) -> impl Iterator<Item = Savepoint> {
-        let spilled = self.past.lots.iter().map(|lot| lot.latest);
-        spilled.chain(self.notes.iter().map(|note| note.under))
-    }
-
-    fn clear(&mut self) {
-        (self.past.lots, self.past.lot_bytes) = (Vec::new(), 0);
-        self.truncate(0);
-    }
-
-    fn truncate(&mut self, length: usize) {
-        let dropped = self.notes.drain(length..);
-        self.bytes -= dropped.map(|note| note.size_bytes()).sum::<usize>();
+    fn is_empty(&self) -> bool {
+        self.notes.is_empty() && self.last_lot.is_none()
     }
 }
 
-impl From<Past> for HandedPast {
-    fn from(past: Past) -> Self {
-        match past.arrived_under {
-            None => Self::None,
-            Some(under) if past.lots.is_empty() => Self::Arrived(under),
-            Some(under) => Self::Spilled(under, past.lots),
-        }
-    }
+/// How the keys of `Space::State` begin that hold `txn`'s lots and its earlier versions.
+pub fn key_prefix(txn: TxnId) -> [u8; 9] {
+    let mut prefix = [NOTES; 9];
+    prefix[1..].copy_from_slice(&txn.start().0.to_be_bytes());
+    prefix
 }
 
-impl From<HandedPast> for Past {
-    fn from(handed: HandedPast) -> Self {
-        let (arrived_under, lots) = match handed {
-            HandedPast::None => (None, Vec::new()),
-            HandedPast::Arrived(under) => (Some(under), Vec::new()),
-            HandedPast::Spilled(under, lots) => (Some(under), lots),
-        };
-        Self {
-            arrived_under,
-            lot_bytes: lots
-                .iter()
-                .map(|lot| lot.bytes)
-                .fold(0, usize::saturating_add),
-            lots,
-        }
-    }
+/// The key of `Space::State` that holds one of `txn`'s lots.
+pub fn lot_key(txn: TxnId, name: u64) -> Vec<u8> {
+    [&key_prefix(txn)[..], &name.to_be_bytes()].concat()
 }
 
-/// The key of `Space::State` that holds the notes of one of `txn`'s lots.
-pub fn lot_key(txn: TxnId, name: u64) -> [u8; 17] {
-    let mut key = [NOTES; 17];
-    key[1..9].copy_from_slice(&txn.start().0.to_be_bytes());
-    key[9..].copy_from_slice(&name.to_be_bytes());
-    key
-}
-
-/// Whose notes a key of `Space::State` holds, if anyone's.
+/// Whose [prefix](key_prefix) a key of `Space::State` has, if anyone's.
 pub fn notes_of(key: &[u8]) -> Option<TxnId> {
     let start = key.strip_prefix(&[NOTES])?.first_chunk()?;
     Some(TxnId(Timestamp(u64::from_be_bytes(*start))))

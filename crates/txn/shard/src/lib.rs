@@ -41,6 +41,7 @@ mod lease;
 mod locks;
 mod machine;
 mod meter;
+mod own_history;
 mod owners;
 mod page_turns;
 mod participant;
@@ -69,7 +70,7 @@ pub struct Settings {
     /// How far past a snapshot a lease reaches. Shorter than an election, so that a new leader
     /// seldom has to wait it out.
     pub lease: Duration,
-    /// A transaction spills its rows at a shard whenever they take this much memory,
+    /// A transaction spills its rows or its journal at a shard whenever they take this much memory,
     pub spill_bytes: usize,
     /// or sooner, unless it is small, while all of a node's locked rows take more than this,
     pub max_locked_bytes: usize,
@@ -78,7 +79,7 @@ pub struct Settings {
     pub max_unspilled_bytes: usize,
     /// A large write is refused if, with it, those that wait for locks would take more than this.
     pub max_waiting_bytes: usize,
-    /// Beyond this much its pins are blanketed, or its journal is forgotten.
+    /// Beyond this much a transaction's pins are blanketed.
     pub max_note_bytes: usize,
     /// A row takes no more additions while those that are not yet stored take this much memory.
     pub max_tally_bytes: usize,

@@ -22,11 +22,11 @@ pub use self::custody::{Custody, item_kept_for};
 pub use self::estate::Estate;
 use crate::bequest::Bequest;
 use crate::history::Bounds;
-use crate::journal;
 use crate::locks::{Lot, Pins};
 use crate::spill::{Spills, Undo};
 use crate::split::{Holding, Step};
 use crate::versions::RowWrite;
+use crate::{journal, own_history};
 
 // The first byte of each key in `Space::State`.
 const BOUNDS: u8 = b'b';
@@ -65,7 +65,8 @@ pub enum Command {
     Spill(TxnId),
     Undo(Undo),
     Split(Step),
-    /// Followed by the bytes of a [`Bequest`] that start at this offset.
+    /// A piece of a bequest of format 2 or 3, which is not taken up. It holds only what had yet to be
+    /// logged, of transactions whose coordinators were stopped for the upgrade.
     Bequeath {
         offset: usize,
     },
@@ -88,6 +89,12 @@ pub enum Command {
     ForgetPieces,
     /// Followed by the notes of the [`journal::Lot`] that has this name.
     Notes(TxnId, u64),
+    /// Followed by the bytes of a [`Bequest`] that start at this offset.
+    HandOver {
+        offset: usize,
+    },
+    /// Followed by [entries](own_history::Entries) of the transaction's history.
+    OwnVersions(TxnId),
 }
 
 /// Finishes a part that is a committed addition, by writing the version that it comes to.
@@ -311,7 +318,8 @@ impl Replicated {
                     self.bequest = Default::default();
                 }
             }
-            Command::Bequeath { offset } => self.add_to_bequest(offset, command),
+            Command::Bequeath { .. } => self.bequest = Default::default(),
+            Command::HandOver { offset } => self.add_to_bequest(offset, command),
             Command::Retire {
                 term,
                 served,
@@ -356,6 +364,7 @@ impl Replicated {
                 let key = journal::lot_key(txn, name);
                 batch.put(group, Space::State, &[&key], &[command]);
             }
+            Command::OwnVersions(txn) => own_history::store(group, txn, command, batch)?,
             Command::Undo(undo) => self.undo(undo, batch),
             Command::Split(step) => self.apply_step(step, batch)?,
         }
@@ -518,6 +527,28 @@ pub fn decision_of(key: &[u8]) -> Option<TxnId> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_handover_of_an_earlier_format_leaves_the_lease_and_the_prepared_parts() {
+        let (txn, number, term) = (TxnId(Timestamp(7)), 0, Term(3));
+        let (served, bequest) = (Timestamp(9), [0xff; 40]);
+        let bequest_bytes = bequest.len();
+        let log = [
+            codec::encode(&Command::Prepare(PartId { txn, number })),
+            codec::encode(&(Command::Bequeath { offset: 0 }, &bequest[1..])),
+            codec::encode(&Command::Retire {
+                term,
+                served,
+                bequest_bytes,
+            }),
+        ];
+        let mut state = Replicated::new(GroupId(16));
+        for command in log {
+            state.apply(&command, &mut Batch::default()).unwrap();
+        }
+        assert!(state.bequest_of(term).unwrap().is_none());
+        assert_eq!((state.lease, state.parts.len()), (served, 1));
+    }
 
     #[test]
     fn finishing_a_part_that_was_never_prepared_blames_the_history_and_not_the_code() {

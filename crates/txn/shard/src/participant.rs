@@ -13,6 +13,7 @@ use smallvec::SmallVec;
 use crate::footprint::Footprint;
 use crate::journal::Journal;
 use crate::locks::{Adder, PinnedKeys, Place, Vigil};
+use crate::own_history::OwnHistory;
 
 pub struct Participant {
     pub txn: TxnId,
@@ -25,6 +26,7 @@ pub struct Participant {
     /// The tables in which it has taken the strongest lock on any row. See [`crate::owners`].
     pub owned_tables: RefCell<BTreeSet<TableId>>,
     pub journal: RefCell<Journal>,
+    pub history: RefCell<OwnHistory>,
     /// The number of the part that holds its writes and pins, once that is on its way to the log.
     pub part: Cell<Option<u32>>,
     /// The tallies that it has added to.
@@ -50,7 +52,7 @@ pub struct Participant {
     /// Sweeps since its latest write request ended, or came again.
     pub answered_sweeps: Cell<u32>,
     pub footprint: Footprint,
-    /// That of its pins and its journal.
+    /// Bytes used by its pins, its journal and its history.
     pub notes_footprint: Footprint,
     pub fingerprints_footprint: Footprint,
     /// Sweeps since its coordinator was last heard from.
@@ -167,6 +169,7 @@ impl Participant {
             pinned: RefCell::default(),
             owned_tables: RefCell::default(),
             journal: RefCell::default(),
+            history: RefCell::default(),
             part: Cell::default(),
             additions: RefCell::default(),
             awaited: RefCell::default(),
@@ -231,6 +234,11 @@ impl Participant {
 
     pub fn is_companion(&self, txn: TxnId) -> bool {
         (self.companions.borrow().as_ref()).is_some_and(|companions| companions.contains(&txn))
+    }
+
+    /// The memory that its journal and its history take.
+    pub fn undo_bytes(&self) -> usize {
+        self.journal.borrow().bytes() + self.history.borrow().bytes()
     }
 
     pub fn adds_to(&self, key: &Key) -> bool {

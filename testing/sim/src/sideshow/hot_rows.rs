@@ -36,7 +36,6 @@ const LEVELS: [&str; 4] = [
     "SERIALIZABLE",
 ];
 const OVERDRAFT: &str = "23514";
-const TOO_MUCH_TO_UNDO: &str = "54000";
 
 struct HotRows {
     accounts: u64,
@@ -70,12 +69,8 @@ struct Books {
 }
 
 async fn execute(stage: &mut Stage<'_>, sql: &str) -> Result<Vec<Vec<i64>>, Failure> {
-    let excuse = match sql.starts_with("ROLLBACK TO") {
-        true => TOO_MUCH_TO_UNDO,
-        false => OVERDRAFT,
-    };
     match stage.client.execute(sql).await {
-        Err(failure) if failure.state() == Some(excuse) => Err(Failure::Disconnected),
+        Err(failure) if failure.state() == Some(OVERDRAFT) => Err(Failure::Disconnected),
         outcome => Ok(outcome?.integers()),
     }
 }

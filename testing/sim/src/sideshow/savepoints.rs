@@ -2,7 +2,8 @@
 //!
 //! Each transaction has a *nest* of rows to itself, so that all its answers are known. Some of its
 //! statements also add to rows that all share, and so wait, conflict, deadlock and time out half
-//! done. After any failure it goes back to a savepoint and carries on.
+//! done. After any failure it goes back to a savepoint and carries on. Meanwhile its cursors must give
+//! the nest as it was when each was declared.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -17,9 +18,14 @@ use crate::client::Failure;
 pub const SAVEPOINTS: Bill = Bill {
     name: "savepoints",
     catches: &[
+        "break-the-chain-of-lots",
+        "forget-an-older-cursors-rows",
         "keep-a-spilled-row",
         "keep-a-write-over-ones-own",
+        "miss-spilled-own-versions",
         "rewind-as-the-next-write",
+        "serve-only-the-oldest-cursor",
+        "show-a-cursor-later-writes",
         "time-out-a-lock-wait-at-once",
         "trust-stamp-order",
     ],
@@ -27,11 +33,9 @@ pub const SAVEPOINTS: Bill = Bill {
 };
 
 const NEST_ROWS: i64 = 6;
-const MAX_STEPS: u64 = 14;
+const MAX_STEPS: u64 = 18;
 const SHARED_ROWS: [i64; 2] = [0, 1];
-/// A lock was not had in time; too much was changed to roll back.
 const LOCK_TIMEOUT: &str = "55P03";
-const TOO_MUCH: &str = "54000";
 
 #[derive(Default)]
 struct Nests {
@@ -53,12 +57,22 @@ struct Run<'a, 'b> {
     nest: i64,
     work: Work,
     saved: Vec<Work>,
+    cursors: Vec<Cursor>,
+    declared: usize,
+}
+
+struct Cursor {
+    name: String,
+    /// How many of the savepoints in force were set before it.
+    depth: usize,
+    /// The rows that it has yet to give.
+    rows: BTreeMap<i64, i64>,
 }
 
 impl Run<'_, '_> {
     async fn step(&mut self) -> Result<(), Halt> {
         let (random, depth) = (self.stage.random, self.saved.len());
-        match random.below(10) {
+        match random.below(13) {
             0 | 1 => {
                 self.execute(&format!("SAVEPOINT s{depth}")).await?;
                 self.saved.push(self.work.clone());
@@ -67,9 +81,60 @@ impl Run<'_, '_> {
                 let depth = random.below(depth);
                 self.execute(&format!("RELEASE s{depth}")).await?;
                 self.saved.truncate(depth);
+                (self.cursors.iter_mut()).for_each(|it| it.depth = it.depth.min(depth));
             }
             3 if depth > 0 => self.roll_back().await?,
+            4 | 5 => self.declare().await?,
+            6 if !self.cursors.is_empty() => {
+                let place = random.below(self.cursors.len());
+                self.fetch(place, random.pick(&[1, 2, NEST_ROWS as usize + 1]))
+                    .await?;
+            }
             _ => self.change().await?,
+        }
+        Ok(())
+    }
+
+    async fn declare(&mut self) -> Result<(), Failure> {
+        self.declared += 1;
+        let (name, ids) = (
+            format!("c{}", self.declared),
+            self.nest..self.nest + NEST_ROWS,
+        );
+        let condition = match self.stage.random.chance(0.5) {
+            true => format!("id >= {} AND id < {}", ids.start, ids.end),
+            false => format!(
+                "id IN ({})",
+                Vec::from_iter(ids.map(|it| it.to_string())).join(", ")
+            ),
+        };
+        let query = format!("SELECT id, value FROM nests WHERE {condition}");
+        self.execute(&format!("DECLARE {name} CURSOR FOR {query}"))
+            .await?;
+        let (depth, rows) = (self.saved.len(), self.work.rows.clone());
+        self.cursors.push(Cursor { name, depth, rows });
+        Ok(())
+    }
+
+    /// Closes the cursor if it has fewer rows left.
+    async fn fetch(&mut self, place: usize, count: usize) -> Result<(), Halt> {
+        let Cursor { name, rows, .. } = &mut self.cursors[place];
+        let fetched = self
+            .stage
+            .client
+            .execute(&format!("FETCH {count} {name}"))
+            .await?;
+        let (fetched, left) = (fetched.integers(), rows.clone());
+        let is_right = fetched.len() == count.min(left.len())
+            && fetched
+                .iter()
+                .all(|row| rows.remove(&row[0]) == Some(row[1]));
+        demand(is_right, || {
+            format!("FETCH {count} gave {fetched:?} of {left:?}")
+        })?;
+        if fetched.len() < count {
+            let close = format!("CLOSE {}", self.cursors.remove(place).name);
+            self.execute(&close).await?;
         }
         Ok(())
     }
@@ -99,6 +164,7 @@ impl Run<'_, '_> {
         let depth = self.stage.random.below(self.saved.len());
         self.execute(&format!("ROLLBACK TO s{depth}")).await?;
         self.saved.truncate(depth + 1);
+        self.cursors.retain(|it| it.depth <= depth);
         self.work = self.saved[depth].clone();
         let rows = read_nest(self.stage, self.nest).await?;
         let expected = &self.work.rows;
@@ -108,10 +174,7 @@ impl Run<'_, '_> {
     }
 
     async fn execute(&mut self, sql: &str) -> Result<(), Failure> {
-        match self.stage.client.execute(sql).await {
-            Err(failure) if failure.state() == Some(TOO_MUCH) => Err(Failure::Disconnected),
-            outcome => outcome.map(drop),
-        }
+        self.stage.client.execute(sql).await.map(drop)
     }
 }
 
@@ -207,12 +270,17 @@ impl Sideshow for Nests {
             nest,
             work,
             saved,
+            cursors: Vec::new(),
+            declared: 0,
         };
         run.execute(&format!("BEGIN ISOLATION LEVEL {level}"))
             .await?;
         let at_first = read_shared(run.stage).await?;
         for _ in 0..random.within(1..=MAX_STEPS) {
             run.step().await?;
+        }
+        while !run.cursors.is_empty() {
+            run.fetch(0, NEST_ROWS as usize + 1).await?;
         }
         let by_others = read_shared(run.stage).await? - at_first - run.work.shared;
         demand(

@@ -166,38 +166,59 @@ fn a_few_changes_are_taken_back_however_short_of_memory_their_shard_is() {
     });
 }
 
-#[test]
-fn a_transaction_that_has_changed_too_much_to_go_back_is_told_so_and_commits_nothing() {
+const ADD_ACCOUNTS: &str = "INSERT INTO accounts SELECT n, 0 FROM generate_series(1000, 1200) n";
+const TOTAL: &str = "SELECT count(*), sum(balance) FROM accounts";
+
+fn short_of_memory() -> Settings {
     let mut settings = Settings::default();
-    settings.shard.max_note_bytes = 1;
-    tell_with(settings, &[], async |bank| {
-        // More rows than any shard can always take back.
-        let more = "INSERT INTO accounts SELECT n, 0 FROM generate_series(1000, 1200) n";
-        let twice = format!("{more}; {ADD_TO_ALL}; SAVEPOINT s; {ADD_TO_ALL}");
-        let mut writer = bank.holder(&twice).await;
-        for _ in 0..2 {
-            assert_eq!(state(writer.run("ROLLBACK TO s").await), "54000");
-        }
-        assert_eq!(state(writer.run("COMMIT").await), "54000");
-        assert_eq!(bank.balances().await, [100, 100]);
+    (settings.shard.max_note_bytes, settings.shard.spill_bytes) = (1, 2000);
+    settings
+}
+
+#[test]
+fn so_are_very_many() {
+    tell_with(
+        short_of_memory(),
+        &["break-the-chain-of-lots"],
+        async |bank| {
+            let twice = format!("{ADD_ACCOUNTS}; {ADD_TO_ALL}; SAVEPOINT s; {ADD_TO_ALL}");
+            let mut writer = bank.holder(&twice).await;
+            writer
+                .run("ROLLBACK TO s; ROLLBACK TO s; COMMIT")
+                .await
+                .unwrap();
+            assert_eq!(writer.run(TOTAL).await.unwrap().integers(), [[204, 504]]);
+        },
+    );
+}
+
+#[test]
+fn and_only_once_though_the_rollback_is_sent_again() {
+    tell_with(short_of_memory(), &[], async |bank| {
+        let twice = format!("{ADD_ACCOUNTS}; {ADD_TO_ALL}; SAVEPOINT s; {ADD_TO_ALL}");
+        let (cluster, mut writer) = (&bank.cluster, bank.holder(&twice).await);
+        let answer = Passage::Answered(Method::Rewind);
+        divert(cluster, &cluster.coordinators[1], answer, Fate::Lose);
+        let rollback = writer.run("ROLLBACK TO s; COMMIT");
+        let rollback = bank.stalled(SECOND, rollback).await;
+        cluster.network.release();
+        rollback.await.unwrap();
+        assert_eq!(writer.run(TOTAL).await.unwrap().integers(), [[204, 504]]);
     });
 }
 
 #[test]
-fn it_is_told_so_though_its_rollback_is_sent_again() {
-    let mut settings = Settings::default();
-    settings.shard.max_note_bytes = 1;
-    let bugs = ["forget-why-a-request-was-refused"];
-    tell_with(settings, &bugs, async |bank| {
-        let more = "INSERT INTO accounts SELECT n, 0 FROM generate_series(1000, 1200) n";
-        let twice = format!("{more}; {ADD_TO_ALL}; SAVEPOINT s; {ADD_TO_ALL}");
-        let (cluster, mut writer) = (&bank.cluster, bank.holder(&twice).await);
-        let answer = Passage::Answered(Method::Rewind);
-        divert(cluster, &cluster.coordinators[1], answer, Fate::Lose);
-        let rollback = writer.run("ROLLBACK TO s");
-        let rollback = bank.stalled(50 * MILLISECOND, rollback).await;
-        cluster.network.release();
-        assert_eq!(state(rollback.await), "54000");
+fn and_so_are_very_many_locks_while_those_from_before_keep_their_mode() {
+    tell_with(short_of_memory(), &[], async |bank| {
+        let mut other = bank.teller().await;
+        other.run(ADD_ACCOUNTS).await.unwrap();
+        let twice = "SELECT FROM accounts WHERE id % 2 = 0 AND id >= 1000 FOR SHARE; \
+                     SAVEPOINT s; SELECT FROM accounts FOR UPDATE; ROLLBACK TO s";
+        let _holder = bank.holder(twice).await;
+        for (mode, free) in [("UPDATE", 100), ("SHARE", 201)] {
+            let lock = format!("SELECT id FROM accounts WHERE id >= 1000 FOR {mode} SKIP LOCKED");
+            assert_eq!(other.run(&lock).await.unwrap().integers().len(), free);
+        }
     });
 }
 

@@ -67,12 +67,24 @@ fn a_rollback_of_wide_rows_takes_many_commands() {
         "UPDATE wide SET body = ''; UPDATE wide SET body = 'b'",
         "DELETE FROM wide",
     ] {
-        tell_small(&["rewind-without-bound"], async |_, teller| {
+        tell_small(&[], async |_, teller| {
             let undone = format!("BEGIN; {FILL}; SAVEPOINT s; {changes}; ROLLBACK TO s; COMMIT");
             teller.run(&undone).await.unwrap();
             assert_eq!(count(teller, "wide WHERE left(body, 1) = 'a'").await, 12);
         });
     }
+}
+
+/// Their notes are small, but each row that is put back is logged with the one that it replaces.
+#[test]
+fn so_does_a_rollback_of_rows_that_have_become_wide() {
+    tell_small(&["rewind-without-bound"], async |_, teller| {
+        let narrow = "INSERT INTO wide SELECT bob, g, 'a' FROM generate_series(1, 12) g";
+        let widen = "UPDATE wide SET body = repeat('b', 10000)";
+        let undone = format!("BEGIN; {narrow}; SAVEPOINT s; {widen}; ROLLBACK TO s; COMMIT");
+        teller.run(&undone).await.unwrap();
+        assert_eq!(count(teller, "wide WHERE body = 'a'").await, 12);
+    });
 }
 
 #[test]
@@ -160,16 +172,39 @@ fn a_split_waits_for_a_transaction_that_is_too_large_to_hand_over() {
     tell_small(
         &["split-without-a-large-transaction"],
         async |bank, teller| {
-            let large = format!("BEGIN; {FILL}; SAVEPOINT s; UPDATE wide SET body = ''");
-            teller.run(&large).await.unwrap();
+            let fill = "INSERT INTO urls \
+                        SELECT bob, rpad(g::text, 1000, 'x') FROM generate_series(1, 60) g";
+            teller.run(fill).await.unwrap();
+            let large = "BEGIN; SELECT FROM urls FOR UPDATE";
+            teller.run(large).await.unwrap();
             let commit = async {
                 bank.sim.sleep(10 * SECOND).await;
-                teller.run("ROLLBACK TO s; COMMIT").await.unwrap();
+                let mut rival = bank.teller().await;
+                let locking = rival.run("SELECT FROM urls FOR SHARE NOWAIT").await;
+                assert_eq!(state(locking), "55P03");
+                teller.run("DELETE FROM urls; COMMIT").await.unwrap();
             };
             join(bank.split_off(bank.halves()[1]), commit).await;
-            assert_eq!(count(teller, "wide WHERE body <> ''").await, 12);
+            assert_eq!(count(teller, "urls").await, 0);
         },
     );
+}
+
+#[test]
+fn but_not_for_one_that_has_much_to_undo_and_a_cursor_on_it() {
+    let mut settings = Settings::default();
+    settings.shard.lot_bytes = 2000;
+    tell_small_with(settings, &[], async |bank, teller| {
+        let declare = "DECLARE c CURSOR FOR SELECT sum(length(body)) FROM wide";
+        let fills = [FILL.to_owned(), FILL.replace("bob", "carol")];
+        let large = format!("BEGIN; {}; {declare}; SAVEPOINT s", fills.join(";"));
+        teller.run(&large).await.unwrap();
+        teller.run("UPDATE wide SET body = ''").await.unwrap();
+        bank.split_off(bank.halves()[1]).await;
+        assert_eq!(teller.run("FETCH c").await.unwrap().integers(), [[240_000]]);
+        teller.run("ROLLBACK TO s; COMMIT").await.unwrap();
+        assert_eq!(count(teller, "wide WHERE body <> ''").await, 24);
+    });
 }
 
 #[test]

@@ -209,7 +209,7 @@ fn a_write_goes_to_the_table_that_has_its_name_at_its_snapshot() {
 fn a_few_changes_are_undone_at_a_shard_that_is_short_of_memory() {
     let mut settings = Settings::default();
     settings.shard.max_note_bytes = 1;
-    tell_with(settings, &["forget-a-short-journal"], async |bank| {
+    tell_with(settings, &[], async |bank| {
         let mut teller = bank.holder(ADD_TO_BOB).await;
         let undone = format!("SAVEPOINT s; {ADD_TO_BOB}; ROLLBACK TO s; COMMIT");
         teller.run(&undone).await.unwrap();

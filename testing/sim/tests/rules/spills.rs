@@ -296,7 +296,7 @@ fn a_node_with_too_much_to_hand_over_has_spilled_its_journals_and_every_savepoin
 fn a_spilled_note_on_an_addition_follows_it_when_it_becomes_a_write() {
     let mut settings = Settings::default();
     settings.shard.max_unspilled_bytes = 1;
-    tell_with(settings, &[], async |bank| {
+    tell_with(settings, &["rewind-past-an-addition"], async |bank| {
         let schema = "ALTER TABLE accounts ALTER balance SET (reservable = true); \
                       CREATE TABLE t (tenant bigint, id int, PRIMARY KEY (tenant, id)); \
                       INSERT INTO t SELECT bob, generate_series(1, 100)";
@@ -336,17 +336,25 @@ fn notes_that_were_read_back_for_a_write_that_failed_spill_again() {
 }
 
 #[test]
-fn a_journal_that_has_spilled_is_still_bounded() {
-    let mut settings = Settings::default();
-    settings.shard.max_unspilled_bytes = 1;
-    settings.shard.max_note_bytes = 300_000;
-    tell_with(settings, &[], async |bank| {
-        let table = "CREATE TABLE t (tenant bigint, id int, body text, PRIMARY KEY (tenant, id))";
+fn a_rollback_undoes_any_amount_and_memory_holds_little_of_it() {
+    tell_catching(&["keep-every-note-in-memory"], async |bank| {
+        let table =
+            "CREATE TABLE t (tenant bigint, id int, n int, body text, PRIMARY KEY (tenant, id))";
         bank.teller().await.run(table).await.unwrap();
-        let twice = "INSERT INTO t SELECT bob, generate_series(1, 40), repeat('a', 11000); \
-                     SAVEPOINT s; UPDATE t SET body = ''";
-        let mut writer = bank.holder(twice).await;
-        assert_eq!(state(writer.run("ROLLBACK TO s").await), "54000");
+        let fill = "INSERT INTO t SELECT bob, generate_series(1, 200), 0, repeat('x', 20000)";
+        let mut writer = bank.holder(fill).await;
+        for _ in 0..10 {
+            writer
+                .run("SAVEPOINT s; UPDATE t SET n = n + 1")
+                .await
+                .unwrap();
+        }
+        let sent_bytes = bytes_to_hand_over(bank).await;
+        assert!(sent_bytes < 5_000_000, "{sent_bytes}");
+        writer.run(&"RELEASE s;".repeat(9)).await.unwrap();
+        writer.run("ROLLBACK TO s; COMMIT").await.unwrap();
+        let totals = writer.run("SELECT count(*), sum(n) FROM t").await;
+        assert_eq!(totals.unwrap().integers(), [[200, 0]]);
     });
 }
 

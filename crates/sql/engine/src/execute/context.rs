@@ -79,22 +79,6 @@ impl Run {
         }
     }
 
-    /// A second run of a query that locks nothing. It is shown what this one is.
-    pub(super) fn again(&self) -> Self {
-        Self {
-            mixed: None,
-            notes_share: RefCell::default(),
-            catalog: self.catalog.clone(),
-            reader: self.reader.clone(),
-            annex: self.annex.clone(),
-            parameters: self.parameters.clone(),
-            definer: self.definer,
-            kept: Kept::default(),
-            aftermath: RefCell::default(),
-            notices: RefCell::default(),
-        }
-    }
-
     pub(super) fn send_notices(&self, sink: &mut impl RowSink) {
         (self.notices.take().into_iter()).for_each(|message| sink.notice(message));
     }

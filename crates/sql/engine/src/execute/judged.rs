@@ -14,8 +14,7 @@ use std::sync::Arc;
 use base::Key;
 use catalog::Table;
 use coordinator::{
-    ALWAYS_UNDOABLE, Aim, Change, IfHeld, Lock, MixedRead, Mode, Reader, Transaction, TxnError,
-    Written,
+    Aim, Change, IfHeld, Lock, MixedRead, Mode, Reader, Transaction, TxnError, Written,
 };
 use planner::{Operator, Plan, Purpose, Root};
 use types::{Action, Selection, SqlError};
@@ -152,13 +151,6 @@ impl Attempt {
         self.is_first_to_lock || self.changes.get() <= MAX_CHANGES_FOR_GAPS
     }
 
-    /// To take back a change, a shard may have to keep a whole row, which may be of any size.
-    fn is_sure_to_be_taken_back(&self) -> bool {
-        self.is_first_to_lock
-            || self.only_locks && self.is_easy_to_take_back()
-            || self.changes.get() <= ALWAYS_UNDOABLE
-    }
-
     fn note(&self, order: Order, locks: impl Iterator<Item = (Key, Change)>) {
         let Some(mut taken) = self.taken.as_ref().map(RefCell::borrow_mut) else {
             return;
@@ -189,7 +181,7 @@ impl Context<'_> {
 
     /// The same, if there is also no risk that it would fail instead.
     fn is_strict(&self) -> bool {
-        (self.attempt()).is_some_and(|it| it.minds_gaps() && it.is_sure_to_be_taken_back())
+        (self.attempt()).is_some_and(|it| it.minds_gaps())
     }
 
     /// What the scan of one span is to read with.

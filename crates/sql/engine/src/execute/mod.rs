@@ -9,7 +9,6 @@ mod gather;
 mod judged;
 mod kept;
 mod memory;
-mod replay;
 mod services;
 mod stream;
 mod subquery;

@@ -20,8 +20,6 @@ pub struct Watch {
     tables: Vec<TableId>,
     /// Each key with the last savepoint that had been set when its row first changed.
     changed: RefCell<HashMap<Key, SavepointNumber>>,
-    /// The keys that the cursor has locked lately, while it is reading ahead.
-    locked: RefCell<Option<Vec<Key>>>,
     bytes: Cell<usize>,
     share: RefCell<Share>,
 }
@@ -38,17 +36,6 @@ impl Watch {
     pub fn has_seen(&self, key: &Key) -> bool {
         self.changed.borrow().contains_key(key)
     }
-
-    pub fn note_lock(&self, key: &Key) {
-        if let Some(locked) = &mut *self.locked.borrow_mut() {
-            locked.push(key.clone());
-        }
-    }
-
-    /// Returns the keys that have been locked since the last call. The first call starts the list.
-    pub fn take_locked(&self) -> Vec<Key> {
-        self.locked.replace(Some(Vec::new())).unwrap_or_default()
-    }
 }
 
 impl Watches {
@@ -57,7 +44,6 @@ impl Watches {
         let watch = Rc::new(Watch {
             tables,
             changed: RefCell::default(),
-            locked: RefCell::default(),
             bytes: Cell::default(),
             share: RefCell::default(),
         });

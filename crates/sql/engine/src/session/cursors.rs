@@ -13,7 +13,7 @@ use super::{Block, Session};
 use crate::catalog::Draft;
 use crate::effects::Effect;
 use crate::engine::Admitted;
-use crate::execute::{Held, Reading, SavepointNumber};
+use crate::execute::{Held, Reading};
 use crate::interface::Nowhere;
 use crate::{Failure, Invocation, Origin, Prepared, ResultColumn, RowSink};
 use parser::ast::{Declare, Motion, Statement};
@@ -29,8 +29,6 @@ pub struct Cursor {
     /// The row that it is on, counted from 1, or would be if it had not run off the end.
     position: Cell<u64>,
     is_on_a_row: Cell<bool>,
-    /// The last savepoint that had been set when it took locks for rows that it read ahead.
-    locked_under: Cell<Option<SavepointNumber>>,
     /// Absent if it was read whole.
     definitions: Option<Definitions>,
     /// Keeps it in `pg_cursors`.
@@ -77,15 +75,6 @@ impl Cursors {
     pub fn close_all(&mut self) {
         for cursor in self.0.drain(..).filter_map(|cursor| cursor.upgrade()) {
             cursor.rows.take();
-        }
-    }
-
-    /// Closes those whose unfetched rows lose their locks by a rollback to `savepoint`.
-    pub fn go_back_to(&self, savepoint: SavepointNumber) {
-        for cursor in self.0.iter().filter_map(Weak::upgrade) {
-            if cursor.locked_under.get() >= Some(savepoint) {
-                cursor.rows.take();
-            }
         }
     }
 
@@ -165,9 +154,6 @@ impl Session {
     pub(super) async fn ready_to_open(&mut self, prepared: &Prepared) -> Result<(), Failure> {
         self.start(prepared.statement())?;
         self.course.turn_ordinary()?;
-        if self.has_cursors() {
-            Box::pin(self.shield_cursors(prepared)).await?;
-        }
         self.take_snapshot().await
     }
 
@@ -213,7 +199,6 @@ impl Session {
             parameter_bytes: plan.1.iter().map(Value::size_bytes).sum(),
             position: Cell::default(),
             is_on_a_row: Cell::default(),
-            locked_under: Cell::default(),
             _listing: declare.map(|declare| self.list(declare)),
         });
         self.cursors.0.retain(|other| other.strong_count() > 0);
@@ -286,47 +271,5 @@ impl Session {
                 .await
             }
         }
-    }
-
-    pub(super) fn has_cursors(&self) -> bool {
-        !self.cursors.0.is_empty()
-    }
-
-    /// Sees to it that no cursor will show what `statement` is about to write.
-    pub(super) async fn shield_cursors(&mut self, prepared: &Prepared) -> Result<(), Failure> {
-        let savepoint = self.last_savepoint();
-        let (Some(txn), Some(_)) = (&mut self.transaction, prepared.statement().writes()) else {
-            return Ok(());
-        };
-        let executor = self.engine.executor();
-        let tables = self.engine.written_by(prepared, &self.caller, txn).await?;
-        for cursor in self.cursors.0.iter().filter_map(Weak::upgrade) {
-            // One that has failed, under a savepoint, has no rows left to show.
-            let Some(mut rows) = cursor.rows.take() else {
-                continue;
-            };
-            if let Rows::Streaming(reading) = &mut rows
-                && tables.iter().any(|it| reading.would_see_writes_to(it))
-                && !base::planted!("show-a-cursor-later-writes")
-            {
-                base::rare!("sql: a cursor is read to its end before its table is written");
-                // It is left there if this statement is cancelled.
-                let stand_in = reading.stand_in().map(Box::new);
-                cursor.rows.set(stand_in.map(Rows::Streaming));
-                let requests = txn.write_requests();
-                let outcome = executor.read_ahead(reading, &self.caller, txn).await;
-                cursor.rows.take();
-                match outcome {
-                    // It had begun again and found other rows, which is no fault of the write's.
-                    Err(it) if it.error.state == SqlState::INVALID_CURSOR_NAME => continue,
-                    outcome => outcome?,
-                }
-                if txn.write_requests() != requests {
-                    cursor.locked_under.set(Some(savepoint));
-                }
-            }
-            cursor.rows.set(Some(rows));
-        }
-        Ok(())
     }
 }

@@ -283,9 +283,6 @@ impl Session {
         if self.caller.locks.guard_commits() {
             self.course.turn_ordinary()?;
         }
-        if self.has_cursors() {
-            Box::pin(self.shield_cursors(prepared)).await?;
-        }
         if self.may_arrive_whole(lookahead)
             && !matches!(prepared.statement(), Statement::CopyOut(_))
         {
@@ -342,7 +339,6 @@ impl Session {
         prepared: &Prepared,
     ) -> Result<(Loader<'_>, &mut Transaction), Failure> {
         self.start(prepared.statement())?;
-        self.shield_cursors(prepared).await?;
         self.course.turn_ordinary()?;
         self.take_snapshot().await?;
         let transaction = self.transaction.as_mut().expect("it has a snapshot");

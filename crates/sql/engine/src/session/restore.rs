@@ -129,7 +129,6 @@ impl Session {
             Undo::RetryStatement(_) => {}
             Undo::Savepoint(saved) => {
                 savepoints.truncate(saved.savepoints);
-                cursors.go_back_to(saved.number);
             }
             Undo::RetryTransaction(checkpoint, cause) => {
                 cursors.close_all();

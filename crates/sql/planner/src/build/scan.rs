@@ -160,6 +160,7 @@ impl Planner {
             order: Vec::new(),
             limit: None,
         };
+        self.note_read(table.id);
         let fetch = Fetch {
             input: input.node,
             table: table.clone(),
@@ -170,6 +171,12 @@ impl Planner {
         let estimate = input.estimate.looking_up(KEY_COST).filtered(&conditions);
         let built = self.built(fetch, layout, estimate);
         self.meet(built, demand)
+    }
+
+    fn note_read(&mut self, store: base::TableId) {
+        if !self.annex.read.contains(&store) {
+            self.annex.read.push(store);
+        }
     }
 
     /// Meets a demand from the rows of one store.
@@ -226,9 +233,7 @@ impl Planner {
             purpose: self.purpose_of(task.scan),
         };
         self.annex.keeps_old_rows |= read.purpose != Purpose::Judge;
-        if !self.annex.read.contains(&store.id) {
-            self.annex.read.push(store.id);
-        }
+        self.note_read(store.id);
         let built = self.built(read, layout, estimate);
         match overall {
             Some(_) => built,

@@ -74,7 +74,8 @@ impl Lock {
                 (Vec::new(), Vec::from_iter(edit))
             }
             Hold::Exclusive(_, _, Some(write)) if reader.progress.is_some() => {
-                return Some(Uncommitted::Own(write.row.clone()));
+                let unstored = self.unstored_by(snapshot);
+                return Some(Uncommitted::Own(write.row.clone(), unstored));
             }
             Hold::Free | Hold::Exclusive(..) => Default::default(),
             Hold::Shared(tally) => (tally.certain_for(reader), tally.in_doubt_for(reader)),

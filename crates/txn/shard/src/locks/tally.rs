@@ -25,6 +25,7 @@ use types::{Bounds, Increment, Mutation, Reservation, Value};
 
 use crate::machine::PartId;
 use crate::participant::Participant;
+use crate::uncommitted::OWN_ADDITION;
 use crate::versions::{RowWrite, Version};
 
 const DECIDED_ONCE: &str = "an addition is decided once";
@@ -291,7 +292,7 @@ impl Tally {
         let sees_own = reader.progress.is_some() && !base::planted!("hide-own-additions");
         let open = sees_own.then_some(&self.open).into_iter().flatten();
         let own = open.filter(|it| it.holder.txn == reader.txn);
-        let own = own.map(|it| (Timestamp(u64::MAX), it.increment.clone()));
+        let own = own.map(|it| (OWN_ADDITION, it.increment.clone()));
         let visible = visible.map(|it| (it.at, it.increment.clone()));
         visible.chain(own).collect()
     }

@@ -1,54 +1,87 @@
-//! The leader spills the oldest notes of a [journal](crate::journal), and reads them back.
+//! The leader spills a transaction's [journal](crate::journal) and its [history](crate::own_history),
+//! and reads them back.
 //!
-//! A leader that hands over must log whatever is in memory within seconds, so notes spill while the
-//! node holds much. A stored lot means nothing to a leader that lacks its name, and the store's sieve
-//! drops it once its transaction is below the mark.
+//! They spill at the size at which rows do. They spill sooner while the node holds much, since a
+//! leader that hands over must log whatever is in memory within seconds. What is stored means nothing
+//! to a leader that lacks the transaction, and the store's sieve drops it once that is below the mark.
 
 use base::codec;
-use protocol::{Refusal, Savepoint};
+use protocol::{Caller, Refusal, Savepoint};
 use storage::Space;
 
 use crate::journal::lot_key;
 use crate::leader::Leader;
 use crate::machine::Command;
+use crate::own_history::ReadView;
 use crate::participant::Participant;
 
 impl Leader {
-    /// Logs lots until no more than `kept_bytes` are left in memory, or the node has room. It may be
-    /// dropped at any point.
+    /// Logs lots until less than a spill is left in memory, and no more than `kept_bytes` unless the
+    /// node has room. It may be dropped at any point.
     pub async fn spill_notes(
         &self,
         participant: &Participant,
         kept_bytes: usize,
     ) -> Result<(), Refusal> {
-        while participant.journal.borrow().bytes() > kept_bytes
-            && self.node.locked_bytes.get() > self.node.settings.max_unspilled_bytes
-            && !base::planted!("keep-every-note-in-memory")
+        let (node, settings) = (&self.node, &self.node.settings);
+        let is_too_much = |bytes| {
+            bytes >= settings.spill_bytes
+                || bytes > kept_bytes && node.locked_bytes.get() > settings.max_unspilled_bytes
+        };
+        while is_too_much(participant.undo_bytes()) && !base::planted!("keep-every-note-in-memory")
         {
-            Box::pin(self.spill_lot(participant)).await?;
+            if participant.journal.borrow().bytes() >= participant.history.borrow().bytes() {
+                Box::pin(self.spill_journal(participant)).await?;
+            } else {
+                Box::pin(self.spill_history(participant)).await?;
+            }
+            self.count_notes(participant);
         }
         Ok(())
     }
 
-    /// The journal stays as it is meanwhile, unless a later request overtakes this one.
-    async fn spill_lot(&self, participant: &Participant) -> Result<(), Refusal> {
-        let request = participant.writes.get();
+    async fn spill_journal(&self, participant: &Participant) -> Result<(), Refusal> {
+        base::rare!("shard: a journal spills");
         let (lot, command) = {
             let (journal, node) = (participant.journal.borrow(), &self.node);
-            let (lot, notes) = journal.next_lot(node.host.random(), node.settings.lot_bytes);
+            let (lot, stored) = journal.next_lot(node.host.random(), node.settings.spill_bytes);
             let head = Command::Notes(participant.txn, lot.name);
-            (lot, codec::encode(&(head, notes)))
+            (lot, codec::encode(&(head, stored)))
         };
+        self.log_lot(participant, command).await?;
+        participant.journal.borrow_mut().note_stored(lot);
+        Ok(())
+    }
+
+    async fn spill_history(&self, participant: &Participant) -> Result<(), Refusal> {
+        base::rare!("shard: the versions that cursors read spill");
+        let lot = (participant.history.borrow()).next_lot(self.node.settings.spill_bytes);
+        let command = codec::encode(&(Command::OwnVersions(participant.txn), &lot));
+        self.log_lot(participant, command).await?;
+        participant.history.borrow_mut().note_stored(&lot);
+        Ok(())
+    }
+
+    /// Fails if a later request has overtaken this one, and so may have changed what is in memory.
+    async fn log_lot(&self, participant: &Participant, command: Vec<u8>) -> Result<(), Refusal> {
+        let request = participant.writes.get();
         let room = self.enter_lane(command.len()).await;
         let remainder = self.send_ahead(command, &room).await?;
         self.leadership.propose(remainder.into_command()).await?;
         participant.check_writing()?;
-        if participant.writes.get() != request {
-            return Err(Refusal::NotLeader(None));
+        match participant.writes.get() == request {
+            true => Ok(()),
+            false => Err(Refusal::NotLeader(None)),
         }
-        participant.journal.borrow_mut().note_stored(lot);
-        self.count_notes(participant);
-        Ok(())
+    }
+
+    /// How `reader` sees its own rows, if it has overwritten some that a cursor reads. The store's
+    /// part of that is sound only until the transaction is below the cutoff.
+    pub fn read_view(&self, reader: Caller) -> Option<ReadView> {
+        let (writes, locks) = (reader.progress?.writes, self.locks.borrow());
+        let history = locks.participant(reader.txn)?.history.borrow();
+        let view = history.view_after(reader.txn, writes);
+        view.filter(|_| !base::planted!("show-a-cursor-later-writes"))
     }
 
     /// Reads back the newest lot, if it has notes that were made since `savepoint`, and says whether it did.

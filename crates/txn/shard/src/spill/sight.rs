@@ -65,7 +65,7 @@ impl Sight {
     pub fn uncommitted(&self, stamp: Timestamp, row: Option<&[u8]>) -> Option<Uncommitted> {
         let row = || row.map(Bytes::copy_from_slice);
         match self.standing(stamp)? {
-            Standing::Own => Some(Uncommitted::Own(row())),
+            Standing::Own => Some(Uncommitted::Own(row(), None)),
             Standing::Prepared(edit) => {
                 base::rare!("shard: a reader meets a spilled row that is prepared");
                 let effect = Effect::Replace(row());

@@ -45,7 +45,7 @@ impl Leader {
             Footing::Blind | Footing::Standing => Ok(()),
             Footing::Snapshot | Footing::Peek | Footing::Newest => {
                 footprint.check_room(&self.node)?;
-                self.bound_notes(participant);
+                self.bound_pins(participant);
                 self.spill_notes(participant, SMALL_BYTES).await?;
                 if self.must_spill_fingerprints(participant) {
                     Box::pin(self.spill_fingerprints(participant)).await?;
@@ -59,8 +59,7 @@ impl Leader {
     pub fn must_leave_little(&self, participant: &Participant, footing: Footing) -> bool {
         self.node.small_bytes.get() > self.node.settings.max_unspilled_bytes
             && !matches!(footing, Footing::Blind | Footing::Standing)
-            && (participant.footprint.bytes()).max(participant.journal.borrow().bytes())
-                > TINY_BYTES
+            && (participant.footprint.bytes()).max(participant.undo_bytes()) > TINY_BYTES
             && !base::planted!("spill-nothing-small")
     }
 
@@ -81,23 +80,19 @@ impl Leader {
         let (pinned, footprint) = (participant.pinned.borrow(), &participant.notes_footprint);
         let pin_bytes = pins_cost(pinned.keys().len(), pinned.key_bytes());
         footprint.clear();
-        footprint.grow(&self.node, pin_bytes + participant.journal.borrow().bytes());
+        footprint.grow(&self.node, pin_bytes + participant.undo_bytes());
         pin_bytes
     }
 
-    fn bound_notes(&self, participant: &Rc<Participant>) {
-        let pin_bytes = self.count_notes(participant);
-        let mut journal = participant.journal.borrow_mut();
-        let room_bytes =
-            (self.node.settings.max_note_bytes).saturating_sub(journal.spilled_bytes());
-        if !(participant.notes_footprint).is_too_large(&self.node, room_bytes) {
-            return;
+    /// Blankets its pins, if they take too much.
+    pub fn bound_pins(&self, participant: &Rc<Participant>) {
+        let (pin_bytes, settings) = (self.count_notes(participant), &self.node.settings);
+        let is_crowded = || self.node.locked_bytes.get() > settings.max_locked_bytes;
+        if pin_bytes >= settings.max_note_bytes || pin_bytes > SMALL_BYTES && is_crowded() {
+            self.locks.borrow_mut().blanket_pins(participant);
+            self.count_notes(participant);
+            self.count_fingerprints(participant);
         }
-        if pin_bytes <= journal.bytes() + journal.spilled_bytes() {
-            return journal.forget();
-        }
-        self.locks.borrow_mut().blanket_pins(participant);
-        self.count_fingerprints(participant);
     }
 
     pub async fn spill_if_large(

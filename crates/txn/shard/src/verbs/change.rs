@@ -11,7 +11,6 @@ use super::claim::Claim;
 use super::costly::{Computed, Evaluation, Job, Unjudged, applies_to, matches_cheaply};
 use super::write::{IfLocked, Writer};
 use crate::footprint::row_cost;
-use crate::journal::Note;
 use crate::locks::{Held, Want};
 use crate::versions::{RowWrite, Version};
 
@@ -67,7 +66,7 @@ impl Writer<'_> {
         }
         leader.come_back_to(participant, key).await?;
         self.await_turn_at(key).await?;
-        self.note_in_journal(key);
+        self.note_before(key, &change);
         if participant.has_open_addition(key) {
             return match Box::pin(self.change_added_row(key, change)).await {
                 Err(Refusal::Conflict(_)) if self.may_refresh() => Ok(Written::Stale),
@@ -144,35 +143,6 @@ impl Writer<'_> {
                 Err(Unjudged::TooCostly(again)) => job = again,
             }
         }
-    }
-
-    fn note_in_journal(&self, key: &Key) {
-        let Some(under) = self.noted_under else {
-            return;
-        };
-        let (leader, txn) = (self.leader, self.participant.txn);
-        let mut held = leader.locks.borrow().held(txn, key);
-        held.pin = held
-            .pin
-            .max(leader.locks.borrow().blanketed_pin(txn, key, &**leader));
-        let own = leader.locks.borrow().write(txn, key).cloned();
-        let own = own.map(|write| write.row);
-        let own = own.or_else(|| Some(leader.spilled_by(txn, key)?.row));
-        if let Some(row) = &own {
-            held.write = held.write.max(Some(Mode::NoKeyUpdate));
-            if row.is_none() {
-                // If it puts a row there and spills it, nothing else shows that it may go again.
-                let (mut locks, want) = (leader.locks.borrow_mut(), Want::Pin(Mode::Update));
-                locks.seize(self.participant, key, want);
-            }
-        }
-        self.participant.journal.borrow_mut().note(Note {
-            under,
-            key: key.clone(),
-            held,
-            row: own.flatten(),
-            additions: self.participant.additions_to(key),
-        });
     }
 
     /// `before` is what the transaction had of the row until it claimed it for this change.

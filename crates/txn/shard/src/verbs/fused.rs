@@ -28,6 +28,7 @@ pub async fn fused(
         on_conflict: OnConflict::Fail,
         lock_timeout: None,
         savepoints: None,
+        views: None,
         companions: None,
         principals: Principals::default(),
         evictable: None,

@@ -5,6 +5,7 @@
 mod advance;
 mod ask;
 mod attest;
+mod before;
 mod beside;
 mod change;
 mod claim;

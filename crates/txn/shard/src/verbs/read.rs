@@ -40,7 +40,12 @@ impl Leader {
         let (latest, locks) = (self.latest_stored(key), self.locks.borrow());
         let locked = locks.get(key).and_then(|lock| lock.as_seen_by(reader));
         let spilled = |latest: &Version| sight.uncommitted(latest.committed, latest.row.as_deref());
-        let uncommitted = locked.or_else(|| spilled(latest.as_ref()?));
+        let mut uncommitted = locked.or_else(|| spilled(latest.as_ref()?));
+        if let Some(view) = uncommitted.as_ref().and_then(|_| self.read_view(reader)) {
+            self.check_cutoff(reader.txn)?;
+            let earlier = uncommitted.map(|now| view.of(self.versions(), key.as_bytes(), now));
+            uncommitted = self.node.host.or_halt(earlier.transpose());
+        }
         let stored = self.versions().row_in_sight(key, latest, sight);
         let stored = self.node.host.or_halt(stored);
         Ok(match uncommitted {

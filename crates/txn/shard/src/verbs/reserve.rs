@@ -8,7 +8,7 @@
 //! and those then become an ordinary write.
 
 use base::Key;
-use protocol::{Change, Footing, OnConflict, Refusal, Savepoint, Written};
+use protocol::{Change, Footing, OnConflict, Refusal, Written};
 use types::Echo;
 
 use super::claim::Claim;
@@ -112,16 +112,11 @@ impl Writer<'_> {
             leader.locks.borrow_mut().close_tally(key);
             return Err(Refusal::Conflict(key.clone()));
         }
-        // The notes on its additions are about to change.
-        while leader.recall_notes(participant, Savepoint::START)? {}
         let mut row = latest.row.clone().ok_or(Refusal::LocksLost)?;
         let (is_newer, mut locks) = (self.is_after_snapshot(&latest), leader.locks.borrow_mut());
-        let mut sums = Vec::new();
         for addition in (participant.additions.borrow().iter()).filter(|it| it.key == *key) {
             row = locks.increment(addition).add_to(&row)?;
-            sums.push(row.clone());
         }
-        (participant.journal.borrow_mut()).note_sums(key, &sums);
         let write = RowWrite {
             row: Some(row),
             replaces: Some(latest),

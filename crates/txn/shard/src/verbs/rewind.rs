@@ -7,8 +7,8 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use base::{Key, Phase};
+use bytes::Bytes;
 use protocol::{Footing, Mode, Progress, Refusal, Rewind, Savepoint};
-use types::{SqlError, SqlState};
 
 use super::write::{ROWS_IN_A_TURN, begin, find_or_enlist, first_answer};
 use crate::footprint::{SMALL_BYTES, row_cost};
@@ -16,7 +16,8 @@ use crate::journal::{Note, Way};
 use crate::leader::Leader;
 use crate::locks::{Held, Temper, Want};
 use crate::participant::{Course, Participant};
-use crate::versions::RowWrite;
+use crate::uncommitted::OwnVersion;
+use crate::versions::{RowWrite, Version};
 
 pub async fn rewind(
     leader: Rc<Leader>,
@@ -61,11 +62,6 @@ async fn go_back(
     match way {
         Way::LetGo => let_go(leader, participant).await,
         Way::Retrace => retrace(leader, participant, to).await,
-        Way::Forgotten => {
-            let message = "too much has been changed since this savepoint to roll back to it";
-            let error = SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message);
-            Err(error.with_hint("Roll back the whole transaction.").into())
-        }
     }
 }
 
@@ -78,7 +74,7 @@ async fn let_go(leader: &Rc<Leader>, participant: &Rc<Participant>) -> Result<()
         leader.unspill_all(participant).await?;
     }
     participant.journal.take();
-    participant.notes_footprint.clear();
+    leader.count_notes(participant);
     Ok(())
 }
 
@@ -90,6 +86,7 @@ async fn retrace(
     // A spill may come before the notes on those rows are reached, and needs a write for each.
     leader.locks.borrow_mut().release_unwritten(participant);
     loop {
+        leader.bound_pins(participant);
         leader.spill_fingerprints(participant).await?;
         leader.spill_if_large(participant).await?;
         let notes = participant.journal.borrow().since(to, ROWS_IN_A_TURN);
@@ -104,7 +101,8 @@ async fn retrace(
         leader.await_spill(participant).await?;
         let (mut count, mut unwritten) = (0, BTreeSet::new());
         for note in notes {
-            if note.held.write.is_none() && leader.has_spilled(participant.txn) {
+            if matches!(note.version, OwnVersion::Unwritten) && leader.has_spilled(participant.txn)
+            {
                 unwritten.insert(note.key.clone());
             }
             restore(leader, participant, note).await?;
@@ -135,26 +133,24 @@ async fn restore(
     leader: &Leader,
     participant: &Rc<Participant>,
     Note {
-        key,
-        held,
-        row,
-        additions,
-        ..
+        key, held, version, ..
     }: Note,
 ) -> Result<(), Refusal> {
     if !base::planted!("rewind-no-addition") {
-        (leader.locks.borrow_mut()).keep_additions(participant, &key, additions);
+        (leader.locks.borrow_mut()).keep_additions(participant, &key, version.additions());
     }
     (leader.locks.borrow_mut()).uncover(participant, &key, held.pin, leader);
     let own = leader.locks.borrow().write(participant.txn, &key).cloned();
     // An earlier leader may have acted on this note and on an older one, and so released the row.
     let is_still_held = own.is_some() || leader.spilled_by(participant.txn, &key).is_some();
-    if held.write.is_some() && is_still_held && !base::planted!("keep-a-write-over-ones-own") {
+    let was_written = !matches!(version, OwnVersion::Unwritten);
+    if was_written && is_still_held && !base::planted!("keep-a-write-over-ones-own") {
         let held_bytes = own.as_ref().map_or(0, |own| row_cost(&key, own));
         if own.is_none() {
             retake(leader, participant, &key).await?;
         }
         let replaces = own.map_or_else(|| leader.latest(&key), |own| own.replaces);
+        let row = row_of(version, leader, &key, replaces.clone())?;
         let write = RowWrite { row, replaces };
         let growth_bytes = row_cost(&key, &write).saturating_sub(held_bytes);
         participant.footprint.grow(&leader.node, growth_bytes);
@@ -174,6 +170,24 @@ async fn restore(
         leader.locks.borrow_mut().lower(participant, &key, held);
     }
     Ok(())
+}
+
+/// The row that `version` comes to, given the version that the transaction's write replaces.
+/// Additions that have since become a write stay one, since the row has been held ever since.
+fn row_of(
+    version: OwnVersion,
+    leader: &Leader,
+    key: &Key,
+    replaces: Option<Version>,
+) -> Result<Option<Bytes>, Refusal> {
+    let committed = || replaces.and_then(|it| leader.beneath_spill(key, it)?.row);
+    Ok(match version {
+        OwnVersion::Written(row) => row,
+        OwnVersion::Added(_, sum) if !base::planted!("rewind-past-an-addition") => {
+            Some(sum.add_to(&committed().ok_or(Refusal::LocksLost)?)?)
+        }
+        OwnVersion::Added(..) | OwnVersion::Unwritten => committed(),
+    })
 }
 
 /// Becomes the writer of a row that it has spilled. Others hold that only for an instant.

@@ -21,6 +21,7 @@ use types::{Selector, SqlError};
 
 use crate::Settings;
 use crate::leader::Leader;
+use crate::own_history::ReadView;
 use crate::shards::DataNode;
 use crate::spill::Sight;
 use crate::uncommitted::Uncommitted;
@@ -53,12 +54,14 @@ pub async fn scan(leader: Rc<Leader>, mut request: Scan) -> Result<Page, Refusal
     let (sight, mut settings) = (leader.sight(request.caller), leader.node.settings.clone());
     settings.page_bytes = settings.page_bytes.min(request.page_bytes);
     let (snapshot, oldest_spiller) = (sight.snapshot, leader.spills.borrow().open().next());
-    let txn = request.caller.txn;
+    let (txn, view) = (request.caller.txn, leader.read_view(request.caller));
+    let has_view = view.is_some();
     let capture = Capture {
         store: leader.node.store.freeze(),
         group: leader.group(),
         slots: leader.slots,
         sight,
+        view,
         uncommitted,
         cut,
         request,
@@ -70,6 +73,9 @@ pub async fn scan(leader: Rc<Leader>, mut request: Scan) -> Result<Page, Refusal
     let page = leader.node.host.or_halt(page.map_err(SqlError::from)?);
     // The sieve has gone on meanwhile, in the frozen view too.
     leader.check_horizon(snapshot)?;
+    if has_view {
+        leader.check_cutoff(txn)?;
+    }
     if oldest_spiller.is_some_and(|txn| leader.may_have_sifted(txn)) {
         return Err(Refusal::AskAgain);
     }
@@ -82,6 +88,7 @@ struct Capture {
     group: GroupId,
     slots: SlotRange,
     sight: Sight,
+    view: Option<ReadView>,
     uncommitted: Vec<(Key, Uncommitted)>,
     cut: Option<Vec<u8>>,
     request: Scan,
@@ -146,6 +153,7 @@ impl Capture {
             slots: self.slots,
             direction: self.request.direction,
             sight: &self.sight,
+            view: self.view.as_ref(),
             uncommitted: self.uncommitted.iter().peekable(),
             selector: Selector::new(&selection, &parameters),
             doubts: Vec::new(),
@@ -180,6 +188,7 @@ struct Walk<'a> {
     slots: SlotRange,
     direction: Direction,
     sight: &'a Sight,
+    view: Option<&'a ReadView>,
     uncommitted: Peekable<slice::Iter<'a, (Key, Uncommitted)>>,
     selector: Selector<'a>,
     doubts: Vec<Doubt>,
@@ -281,7 +290,7 @@ impl Walk<'_> {
         match locked.map(|(_, row)| row.clone()).or(spilled) {
             Some(uncommitted) => {
                 let stored = stored.map(|(at, row)| (at, Bytes::copy_from_slice(row)));
-                self.locked(uncommitted, stored)
+                self.locked(key, uncommitted, stored)
             }
             None => self.feed(stored.map(|(_, row)| row)),
         }
@@ -295,7 +304,7 @@ impl Walk<'_> {
         };
         while let Some((next, row)) = self.uncommitted.next_if(is_before) {
             self.make_room(next.as_bytes())?;
-            self.locked(row.clone(), None)?;
+            self.locked(next.as_bytes(), row.clone(), None)?;
         }
         Ok(())
     }
@@ -322,9 +331,14 @@ impl Walk<'_> {
 
     fn locked(
         &mut self,
-        uncommitted: Uncommitted,
+        key: &[u8],
+        mut uncommitted: Uncommitted,
         stored: Option<(Timestamp, Bytes)>,
     ) -> Result<(), Stop> {
+        if let Some(view) = self.view {
+            self.rows += ROWS_IN_A_LOOKUP * usize::from(view.has_spilled());
+            uncommitted = (view.of(self.versions, key, uncommitted)).map_err(Stop::Disk)?;
+        }
         match uncommitted.over(stored).map_err(Stop::Sql)? {
             Found::Certain(row) => self.feed(row.as_deref()),
             Found::InDoubt(doubt) => {

@@ -11,7 +11,8 @@ use std::time::Duration;
 use base::{Key, Phase, TxnId, effort};
 use futures_lite::future::or;
 use protocol::{
-    Caller, Change, Footing, OnConflict, Progress, Refusal, Savepoint, Write, Written, Wrote,
+    Caller, Change, Footing, OnConflict, Progress, ReadViews, Refusal, Savepoint, Write, Written,
+    Wrote,
 };
 
 use crate::leader::Leader;
@@ -38,6 +39,8 @@ pub(super) struct Writer<'a> {
     pub predecessor: Option<TxnId>,
     /// The savepoint under which its changes are noted in the journal.
     pub noted_under: Option<Savepoint>,
+    /// The cursors for which it keeps what it overwrites.
+    pub views: Option<Box<ReadViews>>,
     /// About how much memory the request's changes take.
     pub request_bytes: usize,
 }
@@ -74,6 +77,7 @@ pub async fn write_rows(
         lock_timeout: request.lock_timeout,
         predecessor: request.predecessor,
         noted_under: participant.journal.borrow_mut().open(request.savepoints),
+        views: request.views,
         request_bytes: request.changes.iter().map(|it| it.1.held_bytes()).sum(),
     };
     let outcome = match request.savepoints {
@@ -117,6 +121,7 @@ pub async fn write_rows(
 /// Takes in what a request says of its transaction.
 fn describe(participant: &Participant, request: &mut Write) {
     participant.seniority.set(request.seniority);
+    (participant.history.borrow_mut()).open(request.views.as_deref());
     participant.is_tentative.set(request.is_tentative);
     participant.companions.replace(request.companions.take());
     participant.principals.set(request.principals);

@@ -53,8 +53,6 @@ const AFTERMATH: Duration = Duration::from_secs(2);
 const RELEASE: Duration = Duration::from_millis(100);
 /// How long a commit may go on after its client has hung up, waiting behind others.
 const UNATTENDED: Duration = Duration::from_secs(3);
-/// No transaction of the workloads needs this much for its row locks and its undo log.
-const AMPLE_NOTE_BYTES: usize = 64 << 10;
 
 /// All that is known of a run, apart from what its clients said.
 pub struct Circumstances {
@@ -87,11 +85,6 @@ pub fn check_causes(conversations: &[Conversation], run: &Circumstances) -> Resu
 }
 
 impl Circumstances {
-    /// Whether a shard may have had to drop the notes by which it undoes changes.
-    fn is_short_of_memory(&self) -> bool {
-        self.settings.shard.max_note_bytes < AMPLE_NOTE_BYTES
-    }
-
     /// The moment after which `attempt` neither holds a lock nor can still commit.
     fn settled(&self, attempt: &Attempt<'_>) -> Duration {
         let lag = match attempt.was_left_running() && attempt.commit().is_some() {
@@ -156,7 +149,7 @@ impl Case<'_> {
             STOPPING => (self.met_a_stop(), "nobody told its coordinator to stop"),
             TOO_OLD => (self.may_be_too_old(), "its snapshot was young and in use"),
             TOO_MUCH => (
-                self.run.is_short_of_memory() || self.makes_too_wide_a_row(),
+                self.makes_too_wide_a_row(),
                 "there was room for all that it did",
             ),
             state if ALREADY_THERE.contains(&state) => (

@@ -39,14 +39,7 @@ impl<'a> Case<'a> {
                 let (our, their) = (ours.footprint.access, theirs.footprint.access);
                 let matters = match level {
                     _ if their == Access::Define => true,
-                    // A statement that meets a changed key begins again, if it can be undone.
-                    Level::ReadCommitted => {
-                        self.run.is_short_of_memory()
-                            && ptr::eq(ours.exchange, self.failed)
-                            && our > Access::Read
-                            && theirs.words.sets_id()
-                            && may_have_committed_since(self.failed.sent)
-                    }
+                    Level::ReadCommitted => false,
                     Level::RepeatableRead => {
                         may_have_won && their == Access::Write && (our > Access::Read || defines)
                     }

@@ -79,14 +79,14 @@ fn a_conflict_needs_a_rival_that_may_have_committed_the_same_row_meanwhile() {
 }
 
 #[test]
-fn at_read_committed_a_conflict_needs_a_key_that_changed_during_a_statement_too_large_to_undo() {
+fn at_read_committed_a_key_that_changed_excuses_no_conflict_however_short_memory_is() {
     let begin = (10, 11, "BEGIN ISOLATION LEVEL READ COMMITTED", "");
     let victim = [begin, (20, 23, ONE, CONFLICT)];
     assert!(!passes(&[&victim, &[(21, 22, "UPDATE t SET id = 2", "")]]));
     let mut run = calm();
     run.settings.shard.max_note_bytes = 1;
     let against = |rival| passes_in(&run, &[&victim, &[rival]]);
-    assert!(against((21, 22, "UPDATE t SET id = 2", "")));
+    assert!(!against((21, 22, "UPDATE t SET id = 2", "")));
     assert!(!against((12, 13, "UPDATE t SET id = 2", "")));
     assert!(!against((21, 22, "UPDATE u SET id = 2", "")));
     assert!(!against((21, 22, "UPDATE t SET id = 2", "23505 duplicate")));

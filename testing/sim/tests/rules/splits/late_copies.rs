@@ -53,7 +53,6 @@ struct Client<'a> {
     committed: Rows,
     /// Whether its transaction shares a row with others, or has a savepoint.
     has_rivals: bool,
-    has_savepoints: bool,
 }
 
 impl Client<'_> {
@@ -130,7 +129,6 @@ impl Client<'_> {
         for _ in 0..self.random.below(12) {
             match (self.random.below(10), savepoints.last()) {
                 (0 | 1, _) => {
-                    self.has_savepoints = true;
                     savepoints.push(rows.clone());
                     self.teller.run("SAVEPOINT s").await?;
                 }
@@ -166,14 +164,13 @@ impl Client<'_> {
         while !is_over.get() {
             let mut rows = self.committed.clone();
             rows.locked.clear();
-            (self.has_rivals, self.has_savepoints) = (false, false);
+            self.has_rivals = false;
             match self.transact(&mut rows).await {
                 Ok(()) => self.committed = rows,
                 Err(failure) => {
                     let has_a_cause = match failure.state() {
                         Some("40001") => self.weather.kills || self.has_rivals,
                         Some("40P01") => self.has_rivals,
-                        Some("54000") => self.has_savepoints,
                         _ => false,
                     };
                     assert!(has_a_cause, "{failure:?}");
@@ -261,7 +258,6 @@ fn weather_it(seed: u64, weather: Weather) {
                 prober: bank.teller().await,
                 committed: Rows::default(),
                 has_rivals: false,
-                has_savepoints: false,
             };
             client.work(&is_over).await;
         });

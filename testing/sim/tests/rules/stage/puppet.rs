@@ -117,6 +117,7 @@ impl<'a> Puppet<'a> {
             is_tentative: false,
             on_conflict: OnConflict::Rerun,
             lock_timeout: None,
+            views: None,
             savepoints: None,
             companions: None,
             principals: Principals::default(),

@@ -172,10 +172,6 @@ impl Source for Locking {
         }
         self.recheck(cx, rows).await.map(Some)
     }
-
-    fn input(&mut self) -> Option<&mut Stream> {
-        Some(&mut self.input)
-    }
 }
 
 /// The row at each of `keys`, which are among those that `read` names, if it could be locked.
@@ -265,9 +261,8 @@ async fn lock_found(
     }
     if let Some(watch) = &cx.run.kept.watch {
         for (key, written) in keys.iter().zip(&mut written) {
-            match watch.has_seen(key) && !cx.has_overwritten(key) {
-                true => *written = Written::Skipped,
-                false => watch.note_lock(key),
+            if watch.has_seen(key) && !cx.has_overwritten(key) {
+                *written = Written::Skipped;
             }
         }
     }

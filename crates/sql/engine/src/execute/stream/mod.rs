@@ -21,7 +21,6 @@ use std::collections::VecDeque;
 
 use async_trait::async_trait;
 use planner::{Node, Operator};
-use types::Operation;
 
 pub use common::Spool;
 pub use join::Pair;
@@ -52,11 +51,6 @@ trait Source {
     fn ahead_bytes(&self) -> usize {
         0
     }
-
-    /// Its one input, if it passes rows on as they come.
-    fn input(&mut self) -> Option<&mut Stream> {
-        None
-    }
 }
 
 /// The rows of one node. Dropping it stops the reading.
@@ -67,8 +61,6 @@ pub struct Stream {
     surplus: VecDeque<Row>,
     last_asked: usize,
     gauge: Gauge,
-    /// The surplus's claim on memory, if that is all the rest of the rows.
-    hoard: Option<Box<Hoard>>,
 }
 
 enum State {
@@ -85,7 +77,6 @@ impl Stream {
             surplus: VecDeque::new(),
             last_asked: 0,
             gauge: Gauge::default(),
-            hoard: None,
         }
     }
 
@@ -130,35 +121,6 @@ impl Stream {
             all.extend(rows);
         }
         Ok((all, hoard))
-    }
-
-    /// Reads into memory all the rows that a lock is yet to be given, and locks none. Returns false,
-    /// having read nothing, unless that leaves nothing else to be read from the tables.
-    pub async fn read_up_to_lock(&mut self, cx: &Context<'_>) -> Result<bool, Failure> {
-        let is_subquery = |it| matches!(it, Operation::Subquery(_));
-        let operator = &self.node.operator;
-        let has_subquery = operator.exprs().iter().any(|it| it.contains(&is_subquery));
-        let is_lock = match operator {
-            Operator::Read(read) => return Ok(read.lock.is_some() && !has_subquery),
-            Operator::Lock(_) => true,
-            _ if has_subquery => return Ok(false),
-            _ => false,
-        };
-        match self.running(cx).and_then(|source| source.input()) {
-            Some(input) if is_lock => input.read_rest(cx).await.map(|()| true),
-            Some(input) => Box::pin(input.read_up_to_lock(cx)).await,
-            None => Ok(false),
-        }
-    }
-
-    async fn read_rest(&mut self, cx: &Context<'_>) -> Result<(), Failure> {
-        while let Some(rows) = self.pull(cx, cx.batch_rows()).await? {
-            self.hoard.get_or_insert_default().keep(cx, &rows)?;
-            cx.breathe(rows.len().max(1));
-            self.surplus.extend(rows);
-        }
-        self.state = State::Ended;
-        Ok(())
     }
 
     async fn pull(&mut self, cx: &Context<'_>, wanted: usize) -> Pulled {

@@ -71,10 +71,6 @@ impl Source for Filtering {
         let passed = cx.filter(&self.filter.condition, rows, &self.parameters);
         passed.await.map(Some)
     }
-
-    fn input(&mut self) -> Option<&mut Stream> {
-        Some(&mut self.input)
-    }
 }
 
 pub struct Projecting {
@@ -104,10 +100,6 @@ impl Source for Projecting {
         let rows = (cx.evaluate(&self.project.outputs, &rows, &self.parameters)).await?;
         (self.pace).note(rows.len(), rows.iter().map(|it| row::held_bytes(it)).sum());
         Ok(Some(rows))
-    }
-
-    fn input(&mut self) -> Option<&mut Stream> {
-        Some(&mut self.input)
     }
 }
 
@@ -179,10 +171,6 @@ impl Source for Limiting {
             _ => {}
         }
         Ok(Some(rows))
-    }
-
-    fn input(&mut self) -> Option<&mut Stream> {
-        self.input.as_mut()
     }
 }
 

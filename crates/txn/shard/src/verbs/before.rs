@@ -1,0 +1,78 @@
+//! Keeps what a change is about to overwrite: in the [journal](crate::journal) for a rollback, and in
+//! the [history](crate::own_history) for a cursor.
+
+use base::Key;
+use protocol::{Change, Mode, ReadViews, Savepoint};
+use types::Increment;
+
+use super::write::Writer;
+use crate::journal::Note;
+use crate::locks::Want;
+use crate::uncommitted::OwnVersion;
+
+impl Writer<'_> {
+    pub(super) fn note_before(&self, key: &Key, change: &Change) {
+        if let Some(under) = self.noted_under {
+            self.note_in_journal(key, under);
+        }
+        // A lock turns open additions into a write, which may be of a newer version.
+        if let Some(views) = &self.views
+            && views.tables.contains(&key.table())
+            && (!matches!(change, Change::Lock(_)) || self.participant.adds_to(key))
+        {
+            self.note_in_history(key, views);
+        }
+    }
+
+    fn note_in_journal(&self, key: &Key, under: Savepoint) {
+        let (leader, txn) = (self.leader, self.participant.txn);
+        let (version, mut locks) = (self.own_version(key), leader.locks.borrow_mut());
+        let mut held = locks.held(txn, key);
+        held.pin = held.pin.max(locks.blanketed_pin(txn, key, &**leader));
+        if let OwnVersion::Written(row) = &version {
+            held.write = held.write.max(Some(Mode::NoKeyUpdate));
+            if row.is_none() {
+                // If it puts a row there and spills it, nothing else shows that it may go again.
+                locks.seize(self.participant, key, Want::Pin(Mode::Update));
+            }
+        }
+        self.participant.journal.borrow_mut().note(Note {
+            under,
+            key: key.clone(),
+            held,
+            version,
+        });
+    }
+
+    /// An entry that serves the newest cursor serves all that have none of their own.
+    fn note_in_history(&self, key: &Key, views: &ReadViews) {
+        let (leader, participant) = (self.leader, self.participant);
+        let writes = match base::planted!("serve-only-the-oldest-cursor") {
+            true => views.oldest,
+            false => views.newest,
+        };
+        let view = (participant.history.borrow()).view_after(participant.txn, writes);
+        let filed =
+            view.and_then(|it| leader.node.host.or_halt(it.version(leader.versions(), key)));
+        if filed.is_none() {
+            base::rare!("shard: a row's version is kept for a cursor");
+            let (write, version) = (participant.writes.get(), self.own_version(key));
+            (participant.history.borrow_mut()).file(key.clone(), write, version);
+        }
+    }
+
+    fn own_version(&self, key: &Key) -> OwnVersion {
+        let (txn, locks) = (self.participant.txn, self.leader.locks.borrow());
+        let unspilled = locks.write(txn, key).map(|write| write.row.clone());
+        if let Some(row) = unspilled.or_else(|| Some(self.leader.spilled_by(txn, key)?.row)) {
+            return OwnVersion::Written(row);
+        }
+        let additions = self.participant.additions.borrow();
+        let here = additions.iter().filter(|it| it.key == *key);
+        let increments = here.clone().map(|it| locks.increment(it).clone());
+        match increments.reduce(Increment::then) {
+            Some(sum) => OwnVersion::Added(here.count(), sum.into()),
+            None => OwnVersion::Unwritten,
+        }
+    }
+}

@@ -12,7 +12,6 @@
 //! What cannot be settled is recorded as unknown.
 
 mod cli;
-pub mod connection;
 mod histogram;
 pub mod hostile;
 mod interrupts;
@@ -23,8 +22,8 @@ mod target;
 mod threads;
 
 pub use cli::{Workload, main};
-pub use connection::Login;
 pub use histogram::{Histogram, Percentiles};
 pub use interrupts::{Interrupt, Interrupts};
+pub use pgclient::{self as connection, Login};
 pub use session::{Failure, Session};
 pub use target::{Target, TcpConnection};

@@ -1,15 +1,16 @@
-//! A PostgreSQL client that shows exactly what was sent and what came back.
+//! A session on a simulated cluster, which gives each statement's reply, and puts it on the record.
 
 mod reply;
 mod transcript;
 
+use std::io::ErrorKind;
+
 use base::HashMap;
-use bytes::{BufMut, BytesMut};
-use postgres_protocol::IsNull;
+use pgclient::{BIGINT, Connection, Format};
 use postgres_protocol::message::backend::Message;
 use postgres_protocol::message::frontend;
 use simhost::Stream;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::AsyncWriteExt;
 
 pub use self::reply::{Failure, Replies, Reply};
 #[cfg(test)]
@@ -18,7 +19,6 @@ use self::transcript::Recorder;
 pub use self::transcript::{Conversation, Exchange, Transcript};
 
 const FITS: &str = "the message fits in a frame";
-const BIGINT_OID: u32 = 20;
 
 /// A statement with a value for each of `$1`, `$2` and so on.
 #[derive(Clone, Debug)]
@@ -63,18 +63,13 @@ pub enum Protocol {
 
 /// One connection. Dropping it hangs up.
 pub struct Client {
-    stream: Stream,
+    connection: Connection<Stream>,
     recorder: Recorder,
-    outbox: BytesMut,
-    inbox: BytesMut,
     /// The name of each prepared statement, by its text.
     prepared: HashMap<String, String>,
     /// The texts whose Parse has been sent and not yet answered, oldest first.
     parsing: Vec<String>,
     names_used: u64,
-    in_transaction: bool,
-    /// The process id and the secret that the server gave it, to be shown in a cancel.
-    cancel_key: (i32, i32),
 }
 
 impl Client {
@@ -85,18 +80,14 @@ impl Client {
         database: &str,
     ) -> Result<Self, Failure> {
         let mut client = Self {
-            stream,
+            connection: Connection::new(stream),
             recorder,
-            outbox: BytesMut::new(),
-            inbox: BytesMut::new(),
             prepared: HashMap::default(),
             parsing: Vec::new(),
             names_used: 0,
-            in_transaction: false,
-            cancel_key: (0, 0),
         };
         let options = [("user", user), ("database", database)];
-        frontend::startup_message(options, &mut client.outbox).expect(FITS);
+        frontend::startup_message(options, client.connection.outgoing()).expect(FITS);
         match client.exchange("").await.failure {
             Some(failure) => Err(failure),
             None => Ok(client),
@@ -105,19 +96,17 @@ impl Client {
 
     /// Whether the server last said that a transaction block is open, failed or not.
     pub fn in_transaction(&self) -> bool {
-        self.in_transaction
+        self.connection.in_transaction()
     }
 
     /// What to call, with a new stream to the same server, to cancel the statement that then runs.
     pub fn canceller(&self) -> impl AsyncFnOnce(Stream) + use<> {
-        let ((process, secret), recorder) = (self.cancel_key, &self.recorder);
+        let (request, recorder) = (self.connection.cancel_request(), &self.recorder);
         let (transcript, host) = (recorder.transcript.clone(), recorder.host.clone());
         let place = recorder.place;
         async move |mut stream| {
             transcript.note_cancel(place, host.now().since_start);
-            let mut request = BytesMut::new();
-            frontend::cancel_request(process, secret, &mut request);
-            _ = stream.write_all_buf(&mut request).await;
+            _ = stream.write_all(&request).await;
         }
     }
 
@@ -135,13 +124,13 @@ impl Client {
     pub async fn send(&mut self, requests: &[Request], protocol: Protocol) -> Replies {
         let sql = Vec::from_iter(requests.iter().map(Request::inlined)).join("; ");
         if protocol == Protocol::Simple {
-            frontend::query(&sql, &mut self.outbox).expect(FITS);
+            frontend::query(&sql, self.connection.outgoing()).expect(FITS);
         } else {
             for request in requests {
                 let name = self.parse(request, protocol);
                 self.bind_and_execute(&name, &request.parameters, protocol, 0);
             }
-            frontend::sync(&mut self.outbox);
+            frontend::sync(self.connection.outgoing());
         }
         self.exchange_on_record(sql, "").await
     }
@@ -150,20 +139,20 @@ impl Client {
     pub async fn execute_in_part(&mut self, sql: &str, row_limit: i32) -> Result<Reply, Failure> {
         let name = self.parse(&sql.into(), Protocol::Extended);
         self.bind_and_execute(&name, &[], Protocol::Extended, row_limit);
-        frontend::sync(&mut self.outbox);
+        frontend::sync(self.connection.outgoing());
         self.exchange_on_record(sql.into(), "").await.last()
     }
 
     /// Has the server parse `sql`, and run nothing.
     pub async fn parse_only(&mut self, sql: &str) -> Result<Reply, Failure> {
         self.parse(&sql.into(), Protocol::Extended);
-        frontend::sync(&mut self.outbox);
+        frontend::sync(self.connection.outgoing());
         self.exchange("").await.last()
     }
 
     /// Runs a `COPY ... FROM STDIN`, giving it `rows` in the text format.
     pub async fn copy_in(&mut self, sql: &str, rows: &str) -> Replies {
-        frontend::query(sql, &mut self.outbox).expect(FITS);
+        frontend::query(sql, self.connection.outgoing()).expect(FITS);
         self.exchange_on_record(sql.into(), rows).await
     }
 
@@ -190,9 +179,9 @@ impl Client {
             self.prepared.insert(sql.to_owned(), name.clone());
             self.parsing.push(sql.to_owned());
         }
-        let types = request.parameters.iter().map(|_| BIGINT_OID);
+        let types = request.parameters.iter().map(|_| BIGINT);
         let types = types.filter(|_| protocol == Protocol::Binary);
-        frontend::parse(&name, sql, types, &mut self.outbox).expect(FITS);
+        frontend::parse(&name, sql, types, self.connection.outgoing()).expect(FITS);
         name
     }
 
@@ -203,32 +192,22 @@ impl Client {
         protocol: Protocol,
         row_limit: i32,
     ) {
-        let is_binary = protocol == Protocol::Binary;
-        let write = |value: &i64, bytes: &mut BytesMut| {
-            match is_binary {
-                true => bytes.put_i64(*value),
-                false => bytes.put_slice(value.to_string().as_bytes()),
+        let (connection, values) = (&mut self.connection, parameters.iter());
+        let bound = match protocol {
+            Protocol::Binary => {
+                connection.bind("", name, Format::Binary, values.map(|it| it.to_be_bytes()))
             }
-            Ok(IsNull::No)
+            _ => connection.bind("", name, Format::Text, values.map(i64::to_string)),
         };
-        let bound = frontend::bind(
-            "",
-            name,
-            [is_binary.into()],
-            parameters,
-            write,
-            [],
-            &mut self.outbox,
-        );
-        assert!(bound.is_ok(), "{FITS}");
-        frontend::describe(b'P', "", &mut self.outbox).expect(FITS);
-        frontend::execute("", row_limit, &mut self.outbox).expect(FITS);
+        bound.expect(FITS);
+        frontend::describe(b'P', "", self.connection.outgoing()).expect(FITS);
+        frontend::execute("", row_limit, self.connection.outgoing()).expect(FITS);
     }
 
     async fn exchange_on_record(&mut self, sql: String, copied_rows: &str) -> Replies {
         self.recorder.sent(sql);
         let replies = self.exchange(copied_rows).await;
-        self.recorder.answered(&replies, self.in_transaction);
+        self.recorder.answered(&replies, self.in_transaction());
         replies
     }
 
@@ -236,44 +215,30 @@ impl Client {
     async fn exchange(&mut self, copied_rows: &str) -> Replies {
         let mut replies = Replies::default();
         loop {
-            match self.next_message().await {
-                None => {
+            match self.connection.next_message().await {
+                Err(error) => {
+                    assert!(
+                        error.kind() != ErrorKind::InvalidData,
+                        "the server's message is unsound: {error}"
+                    );
                     replies.failure.get_or_insert(Failure::Disconnected);
                     return replies;
                 }
-                Some(Message::ReadyForQuery(ready)) => {
-                    self.in_transaction = ready.status() != b'I';
+                Ok(Message::ReadyForQuery(_)) => {
                     for skipped in self.parsing.drain(..) {
                         self.prepared.remove(&skipped);
                     }
                     return replies;
                 }
-                Some(Message::ParseComplete) if !self.parsing.is_empty() => {
+                Ok(Message::ParseComplete) if !self.parsing.is_empty() => {
                     self.parsing.remove(0);
                 }
-                Some(Message::BackendKeyData(key)) => {
-                    self.cancel_key = (key.process_id(), key.secret_key());
-                }
-                Some(Message::CopyInResponse(_)) => {
+                Ok(Message::CopyInResponse(_)) => {
                     let data = frontend::CopyData::new(copied_rows.as_bytes()).expect(FITS);
-                    data.write(&mut self.outbox);
-                    frontend::copy_done(&mut self.outbox);
+                    data.write(self.connection.outgoing());
+                    frontend::copy_done(self.connection.outgoing());
                 }
-                Some(message) => replies.absorb(message),
-            }
-        }
-    }
-
-    async fn next_message(&mut self) -> Option<Message> {
-        self.stream.write_all_buf(&mut self.outbox).await.ok()?;
-        loop {
-            let parsed = Message::parse(&mut self.inbox).expect("the server's message is sound");
-            if parsed.is_some() {
-                return parsed;
-            }
-            self.inbox.reserve(512);
-            if self.stream.read_buf(&mut self.inbox).await.ok()? == 0 {
-                return None;
+                Ok(message) => replies.absorb(message),
             }
         }
     }

@@ -3,7 +3,8 @@
 use std::mem;
 
 use fallible_iterator::FallibleIterator;
-use postgres_protocol::message::backend::{DataRowBody, ErrorResponseBody, Message};
+use pgclient::Error;
+use postgres_protocol::message::backend::{ErrorResponseBody, Message};
 
 const SOUND: &str = "the server's message is sound";
 
@@ -75,7 +76,10 @@ impl Replies {
                 let names = description.fields().map(|it| Ok(it.name().to_owned()));
                 self.unfinished.columns = names.collect().expect(SOUND);
             }
-            Message::DataRow(row) => self.unfinished.rows.push(columns(&row)),
+            Message::DataRow(row) => self
+                .unfinished
+                .rows
+                .push(pgclient::values(&row).expect(SOUND)),
             Message::CopyData(line) => {
                 let line = String::from_utf8_lossy(line.data());
                 let fields = line.trim_end_matches('\n').split('\t');
@@ -93,20 +97,14 @@ impl Replies {
     }
 }
 
-fn columns(row: &DataRowBody) -> Vec<Option<String>> {
-    let text = |range| String::from_utf8_lossy(&row.buffer()[range]).into_owned();
-    let columns = row.ranges().map(|range| Ok(range.map(text)));
-    columns.collect().expect(SOUND)
-}
-
 fn failure(error: &ErrorResponseBody) -> Failure {
-    let field = |code| {
-        let found = error.fields().find(|field| Ok(field.type_() == code));
-        let field = found.expect(SOUND).expect("an error has a code and a text");
-        String::from_utf8_lossy(field.value_bytes()).into_owned()
+    let Ok(Error::Server(error) | Error::Fatal(error)) = Error::decode(error) else {
+        panic!("the server's error is unsound");
     };
-    Failure::Sql {
-        state: field(b'C'),
-        message: field(b'M'),
-    }
+    let (state, message) = (error.code, error.message);
+    assert!(
+        !state.is_empty() && !message.is_empty(),
+        "an error has a code and a text"
+    );
+    Failure::Sql { state, message }
 }

@@ -4,6 +4,7 @@ use std::fmt::Write;
 use std::time::Duration;
 
 use bytes::{BufMut, BytesMut};
+pub use pgclient::Format;
 use postgres_protocol::message::frontend::{self, CopyData};
 use postgres_protocol::{IsNull, Oid};
 
@@ -14,12 +15,6 @@ pub enum Protocol {
     Simple,
     /// One pipeline, whose results come in this format.
     Extended(Format),
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Format {
-    Text = 0,
-    Binary = 1,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

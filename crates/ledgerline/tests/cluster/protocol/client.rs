@@ -1,35 +1,31 @@
-//! A client that sends exactly the messages it is told to, and puts the replies into words.
+//! A blocking session that sends exactly the messages it is told to, and puts the replies into words.
 
 use std::ffi::CStr;
+use std::io;
 use std::io::ErrorKind::{ConnectionReset, UnexpectedEof};
-use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpStream;
 use std::time::Duration;
 
-use bytes::{Buf, BufMut};
+use bytes::{Buf, BufMut, BytesMut};
+use futures_lite::future::block_on;
+use pgclient::{Connection, Error, Format};
 use postgres_protocol::authentication::sasl::{ChannelBinding, SCRAM_SHA_256, ScramSha256};
+use postgres_protocol::message::frontend;
 use rustls::{ClientConnection, StreamOwned};
 
+use super::blocking::Blocking;
 use crate::login::{PASSWORD, any_server};
 
 pub const VERSION_3_0: u32 = 3 << 16;
-const CANCEL_REQUEST: u32 = 1234 << 16 | 5678;
 pub const SSL_REQUEST: u32 = 1234 << 16 | 5679;
 const SASL_OFFER: [u8; 4] = 10_u32.to_be_bytes();
 /// Only so that a broken server fails its test instead of hanging it.
 const PATIENCE: Duration = Duration::from_secs(60);
 
-trait Stream: Read + Write + Send {}
-
-impl<T: Read + Write + Send> Stream for T {}
-
 pub struct Client {
-    /// The socket, with or without TLS.
-    stream: BufReader<Box<dyn Stream>>,
+    /// Over the socket, with or without TLS.
+    connection: Connection<Blocking>,
     socket: TcpStream,
-    /// Sent in one write, when a reply is next wanted.
-    unsent: Vec<u8>,
-    key: Vec<u8>,
 }
 
 impl Client {
@@ -39,10 +35,8 @@ impl Client {
         socket.set_read_timeout(Some(PATIENCE)).unwrap();
         socket.set_nodelay(true).unwrap();
         Self {
-            stream: BufReader::new(Box::new(socket.try_clone().unwrap())),
+            connection: Connection::new(Blocking::new(socket.try_clone().unwrap())),
             socket,
-            unsent: Vec::new(),
-            key: Vec::new(),
         }
     }
 
@@ -52,7 +46,7 @@ impl Client {
         if client.packet(SSL_REQUEST, b"").byte() == Some(b'S') {
             let session = ClientConnection::new(any_server().config, "any".try_into().unwrap());
             let stream = StreamOwned::new(session.unwrap(), client.socket.try_clone().unwrap());
-            client.stream = BufReader::new(Box::new(stream));
+            client.connection = Connection::new(Blocking::new(stream));
         }
         client
     }
@@ -73,58 +67,55 @@ impl Client {
     }
 
     pub fn packet(&mut self, code: u32, body: &[u8]) -> &mut Self {
-        self.unsent.put_u32(body.len() as u32 + 8);
-        self.unsent.put_u32(code);
-        self.raw(body)
+        let length = body.len() as u32 + 8;
+        self.raw(&length.to_be_bytes())
+            .raw(&code.to_be_bytes())
+            .raw(body)
     }
 
     pub fn message(&mut self, tag: u8, body: &[u8]) -> &mut Self {
-        self.unsent.push(tag);
-        self.unsent.put_u32(body.len() as u32 + 4);
-        self.raw(body)
+        let length = body.len() as u32 + 4;
+        self.raw(&[tag]).raw(&length.to_be_bytes()).raw(body)
     }
 
     pub fn raw(&mut self, bytes: &[u8]) -> &mut Self {
-        self.unsent.extend_from_slice(bytes);
+        self.connection.outgoing().put_slice(bytes);
+        self
+    }
+
+    fn add(&mut self, encode: impl FnOnce(&mut BytesMut) -> io::Result<()>) -> &mut Self {
+        encode(self.connection.outgoing()).unwrap();
         self
     }
 
     pub fn simple(&mut self, text: &str) -> &mut Self {
-        self.message(b'Q', &strings(&[text]))
+        self.add(|out| frontend::query(text, out))
     }
 
     pub fn parse(&mut self, name: &str, text: &str) -> &mut Self {
-        self.message(b'P', &[strings(&[name, text]), vec![0, 0]].concat())
+        self.add(|out| frontend::parse(name, text, [], out))
     }
 
     pub fn bind(&mut self, portal: &str, statement: &str, parameters: &[&str]) -> &mut Self {
-        let mut body = strings(&[portal, statement]);
-        body.put_u16(0);
-        body.put_u16(parameters.len() as u16);
-        for parameter in parameters {
-            body.put_u32(parameter.len() as u32);
-            body.put_slice(parameter.as_bytes());
-        }
-        body.put_u16(0);
-        self.message(b'B', &body)
+        let bound = (self.connection).bind(portal, statement, Format::Text, parameters);
+        bound.unwrap();
+        self
     }
 
     pub fn describe_statement(&mut self, name: &str) -> &mut Self {
-        self.message(b'D', &strings(&[&format!("S{name}")]))
+        self.add(|out| frontend::describe(b'S', name, out))
     }
 
     pub fn describe_portal(&mut self, name: &str) -> &mut Self {
-        self.message(b'D', format!("P{name}\0").as_bytes())
+        self.add(|out| frontend::describe(b'P', name, out))
     }
 
     pub fn close_statement(&mut self, name: &str) -> &mut Self {
-        self.message(b'C', &strings(&[&format!("S{name}")]))
+        self.add(|out| frontend::close(b'S', name, out))
     }
 
     pub fn execute(&mut self, portal: &str, row_limit: u32) -> &mut Self {
-        let mut body = strings(&[portal]);
-        body.put_u32(row_limit);
-        self.message(b'E', &body)
+        self.add(|out| frontend::execute(portal, row_limit as i32, out))
     }
 
     /// Parse, Bind and Execute.
@@ -149,8 +140,7 @@ impl Client {
     }
 
     pub fn send(&mut self) {
-        let unsent = std::mem::take(&mut self.unsent);
-        self.stream.get_mut().write_all(&unsent).unwrap();
+        block_on(self.connection.flush()).unwrap();
     }
 
     pub fn query(&mut self, text: &str) -> String {
@@ -198,67 +188,59 @@ impl Client {
     }
 
     fn prove_password(&mut self) -> String {
-        let mut scram = ScramSha256::new(PASSWORD.as_bytes(), ChannelBinding::unsupported());
-        let challenge = self.begin_scram(scram.message());
-        scram.update(challenge.as_bytes()).unwrap();
-        match self.message(b'p', scram.message()).next_message().unwrap() {
-            (b'R', signature) => scram.finish(&signature[4..]).unwrap(),
-            (tag, body) => return in_words(tag, &body),
+        let scram = ScramSha256::new(PASSWORD.as_bytes(), ChannelBinding::unsupported());
+        match block_on(self.connection.scram(SCRAM_SHA_256, scram)) {
+            Err(Error::Fatal(error)) => return format!("FATAL {}", error.code),
+            outcome => outcome.unwrap(),
         }
         self.reply()
     }
 
     /// Answers an offer of SCRAM with the message `first`, and returns the server's challenge.
     pub fn begin_scram(&mut self, first: &[u8]) -> String {
-        let mut body = strings(&[SCRAM_SHA_256]);
-        body.put_u32(first.len() as u32);
-        body.put_slice(first);
-        let (_, challenge) = self.message(b'p', &body).next_message().unwrap();
-        String::from_utf8_lossy(&challenge[4..]).into_owned()
+        let challenge = block_on(self.connection.begin_scram(SCRAM_SHA_256, first));
+        String::from_utf8(challenge.unwrap()).unwrap()
     }
 
+    /// `None` if the server has hung up, which it may do only between messages.
     pub fn next_message(&mut self) -> Option<(u8, Vec<u8>)> {
-        let tag = self.byte()?;
-        let mut length = [0; 4];
-        self.stream.read_exact(&mut length).unwrap();
-        let mut body = vec![0; u32::from_be_bytes(length) as usize - 4];
-        self.stream.read_exact(&mut body).unwrap();
-        if tag == b'K' {
-            self.key.clone_from(&body);
-        }
-        Some((tag, body))
+        let has_more = self.has_more();
+        has_more.then(|| block_on(self.connection.next_frame()).unwrap())
     }
 
     /// `None` if the server has hung up.
     pub fn byte(&mut self) -> Option<u8> {
+        let has_more = self.has_more();
+        has_more.then(|| block_on(self.connection.next_byte()).unwrap())
+    }
+
+    fn has_more(&mut self) -> bool {
         self.send();
-        match self.stream.by_ref().bytes().next()? {
-            Err(error) if [ConnectionReset, UnexpectedEof].contains(&error.kind()) => None,
-            byte => Some(byte.unwrap()),
+        match block_on(self.connection.await_bytes(1)) {
+            Err(error) if [ConnectionReset, UnexpectedEof].contains(&error.kind()) => false,
+            outcome => outcome.map(|()| true).unwrap(),
         }
     }
 
     /// Asks to cancel, and waits until the server has heard.
     pub fn cancel(&self) {
-        let address = self.socket.peer_addr().unwrap().to_string();
-        let heard = Self::dial(&address)
-            .packet(CANCEL_REQUEST, &self.key)
-            .reply();
+        let mut other = Self::dial(&self.socket.peer_addr().unwrap().to_string());
+        let heard = other.raw(&self.connection.cancel_request()).reply();
         assert_eq!(heard, "closed");
     }
 
     /// The same, as newer drivers do it. It fails if the connection is merely cut.
-    pub fn cancel_over_tls(&self) -> std::io::Result<()> {
+    pub fn cancel_over_tls(&self) -> io::Result<()> {
         let mut other = Self::open(&self.socket.peer_addr()?.to_string());
-        other.packet(CANCEL_REQUEST, &self.key).send();
-        other.stream.read_to_end(&mut Vec::new()).map(drop)
+        other.raw(&self.connection.cancel_request()).send();
+        other.connection.into_stream().read_to_end()
     }
 
     /// Cancels until there is a reply, since a request that overtakes its statement is ignored.
     pub fn cancel_until_answered(&mut self) -> String {
         self.send();
         self.socket.set_nonblocking(true).unwrap();
-        while self.stream.fill_buf().is_err() {
+        while block_on(self.connection.await_bytes(1)).is_err() {
             self.cancel();
         }
         self.socket.set_nonblocking(false).unwrap();

@@ -3,6 +3,7 @@
 //! PostgreSQL is the plain twin. With `PROTOCOL_TWIN=127.0.0.1:5432` these stories run against it
 //! instead, and all pass but those in `unlike_postgres`.
 
+mod blocking;
 pub mod client;
 mod contention;
 mod copy;

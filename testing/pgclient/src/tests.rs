@@ -1,6 +1,6 @@
 //! The connection against a server whose every answer is written beforehand.
 
-use tokio::io::{DuplexStream, duplex};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, duplex};
 
 use super::*;
 

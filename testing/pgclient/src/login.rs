@@ -78,7 +78,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
         let parameters = [("user", &*login.user), ("database", &*login.database)];
         frontend::startup_message(parameters, &mut self.outgoing)?;
         loop {
-            match self.exchange().await? {
+            match self.next_message().await? {
                 Message::AuthenticationOk => return Ok(()),
                 Message::AuthenticationCleartextPassword => {
                     frontend::password_message(login.password()?, &mut self.outgoing)?;
@@ -105,14 +105,21 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
         }
     }
 
-    async fn scram(&mut self, mechanism: &str, mut scram: ScramSha256) -> Result<(), Error> {
-        frontend::sasl_initial_response(mechanism, scram.message(), &mut self.outgoing)?;
-        match self.exchange().await? {
-            Message::AuthenticationSaslContinue(challenge) => scram.update(challenge.data())?,
-            other => return Err(refusal(&other)),
+    /// Answers an offer of SCRAM with the message `first`, and returns the server's challenge.
+    pub async fn begin_scram(&mut self, mechanism: &str, first: &[u8]) -> Result<Vec<u8>, Error> {
+        frontend::sasl_initial_response(mechanism, first, &mut self.outgoing)?;
+        match self.next_message().await? {
+            Message::AuthenticationSaslContinue(challenge) => Ok(challenge.data().to_vec()),
+            other => Err(refusal(&other)),
         }
+    }
+
+    /// Answers an offer of SCRAM, up to the server's own proof.
+    pub async fn scram(&mut self, mechanism: &str, mut scram: ScramSha256) -> Result<(), Error> {
+        let challenge = self.begin_scram(mechanism, scram.message()).await?;
+        scram.update(&challenge)?;
         frontend::sasl_response(scram.message(), &mut self.outgoing)?;
-        match self.exchange().await? {
+        match self.next_message().await? {
             Message::AuthenticationSaslFinal(proof) => Ok(scram.finish(proof.data())?),
             other => Err(refusal(&other)),
         }

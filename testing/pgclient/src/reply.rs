@@ -40,13 +40,12 @@ impl Reply {
         }
         Ok(integers)
     }
+}
 
-    pub(super) fn add_row(&mut self, row: &DataRowBody) -> io::Result<()> {
-        let text = |range| String::from_utf8_lossy(&row.buffer()[range]).into_owned();
-        let values = row.ranges().map(|range| Ok(range.map(text))).collect()?;
-        self.rows.push(values);
-        Ok(())
-    }
+/// A row's values in text form, with `None` for NULL.
+pub fn values(row: &DataRowBody) -> io::Result<Vec<Option<String>>> {
+    let text = |range| String::from_utf8_lossy(&row.buffer()[range]).into_owned();
+    row.ranges().map(|range| Ok(range.map(text))).collect()
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -76,7 +75,7 @@ impl Error {
         matches!(self, Self::Server(error) if error.code == code)
     }
 
-    pub(super) fn decode(body: &ErrorResponseBody) -> io::Result<Self> {
+    pub fn decode(body: &ErrorResponseBody) -> io::Result<Self> {
         let mut error = ServerError::default();
         let mut kind: fn(ServerError) -> Self = Self::Server;
         let mut fields = body.fields();

@@ -1,31 +1,29 @@
-//! A lean PostgreSQL connection, over any byte stream.
+//! A lean PostgreSQL connection, over any byte stream: the one client of the workloads, the simulator
+//! and the tests of the protocol. It shares no code with the server.
 //!
 //! It exists because the usual drivers follow each statement with a Sync, and a true pipeline has
 //! one Sync for the whole transaction. It has no clock and spawns nothing. Dropping one of its
 //! futures, or any error but [`Error::Server`], leaves the connection unusable.
 
 mod login;
+mod messages;
 mod raw;
 mod reply;
 #[cfg(test)]
 mod tests;
 
-use std::io;
-
-use bytes::{BufMut, BytesMut};
-use postgres_protocol::message::backend::{Header, Message};
-use postgres_protocol::message::frontend::{self, BindError, CopyData};
-use postgres_protocol::{IsNull, Oid};
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use bytes::BytesMut;
+use postgres_protocol::Oid;
+use postgres_protocol::message::backend::Message;
+use postgres_protocol::message::frontend::{self, CopyData};
+use tokio::io::{AsyncRead, AsyncWrite};
 
 pub use login::Login;
-pub use reply::{Error, Reply, ServerError};
+pub use messages::Format;
+pub use reply::{Error, Reply, ServerError, values};
 
-const MAX_MESSAGE_BYTES: i32 = 64 << 20;
-const READ_BYTES: usize = 16 << 10;
 const COPY_MESSAGE_BYTES: usize = 64 << 10;
-const BIGINT: Oid = 20;
-const BINARY_FORMAT: i16 = 1;
+pub const BIGINT: Oid = 20;
 const STATUS_IDLE: u8 = b'I';
 
 /// A statement to prepare. Its parameters are all `bigint`.
@@ -57,13 +55,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
         login: &Login,
         end_point: Option<Vec<u8>>,
     ) -> Result<Self, Error> {
-        let mut connection = Self {
-            stream,
-            outgoing: BytesMut::new(),
-            incoming: BytesMut::new(),
-            status: STATUS_IDLE,
-            cancel_key: (0, 0),
-        };
+        let mut connection = Self::new(stream);
         connection.authenticate(login, end_point).await?;
         connection.reply().await?;
         Ok(connection)
@@ -90,18 +82,9 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
 
     /// Adds a prepared statement to the pipeline that [`sync`](Self::sync) will send.
     pub fn enqueue(&mut self, statement: &Statement, parameters: &[i64]) -> Result<(), Error> {
-        let encode = |parameter: &i64, buffer: &mut BytesMut| {
-            buffer.put_i64(*parameter);
-            Ok(IsNull::No)
-        };
-        let (formats, out) = ([BINARY_FORMAT], &mut self.outgoing);
-        frontend::bind("", statement.name, formats, parameters, encode, [], out).map_err(
-            |error| match error {
-                BindError::Conversion(error) => io::Error::other(error),
-                BindError::Serialization(error) => error,
-            },
-        )?;
-        Ok(frontend::execute("", 0, out)?)
+        let parameters = parameters.iter().map(|it| it.to_be_bytes());
+        self.bind("", statement.name, Format::Binary, parameters)?;
+        Ok(frontend::execute("", 0, &mut self.outgoing)?)
     }
 
     /// Sends the pipeline and one Sync in a single write, and waits for all the results.
@@ -128,7 +111,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
 
     pub async fn copied_row(&mut self) -> Result<Option<bytes::Bytes>, Error> {
         loop {
-            match self.exchange().await? {
+            match self.next_message().await? {
                 Message::CopyData(row) => return Ok(Some(row.into_bytes())),
                 Message::CopyOutResponse(_) | Message::NoticeResponse(_) => {}
                 last => return self.reply_from(last).await.map(|_| None),
@@ -137,7 +120,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
     }
 
     async fn reply(&mut self) -> Result<Reply, Error> {
-        let first = self.exchange().await?;
+        let first = self.next_message().await?;
         self.reply_from(first).await
     }
 
@@ -147,44 +130,18 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
         let mut failure = None;
         loop {
             match message {
-                Message::DataRow(row) => reply.add_row(&row)?,
+                Message::DataRow(row) => reply.rows.push(values(&row)?),
                 Message::CommandComplete(done) => reply.tags.push(done.tag()?.to_owned()),
                 Message::ErrorResponse(body) => match Error::decode(&body)? {
                     Error::Server(error) => failure = failure.or(Some(error)),
                     fatal => return Err(fatal),
                 },
-                Message::BackendKeyData(key) => {
-                    self.cancel_key = (key.process_id(), key.secret_key());
-                }
-                Message::ReadyForQuery(ready) => {
-                    self.status = ready.status();
+                Message::ReadyForQuery(_) => {
                     return failure.map_or(Ok(reply), |error| Err(Error::Server(error)));
                 }
                 _ => {}
             }
-            message = self.exchange().await?;
-        }
-    }
-
-    /// Sends whatever is waiting to go, and returns the server's next message.
-    async fn exchange(&mut self) -> io::Result<Message> {
-        if !self.outgoing.is_empty() {
-            self.stream.write_all(&self.outgoing).await?;
-            self.stream.flush().await?;
-            self.outgoing.clear();
-        }
-        loop {
-            if Header::parse(&self.incoming)?.is_some_and(|next| next.len() > MAX_MESSAGE_BYTES) {
-                return Err(io::Error::other("this is not the PostgreSQL protocol"));
-            }
-            if let Some(message) = Message::parse(&mut self.incoming)? {
-                return Ok(message);
-            }
-            self.incoming.reserve(READ_BYTES);
-            if self.stream.read_buf(&mut self.incoming).await? == 0 {
-                let closed = "the server closed the connection";
-                return Err(io::Error::new(io::ErrorKind::UnexpectedEof, closed));
-            }
+            message = self.next_message().await?;
         }
     }
 }

@@ -146,6 +146,7 @@ impl Assembly {
 
         let has_entries = |group| disk.log.recover(group).map(|it| !it.indexes.is_empty());
         let may_be_wiped = !has_entries(GroupId::ORACLE)? && !has_entries(GroupId::MAP)?;
+        let store = disk.store.clone();
         let replicas = self.replicas(id, disk);
         let node = Node {
             notary: Some(notary.clone()),
@@ -159,7 +160,7 @@ impl Assembly {
                 false if may_be_wiped || !charter.established => Some(OracleCommits::default()),
                 false => None,
             };
-            self.take_seat(&charter, commits, &replicas, &keeper);
+            self.take_seat(&charter, commits, &replicas, store, &keeper);
             (self.host).spawn(saved.follow(self.host.clone(), keeper, replicas.clone()));
             council::follow(notary, replicas).await;
         });
@@ -172,6 +173,7 @@ impl Assembly {
         charter: &Charter,
         commits: Option<OracleCommits>,
         replicas: &Replicas,
+        store: Rc<dyn storage::Store>,
         keeper: &Keeper,
     ) {
         let (host, server, settings) = (&self.host, &self.server, self.config.settings.clone());
@@ -184,6 +186,7 @@ impl Assembly {
         oracle::serve(
             host,
             replicas,
+            store,
             &self.links,
             server,
             group(GroupId::ORACLE, commits.oracle),

@@ -2,9 +2,10 @@
 
 use rpc::fuzz::{Bodies, round_trip};
 
-use crate::machine::Command;
+use crate::format::Command;
 use crate::protocol::{
-    ChangeCatalog, LeapCatalog, Second, Timestamps, UnconfirmedTimestamps, WallClock,
+    Ask, ChangeCatalog, Decide, LeapCatalog, Second, Summarize, Timestamps, UnconfirmedTimestamps,
+    WallClock,
 };
 
 pub const TIMESTAMPS: Bodies = Bodies::request::<Timestamps>();
@@ -13,6 +14,9 @@ pub const CHANGE_CATALOG: Bodies = Bodies::request::<ChangeCatalog>();
 pub const UNCONFIRMED_TIMESTAMPS: Bodies = Bodies::request::<UnconfirmedTimestamps>();
 pub const WALL_CLOCK: Bodies = Bodies::request::<WallClock>();
 pub const SECOND: Bodies = Bodies::request::<Second>();
+pub const LOG_DECISIONS: Bodies = Bodies::request::<Decide>();
+pub const ASK_DECISIONS: Bodies = Bodies::request::<Ask>();
+pub const SUMMARIZE_DECISIONS: Bodies = Bodies::request::<Summarize>();
 
 /// Reads any bytes as a command of the oracle's log.
 pub fn command(input: &[u8]) {

@@ -1,4 +1,4 @@
-//! The one source of timestamps: a primary and two standbys, and the client that batches for them.
+//! The one source of timestamps and the log of commit decisions: a primary and two standbys, and the client that batches for them.
 //!
 //! Invariants:
 //! - A primary issues only from a window that it reserved through the log, and its successor starts
@@ -8,15 +8,25 @@
 //! - Oracles that were given up may still run. A client heeds none of a generation that its node
 //!   knows to be over, and says of each timestamp which generation issued it.
 //! - A schema change commits at the first timestamp of a new [`CatalogEpoch`].
+//! - A commit is checked, stamped and appended in one step. So once a timestamp has been issued,
+//!   every commit below it is in the log or lost for good, and a reader need not wait for a writer.
+//! - The first record of a [`Ticket`] stands, and nobody is told of one before it is committed.
+//! - A ticket below the mark is forgotten, and never commits.
 //!
-//! Clocks only make timestamps readable. This crate knows nothing of what they are used for.
+//! Clocks only make timestamps readable. This crate knows nothing of rows, locks or routes. Its log of
+//! decisions is the commit table of Omid (Shacham et al., FAST 2017), read lazily as in Percolator.
 
 mod client;
+mod decision;
+mod format;
 pub mod fuzz;
 mod machine;
 mod pace;
+mod pages;
+mod positions;
 mod primary;
 mod protocol;
+mod server;
 
 use std::time::Duration;
 
@@ -24,7 +34,10 @@ use base::{Generation, Timestamp};
 use serde::{Deserialize, Serialize};
 
 pub use client::{Client, SPARE_LIFE, Unavailable};
-pub use machine::{salvage_commands, serve};
+pub use decision::{Answer, Decision, NoTicket, Outcome, Reads, Recorded, Ticket, Verdict};
+pub use machine::salvage_commands;
+pub use multiraft::Position;
+pub use server::serve;
 
 /// A timestamp, and the state of the schema at that time.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,7 +59,7 @@ impl Stamp {
     }
 
     /// A later stamp of the same batch.
-    fn plus(self, places: u16) -> Self {
+    fn plus(self, places: u32) -> Self {
         let timestamp = Timestamp(self.timestamp.0 + u64::from(places));
         Self { timestamp, ..self }
     }
@@ -79,12 +92,19 @@ impl CatalogEpoch {
 pub struct Settings {
     /// How far ahead a primary reserves timestamps, and so how far a failover may jump.
     pub window: Duration,
+    /// How much memory the newest decisions may take, at 16 bytes each. Older ones are only in the store.
+    pub decision_cache_bytes: usize,
+    /// Once stored decisions take this much, at about 3 bytes each, no more tickets are given. They
+    /// pile up only while some shard cannot finish its transactions.
+    pub max_decision_bytes: u64,
 }
 
 impl Default for Settings {
     fn default() -> Self {
         Self {
             window: Duration::from_secs(2),
+            decision_cache_bytes: 64 << 20,
+            max_decision_bytes: 4 << 30,
         }
     }
 }

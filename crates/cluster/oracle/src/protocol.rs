@@ -2,14 +2,14 @@
 
 use std::time::Duration;
 
-use base::Address;
-use multiraft::{Claim, Testimony};
+use base::{Address, GroupId, Timestamp};
+use multiraft::{Claim, Position, Testimony};
 use rpc::{Message, Method, Request};
 use serde::{Deserialize, Serialize};
 
-use crate::Stamp;
+use crate::{Answer, CatalogEpoch, Reads, Recorded, Stamp, Ticket, Verdict};
 
-/// Asks for `count` consecutive timestamps. The reply is the first.
+/// Asks for `count` consecutive timestamps.
 #[derive(Serialize, Deserialize)]
 pub struct Timestamps {
     pub count: u32,
@@ -37,18 +37,87 @@ pub struct LeapCatalog;
 #[derive(Serialize, Deserialize)]
 pub struct WallClock;
 
+/// Consecutive timestamps.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Grant {
+    pub first: Stamp,
+    /// The oracle keeps its limit of decisions, so none of them should be used as a ticket.
+    pub is_full: bool,
+}
+
+/// Asks the primary to append to the log. A copy of this request changes nothing further, but for
+/// what was refused the first time.
+#[derive(Serialize, Deserialize)]
+pub struct Decide {
+    pub proposals: Vec<Proposal>,
+    pub positions: Vec<(GroupId, Position)>,
+    pub mark: Ticket,
+    /// How many timestamps to bring back, to serve as names and tickets.
+    pub spares: u32,
+    /// A random number, which the primary logs after the request's other commands.
+    pub receipt: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Proposal {
+    pub ticket: Ticket,
+    /// `None` asks for an abort.
+    pub commit: Option<Commit>,
+}
+
+/// The conditions and effects of a [`Decision`](crate::Decision).
+#[derive(Serialize, Deserialize)]
+pub struct Commit {
+    pub planned: Option<CatalogEpoch>,
+    pub changes_catalog: bool,
+    /// How far above its ticket the commit must be.
+    pub clearance: u64,
+    pub conflicts: Option<Box<Conflicts>>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Conflicts {
+    pub reads: Option<Reads>,
+    pub watchers: Vec<Ticket>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Decided {
+    /// One for each proposal.
+    pub verdicts: Vec<Verdict>,
+    pub spares: Grant,
+    /// The entry that holds the request's receipt.
+    pub position: Position,
+}
+
+/// Asks about tickets, each for a reader at some snapshot.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Ask(pub Vec<(Ticket, Timestamp)>);
+
+#[derive(Serialize, Deserialize)]
+pub struct Answers {
+    /// One for each question. `None` if its snapshot is later than any that has been issued.
+    pub answers: Vec<Option<Answer>>,
+    /// An entry that is committed, at or after the records in the answers.
+    pub position: Position,
+}
+
+/// Asks what is [`Recorded`].
+#[derive(Serialize, Deserialize)]
+pub struct Summarize;
+
 /// Names the oracle that most likely is the primary, if that is known.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct NotPrimary(pub Option<Address>);
 
-pub type Reply = Result<Stamp, NotPrimary>;
+pub type Reply<T> = Result<T, NotPrimary>;
 
 impl Message for Timestamps {
     const METHOD: Method = Method::Timestamps;
 }
 
 impl Request for Timestamps {
-    type Reply = Reply;
+    type Reply = Reply<Grant>;
 }
 
 impl Message for ChangeCatalog {
@@ -56,7 +125,7 @@ impl Message for ChangeCatalog {
 }
 
 impl Request for ChangeCatalog {
-    type Reply = Reply;
+    type Reply = Reply<Stamp>;
 }
 
 impl Message for LeapCatalog {
@@ -64,7 +133,7 @@ impl Message for LeapCatalog {
 }
 
 impl Request for LeapCatalog {
-    type Reply = Reply;
+    type Reply = Reply<Stamp>;
 }
 
 impl Message for UnconfirmedTimestamps {
@@ -72,7 +141,7 @@ impl Message for UnconfirmedTimestamps {
 }
 
 impl Request for UnconfirmedTimestamps {
-    type Reply = Result<(Stamp, Claim), NotPrimary>;
+    type Reply = Reply<(Grant, Claim)>;
 }
 
 impl Message for Second {
@@ -89,4 +158,28 @@ impl Message for WallClock {
 
 impl Request for WallClock {
     type Reply = Duration;
+}
+
+impl Message for Decide {
+    const METHOD: Method = Method::LogDecisions;
+}
+
+impl Request for Decide {
+    type Reply = Reply<Decided>;
+}
+
+impl Message for Ask {
+    const METHOD: Method = Method::AskDecisions;
+}
+
+impl Request for Ask {
+    type Reply = Reply<Answers>;
+}
+
+impl Message for Summarize {
+    const METHOD: Method = Method::SummarizeDecisions;
+}
+
+impl Request for Summarize {
+    type Reply = Reply<Recorded>;
 }

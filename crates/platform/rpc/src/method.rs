@@ -74,6 +74,11 @@ pub enum Method {
 
     // To the leader of a shard.
     Commits,
+
+    // To the oracle nodes.
+    LogDecisions,
+    AskDecisions,
+    SummarizeDecisions,
 }
 
 impl Method {

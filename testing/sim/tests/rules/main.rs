@@ -26,6 +26,7 @@ mod leases;
 mod lock_order;
 mod locked_rows;
 mod locks;
+mod oracle_log;
 mod privileges;
 mod reads;
 mod refreshes;

@@ -1,4 +1,4 @@
-//! The oracle that issues timestamps, for the length of one term.
+//! The primary's timestamps and catalog epochs.
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
@@ -9,7 +9,7 @@ use futures_util::future::try_join_all;
 use multiraft::{Deposed, Leadership, Member, Replicas};
 use rpc::Links;
 
-use crate::machine::{Command, Limits};
+use crate::format::{Command, Limits};
 use crate::pace::Pace;
 use crate::protocol::WallClock;
 use crate::{CatalogEpoch, Stamp};
@@ -19,7 +19,7 @@ const CLOCK_PATIENCE: Duration = Duration::from_millis(200);
 /// An idle primary logs a ceiling this often, which is well within what a successor makes up for.
 const IDLE_RESERVATION: Duration = Duration::from_secs(20 * 60);
 
-pub struct Primary {
+pub struct Issuer {
     host: Host,
     leadership: Leadership,
     window: Duration,
@@ -36,7 +36,7 @@ pub struct Primary {
     catalog: Cell<CatalogEpoch>,
 }
 
-impl Primary {
+impl Issuer {
     pub fn new(host: &Host, leadership: Leadership, mut limits: Limits, window: Duration) -> Self {
         if base::planted!("oracle-forgets-ceiling") {
             limits.ceiling = Timestamp::ZERO;
@@ -92,7 +92,7 @@ impl Primary {
 
     /// These are never issued twice, but a successor may already have issued later ones.
     pub async fn unconfirmed_timestamps(self: Rc<Self>, count: u32) -> Result<Stamp, Deposed> {
-        let timestamp = self.issue(count).await?;
+        let timestamp = self.issue(count.into()).await?;
         let catalog = self.catalog.get();
         Ok(Stamp::new(timestamp, catalog))
     }
@@ -108,14 +108,33 @@ impl Primary {
 
     async fn skip_epochs(self: &Rc<Self>, epochs: u64) -> Result<Stamp, Deposed> {
         // Committing an entry confirms the term as well.
-        let command = codec::encode(&Command::ChangeCatalog(epochs));
-        self.leadership.propose(command).await?;
+        self.log_epochs(epochs).await?;
         let timestamp = self.issue(1).await?;
         if !base::planted!("schema-change-keeps-epoch") {
             self.catalog.update(|epoch| CatalogEpoch(epoch.0 + epochs));
         }
         let catalog = self.catalog.get();
         Ok(Stamp::new(timestamp, catalog))
+    }
+
+    /// Logs epochs that are then free to be [published](Self::publish), so that no successor reuses them.
+    pub async fn log_epochs(&self, epochs: u64) -> Result<(), Deposed> {
+        let command = codec::encode(&Command::ChangeCatalog(epochs));
+        self.leadership.propose(command).await
+    }
+
+    /// Gives `catalog` to all later timestamps.
+    pub fn publish(&self, catalog: CatalogEpoch) {
+        assert!(catalog >= self.catalog.replace(catalog), "epochs only rise");
+    }
+
+    pub fn catalog(&self) -> CatalogEpoch {
+        self.catalog.get()
+    }
+
+    /// No earlier primary has issued anything later, and no successor will issue anything earlier.
+    pub fn issued(&self) -> Timestamp {
+        self.issued.get()
     }
 
     /// Gives back what is left of the window, so that the successor's timestamps do not jump.
@@ -125,7 +144,7 @@ impl Primary {
     }
 
     /// Returns the first of `count` fresh timestamps, having run no other task since taking them.
-    async fn issue(self: &Rc<Self>, count: u32) -> Result<Timestamp, Deposed> {
+    pub async fn issue(self: &Rc<Self>, count: u64) -> Result<Timestamp, Deposed> {
         if !self.is_pace_set.get() {
             self.pace_set.wait_until(|| self.is_pace_set.get()).await;
         }
@@ -136,7 +155,7 @@ impl Primary {
                 return Some(Err(Deposed));
             }
             let before = self.issued.get().max(time);
-            let last = Timestamp(before.0 + u64::from(count));
+            let last = Timestamp(before.0 + count);
             if last + self.window / 2 > self.reserved.get() {
                 self.reserve(last + self.window);
             }

@@ -1,27 +1,33 @@
-//! Gathers a node's requests for timestamps into batches, and finds the primary.
+//! Gathers a node's requests to the oracle into batches, and finds the primary.
 //!
 //! A request never joins a batch that has left, and nothing is fetched ahead: either would hand out
-//! a timestamp older than the request. The exception says so: [`Client::recent`] gives a timestamp
-//! that is only good for a name.
+//! a timestamp older than the request. The exceptions say so: [`Client::recent`] gives a timestamp
+//! that is only good for a name, and [`Client::ticket`] one that is only good for a ticket.
 
-use std::cell::{Cell, OnceCell};
+mod batches;
+mod decisions;
+mod spares;
+
+use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use base::{Address, Generation, Host, Instant, SharedCell, Signal, Timestamp};
+use base::{Address, Generation, Host, SharedCell, Timestamp};
 use futures_lite::future::or;
+use multiraft::Position;
 use rpc::{CallError, Link, Links};
 
+use self::batches::{Batches, Gathered};
+use self::decisions::Appends;
+pub use self::spares::SPARE_LIFE;
+use self::spares::Spares;
 use crate::protocol::{
-    ChangeCatalog, LeapCatalog, NotPrimary, Reply, Second, Timestamps, UnconfirmedTimestamps,
+    Ask, ChangeCatalog, Grant, LeapCatalog, NotPrimary, Reply, Second, Timestamps,
+    UnconfirmedTimestamps,
 };
 use crate::{CatalogEpoch, Stamp};
 
-const MAX_BATCHES_IN_FLIGHT: usize = 2;
-/// Each batch brings this many timestamps more than were asked for, to serve as names.
-const SPARES: u16 = 4096;
-/// Shards refuse names that are much older than this.
-pub const SPARE_LIFE: Duration = Duration::from_millis(200);
+const MAX_TIMESTAMPS_IN_A_BATCH: u32 = u16::MAX as u32;
 /// How long one oracle has to answer before the next is tried.
 const CALL_PATIENCE: Duration = Duration::from_millis(500);
 /// How long after the primary a standby may answer, before the primary is asked to confirm itself.
@@ -49,25 +55,21 @@ struct State {
     primary: SharedCell<Link>,
     /// Which of the others to ask beside it. This moves on whenever one lets a batch down.
     standby: Cell<usize>,
-    /// The batch that new requests join.
-    gathering: SharedCell<Option<Rc<Batch>>>,
-    in_flight: Cell<usize>,
-    landed: Signal,
-    spares: Cell<Spares>,
+    timestamps: Rc<Batches<Count>>,
+    appends: Rc<Batches<Appends>>,
+    questions: Rc<Batches<Ask>>,
+    spares: SharedCell<Spares>,
+    /// The highest committed position of the oracle's log that a reply has named.
+    position: Cell<Position>,
 }
 
-#[derive(Clone, Copy, Default)]
-struct Spares {
-    next: Stamp,
-    count: u16,
-    expiry: Instant,
-}
-
+/// How many timestamps a batch asks for. The reply is the first.
 #[derive(Default)]
-struct Batch {
-    count: Cell<u16>,
-    first: OnceCell<Result<Stamp, Unavailable>>,
-    answered: Signal,
+struct Count(u32);
+
+impl Gathered for Count {
+    const MAX_IN_FLIGHT: usize = 2;
+    type Reply = Stamp;
 }
 
 impl Client {
@@ -80,22 +82,25 @@ impl Client {
             generation: Cell::default(),
             primary: links.to(&oracles[0]).into(),
             standby: Cell::new(host.random() as u8 as usize),
-            gathering: SharedCell::default(),
-            in_flight: Cell::new(0),
-            landed: Signal::default(),
-            spares: Cell::default(),
+            timestamps: Batches::new(),
+            appends: Batches::new(),
+            questions: Batches::new(),
+            spares: SharedCell::default(),
+            position: Cell::default(),
         }))
     }
 
     /// A timestamp above all that were issued, to anyone, before this call.
     /// It is asked for now, whether or not the future is polled.
     pub fn now(&self) -> impl Future<Output = Result<Stamp, Unavailable>> + use<> {
-        let batch = self.batch_with_room();
-        let place = batch.count.replace(batch.count.get() + 1);
-        async move {
-            let first = batch.answered.wait_for(|| batch.first.get().copied());
-            Ok(first.await?.plus(place))
-        }
+        let sender = || {
+            let state = self.0.clone();
+            async move |Count(count)| state.timestamps(count).await
+        };
+        let is_full = |it: &Count| it.0 == MAX_TIMESTAMPS_IN_A_BATCH;
+        let batch = self.0.timestamps.open(&self.0.host, is_full, sender);
+        let place = batch.add(|Count(count)| std::mem::replace(count, *count + 1));
+        async move { Ok(batch.reply().await?.plus(place)) }
     }
 
     /// A timestamp that nobody else has, issued not long ago. Under load it costs no round trip.
@@ -108,34 +113,33 @@ impl Client {
 
     /// The same, if one is at hand.
     pub fn spare(&self) -> Option<Stamp> {
-        let mut spares = self.0.spares.get();
-        if spares.count == 0
-            || self.0.host.now() > spares.expiry
-            || self.is_superseded(spares.next.generation)
-        {
-            return None;
-        }
-        let spare = spares.next;
-        (spares.next, spares.count) = (spare.plus(1), spares.count - 1);
-        self.0.spares.set(spares);
-        Some(spare)
+        let (now, latest) = (self.0.host.now(), self.0.links.generation().get());
+        self.0.spares.borrow_mut().name(now, latest)
     }
 
     /// The latest epoch that this node has heard of. There may be a later one.
     pub fn likely_catalog(&self) -> CatalogEpoch {
-        self.0.spares.get().next.catalog
+        self.0.spares.borrow().catalog()
     }
 
     /// Like [`Client::now`], for the commit of a schema change: it starts a new epoch.
     pub async fn change_catalog(&self) -> Result<Stamp, Unavailable> {
         let ask = async |primary: &Link| primary.call(&ChangeCatalog, CALL_PATIENCE).await;
-        self.0.ask_primary(ask).await
+        let (stamp, generation) = self.0.ask_primary(ask).await?;
+        Ok(Stamp {
+            generation,
+            ..stamp
+        })
     }
 
     /// Starts an epoch that [has leapt](CatalogEpoch::has_leapt_since) since all before it.
     pub async fn leap_catalog(&self) -> Result<Stamp, Unavailable> {
         let ask = async |primary: &Link| primary.call(&LeapCatalog, CALL_PATIENCE).await;
-        self.0.ask_primary(ask).await
+        let (stamp, generation) = self.0.ask_primary(ask).await?;
+        Ok(Stamp {
+            generation,
+            ..stamp
+        })
     }
 
     /// Whether this node has heard that `generation` is over. Its oracles may have been given up, and
@@ -161,45 +165,28 @@ impl Client {
             self.0.primary.replace(self.0.links.to(&oracles[0]));
         }
     }
-
-    fn batch_with_room(&self) -> Rc<Batch> {
-        let mut gathering = self.0.gathering.borrow_mut();
-        gathering.take_if(|batch| batch.count.get() == u16::MAX);
-        let batch = gathering.get_or_insert_with(|| {
-            let batch = Rc::<Batch>::default();
-            self.0.host.spawn(self.0.clone().dispatch(batch.clone()));
-            batch
-        });
-        batch.clone()
-    }
 }
 
 impl State {
-    async fn dispatch(self: Rc<Self>, batch: Rc<Batch>) {
-        let has_room = || self.in_flight.get() < MAX_BATCHES_IN_FLIGHT;
-        self.landed.wait_until(has_room).await;
-        self.in_flight.update(|count| count + 1);
-        let is_this = |gathering: &mut Rc<Batch>| Rc::ptr_eq(gathering, &batch);
-        self.gathering.borrow_mut().take_if(is_this);
-
-        let count = u32::from(batch.count.get()) + u32::from(SPARES);
-        let first = (self.ask_primary(async |primary| self.fetch(primary, count).await)).await;
-        if let Ok(first) = first {
-            self.spares.set(Spares {
-                next: first.plus(batch.count.get()),
-                count: SPARES,
-                expiry: self.host.now() + SPARE_LIFE,
-            });
-        }
-        batch.first.get_or_init(|| first);
-        batch.answered.notify();
-        self.in_flight.update(|count| count - 1);
-        self.landed.notify();
+    /// Returns the first of `count`.
+    async fn timestamps(&self, count: u32) -> Result<Stamp, Unavailable> {
+        let spares = self.spares.borrow().wanted(self.host.now());
+        let fetch = async |primary: &Link| self.fetch(primary, count + spares).await;
+        let (Grant { mut first, is_full }, generation) = self.ask_primary(fetch).await?;
+        first.generation = generation;
+        let rest = Grant {
+            first: first.plus(count),
+            is_full,
+        };
+        self.spares
+            .borrow_mut()
+            .refill(rest, spares, self.host.now());
+        Ok(first)
     }
 
     /// Asks the primary and one standby at once, which takes one round trip where asking the primary
     /// alone takes two. If the standby does not second the primary in good time, it does that too.
-    async fn fetch(&self, primary: &Link, count: u32) -> Result<Reply, CallError> {
+    async fn fetch(&self, primary: &Link, count: u32) -> Result<Reply<Grant>, CallError> {
         let (confirmed, turn) = (Timestamps { count }, self.standby.get());
         let do_without = async || {
             base::rare!("oracle: a batch goes without its standby");
@@ -238,10 +225,11 @@ impl State {
         others.nth(place).cloned()
     }
 
-    async fn ask_primary(
+    /// Returns the primary's answer, and its generation.
+    async fn ask_primary<T>(
         &self,
-        ask: impl AsyncFn(&Link) -> Result<Reply, CallError>,
-    ) -> Result<Stamp, Unavailable> {
+        ask: impl AsyncFn(&Link) -> Result<Reply<T>, CallError>,
+    ) -> Result<(T, Generation), Unavailable> {
         let (mut deadline, mut unreachable) = (None, None);
         for attempt in 0usize.. {
             let asked = self.primary.borrow().clone();
@@ -249,12 +237,9 @@ impl State {
             let generation = self.generation.get().unwrap_or(latest.get());
             let hint = match ask(&asked).await {
                 Ok(Ok(_)) if !self.is_heeded(&asked) || generation < latest.get() => None,
-                Ok(Ok(stamp)) => {
+                Ok(Ok(answer)) => {
                     self.primary.replace(asked);
-                    return Ok(Stamp {
-                        generation,
-                        ..stamp
-                    });
+                    return Ok((answer, generation));
                 }
                 Ok(Err(NotPrimary(hint))) => hint,
                 Err(_) => {

@@ -1,0 +1,89 @@
+//! Gathers calls of one kind into batches. A call never joins a batch that has left.
+
+use std::cell::{Cell, OnceCell};
+use std::rc::Rc;
+
+use base::{Host, SharedCell, Signal};
+
+use crate::Unavailable;
+
+/// The calls that have gathered, as one request.
+pub trait Gathered: Default + 'static {
+    /// With this many batches on their way, the next goes on gathering.
+    const MAX_IN_FLIGHT: usize;
+    type Reply;
+}
+
+pub struct Batches<G: Gathered> {
+    /// The batch that new calls join.
+    gathering: SharedCell<Option<Rc<Batch<G>>>>,
+    in_flight: Cell<usize>,
+    landed: Signal,
+}
+
+pub struct Batch<G: Gathered> {
+    request: SharedCell<G>,
+    reply: OnceCell<Result<G::Reply, Unavailable>>,
+    answered: Signal,
+}
+
+impl<G: Gathered> Batches<G> {
+    pub fn new() -> Rc<Self> {
+        Rc::new(Self {
+            gathering: SharedCell::default(),
+            in_flight: Cell::new(0),
+            landed: Signal::default(),
+        })
+    }
+
+    /// The batch that is gathering, unless it `is_full`. A new one is sent by what `sender` makes.
+    pub fn open<Send: AsyncFnOnce(G) -> Result<G::Reply, Unavailable> + 'static>(
+        self: &Rc<Self>,
+        host: &Host,
+        is_full: impl FnOnce(&G) -> bool,
+        sender: impl FnOnce() -> Send,
+    ) -> Rc<Batch<G>> {
+        let mut gathering = self.gathering.borrow_mut();
+        gathering.take_if(|batch| is_full(&batch.request.borrow()));
+        let batch = gathering.get_or_insert_with(|| {
+            let batch = Rc::new(Batch {
+                request: SharedCell::default(),
+                reply: OnceCell::new(),
+                answered: Signal::default(),
+            });
+            host.spawn(self.clone().dispatch(batch.clone(), sender()));
+            batch
+        });
+        batch.clone()
+    }
+
+    async fn dispatch(
+        self: Rc<Self>,
+        batch: Rc<Batch<G>>,
+        send: impl AsyncFnOnce(G) -> Result<G::Reply, Unavailable>,
+    ) {
+        let has_room = || self.in_flight.get() < G::MAX_IN_FLIGHT;
+        self.landed.wait_until(has_room).await;
+        self.in_flight.update(|count| count + 1);
+        let is_this = |gathering: &mut Rc<Batch<G>>| Rc::ptr_eq(gathering, &batch);
+        self.gathering.borrow_mut().take_if(is_this);
+
+        let reply = send(batch.request.replace(G::default())).await;
+        batch.reply.get_or_init(|| reply);
+        batch.answered.notify();
+        self.in_flight.update(|count| count - 1);
+        self.landed.notify();
+    }
+}
+
+impl<G: Gathered> Batch<G> {
+    /// Adds a call to a batch that has just been [opened](Batches::open).
+    pub fn add<T>(&self, add: impl FnOnce(&mut G) -> T) -> T {
+        add(&mut self.request.borrow_mut())
+    }
+
+    pub async fn reply(&self) -> Result<&G::Reply, Unavailable> {
+        let reply = self.answered.wait_for(|| self.reply.get()).await;
+        reply.as_ref().map_err(|it| *it)
+    }
+}

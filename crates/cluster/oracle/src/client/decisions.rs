@@ -1,0 +1,238 @@
+//! The client's calls on the log of decisions.
+//!
+//! Decisions, questions and timestamps gather in separate batches, which share a frame when they
+//! leave together. So no snapshot or question waits for the sync of an unrelated decision.
+
+use std::cell::Cell;
+use std::collections::BTreeMap;
+use std::mem;
+use std::rc::Rc;
+
+use base::{GroupId, Timestamp};
+use multiraft::Position;
+use rpc::Link;
+
+use super::batches::{Batch, Gathered};
+use super::{CALL_PATIENCE, Client, State};
+use crate::format::MAX_ITEM_BYTES;
+use crate::protocol::{Ask, Commit, Conflicts, Decide, Proposal, Summarize};
+use crate::{Answer, Decision, NoTicket, Outcome, Recorded, Ticket, Unavailable, Verdict};
+
+/// All that a batch has for the oracle's log.
+#[derive(Default)]
+pub struct Appends {
+    proposals: Vec<Proposal>,
+    /// How many rivals and watchers the proposals name.
+    conflicts: usize,
+    positions: BTreeMap<GroupId, Position>,
+    mark: Ticket,
+}
+
+impl Gathered for Appends {
+    /// As many as a group has entries in flight.
+    const MAX_IN_FLIGHT: usize = 4;
+    type Reply = Vec<Verdict>;
+}
+
+impl Gathered for Ask {
+    const MAX_IN_FLIGHT: usize = 4;
+    type Reply = Vec<Option<Answer>>;
+}
+
+impl Appends {
+    /// Returns the place of the verdict in the reply.
+    fn propose(&mut self, ticket: Ticket, commit: Option<Commit>) -> usize {
+        self.proposals.push(Proposal { ticket, commit });
+        self.proposals.len() - 1
+    }
+
+    fn report(&mut self, positions: &[(GroupId, Position)]) {
+        for &(shard, position) in positions {
+            let highest = self.positions.entry(shard).or_default();
+            *highest = position.max(*highest);
+        }
+    }
+}
+
+/// Each call that returns a future is made at once, whether or not the future is polled.
+impl Client {
+    /// A ticket, if one is at hand.
+    pub fn spare_ticket(&self) -> Option<Ticket> {
+        let (now, latest) = (self.0.host.now(), self.0.links.generation().get());
+        self.0.spares.borrow_mut().ticket(now, latest)
+    }
+
+    /// A ticket that nobody else has. Under load it costs no round trip.
+    pub async fn ticket(&self) -> Result<Ticket, NoTicket> {
+        if let Some(ticket) = self.spare_ticket() {
+            return Ok(ticket);
+        }
+        let stamp = self.now().await?;
+        if self.0.spares.borrow().is_full() {
+            return Err(NoTicket::Full);
+        }
+        Ok(self.spare_ticket().unwrap_or(Ticket(stamp.timestamp)))
+    }
+
+    /// Asks for a commit. After an error, the transaction may or may not commit.
+    pub fn decide(
+        &self,
+        decision: Decision,
+    ) -> impl Future<Output = Result<Verdict, Unavailable>> + use<> {
+        let Decision {
+            ticket,
+            planned,
+            changes_catalog,
+            above,
+            reads,
+            watchers,
+            positions,
+        } = decision;
+        let named = watchers.len() + reads.as_ref().map_or(0, |it| it.rivals.len());
+        let has_conflicts = reads.is_some() || !watchers.is_empty();
+        let conflicts = has_conflicts.then(|| Box::new(Conflicts { reads, watchers }));
+        let clearance = above.0.saturating_sub(ticket.0.0);
+        let commit = Commit {
+            planned,
+            changes_catalog,
+            clearance,
+            conflicts,
+        };
+        let batch = self.appends();
+        let place = batch.add(|it| {
+            it.conflicts += named;
+            it.report(&positions);
+            it.propose(ticket, Some(commit))
+        });
+        async move { batch.reply().await?.get(place).copied().ok_or(Unavailable) }
+    }
+
+    /// Asks for an abort, and returns the outcome that stands.
+    pub fn abort(
+        &self,
+        ticket: Ticket,
+    ) -> impl Future<Output = Result<Outcome, Unavailable>> + use<> {
+        let batch = self.appends();
+        let place = batch.add(|it| it.propose(ticket, None));
+        async move {
+            match batch.reply().await?.get(place) {
+                Some(Verdict::Decided(outcome)) => Ok(*outcome),
+                _ => Err(Unavailable),
+            }
+        }
+    }
+
+    /// Records that shards have committed these entries.
+    pub fn report(
+        &self,
+        positions: &[(GroupId, Position)],
+    ) -> impl Future<Output = Result<(), Unavailable>> + use<> {
+        let batch = self.appends();
+        batch.add(|it| it.report(positions));
+        async move { batch.reply().await.map(drop) }
+    }
+
+    /// Raises the mark. No ticket below it may be prepared at any shard, now or later.
+    pub fn forget(&self, mark: Ticket) -> impl Future<Output = Result<(), Unavailable>> + use<> {
+        let batch = self.appends();
+        batch.add(|it| it.mark = it.mark.max(mark));
+        async move { batch.reply().await.map(drop) }
+    }
+
+    /// Says what a reader at `snapshot` is to make of each ticket. It fails if the oracle has issued
+    /// nothing as late as `snapshot`.
+    pub fn ask(
+        &self,
+        tickets: &[Ticket],
+        snapshot: Timestamp,
+    ) -> impl Future<Output = Result<Vec<Answer>, Unavailable>> + use<> {
+        let most = self.most_items();
+        let parts = Vec::from_iter(tickets.chunks(most).map(|tickets| {
+            let sender = || {
+                let state = self.0.clone();
+                async move |request| state.ask(request).await
+            };
+            let is_full = |it: &Ask| it.0.len() + tickets.len() > most;
+            let batch = self.0.questions.open(&self.0.host, is_full, sender);
+            let places = batch.add(|Ask(questions)| {
+                questions.extend(tickets.iter().map(|&ticket| (ticket, snapshot)));
+                questions.len() - tickets.len()..questions.len()
+            });
+            (batch, places)
+        }));
+        async move {
+            let mut answers = Vec::new();
+            for (batch, places) in parts {
+                for answer in batch.reply().await?.get(places).ok_or(Unavailable)? {
+                    answers.push(answer.ok_or(Unavailable)?);
+                }
+            }
+            Ok(answers)
+        }
+    }
+
+    /// Takes in all that was acknowledged, to anyone, before this call.
+    pub async fn recorded(&self) -> Result<Recorded, Unavailable> {
+        let ask = async |primary: &Link| primary.call(&Summarize, CALL_PATIENCE).await;
+        let (recorded, _) = self.0.ask_primary(ask).await?;
+        self.0.note_position(recorded.oracle);
+        Ok(recorded)
+    }
+
+    /// A committed entry of the oracle's log, at or after every record of which this client has been told.
+    pub fn position(&self) -> Position {
+        self.0.position.get()
+    }
+
+    fn appends(&self) -> Rc<Batch<Appends>> {
+        let sender = || {
+            let state = self.0.clone();
+            async move |appends| state.append(appends).await
+        };
+        let is_full = |it: &Appends| it.proposals.len() + it.conflicts >= self.most_items();
+        self.0.appends.open(&self.0.host, is_full, sender)
+    }
+
+    /// How many tickets one request should name.
+    fn most_items(&self) -> usize {
+        (self.0.host.limits().piece_bytes / MAX_ITEM_BYTES).max(1)
+    }
+}
+
+impl State {
+    async fn append(&self, mut appends: Appends) -> Result<Vec<Verdict>, Unavailable> {
+        let sent = Cell::new(self.host.now());
+        let request = Decide {
+            proposals: mem::take(&mut appends.proposals),
+            positions: Vec::from_iter(appends.positions),
+            mark: appends.mark,
+            spares: self.spares.borrow().wanted(sent.get()),
+            receipt: self.host.random(),
+        };
+        let ask = async |primary: &Link| {
+            sent.set(self.host.now());
+            primary.call(&request, CALL_PATIENCE).await
+        };
+        let (mut decided, generation) = self.ask_primary(ask).await?;
+        self.note_position(decided.position);
+        decided.spares.first.generation = generation;
+        (self.spares.borrow_mut()).refill(decided.spares, request.spares, sent.get());
+        for verdict in &mut decided.verdicts {
+            if let Verdict::OtherEpoch(stamp) = verdict {
+                stamp.generation = generation;
+            }
+        }
+        Ok(decided.verdicts)
+    }
+
+    async fn ask(&self, request: Ask) -> Result<Vec<Option<Answer>>, Unavailable> {
+        let ask = async |primary: &Link| primary.call(&request, CALL_PATIENCE).await;
+        let (reply, _) = self.ask_primary(ask).await?;
+        self.note_position(reply.position);
+        Ok(reply.answers)
+    }
+
+    fn note_position(&self, position: Position) {
+        self.position.update(|it| it.max(position));
+    }
+}

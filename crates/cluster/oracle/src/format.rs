@@ -1,0 +1,217 @@
+//! The bytes of the oracle's log and store. Variants and fields go by position, so none may move.
+
+use base::{GroupId, Timestamp, codec};
+use multiraft::Position;
+use serde::{Deserialize, Serialize};
+
+use crate::{CatalogEpoch, Outcome, Ticket};
+
+pub const LIMITS_KEY: &[u8] = b"limits";
+pub const RETENTION_KEY: &[u8] = b"retention";
+/// Followed by a [`PageNumber`].
+const PAGE_PREFIX: u8 = b'p';
+/// Followed by a shard's group. The value is a [`Position`].
+pub const SHARD_PREFIX: u8 = b's';
+/// The most that one record or position takes in a command.
+pub const MAX_ITEM_BYTES: usize = 25;
+
+#[derive(Serialize, Deserialize)]
+pub enum Command {
+    Reserve(Timestamp),
+    /// Adds this many to the epoch.
+    ChangeCatalog(u64),
+    /// The last command of a primary that hands over, with the last timestamp that it issued.
+    Retire(Timestamp),
+    /// The last copy goes on alone, and may have missed any of the above.
+    Salvage {
+        last_used: Timestamp,
+    },
+    /// Records for tickets that had none.
+    Decide(Records),
+    /// Shards have committed these entries.
+    Report(Vec<(GroupId, Position)>),
+    /// Raises the mark.
+    Forget(Ticket),
+    /// Deletes the pages below this one, all of whose tickets are forgotten.
+    DeletePages(PageNumber),
+    /// Ends the commands of the request that bore this number.
+    Receipt(u64),
+}
+
+/// No primary has issued anything above these.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Limits {
+    pub ceiling: Timestamp,
+    pub catalog: CatalogEpoch,
+}
+
+/// Which decisions are kept.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Retention {
+    pub mark: Ticket,
+    /// No earlier page is stored.
+    pub first_page: PageNumber,
+    /// Of all stored pages, keys included.
+    pub bytes: u64,
+}
+
+/// A commit timestamp, or zero for an abort.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Record(Timestamp);
+
+impl Record {
+    pub const ABORT: Self = Self(Timestamp::ZERO);
+
+    pub fn commit(timestamp: Timestamp) -> Self {
+        Self(timestamp)
+    }
+
+    pub fn outcome(self) -> Outcome {
+        match self {
+            Self::ABORT => Outcome::Aborted,
+            Self(timestamp) => Outcome::Committed(timestamp),
+        }
+    }
+
+    /// The distance from the previous commit, or zero for an abort. No two commits share a timestamp.
+    fn to_step(self, previous: &mut u64) -> i64 {
+        match self {
+            Self::ABORT => 0,
+            Self(timestamp) => step(previous, timestamp.0),
+        }
+    }
+
+    fn from_step(step: i64, previous: &mut u64) -> Self {
+        match step {
+            0 => Self::ABORT,
+            _ => Self(Timestamp(advance(previous, step))),
+        }
+    }
+}
+
+fn step(previous: &mut u64, next: u64) -> i64 {
+    next.wrapping_sub(std::mem::replace(previous, next)) as i64
+}
+
+fn advance(previous: &mut u64, step: i64) -> u64 {
+    *previous = previous.wrapping_add_signed(step);
+    *previous
+}
+
+/// Tickets and their records, each as a step from the one before: about two bytes a decision.
+#[derive(Serialize, Deserialize)]
+pub struct Records(Vec<(i64, i64)>);
+
+impl Records {
+    pub fn new(records: &[(Ticket, Record)]) -> Self {
+        let (mut last_ticket, mut last_commit) = (0, 0);
+        let steps = records.iter().map(|(ticket, record)| {
+            let ticket = step(&mut last_ticket, ticket.0.0);
+            (ticket, record.to_step(&mut last_commit))
+        });
+        Self(steps.collect())
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (Ticket, Record)> {
+        let (mut last_ticket, mut last_commit) = (0, 0);
+        self.0.iter().map(move |&(ticket, commit)| {
+            let ticket = Ticket(Timestamp(advance(&mut last_ticket, ticket)));
+            (ticket, Record::from_step(commit, &mut last_commit))
+        })
+    }
+}
+
+/// Names 256 consecutive tickets, whose records are stored under one key.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct PageNumber(u64);
+
+impl PageNumber {
+    pub const KEY_BYTES: usize = 9;
+    /// Above the page of every ticket.
+    pub const END: Self = Self(u64::MAX);
+
+    /// The page of `ticket`, and its place there.
+    pub fn locate(ticket: Ticket) -> (Self, u8) {
+        (Self(ticket.0.0 >> u8::BITS), ticket.0.0 as u8)
+    }
+
+    pub fn next(self) -> Self {
+        Self(self.0.saturating_add(1))
+    }
+
+    pub fn key(self) -> [u8; Self::KEY_BYTES] {
+        let mut key = [PAGE_PREFIX; _];
+        key[1..].copy_from_slice(&self.0.to_be_bytes());
+        key
+    }
+
+    pub fn from_key(key: &[u8]) -> Option<Self> {
+        let number = key.strip_prefix(&[PAGE_PREFIX])?.try_into().ok()?;
+        Some(Self(u64::from_be_bytes(number)))
+    }
+}
+
+/// Encodes a page's records, each with its place.
+pub fn encode_page(records: &[(u8, Record)]) -> Vec<u8> {
+    let mut last_commit = 0;
+    let steps = (records.iter()).map(|(place, record)| (*place, record.to_step(&mut last_commit)));
+    codec::encode(&Vec::from_iter(steps))
+}
+
+pub fn decode_page(bytes: &[u8]) -> Result<Vec<(u8, Record)>, codec::Malformed> {
+    let mut last_commit = 0;
+    let steps = codec::decode::<Vec<(u8, i64)>>(bytes)?.into_iter();
+    let records = steps.map(|(place, step)| (place, Record::from_step(step, &mut last_commit)));
+    Ok(records.collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn commit(timestamp: u64) -> Record {
+        Record::commit(Timestamp(timestamp))
+    }
+
+    #[test]
+    fn commands_keep_their_bytes() {
+        let ticket = |number| Ticket(Timestamp(number));
+        let records = [
+            (ticket(5), commit(20)),
+            (ticket(4), Record::ABORT),
+            (ticket(6), commit(21)),
+        ];
+        assert_eq!(Vec::from_iter(Records::new(&records).iter()), records);
+        let last_used = Timestamp(7);
+        let golden: [(Command, &[u8]); _] = [
+            (Command::Reserve(last_used), &[0, 7]),
+            (Command::ChangeCatalog(7), &[1, 7]),
+            (Command::Retire(last_used), &[2, 7]),
+            (Command::Salvage { last_used }, &[3, 7]),
+            (
+                Command::Decide(Records::new(&records)),
+                &[4, 3, 10, 40, 1, 0, 4, 2],
+            ),
+            (
+                Command::Report(vec![(GroupId(9), Position::new(2, 3))]),
+                &[5, 1, 9, 2, 3],
+            ),
+            (Command::Forget(ticket(7)), &[6, 7]),
+            (Command::DeletePages(PageNumber(7)), &[7, 7]),
+            (Command::Receipt(7), &[8, 7]),
+        ];
+        for (command, bytes) in golden {
+            assert_eq!(codec::encode(&command), bytes);
+        }
+    }
+
+    #[test]
+    fn pages_keep_their_bytes() {
+        let records = [(0, commit(21)), (1, Record::ABORT), (255, commit(20))];
+        let bytes = encode_page(&records);
+        assert_eq!(bytes, [3, 0, 42, 1, 0, 255, 1]);
+        assert_eq!(decode_page(&bytes).unwrap(), records);
+        let (page, place) = PageNumber::locate(Ticket(Timestamp(0x1234)));
+        assert_eq!((&page.key(), place), (b"p\0\0\0\0\0\0\0\x12", 0x34));
+    }
+}

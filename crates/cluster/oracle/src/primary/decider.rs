@@ -1,0 +1,180 @@
+//! The primary's part in commits: it logs decisions, answers readers, and deletes forgotten pages.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use base::{GroupId, Host, Signal, Timestamp, codec};
+use futures_lite::future::or;
+use multiraft::{Deposed, Leadership, Position};
+
+use super::Issuer;
+use super::tail::{Step, Tail};
+use crate::format::{Command, MAX_ITEM_BYTES, Record, Records};
+use crate::machine::Applied;
+use crate::protocol::{Answers, Ask, Decide, Decided, Grant, Proposal};
+use crate::{Recorded, Stamp, Ticket, Verdict};
+
+/// The rest between two deletions of pages.
+const DELETION_PAUSE: Duration = Duration::from_millis(50);
+
+pub struct Decider {
+    host: Host,
+    leadership: Leadership,
+    issuer: Rc<Issuer>,
+    applied: Rc<Applied>,
+    tail: RefCell<Tail>,
+    tail_shrank: Signal,
+    mark_rose: Signal,
+}
+
+impl Decider {
+    pub fn new(
+        host: &Host,
+        leadership: Leadership,
+        issuer: Rc<Issuer>,
+        applied: Rc<Applied>,
+    ) -> Self {
+        Self {
+            host: host.clone(),
+            leadership,
+            issuer,
+            applied,
+            tail: RefCell::default(),
+            tail_shrank: Signal::default(),
+            mark_rose: Signal::default(),
+        }
+    }
+
+    /// The reply follows the commit of an entry that was appended after the request came. So it
+    /// speaks only of committed records, and this primary had no successor when it was asked.
+    pub async fn decide(self: Rc<Self>, request: Decide) -> Result<Decided, Deposed> {
+        let Decide {
+            proposals,
+            positions,
+            mark,
+            spares,
+            receipt,
+        } = request;
+        let changes_catalog =
+            |it: &&Proposal| it.commit.as_ref().is_some_and(|it| it.changes_catalog);
+        let epochs = proposals.iter().filter(changes_catalog).count() as u64;
+        if epochs > 0 {
+            self.issuer.log_epochs(epochs).await?;
+        }
+        let count = proposals.len() as u64;
+        let first = self.issuer.issue(count + u64::from(spares)).await?;
+
+        // Nothing may be awaited between taking the timestamps and appending their records.
+        let (verdicts, records) = self.stamp(&proposals, first);
+        let spares = Grant {
+            first: Stamp::new(Timestamp(first.0 + count), self.issuer.catalog()),
+            is_full: self.applied.is_full(),
+        };
+        self.log(positions, &records, mark.min(Ticket(first)));
+        let committed = self
+            .leadership
+            .append(codec::encode(&Command::Receipt(receipt)));
+
+        let position = committed.await?;
+        self.tail.borrow_mut().note_committed(&records);
+        self.tail_shrank.notify();
+        if mark > Ticket::default() {
+            self.mark_rose.notify();
+        }
+        Ok(Decided {
+            verdicts,
+            spares,
+            position,
+        })
+    }
+
+    fn stamp(
+        &self,
+        proposals: &[Proposal],
+        first: Timestamp,
+    ) -> (Vec<Verdict>, Vec<(Ticket, Record)>) {
+        let mut step = Step {
+            tail: &mut self.tail.borrow_mut(),
+            committed: &|ticket| self.applied.outcome(ticket),
+            catalog: self.issuer.catalog(),
+            appended: Vec::with_capacity(proposals.len()),
+        };
+        let stamped = proposals.iter().zip((first.0..).map(Timestamp));
+        let verdicts = stamped.map(|(it, timestamp)| step.decide(it, timestamp));
+        let verdicts = verdicts.collect();
+        self.issuer.publish(step.catalog);
+        (verdicts, step.appended)
+    }
+
+    /// Any prefix of these commands may be all that survives, so a commit follows what it relies on.
+    fn log(
+        &self,
+        mut positions: Vec<(GroupId, Position)>,
+        records: &[(Ticket, Record)],
+        mark: Ticket,
+    ) {
+        let propose = |command| drop(self.leadership.propose(codec::encode(&command)));
+        let most = (self.host.limits().piece_bytes / MAX_ITEM_BYTES).max(1);
+        positions.retain(|&(shard, position)| self.applied.positions().is_news(shard, position));
+        (positions.chunks(most)).for_each(|it| propose(Command::Report(it.to_vec())));
+        (records.chunks(most)).for_each(|it| propose(Command::Decide(Records::new(it))));
+        if self.tail.borrow_mut().forget(mark) {
+            propose(Command::Forget(mark));
+        }
+    }
+
+    /// Needs no confirmation of the term: a successor stamps above all that this primary has issued.
+    pub async fn ask(self: Rc<Self>, Ask(questions): Ask) -> Result<Answers, Deposed> {
+        let is_sealed =
+            |snapshot| snapshot <= self.issuer.issued() || base::planted!("answer-past-the-seal");
+        if !questions.iter().all(|&(_, snapshot)| is_sealed(snapshot)) {
+            // Only a successor can have issued it, if anybody has.
+            self.leadership.confirm().await?;
+        }
+        let committed = |ticket| self.applied.outcome(ticket);
+        let mut answers = Vec::with_capacity(questions.len());
+        let answered = self.tail_shrank.wait_for(|| {
+            for &(ticket, snapshot) in &questions[answers.len()..] {
+                answers.push(match is_sealed(snapshot) {
+                    true => Some(self.tail.borrow().answer(&committed, ticket, snapshot)?),
+                    false => None,
+                });
+            }
+            Some(Ok(()))
+        });
+        or(self.deposed(), answered).await?;
+        let position = self.leadership.applied();
+        Ok(Answers { answers, position })
+    }
+
+    pub async fn recorded(self: Rc<Self>) -> Result<Recorded, Deposed> {
+        let barrier = self.leadership.append(codec::encode(&Command::Receipt(0)));
+        let (oracle, pages) = (barrier.await?, self.applied.pages());
+        Ok(Recorded {
+            shards: self.applied.positions().all(),
+            mark: pages.mark(),
+            oracle: oracle.max(self.leadership.applied()),
+            bytes: pages.stored_bytes(),
+        })
+    }
+
+    /// Runs for as long as this is the primary.
+    pub async fn delete_forgotten_pages(self: Rc<Self>) {
+        let deleting = async {
+            loop {
+                let end = (self.mark_rose.wait_for(|| self.applied.next_deletion())).await;
+                let command = codec::encode(&Command::DeletePages(end));
+                self.leadership.propose(command).await?;
+                self.host.sleep(DELETION_PAUSE).await;
+            }
+        };
+        let _deposed = or(self.deposed(), deleting).await;
+    }
+
+    /// Polled before any lookup, since a successor's snapshot may be replacing the store.
+    async fn deposed(&self) -> Result<(), Deposed> {
+        self.leadership.ended().await;
+        Err(Deposed)
+    }
+}

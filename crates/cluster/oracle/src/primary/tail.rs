@@ -1,0 +1,148 @@
+//! The rules by which a primary decides, over the committed records and those that it has only appended.
+
+use base::{HashMap, Timestamp};
+
+use crate::format::Record;
+use crate::protocol::{Commit, Proposal};
+use crate::{Answer, CatalogEpoch, Outcome, Reads, Stamp, Ticket, Verdict};
+
+/// Looks a ticket up among the committed records.
+pub type Committed<'a> = &'a dyn Fn(Ticket) -> Option<Outcome>;
+
+/// What this primary has appended to the log, and has not yet seen committed.
+#[derive(Default)]
+pub struct Tail {
+    records: HashMap<Ticket, Record>,
+    mark: Ticket,
+}
+
+/// One step of the primary, in which nothing else is stamped or appended.
+pub struct Step<'a> {
+    pub tail: &'a mut Tail,
+    pub committed: Committed<'a>,
+    pub catalog: CatalogEpoch,
+    /// In the order in which they must be logged.
+    pub appended: Vec<(Ticket, Record)>,
+}
+
+impl Tail {
+    /// Returns whether the mark rose.
+    pub fn forget(&mut self, mark: Ticket) -> bool {
+        let is_higher = mark > self.mark;
+        self.mark = self.mark.max(mark);
+        is_higher
+    }
+
+    pub fn note_committed(&mut self, records: &[(Ticket, Record)]) {
+        for (ticket, _) in records {
+            self.records.remove(ticket);
+        }
+    }
+
+    /// Answers a reader whose snapshot is no later than this primary's last timestamp, so that every
+    /// commit at or below it is already in the log. `None` while such a commit could yet be lost.
+    pub fn answer(
+        &self,
+        committed: Committed,
+        ticket: Ticket,
+        snapshot: Timestamp,
+    ) -> Option<Answer> {
+        match committed(ticket) {
+            Some(Outcome::Forgotten) if base::planted!("forgotten-is-undecided") => {}
+            Some(outcome) => return Some(outcome.into()),
+            None => {}
+        }
+        match self.records.get(&ticket).map(|it| it.outcome()) {
+            Some(outcome) if base::planted!("answer-from-the-oracles-tail") => Some(outcome.into()),
+            Some(Outcome::Committed(timestamp))
+                if timestamp <= snapshot && !base::planted!("seal-past-the-oracles-tail") =>
+            {
+                None
+            }
+            _ => Some(Answer::NotBySnapshot),
+        }
+    }
+}
+
+impl Step<'_> {
+    /// `timestamp` is above all that were issued before, and nobody else has it.
+    pub fn decide(&mut self, proposal: &Proposal, timestamp: Timestamp) -> Verdict {
+        match self.outcome(proposal.ticket) {
+            Some(Outcome::Forgotten) if base::planted!("commit-a-forgotten-ticket") => {}
+            Some(_) if base::planted!("last-decision-wins") => {}
+            Some(first) => return Verdict::Decided(first),
+            None => {}
+        }
+        let record = match &proposal.commit {
+            Some(commit) => match self.judge(proposal.ticket, commit, timestamp) {
+                Ok(record) => record,
+                Err(refusal) => return refusal,
+            },
+            None => Record::ABORT,
+        };
+        self.append(proposal.ticket, record);
+        Verdict::Decided(record.outcome())
+    }
+
+    /// The record that `ticket` is to get. A commit's other effects happen here.
+    fn judge(
+        &mut self,
+        ticket: Ticket,
+        commit: &Commit,
+        timestamp: Timestamp,
+    ) -> Result<Record, Verdict> {
+        if timestamp.0 <= ticket.0.0.saturating_add(commit.clearance)
+            && !base::planted!("commit-below-a-later-version")
+        {
+            return Ok(Record::ABORT);
+        }
+        let conflicts = commit.conflicts.as_deref();
+        if let Some(reads) = conflicts.and_then(|it| it.reads.as_ref()) {
+            if self.has_rival_won(reads) {
+                return Ok(Record::ABORT);
+            }
+            if timestamp > reads.deadline && !base::planted!("ignore-the-deadline") {
+                return Err(Verdict::PastDeadline);
+            }
+        }
+        if commit.planned.is_some_and(|it| it != self.catalog)
+            && !base::planted!("ignore-the-epoch")
+        {
+            return Err(Verdict::OtherEpoch(Stamp::new(timestamp, self.catalog)));
+        }
+        for &watcher in conflicts.iter().flat_map(|it| &it.watchers) {
+            if watcher != ticket
+                && self.outcome(watcher).is_none()
+                && !base::planted!("ignore-watchers")
+            {
+                self.append(watcher, Record::ABORT);
+            }
+        }
+        if commit.changes_catalog && !base::planted!("schema-change-keeps-epoch") {
+            self.catalog.0 += 1;
+        }
+        Ok(Record::commit(timestamp))
+    }
+
+    fn has_rival_won(&self, reads: &Reads) -> bool {
+        let has_won = |rival: &Ticket| match self.outcome(*rival) {
+            Some(Outcome::Committed(timestamp)) => timestamp > reads.snapshot,
+            Some(Outcome::Forgotten) => true,
+            Some(Outcome::Aborted) | None => false,
+        };
+        reads.rivals.iter().any(has_won) && !base::planted!("ignore-rivals")
+    }
+
+    /// What stands once all that has been appended commits.
+    fn outcome(&self, ticket: Ticket) -> Option<Outcome> {
+        let appended = || self.tail.records.get(&ticket).map(|it| it.outcome());
+        let forgotten = (ticket < self.tail.mark).then_some(Outcome::Forgotten);
+        (self.committed)(ticket).or_else(appended).or(forgotten)
+    }
+
+    fn append(&mut self, ticket: Ticket, record: Record) {
+        let earlier = self.tail.records.insert(ticket, record);
+        assert!(earlier.is_none(), "{ticket:?} is decided twice");
+        self.appended.push((ticket, record));
+    }
+}

@@ -282,9 +282,9 @@ fn a_leader_among_the_pieces_of_a_row_sends_a_snapshot_to_the_one_follower_that_
     settings.replica.flush_every_bytes = 1;
     settings.replica.log_tail_bytes = 100;
     let bugs = ["ship-nothing-among-pieces", "save-among-pieces"];
-    // The latest crash is near the end of the row, and may by chance leave no piece to the snapshot.
+    // Any one crash may by chance leave no piece to the snapshot.
     prove(&bugs, |bug| {
-        for crash_ms in [250, 200, 150] {
+        for crash_ms in (50..=250).rev().step_by(10) {
             run_small(settings.clone(), bug, async |bank, teller| {
                 let (mut writer, leader) = (bank.teller().await, bank.leader(Bob));
                 let mut followers = bank.cluster.holders(bank.group(Bob));

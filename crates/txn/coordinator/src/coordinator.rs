@@ -59,11 +59,16 @@ impl Coordinator {
         Ok(Transaction::new(&self.0, start, Footing::Snapshot))
     }
 
+    /// The same, for a caller that holds locks in another transaction, and so must not wait long.
+    pub async fn begin_beside_locks(&self) -> Result<Transaction, TxnError> {
+        let start = self.0.while_holding_locks(self.0.oracle.now()).await?;
+        Ok(Transaction::new(&self.0, start, Footing::Snapshot))
+    }
+
     /// Starts the rerun of a transaction that has lost a race. That one keeps any locks that it has
     /// while the new snapshot is taken, so the rerun cannot lose the same race again.
     pub async fn begin_again(&self, failed: Transaction) -> Result<Transaction, TxnError> {
-        let start = self.0.while_holding_locks(self.0.oracle.now()).await?;
-        let mut rerun = Transaction::new(&self.0, start, Footing::Snapshot);
+        let mut rerun = self.begin_beside_locks().await?;
         rerun.seniority = failed.seniority;
         let (line, dropped) = oneshot::channel();
         rerun.predecessor = Some((failed.id, line));

@@ -148,7 +148,7 @@ impl Session {
         let kept =
             (self.transaction.as_ref()).filter(|_| self.isolation() != Isolation::ReadCommitted);
         match kept.map(Transaction::catalog_epoch) {
-            Some(epoch) => Ok(self.engine.begin().await?.catalog_epoch() != epoch),
+            Some(epoch) => Ok(self.begin_aside().await?.catalog_epoch() != epoch),
             None => Ok(false),
         }
     }
@@ -196,13 +196,21 @@ impl Session {
         Ok((statement, values.collect::<Result<_, _>>()?))
     }
 
+    /// A transaction that only reads the catalog, apart from the session's own.
+    async fn begin_aside(&self) -> Result<Transaction, Failure> {
+        match self.transaction.is_some() || self.predecessor.is_some() {
+            true => Ok(self.engine.coordinator().begin_beside_locks().await?),
+            false => self.engine.begin().await,
+        }
+    }
+
     /// What names mean now, without taking the snapshot of a transaction that has none.
     async fn names(&mut self) -> Result<Namespace, Failure> {
         self.refresh_snapshot().await?;
         let (executor, caller) = (self.engine.executor(), &self.caller);
         match &self.transaction {
             Some(transaction) => executor.names(caller, transaction).await,
-            None => executor.names(caller, &self.engine.begin().await?).await,
+            None => executor.names(caller, &self.begin_aside().await?).await,
         }
     }
 
@@ -277,7 +285,7 @@ impl Session {
             // A snapshot of its own sees every acknowledged change to the schema, and leaves that
             // of the session's transaction to be taken when the statement is run.
             None => {
-                let mut transaction = self.engine.begin().await?;
+                let mut transaction = self.begin_aside().await?;
                 transaction.join(&self.caller.locks);
                 transaction.set_lock_timeout(self.caller.variables.timeouts().lock);
                 (self

@@ -32,6 +32,7 @@ const WALLETS: &str = "
 const BEGIN: &str = "BEGIN";
 const BEGIN_READ_COMMITTED: &str = "BEGIN ISOLATION LEVEL READ COMMITTED";
 const READ: &str = "SELECT balance FROM accounts WHERE id = $1";
+const READ_PAYEE: &str = "SELECT balance FROM accounts WHERE id = $2";
 const DEBIT: &str = "UPDATE accounts SET balance = balance - 5 WHERE id = $1";
 const CREDIT: &str = "UPDATE accounts SET balance = balance + 5 WHERE id = $2";
 const RECORD: &str = "INSERT INTO transfers VALUES ($3, $1, $2, 5)";
@@ -70,7 +71,7 @@ enum Pace {
 }
 
 /// Each form, with its hops.
-const TABLE: [(&str, &[&str], Pace, u32); 9] = [
+const TABLE: [(&str, &[&str], Pace, u32); 13] = [
     ("point read", &[READ], Pace::Whole, 6),
     ("one update", &[DEBIT], Pace::Whole, 12),
     (
@@ -100,6 +101,30 @@ const TABLE: [(&str, &[&str], Pace, u32); 9] = [
         32,
     ),
     ("orm", &ORM, Pace::OneAtATime, 44),
+    (
+        "orm at the default level",
+        &[BEGIN, ORM[1], ORM[2], ORM[3], ORM[4], RECORD, COMMIT],
+        Pace::OneAtATime,
+        36,
+    ),
+    (
+        "reading back a locked row",
+        &[BEGIN, DEBIT, READ, COMMIT],
+        Pace::OneAtATime,
+        24,
+    ),
+    (
+        "a read before a lock",
+        &[BEGIN, READ_PAYEE, DEBIT, COMMIT],
+        Pace::OneAtATime,
+        24,
+    ),
+    (
+        "a read behind a lock",
+        &[BEGIN, DEBIT, READ_PAYEE, COMMIT],
+        Pace::OneAtATime,
+        28,
+    ),
 ];
 
 /// The statement with only the parameters that it uses, renumbered.

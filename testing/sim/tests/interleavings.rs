@@ -51,7 +51,10 @@ fn locking_a_table_that_has_changed_since_the_snapshot_commits_no_write_of_the_o
         ("TRUNCATE t", weak, ["CREATE TABLE", "40001"]),
     ] {
         tell(schema, async |_, writer, other| {
-            writer.execute("BEGIN; SELECT 1").await.unwrap();
+            writer
+                .execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+                .await
+                .unwrap();
             other.execute(change).await.unwrap();
             let locked = run(writer, lock).await;
             let ending = run(writer, "INSERT INTO t VALUES (2, 1); COMMIT").await;

@@ -11,6 +11,8 @@ use crate::Cause;
 pub enum Effect {
     SetSequence,
     TookSessionLock,
+    /// The statement that took it has failed, and has released it again.
+    GaveBackSessionLock,
     ReleasedSessionLock,
     /// It has read from a cursor that an earlier transaction declared WITH HOLD.
     MovedHeldCursor,
@@ -25,6 +27,8 @@ pub struct Effects(Cell<Forbidden>);
 struct Forbidden {
     statement: bool,
     transaction: bool,
+    /// While it has any that it has taken, its transaction is not retried either.
+    session_locks: u64,
     /// A retry of the transaction would have the same snapshot, and so lose the same race.
     later_snapshot: bool,
 }
@@ -37,7 +41,8 @@ impl Effects {
                 (forbidden.statement, forbidden.transaction) = (true, true);
             }
             // A statement that is retried first releases the session locks that it has taken.
-            Effect::TookSessionLock => forbidden.transaction = true,
+            Effect::TookSessionLock => forbidden.session_locks += 1,
+            Effect::GaveBackSessionLock => forbidden.session_locks -= 1,
             Effect::ImportedSnapshot => forbidden.later_snapshot = true,
         }
         self.0.set(forbidden);
@@ -63,6 +68,6 @@ impl Effects {
         let forbidden = self.0.get();
         let is_hopeless =
             forbidden.later_snapshot && matches!(cause, Cause::Conflict | Cause::Redefined);
-        !forbidden.transaction && !is_hopeless
+        !forbidden.transaction && forbidden.session_locks == 0 && !is_hopeless
     }
 }

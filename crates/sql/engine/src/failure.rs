@@ -65,6 +65,7 @@ impl From<TxnError> for Failure {
                     .with_hint("Nothing was committed. Start again from a newer snapshot."),
             ),
             TxnError::Conflict(_) => (Cause::Conflict, conflict()),
+            TxnError::ReadBehindLock(_) => (Cause::Conflict, read_behind_lock()),
             TxnError::Deadlock if base::planted!("call-a-deadlock-unknown") => {
                 return TxnError::OutcomeUnknown.into();
             }
@@ -282,6 +283,15 @@ impl Failure {
         let cause = Cause::OutcomeUnknown;
         Self { error, cause }
     }
+}
+
+fn read_behind_lock() -> SqlError {
+    let detail = "What this statement reads has changed since the transaction's snapshot. That is older than \
+                  a lock which it has taken, and what it read earlier keeps it from moving.";
+    conflict().with_detail(detail).with_hint(
+        "Run the transaction again. Taking locks before reading avoids this. To keep one snapshot \
+         whatever is locked, use BEGIN ISOLATION LEVEL REPEATABLE READ.",
+    )
 }
 
 fn conflict() -> SqlError {

@@ -16,6 +16,7 @@ mod access;
 mod blind;
 mod build;
 mod choosing;
+mod explicit_locks;
 mod expr;
 mod interplay;
 mod node;
@@ -71,6 +72,8 @@ pub fn plan(mut statement: BoundStatement, catalog: &Rc<Catalog>) -> Planned<Pla
     let uses = Uses::of(&mut statement.work, &mut statement.nested);
     let (locking_clauses, takes_first) = (uses.locking_clauses, uses.takes_first);
     let may_be_a_claim = uses.rereads_what_it_locks();
+    let takes_explicit_locks =
+        explicit_locks::are_taken(&mut statement.work, &mut statement.nested);
     let slots = statement.description.parameters.len()..statement.slots;
     let picks = match &statement.work {
         Work::Select(query) => Picks::of(query, &statement.nested),
@@ -85,6 +88,7 @@ pub fn plan(mut statement: BoundStatement, catalog: &Rc<Catalog>) -> Planned<Pla
         Work::Utility => Root::Utility,
     };
     let mut annex = planner.finish()?;
+    annex.takes_explicit_locks = takes_explicit_locks;
     annex.goes_row_by_row = interplay::must_go_row_by_row(&root, &annex);
     annex.reads_only_to_choose = choosing::reads_only_to_choose(&root, &annex);
     annex.locks_to_choose = choosing::locks_to_choose(&root, locking_clauses);

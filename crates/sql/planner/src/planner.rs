@@ -46,6 +46,8 @@ pub struct Annex {
     pub may_be_a_claim: bool,
     /// Whether each row must pass all the steps that have effects before the next one starts.
     pub goes_row_by_row: bool,
+    /// Whether it has a locking clause, or calls for an advisory lock.
+    pub takes_explicit_locks: bool,
 }
 
 /// As [in the algebra](algebra::Subquery).
@@ -331,6 +333,7 @@ impl Annex {
             chooses_afresh: false,
             may_be_a_claim: false,
             goes_row_by_row: false,
+            takes_explicit_locks: false,
         }
     }
 

@@ -65,6 +65,7 @@ pub use modifier::Modifier;
 pub use mutation::{Action, Assignment, Echo, Mutation};
 pub use numeric::Numeric;
 pub use padding::Padding;
+pub use row::ColumnSet;
 pub use selection::{Limit, Output, Selected, Selection, Selector};
 pub use sort::{Nulls, SortKey, compare_rows};
 pub use types::{Category, Element, Type};

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::shortlist::Shortlist;
-use crate::{Aggregate, Columns, Expr, Groups, Padding, SortKey, SqlError, Value};
+use crate::{Aggregate, ColumnSet, Columns, Expr, Groups, Padding, SortKey, SqlError, Value};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Selection {
@@ -37,6 +37,12 @@ impl Selection {
         let aggregated = (aggregates.iter()).flat_map(|it| it.arguments.iter().chain(&it.filter));
         let all = exprs.iter().chain(aggregated).chain(&self.filter);
         all.for_each(|expr| expr.each_column(visit));
+    }
+
+    pub fn columns_read(&self) -> ColumnSet {
+        let mut columns = ColumnSet::NONE;
+        self.each_column(&mut |column| columns.insert(column));
+        columns
     }
 
     /// About how much memory it takes at a shard.

@@ -11,6 +11,8 @@ pub enum TxnError {
     Conflict(Key),
     #[error("another transaction changed a row that this serializable one had read")]
     StaleRead(Key),
+    #[error("a read would be older than one of the transaction's locks")]
+    ReadBehindLock(Key),
     #[error(
         "another transaction changed the schema, or a row that this one had read, as it committed"
     )]

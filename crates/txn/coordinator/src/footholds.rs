@@ -5,8 +5,13 @@
 
 use std::collections::BTreeMap;
 
-use base::{Slot, SlotRange};
-use protocol::Progress;
+use base::{Slot, SlotRange, TxnId};
+use futures_util::future::try_join_all;
+use protocol::{Attest, Progress};
+
+use crate::TxnError;
+use crate::coordinator::Shared;
+use crate::deal::tell_all;
 
 /// By first slot, with the last.
 #[derive(Clone, Default)]
@@ -33,6 +38,13 @@ impl Footholds {
     pub fn iter(&self) -> impl Iterator<Item = (SlotRange, Progress)> {
         let ranges = self.0.iter();
         ranges.map(|(&first, &(last, progress))| (SlotRange { first, last }, progress))
+    }
+
+    /// Fails unless `txn` has held the locks that it had got by now without a break, until after this call.
+    pub async fn confirm(&self, shared: &Shared, txn: TxnId) -> Result<(), TxnError> {
+        let ask = |(slots, progress)| tell_all(&shared.router, slots, Attest { txn, progress });
+        try_join_all(self.iter().map(ask)).await?;
+        Ok(())
     }
 
     fn around(&self, slot: Slot) -> Option<(SlotRange, Progress)> {

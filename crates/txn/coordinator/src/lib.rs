@@ -1,6 +1,7 @@
 //! The coordinator's half of a transaction: reads at a snapshot, and two-phase commit over shards.
 //!
 //! That is REPEATABLE READ, which keeps `notes` of what it read so that it can `refresh` its snapshot.
+//! At the default level a `fence` also keeps its reads from being older than its locks.
 //! READ COMMITTED takes a snapshot for each statement, and SERIALIZABLE checks its notes at its commit.
 //!
 //! Invariants:
@@ -18,6 +19,7 @@
 
 mod blind;
 mod cancel;
+mod column_notes;
 mod commit;
 mod coordinator;
 mod deal;
@@ -25,6 +27,7 @@ mod desk;
 mod doubts;
 mod ending;
 mod error;
+mod fence;
 mod footholds;
 mod holds;
 mod mixed;
@@ -48,6 +51,7 @@ pub use cancel::CancelFlag;
 pub use coordinator::Coordinator;
 pub use desk::Desk;
 pub use error::{Interruption, TxnError};
+pub use fence::LockingReads;
 pub use mixed::MixedRead;
 pub use moves::Move;
 pub use oracle::CatalogEpoch;

@@ -7,9 +7,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use base::{Key, KeySpan, SlotRange, TableId, Timestamp};
 use protocol::Reads;
 use shard::history::grave_key;
+use types::ColumnSet;
 
 /// Past this, the table with the most notes is noted whole. The notes travel with the decision.
-const MAX_BYTES: usize = 1 << 20;
+pub const MAX_BYTES: usize = 1 << 20;
 /// What a note counts for besides its keys. A span costs a request at each of its shards.
 const KEY_BYTES: usize = 16;
 const SPAN_BYTES: usize = 256;
@@ -77,6 +78,18 @@ impl Notes {
         self.bytes + keys * 2 * size_of::<Key>()
     }
 
+    /// What counts toward [`MAX_BYTES`].
+    pub fn counted_bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// `None` if there is any span among them.
+    pub fn key_count(&self) -> Option<usize> {
+        let count =
+            |it: &TableNotes| (!it.is_whole && it.spans.is_empty()).then_some(it.keys.len());
+        self.tables.values().map(count).sum()
+    }
+
     pub fn covers(&self, key: &Key) -> bool {
         let has_it = |(slots, span): &(SlotRange, KeySpan)| {
             slots.contains(key.slot()) && span.contains(key.as_bytes())
@@ -121,6 +134,7 @@ impl Notes {
             snapshot,
             keys,
             spans,
+            columns: ColumnSet::ALL,
         })
     }
 }
@@ -128,9 +142,25 @@ impl Notes {
 /// Adds the grave of each table that was read.
 pub fn note_graves(reads: &mut Reads) {
     reads.keys.retain(|key| key.table() != TableId::GRAVES);
+    let graves = graves_of(reads);
+    reads.keys.extend(graves.keys);
+}
+
+/// For a check in a later epoch. Nobody writes to storage that has been replaced, so its rows would
+/// seem unchanged.
+pub fn add_graves(reads: &mut Vec<Reads>) {
+    reads.extend(Vec::from_iter(reads.iter().map(graves_of)));
+}
+
+fn graves_of(reads: &Reads) -> Reads {
     let scanned = reads.spans.iter().map(|(_, span)| table_of(span));
     let tables: BTreeSet<_> = reads.keys.iter().map(Key::table).chain(scanned).collect();
-    (reads.keys).extend(tables.into_iter().map(grave_key));
+    Reads {
+        snapshot: reads.snapshot,
+        keys: tables.into_iter().map(grave_key).collect(),
+        spans: Vec::new(),
+        columns: ColumnSet::ALL,
+    }
 }
 
 fn table_of(span: &KeySpan) -> TableId {

@@ -10,7 +10,7 @@
 use std::collections::VecDeque;
 
 use base::{Key, Timestamp};
-use protocol::{Aim, Change, Written, too_large};
+use protocol::{Aim, Change, Lock, Written, too_large};
 
 use crate::{Transaction, TxnError};
 
@@ -23,6 +23,8 @@ const MAX_REFRESHES: usize = 64;
 /// What became of one change of a piece.
 pub(crate) enum Fate {
     Made(Written),
+    /// The snapshot has no row for it to work on.
+    Unmatched((Key, Change)),
     /// Its shard stopped before it.
     Left((Key, Change)),
     /// Its row is newer than the snapshot.
@@ -33,12 +35,26 @@ impl Fate {
     /// Pairs one shard's changes with its answers to the first of them.
     pub fn of_share(changes: Vec<(Key, Change)>, written: Vec<Written>) -> Vec<Self> {
         let mut written = written.into_iter();
-        let fate = |change| match written.next() {
+        let fate = |change: (Key, Change)| match written.next() {
+            Some(Written::Unmatched)
+                if matches!(
+                    change.1,
+                    Change::Mutate(..) | Change::Lock(Lock { aim: Aim::Row, .. })
+                ) =>
+            {
+                Self::Unmatched(change)
+            }
             Some(Written::Stale) => Self::Stale(change),
             Some(written) => Self::Made(written),
             None => Self::Left(change),
         };
         changes.into_iter().map(fate).collect()
+    }
+
+    pub fn retry_if_unmatched(&mut self) {
+        if let Self::Unmatched(change) = self {
+            *self = Self::Stale(change.clone());
+        }
     }
 }
 
@@ -59,7 +75,8 @@ impl Transaction {
             };
             let length = piece_length(unmade.iter().map(size), limits.piece_bytes);
             let (places, piece): (Vec<_>, Vec<_>) = unmade.drain(..length).unzip();
-            let fates = self.write_piece(snapshot, piece).await?;
+            let mut fates = self.write_piece(snapshot, piece).await?;
+            self.fence_piece(snapshot, &mut fates).await?;
             let mut stale = None;
             for (place, fate) in places.into_iter().zip(fates).rev() {
                 match fate {
@@ -67,6 +84,7 @@ impl Transaction {
                         echoed_bytes += written.row().map_or(0, |row| row.len());
                         answers[place] = Some(written);
                     }
+                    Fate::Unmatched(_) => answers[place] = Some(Written::Unmatched),
                     Fate::Left(_) if base::planted!("skip-what-a-shard-left") => {
                         answers[place] = Some(Written::Unmatched);
                     }

@@ -10,11 +10,13 @@ use protocol::{
     Caller, Found, Read, Reads, Refusal, Route, ToShard, Written, move_marker, replacement_marker,
 };
 use smallvec::SmallVec;
+use types::ColumnSet;
 
 use crate::coordinator::Shared;
 use crate::deal::{across_splits, deal, in_order};
 use crate::doubts::{Verdicts, rereading};
 use crate::footholds::Footholds;
+use crate::notes::Notes;
 use crate::pieces::piece_length;
 use crate::snapshot::Snapshot;
 use crate::traffic::Meter;
@@ -44,9 +46,7 @@ impl Reader {
     }
 
     pub fn snapshot(&self) -> Timestamp {
-        let read_set = self.snapshot.read_set.as_ref();
-        let moved_to = read_set.and_then(|it| it.borrow().moved_to);
-        moved_to.unwrap_or(self.snapshot.timestamp)
+        self.snapshot.current()
     }
 
     /// Whether its transaction is speculative, so that it can read nothing.
@@ -58,7 +58,7 @@ impl Reader {
     #[must_use]
     pub fn detached(mut self) -> Self {
         self.snapshot.timestamp = self.snapshot();
-        self.snapshot.read_set = None;
+        (self.snapshot.read_set, self.snapshot.fence) = (None, None);
         self.written_tables.clear();
         self
     }
@@ -71,7 +71,7 @@ impl Reader {
     }
 
     /// Notes these as if it had read them.
-    pub fn note_keys<'a>(&self, keys: impl IntoIterator<Item = &'a Key>) {
+    pub fn note_keys<'a>(&self, keys: impl IntoIterator<Item = &'a Key> + Clone) {
         self.snapshot.note_keys(keys);
     }
 
@@ -90,6 +90,7 @@ impl Reader {
             snapshot: self.snapshot(),
             keys,
             spans: Vec::new(),
+            columns: ColumnSet::ALL,
         };
         Ok(self
             .shared
@@ -123,25 +124,44 @@ impl Reader {
 
     /// The row at each key, if there is one.
     pub async fn get(&self, keys: &[Key]) -> Result<Vec<Option<Bytes>>, TxnError> {
+        self.get_columns(keys, ColumnSet::ALL).await
+    }
+
+    /// The same, for a caller that will use only these columns. The others may be of a later version.
+    pub async fn get_columns(
+        &self,
+        keys: &[Key],
+        columns: ColumnSet,
+    ) -> Result<Vec<Option<Bytes>>, TxnError> {
         self.snapshot.check_readable()?;
-        let (_under_way, mut rows) = (self.begin_read(), Vec::with_capacity(keys.len()));
+        let (_under_way, mut rows) = (self.snapshot.begin_read(), Vec::with_capacity(keys.len()));
         for keys in keys.chunks(MAX_READ_KEYS) {
-            self.snapshot.note_keys(keys);
-            let found = rereading(|| self.get_some(keys)).await;
+            let read = async |at| rereading(|| self.get_some(keys, at)).await;
+            let extent =
+                |_: Option<&_>, notes: &mut Notes| keys.iter().for_each(|it| notes.add_key(it));
+            let found = match self.snapshot.fence.is_some() && self.snapshot.holds_all(keys) {
+                true => read(self.snapshot()).await,
+                false => {
+                    (self
+                        .snapshot
+                        .read_fenced(&self.shared, columns, read, extent))
+                    .await
+                }
+            };
             self.snapshot.check_generation(&self.shared)?;
             rows.extend(found?);
         }
         Ok(rows)
     }
 
-    async fn get_some(&self, keys: &[Key]) -> Result<Vec<Option<Bytes>>, TxnError> {
-        let found = across_splits(|| self.read_all(keys)).await?;
+    async fn get_some(&self, keys: &[Key], at: Timestamp) -> Result<Vec<Option<Bytes>>, TxnError> {
+        let found = across_splits(|| self.read_all(keys, at)).await?;
         let doubts = found.iter().filter_map(|found| match found {
             Found::Certain(_) => None,
             Found::InDoubt(doubt) => Some(doubt),
         });
         let (known, router) = (Verdicts::default(), &self.shared.router);
-        let verdicts = known.on(doubts, router, self.snapshot()).await?;
+        let verdicts = known.on(doubts, router, at).await?;
         let settle = |found| match found {
             Found::Certain(row) => Ok(row),
             Found::InDoubt(doubt) => verdicts.settle(doubt),
@@ -149,17 +169,20 @@ impl Reader {
         found.into_iter().map(settle).collect()
     }
 
-    async fn read_all(&self, keys: &[Key]) -> Result<Vec<Found>, Refusal> {
+    async fn read_all(&self, keys: &[Key], at: Timestamp) -> Result<Vec<Found>, Refusal> {
         let (shares, order) = deal(&self.shared.router, keys.iter().cloned(), Key::slot);
-        let reads = shares.iter().map(|(route, keys)| self.read(*route, keys));
+        let reads = shares
+            .iter()
+            .map(|(route, keys)| self.read(*route, keys, at));
         Ok(in_order(try_join_all(reads).await?, &order))
     }
 
-    async fn read(&self, route: Route, keys: &[Key]) -> Result<Vec<Found>, Refusal> {
+    async fn read(&self, route: Route, keys: &[Key], at: Timestamp) -> Result<Vec<Found>, Refusal> {
         let own_writes = |key: &Key| self.own_writes_to(key.table());
         let mut found = Vec::new();
         while let rest @ [first, ..] = &keys[found.len()..] {
-            let caller = self.caller(route.slots, own_writes(first));
+            let mut caller = self.caller(route.slots, own_writes(first));
+            caller.snapshot = at;
             let alike = (rest.iter()).take_while(|key| own_writes(key) == own_writes(first));
             let sizes = alike.map(|key| key.as_bytes().len());
             let keys = rest[..piece_length(sizes, self.shared.host.limits().piece_bytes)].to_vec();

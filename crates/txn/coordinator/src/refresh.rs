@@ -13,10 +13,14 @@ use std::rc::Rc;
 
 use base::{Key, KeySpan, SharedCell, SlotRange, TableId, Timestamp};
 use futures_util::future::{try_join_all, try_join3};
+use oracle::Stamp;
 use protocol::{Change, Footing, OnConflict, Reach, Reads};
+use types::ColumnSet;
 use types::sequence::Run;
 
-use crate::notes::Notes;
+use crate::fence::{Fence, Sights};
+use crate::notes::{Notes, add_graves};
+use crate::snapshot::Snapshot;
 use crate::{Coordinator, Counter, Reader, Transaction, TxnError};
 
 /// What a transaction above READ COMMITTED shares with all of its readers.
@@ -29,28 +33,78 @@ pub struct ReadSet {
     pub is_fixed: bool,
     /// The last numbers that it has drawn from each sequence.
     draws: Vec<(Counter, Run)>,
-    reads_begun: u64,
-    reads_under_way: usize,
+    pub reads: ReadCounts,
+    /// Present at the default level.
+    pub sights: Option<Sights>,
 }
 
-/// Keeps the snapshot where it is, for as long as one read or scan is using it.
-pub struct ReadUnderWay(Rc<SharedCell<ReadSet>>);
+#[derive(Clone, Copy, Default)]
+pub struct ReadCounts {
+    pub begun: u64,
+    pub under_way: usize,
+}
+
+impl ReadCounts {
+    fn begin(self) -> Self {
+        Self {
+            begun: self.begun + 1,
+            under_way: self.under_way + 1,
+        }
+    }
+
+    fn end(self) -> Self {
+        Self {
+            under_way: self.under_way - 1,
+            ..self
+        }
+    }
+}
+
+impl ReadSet {
+    /// All that must be unchanged for the snapshot to move.
+    pub fn to_reads(&self, snapshot: Timestamp) -> Vec<Reads> {
+        let by_column = self
+            .sights
+            .iter()
+            .flat_map(|it| it.notes.to_reads(snapshot));
+        by_column
+            .chain(self.notes.clone().into_reads(snapshot))
+            .collect()
+    }
+
+    /// If so, a newer row at `key` is taken for a conflict without a try at moving the snapshot.
+    pub fn has_read_what_is_changed_by(&self, key: &Key, change: &Change) -> bool {
+        self.notes.covers(key)
+            || (self.sights.as_ref()).is_some_and(|it| it.has_read_what_is_changed_by(key, change))
+    }
+}
+
+/// Keeps the snapshot where it is, or at the read's fence, for as long as one read or scan is using it.
+pub struct ReadUnderWay(Rc<SharedCell<ReadSet>>, Option<Rc<Fence>>);
+
+impl ReadUnderWay {
+    fn count(&self, count: fn(ReadCounts) -> ReadCounts) {
+        let reads = &mut self.0.borrow_mut().reads;
+        *reads = count(*reads);
+        self.1.iter().for_each(|fence| fence.count_read(count));
+    }
+}
 
 impl Drop for ReadUnderWay {
     fn drop(&mut self) {
-        self.0.borrow_mut().reads_under_way -= 1;
+        self.count(ReadCounts::end);
+    }
+}
+
+impl Snapshot {
+    pub fn begin_read(&self) -> Option<ReadUnderWay> {
+        let read = ReadUnderWay(self.read_set.clone()?, self.fence.clone());
+        read.count(ReadCounts::begin);
+        Some(read)
     }
 }
 
 impl Reader {
-    pub(crate) fn begin_read(&self) -> Option<ReadUnderWay> {
-        let shared = self.snapshot.read_set.as_ref()?;
-        let mut read_set = shared.borrow_mut();
-        read_set.reads_begun += 1;
-        read_set.reads_under_way += 1;
-        Some(ReadUnderWay(shared.clone()))
-    }
-
     /// The snapshot, for a client. It will not move again.
     pub fn export_snapshot(&self) -> Timestamp {
         if !base::planted!("move-an-exported-snapshot") {
@@ -65,7 +119,7 @@ impl Reader {
             return;
         };
         let read_set = &mut *read_set.borrow_mut();
-        read_set.reads_begun += 1;
+        read_set.reads.begun += 1;
         match (read_set.draws.iter_mut()).find(|(it, _)| it.key == counter.key) {
             Some((_, last)) => read_set.is_fixed |= !run.follows(mem::replace(last, run)),
             None => read_set.draws.push((counter, run)),
@@ -84,8 +138,9 @@ impl Transaction {
     /// What the shards are to do if any of these rows is newer than the snapshot.
     pub(crate) fn on_conflict_with(&self, changes: &[(Key, Change)]) -> OnConflict {
         let may_move = |read_set: &ReadSet| {
-            let is_unread = |(key, _): &(Key, Change)| !read_set.notes.covers(key);
-            !read_set.is_fixed && read_set.reads_under_way == 0 && changes.iter().any(is_unread)
+            let is_unread =
+                |(key, change): &(Key, Change)| !read_set.has_read_what_is_changed_by(key, change);
+            !read_set.is_fixed && read_set.reads.under_way == 0 && changes.iter().any(is_unread)
         };
         let is_plain = self.footing == Footing::Snapshot
             && self.reach == Reach::Rows
@@ -103,6 +158,7 @@ impl Transaction {
             snapshot: self.snapshot(),
             keys: Vec::new(),
             spans: vec![(SlotRange::ALL, KeySpan::table(table))],
+            columns: ColumnSet::ALL,
         };
         match self.verify(&reads, now.timestamp).await {
             Err(TxnError::StaleRead(_)) => Ok(true),
@@ -112,30 +168,44 @@ impl Transaction {
 
     /// Moves the snapshot to the present, or fails with a conflict on `stale`.
     pub(crate) async fn refresh_reads(&mut self, stale: &Key) -> Result<(), TxnError> {
-        let conflict = || TxnError::Conflict(stale.clone());
-        let read_set = self.snapshot.read_set.clone().ok_or_else(conflict)?;
         let now = (self.shared.while_holding_locks(self.shared.oracle.now())).await?;
-        let (notes, draws, reads_begun) = {
+        // Another epoch may have other tables, or other rows in them.
+        match now.catalog == self.snapshot.catalog && self.refresh_to(now).await? {
+            true => Ok(()),
+            false => Err(TxnError::Conflict(stale.clone())),
+        }
+    }
+
+    /// Moves the snapshot to the present, and so to its epoch, if nothing that it has read has changed
+    /// and `suits` agrees. That is given a transaction whose snapshot is the new one.
+    pub async fn try_refresh_across_epochs<E: From<TxnError>>(
+        &mut self,
+        suits: impl AsyncFnOnce(&Transaction) -> Result<bool, E>,
+    ) -> Result<(), E> {
+        let now = self.shared.while_holding_locks(self.shared.oracle.now());
+        let now = now.await.map_err(TxnError::from)?;
+        if suits(&Transaction::new(&self.shared, now, Footing::Snapshot)).await? {
+            self.refresh_to(now).await?;
+        }
+        Ok(())
+    }
+
+    /// Whether it could.
+    async fn refresh_to(&mut self, now: Stamp) -> Result<bool, TxnError> {
+        let is_free = |it: &&Rc<SharedCell<ReadSet>>| it.borrow().reads.under_way == 0;
+        let Some(read_set) = self.snapshot.read_set.as_ref().filter(is_free).cloned() else {
+            return Ok(false);
+        };
+        let (mut reads, draws, reads_begun) = {
             let read_set = read_set.borrow();
-            // Another epoch may have other tables, or other rows in them.
-            if now.catalog != self.snapshot.catalog || read_set.reads_under_way > 0 {
-                return Err(conflict());
-            }
-            (
-                read_set.notes.clone(),
-                read_set.draws.clone(),
-                read_set.reads_begun,
-            )
+            let reads = read_set.to_reads(self.snapshot());
+            (reads, read_set.draws.clone(), read_set.reads.begun)
         };
-        let reads = notes.into_reads(self.snapshot());
-        let check_reads = async {
-            match &reads {
-                Some(reads) if !base::planted!("refresh-without-checking") => {
-                    self.verify(reads, now.timestamp).await
-                }
-                _ => Ok(()),
-            }
-        };
+        if now.catalog != self.snapshot.catalog {
+            add_graves(&mut reads);
+        }
+        reads.retain(|_| !base::planted!("refresh-without-checking"));
+        let check_reads = try_join_all(reads.iter().map(|it| self.verify(it, now.timestamp)));
         let check_locks = async {
             match base::planted!("refresh-with-lost-locks") {
                 true => Ok(()),
@@ -143,25 +213,24 @@ impl Transaction {
             }
         };
         let coordinator = Coordinator(self.shared.clone());
-        let check_draw =
-            async |(counter, last): (Counter, Run)| match coordinator.position_of(counter).await?
-                == last.end()
-            {
-                true => Ok(()),
-                false => Err(conflict()),
-            };
-        let check_draws = try_join_all(draws.into_iter().map(check_draw));
-        match try_join3(check_reads, check_locks, check_draws).await {
-            Err(TxnError::StaleRead(_)) => return Err(conflict()),
-            verdict => _ = verdict?,
-        }
+        let is_last_draw = async |(counter, last): (Counter, Run)| {
+            Ok::<_, TxnError>(coordinator.position_of(counter).await? == last.end())
+        };
+        let check_draws = try_join_all(draws.into_iter().map(is_last_draw));
+        let are_last_draws = match try_join3(check_reads, check_locks, check_draws).await {
+            Err(TxnError::StaleRead(_)) => return Ok(false),
+            verdict => verdict?.2,
+        };
         let mut read_set = read_set.borrow_mut();
-        if read_set.reads_begun != reads_begun || read_set.is_fixed {
-            return Err(conflict());
+        if read_set.reads.begun != reads_begun
+            || read_set.is_fixed
+            || are_last_draws.contains(&false)
+        {
+            return Ok(false);
         }
         base::rare!("txn: a snapshot is refreshed");
         read_set.moved_to = Some(now.timestamp);
         self.snapshot.move_to(&self.shared, now);
-        Ok(())
+        Ok(true)
     }
 }

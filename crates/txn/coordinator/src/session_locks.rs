@@ -77,6 +77,7 @@ impl SessionLocks {
         mode: Mode,
         if_held: IfHeld,
     ) -> Result<bool, TxnError> {
+        within.note_sight();
         let name = (key.clone(), mode);
         if let Some(standing) = self.0.held.borrow_mut().get_mut(&name) {
             standing.count += 1;

@@ -4,15 +4,19 @@
 //! |---|---|---|
 //! | READ COMMITTED | is [refreshed](Transaction::refresh) for each statement | |
 //! | REPEATABLE READ | is its start, or later if all that it has read is the same then | |
-//! | SERIALIZABLE | likewise | checks that none of what it read has changed |
+//! | none named | likewise, and its reads are [no older than its locks](crate::fence) | |
+//! | SERIALIZABLE | as at REPEATABLE READ | checks that none of what it read has changed |
 
 use std::mem;
 use std::rc::Rc;
 
-use base::{Generation, Key, KeySpan, SharedCell, SlotRange, Timestamp};
+use base::{Generation, Key, SharedCell, Timestamp};
 use oracle::{CatalogEpoch, Stamp};
+use types::ColumnSet;
 
+use crate::column_notes::ColumnNotes;
 use crate::coordinator::Shared;
+use crate::fence::Fence;
 use crate::holds::Held;
 use crate::notes::Notes;
 use crate::refresh::ReadSet;
@@ -37,6 +41,10 @@ pub struct Snapshot {
     /// Where reads are noted that are in no read set: those of a peek, if a rollback to a savepoint
     /// could release their locks, and those of a [`MixedRead`](crate::MixedRead).
     pub guarded_reads: Option<Rc<SharedCell<Notes>>>,
+    /// What its reads must not be older than. Only one with a read set has any.
+    pub fence: Option<Rc<Fence>>,
+    /// Where its reads are noted a second time, for [`LockingReads`](crate::LockingReads).
+    pub statement_notes: Option<Rc<SharedCell<ColumnNotes>>>,
     /// A speculative transaction has no timestamp to read at.
     pub is_readable: bool,
 }
@@ -52,6 +60,8 @@ impl Snapshot {
             held: None,
             read_set: None,
             guarded_reads: None,
+            fence: None,
+            statement_notes: None,
             is_readable: true,
         }
     }
@@ -71,6 +81,12 @@ impl Snapshot {
         self.read_set = read_set;
     }
 
+    /// Its timestamp, or the one that it has since moved to.
+    pub fn current(&self) -> Timestamp {
+        let moved_to = self.read_set.as_ref().and_then(|it| it.borrow().moved_to);
+        moved_to.unwrap_or(self.timestamp)
+    }
+
     pub fn check_readable(&self) -> Result<(), TxnError> {
         match self.is_readable {
             true => Ok(()),
@@ -84,17 +100,22 @@ impl Snapshot {
         shared.check_generation(self.generation)
     }
 
-    pub fn note_keys<'a>(&self, keys: impl IntoIterator<Item = &'a Key>) {
-        self.note(|notes| keys.into_iter().for_each(|key| notes.add_key(key)));
+    pub fn note_keys<'a>(&self, keys: impl IntoIterator<Item = &'a Key> + Clone) {
+        let add = |notes: &mut Notes| keys.clone().into_iter().for_each(|key| notes.add_key(key));
+        self.note_columns(ColumnSet::ALL, add);
     }
 
-    pub fn note_span(&self, slots: SlotRange, span: impl FnOnce() -> KeySpan) {
-        self.note(|notes| notes.add_span(slots, span()));
-    }
-
-    fn note(&self, add: impl FnOnce(&mut Notes)) {
+    /// Only the default level goes by `columns`. At the others, any change to a row that was read counts.
+    pub fn note_columns(&self, columns: ColumnSet, add: impl Fn(&mut Notes)) {
+        if let Some(statement_notes) = &self.statement_notes {
+            statement_notes.borrow_mut().add(columns, &add);
+        }
         if let Some(read_set) = &self.read_set {
-            add(&mut read_set.borrow_mut().notes);
+            let read_set = &mut *read_set.borrow_mut();
+            match &mut read_set.sights {
+                Some(sights) => sights.notes.add(columns, add),
+                None => add(&mut read_set.notes),
+            }
         } else if let Some(guarded_reads) = &self.guarded_reads {
             let mut notes = guarded_reads.borrow_mut();
             notes.has_seen_past_snapshot = true;
@@ -105,7 +126,12 @@ impl Snapshot {
 
 impl Transaction {
     pub fn snapshot(&self) -> Timestamp {
-        self.snapshot.timestamp
+        self.snapshot.current()
+    }
+
+    /// Its snapshot, whatever peeks are open.
+    pub(crate) fn own_snapshot(&self) -> &Snapshot {
+        self.set_aside.first().unwrap_or(&self.snapshot)
     }
 
     pub fn catalog_epoch(&self) -> CatalogEpoch {
@@ -130,6 +156,8 @@ impl Transaction {
         assert!(timestamp <= self.id.start(), "a snapshot is of the past");
         self.snapshot.timestamp = timestamp;
         self.snapshot.is_imported = true;
+        // Its client has asked for the past, which is as good as naming a level.
+        (self.snapshot.read_set.iter()).for_each(|it| it.borrow_mut().sights = None);
         self.snapshot.held = Some(self.shared.holds.hold(timestamp));
     }
 

@@ -13,16 +13,16 @@ use bytes::Bytes;
 use futures_util::future::try_join_all;
 use oracle::{CatalogEpoch, Stamp};
 use protocol::{
-    Aim, Attest, Caller, Change, Footing, KeepAlive, OnConflict, Outcome, Principals, Reach,
-    Refusal, Route, ToShard, Verb, Write, Written, Wrote,
+    Aim, Caller, Change, Footing, KeepAlive, OnConflict, Outcome, Principals, Reach, Refusal,
+    Route, ToShard, Verb, Write, Written, Wrote,
 };
 
 use smallvec::SmallVec;
 use tokio::sync::oneshot;
-use types::{SqlError, SqlState};
+use types::{ColumnSet, SqlError, SqlState};
 
 use crate::coordinator::Shared;
-use crate::deal::{deal, in_order, tell_all};
+use crate::deal::{deal, in_order};
 use crate::ending::Ending;
 use crate::footholds::Footholds;
 use crate::pieces::Fate;
@@ -256,7 +256,9 @@ impl Transaction {
             return blind.gather(changes);
         }
         self.savepoints.activity = Activity::Writing;
+        self.note_sight();
         self.reserve_only_the_unread(&mut changes);
+        let to_hold = self.keys_to_hold(&changes);
         let slots: Vec<_> = changes.iter().map(|(key, _)| key.slot()).collect();
         for (key, _) in &changes {
             self.note_table(key.table())?;
@@ -272,6 +274,7 @@ impl Transaction {
             Err(error) => return Err(Box::pin(self.note_failure(&read, error)).await),
         };
         self.savepoints.activity = Activity::Settled;
+        self.note_held(to_hold, &written);
         self.has_pins |= written.iter().any(Written::has_pinned_row);
         let changed = written.iter().position(Written::has_changed_row);
         self.home = self.home.or(changed.map(|place| slots[place]));
@@ -303,9 +306,9 @@ impl Transaction {
             return;
         };
         for (key, change) in changes {
-            if let Change::Mutate(mutation, _) = change
-                && mutation.is_reservable()
-                && read_set.borrow().notes.covers(key)
+            if matches!(change, Change::Mutate(mutation, _) if mutation.is_reservable())
+                && read_set.borrow().has_read_what_is_changed_by(key, change)
+                && let Change::Mutate(mutation, _) = change
                 && !base::planted!("reserve-what-was-read")
             {
                 Arc::make_mut(mutation).reservable.clear();
@@ -329,16 +332,17 @@ impl Transaction {
 
     /// A row that a change has looked at and not kept locked has been read like any other.
     pub(crate) fn note_write(&mut self, read: &[Option<(Key, Aim)>], answers: &[Option<Written>]) {
-        let Some(read_set) = &self.snapshot.read_set else {
-            return;
-        };
         for (read, answer) in read.iter().zip(answers) {
             let (Some((key, aim)), Some(written)) = (read, answer) else {
                 continue;
             };
             let is_kept = written.has_changed_row() || matches!(written, Written::Locked(Some(_)));
             if *aim == Aim::Row && !is_kept && !base::planted!("leave-a-passed-row-unnoted") {
-                read_set.borrow_mut().notes.add_key(key);
+                // At the default level, the columns of a filter that it failed have been noted.
+                let columns = written.row().map_or(ColumnSet::NONE, |_| ColumnSet::ALL);
+                (self.snapshot).note_columns(columns, |notes| notes.add_key(key));
+            } else if *aim == Aim::NewestRow && self.has_fences() {
+                // The key of a parent tells it nothing of the snapshot.
             } else if let Some(guarded) = self.savepoints.guarded_reads() {
                 let mut guarded = guarded.borrow_mut();
                 guarded.add_key(key);
@@ -350,6 +354,9 @@ impl Transaction {
     /// The error of a write may tell of any of its rows. Returns what the client is to be told.
     async fn note_failure(&mut self, read: &[Option<(Key, Aim)>], error: TxnError) -> TxnError {
         let stale = match &error {
+            TxnError::Duplicate(key) if self.has_fences() => {
+                return self.collide_with(key).await;
+            }
             TxnError::Duplicate(key) => self.check_duplicate(key).await.err(),
             _ => None,
         };
@@ -436,7 +443,7 @@ impl Transaction {
         let (mut caller, mut footing) = (self.caller(route.slots), self.footing);
         caller.snapshot = snapshot;
         if let (Footing::Snapshot, Some(own)) = (footing, self.set_aside.first()) {
-            (caller.snapshot, footing) = (own.timestamp, Footing::Peek);
+            (caller.snapshot, footing) = (own.current(), Footing::Peek);
         }
         let verb = Write {
             caller,
@@ -458,10 +465,7 @@ impl Transaction {
 
     /// Fails unless it has held all of its locks without a break until after this call.
     pub async fn confirm_locks(&self) -> Result<(), TxnError> {
-        let (router, txn) = (&self.shared.router, self.id);
-        let ask = |(slots, progress)| tell_all(router, slots, Attest { txn, progress });
-        try_join_all(self.progress.iter().map(ask)).await?;
-        Ok(())
+        self.progress.confirm(&self.shared, self.id).await
     }
 
     pub(crate) fn caller(&self, slots: SlotRange) -> Caller {

@@ -14,7 +14,7 @@ use oracle::{CatalogEpoch, Stamp};
 use rpc::{Message, Method, Request};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use types::{Increment, Selected, SqlError, SqlState};
+use types::{ColumnSet, Increment, Selected, SqlError, SqlState};
 
 pub use self::packed::PackedSelection;
 pub use self::router::Router;
@@ -371,6 +371,7 @@ pub struct Reads {
     pub snapshot: Timestamp,
     pub keys: Vec<Key>,
     pub spans: Vec<(SlotRange, KeySpan)>,
+    pub columns: ColumnSet,
 }
 
 /// Fails with a conflict if another transaction has changed any of some rows since `snapshot`.
@@ -382,6 +383,8 @@ pub struct Verify {
     pub commit: Timestamp,
     pub if_older: IfOlder,
     pub rows: Rows,
+    /// With all of them, any new version is a change. Otherwise only one that differs in these is.
+    pub columns: ColumnSet,
 }
 
 /// What a [`Verify`] does about a row that an older transaction has prepared to change.

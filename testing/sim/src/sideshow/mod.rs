@@ -5,6 +5,7 @@
 
 mod constraints;
 mod costly;
+mod default_level;
 mod definitions;
 mod hot_rows;
 mod isolation;
@@ -46,6 +47,7 @@ pub const BILLS: &[Bill] = &[
     payments::PAYMENTS,
     migrations::MIGRATIONS,
     locked_audits::LOCKED_AUDITS,
+    default_level::DEFAULT_LEVEL,
 ];
 
 /// How a sideshow is named and made.

@@ -9,6 +9,10 @@ use base::{Host, Timestamp};
 use super::{Answer, Delivery, Ending, Outcome, Plan, Record, Row, Statement};
 use crate::client::{Client, Failure, Replies, Reply, Request};
 
+/// The level is named because the model must know each snapshot. One that has been told to its client
+/// cannot move, so at the default level most reads that follow a write would fail.
+const BEGIN: &str = "BEGIN ISOLATION LEVEL REPEATABLE READ";
+
 const OUTCOME_UNKNOWN: &str = "40003";
 
 impl Record {
@@ -62,7 +66,7 @@ impl Session<'_> {
 
     async fn converse(&mut self) -> Result<(), Failure> {
         let plan = self.record.plan.clone();
-        let begin = ["BEGIN".into()];
+        let begin = [BEGIN.into()];
         self.client.send(&begin, plan.protocol).await.last()?;
         for statement in &plan.statements {
             let reply = self.send_one(statement).await.last()?;
@@ -92,7 +96,7 @@ impl Session<'_> {
         let ending = self.ask_to_end();
         let explicit = plan.delivery == Delivery::Pipelined;
         if explicit {
-            requests.insert(0, "BEGIN".into());
+            requests.insert(0, BEGIN.into());
             requests.extend(ending);
         }
         let replies = match &plan.statements[..] {

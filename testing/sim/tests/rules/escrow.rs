@@ -266,7 +266,10 @@ fn an_adder_is_not_shown_the_scale_of_an_addition_that_its_snapshot_lacks() {
                       INSERT INTO pots VALUES (1, 5)";
         let shows = |text| format!("SELECT count(*) FROM pots WHERE n::text = '{text}'");
         adder.run(create).await.unwrap();
-        adder.run("BEGIN; SELECT 1").await.unwrap();
+        adder
+            .run("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+            .await
+            .unwrap();
         other.run("UPDATE pots SET n = n + 0.001").await.unwrap();
         let debit = "UPDATE pots SET n = n - 1.5 WHERE id = 1";
         adder.run(debit).await.unwrap();

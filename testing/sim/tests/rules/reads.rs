@@ -121,7 +121,10 @@ fn a_scan_of_many_pages_misses_no_row_that_is_locked_or_prepared() {
     tell_with(settings, &["skip-prepared-row"], async |bank| {
         let mut inserter = bank.teller().await;
         let rows: Vec<_> = (100..120).map(|id| format!("({id}, 1)")).collect();
-        let insert = format!("BEGIN; INSERT INTO accounts VALUES {}", rows.join(", "));
+        let insert = format!(
+            "BEGIN ISOLATION LEVEL REPEATABLE READ; INSERT INTO accounts VALUES {}",
+            rows.join(", ")
+        );
         inserter.run(&insert).await.unwrap();
         let (committed, undecided) = (bank.begin().await, bank.begin().await);
         committed.add(Carol, 7).await.unwrap();

@@ -122,7 +122,7 @@ fn nothing_commits_below_a_moved_snapshot_at_a_row_whose_lock_is_given_up_later(
     let lock = |account| format!("SELECT balance FROM accounts WHERE id = {account} FOR UPDATE");
     tell(async |bank| {
         let (cluster, mut payer) = (&bank.cluster, bank.teller().await);
-        let mut teller = bank.reader().await;
+        let mut teller = bank.repeatable_reader().await;
         teller.run("SAVEPOINT attempt").await.unwrap();
         let alice = teller.run(&lock("alice")).await.unwrap().integers()[0][0];
         payer.add(Carol, 1).await.unwrap();

@@ -22,6 +22,7 @@ fn check_of_bob(bank: &Bank, reader: &Puppet, commit: Timestamp) -> Verify {
         snapshot: reader.snapshot(),
         commit,
         if_older: IfOlder::Wait,
+        columns: types::ColumnSet::ALL,
         rows: Rows::Keys(vec![bank.key(Bob)]),
     }
 }

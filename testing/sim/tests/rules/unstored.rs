@@ -53,6 +53,7 @@ fn an_unstored_version_is_a_conflict_for_an_older_writer_and_an_older_read() {
             snapshot: older.snapshot(),
             commit: bank.now().await,
             if_older: IfOlder::Wait,
+            columns: types::ColumnSet::ALL,
             rows: Rows::Keys(vec![bank.key(Bob)]),
         };
         let verdict = bank.call(Bob, check).await;

@@ -3,6 +3,7 @@
 mod change_order;
 mod cursors;
 mod databases;
+mod default_level;
 mod dumps;
 mod later_rows;
 mod migrations;

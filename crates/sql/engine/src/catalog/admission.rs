@@ -140,7 +140,7 @@ impl Draft {
     }
 
     /// Fails unless all that it has done may be committed on top of `committed`.
-    pub(super) fn check_admitted(&self, committed: &Rc<Catalog>) -> Result<(), Failure> {
+    pub fn check_admitted(&self, committed: &Rc<Catalog>) -> Result<(), Failure> {
         let outcome = self.over(committed);
         self.check_drawn(committed)?;
         let mut admitted = self.admitted.iter();

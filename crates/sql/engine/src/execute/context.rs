@@ -14,6 +14,7 @@ use types::{Selected, Selector, SqlError, Value};
 use super::Executor;
 use super::gather::Gatherer;
 use super::kept::Kept;
+use super::locking::Locking;
 use super::memory::Share;
 use super::services::Services;
 use super::write::Aftermath;
@@ -54,6 +55,8 @@ pub struct Run {
     /// The role whose rights its expressions have in place of the session's: that of a table's
     /// owner, in a foreign key's action.
     pub(super) definer: Option<Oid>,
+    /// Present at the default level, if it takes explicit locks.
+    pub(super) locking: Option<Box<Locking>>,
     pub(super) kept: Kept,
     pub(super) aftermath: RefCell<Aftermath>,
     /// For the client, once the statement ends.
@@ -73,6 +76,7 @@ impl Run {
             annex: annex.clone(),
             parameters: parameters.clone(),
             definer: None,
+            locking: Locking::of(annex, txn),
             kept: Kept::default(),
             aftermath: RefCell::default(),
             notices: RefCell::default(),

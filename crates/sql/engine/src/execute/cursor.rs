@@ -105,6 +105,7 @@ impl Executor {
         }
         view.take_if(|_| sent < wanted);
         cx.refuse_if_torn().await?;
+        cx.check_reads_after_locks(Ok(())).await?;
         cx.hold(&mut rows.share, rows.ahead_bytes + rows.streams_bytes.get())?;
         run.send_notices(sink);
         Ok(sent)

@@ -5,9 +5,11 @@ use std::rc::Rc;
 
 use base::{HashMap, Key};
 use bytes::Bytes;
+use catalog::Table;
 use futures_util::{StreamExt, TryStreamExt, stream};
+use planner::Purpose;
 use tokio::sync::OnceCell;
-use types::row;
+use types::{ColumnSet, Selection, row};
 
 use super::{Context, Row};
 use crate::Failure;
@@ -25,7 +27,36 @@ pub struct Gatherer {
 #[derive(Default)]
 struct Gathered {
     keys: RefCell<Vec<Key>>,
+    usage: Cell<Option<Use>>,
     rows: OnceCell<Vec<Option<Bytes>>>,
+}
+
+/// What a statement wants of the rows that it reads by key.
+#[derive(Clone, Copy)]
+pub struct Use {
+    purpose: Purpose,
+    columns: ColumnSet,
+}
+
+impl Use {
+    pub fn of(purpose: Purpose, selection: &Selection, table: &Table) -> Self {
+        let mut columns = selection.columns_read();
+        if (0..table.columns.len()).all(|it| columns.contains(it)) {
+            columns = ColumnSet::ALL;
+        }
+        Self { purpose, columns }
+    }
+
+    /// One that is as strict as both.
+    fn and(self, other: Self) -> Self {
+        Self {
+            purpose: match other.purpose {
+                Purpose::Read => other.purpose,
+                _ => self.purpose,
+            },
+            columns: self.columns.union(other.columns),
+        }
+    }
 }
 
 /// Whether running a query again, with the same arguments, is just a waste.
@@ -79,27 +110,38 @@ impl Context<'_> {
     }
 
     /// The row at each key, if there is one.
-    pub(super) async fn get(&self, keys: &[Key]) -> Result<Vec<Option<Bytes>>, Failure> {
+    pub(super) async fn get(
+        &self,
+        keys: &[Key],
+        usage: Use,
+    ) -> Result<Vec<Option<Bytes>>, Failure> {
         match self.gatherer.lookups.get() {
-            0 | 1 => self.get_now(keys).await,
-            _ => Box::pin(self.get_with_others(keys)).await,
+            0 | 1 => self.get_now(keys, usage).await,
+            _ => Box::pin(self.get_with_others(keys, usage)).await,
         }
     }
 
-    async fn get_now(&self, keys: &[Key]) -> Result<Vec<Option<Bytes>>, Failure> {
-        Ok(self.run.reader.get(keys).await?)
+    async fn get_now(&self, keys: &[Key], usage: Use) -> Result<Vec<Option<Bytes>>, Failure> {
+        let reader = self.fenced(&self.run.reader, usage.purpose);
+        Ok(reader.get_columns(keys, usage.columns).await?)
     }
 
-    async fn get_with_others(&self, keys: &[Key]) -> Result<Vec<Option<Bytes>>, Failure> {
+    async fn get_with_others(
+        &self,
+        keys: &[Key],
+        usage: Use,
+    ) -> Result<Vec<Option<Bytes>>, Failure> {
         let open = &self.gatherer.open;
         let gathered = open.borrow_mut().get_or_insert_default().clone();
         let first = gathered.keys.borrow().len();
         gathered.keys.borrow_mut().extend_from_slice(keys);
+        (gathered.usage).update(|so_far| Some(so_far.map_or(usage, |it| it.and(usage))));
         let read = || async {
             futures_lite::future::yield_now().await;
             open.borrow_mut().take_if(|it| Rc::ptr_eq(it, &gathered));
             let keys = gathered.keys.borrow().clone();
-            self.get_now(&keys).await
+            self.get_now(&keys, gathered.usage.get().unwrap_or(usage))
+                .await
         };
         let rows = gathered.rows.get_or_try_init(read).await?;
         Ok(rows[first..][..keys.len()].to_vec())

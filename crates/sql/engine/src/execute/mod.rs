@@ -8,6 +8,7 @@ mod explain;
 mod gather;
 mod judged;
 mod kept;
+mod locking;
 mod memory;
 mod services;
 mod stream;
@@ -142,7 +143,8 @@ impl Context<'_> {
         root: &Root,
         sink: &mut impl RowSink,
     ) -> Result<CommandTag, Failure> {
-        let tag = self.blame_a_tear(self.give_rows(root, sink).await).await?;
+        let tag = self.blame_a_tear(self.give_rows(root, sink).await).await;
+        let tag = self.check_reads_after_locks(tag).await?;
         self.finish().await?;
         self.run.send_notices(sink);
         Ok(tag)

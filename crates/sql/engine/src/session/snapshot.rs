@@ -19,6 +19,7 @@ impl Session {
         if let Some(transaction) = &self.transaction {
             transaction.check_settled()?;
             self.refresh_snapshot().await?;
+            self.raise_fence().await?;
         } else {
             (self.caller.clearance.get_mut()).start(self.engine.host().now());
             let mut transaction = match self.predecessor.take() {
@@ -38,8 +39,29 @@ impl Session {
         self.guess.check_snapshot(transaction)
     }
 
+    /// At the default level, keeps the next statement's reads from being older than the locks so far.
+    ///
+    /// A read can move the snapshot only within its epoch, since its plan is made by then. So if
+    /// definitions have changed, as they do when this very transaction locks a table, it is tried now.
+    async fn raise_fence(&mut self) -> Result<(), Failure> {
+        let transaction = self.transaction.as_mut().expect("it has begun");
+        let epoch = self.engine.coordinator().likely_catalog();
+        if !transaction.begin_statement() || epoch <= transaction.catalog_epoch() {
+            return Ok(());
+        }
+        let (catalogs, caller) = (&self.engine.executor().catalogs, &self.caller);
+        let suits = async |later: &Transaction| {
+            let committed = catalogs.committed(caller.database_oid, later).await?;
+            Ok(caller.draft.borrow().check_admitted(&committed).is_ok())
+        };
+        Box::pin(transaction.try_refresh_across_epochs(suits)).await
+    }
+
     fn adopt(&mut self, mut transaction: Transaction) -> &mut Transaction {
         transaction.isolate(self.isolation());
+        if self.caller.variables.named_isolation().is_none() {
+            transaction.fence_reads();
+        }
         transaction.join(&self.caller.locks);
         (0..self.state.savepoints.len()).for_each(|_| transaction.set_savepoint());
         self.transaction.insert(transaction)

@@ -220,7 +220,7 @@ impl Expr {
         matches!(self, Self::Column(_)) || self.operands().iter().any(Self::reads_columns)
     }
 
-    pub(crate) fn each_column(&self, visit: &mut impl FnMut(usize)) {
+    pub fn each_column(&self, visit: &mut impl FnMut(usize)) {
         match self {
             Self::Column(column) => visit(*column),
             _ => self.operands().iter().for_each(|it| it.each_column(visit)),

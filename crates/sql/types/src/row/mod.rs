@@ -9,6 +9,7 @@
 //!
 //! A row can be read without its table's definition, and a column skipped without being decoded.
 
+mod column_set;
 mod limits;
 mod rare;
 
@@ -16,6 +17,7 @@ use base::effort;
 use bytes::Bytes;
 use smallvec::SmallVec;
 
+pub use self::column_set::ColumnSet;
 pub use self::limits::check_size;
 use crate::composite::MAX_NESTING;
 use crate::effort::BYTE;

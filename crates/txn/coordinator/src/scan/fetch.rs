@@ -11,12 +11,13 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use protocol::{self, Page, PageEnd, Refusal, ToShard};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
-use types::{Selected, SqlError};
+use types::{ColumnSet, Selected, SqlError};
 
 use super::sender::Sender;
 use super::size_bytes;
 use crate::coordinator::Shared;
 use crate::doubts::{Verdicts, rereading};
+use crate::notes::Notes;
 use crate::snapshot::Snapshot;
 use crate::traffic::Meter;
 use crate::{Reader, TxnError};
@@ -40,6 +41,7 @@ pub struct Fetches {
     snapshot: Snapshot,
     meter: Meter,
     slots: SlotRange,
+    columns: ColumnSet,
     pending: FuturesUnordered<LocalFuture<'static, Result<(usize, Fetched), TxnError>>>,
     last_page_bytes: usize,
     verdicts: LatestVerdicts,
@@ -68,13 +70,14 @@ impl Fetched {
 }
 
 impl Fetches {
-    pub fn new(reader: &Reader, sender: Sender, slots: SlotRange) -> Self {
+    pub fn new(reader: &Reader, sender: Sender, slots: SlotRange, columns: ColumnSet) -> Self {
         Self {
             shared: reader.shared.clone(),
             sender: sender.into(),
             snapshot: reader.snapshot.clone(),
             meter: reader.meter.clone(),
             slots,
+            columns,
             pending: FuturesUnordered::new(),
             last_page_bytes: 0,
             verdicts: Rc::default(),
@@ -88,6 +91,7 @@ impl Fetches {
         let (shared, ToShard { route, verb }) = (self.shared.clone(), request);
         let (verdicts, snapshot) = (self.verdicts.clone(), self.snapshot.clone());
         let (sender, slots) = (self.sender.clone(), self.within(route.slots));
+        let columns = self.columns;
         let read = move || {
             let request = ToShard {
                 route,
@@ -97,7 +101,7 @@ impl Fetches {
                 shared.clone(),
                 sender.clone(),
                 verdicts.clone(),
-                (snapshot.clone(), slots),
+                (snapshot.clone(), slots, columns),
                 request,
             )
         };
@@ -197,34 +201,39 @@ async fn fetch(
     shared: Rc<Shared>,
     sender: Rc<Sender>,
     latest: LatestVerdicts,
-    (snapshot, slots): (Snapshot, SlotRange),
+    (snapshot, slots, columns): (Snapshot, SlotRange, ColumnSet),
     mut request: Request,
 ) -> Result<Fetched, TxnError> {
     snapshot.check_readable()?;
-    let Page {
+    let (span, direction) = (request.verb.span.clone(), request.verb.direction);
+    let read = async |at| {
+        request.verb.caller.snapshot = at;
+        match sender.call(&shared, &mut request).await {
+            Err(Refusal::Ceded(_)) => Ok(None),
+            answer => Ok(Some(answer?)),
+        }
+    };
+    let extent = |page: Option<&Option<Page>>, notes: &mut Notes| match page
+        .map(|it| it.as_ref().map(|it| &it.end))
+    {
+        Some(None) => {}
+        // An error may tell of any row that the page could have reached.
+        None | Some(Some(PageEnd::Finished)) => notes.add_span(slots, span.clone()),
+        Some(Some(PageEnd::SatisfiedBefore(key) | PageEnd::FullBefore(key))) => {
+            notes.add_span(slots, span.cut_before(key, direction).0)
+        }
+    };
+    let Some(Page {
         selected,
         doubts,
         end,
-    } = match sender.call(&shared, &mut request).await {
-        Err(Refusal::Ceded(_)) => {
-            base::rare!("txn: a scan goes on in both halves of a shard");
-            let (selected, rest) = (Vec::new(), Some(request));
-            return Ok(Fetched { selected, rest });
-        }
-        Err(refusal) => {
-            // The error may tell of any row that the page could have reached.
-            snapshot.note_span(slots, || request.verb.span.clone());
-            return Err(refusal.into());
-        }
-        Ok(page) => page,
+    }) = snapshot.read_fenced(&shared, columns, read, extent).await?
+    else {
+        base::rare!("txn: a scan goes on in both halves of a shard");
+        let (selected, rest) = (Vec::new(), Some(request));
+        return Ok(Fetched { selected, rest });
     };
     let scan = &request.verb;
-    snapshot.note_span(slots, || match &end {
-        PageEnd::Finished => scan.span.clone(),
-        PageEnd::SatisfiedBefore(key) | PageEnd::FullBefore(key) => {
-            scan.span.cut_before(key, scan.direction).0
-        }
-    });
     let mut selected = vec![selected];
     if !doubts.is_empty() {
         base::rare!("txn: a scan meets prepared rows");

@@ -62,7 +62,12 @@ pub struct Pages {
 impl Pages {
     pub(crate) fn new(reader: &Reader, scan: Scan, page_bytes: usize) -> Self {
         let slots = scan.slot.map_or(SlotRange::ALL, SlotRange::only);
-        let mut fetches = Fetches::new(reader, Sender::new(&scan), slots);
+        let mut fetches = Fetches::new(
+            reader,
+            Sender::new(&scan),
+            slots,
+            scan.selection.columns_read(),
+        );
         let mut merge = (scan.order == Order::Sorted).then(|| Merge::new(&scan.selection));
         for route in reader.shared.router.routes(slots) {
             let verb = protocol::Scan {
@@ -81,7 +86,7 @@ impl Pages {
             merge,
             ready: Vec::new(),
             put_off: Vec::new(),
-            under_way: reader.begin_read(),
+            under_way: reader.snapshot.begin_read(),
         }
     }
 

@@ -35,6 +35,7 @@ impl Router {
                     commit,
                     if_older,
                     rows,
+                    columns: reads.columns,
                 };
                 self.verify_pages(ToShard { route, verb })
             });

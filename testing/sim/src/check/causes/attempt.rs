@@ -16,6 +16,8 @@ pub fn overlap(one: &Span, other: &Span) -> bool {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Level {
     ReadCommitted,
+    /// REPEATABLE READ in which no read may be older than a lock.
+    Unnamed,
     RepeatableRead,
     Serializable,
 }
@@ -104,7 +106,8 @@ impl<'a> Attempt<'a> {
         match (has("serializable"), has("committed")) {
             (true, _) => Level::Serializable,
             (_, true) => Level::ReadCommitted,
-            _ => Level::RepeatableRead,
+            _ if has("repeatable") => Level::RepeatableRead,
+            _ => Level::Unnamed,
         }
     }
 

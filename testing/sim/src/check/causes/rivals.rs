@@ -40,8 +40,12 @@ impl<'a> Case<'a> {
                 let matters = match level {
                     _ if their == Access::Define => true,
                     Level::ReadCommitted => false,
-                    Level::RepeatableRead => {
-                        may_have_won && their == Access::Write && (our > Access::Read || defines)
+                    Level::RepeatableRead | Level::Unnamed => {
+                        let is_behind_a_lock =
+                            level == Level::Unnamed && ptr::eq(ours.exchange, self.failed);
+                        may_have_won
+                            && their == Access::Write
+                            && (our > Access::Read || defines || is_behind_a_lock)
                     }
                     Level::Serializable => our.max(their) > Access::Read,
                 };

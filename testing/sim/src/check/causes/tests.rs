@@ -59,6 +59,22 @@ const ONE: &str = "UPDATE t SET n = 1 WHERE id = 1";
 const TWO: &str = "UPDATE t SET n = 1 WHERE id = 2";
 
 #[test]
+fn a_read_has_a_conflict_only_behind_a_lock_and_where_no_level_was_named() {
+    let read = (20, 21, "SELECT n FROM t WHERE id = 1", CONFLICT);
+    let after = |begin, first, rival| {
+        passes(&[
+            &[(10, 11, begin, ""), (14, 15, first, ""), read],
+            &[(12, 13, rival, "")],
+        ])
+    };
+    let lock = "SELECT pg_advisory_xact_lock(7)";
+    assert!(after("BEGIN", lock, ONE));
+    assert!(!after("BEGIN", lock, TWO));
+    assert!(!after("BEGIN", "SELECT 1", ONE));
+    assert!(!after("BEGIN ISOLATION LEVEL REPEATABLE READ", lock, ONE));
+}
+
+#[test]
 fn a_conflict_needs_a_rival_that_may_have_committed_the_same_row_meanwhile() {
     let against =
         |begin, rival| passes(&[&[(10, 11, begin, ""), (20, 21, ONE, CONFLICT)], &[rival]]);

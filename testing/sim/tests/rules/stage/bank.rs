@@ -72,8 +72,18 @@ impl<'a> Bank<'a> {
 
     /// A client of the second coordinator, in a transaction that has taken its snapshot.
     pub async fn reader(&self) -> Teller {
+        self.reader_after("BEGIN").await
+    }
+
+    /// One that has named its level, so that its snapshot does not follow its locks.
+    pub async fn repeatable_reader(&self) -> Teller {
+        self.reader_after("BEGIN ISOLATION LEVEL REPEATABLE READ")
+            .await
+    }
+
+    async fn reader_after(&self, begin: &str) -> Teller {
         let mut reader = Teller::new(self.cluster.connect(1).await.unwrap(), self.ids);
-        reader.run("BEGIN; SELECT 1").await.unwrap();
+        reader.run(&format!("{begin}; SELECT 1")).await.unwrap();
         reader
     }
 

@@ -92,7 +92,7 @@ impl Executor {
                 .await?;
         }
         cx.refuse_if_torn().await?;
-        Ok(count)
+        cx.check_reads_after_locks(Ok(count)).await
     }
 }
 

@@ -1,7 +1,7 @@
 //! Advisory locks: locks on keys that have no rows, spread over the shards like any others.
 
-use base::TableId;
-use coordinator::{Aim, Change, IfHeld, Lock, Mode, Written};
+use base::{Key, TableId};
+use coordinator::{Aim, Change, IfHeld, Lock, Mode, Transaction, Written};
 use types::{Advice, Advisory, Sharing, Value, key};
 
 use crate::effects::Effect;
@@ -53,16 +53,7 @@ impl Context<'_> {
                 }
                 is_taken
             }
-            Advice::Lock | Advice::Try => {
-                let room = self.executor.memory.room_for_locks();
-                room.check(LOCK_BYTES, (locks.count() + 1) * LOCK_BYTES)?;
-                let is_taken = locks.lock(&txn, key.clone(), mode, if_held).await?;
-                if is_taken {
-                    self.caller.effects.note(Effect::TookSessionLock);
-                    self.note_session_lock(key, mode, if_held);
-                }
-                is_taken
-            }
+            Advice::Lock | Advice::Try => self.lock_for_session(&txn, key, mode, if_held).await?,
             Advice::Unlock => {
                 let was_held = locks.unlock(key, mode).await?;
                 if was_held {
@@ -72,6 +63,9 @@ impl Context<'_> {
             }
         };
         self.caller.count_locks();
+        if call.advice != Advice::Unlock {
+            self.note_explicit_lock();
+        }
         if call.advice == Advice::Unlock && !is_done {
             let message = format!("you don't own a lock of type {kind}");
             self.run.notices.borrow_mut().push(message);
@@ -80,6 +74,25 @@ impl Context<'_> {
             IfHeld::Wait | IfHeld::Evict { .. } => void(),
             IfHeld::Fail | IfHeld::Skip => is_done.into(),
         })
+    }
+
+    /// False if it was skipped.
+    async fn lock_for_session(
+        &self,
+        txn: &Transaction,
+        key: Key,
+        mode: Mode,
+        if_held: IfHeld,
+    ) -> Result<bool, Failure> {
+        let (locks, room) = (&self.caller.locks, self.executor.memory.room_for_locks());
+        room.check(LOCK_BYTES, (locks.count() + 1) * LOCK_BYTES)?;
+        let is_taken = locks.lock(txn, key.clone(), mode, if_held).await?;
+        if is_taken {
+            self.caller.effects.note(Effect::TookSessionLock);
+            self.note_untold_session_lock(&key, mode);
+            self.note_session_lock(key, mode, if_held);
+        }
+        Ok(is_taken)
     }
 
     pub(super) async fn unlock_all(&self) -> Result<Value, Failure> {

@@ -247,6 +247,7 @@ async fn lock_found(
         false => txn.write_found(reader, changes).await,
     };
     let mut written = written.map_err(|error| cx.failure_in(table, error))?;
+    cx.note_explicit_lock();
     let is_overwritten = |(key, it): &(&Key, &mut Written)| {
         **it != Written::Skipped && cx.has_overwritten(key) && !base::planted!("lock-own-changes")
     };

@@ -16,6 +16,7 @@ use super::gathered::{Finished, finish};
 use super::lock::lock_rows;
 use super::{Pace, Pulled, Source, Stream};
 use crate::Failure;
+use crate::execute::gather::Use;
 use crate::execute::memory::Share;
 use crate::execute::{Context, Parameters, Row};
 
@@ -123,7 +124,10 @@ impl Reading {
                 let some = &keys.as_slice()[..keys.len().min(self.pace.limit(wanted))];
                 cx.note_shards(node, some.iter().map(|key| Some(key.slot())));
                 let rows = match read.lock {
-                    None => cx.get(some).await?,
+                    None => {
+                        cx.get(some, Use::of(read.purpose, &read.selection, &read.table))
+                            .await?
+                    }
                     Some(lock) => Box::pin(lock_rows(cx, read, parameters, some, lock)).await?,
                 };
                 if read.lock.is_none() || rows.contains(&None) {
@@ -165,7 +169,7 @@ fn scan(
     parameters: &Parameters,
     wanted: usize,
 ) -> Pages {
-    let reader = cx.scanner(read.purpose);
+    let reader = cx.fenced(cx.scanner(read.purpose), read.purpose);
     let scan = Scan {
         span: keys,
         slot,
@@ -226,7 +230,12 @@ impl Source for Fetching {
             keys.iter().map(|key| Some(key.slot())),
         );
         cx.note_read(fetch.purpose, &keys)?;
-        let rows = cx.get(&keys).await?;
+        let rows = cx
+            .get(
+                &keys,
+                Use::of(fetch.purpose, &fetch.selection, &fetch.table),
+            )
+            .await?;
         self.pace.note(rows.len(), stored_bytes(&rows));
         let selected = select(cx, &fetch.selection, &rows, &self.parameters).await?;
         Ok(Some(rows_of(selected)?))

@@ -6,7 +6,10 @@ use std::ops::ControlFlow::{Break, Continue};
 use base::{Key, KeySpan, Slot, Timestamp, TxnId};
 use protocol::{Caller, Edit, Refusal};
 use storage::{DiskError, Space};
+use types::ColumnSet;
 
+use super::columns::is_alike;
+use crate::leader::Leader;
 use crate::locks::Lock;
 use crate::spill::Sight;
 use crate::uncommitted::Uncommitted;
@@ -20,6 +23,7 @@ pub struct Judge {
     pub reader: Caller,
     pub earlier: Sight,
     later: Sight,
+    pub columns: ColumnSet,
     pub rivals: Rivals,
     /// Whether any row has a version that another transaction has spilled and not yet committed.
     pub has_met_a_spill: bool,
@@ -33,11 +37,12 @@ pub enum Finding {
 }
 
 impl Judge {
-    pub fn new(reader: Caller, earlier: Sight, later: Sight) -> Self {
+    pub fn new(reader: Caller, earlier: Sight, later: Sight, columns: ColumnSet) -> Self {
         Self {
             reader,
             earlier,
             later,
+            columns,
             rivals: Rivals::new(),
             has_met_a_spill: false,
         }
@@ -54,7 +59,7 @@ impl Judge {
             return Ok(false);
         }
         if !self.later.is_open(stamp) {
-            return Ok(true);
+            return Ok(self.columns == ColumnSet::ALL || self.has_other_columns(versions, key)?);
         }
         self.has_met_a_spill = true;
         if let Some(Uncommitted::Others { prepared, .. }) = self.later.uncommitted(stamp, None) {
@@ -62,6 +67,24 @@ impl Judge {
         }
         let beneath = |sight| versions.earlier_row(key, stamp, sight);
         Ok(beneath(&self.earlier)? != beneath(&self.later)?)
+    }
+
+    fn has_other_columns(&self, versions: Versions<'_>, key: &[u8]) -> Result<bool, DiskError> {
+        let key = versions::key(key)?;
+        let latest = versions.latest(&key)?;
+        let earlier = versions.row_in_sight(&key, latest.clone(), &self.earlier)?;
+        let later = versions.row_in_sight(&key, latest, &self.later)?;
+        let [earlier, later] = [&earlier, &later].map(|it| it.as_ref().map(|(_, row)| &row[..]));
+        Ok(!self.columns.are_alike(earlier, later))
+    }
+
+    /// Whether all that has happened to a row, or is about to, spares the columns that were read.
+    pub fn passes_over(&self, leader: &Leader, key: &Key) -> bool {
+        let earlier = Caller {
+            snapshot: self.earlier.snapshot,
+            ..self.reader
+        };
+        is_alike(leader, self.columns, [earlier, self.reader], key)
     }
 
     /// Judges what is in memory of a row.

@@ -7,6 +7,7 @@
 //! fail, for ever. So only the older pushes, and the younger waits for it, as in wound-wait.
 
 mod checked;
+mod columns;
 mod commits;
 mod judge;
 
@@ -37,7 +38,14 @@ pub async fn verify(leader: Rc<Leader>, request: Verify) -> Result<Option<Vec<u8
     if !base::planted!("verify-without-reading-at-the-commit") {
         leader.admit(reader).await?;
     }
-    let judge = || Judge::new(reader, leader.sight(earlier), leader.sight(reader));
+    let judge = || {
+        Judge::new(
+            reader,
+            leader.sight(earlier),
+            leader.sight(reader),
+            request.columns,
+        )
+    };
     let (mut rivals, rest) = match request.rows {
         Rows::Keys(keys) => (check_keys(&leader, judge(), keys)?, None),
         Rows::Span(slots, span) => check_page(&leader, judge(), slots, span).await?,
@@ -87,6 +95,9 @@ async fn push_above(
 fn check_keys(leader: &Leader, mut judge: Judge, keys: Vec<Key>) -> Result<Rivals, Refusal> {
     let (locks, versions, host) = (leader.locks.borrow(), leader.versions(), &leader.node.host);
     for key in keys {
+        if judge.passes_over(leader, &key) {
+            continue;
+        }
         if let Some(latest) = host.or_halt(versions.latest(&key))
             && host.or_halt(judge.has_changed(versions, key.as_bytes(), latest.committed))
         {
@@ -119,6 +130,9 @@ async fn check_page(
         return Ok((rivals, (rest < span.end).then_some(rest)));
     }
     for key in &locked {
+        if judge.passes_over(leader, key) {
+            continue;
+        }
         judge.pass_lock(key, leader.locks.borrow().get(key).expect("it is locked"))?;
     }
     if let Some(cut) = &cut {
@@ -132,7 +146,10 @@ async fn check_page(
         Finding::Changed(key) => return Err(Refusal::Conflict(key)),
     };
     // A spill commits without releasing a lock, so nothing would tell of it.
-    if !judge.has_met_a_spill && (rest.is_some() || rows > page_rows / LONG_SCANS_IN_A_PAGE) {
+    if !judge.has_met_a_spill
+        && judge.columns == types::ColumnSet::ALL
+        && (rest.is_some() || rows > page_rows / LONG_SCANS_IN_A_PAGE)
+    {
         checked.note_scanned_before(rest.as_ref().unwrap_or(&end));
         (leader.checked_spans).remember(checked, leader.node.host.now());
     }

@@ -1,0 +1,471 @@
+//! The default level: snapshot isolation in which no read is older than a lock.
+//!
+//! A program written for PostgreSQL's default locks an account, and then sums its entries. It expects
+//! the sum to have all that the lock's last holder committed, and its snapshot may be from before that.
+//!
+//! Whatever tells a transaction of the present is a *sight*: a lock of any kind, taken or refused, and
+//! so also a write, a collision or a skipped row. A sight raises a [`Fence`], which sends nothing. The
+//! first read behind the fence takes a timestamp for it, and every read behind it is made at that
+//! timestamp. Before its answer is used, one of two things must be shown:
+//!
+//! ```text
+//!  snapshot      sight     fence
+//!     |--- A ------|---------|--- B      A is unchanged at the fence: the snapshot moves there
+//!                                        B was the same at the snapshot: the snapshot stays
+//!                                        neither: a conflict
+//! ```
+//!
+//! Either way all of its reads are of one snapshot, and each is what READ COMMITTED could have given.
+//! A transaction whose client named its level has no fences, and keeps PostgreSQL's meaning.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use base::{HashSet, Key, SharedCell, Timestamp, TxnId};
+use futures_util::future::{try_join, try_join_all};
+use oracle::Stamp;
+use protocol::{Aim, Change, IfOlder, Reads, Refusal, Written};
+use tokio::sync::OnceCell;
+use types::{Action, ColumnSet};
+
+use crate::column_notes::ColumnNotes;
+use crate::coordinator::Shared;
+use crate::footholds::Footholds;
+use crate::notes::{Notes, add_graves};
+use crate::pieces::Fate;
+use crate::refresh::ReadCounts;
+use crate::snapshot::Snapshot;
+use crate::{Reader, Transaction, TxnError};
+
+/// How many of its locked rows a transaction remembers, to read them back without a fence.
+const MAX_HELD_KEYS: usize = 64;
+/// Up to this many earlier reads by key are checked in preference to the new read, since a snapshot
+/// that has moved needs no more checks. More, or any span, might be checked again after every write.
+const MAX_KEYS_TO_CHECK_FIRST: usize = 64;
+
+/// A time after some sights, which is chosen when it is first needed.
+pub struct Fence {
+    txn: TxnId,
+    stamp: OnceCell<Stamp>,
+    /// Whether the one attempt to move the snapshot here has succeeded.
+    has_moved: OnceCell<bool>,
+    /// Of the reads behind it. They hold at its timestamp, so they do not keep the snapshot from there.
+    reads: Cell<ReadCounts>,
+}
+
+/// The part of a read set that only the default level has.
+#[derive(Default)]
+pub struct Sights {
+    /// What its readers have read. The rest of the read set has only what its writes have.
+    pub notes: ColumnNotes,
+    /// Whether it has had one since its last fence was raised.
+    has_new: bool,
+    /// Its locked rows are in no notes, so the snapshot may move only if it still has these locks.
+    progress: Footholds,
+    /// Rows that it will hold to its end, and that its snapshot therefore shows as they are.
+    held: HashSet<Key>,
+    /// Where the snapshot is being moved to, or last was.
+    destination: Timestamp,
+}
+
+/// What a statement that takes explicit locks has read, other than to find the rows to lock.
+///
+/// Its author cannot tell in which order it reads and locks, so all these reads must hold at a fence
+/// that follows its last lock.
+#[derive(Default)]
+pub struct LockingReads {
+    notes: Rc<SharedCell<ColumnNotes>>,
+    fence: SharedCell<Option<Rc<Fence>>>,
+}
+
+impl Fence {
+    fn new(txn: TxnId) -> Rc<Self> {
+        Rc::new(Self {
+            txn,
+            stamp: OnceCell::new(),
+            has_moved: OnceCell::new(),
+            reads: Cell::default(),
+        })
+    }
+
+    pub fn count_read(&self, count: impl FnOnce(ReadCounts) -> ReadCounts) {
+        self.reads.update(count);
+    }
+
+    async fn stamp(&self, shared: &Shared) -> Result<Stamp, TxnError> {
+        let now = || shared.while_holding_locks(shared.oracle.now());
+        Ok(*self.stamp.get_or_try_init(now).await?)
+    }
+}
+
+impl Sights {
+    /// Whether `change` is all but certain to conflict if its row is newer than the snapshot.
+    pub fn has_read_what_is_changed_by(&self, key: &Key, change: &Change) -> bool {
+        let Some(read) = self.notes.columns_at(key) else {
+            return false;
+        };
+        match change {
+            _ if read == ColumnSet::ALL => true,
+            Change::Mutate(mutation, _) => match &mutation.action {
+                Action::Update { assignments, .. } => {
+                    read.overlaps(assignments.iter().map(|it| it.column).collect())
+                }
+                Action::Delete => false,
+            },
+            Change::Lock(_) | Change::Put(_) | Change::Remove(_) => false,
+            Change::Insert(_) | Change::InsertOrFind(..) => true,
+        }
+    }
+}
+
+impl Snapshot {
+    /// Its fence with that one's time, unless the snapshot is past it already.
+    async fn fence_ahead(&self, shared: &Shared) -> Result<Option<(&Fence, Stamp)>, TxnError> {
+        let Some(fence) = self.fence.as_deref() else {
+            return Ok(None);
+        };
+        let stamp = fence.stamp(shared).await?;
+        Ok((stamp.timestamp > self.current()).then_some((fence, stamp)))
+    }
+
+    /// Makes one read by `read`, which is given the timestamp to make it at. `extent` notes what an
+    /// outcome has told of, in these `columns`.
+    pub async fn read_fenced<T>(
+        &self,
+        shared: &Shared,
+        columns: ColumnSet,
+        read: impl AsyncFnOnce(Timestamp) -> Result<T, TxnError>,
+        extent: impl Fn(Option<&T>, &mut Notes),
+    ) -> Result<T, TxnError> {
+        let outcome = match self.fence {
+            None => read(self.current()).await,
+            Some(_) => Box::pin(self.read_behind_fence(shared, columns, read, &extent)).await?,
+        };
+        self.note_columns(columns, |notes| extent(outcome.as_ref().ok(), notes));
+        outcome
+    }
+
+    /// The inner result is that of the read, and the outer one says whether it may be used.
+    async fn read_behind_fence<T>(
+        &self,
+        shared: &Shared,
+        columns: ColumnSet,
+        read: impl AsyncFnOnce(Timestamp) -> Result<T, TxnError>,
+        extent: &impl Fn(Option<&T>, &mut Notes),
+    ) -> Result<Result<T, TxnError>, TxnError> {
+        let Some((fence, stamp)) = self.fence_ahead(shared).await? else {
+            return Ok(read(self.current()).await);
+        };
+        // Rows of a later epoch may not suit the plan.
+        let at = match stamp.catalog == self.catalog {
+            true => stamp.timestamp,
+            false => self.current(),
+        };
+        let reading = async {
+            match read(at).await {
+                // Such an error tells of the rows as an answer does.
+                outcome @ (Ok(_) | Err(TxnError::Sql(_))) => Ok(outcome),
+                Err(error) => Err(error),
+            }
+        };
+        let moving =
+            async { Ok(self.has_read_little() && self.move_to_fence(shared, fence, stamp).await?) };
+        let (outcome, has_moved) = try_join(reading, moving).await?;
+        if !has_moved {
+            let mut notes = ColumnNotes::default();
+            notes.add(columns, |notes| extent(outcome.as_ref().ok(), notes));
+            let reads = notes.to_reads(self.current());
+            if let Some(key) = self.changed_among(shared, fence, stamp, reads).await?
+                && !self.move_to_fence(shared, fence, stamp).await?
+                && !base::planted!("read-past-a-fence-unchecked")
+            {
+                return Err(TxnError::ReadBehindLock(key));
+            }
+        }
+        Ok(outcome)
+    }
+
+    fn has_read_little(&self) -> bool {
+        let read_set = self.read_set.as_ref().expect("it has a fence").borrow();
+        let by_column = read_set.sights.iter().flat_map(|it| it.notes.each());
+        let counts = by_column.chain([&read_set.notes]).map(Notes::key_count);
+        (counts.sum::<Option<usize>>()).is_some_and(|keys| keys <= MAX_KEYS_TO_CHECK_FIRST)
+    }
+
+    /// A key among `reads` that would be read otherwise at the fence, if there is one.
+    async fn changed_among(
+        &self,
+        shared: &Shared,
+        fence: &Fence,
+        stamp: Stamp,
+        mut reads: Vec<Reads>,
+    ) -> Result<Option<Key>, TxnError> {
+        reads.retain(|it| it.snapshot < stamp.timestamp);
+        if stamp.catalog != self.catalog {
+            add_graves(&mut reads);
+        }
+        let router = &shared.router;
+        let verify = |reads| router.verify(fence.txn, reads, stamp.timestamp, IfOlder::Wait);
+        let verdict = try_join_all(reads.iter().map(verify)).await;
+        self.check_generation(shared)?;
+        match verdict {
+            Ok(_) => Ok(None),
+            Err(Refusal::Conflict(key)) => Ok(Some(key)),
+            Err(refusal) => Err(refusal.into()),
+        }
+    }
+
+    /// Whether the snapshot is at the fence, once that has been tried.
+    async fn move_to_fence(
+        &self,
+        shared: &Shared,
+        fence: &Fence,
+        stamp: Stamp,
+    ) -> Result<bool, TxnError> {
+        let attempt = || self.try_to_move(shared, fence, stamp);
+        Ok(*fence.has_moved.get_or_try_init(attempt).await?)
+    }
+
+    async fn try_to_move(
+        &self,
+        shared: &Shared,
+        fence: &Fence,
+        stamp: Stamp,
+    ) -> Result<bool, TxnError> {
+        let (read_set, from) = (
+            self.read_set.as_ref().expect("it has a fence"),
+            self.current(),
+        );
+        // `None` if anything but a read behind this fence is using the snapshot.
+        let other_reads_begun = || {
+            let (read_set, own) = (read_set.borrow(), fence.reads.get());
+            let is_free = !read_set.is_fixed && read_set.reads.under_way == own.under_way;
+            is_free.then_some(read_set.reads.begun - own.begun)
+        };
+        let begun = other_reads_begun();
+        if begun.is_none() || stamp.catalog != self.catalog {
+            return Ok(false);
+        }
+        let reads = match base::planted!("move-to-a-fence-unchecked") {
+            true => Vec::new(),
+            false => read_set.borrow().to_reads(from),
+        };
+        let progress = self.with_sights(|sights| {
+            sights.destination = stamp.timestamp;
+            sights.progress.clone()
+        });
+        let progress = progress.expect("it has a fence");
+        let changed = self.changed_among(shared, fence, stamp, reads);
+        let (changed, ()) = try_join(changed, progress.confirm(shared, fence.txn)).await?;
+        if changed.is_some() || other_reads_begun() != begun {
+            base::rare!("txn: a snapshot cannot move to its fence");
+            self.with_sights(|sights| sights.destination = from);
+            return Ok(false);
+        }
+        base::rare!("txn: a snapshot moves to its fence");
+        let moved_to = self.current().max(stamp.timestamp);
+        read_set.borrow_mut().moved_to = Some(moved_to);
+        Ok(true)
+    }
+
+    /// `None` unless its transaction is at the default level.
+    pub fn with_sights<T>(&self, work: impl FnOnce(&mut Sights) -> T) -> Option<T> {
+        self.read_set
+            .as_ref()?
+            .borrow_mut()
+            .sights
+            .as_mut()
+            .map(work)
+    }
+
+    /// Whether nobody else can have changed any of these rows since the snapshot.
+    pub fn holds_all(&self, keys: &[Key]) -> bool {
+        self.with_sights(|sights| keys.iter().all(|key| sights.held.contains(key))) == Some(true)
+    }
+}
+
+impl Transaction {
+    /// Puts a REPEATABLE READ transaction that has yet to read or write at the default level.
+    pub fn fence_reads(&mut self) {
+        let read_set = self.snapshot.read_set.as_ref().expect("it is isolated");
+        read_set.borrow_mut().sights = Some(Sights::default());
+    }
+
+    pub fn has_fences(&self) -> bool {
+        self.snapshot.with_sights(|_| ()).is_some()
+    }
+
+    /// Puts the reads of the statement that is about to begin behind all sights so far. Returns whether
+    /// that took a new fence.
+    pub fn begin_statement(&mut self) -> bool {
+        let has_new = self.snapshot.with_sights(|sights| {
+            // A rollback to a savepoint may have changed it.
+            sights.progress.clone_from(&self.progress);
+            std::mem::take(&mut sights.has_new) && !base::planted!("raise-no-fence")
+        });
+        if has_new == Some(true) {
+            self.snapshot.fence = Some(Fence::new(self.id));
+        }
+        has_new == Some(true)
+    }
+
+    /// For whatever is about to tell it of the present.
+    pub(crate) fn note_sight(&self) {
+        self.own_snapshot().with_sights(|it| it.has_new = true);
+    }
+
+    /// What to tell the client of a duplicate key. That tells only of the present, so nothing is noted.
+    ///
+    /// Under a savepoint the client may go on to read the row. If it has already been told that there is
+    /// none, no snapshot could show it both, and it had better hear so now.
+    pub(crate) async fn collide_with(&self, key: &Key) -> TxnError {
+        let has_looked = self
+            .snapshot
+            .with_sights(|it| it.notes.columns_at(key).is_some());
+        if self.savepoints() == 0 || has_looked != Some(true) {
+            return TxnError::Duplicate(key.clone());
+        }
+        let reads = Reads {
+            snapshot: self.snapshot(),
+            keys: vec![key.clone()],
+            spans: Vec::new(),
+            columns: ColumnSet::NONE,
+        };
+        let has_come = async {
+            let now = self
+                .shared
+                .while_holding_locks(self.shared.oracle.now())
+                .await?;
+            self.verify(&reads, now.timestamp).await
+        };
+        match has_come.await {
+            Ok(()) => TxnError::Duplicate(key.clone()),
+            Err(TxnError::StaleRead(key)) => TxnError::Conflict(key),
+            Err(error) => error,
+        }
+    }
+
+    /// Of these changes, those that will leave their rows locked to its end if they find them.
+    pub(crate) fn keys_to_hold(&self, changes: &[(Key, Change)]) -> Vec<Option<Key>> {
+        let room = self
+            .snapshot
+            .with_sights(|it| MAX_HELD_KEYS.saturating_sub(it.held.len()));
+        let key_to_hold = |(key, change): &(Key, Change)| {
+            let is_exclusive = match change {
+                Change::Mutate(mutation, _) => !mutation.is_reservable(),
+                Change::Lock(lock) => lock.aim == Aim::Row && !change.is_key_share(),
+                Change::Insert(_) | Change::InsertOrFind(..) => true,
+                Change::Put(_) | Change::Remove(_) => false,
+            };
+            is_exclusive.then(|| key.clone())
+        };
+        let room = room.filter(|_| self.savepoints() == 0).unwrap_or(0);
+        changes.iter().take(room).map(key_to_hold).collect()
+    }
+
+    /// For a write that has succeeded, with its [`keys_to_hold`](Self::keys_to_hold).
+    pub(crate) fn note_held(&self, keys: Vec<Option<Key>>, written: &[Written]) {
+        let is_kept = |it: &Written| it.has_changed_row() || matches!(it, Written::Locked(Some(_)));
+        let kept = keys.into_iter().zip(written).filter(|(_, it)| is_kept(it));
+        (self.snapshot).with_sights(|it| it.held.extend(kept.filter_map(|(key, _)| key)));
+    }
+
+    /// Sees to it that one piece of a write, which was judged as of `judged_at`, is not behind a fence.
+    /// A change that found no row to work on has only read, so it is made stale if its row has changed.
+    pub(crate) async fn fence_piece(
+        &self,
+        judged_at: Timestamp,
+        fates: &mut [Fate],
+    ) -> Result<(), TxnError> {
+        let destination = self.own_snapshot().with_sights(|sights| {
+            sights.progress.clone_from(&self.progress);
+            sights.destination
+        });
+        if destination > Some(self.own_snapshot().timestamp.max(judged_at)) {
+            // A read has moved the snapshot meanwhile, and knew nothing of this piece's locks.
+            Box::pin(self.confirm_locks()).await?;
+        }
+        if self.has_fences() && fates.iter().any(|it| columns_judged(it).is_some()) {
+            Box::pin(self.fence_unmatched(judged_at, fates)).await?;
+        }
+        Ok(())
+    }
+
+    async fn fence_unmatched(
+        &self,
+        judged_at: Timestamp,
+        fates: &mut [Fate],
+    ) -> Result<(), TxnError> {
+        let (snapshot, shared) = (&self.snapshot, &*self.shared);
+        let _under_way = snapshot.begin_read();
+        if let Some(fence) = snapshot.fence.as_deref() {
+            let mut notes = ColumnNotes::default();
+            for (key, columns) in fates.iter().filter_map(columns_judged) {
+                notes.add(columns, |notes| notes.add_key(key));
+            }
+            let mut stamp = fence.stamp(shared).await?;
+            stamp.timestamp = stamp.timestamp.max(snapshot.current());
+            let changed = snapshot.changed_among(shared, fence, stamp, notes.to_reads(judged_at));
+            if changed.await?.is_some() && !base::planted!("pass-over-a-row-behind-a-fence") {
+                base::rare!("txn: a write looks again at a row that it had passed over");
+                fates.iter_mut().for_each(Fate::retry_if_unmatched);
+                return Ok(());
+            }
+        }
+        let judged = fates.iter().filter_map(columns_judged);
+        for (key, columns) in judged.filter(|_| !base::planted!("leave-a-passed-row-unnoted")) {
+            snapshot.note_columns(columns, |notes| notes.add_key(key));
+        }
+        Ok(())
+    }
+}
+
+/// For a change that found no row of its snapshot to work on, its key and the columns that decided that.
+fn columns_judged(fate: &Fate) -> Option<(&Key, ColumnSet)> {
+    let Fate::Unmatched((key, change)) = fate else {
+        return None;
+    };
+    let mut columns = ColumnSet::NONE;
+    if let Change::Mutate(mutation, _) = change
+        && let Some(filter) = &mutation.filter
+    {
+        filter.each_column(&mut |column| columns.insert(column));
+    }
+    Some((key, columns))
+}
+
+impl LockingReads {
+    /// For each lock that the statement has just been given or refused.
+    pub fn note_lock(&self, statement: &Reader) {
+        if !base::planted!("lock-and-read-in-one-statement-unfenced") {
+            self.fence.replace(Some(Fence::new(statement.txn)));
+        }
+    }
+
+    /// What to make one of these reads with, given the statement's own reader.
+    pub fn reader(&self, statement: &Reader) -> Reader {
+        let mut reader = statement.clone();
+        reader.snapshot.statement_notes = Some(self.notes.clone());
+        reader.snapshot.fence = self.fence.borrow().clone().or(reader.snapshot.fence);
+        reader
+    }
+
+    /// Fails unless all of them hold after the statement's last lock.
+    pub async fn check(&self, statement: &Reader) -> Result<(), TxnError> {
+        let has_read = self.notes.borrow().each().any(|it| !it.is_empty());
+        if !has_read || self.fence.borrow().is_none() {
+            return Ok(());
+        }
+        let Reader {
+            snapshot, shared, ..
+        } = &self.reader(statement);
+        let Some((fence, stamp)) = snapshot.fence_ahead(shared).await? else {
+            return Ok(());
+        };
+        let reads = self.notes.borrow().to_reads(snapshot.current());
+        match snapshot.changed_among(shared, fence, stamp, reads).await? {
+            Some(key) => Err(TxnError::ReadBehindLock(key)),
+            None => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,456 @@
+//! Where no level was named, no read is older than a lock or a collision of its transaction.
+
+use crate::pair::{Pair, tell};
+
+const SCHEMA: &str = "
+    CREATE TABLE accounts (id int PRIMARY KEY, currency text, balance int, state text);
+    CREATE TABLE entries (id int PRIMARY KEY, account int REFERENCES accounts, amount int);
+    CREATE TABLE owners (id int PRIMARY KEY, name text UNIQUE);
+    INSERT INTO accounts VALUES (1, 'EUR', 0, 'open'), (2, 'USD', 0, 'open'), (3, 'GBP', 0, 'shut');
+    INSERT INTO entries VALUES (0, 1, 100)";
+const SUM: &str = "SELECT sum(amount) FROM entries WHERE account = 1";
+const WITHDRAW: &str = "INSERT INTO entries VALUES (1, 1, -100)";
+const FOR_UPDATE: &str = "SELECT id FROM accounts WHERE id = 1 FOR UPDATE";
+const ADVISE: &str = "SELECT pg_advisory_xact_lock(1)";
+/// It takes the snapshot, and its answer rules out an unseen retry.
+const BEGIN: &str = "BEGIN; SELECT 1";
+
+/// The first client stays at READ COMMITTED, and the second names no level.
+fn tell_unnamed(story: impl AsyncFnOnce(&mut Pair)) {
+    tell(SCHEMA, async |pair| {
+        pair.second("RESET default_transaction_isolation").await;
+        story(pair).await;
+    });
+}
+
+#[test]
+fn a_sum_has_all_that_the_last_holder_of_any_kind_of_lock_committed() {
+    let session_lock = "SELECT pg_advisory_lock(1)";
+    let locks = [
+        (FOR_UPDATE, FOR_UPDATE),
+        (FOR_UPDATE, "SELECT id FROM accounts WHERE id = 1 FOR SHARE"),
+        (
+            FOR_UPDATE,
+            "SELECT id FROM accounts WHERE id = 1 FOR KEY SHARE",
+        ),
+        (
+            FOR_UPDATE,
+            "SELECT id FROM accounts WHERE currency = 'EUR' FOR UPDATE",
+        ),
+        (
+            FOR_UPDATE,
+            "UPDATE accounts SET state = 'busy' WHERE id = 1",
+        ),
+        (FOR_UPDATE, "INSERT INTO entries VALUES (2, 1, 0)"),
+        (
+            FOR_UPDATE,
+            "SAVEPOINT s; UPDATE accounts SET balance = 1 WHERE id = 1; ROLLBACK TO s",
+        ),
+        (ADVISE, ADVISE),
+        (ADVISE, "SELECT pg_advisory_xact_lock_shared(1)"),
+        (ADVISE, session_lock),
+        (
+            ADVISE,
+            "SELECT pg_advisory_lock(1); SELECT pg_advisory_unlock(1)",
+        ),
+        ("LOCK accounts", "LOCK accounts"),
+    ];
+    for (held, wanted) in locks {
+        for begin in [
+            "BEGIN",
+            BEGIN,
+            "BEGIN; SELECT name FROM owners WHERE id = 2",
+        ] {
+            tell_unnamed(async |pair| {
+                pair.second(begin).await;
+                pair.first(&format!("BEGIN; {held}")).await;
+                pair.waiting(wanted, &format!("{WITHDRAW}; COMMIT")).await;
+                assert_eq!(pair.second(SUM).await, "0", "{begin}; {wanted}");
+                assert_eq!(pair.second("COMMIT").await, "COMMIT");
+            });
+        }
+    }
+}
+
+#[test]
+fn so_has_one_after_a_lock_that_was_free_or_was_refused() {
+    let refused_under_a_savepoint = format!("SAVEPOINT s; {FOR_UPDATE} NOWAIT");
+    let sights: [&[&str]; 5] = [
+        &["SELECT id FROM accounts WHERE id = 2 FOR UPDATE"],
+        &["SELECT pg_try_advisory_xact_lock(1)"],
+        &["SELECT pg_try_advisory_lock(1)"],
+        &[&format!("{FOR_UPDATE} SKIP LOCKED")],
+        &[&refused_under_a_savepoint, "ROLLBACK TO s"],
+    ];
+    for statements in sights {
+        tell_unnamed(async |pair| {
+            pair.second(BEGIN).await;
+            pair.first(WITHDRAW).await;
+            pair.first(&format!("BEGIN; {FOR_UPDATE}; {ADVISE}")).await;
+            for sql in statements {
+                pair.second(sql).await;
+            }
+            assert_eq!(pair.second(SUM).await, "0", "{statements:?}");
+        });
+    }
+}
+
+#[test]
+fn without_a_lock_the_snapshot_stays() {
+    tell_unnamed(async |pair| {
+        pair.second(BEGIN).await;
+        pair.first(WITHDRAW).await;
+        assert_eq!(pair.second(SUM).await, "100");
+    });
+}
+
+#[test]
+fn a_level_that_was_named_keeps_its_snapshot() {
+    let namings = [
+        "BEGIN ISOLATION LEVEL REPEATABLE READ",
+        "BEGIN; SET TRANSACTION ISOLATION LEVEL REPEATABLE READ",
+        "SET default_transaction_isolation = 'repeatable read'; COMMIT; BEGIN",
+        "SET SESSION CHARACTERISTICS AS TRANSACTION ISOLATION LEVEL REPEATABLE READ; COMMIT; BEGIN",
+        "BEGIN ISOLATION LEVEL REPEATABLE READ; COMMIT AND CHAIN",
+        "BEGIN; SET TRANSACTION SNAPSHOT '0 seconds ago'",
+    ];
+    for naming in namings {
+        tell_unnamed(async |pair| {
+            pair.second(naming).await;
+            pair.first(&format!("BEGIN; {FOR_UPDATE}")).await;
+            pair.waiting(FOR_UPDATE, &format!("{WITHDRAW}; COMMIT"))
+                .await;
+            assert_eq!(pair.second(SUM).await, "100", "{naming}");
+        });
+    }
+}
+
+#[test]
+fn a_lock_and_a_read_in_one_statement_count_in_either_order() {
+    let statements = [
+        format!("WITH l AS ({FOR_UPDATE}) SELECT ({SUM}) FROM l"),
+        format!("SELECT ({SUM}) FROM accounts WHERE id = 1 FOR UPDATE"),
+        format!("SELECT amount FROM (SELECT ({SUM}) AS amount, pg_advisory_xact_lock(1)) s"),
+        "SELECT greatest(amount, 0) FROM accounts a, \
+         (SELECT amount FROM entries ORDER BY id DESC LIMIT 1) e WHERE a.id = 1 FOR UPDATE OF a"
+            .to_owned(),
+    ];
+    for sql in statements {
+        // Alone, it can be run again unseen.
+        for (begin, answers) in [("SELECT 1", &["0"][..]), (BEGIN, &["0", "40001"])] {
+            tell_unnamed(async |pair| {
+                pair.second(begin).await;
+                pair.first(&format!("BEGIN; {FOR_UPDATE}; {ADVISE}")).await;
+                let answer = pair.waiting(&sql, &format!("{WITHDRAW}; COMMIT")).await;
+                assert!(answers.contains(&&*answer), "{begin}; {sql}: {answer}");
+            });
+        }
+    }
+}
+
+#[test]
+fn a_statement_that_fails_for_its_reads_keeps_no_session_lock() {
+    let sql = "SELECT balance, pg_advisory_lock(1) FROM accounts WHERE id = 1";
+    let pay = "UPDATE accounts SET balance = 5 WHERE id = 1; COMMIT";
+    for (begin, answer, end) in [
+        (BEGIN, "40001", "ROLLBACK"),
+        ("SELECT 1", "5 ", "SELECT pg_advisory_unlock(1)"),
+    ] {
+        tell_unnamed(async |pair| {
+            pair.second(begin).await;
+            pair.first(&format!("BEGIN; {ADVISE}")).await;
+            assert_eq!(pair.waiting(sql, pay).await, answer);
+            pair.second(end).await;
+            assert_eq!(pair.first("SELECT pg_try_advisory_lock(1)").await, "t");
+        });
+    }
+}
+
+#[test]
+fn a_write_finds_the_rows_that_the_last_holder_made_or_changed() {
+    let work = "INSERT INTO accounts VALUES (4, 'CHF', 0, 'open'); \
+                UPDATE accounts SET state = 'open' WHERE id = 3; COMMIT";
+    for (sql, answer) in [
+        ("UPDATE accounts SET balance = 1 WHERE id = 4", "UPDATE 1"),
+        (
+            "UPDATE accounts SET balance = 1 WHERE id = 3 AND state = 'open'",
+            "UPDATE 1",
+        ),
+        (
+            "UPDATE accounts SET balance = 1 WHERE state = 'open'",
+            "UPDATE 4",
+        ),
+        (
+            "DELETE FROM accounts WHERE id IN (3, 4, 5) AND state = 'open'",
+            "DELETE 2",
+        ),
+        (
+            "SELECT currency FROM accounts WHERE id = 4 FOR UPDATE",
+            "CHF",
+        ),
+        (
+            "SELECT currency FROM accounts WHERE id = 4 FOR KEY SHARE",
+            "CHF",
+        ),
+        (
+            "INSERT INTO owners SELECT id, currency FROM accounts",
+            "INSERT 0 4",
+        ),
+        ("CREATE TABLE kept AS SELECT * FROM accounts", "SELECT 4"),
+        (
+            "DECLARE c CURSOR FOR SELECT count(*) FROM accounts; FETCH c",
+            "4",
+        ),
+    ] {
+        tell_unnamed(async |pair| {
+            pair.second(BEGIN).await;
+            pair.first(&format!("BEGIN; {ADVISE}")).await;
+            pair.waiting(ADVISE, work).await;
+            assert_eq!(pair.second(sql).await, answer, "{sql}");
+        });
+    }
+}
+
+#[test]
+fn a_key_that_was_seen_to_be_absent_is_a_conflict_only_where_its_client_could_go_on() {
+    let (look, save) = ("SELECT id FROM owners WHERE name = 'a'", "SAVEPOINT s");
+    let create = "INSERT INTO owners VALUES (1, 'a')";
+    for (before, is_own, answer) in [
+        (format!("{look}; {save}"), false, "40001"),
+        (format!("{look}; {create}; {save}"), true, "23505"),
+        (look.to_owned(), false, "23505"),
+        (format!("SELECT 1; {save}"), false, "23505"),
+    ] {
+        tell_unnamed(async |pair| {
+            pair.second(&format!("BEGIN; {before}")).await;
+            if !is_own {
+                pair.first(create).await;
+            }
+            assert_eq!(
+                pair.second("INSERT INTO owners VALUES (2, 'a')").await,
+                answer,
+                "{before}"
+            );
+        });
+    }
+}
+
+#[test]
+fn get_or_create_finds_the_row_that_it_collided_with() {
+    let find = "SELECT id FROM owners WHERE name = 'a'";
+    let attempts: [&[&str]; 3] = [
+        &["INSERT INTO owners VALUES (2, 'a') ON CONFLICT DO NOTHING"],
+        &[
+            "SAVEPOINT s; INSERT INTO owners VALUES (2, 'a')",
+            "ROLLBACK TO s",
+        ],
+        &[
+            "SAVEPOINT s; INSERT INTO owners VALUES (1, 'b')",
+            "ROLLBACK TO s",
+        ],
+    ];
+    // One that has been told that there is no such row cannot be told otherwise.
+    for (looks_first, expected) in [(false, "1"), (true, "40001")] {
+        for attempt in attempts {
+            tell_unnamed(async |pair| {
+                pair.second(BEGIN).await;
+                if looks_first {
+                    assert_eq!(pair.second(find).await, "SELECT 0");
+                }
+                pair.first("INSERT INTO owners VALUES (1, 'a')").await;
+                let mut answer = String::new();
+                for sql in attempt.iter().chain([&find]) {
+                    if answer != "40001" {
+                        answer = pair.second(sql).await;
+                    }
+                }
+                assert_eq!(answer, expected, "{attempt:?}");
+            });
+        }
+    }
+}
+
+/// What the sum gives after `read`, another's `change` and withdrawal, and a lock.
+fn sum_after(read: &str, change: &str, expected: &str) {
+    tell_unnamed(async |pair| {
+        pair.second(&format!("BEGIN; {read}")).await;
+        pair.first(&format!("{change}; {WITHDRAW}")).await;
+        pair.second(ADVISE).await;
+        assert_eq!(pair.second(SUM).await, expected, "{read}, and {change}");
+    });
+}
+
+#[test]
+fn the_snapshot_does_not_move_past_a_change_to_anything_that_was_read() {
+    let shut = "UPDATE accounts SET state = 'shut' WHERE id = 2";
+    let open = "INSERT INTO accounts VALUES (4, 'CHF', 0, 'open')";
+    for (read, change) in [
+        ("SELECT state FROM accounts WHERE id = 2", shut),
+        ("SELECT * FROM accounts WHERE id = 2", shut),
+        ("SELECT a FROM accounts a WHERE id = 2", shut),
+        (
+            "SELECT currency FROM accounts WHERE id = 2 AND state = 'open'",
+            shut,
+        ),
+        ("SELECT count(*) FROM accounts WHERE state = 'open'", shut),
+        (
+            "SELECT count(*) FILTER (WHERE state = 'open') FROM accounts",
+            shut,
+        ),
+        (
+            "SELECT id FROM accounts ORDER BY state, id DESC LIMIT 1",
+            shut,
+        ),
+        (
+            "SELECT a.id FROM accounts a JOIN accounts b USING (state) WHERE b.id = 1",
+            shut,
+        ),
+        (
+            "UPDATE accounts SET balance = 1 WHERE id = 2 AND state = 'shut'",
+            shut,
+        ),
+        ("SELECT currency FROM accounts WHERE id = 4", open),
+        ("SELECT count(*) FROM accounts WHERE id > 3", open),
+        ("DELETE FROM accounts WHERE id = 4", open),
+        (
+            "SELECT 1 FROM accounts WHERE id = 2",
+            "DELETE FROM accounts WHERE id = 2",
+        ),
+        (
+            "SELECT count(*) FROM accounts",
+            "DELETE FROM accounts WHERE id = 2",
+        ),
+        (
+            "SAVEPOINT s; SELECT state FROM accounts WHERE id = 2 FOR UPDATE; ROLLBACK TO s",
+            shut,
+        ),
+        ("SELECT pg_export_snapshot()", shut),
+        ("SELECT count(*) FROM owners", "TRUNCATE owners"),
+    ] {
+        sum_after(read, change, "40001");
+    }
+}
+
+#[test]
+fn it_does_move_past_changes_to_other_columns() {
+    let pay = "UPDATE accounts SET balance = balance + 5 WHERE id = 2";
+    for read in [
+        "SELECT currency FROM accounts WHERE id = 2",
+        "SELECT balance FROM accounts WHERE id = 1; SELECT currency FROM accounts WHERE id = 2",
+        "SELECT count(DISTINCT currency) FROM accounts WHERE state = 'open'",
+        "UPDATE accounts SET balance = 1 WHERE id = 2 AND state = 'shut'",
+    ] {
+        sum_after(read, pay, "0");
+    }
+}
+
+#[test]
+fn reading_a_payees_currency_is_no_conflict_with_its_balance() {
+    let pay = "UPDATE accounts SET balance = balance + 5 WHERE id = 2 RETURNING balance";
+    for (begin, column, answer) in [
+        ("BEGIN", "currency", "10"),
+        ("BEGIN", "balance", "40001"),
+        ("BEGIN ISOLATION LEVEL REPEATABLE READ", "currency", "40001"),
+    ] {
+        tell_unnamed(async |pair| {
+            pair.second(&format!(
+                "{begin}; SELECT {column} FROM accounts WHERE id = 2"
+            ))
+            .await;
+            pair.first(&format!("BEGIN; {pay}")).await;
+            assert_eq!(
+                pair.waiting(pay, "COMMIT").await,
+                answer,
+                "{begin}, {column}"
+            );
+        });
+    }
+}
+
+#[test]
+fn a_snapshot_that_cannot_move_still_gives_what_has_not_changed() {
+    tell_unnamed(async |pair| {
+        assert_eq!(pair.second(&format!("BEGIN; {SUM}")).await, "100");
+        pair.first(WITHDRAW).await;
+        pair.first("UPDATE accounts SET balance = 5 WHERE id = 2")
+            .await;
+        pair.second(ADVISE).await;
+        assert_eq!(
+            pair.second("SELECT min(currency) FROM accounts").await,
+            "EUR"
+        );
+        assert_eq!(
+            pair.second("SELECT state FROM accounts WHERE id = 2").await,
+            "open"
+        );
+        assert_eq!(
+            pair.second("SELECT balance FROM accounts WHERE id = 2")
+                .await,
+            "40001"
+        );
+    });
+}
+
+#[test]
+fn an_open_cursor_keeps_its_snapshot() {
+    tell_unnamed(async |pair| {
+        pair.second("BEGIN; DECLARE c CURSOR FOR SELECT amount FROM entries; FETCH c")
+            .await;
+        pair.first(WITHDRAW).await;
+        pair.second(ADVISE).await;
+        assert_eq!(pair.second("FETCH c").await, "FETCH 0");
+        assert_eq!(pair.second(SUM).await, "40001");
+    });
+}
+
+#[test]
+fn a_statement_may_store_the_sum_of_a_table_that_changes_while_it_waits() {
+    tell_unnamed(async |pair| {
+        pair.second(BEGIN).await;
+        pair.first(&format!("BEGIN; {FOR_UPDATE}")).await;
+        let store = format!("UPDATE accounts SET balance = ({SUM}) WHERE id = 1 RETURNING balance");
+        assert_eq!(
+            pair.waiting(&store, &format!("{WITHDRAW}; COMMIT")).await,
+            "100"
+        );
+    });
+}
+
+#[test]
+fn a_migration_goes_on_to_read_a_table_that_keeps_changing() {
+    for definition in [
+        "CREATE TABLE totals (amount int)",
+        "ALTER TABLE owners ADD COLUMN born date",
+        "CREATE INDEX ON owners (name, id)",
+        "LOCK owners",
+    ] {
+        tell_unnamed(async |pair| {
+            pair.second("BEGIN; SELECT currency FROM accounts WHERE id = 1")
+                .await;
+            pair.second(definition).await;
+            pair.first(WITHDRAW).await;
+            assert_eq!(pair.second(SUM).await, "0", "{definition}");
+            assert_eq!(pair.second("COMMIT").await, "COMMIT");
+        });
+    }
+}
+
+#[test]
+fn a_read_behind_a_lock_heeds_the_last_holders_definitions() {
+    for (definition, sum) in [
+        ("TRUNCATE entries", "null"),
+        ("ALTER TABLE entries ALTER amount TYPE bigint USING 7", "7"),
+        (
+            "INSERT INTO entries VALUES (1, 1, -100); ALTER TABLE entries ADD note text",
+            "0",
+        ),
+    ] {
+        tell_unnamed(async |pair| {
+            pair.second(BEGIN).await;
+            pair.first(&format!("BEGIN; {ADVISE}")).await;
+            pair.waiting(ADVISE, &format!("{definition}; COMMIT")).await;
+            let answer = pair.second(SUM).await;
+            assert!([sum, "40001"].contains(&&*answer), "{definition}: {answer}");
+        });
+    }
+}

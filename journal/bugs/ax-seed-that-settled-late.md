@@ -1,6 +1,6 @@
 # AX. A seed said that replicas differed, while the balancer was still at work
 
-Status: no bug
+Status: no bug; the harness is mended
 
 **How it showed.** `./dev sim --seed 1799214126095823` fails at `aed15c83`, as at `c406c3e0`, with "the healed cluster does not settle: the replicas of group 16 differ".
 
@@ -11,4 +11,4 @@ between two waves of splits, and the pause was 3 s. The balancer went on splitti
 The replicas had applied the same entries, and differed in one record, that of the horizon and the other bounds, which each saves in its own time. No row differed.
 In a trial with a longer wait, the cluster settled 0.9 s past the limit, and passed every check.
 
-**Fix.** None. The limit is left as it is, so a search of fresh seeds may now and then raise this false alarm. Its sign is that `--trace` shows the map changing during the last 20 s.
+**Fix.** The time to settle counts from the map's last change, within the same total. With that, the seed passes at `aed15c83`.

@@ -75,6 +75,8 @@ fn bodies_of(method: Method) -> Bodies {
         Method::Inherit => shard::fuzz::INHERIT,
         Method::Muster => shard::fuzz::MUSTER,
         Method::Advance => Bodies::request::<ToShard<verb::Advance>>(),
+        Method::Precede => Bodies::request::<ToShard<verb::Precede>>(),
+        Method::TestLocks => Bodies::request::<ToShard<verb::TestLocks>>(),
         Method::Commits => Bodies::request::<ToShard<verb::Commits>>(),
         Method::Holders => Bodies::request::<ToShard<verb::Holders>>(),
         Method::Relay => Bodies::RELAY,

@@ -163,13 +163,16 @@ fn pmp_a_predicate_gains_rows_only_at_read_committed() {
     });
 }
 
+/// Here alone PostgreSQL differs: at READ COMMITTED it deletes neither row, and so goes by half of the update.
 #[test]
-fn pmp_a_write_judges_the_newest_version_only_at_read_committed() {
-    occurs_at(&[READ_COMMITTED], async |[mut a, mut b, _]| {
+fn pmp_a_write_never_goes_by_half_of_the_commit_that_it_waited_for() {
+    occurs_at(&[], async |[mut a, mut b, _]| {
         a.run("UPDATE test SET value = value + 10").await;
-        b.behind("DELETE FROM test WHERE value = 20", &mut a, "COMMIT")
-            .await
-            && (b.count("value = 20").await, b.count("value = 30").await) == (1, 1)
+        assert!(
+            b.behind("DELETE FROM test WHERE value = 20", &mut a, "COMMIT")
+                .await
+        );
+        (b.count("value = 20").await, b.count("value = 30").await) != (0, 1)
     });
 }
 

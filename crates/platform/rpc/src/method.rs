@@ -74,6 +74,8 @@ pub enum Method {
 
     // To the leader of a shard.
     Commits,
+    Precede,
+    TestLocks,
 
     // To the oracle nodes.
     LogDecisions,

@@ -180,20 +180,9 @@ impl Failure {
         }
     }
 
-    /// A statement at READ COMMITTED cannot follow a row of `table` to its new primary key.
-    pub(crate) fn moved_row(table: &Table) -> Self {
-        let name = &table.name;
-        let error = conflict().with_table(name).with_detail(format!(
-            "The primary key of a row of table \"{name}\" was changed after this statement began."
-        ));
-        let cause = Cause::Conflict;
-        Self { error, cause }
-    }
-
-    /// A statement at READ COMMITTED has seen only part of a commit.
-    pub(crate) fn torn_read() -> Self {
-        let detail = "Another transaction changed both rows that this statement locked, and rows \
-                      that it read as of its snapshot.";
+    /// A statement at READ COMMITTED has met rows of two moments, and cannot be retried.
+    pub(crate) fn mixed_keys() -> Self {
+        let detail = "Another transaction changed the rows that this statement names, as it ran.";
         let (error, cause) = (conflict().with_detail(detail), Cause::Conflict);
         Self { error, cause }
     }

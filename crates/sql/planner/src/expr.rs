@@ -111,18 +111,6 @@ pub fn fixed_column(condition: &Expr) -> Option<(Id, &Expr)> {
     }
 }
 
-/// Whether `conditions` hold each of `columns` to one value, which reads nothing that `may_change`.
-pub fn fixes_columns(conditions: &[Expr], columns: &[Id], may_change: &Ids) -> bool {
-    let equalities = conditions
-        .iter()
-        .flat_map(conjuncts)
-        .filter_map(equal_sides);
-    let both_ways = equalities.flat_map(|[a, b]| [(a, b), (b, a)]);
-    let fixed = both_ways.filter(|(_, value)| columns_of([*value]).is_disjoint(may_change));
-    let fixed = Vec::from_iter(fixed.map(|(subject, _)| subject));
-    columns.iter().all(|it| fixed.contains(&&Expr::Column(*it)))
-}
-
 pub fn columns_of<'a>(exprs: impl IntoIterator<Item = &'a Expr>) -> Ids {
     let (mut columns, mut unseen) = (Ids::new(), Vec::from_iter(exprs));
     while let Some(expr) = unseen.pop() {

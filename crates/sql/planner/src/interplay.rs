@@ -103,7 +103,7 @@ impl Survey<'_> {
             }
             Method::Mutate(_) => {}
             Method::Rewrite(rewrite) => so_far = self.node(&rewrite.rows),
-            Method::Merge(rows, merging, _) => {
+            Method::Merge(rows, merging) => {
                 so_far = self.node(rows);
                 self.step([&merging.choice], &mut so_far);
                 for deed in &merging.deeds {

@@ -13,9 +13,9 @@
 //! This crate does no I/O, and knows nothing of sessions or of which node holds a row.
 
 mod access;
+mod basis;
 mod blind;
 mod build;
-mod choosing;
 mod explicit_locks;
 mod expr;
 mod interplay;
@@ -35,6 +35,7 @@ use binder::{BoundStatement, Description, ResultColumn, Work};
 use catalog::{Catalog, Oid, Permit, Table};
 
 pub use access::{Access, Reach, Span};
+pub use basis::Basis;
 pub use node::*;
 pub use outline::{Outline, Outliner};
 pub use picks::Picks;
@@ -70,8 +71,6 @@ pub enum Root {
 
 pub fn plan(mut statement: BoundStatement, catalog: &Rc<Catalog>) -> Planned<Plan> {
     let uses = Uses::of(&mut statement.work, &mut statement.nested);
-    let (locking_clauses, takes_first) = (uses.locking_clauses, uses.takes_first);
-    let may_be_a_claim = uses.rereads_what_it_locks();
     let takes_explicit_locks =
         explicit_locks::are_taken(&mut statement.work, &mut statement.nested);
     let slots = statement.description.parameters.len()..statement.slots;
@@ -90,10 +89,7 @@ pub fn plan(mut statement: BoundStatement, catalog: &Rc<Catalog>) -> Planned<Pla
     let mut annex = planner.finish()?;
     annex.takes_explicit_locks = takes_explicit_locks;
     annex.goes_row_by_row = interplay::must_go_row_by_row(&root, &annex);
-    annex.reads_only_to_choose = choosing::reads_only_to_choose(&root, &annex);
-    annex.locks_to_choose = choosing::locks_to_choose(&root, locking_clauses);
-    annex.chooses_afresh = choosing::chooses_afresh(&root, takes_first);
-    annex.may_be_a_claim = may_be_a_claim;
+    annex.basis = Basis::of(&root, &annex);
     let written = written_by(&root, &annex);
     let named = statement.permit.needs().objects();
     let used = BTreeSet::from_iter(named.chain(written.iter().map(|table| table.oid)));
@@ -139,5 +135,7 @@ pub fn lone_query(query: &Relation, catalog: &Rc<Catalog>) -> Planned<(Node, Ann
 /// Likewise, of a write.
 pub fn lone_write(write: binder::Write, catalog: &Rc<Catalog>) -> Planned<(Write, Annex)> {
     let mut planner = Planner::new(catalog, Nested::default(), 0..0, Uses::default())?;
-    Ok((planner.write(write)?, planner.finish()?))
+    let (write, mut annex) = (planner.write(write)?, planner.finish()?);
+    annex.basis = Basis::of_write(&write);
+    Ok((write, annex))
 }

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use binder::algebra::{SetCall, SetOperator, WindowCall};
 use catalog::Table;
+use coordinator::RowFilter;
 use types::{Direction, Duplicates, Expr, Selection, SortKey, Value};
 
 use crate::Access;
@@ -88,8 +89,9 @@ pub struct Read {
     pub direction: Option<Direction>,
     /// How many columns to pass on. Any after those are only there to be sorted by.
     pub width: usize,
-    /// If present, the access names whole keys, and they are read by being locked.
-    pub lock: Option<RowLock>,
+    /// If present, the access names whole keys, and they are read by being locked. With a filter,
+    /// only those are locked that pass it in the snapshot.
+    pub lock: Option<coordinator::Lock>,
     pub purpose: Purpose,
 }
 
@@ -98,13 +100,8 @@ pub struct Read {
 pub enum Purpose {
     /// It uses them as they are.
     Read,
-    /// It changes them, or locks those that are free, and judges each as it then is.
-    Judge,
-    /// The same, for a locking clause that is meant to give all the rows that match.
-    LockAll,
-    /// The same, for one that may stop early, as under a LIMIT. If it runs out of rows first, it was
-    /// meant to give them all.
-    LockSome,
+    /// It locks or changes them.
+    Lock,
 }
 
 /// Runs a selection over the rows of a table whose keys the input gives, in that order.
@@ -293,58 +290,28 @@ pub struct Lock {
     pub targets: Vec<LockTarget>,
     /// Of the rows that it gives.
     pub width: usize,
-    /// These are judged again, in order, for a row that is filled in from newer versions.
-    pub outer_joins: Vec<OuterJoin>,
-    /// Must then still hold for such a row.
-    pub recheck: Option<Expr>,
-    /// And so must this, for one that has been followed to another key.
-    pub recheck_keys: Option<Expr>,
-    /// Whether all that is used of its rows, or judged again, comes of the tables that it locks.
-    pub uses_only_its_targets: bool,
     /// Whether the statement has said in what order to lock.
     pub is_ordered: bool,
-    /// Whether any of its rows are found for [`Purpose::LockSome`].
-    pub may_stop_early: bool,
 }
 
 pub struct LockTarget {
     pub table: Rc<Table>,
-    pub lock: RowLock,
+    pub lock: coordinator::Lock,
     /// Where the table's key is in the row.
     pub key: Vec<usize>,
     /// Places in the row, each with the table's column that goes there.
     pub fills: Vec<(usize, usize)>,
-    /// The places from which lateral items were computed. A newer value in one is a conflict.
-    pub lateral: Vec<usize>,
-    /// The places by which its rows are joined to others. A newer value in one may have other partners.
-    pub joined_by: Vec<usize>,
-}
-
-/// Unless `condition` holds, the places in `nullable` are null.
-pub struct OuterJoin {
-    pub condition: Expr,
-    pub nullable: Vec<usize>,
-}
-
-#[derive(Clone, Copy)]
-pub struct RowLock {
-    pub request: coordinator::Lock,
-    pub if_moved: IfMoved,
-}
-
-/// What a statement at READ COMMITTED does about a row whose primary key has changed since its
-/// snapshot.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum IfMoved {
-    /// The statement would not want the row at any other key.
-    PassOver,
-    /// It meets a conflict, and so begins again if it can, since it may still want the row.
-    Fail,
-    /// The same, but if it cannot begin again it locks the row at its new key.
-    Follow,
+    /// Those of the statement's conditions that a shard can judge by this table's row alone.
+    pub filter: Option<Arc<RowFilter>>,
+    /// Whether every row that passes those is wanted.
+    pub is_exhaustive: bool,
 }
 
 impl Operator {
+    pub fn locks(&self) -> bool {
+        matches!(self, Self::Lock(_)) || matches!(self, Self::Read(read) if read.lock.is_some())
+    }
+
     pub fn inputs(&self) -> Vec<&Node> {
         match self {
             Self::Read(_)
@@ -393,10 +360,8 @@ impl Operator {
                 .collect(),
             Self::LookupJoin(it) => values(&it.bindings).collect(),
             Self::Limit(it) => it.offset.iter().chain(&it.count).collect(),
-            Self::Lock(it) => (it.outer_joins.iter().map(|join| &join.condition))
-                .chain(&it.recheck)
-                .collect(),
             Self::WorkingRows(_)
+            | Self::Lock(_)
             | Self::Aggregate(_)
             | Self::Window(_)
             | Self::Distinct(_)

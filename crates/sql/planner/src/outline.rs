@@ -211,7 +211,7 @@ impl<'a> Outliner<'a> {
             .map(|it| (self.show)(table, &of_row(it)));
         Outline {
             index: index.map(|it| it.name.clone()),
-            round_trips: match read.lock.map(|lock| lock.request.if_held) {
+            round_trips: match read.lock.map(|lock| lock.if_held) {
                 Some(coordinator::IfHeld::Wait) => most_shards(&read.access).unwrap_or(1),
                 _ => 1,
             },

@@ -1,6 +1,6 @@
 //! What is shared while one statement is planned: its slots, subqueries and common tables.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::rc::Rc;
 
@@ -12,7 +12,7 @@ use types::{Expr, Operation, Service, SqlError, SqlState, Value, Volatility};
 use crate::build::{Demand, Estimate, Need};
 use crate::expr::Id;
 use crate::tree::Shaped;
-use crate::{Binding, Node, Operator, Planned, Purpose, Uses, Write};
+use crate::{Basis, Binding, Node, Operator, Planned, Uses, Write};
 
 /// How deep a query may be, as a tree to plan and as streams that pull from each other.
 const MAX_DEPTH: usize = 300;
@@ -29,21 +29,13 @@ pub struct Annex {
     pub read: Vec<TableId>,
     /// The tables whose rows it may lock, other than to write them.
     pub locked: Vec<Rc<Table>>,
-    /// Whether it changes or locks rows of its snapshot, which may have changed since.
-    pub follows_rows: bool,
+    /// Whether it locks or changes rows that are there already, rather than only adding some.
+    pub takes_rows: bool,
+    /// Whether it has a locking clause without SKIP LOCKED.
+    pub waits_for_rows: bool,
+    pub basis: Basis,
     /// Whether any part of it has `ON CONFLICT`.
     pub upserts: bool,
-    /// Whether it also goes by its snapshot: for rows that it reads without a lock or locks for KEY
-    /// SHARE, or to tell that a locking clause has left none out.
-    pub keeps_old_rows: bool,
-    /// Whether what it reads without a lock only chooses the rows that it locks.
-    pub reads_only_to_choose: bool,
-    /// Whether a locking clause may have a part in that choice.
-    pub locks_to_choose: bool,
-    /// Whether it begins again if that choice is stale.
-    pub chooses_afresh: bool,
-    /// Whether it chooses by the very table that it locks, as a worker does that claims the first job.
-    pub may_be_a_claim: bool,
     /// Whether each row must pass all the steps that have effects before the next one starts.
     pub goes_row_by_row: bool,
     /// Whether it has a locking clause, or calls for an advisory lock.
@@ -72,8 +64,8 @@ pub enum CommonBody {
 pub struct Planner {
     pub(crate) annex: Annex,
     pub(crate) uses: Uses,
-    /// By one of its columns, for each scan whose rows are locked or changed.
-    pub(crate) purposes: BTreeMap<Id, Purpose>,
+    /// One of the columns of each scan whose rows are locked or changed.
+    pub(crate) locked_scans: BTreeSet<Id>,
     subqueries: Rc<[algebra::Subquery]>,
     common_estimates: Vec<Estimate>,
     /// How many parameters are the same throughout the statement, as the slots after them are not.
@@ -101,7 +93,7 @@ impl Planner {
         let mut planner = Self {
             annex: Annex::new(catalog),
             uses,
-            purposes: BTreeMap::new(),
+            locked_scans: BTreeSet::new(),
             subqueries: nested.subqueries.into(),
             common_estimates: Vec::new(),
             clients_parameters: slots.start,
@@ -134,7 +126,7 @@ impl Planner {
     /// The same, if its first column is of the rows that a write is to change.
     pub(crate) fn rows_to_change(&mut self, relation: &Relation) -> Planned<Node> {
         let shaped = self.lower(relation)?;
-        self.purposes.insert(shaped.columns[0], Purpose::Judge);
+        self.locked_scans.insert(shaped.columns[0]);
         self.node_for(&shaped)
     }
 
@@ -325,13 +317,10 @@ impl Annex {
             common_tables: Vec::new(),
             read: Vec::new(),
             locked: Vec::new(),
-            follows_rows: false,
+            takes_rows: false,
+            waits_for_rows: false,
+            basis: Basis::NamedKeys,
             upserts: false,
-            keeps_old_rows: false,
-            reads_only_to_choose: false,
-            locks_to_choose: false,
-            chooses_afresh: false,
-            may_be_a_claim: false,
             goes_row_by_row: false,
             takes_explicit_locks: false,
         }
@@ -343,7 +332,7 @@ impl Annex {
     }
 
     /// Those that these expressions call, of the subqueries planned so far.
-    pub(crate) fn subqueries_in(&self, mut exprs: Vec<&Expr>) -> Vec<&Subquery> {
+    pub fn subqueries_in(&self, mut exprs: Vec<&Expr>) -> Vec<&Subquery> {
         let mut subqueries = Vec::new();
         while let Some(expr) = exprs.pop() {
             if let Expr::Apply(Operation::Subquery(index), _) = expr {

@@ -24,7 +24,7 @@ impl Padding {
         Self((!values.is_empty()).then(|| Arc::new(Tail { width, values })))
     }
 
-    pub(crate) fn size_bytes(&self) -> usize {
+    pub fn size_bytes(&self) -> usize {
         let values = self.0.iter().flat_map(|tail| &tail.values);
         values.map(Value::size_bytes).sum()
     }

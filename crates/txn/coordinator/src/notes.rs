@@ -61,21 +61,8 @@ impl Notes {
         self.grow(id, bytes);
     }
 
-    /// Takes back what [`add_key`](Self::add_key) has noted. A span that covers the key still does.
-    pub fn remove_key(&mut self, key: &Key) {
-        if let Some(table) = self.tables.get_mut(&key.table()) {
-            table.keys.remove(key);
-        }
-    }
-
     pub fn is_empty(&self) -> bool {
         (self.tables.values()).all(|it| !it.is_whole && it.keys.is_empty() && it.spans.is_empty())
-    }
-
-    /// About how much memory they take, in trees whose nodes are half empty.
-    pub fn size_bytes(&self) -> usize {
-        let keys: usize = self.tables.values().map(|it| it.keys.len()).sum();
-        self.bytes + keys * 2 * size_of::<Key>()
     }
 
     /// What counts toward [`MAX_BYTES`].

@@ -76,7 +76,6 @@ impl Transaction {
             companions: self.company.companions().unwrap_or_default(),
             holders,
             is_deferring: false,
-            is_tentative: self.savepoints.is_tentative,
         };
         let report = Waits {
             reporter: Reporter::Waiter(self.id),

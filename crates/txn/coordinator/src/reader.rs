@@ -1,14 +1,11 @@
 //! Reads rows as of one snapshot, whatever its transaction goes on to do.
 
-use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use base::{Key, ShardId, Slot, SlotRange, TableId, Timestamp, TxnId};
 use bytes::Bytes;
-use futures_util::future::{try_join, try_join_all};
-use protocol::{
-    Caller, Found, Read, Reads, Refusal, Route, ToShard, Written, move_marker, replacement_marker,
-};
+use futures_util::future::try_join_all;
+use protocol::{Caller, Found, Read, Refusal, Route, ToShard};
 use smallvec::SmallVec;
 use types::ColumnSet;
 
@@ -61,65 +58,6 @@ impl Reader {
         (self.snapshot.read_set, self.snapshot.fence) = (None, None);
         self.written_tables.clear();
         self
-    }
-
-    /// A [detached](Self::detached) one, at a timestamp from its snapshot up to the present.
-    pub(crate) fn later(&self, timestamp: Timestamp) -> Self {
-        let mut later = self.clone().detached();
-        (later.snapshot.timestamp, later.snapshot.guarded_reads) = (timestamp, None);
-        later
-    }
-
-    /// Notes these as if it had read them.
-    pub fn note_keys<'a>(&self, keys: impl IntoIterator<Item = &'a Key> + Clone) {
-        self.snapshot.note_keys(keys);
-    }
-
-    pub(crate) async fn now(&self) -> Result<Timestamp, TxnError> {
-        let shared = &self.shared;
-        Ok((shared.while_holding_locks(shared.oracle.now()).await?).timestamp)
-    }
-
-    /// The commits since its snapshot that have changed any of `keys`, up to and including `through`.
-    pub(crate) async fn commits_to(
-        &self,
-        keys: Vec<Key>,
-        through: Timestamp,
-    ) -> Result<BTreeSet<Timestamp>, TxnError> {
-        let reads = Reads {
-            snapshot: self.snapshot(),
-            keys,
-            spans: Vec::new(),
-            columns: ColumnSet::ALL,
-        };
-        Ok(self
-            .shared
-            .router
-            .commits(self.txn, &reads, through, drop)
-            .await?)
-    }
-
-    /// What a lock on each of `keys` would answer, had its transaction not written there. Since it
-    /// has, nobody else can, and the last committed version is the one that it overwrote.
-    pub async fn before_own_writes(&self, keys: &[Key]) -> Result<Vec<Written>, TxnError> {
-        let now = self.now().await?;
-        let [early, late] = [self.snapshot(), now].map(|it| self.later(it));
-        let (seen, last) = try_join(early.get(keys), late.get(keys)).await?;
-        let mut answers = Vec::with_capacity(keys.len());
-        for (key, rows) in keys.iter().zip(seen.into_iter().zip(last)) {
-            answers.push(match rows {
-                (None, _) => Written::Unmatched,
-                (seen, last) if seen == last => Written::Locked(last),
-                (_, last) => {
-                    let markers = vec![move_marker(key), replacement_marker(key)];
-                    if !self.commits_to(markers, now).await?.is_empty() {
-                        return Err(TxnError::Conflict(key.clone()));
-                    }
-                    last.map_or(Written::Unmatched, Written::LockedNewer)
-                }
-            });
-        }
-        Ok(answers)
     }
 
     /// The row at each key, if there is one.

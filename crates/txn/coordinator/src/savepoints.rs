@@ -20,8 +20,6 @@ pub struct Savepoints {
     /// Outermost first.
     levels: Vec<Level>,
     pub activity: Activity,
-    /// See [`Transaction::hold_tentatively`].
-    pub is_tentative: bool,
 }
 
 /// Whether the transaction knows how far it has got at each shard.
@@ -68,7 +66,6 @@ impl Savepoints {
     }
 
     fn keep(&mut self, count: usize) {
-        self.is_tentative = false;
         let released = self.levels.split_off(count);
         self.touch(released.iter().flat_map(|it| &it.touched).copied());
         if let Some(guarded_reads) = self.guarded_reads() {
@@ -94,12 +91,6 @@ impl Transaction {
             has_pins: self.has_pins,
             guarded_reads: Rc::default(),
         });
-    }
-
-    /// Until a savepoint is next released or rolled back to, it is the victim of any deadlock that it
-    /// is in. That is for one that takes locks in an order which its client did not ask for.
-    pub fn hold_tentatively(&mut self) {
-        self.savepoints.is_tentative = true;
     }
 
     /// Releases the savepoint at this depth, which is 0 for the outermost, and all within it.

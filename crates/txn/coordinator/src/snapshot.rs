@@ -39,7 +39,7 @@ pub struct Snapshot {
     held: Option<Rc<Held>>,
     pub read_set: Option<Rc<SharedCell<ReadSet>>>,
     /// Where reads are noted that are in no read set: those of a peek, if a rollback to a savepoint
-    /// could release their locks, and those of a [`MixedRead`](crate::MixedRead).
+    /// could release their locks.
     pub guarded_reads: Option<Rc<SharedCell<Notes>>>,
     /// What its reads must not be older than. Only one with a read set has any.
     pub fence: Option<Rc<Fence>>,

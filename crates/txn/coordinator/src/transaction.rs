@@ -2,7 +2,7 @@
 
 use std::cell::Cell;
 use std::pin::pin;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::slice::from_ref;
 use std::sync::Arc;
 use std::time::Duration;
@@ -25,13 +25,14 @@ use crate::coordinator::Shared;
 use crate::deal::{deal, in_order};
 use crate::ending::Ending;
 use crate::footholds::Footholds;
+use crate::found::Terms;
 use crate::pieces::Fate;
 use crate::savepoints::{Activity, Savepoints};
 use crate::session_locks::Company;
 use crate::snapshot::Snapshot;
 use crate::traffic::{Meter, Traffic};
 use crate::views::OpenViews;
-use crate::{Blind, Isolation, OwnWrites, Pages, Reader, Scan, TxnError};
+use crate::{Blind, Isolation, OwnWrites, Pages, Reader, Scan, Statement, TxnError};
 
 /// A shard logs a span of keys for each table in which a large transaction has rows or locks.
 const MAX_WRITTEN_TABLES: usize = 16_384;
@@ -61,6 +62,8 @@ pub struct Transaction {
     /// The latest that any of its shards had seen when it prepared there.
     pub(crate) latest_seen: Cell<Timestamp>,
     pub(crate) footing: Footing,
+    pub(crate) statement: Weak<Statement>,
+    terms: Terms,
     pub(crate) progress: Footholds,
     /// While it is speculative, its changes are only gathered here.
     pub(crate) gathered: Option<Blind>,
@@ -99,6 +102,8 @@ impl Transaction {
             has_pins: false,
             latest_seen: Cell::default(),
             footing,
+            statement: Weak::new(),
+            terms: Terms::default(),
             progress: Footholds::default(),
             gathered: None,
             meter: Meter::default(),
@@ -145,7 +150,7 @@ impl Transaction {
         self.predecessor = None;
     }
 
-    /// Has its changes wait for each row and then work on the newest version, as at READ COMMITTED.
+    /// Has its changes wait for each row and then work on the newest version, unless they are [`Found`](crate::Found) by a snapshot.
     pub fn work_on_newest(&mut self) {
         self.footing = Footing::Newest;
     }
@@ -233,22 +238,13 @@ impl Transaction {
         &mut self,
         changes: Vec<(Key, Change)>,
     ) -> impl Future<Output = Result<Vec<Written>, TxnError>> {
-        self.write_as_of(self.snapshot(), changes)
+        self.write_as_of(self.snapshot(), Terms::default(), changes)
     }
 
-    /// Writes rows that a reader has found. A cursor at READ COMMITTED keeps an older snapshot than
-    /// its transaction has by now.
-    pub fn write_found(
-        &mut self,
-        found_by: &Reader,
-        changes: Vec<(Key, Change)>,
-    ) -> impl Future<Output = Result<Vec<Written>, TxnError>> {
-        self.write_as_of(found_by.snapshot(), changes)
-    }
-
-    async fn write_as_of(
+    pub(crate) async fn write_as_of(
         &mut self,
         snapshot: Timestamp,
+        terms: Terms,
         mut changes: Vec<(Key, Change)>,
     ) -> Result<Vec<Written>, TxnError> {
         self.check_settled()?;
@@ -257,6 +253,7 @@ impl Transaction {
         }
         self.savepoints.activity = Activity::Writing;
         self.note_sight();
+        self.terms = terms;
         self.reserve_only_the_unread(&mut changes);
         let to_hold = self.keys_to_hold(&changes);
         let slots: Vec<_> = changes.iter().map(|(key, _)| key.slot()).collect();
@@ -268,6 +265,7 @@ impl Transaction {
         if !self.set_aside.is_empty() {
             self.snapshot.note_keys(changes.iter().map(|(key, _)| key));
         }
+        let (asked, sent) = (self.asked(&changes), self.shared.host.now());
         let written = self.write_in_pieces(snapshot, changes, &read).await;
         let written = match self.snapshot.check_generation(&self.shared).and(written) {
             Ok(written) => written,
@@ -275,27 +273,12 @@ impl Transaction {
         };
         self.savepoints.activity = Activity::Settled;
         self.note_held(to_hold, &written);
+        if let Some(statement) = self.statement() {
+            statement.note_write(asked, &written, self.shared.host.now() - sent);
+        }
         self.has_pins |= written.iter().any(Written::has_pinned_row);
         let changed = written.iter().position(Written::has_changed_row);
         self.home = self.home.or(changed.map(|place| slots[place]));
-        Ok(written)
-    }
-
-    /// The same, but each is made only once those before it have been, as taking locks in a fixed
-    /// order demands. That takes a round trip for each run of keys that share a shard.
-    pub async fn write_in_order(
-        &mut self,
-        found_by: &Reader,
-        changes: Vec<(Key, Change)>,
-    ) -> Result<Vec<Written>, TxnError> {
-        let (mut changes, mut written) = (changes.into_iter(), Vec::new());
-        while let [(first, _), ..] = changes.as_slice() {
-            let slots = self.shared.router.route(first.slot()).slots;
-            let is_there = |(key, _): &&(Key, Change)| slots.contains(key.slot());
-            let run = changes.as_slice().iter().take_while(is_there).count();
-            let run = changes.by_ref().take(run).collect();
-            written.extend(self.write_found(found_by, run).await?);
-        }
         Ok(written)
     }
 
@@ -403,6 +386,9 @@ impl Transaction {
                 answers => {
                     let fates = writes.into_iter().zip(answers?).map(|(write, wrote)| {
                         self.progress.set(write.route.slots, wrote.progress);
+                        if wrote.has_met_newer {
+                            self.statement().inspect(|it| it.note_newer());
+                        }
                         Fate::of_share(write.verb.changes, wrote.written)
                     });
                     return Ok(in_order(fates, &order));
@@ -442,6 +428,10 @@ impl Transaction {
     ) -> ToShard<Write> {
         let (mut caller, mut footing) = (self.caller(route.slots), self.footing);
         caller.snapshot = snapshot;
+        let mut on_conflict = self.on_conflict_with(&changes);
+        if self.terms.minds_stale_rows {
+            (footing, on_conflict) = (Footing::Snapshot, OnConflict::Retry);
+        }
         if let (Footing::Snapshot, Some(own)) = (footing, self.set_aside.first()) {
             (caller.snapshot, footing) = (own.current(), Footing::Peek);
         }
@@ -450,8 +440,9 @@ impl Transaction {
             footing,
             predecessor: self.predecessor.as_ref().map(|(txn, _)| *txn),
             seniority: self.seniority,
-            is_tentative: self.savepoints.is_tentative,
-            on_conflict: self.on_conflict_with(&changes),
+            retry_age: self.statement().and_then(|it| it.retry_age()),
+            search: self.terms.search.clone(),
+            on_conflict,
             lock_timeout: self.lock_timeout,
             savepoints: self.savepoints.in_force(),
             views: self.views.at(route.slots),

@@ -1,6 +1,7 @@
 //! What can be asked of a shard's leader, in the order in which a transaction asks it.
 
 mod packed;
+mod precedence;
 mod router;
 mod sequence;
 mod write;
@@ -17,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use types::{ColumnSet, Increment, Selected, SqlError, SqlState};
 
 pub use self::packed::PackedSelection;
+pub use self::precedence::{Availability, PRECEDENCE_LIFE, Precede, RowFilter, Search, TestLocks};
 pub use self::router::Router;
 pub use self::sequence::{Advance, Advanced, Motion};
 pub use self::write::{

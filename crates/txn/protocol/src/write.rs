@@ -3,13 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use base::{Key, Limits, TableId, TxnId};
+use base::{Key, Limits, TableId, Timestamp, TxnId};
 use bytes::Bytes;
 use rpc::Method;
 use serde::{Deserialize, Serialize};
-use types::{Mutation, Value};
+use types::{Action, Mutation, Value};
 
-use super::{Caller, HEAVY_BYTES, Progress, Verb};
+use super::{Caller, HEAVY_BYTES, Progress, Search, Verb};
 
 /// Locks rows and changes them, one after another, in the leader's memory. It stops early if the
 /// rows that it sends back fill a page. The changes that it does not answer have not been made.
@@ -21,8 +21,10 @@ pub struct Write {
     pub predecessor: Option<TxnId>,
     /// The first of its runs, by whose age it is judged in a deadlock.
     pub seniority: TxnId,
-    /// Whether it loses any deadlock, however old it is. Its statement then begins again, unseen.
-    pub is_tentative: bool,
+    /// If its statement is being retried, the age by which that has [precedence](crate::Precede).
+    pub retry_age: Option<Timestamp>,
+    /// What found the rows of its locks, at READ COMMITTED.
+    pub search: Option<Box<Search>>,
     pub on_conflict: OnConflict,
     /// How long it may wait for any one lock.
     pub lock_timeout: Option<Duration>,
@@ -88,6 +90,9 @@ pub enum OnConflict {
     Fail,
     /// Its snapshot may yet move forward. It waits its turn, and is answered [`Written::Stale`].
     Refresh,
+    /// Its statement will be retried, as at READ COMMITTED. It waits its turn, is answered
+    /// [`Written::Outdated`] or [`Written::Departed`], and goes on to its other rows.
+    Retry,
 }
 
 /// Which version of a row a write starts from.
@@ -98,7 +103,7 @@ pub enum Footing {
     /// The newest, which is a conflict if it is to be changed and the snapshot does not show it. For
     /// rows that were found at a later timestamp, and must not be passed over.
     Peek,
-    /// The newest, once it has the lock, as at READ COMMITTED.
+    /// The newest, once it has the lock, as for a row that a statement at READ COMMITTED names.
     Newest,
     /// The newest too. The transaction reads nothing but the rows that it locks, so it needs no
     /// snapshot, and in effect runs at its commit timestamp.
@@ -204,23 +209,23 @@ pub enum Written {
     Deleted(Bytes),
     /// With the row, unless there is none, or the mode is [`Mode::KeyShare`] and so lets it change.
     Locked(Option<Bytes>),
-    /// A lock on [`Footing::Newest`], or a [`Mode::KeyShare`] with [`Aim::Row`], has met this row,
-    /// which committed after the snapshot.
+    /// A [`Mode::KeyShare`] with [`Aim::Row`] has met this row, which committed after the snapshot.
     LockedNewer(Bytes),
-    /// On [`Footing::Newest`], the key is vacant because an update has moved its row to another key
-    /// since the snapshot. Nothing was changed or locked.
-    Moved,
+    /// For [`OnConflict::Retry`]: the row is newer than the snapshot, and the change has not been made.
+    /// The next run may well want the row, so it is kept locked if it was to be changed or locked.
+    Outdated,
     /// The row is newer than the snapshot, so neither this change nor any after it has been made. A
     /// row that was to be changed or locked is kept locked, so that it cannot change again.
     Stale,
-    /// As [`Written::Moved`], of a lock, but the key has a row: another, or the same one come back.
-    Displaced,
+    /// As [`Written::Outdated`], but the row is not kept: it has gone, no longer passes the filter, or
+    /// was only wanted if it was free.
+    Departed,
 }
 
-/// The key at which an update says where it has moved the row that was at `key`.
+/// The key at which an update leaves a tombstone when it moves a row away from `key`.
 ///
-/// The marker lets a writer at READ COMMITTED tell a moved row from a deleted one, and follow it. It
-/// is at the row's own shard, commits with the move, and is collected at the horizon like a tombstone.
+/// Both kinds of marker tell an addition to a reservable column that the row at `key` is no longer
+/// the one in its snapshot. They are at the row's own shard, and commit with its change.
 pub fn move_marker(key: &Key) -> Key {
     Key::new(TableId::MOVE_MARKERS, key.as_bytes(), key.slot())
 }
@@ -235,12 +240,21 @@ pub fn replacement_marker(key: &Key) -> Key {
 pub struct Wrote {
     pub progress: Progress,
     pub written: Vec<Written>,
+    /// False only if it has worked on no version that is newer than its snapshot.
+    pub has_met_newer: bool,
 }
 
 /// By default, whether they take more than 64 KiB.
 pub(super) fn are_bulky(changes: &[(Key, Change)], limits: Limits) -> bool {
     let sizes = changes.iter().map(|(_, change)| change.size_bytes());
     sizes.sum::<usize>() > limits.frame_bytes / 1024
+}
+
+impl Write {
+    /// When its statement began, by which it defers to those that have precedence.
+    pub fn age(&self) -> Timestamp {
+        self.retry_age.unwrap_or(self.caller.snapshot)
+    }
 }
 
 impl Verb for Write {
@@ -306,6 +320,18 @@ impl Change {
         Self::Lock(Lock { mode, aim, if_held })
     }
 
+    /// The lock that it takes on its row.
+    pub fn mode(&self) -> Mode {
+        match self {
+            Self::Lock(lock) => lock.mode,
+            Self::Mutate(mutation, _) if matches!(mutation.action, Action::Delete) => Mode::Update,
+            Self::Put(None) | Self::Remove(_) | Self::InsertOrFind(_, Some(Mode::Update)) => {
+                Mode::Update
+            }
+            _ => Mode::NoKeyUpdate,
+        }
+    }
+
     pub fn is_key_share(&self) -> bool {
         matches!(self, Self::Lock(lock) if lock.mode == Mode::KeyShare)
     }
@@ -356,7 +382,7 @@ impl Written {
     pub fn has_pinned_row(&self) -> bool {
         matches!(
             self,
-            Self::Locked(_) | Self::LockedNewer(_) | Self::Existing(_)
+            Self::Locked(_) | Self::LockedNewer(_) | Self::Existing(_) | Self::Outdated
         )
     }
 
@@ -369,7 +395,7 @@ impl Written {
             | Self::Deleted(row)
             | Self::LockedNewer(row) => Some(row),
             Self::Locked(row) => row.as_ref(),
-            Self::Unmatched | Self::Skipped | Self::Moved | Self::Stale | Self::Displaced => None,
+            Self::Unmatched | Self::Skipped | Self::Outdated | Self::Stale | Self::Departed => None,
             Self::Inserted | Self::Mutated => None,
         }
     }

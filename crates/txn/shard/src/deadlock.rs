@@ -30,8 +30,6 @@ pub struct Wait {
     pub holders: Vec<TxnId>,
     /// Whether those hold nothing yet, and are only ahead of it in a queue.
     pub is_deferring: bool,
-    /// Whether the waiter can give way without its client's knowing.
-    pub is_tentative: bool,
 }
 
 /// A waiter that must fail, if it still waits for this holder.
@@ -41,8 +39,6 @@ pub struct Victim {
     pub holder: TxnId,
     /// If so it does not fail, but goes ahead in its queue.
     pub is_deferring: bool,
-    /// If so it fails only if it is tentative still.
-    pub is_tentative: bool,
 }
 
 impl Wait {
@@ -59,19 +55,12 @@ impl Wait {
             waiter: self.waiter,
             holder,
             is_deferring: self.is_deferring,
-            is_tentative: self.is_tentative,
         })
     }
 
-    /// One that only defers, or else is tentative, counts as the youngest, since its cycle can be
-    /// broken with no failure.
-    fn age(&self) -> (bool, bool, TxnId, TxnId) {
-        (
-            self.is_deferring,
-            self.is_tentative,
-            self.seniority,
-            self.waiter,
-        )
+    /// One that only defers counts as the youngest, since its cycle can be broken with no failure.
+    fn age(&self) -> (bool, TxnId, TxnId) {
+        (self.is_deferring, self.seniority, self.waiter)
     }
 }
 
@@ -147,7 +136,6 @@ struct Edge {
     waiter: TxnId,
     holder: TxnId,
     is_deferring: bool,
-    is_tentative: bool,
 }
 
 /// A cycle that spans reporters.
@@ -221,7 +209,6 @@ impl Detector {
             waiter,
             holder,
             is_deferring,
-            is_tentative,
         } = cycle[0];
         let is_sure = cycle.iter().all(|edge| edge.reporter == reporter)
             || (self.suspicions.get(&waiter)).is_some_and(|it| it.awaited.is_empty())
@@ -232,7 +219,6 @@ impl Detector {
                 waiter,
                 holder,
                 is_deferring,
-                is_tentative,
             });
         }
         self.suspicions.entry(waiter).or_insert_with(|| {
@@ -291,7 +277,6 @@ mod tests {
             companions: Arc::default(),
             holders: vec![holder],
             is_deferring: false,
-            is_tentative: false,
         }];
         let report = |answers| Waits {
             reporter,
@@ -335,7 +320,6 @@ mod tests {
             companions: Arc::default(),
             holders: vec![holder],
             is_deferring: false,
-            is_tentative: false,
         });
         let report = Waits {
             reporter: Reporter::Shard(ShardId(0)),
@@ -350,7 +334,6 @@ mod tests {
                 waiter: rival,
                 holder: rerun,
                 is_deferring: false,
-                is_tentative: false,
             }]
         );
     }

@@ -24,6 +24,8 @@ impl Shards {
         self.serve(server, verbs::scan);
         self.serve(server, verbs::ask);
         self.serve(server, verbs::write);
+        self.serve(server, verbs::test_locks);
+        self.serve(server, crate::precedence::precede);
         self.serve(server, verbs::rewind);
         self.serve(server, verbs::attest);
         self.serve(server, verbs::prepare);

@@ -20,6 +20,7 @@ use crate::machine::{self, Changes, Command, Part, PartId};
 use crate::meter::Meter;
 use crate::owners::Owners;
 use crate::participant::{Participant, Stage};
+use crate::precedence::Precedences;
 use crate::refusals::Refusals;
 use crate::seat::Seat;
 use crate::shards::DataNode;
@@ -46,6 +47,7 @@ pub struct Leader {
     pub finished: Ended,
     pub refusals: Refusals,
     pub owners: Owners,
+    pub precedences: Precedences,
     pub sequences: RefCell<HashMap<Key, Rc<OpenSequence>>>,
     pub checked_spans: CheckedSpans,
     pub meter: Meter,
@@ -83,6 +85,7 @@ impl Leader {
             finished: Ended::default(),
             refusals: Refusals::default(),
             owners: Owners::after(state.last_commit),
+            precedences: Precedences::default(),
             sequences: RefCell::default(),
             checked_spans: CheckedSpans::default(),
             meter: Meter::starting(node.host.now()),

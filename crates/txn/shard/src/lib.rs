@@ -45,6 +45,7 @@ mod own_history;
 mod owners;
 mod page_turns;
 mod participant;
+mod precedence;
 mod preview;
 mod refusals;
 mod seat;

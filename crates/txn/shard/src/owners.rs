@@ -1,9 +1,8 @@
 //! Remembers which rows were lately changed by a holder of the strongest lock.
 //!
-//! KEY SHARE keeps out only such a holder. So at READ COMMITTED it must judge the version that one
-//! has left, as any lock does. Otherwise it keeps to its snapshot. Were it to show every newer version,
-//! it would often show part of a commit and have to begin again, and it cannot keep such writers out
-//! meanwhile. Versions do not say how their rows were locked, so the leader remembers that for a while.
+//! KEY SHARE keeps out only such a holder. So at READ COMMITTED a row is stale for it only if one has
+//! changed that since the snapshot. Were any newer version stale, it could lose every race, since it cannot
+//! keep other writers out. Versions do not say how their rows were locked, so the leader remembers that for a while.
 
 use std::cell::Cell;
 

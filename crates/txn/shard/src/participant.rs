@@ -42,8 +42,6 @@ pub struct Participant {
     /// Whether it will never prepare, so that the cutoff does not concern it.
     pub is_standing: Cell<bool>,
     pub seniority: Cell<TxnId>,
-    /// As its last write said.
-    pub is_tentative: Cell<bool>,
     /// How many write requests it has begun.
     pub writes: Cell<u32>,
     /// How many copies of write requests have arrived.
@@ -178,7 +176,6 @@ impl Participant {
             companions: RefCell::default(),
             is_standing: Cell::default(),
             seniority: txn.into(),
-            is_tentative: Cell::default(),
             writes: Cell::default(),
             copies: Cell::default(),
             last_write: RefCell::default(),

@@ -69,18 +69,29 @@ impl Leader {
         };
         let locks = self.locks.borrow();
         let wait = |waiter: &Rc<Participant>| {
-            let ahead = locks.deferred_to_by(waiter);
+            let mut ahead = locks.deferred_to_by(waiter);
+            ahead.extend(self.precedent_of(waiter));
+            let mut holders = self.holders_against(waiter);
+            // One that defers to a precedence is not yet waiting for the row's holders.
+            holders.retain(|_| ahead.is_empty() || waiter.awaited.borrow().is_some());
             Wait {
                 waiter: waiter.txn,
                 seniority: waiter.seniority.get(),
                 companions: waiter.companions.borrow().clone().unwrap_or_default(),
-                is_tentative: waiter.is_tentative.get(),
                 is_deferring: !ahead.is_empty(),
-                holders: [self.holders_against(waiter), ahead].concat(),
+                holders: [holders, ahead].concat(),
             }
         };
         let waiters = (locks.participants()).filter(|it| it.is_waiting() && is_chosen(it));
         waiters.map(wait).collect()
+    }
+
+    /// The transaction to whose precedence `waiter` is deferring.
+    fn precedent_of(&self, waiter: &Participant) -> Option<TxnId> {
+        let behind = waiter.behind.borrow();
+        let (txn, key, mode) = behind.as_deref()?;
+        let is_keeper = || self.keepers(waiter, key, *mode).contains(txn);
+        (self.precedences.binds(*txn, waiter.txn) && !is_keeper()).then_some(*txn)
     }
 
     /// All who hold the row that `waiter` wants. It waits for one kind at a time, those in memory or
@@ -137,9 +148,9 @@ impl Leader {
         let Some(waiter) = self.locks.borrow().participant(victim.waiter).cloned() else {
             return;
         };
-        if victim.is_tentative && !waiter.is_tentative.get() {
-            // It has given way already, at the word of another detector.
-            return;
+        if victim.is_deferring && self.precedent_of(&waiter) == Some(victim.holder) {
+            base::rare!("shard: a request stops deferring to break a deadlock");
+            return self.precedences.admit(victim.holder, &waiter);
         }
         let holders = self.holders_against(&waiter);
         let mut locks = self.locks.borrow_mut();

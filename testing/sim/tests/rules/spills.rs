@@ -620,15 +620,23 @@ fn those_who_wait_for_a_spilled_row_do_not_have_it_read_for_each_report() {
 }
 
 #[test]
-fn a_spilled_marker_does_not_hide_that_a_row_was_replaced_before() {
+fn a_spilled_row_does_not_hide_that_the_one_beneath_it_is_stale() {
     tell_large(&[], async |bank| {
-        let declare = "DECLARE c CURSOR FOR SELECT id FROM accounts WHERE id = bob FOR UPDATE";
-        let mut cursor = bank.holder(declare).await;
-        bank.holder(REPLACE).await.run("COMMIT").await.unwrap();
-        let _next_replacer = bank.holder(REPLACE).await;
-        bank.sim.sleep(SECOND).await;
-        let rows = bank.promptly(cursor.run("FETCH c")).await.unwrap();
-        assert!(rows.rows.is_empty());
+        let replace = async {
+            bank.sim.sleep(SECOND).await;
+            bank.holder(REPLACE).await.run("COMMIT").await.unwrap();
+            let mut next_replacer = bank.holder(REPLACE).await;
+            bank.sim.sleep(3 * SECOND).await;
+            next_replacer.run("ROLLBACK").await.unwrap();
+        };
+        let slow = "SELECT id FROM accounts WHERE id = bob AND (SELECT pg_sleep(2)) IS NOT NULL \
+                    AND (SELECT count(*) FROM accounts) > 0 FOR UPDATE";
+        let mut locker = bank.holder("SELECT 1").await;
+        let (rows, ()) = futures_lite::future::zip(locker.run(slow), replace).await;
+        assert_eq!(rows.unwrap().rows.len(), 1);
+        assert!(base::probe::has_reached(
+            "sql: a statement is run again at a later snapshot"
+        ));
     });
 }
 

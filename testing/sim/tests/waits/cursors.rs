@@ -34,16 +34,18 @@ fn a_cursor_passes_over_the_rows_that_its_transaction_has_changed_since_it_was_d
 #[test]
 fn a_write_does_not_make_a_cursor_lock_the_rows_that_it_has_yet_to_fetch() {
     tell(&format!("{TABLE}; {ROWS}"), async |pair| {
-        pair.first("BEGIN; UPDATE t SET n = 1 WHERE id = 1").await;
+        pair.first("BEGIN ISOLATION LEVEL REPEATABLE READ; UPDATE t SET n = 1 WHERE id = 1")
+            .await;
         pair.first("DECLARE c CURSOR FOR SELECT * FROM t ORDER BY id FOR UPDATE")
             .await;
         assert_eq!(pair.first("FETCH c").await, "1 1");
         pair.first("UPDATE t SET n = 2 WHERE id = 1").await;
         assert_eq!(
-            pair.second("UPDATE t SET n = 7 WHERE id = 2").await,
-            "UPDATE 1"
+            pair.second("SELECT id FROM t ORDER BY id FOR UPDATE SKIP LOCKED")
+                .await,
+            "2 3 4"
         );
-        assert_eq!(pair.first("SELECT 1; FETCH c").await, "2 7");
+        assert_eq!(pair.first("SELECT 1; FETCH c").await, "2 0");
     });
 }
 

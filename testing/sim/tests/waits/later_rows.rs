@@ -1,4 +1,4 @@
-//! A statement at READ COMMITTED follows the rows of its snapshot, and takes up no others.
+//! A statement at READ COMMITTED that takes one row of a later commit takes all that it wants of them.
 
 use std::cell::Cell;
 
@@ -14,12 +14,15 @@ const HOLD: &str = "BEGIN; UPDATE t SET n = n WHERE o = 1 AND id = 2";
 const RESERVE: &str = "ALTER TABLE t ALTER n SET (reservable = true)";
 
 #[test]
-fn a_row_that_was_inserted_after_the_snapshot_is_passed_over() {
+fn a_row_that_was_inserted_after_the_snapshot_is_taken_with_the_rest_of_its_commit() {
     let named = "WHERE o = 1 AND id IN (1, 2, 3)";
     for (sql, answer) in [
-        (format!("DELETE FROM t {named}"), "DELETE 1"),
-        (format!("UPDATE t SET n = n + 1 {named}"), "UPDATE 1"),
-        (format!("SELECT id FROM t {named} FOR UPDATE"), "2"),
+        (format!("DELETE FROM t {named}"), "DELETE 3"),
+        (format!("UPDATE t SET n = n + 1 {named}"), "UPDATE 3"),
+        (
+            format!("SELECT id FROM t {named} ORDER BY id FOR UPDATE"),
+            "1 2 3",
+        ),
     ] {
         for declaration in ["SELECT", RESERVE] {
             tell(SCHEMA, async |pair| {
@@ -34,7 +37,7 @@ fn a_row_that_was_inserted_after_the_snapshot_is_passed_over() {
 }
 
 #[test]
-fn a_row_that_came_to_match_after_the_snapshot_is_passed_over() {
+fn so_is_a_row_that_came_to_match_after_the_snapshot() {
     let costly = "n > 0 AND length(md5(repeat('x', 9000000 + n))) > 0";
     for condition in ["n > 0", costly] {
         tell(SCHEMA, async |pair| {
@@ -42,7 +45,7 @@ fn a_row_that_came_to_match_after_the_snapshot_is_passed_over() {
             pair.second("BEGIN; SELECT 1").await;
             let sql = format!("DELETE FROM t WHERE o = 1 AND id IN (2, 6) AND {condition}");
             let credit = "UPDATE t SET n = 1 WHERE o = 1 AND id = 6; COMMIT";
-            assert_eq!(pair.waiting(&sql, credit).await, "DELETE 1", "{sql}");
+            assert_eq!(pair.waiting(&sql, credit).await, "DELETE 2", "{sql}");
         });
     }
 }
@@ -56,12 +59,12 @@ fn so_is_one_to_which_the_transaction_has_added() {
         pair.second(&format!("BEGIN; {}", add(1))).await;
         let sql = "DELETE FROM t WHERE o = 1 AND id IN (2, 6) AND n > 1";
         let credit = format!("{}; COMMIT", add(5));
-        assert_eq!(pair.waiting(sql, &credit).await, "DELETE 1");
+        assert_eq!(pair.waiting(sql, &credit).await, "DELETE 2");
     });
 }
 
 #[test]
-fn a_row_that_was_deleted_and_inserted_again_is_another_row() {
+fn and_one_that_was_deleted_and_inserted_again() {
     let (delete, insert) = (
         "DELETE FROM t WHERE id = 4",
         "INSERT INTO t VALUES (1, 4, 7)",
@@ -72,16 +75,15 @@ fn a_row_that_was_deleted_and_inserted_again_is_another_row() {
         format!("{delete}; {insert}; UPDATE t SET n = 8 WHERE id = 4; COMMIT"),
     ];
     let seekers = [
-        ("DELETE FROM t WHERE id < 5", "DELETE 1"),
+        ("DELETE FROM t WHERE id < 5", "DELETE 2"),
         (
             "UPDATE t SET n = n + 1 WHERE o = 1 AND id IN (2, 4)",
-            "UPDATE 1",
+            "UPDATE 2",
         ),
         (
             "SELECT id FROM t WHERE id < 7 ORDER BY id LIMIT 2 FOR UPDATE",
-            "2 6",
+            "2 4",
         ),
-        // These are meant to give all the rows, so they begin again. PostgreSQL leaves out the 4.
         (
             "SELECT id FROM t WHERE id < 5 ORDER BY id LIMIT 9 FOR UPDATE",
             "2 4",
@@ -109,13 +111,15 @@ fn a_row_that_was_deleted_and_inserted_again_is_another_row() {
 }
 
 #[test]
-fn so_is_one_that_two_transactions_deleted_and_inserted() {
+fn and_one_that_two_transactions_deleted_and_inserted() {
     tell(SCHEMA, async |pair| {
-        pair.second("BEGIN; DECLARE c CURSOR FOR SELECT id FROM t ORDER BY id FOR UPDATE")
-            .await;
-        pair.first("DELETE FROM t WHERE id = 4").await;
-        pair.first("INSERT INTO t VALUES (1, 4, 7)").await;
-        assert_eq!(pair.second("FETCH ALL c").await, "2 6");
+        pair.first("SELECT pg_advisory_lock(1)").await;
+        let cursor = "BEGIN; DECLARE c CURSOR FOR SELECT id, n FROM t \
+                      WHERE (SELECT pg_advisory_xact_lock(1)) IS NOT NULL ORDER BY id FOR UPDATE";
+        let commits = "BEGIN; DELETE FROM t WHERE id = 4; COMMIT; \
+                       BEGIN; INSERT INTO t VALUES (1, 4, 7); COMMIT; SELECT pg_advisory_unlock(1)";
+        pair.waiting(cursor, commits).await;
+        assert_eq!(pair.second("FETCH ALL c").await, "2 100 4 7 6 0");
     });
 }
 

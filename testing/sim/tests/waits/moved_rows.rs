@@ -6,7 +6,7 @@ use futures_lite::future::zip;
 use node::Settings;
 use sim::Client;
 
-use crate::pair::{tell, tell_with};
+use crate::pair::{Pair, tell, tell_with};
 
 const SCHEMA: &str = "CREATE TABLE t (id int PRIMARY KEY, name text, tag text, n int); \
                       CREATE INDEX ON t (tag); \
@@ -139,6 +139,20 @@ fn a_statement_outside_a_block_is_run_again_and_finds_the_row_even_if_its_move_w
     }
 }
 
+/// Has the second client open a cursor, whose snapshot comes before the first's `changes`.
+async fn declare_beside(pair: &mut Pair<'_>, query: &str, changes: &str) {
+    pair.first("SELECT pg_advisory_lock(1); COMMIT; BEGIN")
+        .await;
+    let query = query.replacen(
+        "WHERE",
+        "WHERE (SELECT pg_advisory_xact_lock(1)) IS NOT NULL AND",
+        1,
+    );
+    let release = format!("{changes}; COMMIT; SELECT pg_advisory_unlock(1)");
+    pair.waiting(&format!("BEGIN; DECLARE c CURSOR FOR {query}"), &release)
+        .await;
+}
+
 #[test]
 fn a_cursor_follows_a_row_to_its_new_key() {
     let set = |change| format!("UPDATE t SET {change} WHERE name = 'x'");
@@ -165,14 +179,11 @@ fn a_cursor_follows_a_row_to_its_new_key() {
         ] {
             tell(SCHEMA, async |pair| {
                 let query = format!("SELECT id, n FROM t WHERE {chosen}");
-                pair.second(&format!("BEGIN; DECLARE c CURSOR FOR {query}"))
-                    .await;
-                for commit in &commits {
-                    pair.first(commit).await;
-                }
-                pair.second("SELECT 1").await;
+                let commits =
+                    String::from_iter(commits.iter().map(|it| format!("{it}; COMMIT; BEGIN; ")));
+                declare_beside(pair, &query, &commits).await;
                 assert_eq!(pair.second("FETCH ALL c").await, answer, "{commits:?}");
-                let free = "SELECT count(*) FROM (SELECT FROM t WHERE tag = 'x' \
+                let free = "SELECT count(*) FROM (SELECT FROM t WHERE id < 9 AND tag = 'x' \
                             FOR UPDATE SKIP LOCKED) free";
                 assert_eq!(pair.first(free).await, "0", "{commits:?}");
             });
@@ -190,8 +201,8 @@ fn so_does_one_that_names_its_keys_or_only_shares_them() {
         tell(SCHEMA, async |pair| {
             pair.first("BEGIN; UPDATE t SET id = 3 WHERE id = 1").await;
             let cursor = format!("BEGIN; DECLARE c CURSOR FOR SELECT id FROM t WHERE {chosen}");
-            pair.second(&cursor).await;
-            assert_eq!(pair.waiting("FETCH ALL c", "COMMIT").await, answer);
+            pair.waiting(&cursor, "COMMIT").await;
+            assert_eq!(pair.second("FETCH ALL c").await, answer);
         });
     }
 }
@@ -201,18 +212,16 @@ fn a_cursor_tells_apart_the_rows_that_pass_through_one_key() {
     let set = |old, new| format!("UPDATE t SET id = {new} WHERE id = {old}; ");
     let replace = "DELETE FROM t WHERE id = 1; INSERT INTO t VALUES (1, 'x'); ";
     for (commit, all, first) in [
-        ("UPDATE t SET id = 3 - id".to_owned(), "2 x 1 y", "FETCH 0"),
+        ("UPDATE t SET id = 3 - id".to_owned(), "1 y 2 x", "1 y"),
         ("UPDATE t SET id = id + 1".to_owned(), "2 x 3 y", "FETCH 0"),
-        (set(1, 0) + &set(2, 1) + &set(0, 2), "2 x 1 y", "FETCH 0"),
+        (set(1, 0) + &set(2, 1) + &set(0, 2), "1 y 2 x", "1 y"),
         (set(1, 0) + &set(0, 1), "1 x 2 y", "1 x"),
-        (replace.to_owned() + &set(1, 3), "40001", "FETCH 0"),
+        (replace.to_owned() + &set(1, 3), "2 y 3 x", "FETCH 0"),
     ] {
-        for (chosen, answer) in [("ORDER BY id", all), ("WHERE id = 1", first)] {
+        for (chosen, answer) in [("WHERE true ORDER BY id", all), ("WHERE id = 1", first)] {
             tell(SCHEMA, async |pair| {
                 let query = format!("SELECT id, name FROM t {chosen} FOR UPDATE");
-                pair.second(&format!("BEGIN; DECLARE c CURSOR FOR {query}"))
-                    .await;
-                pair.first(&commit).await;
+                declare_beside(pair, &query, &commit).await;
                 assert_eq!(pair.second("FETCH ALL c").await, answer, "{commit}");
             });
         }
@@ -220,7 +229,8 @@ fn a_cursor_tells_apart_the_rows_that_pass_through_one_key() {
 }
 
 #[test]
-fn a_statement_that_has_returned_much_or_set_a_sequence_still_finds_a_moved_row() {
+fn a_statement_that_has_returned_much_still_finds_a_moved_row_but_not_one_that_has_set_a_sequence()
+{
     for (sql, answer) in [
         (
             "UPDATE t SET n = 1 RETURNING repeat('x', 1000)",
@@ -228,7 +238,7 @@ fn a_statement_that_has_returned_much_or_set_a_sequence_still_finds_a_moved_row(
         ),
         (
             "SELECT setval('s', 1) FROM t ORDER BY id FOR UPDATE",
-            2000 * 2 - 1,
+            "40001".len(),
         ),
     ] {
         tell(SCHEMA, async |pair| {

@@ -123,28 +123,27 @@ fn a_row_that_has_changed_partners_is_joined_to_its_new_one() {
     }
 }
 
-/// Any jobs will do for it, and it would otherwise lose its turn whenever a new one came.
+/// Another held the job that has gone, so it is skipped. The next will do.
 #[test]
-fn a_worker_does_not_begin_again_for_a_job_that_has_been_added() {
+fn a_worker_that_skips_does_not_begin_again_if_it_gets_its_job() {
     let gate = "(SELECT pg_advisory_xact_lock(1)) IS NOT NULL";
-    for lock in ["LIMIT 1 FOR UPDATE OF t", "FOR UPDATE OF t SKIP LOCKED"] {
-        for (shown, chosen) in [
-            ("id", "WHERE id IN (SELECT account FROM holds) AND"),
-            ("id + holder - 7", "JOIN holds ON account = id WHERE"),
-        ] {
-            tell(SCHEMA, async |pair| {
-                pair.first("CREATE SEQUENCE s; SELECT pg_advisory_lock(1)")
-                    .await;
-                pair.second("BEGIN; SELECT 1").await;
-                let job = format!("SELECT {shown} FROM t {chosen} {gate} ORDER BY id {lock}");
-                let claim = format!("SELECT *, nextval('s') FROM ({job}) t");
-                let rivals = format!(
-                    "BEGIN; {OPEN}; COMMIT; BEGIN; DELETE FROM t WHERE id = 1; COMMIT; \
-                     SELECT pg_advisory_unlock(1)"
-                );
-                assert_eq!(pair.waiting(&claim, &rivals).await, "2 1", "{claim}");
-            });
-        }
+    for (shown, chosen) in [
+        ("id", "WHERE id IN (SELECT account FROM holds) AND"),
+        ("id + holder - 7", "JOIN holds ON account = id WHERE"),
+    ] {
+        tell(SCHEMA, async |pair| {
+            pair.first("CREATE SEQUENCE s; SELECT pg_advisory_lock(1)")
+                .await;
+            pair.second("BEGIN; SELECT 1").await;
+            let lock = "LIMIT 1 FOR UPDATE OF t SKIP LOCKED";
+            let job = format!("SELECT {shown} FROM t {chosen} {gate} ORDER BY id {lock}");
+            let claim = format!("SELECT *, nextval('s') FROM ({job}) t");
+            let rivals = format!(
+                "BEGIN; {OPEN}; COMMIT; BEGIN; DELETE FROM t WHERE id = 1; COMMIT; \
+                 SELECT pg_advisory_unlock(1)"
+            );
+            assert_eq!(pair.waiting(&claim, &rivals).await, "2 1", "{claim}");
+        });
     }
 }
 
@@ -239,9 +238,8 @@ fn nor_does_it_break_a_check_for_half_of_one() {
     });
 }
 
-/// If it tried for the next job, it could lose for ever, and would keep locks on its rivals' jobs.
 #[test]
-fn a_worker_that_loses_the_job_which_it_picked_gets_none() {
+fn a_worker_that_loses_the_job_which_it_picked_gets_the_next() {
     for first in [
         "SELECT id FROM t WHERE owner = 7 ORDER BY id LIMIT 1",
         "SELECT min(id) FROM t WHERE owner = 7",
@@ -250,9 +248,9 @@ fn a_worker_that_loses_the_job_which_it_picked_gets_none() {
     ] {
         let job = format!("WHERE id = ({first}) AND owner = 7");
         for (claim, answer) in [
-            (format!("UPDATE t SET owner = 9 {job}"), "UPDATE 0"),
-            (format!("DELETE FROM t {job}"), "DELETE 0"),
-            (format!("SELECT id FROM t {job} FOR UPDATE"), "SELECT 0"),
+            (format!("UPDATE t SET owner = 9 {job} RETURNING id"), "2"),
+            (format!("DELETE FROM t {job} RETURNING id"), "2"),
+            (format!("SELECT id FROM t {job} FOR UPDATE"), "2"),
         ] {
             tell(SCHEMA, async |pair| {
                 pair.first("BEGIN; UPDATE t SET owner = 8 WHERE id = 1")
@@ -264,9 +262,8 @@ fn a_worker_that_loses_the_job_which_it_picked_gets_none() {
     }
 }
 
-/// No one commit has changed both a row that it changes and one that it reads.
 #[test]
-fn a_change_that_is_too_large_to_take_back_does_not_fail_for_two_unrelated_commits() {
+fn a_change_whose_undo_outgrows_memory_is_retried_like_any_other() {
     for change in [
         "UPDATE wide SET n = n + 1 WHERE id IN (SELECT id FROM chosen)",
         "UPDATE wide SET n = n + (SELECT count(*) FROM chosen)",

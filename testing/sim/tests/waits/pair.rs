@@ -1,7 +1,9 @@
 //! Two clients on different coordinators, both at READ COMMITTED.
 
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
+use base::probe;
 use futures_lite::future::{or, zip};
 use node::Settings;
 use sim::{Client, Cluster, Layout};
@@ -40,6 +42,19 @@ pub fn tell_with(settings: Settings, schema: &str, story: impl AsyncFnOnce(&mut 
         pair.second.execute(level).await.unwrap();
         story(&mut pair).await;
     });
+}
+
+/// The story must pass, and must fail with `bug` planted.
+pub fn tell_catching(bug: &'static str, schema: &str, story: impl AsyncFn(&mut Pair)) {
+    assert!(probe::plantable_bugs().contains(&bug), "no bug is {bug}");
+    tell(schema, &story);
+    let planted = async |pair: &mut Pair| {
+        probe::plant(Some(bug));
+        story(pair).await;
+    };
+    let outcome = catch_unwind(AssertUnwindSafe(|| tell(schema, planted)));
+    probe::plant(None);
+    assert!(outcome.is_err(), "{bug} went unnoticed");
 }
 
 impl Pair<'_> {

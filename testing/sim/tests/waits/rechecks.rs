@@ -53,11 +53,10 @@ fn a_row_that_was_waited_for_is_judged_as_it_now_is() {
              WHERE p.id = 1 FOR UPDATE OF p",
             "2 bob",
         ),
-        // One that reaches its LIMIT does not begin again, and must not keep the old partner.
         (
             "SELECT owner, name FROM pets p LEFT JOIN owners o ON owner = o.id \
              WHERE p.id = 1 LIMIT 1 FOR UPDATE OF p",
-            "2 null",
+            "2 bob",
         ),
         (
             "SELECT p.id FROM owners o RIGHT JOIN pets p ON owner = o.id \

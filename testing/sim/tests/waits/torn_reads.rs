@@ -201,16 +201,15 @@ fn but_it_does_not_begin_again_for_a_change_to_the_row_in_its_way() {
 }
 
 #[test]
-fn a_cursor_gets_a_conflict_in_place_of_an_error_from_half_of_a_transfer() {
+fn a_cursor_gets_no_error_from_half_of_a_transfer() {
     let debit = "UPDATE t SET n = 90 WHERE id = 1";
-    for (change, answer) in [(TRANSFER, "40001"), (debit, "22012")] {
+    for (change, answer) in [(TRANSFER, "1"), (debit, "22012")] {
         tell(SCHEMA, async |pair| {
             pair.first(HOLD).await;
             let declare = "BEGIN; DECLARE c CURSOR FOR SELECT 10 / (a.n + b.n - 190) \
                            FROM t a, t b WHERE a.id = 1 AND b.id = 2 FOR UPDATE OF a";
-            pair.second(declare).await;
-            let change = format!("{change}; COMMIT");
-            assert_eq!(pair.waiting("FETCH c", &change).await, answer);
+            pair.waiting(declare, &format!("{change}; COMMIT")).await;
+            assert_eq!(pair.second("FETCH c").await, answer);
         });
     }
 }
@@ -246,20 +245,6 @@ fn and_gives_back_the_locks_that_it_took_for_its_session() {
             assert_eq!(pair.first("SELECT pg_try_advisory_lock(100)").await, "t");
         });
     }
-}
-
-#[test]
-fn the_notes_of_what_it_has_read_count_as_its_memory() {
-    let mut settings = Settings::default();
-    settings.sql.max_held_bytes = 256 << 10;
-    settings.sql.max_batch_rows = 64;
-    tell_with(settings, SCHEMA, async |pair| {
-        let sum =
-            "SELECT count((SELECT n FROM other WHERE id = g)) FROM generate_series(1, 9000) g";
-        let query = format!("SELECT ({sum}) FROM t WHERE id = 1");
-        assert_eq!(pair.second(&query).await, "1");
-        assert_eq!(pair.second(&format!("{query} FOR UPDATE")).await, "53200");
-    });
 }
 
 #[test]
@@ -331,9 +316,8 @@ fn nor_does_one_whose_limit_is_not_reached() {
     }
 }
 
-/// It would otherwise lose its turn whenever a rival replaced a job with its successor.
 #[test]
-fn a_worker_that_has_got_its_job_does_not_begin_again() {
+fn a_worker_draws_no_number_for_a_job_that_it_loses() {
     let job = "SELECT id FROM t ORDER BY id LIMIT 1 FOR UPDATE";
     for claim in [
         format!("SELECT id, nextval('s') FROM ({job}) t"),
@@ -349,9 +333,8 @@ fn a_worker_that_has_got_its_job_does_not_begin_again() {
     }
 }
 
-/// To begin again would give up its place in the queue, and draw a second number.
 #[test]
-fn it_does_not_begin_again_for_changes_to_its_own_rows() {
+fn nor_does_a_query_for_rows_that_are_stale() {
     tell(SCHEMA, async |pair| {
         pair.first("CREATE SEQUENCE s").await;
         pair.first(HOLD).await;
@@ -363,23 +346,7 @@ fn it_does_not_begin_again_for_changes_to_its_own_rows() {
 }
 
 #[test]
-fn nor_for_one_that_was_only_deleted() {
-    for chosen in ["true", "id IN (1, 2, 3)", "name IN ('a', 'b', 'c')"] {
-        tell(SCHEMA, async |pair| {
-            pair.first("CREATE SEQUENCE s").await;
-            pair.first(HOLD).await;
-            pair.second("BEGIN; SELECT 1").await;
-            let audit = format!(
-                "SELECT n, nextval('s') FROM (SELECT n FROM t WHERE {chosen} FOR UPDATE) t"
-            );
-            let closing = "DELETE FROM t WHERE id = 1; COMMIT";
-            assert_eq!(pair.waiting(&audit, closing).await, "100 1", "{audit}");
-        });
-    }
-}
-
-#[test]
-fn but_it_does_for_a_row_that_goes_from_one_of_its_searches_to_another() {
+fn a_row_that_goes_from_one_of_its_searches_to_another_is_in_one() {
     tell(SCHEMA, async |pair| {
         pair.first(HOLD).await;
         pair.second("BEGIN; SELECT 1").await;
@@ -390,9 +357,8 @@ fn but_it_does_for_a_row_that_goes_from_one_of_its_searches_to_another() {
     });
 }
 
-/// It would otherwise begin again, and choose another row, as often as a rival got there first.
 #[test]
-fn a_subquery_that_only_chooses_the_rows_keeps_to_the_snapshot() {
+fn a_subquery_that_only_chooses_the_rows_chooses_again() {
     let chosen = "id = (SELECT id FROM t ORDER BY n DESC, id LIMIT 1)";
     for sql in [
         format!("UPDATE t SET total = n WHERE {chosen} RETURNING total"),
@@ -406,7 +372,7 @@ fn a_subquery_that_only_chooses_the_rows_keeps_to_the_snapshot() {
             pair.first(HOLD).await;
             pair.second("BEGIN; SELECT 1").await;
             let transfer = format!("{TRANSFER}; COMMIT");
-            assert_eq!(pair.waiting(&sql, &transfer).await, "90", "{sql}");
+            assert_eq!(pair.waiting(&sql, &transfer).await, "110", "{sql}");
         });
     }
 }
@@ -482,12 +448,7 @@ fn a_locking_audit_outlasts_many_races_with_new_rows_and_never_starves() {
     for audit in [&sum, &stored] {
         assert_eq!(outrun(audit, 100, reopen), "200", "{audit}");
     }
-    // One that always loses is short in the end, which is a known issue. But it ends, and does not fail.
-    let endless = outrun(&sum, i64::MAX, reopen);
-    assert!(
-        endless.parse().is_ok_and(|sum: u32| sum <= 200),
-        "{endless}"
-    );
+    assert_eq!(outrun(&sum, i64::MAX, reopen), "200");
 }
 
 /// It cannot get ahead of a writer that moves on to the next row, but it comes to hold them all.
@@ -597,8 +558,7 @@ fn two_that_insert_one_key_do_not_give_way_to_each_other_for_ever() {
     });
 }
 
-/// All lock in the order of the keys. But a row that has come to match lies before those that a
-/// statement takes again, so that statement must give way, unseen, though it is the older.
+/// All lock in the order of the keys. But a row that has come to match lies before a statement's spares.
 #[test]
 fn locks_that_are_taken_again_fail_nobody_with_a_deadlock() {
     tell(SCHEMA, async |pair| {
@@ -651,16 +611,15 @@ fn nor_a_change_that_passes_it_over() {
     });
 }
 
-/// The answer is PostgreSQL's, and shows that the statement has not begun again.
 #[test]
-fn a_row_that_is_passed_over_tears_nothing() {
+fn one_that_passes_a_row_over_for_a_commit_sees_the_rest_of_that() {
     tell(SCHEMA, async |pair| {
         pair.first("BEGIN; UPDATE t SET n = 90 WHERE id = 1; UPDATE other SET n = 10")
             .await;
         pair.second("BEGIN; SELECT 1").await;
         let sql = "UPDATE t SET total = (SELECT n FROM other) \
                    WHERE id IN (1, 2) AND n >= 100 RETURNING id, total";
-        assert_eq!(pair.waiting(sql, "COMMIT").await, "2 0");
+        assert_eq!(pair.waiting(sql, "COMMIT").await, "2 10");
     });
 }
 
@@ -668,18 +627,16 @@ const JOIN: &str = "BEGIN; DECLARE c CURSOR FOR \
                     SELECT t.n, other.n FROM t, other ORDER BY t.id FOR UPDATE OF t";
 
 #[test]
-fn a_cursor_goes_on_past_commits_that_it_sees_whole_or_not_at_all() {
+fn a_cursor_goes_on_past_commits_to_rows_that_it_only_reads() {
     tell(SCHEMA, async |pair| {
         pair.second(JOIN).await;
         pair.first("UPDATE other SET n = 1").await;
-        pair.first(TRANSFER).await;
+        assert_eq!(pair.second("FETCH c").await, "100 0");
         pair.first("UPDATE other SET n = 2").await;
-        assert_eq!(pair.second("FETCH c").await, "90 0");
-        assert_eq!(pair.second("FETCH c").await, "110 0");
+        assert_eq!(pair.second("FETCH c").await, "100 0");
     });
 }
 
-/// Such statements cannot begin again, and have no need to.
 #[test]
 fn a_change_to_a_column_that_was_not_read_tears_nothing() {
     let cursor = |query| format!("DECLARE c CURSOR FOR {query}; FETCH ALL c");
@@ -703,33 +660,33 @@ fn a_change_to_a_column_that_was_not_read_tears_nothing() {
     }
 }
 
-/// Account 2 ends as it was, but the cursor would show the first transfer without the second's credit.
+/// Account 2 ends as it was, so only the rest of the second commit shows that there was one.
 #[test]
-fn a_change_that_another_commit_has_undone_still_does() {
+fn a_cursor_shows_a_change_that_another_commit_has_undone_with_all_of_both() {
     let onward = "UPDATE t SET n = n - 10 WHERE id = 2; UPDATE other SET n = 10";
-    for commits in [[TRANSFER, onward], [onward, TRANSFER]] {
+    for [first, second] in [[TRANSFER, onward], [onward, TRANSFER]] {
         tell(SCHEMA, async |pair| {
-            pair.second(
-                "BEGIN; DECLARE c CURSOR FOR SELECT a.n + b.n + other.n FROM t a, t b, other \
-                 WHERE a.id = 1 AND b.id = 2 FOR UPDATE OF a",
-            )
-            .await;
-            for commit in commits {
-                pair.first(commit).await;
-            }
-            assert_eq!(pair.second("FETCH c").await, "40001");
+            pair.first("SELECT pg_advisory_lock(1)").await;
+            let declare = "BEGIN; DECLARE c CURSOR FOR SELECT a.n + b.n + other.n FROM t a, t b, other \
+                           WHERE a.id = 1 AND b.id = 2 AND (SELECT pg_advisory_xact_lock(1)) IS NOT NULL \
+                           FOR UPDATE OF a";
+            let commits = format!(
+                "BEGIN; {first}; COMMIT; BEGIN; {second}; COMMIT; SELECT pg_advisory_unlock(1)"
+            );
+            pair.waiting(declare, &commits).await;
+            assert_eq!(pair.second("FETCH c").await, "200");
         });
     }
 }
 
 #[test]
-fn a_cursor_fails_rather_than_show_half_of_one() {
+fn a_cursor_shows_no_half_of_one_in_its_later_rows() {
     tell(SCHEMA, async |pair| {
-        pair.second(JOIN).await;
-        pair.first("UPDATE t SET n = 90 WHERE id = 2; UPDATE other SET n = 10")
+        pair.first("BEGIN; UPDATE t SET n = 90 WHERE id = 2; UPDATE other SET n = 10")
             .await;
-        assert_eq!(pair.second("FETCH c").await, "100 0");
-        assert_eq!(pair.second("FETCH c").await, "40001");
+        pair.waiting(JOIN, "COMMIT").await;
+        assert_eq!(pair.second("FETCH c").await, "100 10");
+        assert_eq!(pair.second("FETCH c").await, "90 10");
     });
 }
 
@@ -738,13 +695,13 @@ fn a_cursor_for_key_share_judges_what_a_holder_of_for_update_has_left() {
     for (change, answer) in [
         ("n = 90 WHERE id = 1", "90 100"),
         ("n = 90, name = 'x' WHERE id = 1", "90 100"),
-        ("n = n + 20 * id - 30", "40001"),
+        ("n = n + 20 * id - 30", "90 110"),
     ] {
         tell(SCHEMA, async |pair| {
             pair.first(&format!("{HOLD}; UPDATE t SET {change}")).await;
-            pair.second("BEGIN; DECLARE c CURSOR FOR SELECT n FROM t ORDER BY id FOR KEY SHARE")
-                .await;
-            assert_eq!(pair.waiting("FETCH ALL c", "COMMIT").await, answer);
+            let declare = "BEGIN; DECLARE c CURSOR FOR SELECT n FROM t ORDER BY id FOR KEY SHARE";
+            pair.waiting(declare, "COMMIT").await;
+            assert_eq!(pair.second("FETCH ALL c").await, answer);
         });
     }
 }

@@ -10,7 +10,6 @@ mod nested;
 mod walk;
 mod window;
 
-use std::ops::Range;
 use std::rc::Rc;
 
 use catalog::Table;
@@ -141,30 +140,12 @@ pub struct Recursive {
 pub struct Lock {
     pub input: Relation,
     pub targets: Vec<LockTarget>,
-    pub recheck: Recheck,
+    /// What holds for every input row: WHERE, and the conditions of inner joins.
+    pub conditions: Vec<Expr>,
     /// Whether the statement has said in what order to lock, by sorting the input.
     pub is_ordered: bool,
     /// Whether only the clause of an enclosing query asks for it.
     pub is_inherited: bool,
-}
-
-/// What held for each input row of a [`Lock`], and must be judged again once newer versions of the
-/// locked rows have been put in their places. PostgreSQL calls this EvalPlanQual.
-#[derive(Clone, Debug, Default)]
-pub struct Recheck {
-    /// Innermost first.
-    pub outer_joins: Vec<OuterJoin>,
-    /// WHERE and the conditions of inner joins.
-    pub conditions: Vec<Expr>,
-    /// The values from which lateral items were computed. Those items are not computed again.
-    pub lateral: Vec<Expr>,
-}
-
-/// Unless all the `conditions` hold, the `nullable` columns are null.
-#[derive(Clone, Debug)]
-pub struct OuterJoin {
-    pub conditions: Vec<Expr>,
-    pub nullable: Range<usize>,
 }
 
 #[derive(Clone, Debug)]

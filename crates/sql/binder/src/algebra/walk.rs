@@ -2,7 +2,7 @@
 
 use types::{Aggregate, Expr};
 
-use super::{FrameEdge, Recheck, Relation, WindowCall, WindowFunction};
+use super::{FrameEdge, Relation, WindowCall, WindowFunction};
 
 impl Relation {
     pub fn inputs_mut(&mut self) -> Vec<&mut Relation> {
@@ -54,23 +54,13 @@ impl Relation {
                 .flat_map(WindowCall::exprs_mut)
                 .collect(),
             Self::Limit(limit) => limit.offset.iter_mut().chain(&mut limit.count).collect(),
-            Self::Lock(lock) => lock.recheck.exprs_mut().collect(),
+            Self::Lock(lock) => lock.conditions.iter_mut().collect(),
         }
     }
 }
 
 pub(crate) fn aggregate_exprs(aggregate: &mut Aggregate) -> impl Iterator<Item = &mut Expr> {
     aggregate.arguments.iter_mut().chain(&mut aggregate.filter)
-}
-
-impl Recheck {
-    pub fn exprs_mut(&mut self) -> impl Iterator<Item = &mut Expr> {
-        let joining = self
-            .outer_joins
-            .iter_mut()
-            .flat_map(|it| &mut it.conditions);
-        joining.chain(&mut self.conditions).chain(&mut self.lateral)
-    }
 }
 
 impl WindowCall {

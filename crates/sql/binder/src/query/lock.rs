@@ -7,13 +7,13 @@ use super::rewrite::{fill_slots, shifted_right};
 use super::sets::holds_set;
 use super::{Deferred, Outputs};
 use crate::Bound;
-use crate::algebra::{Join, JoinKind, Lock, LockTarget, OuterJoin, Recheck, Relation};
+use crate::algebra::{Join, JoinKind, Lock, LockTarget, Relation};
 use crate::scope::{PlacedTable, Scope};
 
 /// A [`Lock`] that has yet to be given its input.
 pub struct Locks {
     targets: Vec<LockTarget>,
-    recheck: Recheck,
+    conditions: Vec<Expr>,
     is_inherited: bool,
 }
 
@@ -23,7 +23,7 @@ impl Locks {
             is_ordered: matches!(input, Relation::Sort { .. }),
             input,
             targets: self.targets,
-            recheck: self.recheck,
+            conditions: self.conditions,
             is_inherited: self.is_inherited,
         }))
     }
@@ -88,14 +88,14 @@ impl Scope<'_> {
             self.forbid_locking(construct)?;
         }
         self.check_locked_names()?;
-        let conditions = Recheck::of(filtered).conditions;
+        let conditions = conditions_of(filtered, 0);
         let tables = self.level().tables.iter();
         let targets = tables.filter_map(|placed| self.target(placed, &conditions).transpose());
         let mut targets = targets.collect::<Bound<Vec<_>>>()?;
         self.pull_locks_up(filtered, &mut outputs.exprs, &mut targets)?;
         Ok((!targets.is_empty()).then(|| Locks {
             targets,
-            recheck: Recheck::of(filtered),
+            conditions: conditions_of(filtered, 0),
             is_inherited: query.locking.is_empty(),
         }))
     }
@@ -136,51 +136,39 @@ impl Scope<'_> {
     }
 }
 
-impl Recheck {
-    fn of(filtered: &Relation) -> Self {
-        let mut recheck = Self::default();
-        recheck.gather(filtered, 0);
-        recheck
+/// What holds for every row of `relation`, whose columns begin at `first`.
+fn conditions_of(relation: &Relation, first: usize) -> Vec<Expr> {
+    match relation {
+        Relation::Filter { input, condition } => {
+            let mut conditions = conditions_of(input, first);
+            conditions.push(shifted_right(condition, first));
+            conditions
+        }
+        Relation::Join(join) => conditions_of_join(join, first),
+        _ => Vec::new(),
     }
+}
 
-    /// Adds what holds for every row of `relation`, whose columns begin at `first`.
-    fn gather(&mut self, relation: &Relation, first: usize) {
-        match relation {
-            Relation::Filter { input, condition } => {
-                self.gather(input, first);
-                self.conditions.push(shifted_right(condition, first));
-            }
-            Relation::Join(join) if join.kind != JoinKind::Full => self.gather_join(join, first),
-            _ => {}
-        }
+fn conditions_of_join(join: &Join, first: usize) -> Vec<Expr> {
+    let shifted = |expr| shifted_right(expr, first);
+    let left = || conditions_of(&join.left, first);
+    let right = || conditions_of(&join.right, first + join.left.width());
+    let mut conditions = match join.kind {
+        JoinKind::Inner => [
+            left(),
+            right(),
+            Vec::from_iter(join.condition.iter().map(shifted)),
+        ]
+        .concat(),
+        JoinKind::Right => right(),
+        JoinKind::Full => Vec::new(),
+        _ => left(),
+    };
+    let bindings = Vec::from_iter(join.bindings.iter().map(|(slot, it)| (*slot, shifted(it))));
+    if !bindings.is_empty() {
+        (conditions.iter_mut()).for_each(|it| fill_slots(it, &bindings));
     }
-
-    fn gather_join(&mut self, join: &Join, first: usize) {
-        let mut sides = [
-            (&join.left, first),
-            (&join.right, first + join.left.width()),
-        ];
-        if join.kind == JoinKind::Right {
-            sides.reverse();
-        }
-        let [(preserved, preserved_at), (other, other_at)] = sides;
-        self.gather(preserved, preserved_at);
-        let own = self.conditions.len();
-        self.gather(other, other_at);
-        let shifted = |expr| shifted_right(expr, first);
-        let bindings = Vec::from_iter(join.bindings.iter().map(|(slot, it)| (*slot, shifted(it))));
-        if !bindings.is_empty() {
-            self.exprs_mut().for_each(|it| fill_slots(it, &bindings));
-        }
-        (self.lateral).extend(bindings.into_iter().map(|(_, value)| value));
-        self.conditions.extend(join.condition.iter().map(shifted));
-        if join.kind != JoinKind::Inner {
-            self.outer_joins.push(OuterJoin {
-                conditions: self.conditions.split_off(own),
-                nullable: other_at..other_at + other.width(),
-            });
-        }
-    }
+    conditions
 }
 
 /// Whether `condition` plainly fails where an outer join has put nulls in place of the table.

@@ -1,17 +1,18 @@
 //! What the parts of one running statement share.
 
 use std::cell::RefCell;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::sync::Arc;
 
 use base::effort;
 use catalog::{Catalog, Oid};
-use coordinator::{Isolation, MixedRead, Reader, Transaction};
+use coordinator::{Footing, Reader, Statement, Transaction};
 use planner::Annex;
 use tokio::sync::{Mutex, MutexGuard};
 use types::{Selected, Selector, SqlError, Value};
 
 use super::Executor;
+use super::attempt::footing_for;
 use super::gather::Gatherer;
 use super::kept::Kept;
 use super::locking::Locking;
@@ -48,10 +49,8 @@ pub struct Run {
     pub parameters: Parameters,
     /// Shows its snapshot, and what its transaction had written before it began.
     pub reader: Reader,
-    /// Present if it may use both versions of its snapshot and newer ones.
-    pub(super) mixed: Option<Box<MixedRead>>,
-    /// For the notes of that.
-    pub(super) notes_share: RefCell<Share>,
+    pub(super) footing: Footing,
+    pub(super) statement: Weak<Statement>,
     /// The role whose rights its expressions have in place of the session's: that of a table's
     /// owner, in a foreign key's action.
     pub(super) definer: Option<Oid>,
@@ -65,12 +64,13 @@ pub struct Run {
 
 impl Run {
     pub fn new(annex: &Rc<Annex>, parameters: &Parameters, txn: &Transaction) -> Self {
-        let is_mixed = annex.follows_rows
-            && annex.keeps_old_rows
-            && txn.isolation() == Isolation::ReadCommitted;
         Self {
-            mixed: is_mixed.then(|| MixedRead::new(&txn.reader()).into()),
-            notes_share: RefCell::default(),
+            footing: footing_for(annex, txn),
+            statement: txn
+                .statement()
+                .as_ref()
+                .map(Rc::downgrade)
+                .unwrap_or_default(),
             catalog: annex.catalog.clone(),
             reader: txn.reader(),
             annex: annex.clone(),
@@ -112,10 +112,8 @@ impl<'a> Context<'a> {
     /// Does what is left once the statement's own rows have all been given.
     pub async fn finish(&self) -> Result<(), Failure> {
         if !self.run.annex.common_tables.is_empty() {
-            let written = Box::pin(self.finish_common_writes()).await;
-            self.blame_a_tear(written).await?;
+            Box::pin(self.finish_common_writes()).await?;
         }
-        self.refuse_if_torn().await?;
         self.settle().await
     }
 
@@ -131,6 +129,7 @@ impl<'a> Context<'a> {
 
     /// Sends results, to be shown by the settings as they now stand.
     pub async fn give(&self, sink: &mut impl RowSink, rows: Vec<Row>) -> Result<(), SqlError> {
+        self.note_if_final();
         sink.restyle(self.caller.variables.style());
         sink.rows(rows).await
     }

@@ -60,6 +60,9 @@ impl Executor {
         caller: &Caller,
         txn: &mut Transaction,
     ) -> Result<Reading, Failure> {
+        let is_read_whole = self
+            .lock_when_opened((plan, query), parameters, caller, txn)
+            .await?;
         let mut run = Run::new(&plan.annex, parameters, txn);
         if !plan.annex.locked.is_empty() {
             let tables = plan.annex.locked.iter().map(|it| it.id).collect();
@@ -71,7 +74,7 @@ impl Executor {
             permit: plan.permit.clone(),
             run,
         };
-        if plan.annex.has_writes() {
+        if is_read_whole {
             self.read_to_end(&mut reading, caller, txn).await?;
         }
         Ok(reading)
@@ -94,17 +97,12 @@ impl Executor {
         let cx = Context::new(self, caller, run, txn);
         let mut sent = 0;
         while sent < wanted
-            && let Some(taken) = cx.blame_a_tear(rows.take(&cx, wanted - sent).await).await?
+            && let Some(taken) = rows.take(&cx, wanted - sent).await?
         {
             sent += taken.len() as u64;
-            // One that may begin again first takes all of its locks, so as to know which they are.
-            if cx.attempt().is_none() {
-                cx.refuse_if_torn().await?;
-            }
             cx.give(sink, taken).await?;
         }
         view.take_if(|_| sent < wanted);
-        cx.refuse_if_torn().await?;
         cx.check_reads_after_locks(Ok(())).await?;
         cx.hold(&mut rows.share, rows.ahead_bytes + rows.streams_bytes.get())?;
         run.send_notices(sink);
@@ -133,7 +131,7 @@ impl Executor {
         txn: &mut Transaction,
     ) -> Result<(), Failure> {
         let cx = Context::new(self, caller, run, txn);
-        while let Some(more) = cx.blame_a_tear(rows.stream.next(&cx).await).await? {
+        while let Some(more) = rows.stream.next(&cx).await? {
             rows.ahead_bytes += size_bytes(&more);
             rows.ahead.extend(more);
             cx.hold(&mut rows.share, rows.ahead_bytes)?;

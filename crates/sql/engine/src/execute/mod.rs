@@ -1,12 +1,12 @@
 //! Carries out plans in a transaction. This is the only part of the engine that waits.
 
+mod attempt;
 mod context;
 mod cursor;
 mod define;
 mod evaluate;
 mod explain;
 mod gather;
-mod judged;
 mod kept;
 mod locking;
 mod memory;
@@ -23,9 +23,9 @@ use base::Host;
 use coordinator::{Coordinator, Transaction};
 use types::SqlError;
 
+pub use attempt::Attempt;
 pub use context::{Context, Parameters, Row, Run};
 pub use cursor::{Held, Reading};
-pub use judged::Attempt;
 pub use services::{Draws, Sequences, Services};
 pub use stream::Stream;
 pub use watch::{SavepointNumber, Watches};
@@ -143,7 +143,7 @@ impl Context<'_> {
         root: &Root,
         sink: &mut impl RowSink,
     ) -> Result<CommandTag, Failure> {
-        let tag = self.blame_a_tear(self.give_rows(root, sink).await).await;
+        let tag = self.give_rows(root, sink).await;
         let tag = self.check_reads_after_locks(tag).await?;
         self.finish().await?;
         self.run.send_notices(sink);

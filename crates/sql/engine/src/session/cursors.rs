@@ -147,8 +147,7 @@ impl Session {
             self.engine.memory().check(bytes, open.count() * bytes)?;
         }
         self.ready_to_open(prepared).await?;
-        let plan = self.admitted_plan((prepared, origin), parameters).await?;
-        self.open_plan(plan, declare).await
+        (self.open_with_restarts((prepared, origin), parameters, declare)).await
     }
 
     pub(super) async fn ready_to_open(&mut self, prepared: &Prepared) -> Result<(), Failure> {

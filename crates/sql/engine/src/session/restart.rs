@@ -1,39 +1,40 @@
-//! Runs a statement again, at READ COMMITTED, when the newest versions of its rows will not do.
+//! Retries a statement at READ COMMITTED whose run has met a [stale row](coordinator::Statement).
 //!
-//! One of them may have another primary key by now, or a lateral item may rest on an older version.
-//! Or they may show part of a commit whose other rows the statement has read as of its snapshot.
-//! The statement is then taken back to a savepoint of its own, and begins again at a later snapshot,
-//! as if its client had sent it then. Its columns and rows are held back meanwhile, so that the
-//! client cannot tell.
+//! The run is taken back to a savepoint of its own, and the statement begins again at a later
+//! snapshot, as if its client had sent it then. Its columns and rows are held back meanwhile, so that
+//! the client cannot tell.
+//!
+//! A result that is too large to hold back is dropped, and the run goes on only to take its locks.
+//! If it meets no stale row it is repeated at the same snapshot, and that result streams.
 
 use std::future::pending;
+use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use coordinator::{Isolation, TxnError};
+use coordinator::{Isolation, Transaction, TxnError};
 use futures_lite::future::or;
 use parser::ast::definition::Command;
-use parser::ast::{Motion, Statement};
+use parser::ast::{Declare, Motion, Statement};
+use planner::{Basis, Plan, Root};
 use types::time::Style;
 use types::{SqlError, Value, row};
 
-use super::restore::Undo;
+use super::restore::{StatementStart, Undo};
 use super::{Cursor, Session};
 use crate::engine::Admitted;
 use crate::execute::Attempt;
+use crate::interface::Nowhere;
 use crate::{
     Cause, Charge, CommandTag, Failure, Invocation, Origin, Prepared, ResultColumn, RowSink,
 };
 
 /// How long a cancel or a timeout may have to wait for a statement that is being taken back.
 const MAX_SHIELDED: Duration = Duration::from_secs(1);
-/// Past this the client gets the conflict.
-const MAX_RESTARTS: usize = 256;
-/// One that has given way in a deadlock stands back for about this long. Otherwise its rival, which
-/// may have to begin again too, could find it in the way once more, and the two take turns for ever.
-const PAUSE_AFTER_GIVING_WAY: Duration = Duration::from_millis(200);
-/// A statement sends its rows on, and so cannot begin again, once they take this fraction of the
+/// Past this many conflicts over anything but rows, the client gets one.
+const MAX_OTHER_CONFLICTS: usize = 256;
+/// A result is too large to hold back once its rows take this fraction of the
 /// memory for its coordinator's clients, or once that, or all holdings' share of it, has run short.
 const HOLDINGS_IN_MEMORY: usize = 16;
 
@@ -46,6 +47,7 @@ struct Holding<'a, S> {
 
 struct Results {
     attempt: Rc<Attempt>,
+    names_its_rows: bool,
     /// A second run may have others, if a definition has changed too.
     columns: Option<Vec<ResultColumn>>,
     batches: Vec<Batch>,
@@ -54,17 +56,37 @@ struct Results {
     charge: Charge,
     share: Charge,
     max_bytes: usize,
+    if_too_large: IfTooLarge,
+    has_dropped_rows: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum IfTooLarge {
+    /// The statement can then not be retried.
+    Send,
+    /// It only locks, so a second pass needs nothing undone.
+    ReadAgain,
+    UndoAndRepeat,
+}
+
+/// What follows a run.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Next {
+    Retry,
+    Repeat(IfTooLarge),
+}
+
+/// All that it takes to go back to the start of a statement.
+struct Start {
+    session: StatementStart,
+    /// That of the statement's own savepoint.
+    depth: usize,
+    tables_written: usize,
 }
 
 struct Batch {
     style: Option<Rc<Style>>,
     rows: Vec<Vec<Value>>,
-}
-
-impl Results {
-    fn can_be_undone(&mut self) -> bool {
-        !self.attempt.is_final()
-    }
 }
 
 impl Session {
@@ -109,73 +131,120 @@ impl Session {
         (self.with_restarts((prepared, origin), parameters, sink, run)).await
     }
 
-    async fn with_restarts<S: RowSink, T>(
+    pub(super) async fn open_with_restarts(
         &mut self,
         statement: (&Prepared, Origin<'_>),
+        parameters: &Arc<[Value]>,
+        declare: Option<&Declare>,
+    ) -> Result<Rc<Cursor>, Failure> {
+        let run = async |session: &mut Self, plan: Admitted, _: &mut Holding<'_, Nowhere>| {
+            session.open_plan(plan, declare).await
+        };
+        (self.with_restarts(statement, parameters, &mut Nowhere, run)).await
+    }
+
+    async fn with_restarts<S: RowSink, T>(
+        &mut self,
+        source: (&Prepared, Origin<'_>),
         parameters: &Arc<[Value]>,
         sink: &mut S,
         run: impl AsyncFn(&mut Self, Admitted, &mut Holding<'_, S>) -> Result<T, Failure>,
     ) -> Result<T, Failure> {
         let mut sink = Holding { sink, held: None };
-        let plan = self.admitted_plan(statement, parameters).await?;
-        let may_follow_rows = plan.0.annex.follows_rows || fills_a_table(statement.0.statement());
-        if !may_follow_rows || self.isolation() != Isolation::ReadCommitted {
+        let mut plan = self.admitted_plan(source, parameters).await?;
+        let may_be_stale = may_meet_stale_rows(&plan.0) || fills_a_table(source.0.statement());
+        if !may_be_stale || self.isolation() != Isolation::ReadCommitted {
             return run(self, plan, &mut sink).await;
         }
 
-        let start = self.save_for_statement();
-        let txn = self.transaction.as_mut().expect("it has a snapshot");
-        let (depth, tables) = (txn.savepoints(), txn.tables_written());
-        txn.set_savepoint();
-        let attempt = Attempt::first(&plan.0, txn);
-        sink.held = Some(self.hold_results(attempt));
-        let mut outcome = run(self, plan, &mut sink).await;
-        // A lock that is taken again may be unwanted or out of order, and so the cause of a deadlock.
-        let mut has_retaken = false;
-        for _ in 0..MAX_RESTARTS {
-            let is_conflict = match outcome.as_ref().err().map(|it| it.cause) {
-                Some(Cause::Conflict) => true,
-                Some(Cause::Deadlock) if has_retaken => false,
-                _ => break,
-            };
-            if !self.caller.effects.allow_statement_retry() {
-                break;
-            }
-            let Some(Results { attempt, .. }) = sink.held.take_if(Results::can_be_undone) else {
-                break;
-            };
-            if let Err(error) = self.take_back(&attempt, depth).await {
-                // Unless it had only changed too much to be taken back, the race is not why it fails.
-                if !matches!(error, TxnError::Sql(_)) {
-                    outcome = Err(error.into());
+        let (start, statement) = (self.mark_start(), self.running().track_statement());
+        let (mut is_repeat, mut other_conflicts) = (false, 0);
+        let outcome = loop {
+            let attempt = Rc::new(Attempt::default());
+            self.caller.attempt = Rc::downgrade(&attempt);
+            sink.held = (!is_repeat).then(|| self.hold_results(&plan.0, &attempt));
+            let outcome = statement.supervise(pin!(run(self, plan, &mut sink))).await;
+            let outcome = match outcome {
+                Err(failure) if failure.cause != Cause::Refused || !is_of_data(&failure) => {
+                    Err(failure)
                 }
-                break;
-            }
-
-            base::rare!("sql: a statement is run again at a later snapshot");
-            self.restore(Undo::RetryStatement(&start));
-            sink.held = Some(self.hold_results(attempt.next(&self.engine.executor().memory)));
-            has_retaken = attempt.keeps_locks() || is_conflict && attempt.has_noted_locks();
+                _ if statement.is_mixed() => Err(Failure::mixed_keys()),
+                outcome => outcome,
+            };
+            let is_conflict = (outcome.as_ref()).is_err_and(|it| it.cause == Cause::Conflict);
+            other_conflicts += usize::from(is_conflict && !statement.is_stale());
+            let may_retry = self.caller.effects.allow_statement_retry();
+            let next = match &sink.held {
+                None => break outcome,
+                Some(_) if statement.is_hopeless() && is_conflict => break outcome,
+                Some(_) if other_conflicts > MAX_OTHER_CONFLICTS => break outcome,
+                Some(_) if is_conflict && may_retry => Next::Retry,
+                Some(_) if outcome.is_err() => break outcome,
+                Some(held) if held.has_dropped_rows && may_retry => Next::Repeat(held.if_too_large),
+                Some(held) if held.has_dropped_rows => break Err(too_large_to_repeat().into()),
+                Some(_) if statement.deserves_another_look() && may_retry => Next::Retry,
+                Some(_) => break outcome,
+            };
+            (sink.held, is_repeat) = (None, next != Next::Retry);
+            drop(outcome);
             let again = async {
-                let txn = self.transaction.as_mut().expect("it has a snapshot");
-                attempt.release_session_locks(&self.caller).await?;
-                if has_retaken {
-                    attempt.retake_locks(txn).await?;
-                }
-                txn.forget_tables_after(tables);
-                self.stand_back_if(!is_conflict).await;
-                self.take_snapshot().await?;
-                let plan = self.admitted_plan(statement, parameters).await?;
-                run(self, plan, &mut sink).await
+                self.go_back(next, &start, &statement, &attempt).await?;
+                self.admitted_plan(source, parameters).await
             };
-            outcome = Box::pin(again).await;
-        }
-        let txn = self.transaction.as_mut().expect("it has a snapshot");
-        txn.release_savepoint(depth);
+            match Box::pin(again).await {
+                Ok(next_plan) => plan = next_plan,
+                Err(failure) => break Err(failure),
+            }
+        };
+        self.running().release_savepoint(start.depth);
+        statement.end().await;
         sink.conclude(outcome).await
     }
 
-    async fn take_back(&mut self, attempt: &Attempt, depth: usize) -> Result<(), TxnError> {
+    fn running(&mut self) -> &mut Transaction {
+        self.transaction.as_mut().expect("it has a snapshot")
+    }
+
+    fn mark_start(&mut self) -> Start {
+        let (session, txn) = (self.save_for_statement(), self.running());
+        let (depth, tables_written) = (txn.savepoints(), txn.tables_written());
+        txn.set_savepoint();
+        Start {
+            session,
+            depth,
+            tables_written,
+        }
+    }
+
+    /// Readies the session for the statement's `next` run.
+    async fn go_back(
+        &mut self,
+        next: Next,
+        start: &Start,
+        statement: &Rc<coordinator::Statement>,
+        attempt: &Attempt,
+    ) -> Result<(), Failure> {
+        match next {
+            Next::Retry => statement.lose().await?,
+            Next::Repeat(IfTooLarge::UndoAndRepeat) => statement.hold_for_a_repeat().await?,
+            Next::Repeat(_) => {}
+        }
+        if next != Next::Repeat(IfTooLarge::ReadAgain) {
+            self.take_back(start.depth).await?;
+            self.running().forget_tables_after(start.tables_written);
+        }
+        self.restore(Undo::RetryStatement(&start.session));
+        attempt.release_session_locks(&self.caller).await?;
+        if next == Next::Retry {
+            base::rare!("sql: a statement is run again at a later snapshot");
+            self.take_snapshot().await?;
+        } else {
+            base::rare!("sql: a large result is made a second time");
+        }
+        Ok(())
+    }
+
+    async fn take_back(&mut self, depth: usize) -> Result<(), TxnError> {
         let txn = self.transaction.as_mut().expect("it has a snapshot");
         // Dropped midway, this would lose the transaction, which a savepoint is to keep.
         if depth > 0 && !base::planted!("cancel-a-rewind-midway") {
@@ -186,31 +255,48 @@ impl Session {
             self.caller.shield.lower();
             pending().await
         };
-        let outcome = or(attempt.take_back(txn, depth), give_up).await;
+        let outcome = or(txn.roll_back_to(depth), give_up).await;
         self.caller.shield.lower();
         outcome
     }
 
-    async fn stand_back_if(&self, has_given_way: bool) {
-        if has_given_way {
-            let host = self.engine.host();
-            host.sleep(host.jitter(PAUSE_AFTER_GIVING_WAY)).await;
-        }
-    }
-
-    fn hold_results(&mut self, attempt: Attempt) -> Results {
-        let (attempt, memory) = (Rc::new(attempt), &self.engine.executor().memory);
-        self.caller.attempt = Rc::downgrade(&attempt);
+    fn hold_results(&self, plan: &Plan, attempt: &Rc<Attempt>) -> Results {
+        let (annex, memory) = (&plan.annex, &self.engine.executor().memory);
+        let only_locks = matches!(plan.root, Root::Query(_)) && !annex.has_writes();
         Results {
-            attempt,
+            attempt: attempt.clone(),
+            names_its_rows: annex.basis != Basis::Snapshot,
             columns: None,
             batches: Vec::new(),
             style: None,
             charge: memory.charge(),
             share: memory.share_for_holdings().charge(),
             max_bytes: memory.limit_bytes() / HOLDINGS_IN_MEMORY,
+            if_too_large: match only_locks {
+                _ if annex.basis == Basis::OneKey || !annex.takes_rows => IfTooLarge::Send,
+                true if annex.waits_for_rows => IfTooLarge::ReadAgain,
+                true => IfTooLarge::Send,
+                false => IfTooLarge::UndoAndRepeat,
+            },
+            has_dropped_rows: false,
         }
     }
+}
+
+fn may_meet_stale_rows(plan: &Plan) -> bool {
+    plan.annex.takes_rows || plan.annex.basis == Basis::Snapshot && !plan.written.is_empty()
+}
+
+/// Whether it may have come of the values that the statement met. The classes are those of
+/// cardinality, data, constraints and views' check options.
+fn is_of_data(failure: &Failure) -> bool {
+    matches!(&failure.error.state.code()[..2], "21" | "22" | "23" | "44")
+}
+
+fn too_large_to_repeat() -> SqlError {
+    let message = "the result is too large for a statement that locks rows and cannot be run twice";
+    SqlError::new(types::SqlState::PROGRAM_LIMIT_EXCEEDED, message)
+        .with_hint("Call setval, or release a session's lock, in a statement of its own.")
 }
 
 /// The query of such a statement is planned only once it runs.
@@ -258,13 +344,26 @@ impl<S: RowSink> RowSink for Holding<'_, S> {
         let Some(held) = &mut self.held else {
             return self.sink.rows(rows).await;
         };
+        if held.has_dropped_rows {
+            return Ok(());
+        }
         let bytes = held.charge.bytes() + rows.iter().map(|it| row::held_bytes(it)).sum::<usize>();
         let style = held.style.take();
         held.batches.push(Batch { style, rows });
         let grow = |charge: &mut Charge| charge.try_set(bytes).is_ok();
+        // A statement that names a few rows is hardly ever retried, and is not run twice for want of room.
+        let is_sent = held.if_too_large == IfTooLarge::Send
+            || held.attempt.is_final()
+            || held.names_its_rows && bytes <= held.max_bytes;
         match bytes <= held.max_bytes && grow(&mut held.share) && grow(&mut held.charge) {
             true => Ok(()),
-            false => self.release().await,
+            false if is_sent => self.release().await,
+            false => {
+                (held.batches, held.has_dropped_rows) = (Vec::new(), true);
+                held.charge.set(0);
+                held.share.set(0);
+                Ok(())
+            }
         }
     }
 

@@ -69,7 +69,7 @@ impl Planner {
 
     fn purpose_of(&self, scan: &Scan) -> Purpose {
         let columns = scan.first..scan.first + scan.table.columns.len();
-        (self.purposes.range(columns).next()).map_or(Purpose::Read, |(_, it)| *it)
+        (self.locked_scans.range(columns).next()).map_or(Purpose::Read, |_| Purpose::Lock)
     }
 
     fn best_path(&mut self, task: &Task<'_>) -> Built {
@@ -232,7 +232,6 @@ impl Planner {
             lock: None,
             purpose: self.purpose_of(task.scan),
         };
-        self.annex.keeps_old_rows |= read.purpose != Purpose::Judge;
         self.note_read(store.id);
         let built = self.built(read, layout, estimate);
         match overall {

@@ -313,22 +313,11 @@ impl Planner {
             let columns = &shaped.columns[target.first_column..][..target.table.columns.len()];
             (target.clone(), columns.to_vec())
         };
-        let outer_join = |join: &algebra::OuterJoin| {
-            let nullable = shaped.columns[join.nullable.clone()].to_vec();
-            (shaped.name_conditions(&join.conditions), nullable)
-        };
         Ok(shaped.under(&[], |input| {
             Tree::Lock(Lock {
                 input,
                 targets: lock.targets.iter().map(with_columns).collect(),
-                recheck: shaped.name_conditions(&lock.recheck.conditions),
-                outer_joins: lock.recheck.outer_joins.iter().map(outer_join).collect(),
-                lateral: lock
-                    .recheck
-                    .lateral
-                    .iter()
-                    .map(|it| shaped.name(it))
-                    .collect(),
+                conditions: shaped.name_conditions(&lock.conditions),
                 is_ordered: lock.is_ordered,
             })
         }))

@@ -142,11 +142,8 @@ pub struct Lock {
     pub input: Rc<Tree>,
     /// Each with the ids of its table's columns.
     pub targets: Vec<(LockTarget, Vec<Id>)>,
-    pub recheck: Vec<Expr>,
-    /// The conditions of each outer join, and the columns that are null unless those hold.
-    pub outer_joins: Vec<(Vec<Expr>, Vec<Id>)>,
-    /// The values from which lateral members were computed.
-    pub lateral: Vec<Expr>,
+    /// What holds for every input row.
+    pub conditions: Vec<Expr>,
     pub is_ordered: bool,
 }
 

@@ -1,6 +1,6 @@
 //! Chooses how a write is carried out.
 
-use binder::algebra::{Lock, LockStrength, LockTarget, LockWait, Recheck, Relation};
+use binder::algebra::{Lock, LockStrength, LockTarget, LockWait, Relation};
 use binder::{Choice, Insertion, WriteKind};
 use catalog::Table;
 use types::{
@@ -9,8 +9,8 @@ use types::{
 
 use super::target::reads;
 use super::{Given, Insert, Keys, Method, Mutate, Overlap, Rewrite, Target, Upsert, Write};
-use crate::expr::{all_of, conjuncts, fixes_columns};
-use crate::{Access, CommandTag, IfMoved, Planned, Planner};
+use crate::expr::{all_of, conjuncts};
+use crate::{Access, CommandTag, Planned, Planner};
 
 impl Planner {
     pub(crate) fn write(&mut self, write: binder::Write) -> Planned<Write> {
@@ -19,7 +19,7 @@ impl Planner {
             kind,
             returning,
         } = write;
-        self.annex.follows_rows |=
+        self.annex.takes_rows |=
             !matches!(&kind, WriteKind::Insert(it) if it.on_conflict.is_none());
         let draws_keys = matches!(&kind, WriteKind::Insert(it) if it.draws_keys);
         let target = Target::new(&table, self.catalog(), draws_keys);
@@ -51,9 +51,8 @@ impl Planner {
                 (self.change(changing, overlap)?, CommandTag::Update)
             }
             WriteKind::Merge(rows, merging) => {
-                let if_moved = if_moved(&table, std::slice::from_ref(&merging.condition));
                 let rows = self.rows_to_change(&rows)?;
-                (Method::Merge(rows, merging, if_moved), CommandTag::Merge)
+                (Method::Merge(rows, merging), CommandTag::Merge)
             }
             WriteKind::Delete(choice) => {
                 let changing = changing(choice, None);
@@ -145,7 +144,6 @@ impl Planner {
         Ok(Some(Mutate {
             keys,
             guard,
-            if_moved: if_moved(table, changing.choice.filter.as_slice()),
             hoisted,
             mutation_bytes: mutation.size_bytes(),
             mutation: mutation.into(),
@@ -177,10 +175,7 @@ impl Planner {
                 },
                 wait: LockWait::Wait,
             }],
-            recheck: Recheck {
-                conditions: Vec::from_iter(changing.choice.filter),
-                ..Recheck::default()
-            },
+            conditions: Vec::from_iter(changing.choice.filter),
             is_ordered: false,
             is_inherited: false,
         };
@@ -190,14 +185,6 @@ impl Planner {
             assigned: changing.assignments.as_ref().map(columns),
             may_repeat,
         })
-    }
-}
-
-/// `conditions` read a row that begins with the table's columns.
-fn if_moved(table: &Table, conditions: &[Expr]) -> IfMoved {
-    match fixes_columns(conditions, &table.key, &(0..table.columns.len()).collect()) {
-        true => IfMoved::PassOver,
-        false => IfMoved::Fail,
     }
 }
 

@@ -19,7 +19,7 @@ use std::sync::Arc;
 use base::Key;
 use binder::{Merging, ResultColumn};
 use catalog::{Catalog, Table};
-use coordinator::Change;
+use coordinator::{Change, RowFilter, Search};
 use types::{Echo, Expr, Mutation, Value};
 
 pub use batch::{Batch, Changes};
@@ -30,7 +30,7 @@ pub use reference::{Departure, End, Link, Reference};
 pub use target::{Effects, NewRow, Target};
 pub use upsert::{Claim, Upsert};
 
-use crate::{Access, Binding, CommandTag, IfMoved, Node};
+use crate::{Access, Binding, CommandTag, Node};
 
 pub struct Write {
     pub target: Target,
@@ -48,7 +48,7 @@ pub enum Method {
     Insert(Insert),
     Mutate(Mutate),
     Rewrite(Rewrite),
-    Merge(Node, Merging, IfMoved),
+    Merge(Node, Merging),
 }
 
 pub struct Insert {
@@ -63,12 +63,11 @@ pub enum Given {
     Found(Node),
 }
 
-/// Has the shards change each row, on its newest version if need be.
+/// Has the shards change each row.
 pub struct Mutate {
     pub keys: Keys,
     /// Nothing is changed unless this holds. It reads no columns.
     pub guard: Option<Expr>,
-    pub if_moved: IfMoved,
     /// What the shards cannot work out, and so are told.
     pub hoisted: Vec<Binding>,
     pub mutation: Arc<Mutation>,
@@ -128,6 +127,16 @@ impl Mutate {
     pub fn add(&self, key: Key, parameters: &Arc<[Value]>, batch: &mut Batch) {
         let change = Change::Mutate(self.mutation.clone(), parameters.clone());
         batch.add_heavy(key, change, self.mutation_bytes);
+    }
+
+    /// The rows that it may change, if it [searches](Keys::Found) for them.
+    pub fn search(&self, table: &Table, parameters: &Arc<[Value]>) -> Search {
+        let change = Change::Mutate(self.mutation.clone(), parameters.clone());
+        let filter = (self.mutation.filter.clone()).map(|condition| {
+            let padding = self.mutation.padding.clone();
+            Arc::new(RowFilter { padding, condition })
+        });
+        Search::new((table.id, change.mode()), filter.as_ref(), parameters, true)
     }
 
     /// Fails if it is too large to be sent with these parameters.

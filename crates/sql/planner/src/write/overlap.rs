@@ -4,7 +4,6 @@ use base::HashMap;
 use binder::algebra::{CommonTableBody, Nested, Relation};
 use binder::{Work, WriteKind};
 use catalog::Oid;
-use types::AggregateFunction::{Max, Min};
 
 /// What else its statement does with the table of a write.
 #[derive(Clone, Copy, Default)]
@@ -21,9 +20,6 @@ pub struct Overlap {
 #[derive(Default)]
 pub struct Uses {
     tables: HashMap<Oid, Count>,
-    pub locking_clauses: usize,
-    /// Whether a LIMIT, `min` or `max` takes the first few of some rows that are not locked.
-    pub takes_first: bool,
 }
 
 #[derive(Default)]
@@ -55,11 +51,6 @@ impl Uses {
         uses
     }
 
-    /// Whether a table whose rows are locked is also read elsewhere in the statement.
-    pub fn rereads_what_it_locks(&self) -> bool {
-        self.tables.values().any(|it| it.is_locked && it.scans > 1)
-    }
-
     pub(super) fn overlap(&self, table: Oid) -> Overlap {
         self.tables
             .get(&table)
@@ -86,36 +77,13 @@ impl Uses {
             match relation {
                 Relation::Scan(table) => self.tables.entry(table.oid).or_default().scans += 1,
                 Relation::Lock(lock) => {
-                    self.locking_clauses += 1;
                     for target in &lock.targets {
                         self.tables.entry(target.table.oid).or_default().is_locked = true;
                     }
                 }
                 _ => {}
             }
-            self.takes_first |= takes_first(relation) && !has_lock(relation);
             unseen.extend(relation.inputs_mut());
         }
     }
-}
-
-fn takes_first(relation: &Relation) -> bool {
-    match relation {
-        Relation::Limit(limit) => limit.count.is_some(),
-        Relation::Aggregate { aggregates, .. } => {
-            (aggregates.iter()).any(|it| matches!(it.function, Min | Max))
-        }
-        _ => false,
-    }
-}
-
-fn has_lock(query: &mut Relation) -> bool {
-    let mut unseen = vec![query];
-    while let Some(relation) = unseen.pop() {
-        if matches!(relation, Relation::Lock(_)) {
-            return true;
-        }
-        unseen.extend(relation.inputs_mut());
-    }
-    false
 }

@@ -174,8 +174,7 @@ impl Target {
         } else {
             let marker = coordinator::move_marker(&old_key);
             effects.batch.add(0, old_key, Change::Put(None));
-            let news = coordinator::Move::new(old, &new.values, new.key.clone()).encode();
-            effects.batch.add(0, marker, Change::Put(Some(news)));
+            effects.batch.add(0, marker, Change::Put(None));
             (effects.arrivals).add(0, new.key, Change::Insert(new.encoded));
         }
         self.follow_update(old, &new.values, effects)?;

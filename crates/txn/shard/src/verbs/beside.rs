@@ -13,7 +13,7 @@ use crate::locks::{Adder, Adding};
 
 impl Writer<'_> {
     /// Whether the newest version is of the row that the statement means. On a snapshot's footing,
-    /// only reservable columns may have changed since.
+    /// only reservable columns may have changed since, and none if a stale row has the statement retried.
     pub(super) fn is_meant(&self, key: &Key, adding: Adding<'_>) -> bool {
         if adding.adder == Adder::Committing {
             return true;
@@ -28,19 +28,26 @@ impl Writer<'_> {
         {
             return true;
         }
+        if self.footing == Footing::Newest {
+            self.has_met_newer.set(true);
+            return latest.is_some_and(|it| it.row.is_some());
+        }
+        if self.will_retry() {
+            return false;
+        }
         let Some((seen, newest)) = self.row_in_snapshot(key).zip(latest.and_then(|it| it.row))
         else {
             return false;
         };
         !self.has_moved(key)
             && !self.is_replaced(key)
-            && (self.footing != Footing::Snapshot
-                || matches!(adding.mutation.may_pass(&seen, &newest), Ok(true)))
+            && matches!(adding.mutation.may_pass(&seen, &newest), Ok(true))
     }
 
-    /// Whether a row that is not [meant](Self::is_meant) is a conflict, rather than passed over.
+    /// Whether a row that is not [meant](Self::is_meant) is a conflict at once, rather than waited for.
     pub(super) fn is_outdated(&self, key: &Key) -> bool {
         self.footing == Footing::Snapshot
+            && !self.will_retry()
             && self.leader.check_horizon(self.caller.snapshot).is_ok()
             && self.row_in_snapshot(key).is_some()
     }

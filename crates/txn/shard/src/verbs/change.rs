@@ -3,15 +3,17 @@
 use base::{Key, Timestamp, TxnId};
 use bytes::Bytes;
 use protocol::{
-    Aim, Caller, Change, Footing, Found, Lock, Mode, OnConflict, Refusal, Written, too_large,
+    Aim, Caller, Change, Footing, Found, IfHeld, Lock, Mode, OnConflict, Refusal, Written,
+    too_large,
 };
 use types::Echo;
 
 use super::claim::Claim;
-use super::costly::{Computed, Evaluation, Job, Unjudged, applies_to, matches_cheaply};
+use super::costly::{Computed, Evaluation, Job, Unjudged, matches_cheaply};
 use super::write::{IfLocked, Writer};
 use crate::footprint::row_cost;
 use crate::locks::{Held, Want};
+use crate::precedence::passes;
 use crate::versions::{RowWrite, Version};
 
 /// A row as a change finds it.
@@ -21,28 +23,6 @@ struct Target<'a> {
     row: Option<&'a Bytes>,
     /// The newest version, if it is another's and the snapshot does not show it.
     unseen: Option<&'a Version>,
-    /// Whether the change works on a version that committed after its statement's snapshot.
-    is_newer: bool,
-}
-
-impl Target<'_> {
-    /// Whether `lock` must report that the row has changed. A KEY SHARE does so on a snapshot's
-    /// footing too, since only the coordinator can tell whether a unique column has.
-    fn is_news_to(&self, lock: Lock) -> bool {
-        let is_key_share = lock.mode == Mode::KeyShare && lock.aim == Aim::Row;
-        self.is_newer || is_key_share && self.unseen.is_some()
-    }
-}
-
-/// What has become of the row that a statement found at a key.
-enum Identity {
-    /// It is still there, or has been deleted.
-    InPlace,
-    Moved,
-    /// It has moved, and the key has a row again.
-    Displaced,
-    /// The statement found none there, or the one that it found has been replaced.
-    Another,
 }
 
 /// What a change leaves behind.
@@ -69,6 +49,7 @@ impl Writer<'_> {
         self.note_before(key, &change);
         if participant.has_open_addition(key) {
             return match Box::pin(self.change_added_row(key, change)).await {
+                Err(Refusal::Conflict(_)) if self.will_retry() => Ok(Written::Outdated),
                 Err(Refusal::Conflict(_)) if self.may_refresh() => Ok(Written::Stale),
                 outcome => outcome,
             };
@@ -79,6 +60,7 @@ impl Writer<'_> {
         };
         let before = match claim {
             Err(Refusal::Conflict(_)) if self.may_refresh() => return Ok(Written::Stale),
+            Err(Refusal::Conflict(_)) if self.will_retry() => return Ok(Written::Outdated),
             Err(refusal) => return Err(refusal),
             Ok(Claim::Settled(written)) => return Ok(written),
             Ok(Claim::Granted(before)) => before,
@@ -92,6 +74,7 @@ impl Writer<'_> {
             }
         }
         let pin_if_stale = names_a_row(&change).then(|| self.want(&change).mode());
+        let kept_change = self.will_retry().then(|| change.clone());
         let outcome = match self.change_held_row(key, change, before, previewed, &[]) {
             Ok(written) => Ok(written),
             Err(Unjudged::Refused(refusal)) => Err(refusal),
@@ -102,7 +85,44 @@ impl Writer<'_> {
             self.keep_only(key, before, pin_if_stale);
             return Ok(Written::Stale);
         }
-        outcome
+        match (outcome, kept_change) {
+            (Err(Refusal::Conflict(_)), Some(change)) => Ok(self.pass_stale(key, &change, before)),
+            (outcome, _) => outcome,
+        }
+    }
+
+    /// Leaves a row that is newer than the snapshot of a statement which will be retried. One that
+    /// its next run will not want goes at once to the next waiter, who is most likely told the same.
+    fn pass_stale(&self, key: &Key, change: &Change, before: Held) -> Written {
+        base::rare!("shard: a statement meets a stale row");
+        let is_wanted = |row: Bytes| match change {
+            Change::Lock(lock) if lock.if_held == IfHeld::Skip => false,
+            Change::Lock(_) => {
+                (self.search.as_ref()).is_none_or(|it| passes(it, &row) != Some(false))
+            }
+            _ => !matches!(matches_cheaply(change, &row), Ok(Some(false))),
+        };
+        let (written, pin) = match change {
+            Change::Insert(_) | Change::InsertOrFind(_, None) => (Written::Outdated, None),
+            Change::InsertOrFind(_, mode) => (Written::Outdated, *mode),
+            _ if (self.leader.latest(key).and_then(|it| it.row)).is_some_and(is_wanted) => {
+                (Written::Outdated, Some(change.mode()))
+            }
+            _ => (Written::Departed, None),
+        };
+        self.keep_only(key, before, pin);
+        written
+    }
+
+    pub(super) fn will_retry(&self) -> bool {
+        self.if_locked == IfLocked::Wait(OnConflict::Retry)
+    }
+
+    /// For a version that a change works on.
+    pub(super) fn note_version(&self, version: &Version) {
+        if self.footing == Footing::Newest && self.is_after_snapshot(version) {
+            self.has_met_newer.set(true);
+        }
     }
 
     async fn await_turn_at(&self, key: &Key) -> Result<(), Refusal> {
@@ -184,10 +204,10 @@ impl Writer<'_> {
             key,
             row: row.as_ref(),
             unseen: replaces.as_ref().filter(is_unseen),
-            is_newer: held_bytes.is_none()
-                && self.starts_from_newest(&change)
-                && (replaces.as_ref()).is_some_and(|it| self.is_after_snapshot(it)),
         };
+        if let (Some(latest), None) = (&replaces, held_bytes) {
+            self.note_version(latest);
+        }
         let (mark, written) = self.judge(&target, change, computed)?;
         let max_row_bytes = leader.node.host.limits().row_bytes();
         match mark {
@@ -207,50 +227,38 @@ impl Writer<'_> {
         Ok(written)
     }
 
-    /// Fails if it cannot be told whether the row at the key is the one that the snapshot has there.
-    fn check_identity(
-        &self,
-        target: &Target,
-        change: &Change,
-        computed: &[Computed],
-    ) -> Result<Identity, Unjudged> {
-        let (key, is_there) = (target.key, target.row.is_some());
-        let conflict = || Err(Refusal::Conflict(key.clone()).into());
-        if !target.is_newer {
+    /// Whether `change` must not go by the newest version, which its snapshot does not show. For a
+    /// change that [names a row](names_a_row), [`Self::matching_row`] has the last word.
+    fn is_conflict(&self, target: &Target, change: &Change) -> bool {
+        if target.unseen.is_none() {
+            return false;
+        }
+        let (key, is_there, will_retry) = (target.key, target.row.is_some(), self.will_retry());
+        let was_there = || self.row_in_snapshot(key).is_some();
+        match change {
             // A child may not refer to a parent that its own snapshot lacks.
-            let is_for_a_parent = matches!(change, Change::Lock(it) if it.aim == Aim::NewestRow);
-            let is_new = |_| self.row_in_snapshot(key).is_none();
-            return match is_there && is_for_a_parent && target.unseen.is_some_and(is_new) {
-                true => conflict(),
-                false => Ok(Identity::InPlace),
-            };
-        }
-        let seen = self.row_in_snapshot(key);
-        if !seen.map_or(Ok(false), |row| applies_to(change, &row, computed))? {
-            return Ok(Identity::Another);
-        }
-        if self.has_moved(key) {
-            base::rare!("shard: a writer finds that its row has moved to another key");
-            // A marker does not say whether the row came back, or another took its place.
-            return match is_there {
-                true if matches!(change, Change::Lock(_)) => Ok(Identity::Displaced),
-                true => conflict(),
-                false => Ok(Identity::Moved),
-            };
-        }
-        Ok(match is_there && self.is_replaced(key) {
-            true => Identity::Another,
-            false => Identity::InPlace,
-        })
-    }
-
-    /// What a lock is told of a row that has changed since its snapshot. See [`crate::owners`].
-    fn news(&self, key: &Key, lock: Lock, row: &Bytes) -> Written {
-        let is_news = (lock.mode, self.footing) != (Mode::KeyShare, Footing::Newest)
-            || (self.leader.owners).may_have_changed(key, self.caller.snapshot);
-        match is_news {
-            true => Written::LockedNewer(row.clone()),
-            false => Written::Locked(None),
+            Change::Lock(lock) if lock.aim == Aim::NewestRow && !will_retry => {
+                is_there && !was_there()
+            }
+            Change::Lock(lock) if lock.aim == Aim::NewestRow => {
+                lock.mode > Mode::KeyShare || is_there != was_there()
+            }
+            // See [`crate::owners`].
+            Change::Lock(lock) if lock.aim == Aim::Row && lock.mode == Mode::KeyShare => {
+                will_retry
+                    && self
+                        .leader
+                        .owners
+                        .may_have_changed(key, self.caller.snapshot)
+                    && was_there()
+            }
+            // These lock no row that is in their way, and make nothing of its values.
+            Change::Insert(_) | Change::InsertOrFind(_, None) if is_there && will_retry => {
+                !was_there()
+            }
+            Change::Insert(_) => !is_there,
+            Change::InsertOrFind(..) => true,
+            Change::Lock(_) | Change::Mutate(..) | Change::Put(_) | Change::Remove(_) => false,
         }
     }
 
@@ -260,21 +268,19 @@ impl Writer<'_> {
         change: Change,
         computed: &[Computed],
     ) -> Result<(Mark, Written), Unjudged> {
-        match self.check_identity(target, &change, computed)? {
-            Identity::InPlace => {}
-            Identity::Moved => return Ok((Mark::Nothing, Written::Moved)),
-            Identity::Displaced => return Ok((Mark::Nothing, Written::Displaced)),
-            Identity::Another => return Ok((Mark::Nothing, Written::Unmatched)),
+        if self.is_conflict(target, &change) && !base::planted!("overlook-a-key-that-changed") {
+            return Err(Refusal::Conflict(target.key.clone()).into());
         }
+        let is_news = |lock: Lock| {
+            (lock.mode, lock.aim) == (Mode::KeyShare, Aim::Row) && target.unseen.is_some()
+        };
         Ok(match (change, target.row) {
-            (Change::Lock(lock), Some(row)) if target.is_news_to(lock) => {
-                (Mark::Pin(lock.mode), self.news(target.key, lock, row))
+            // Only the coordinator can tell whether a unique column has changed.
+            (Change::Lock(lock), Some(row)) if is_news(lock) && !self.will_retry() => {
+                (Mark::Pin(lock.mode), Written::LockedNewer(row.clone()))
             }
             (Change::Insert(_), Some(_)) => {
                 return Err(Refusal::Duplicate(target.key.clone()).into());
-            }
-            (Change::Insert(_) | Change::InsertOrFind(..), _) if target.unseen.is_some() => {
-                return Err(Refusal::Conflict(target.key.clone()).into());
             }
             (Change::Insert(new) | Change::InsertOrFind(new, _), None) => {
                 (Mark::Row(Some(new)), Written::Inserted)
@@ -384,11 +390,11 @@ impl Writer<'_> {
                 let Some(latest) = latest.filter(|it| it.row.is_some() && !is_changing) else {
                     return Ok(None);
                 };
+                self.note_version(&latest);
                 let target = Target {
                     key,
                     row: latest.row.as_ref(),
                     unseen: Some(&latest).filter(|latest| self.is_unseen(latest)),
-                    is_newer: false,
                 };
                 match self.judge(&target, change.clone(), &[]) {
                     Ok((_, written)) => Ok(Some(written)),
@@ -400,6 +406,10 @@ impl Writer<'_> {
                 let mut caller = self.caller;
                 leader.check_horizon(caller.snapshot)?;
                 if !self.starts_from_snapshot(change) && !self.starts_from_newest(change) {
+                    // What it would find gone, the snapshot may have.
+                    if self.will_retry() {
+                        return Ok(None);
+                    }
                     caller.snapshot = Timestamp(u64::MAX - 1);
                 }
                 let is_unmatched = match leader.find(caller, &leader.sight(caller), key)? {
@@ -407,10 +417,7 @@ impl Writer<'_> {
                     Found::Certain(None) => true,
                     Found::InDoubt(_) => false,
                 };
-                let is_another = self.starts_from_newest(change)
-                    && self.is_replaced(key)
-                    && !self.has_moved(key);
-                Ok((is_unmatched || is_another).then_some(Written::Unmatched))
+                Ok(is_unmatched.then_some(Written::Unmatched))
             }
         }
     }
@@ -444,9 +451,7 @@ impl Writer<'_> {
 
     /// Whether another transaction committed `version` after the snapshot.
     pub(super) fn is_after_snapshot(&self, version: &Version) -> bool {
-        let spills = self.leader.spills.borrow();
-        !spills.is_open(TxnId(version.committed))
-            && spills.commit_of(version.committed) > self.caller.snapshot
+        self.leader.is_later(version, self.caller.snapshot)
     }
 
     pub(super) fn is_unseen(&self, version: &Version) -> bool {

@@ -1,19 +1,21 @@
 //! How a change comes by its row: at once, by joining a tally, or when its turn comes.
 //!
 //! A row that is spilled, or under a blanket, has no lock to queue at. Whoever wants it waits
-//! *behind* its keeper, holding nothing, so the keeper can always come back to it.
+//! *behind* its keeper, holding nothing, so the keeper can always come back to it. So does one that
+//! defers to a statement's [precedence](crate::precedence).
 
 use std::rc::Rc;
 
 use base::{Key, TxnId};
 use futures_lite::future::or;
 use protocol::{Aim, Change, IfHeld, Mode, OnConflict, Refusal, Written};
-use types::{Action, Reservation};
+use types::Reservation;
 
 use super::write::{IfLocked, Writer};
 use crate::footprint::WaitingWrite;
 use crate::locks::{Adding, Held, Tally, Temper, Want};
 use crate::participant::{Participant, Stage};
+use crate::precedence::{Asking, BRIEF_DEFERRAL, Deferral};
 
 pub enum Claim {
     /// With what the transaction had of the row before.
@@ -26,7 +28,8 @@ impl Writer<'_> {
     /// `None` if it would have to wait.
     pub(super) fn try_claim(&self, key: &Key, change: &Change) -> Result<Option<Claim>, Refusal> {
         let (want, locks) = (self.want(change), &self.leader.locks);
-        if self.keeper(key, want.mode()).is_some() {
+        let held = || locks.borrow().held(self.participant.txn, key);
+        if self.obstacle(key, change, held).is_some() {
             return Ok(None);
         }
         if let Change::Lock(lock) = change
@@ -105,7 +108,7 @@ impl Writer<'_> {
         let (participant, locks, want) = (self.participant, &self.leader.locks, self.want(change));
         loop {
             let is_unkept = || {
-                let keeper = self.keeper(key, want.mode());
+                let keeper = self.obstacle(key, change, || before);
                 (participant.behind)
                     .replace(keeper.map(|txn| (txn, key.clone(), want.mode()).into()));
                 keeper.is_none()
@@ -122,7 +125,7 @@ impl Writer<'_> {
                 granted.or_else(|| self.try_add(key, change))
             };
             match participant.changed.wait_for(turn).await? {
-                Claim::Granted(_) if self.keeper(key, want.mode()).is_some() => {
+                Claim::Granted(_) if self.obstacle(key, change, || before).is_some() => {
                     base::rare!("shard: a row is spilled or blanketed while it is waited for");
                     locks.borrow_mut().lower(participant, key, before);
                 }
@@ -142,27 +145,52 @@ impl Writer<'_> {
         }
         match change {
             Change::Lock(lock) if lock.if_held.waits() => None,
-            Change::Lock(lock) if self.is_held_by_the_running(key, lock.mode) => {
+            Change::Lock(lock) if self.is_taken(key, change, lock.if_held) => {
                 Some(turn_down(key, lock.if_held))
             }
             _ => None,
         }
     }
 
-    /// An earlier run of the same transaction is no rival. It is about to end, and is waited for.
-    fn is_held_by_the_running(&self, key: &Key, mode: Mode) -> bool {
-        let locks = self.leader.locks.borrow();
-        let keeper = self.keeper(key, mode);
-        let keeper = keeper.and_then(|txn| locks.participant(txn));
-        let blockers = locks.blockers(self.participant, key, mode);
-        let mut holders = blockers.iter().chain(keeper);
-        holders.any(|it| it.is_running() && !it.is_earlier_run_of(self.participant))
+    /// Whether a lock that does not wait must go without its row.
+    fn is_taken(&self, key: &Key, change: &Change, if_held: IfHeld) -> bool {
+        let (leader, asker) = (self.leader, self.participant);
+        let search = self.search.as_deref().filter(|_| if_held == IfHeld::Skip);
+        let is_wanted_first = || {
+            let is_behind = asker.awaited.borrow().is_none();
+            let held = || leader.locks.borrow().held(asker.txn, key);
+            is_behind && (self.deferral(key, change, held)).is_some_and(|it| !it.is_brief)
+        };
+        leader.is_held_against(asker, key, change.mode(), search) || is_wanted_first()
     }
 
-    /// Another transaction that holds the row against `mode`, without a lock in memory.
-    fn keeper(&self, key: &Key, mode: Mode) -> Option<TxnId> {
-        let keepers = self.leader.keepers(self.participant, key, mode);
-        keepers.first().copied()
+    /// Another transaction that keeps `change` from its row, without a lock in memory.
+    fn obstacle(&self, key: &Key, change: &Change, held: impl Fn() -> Held) -> Option<TxnId> {
+        let keepers = self.leader.keepers(self.participant, key, change.mode());
+        (keepers.first().copied()).or_else(|| Some(self.deferral(key, change, held)?.to))
+    }
+
+    fn deferral(&self, key: &Key, change: &Change, held: impl Fn() -> Held) -> Option<Deferral> {
+        let evicts = matches!(change, Change::Lock(it) if it.if_held.evicts_after().is_some());
+        if self.leader.precedences.is_empty() || evicts {
+            return None;
+        }
+        let (now, ends) = (self.leader.node.host.now(), &self.brief_deferral_ends);
+        let Held { pin, write } = held();
+        let deferral = self.leader.deferral(&Asking {
+            asker: self.participant,
+            key,
+            mode: change.mode(),
+            held: pin.max(write),
+            age: self.age,
+            is_retry: self.is_retry,
+            defers_briefly: self.will_retry() && ends.get().is_none_or(|it| now < it),
+        })?;
+        base::rare!("shard: a request defers to a statement that has lost a race");
+        if deferral.is_brief {
+            ends.set(ends.get().or(Some(now + BRIEF_DEFERRAL)));
+        }
+        Some(deferral)
     }
 
     /// Keeps a rerun from waiting for its own earlier runs, which no deadlock detector would see.
@@ -223,13 +251,7 @@ impl Writer<'_> {
         match change {
             _ if self.adding(change).is_some() => Want::Add,
             Change::Lock(lock) => Want::Pin(lock.mode),
-            Change::Mutate(mutation, _) if matches!(mutation.action, Action::Delete) => {
-                Want::Write(Mode::Update)
-            }
-            Change::Put(None) | Change::Remove(_) | Change::InsertOrFind(_, Some(Mode::Update)) => {
-                Want::Write(Mode::Update)
-            }
-            _ => Want::Write(Mode::NoKeyUpdate),
+            _ => Want::Write(change.mode()),
         }
     }
 

@@ -91,7 +91,7 @@ fn allowance() -> u64 {
 }
 
 /// Whether `row` meets the condition of `change`.
-pub fn applies_to(change: &Change, row: &Bytes, computed: &[Computed]) -> Result<bool, Unjudged> {
+fn applies_to(change: &Change, row: &Bytes, computed: &[Computed]) -> Result<bool, Unjudged> {
     let Change::Mutate(mutation, parameters) = change else {
         return Ok(true);
     };

@@ -24,7 +24,8 @@ pub async fn fused(
         footing: Footing::Blind,
         predecessor: None,
         seniority: txn,
-        is_tentative: false,
+        retry_age: None,
+        search: None,
         on_conflict: OnConflict::Fail,
         lock_timeout: None,
         savepoints: None,
@@ -42,7 +43,10 @@ pub async fn fused(
             let written = earlier.last_write.borrow().written()?;
             (Progress { stay, writes }, written)
         }
-        None => write_rows(&leader, write, IfLocked::Refuse).await?,
+        None => {
+            let wrote = write_rows(&leader, write, IfLocked::Refuse).await?;
+            (wrote.progress, wrote.written)
+        }
     };
     let request = Prepare {
         txn,

@@ -1,7 +1,6 @@
 //! Whether the row at a key is still the one that a statement's snapshot has there.
 //!
-//! A writer at READ COMMITTED follows the rows of its snapshot through their later updates. It takes
-//! up no other row, or it would act on some of one commit's rows and not on the rest. Versions do
+//! An addition to a reservable column lands on the newest version, and must not pay another row. Versions do
 //! not say which row they are of, so two kinds of marker at companion keys do: one that
 //! [a move](move_marker) leaves, and one that an insert leaves when it takes a deleted row's key.
 

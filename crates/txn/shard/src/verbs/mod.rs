@@ -21,6 +21,7 @@ mod read;
 mod reserve;
 mod rewind;
 mod scan;
+mod skip;
 mod verify;
 mod write;
 
@@ -36,5 +37,6 @@ pub use prepare::{log_changes, prepare};
 pub use read::read;
 pub use rewind::rewind;
 pub use scan::{MAX_WIDE_PAGES, scan};
+pub use skip::test_locks;
 pub use verify::{CheckedSpans, commits, verify};
 pub use write::write;

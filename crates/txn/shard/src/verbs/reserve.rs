@@ -86,11 +86,8 @@ impl Writer<'_> {
         if let Some(written) = self.foregone(key, &change)? {
             return Ok(written);
         }
-        let is_newer = self.take_added_row(key)?;
-        Ok(match Box::pin(self.change(key, change, || None)).await? {
-            Written::Locked(Some(row)) if is_newer => Written::LockedNewer(row),
-            written => written,
-        })
+        self.take_added_row(key)?;
+        Box::pin(self.change(key, change, || None)).await
     }
 
     fn add_again(&self, key: &Key, change: &Change) -> bool {
@@ -101,9 +98,8 @@ impl Writer<'_> {
         adding.is_some_and(|adding| locks.add_again(self.participant, key, adding, max_bytes))
     }
 
-    /// Turns its additions, which are all that the tally holds, into a write. Returns whether they
-    /// were made to a version that is newer than the snapshot.
-    fn take_added_row(&self, key: &Key) -> Result<bool, Refusal> {
+    /// Turns its additions, which are all that the tally holds, into a write.
+    fn take_added_row(&self, key: &Key) -> Result<(), Refusal> {
         let (leader, participant) = (self.leader, self.participant);
         // The row is gone only if its table has been dropped.
         let latest = leader.latest(key).ok_or(Refusal::LocksLost)?;
@@ -113,7 +109,8 @@ impl Writer<'_> {
             return Err(Refusal::Conflict(key.clone()));
         }
         let mut row = latest.row.clone().ok_or(Refusal::LocksLost)?;
-        let (is_newer, mut locks) = (self.is_after_snapshot(&latest), leader.locks.borrow_mut());
+        self.note_version(&latest);
+        let mut locks = leader.locks.borrow_mut();
         for addition in (participant.additions.borrow().iter()).filter(|it| it.key == *key) {
             row = locks.increment(addition).add_to(&row)?;
         }
@@ -123,6 +120,6 @@ impl Writer<'_> {
         };
         (participant.footprint).grow(&leader.node, row_cost(key, &write));
         locks.unshare(participant, key, write);
-        Ok(is_newer && self.footing == Footing::Newest)
+        Ok(())
     }
 }

@@ -5,14 +5,15 @@
 //! while, but in a new [stay](protocol::Stay), which no prepare names. A blind transaction's
 //! one message names no stay, so that may arrive only once.
 
+use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use base::{Key, Phase, TxnId, effort};
+use base::{Instant, Key, Phase, Timestamp, TxnId, effort};
 use futures_lite::future::or;
 use protocol::{
-    Caller, Change, Footing, OnConflict, Progress, ReadViews, Refusal, Savepoint, Write, Written,
-    Wrote,
+    Caller, Change, Footing, OnConflict, Progress, ReadViews, Refusal, Savepoint, Search, Write,
+    Written, Wrote,
 };
 
 use crate::leader::Leader;
@@ -43,43 +44,39 @@ pub(super) struct Writer<'a> {
     pub views: Option<Box<ReadViews>>,
     /// About how much memory the request's changes take.
     pub request_bytes: usize,
+    pub age: Timestamp,
+    pub is_retry: bool,
+    pub search: Option<Box<Search>>,
+    /// When it stops deferring to searches that may not want its rows, once it has begun to.
+    pub brief_deferral_ends: Cell<Option<Instant>>,
+    pub has_met_newer: Cell<bool>,
 }
 
 pub async fn write(leader: Rc<Leader>, request: Write) -> Result<Wrote, Refusal> {
     let if_locked = IfLocked::Wait(request.on_conflict);
-    let (progress, written) = write_rows(&leader, request, if_locked).await?;
-    Ok(Wrote { progress, written })
+    write_rows(&leader, request, if_locked).await
 }
 
 pub async fn write_rows(
     leader: &Rc<Leader>,
     mut request: Write,
     if_locked: IfLocked,
-) -> Result<(Progress, Vec<Written>), Refusal> {
+) -> Result<Wrote, Refusal> {
     let participant = find_or_enlist(leader, request.caller, request.footing)
         .map_err(|lost| leader.refusals.recall(request.caller, 1).unwrap_or(lost))?;
     let progress = participant.progress_after(request.caller, 1);
+    let wrote = |written, has_met_newer| Wrote {
+        progress,
+        written,
+        has_met_newer,
+    };
     if !begin(&participant, progress) {
         // The first copy has the same changes, and this one may wait for as long.
         drop(request.changes);
-        return Ok((progress, first_answer(&participant, progress).await?));
+        return Ok(wrote(first_answer(&participant, progress).await?, true));
     }
     describe(&participant, &mut request);
-    let writer = Writer {
-        leader,
-        participant: &participant,
-        caller: Caller {
-            progress: Some(progress),
-            ..request.caller
-        },
-        footing: request.footing,
-        if_locked,
-        lock_timeout: request.lock_timeout,
-        predecessor: request.predecessor,
-        noted_under: participant.journal.borrow_mut().open(request.savepoints),
-        views: request.views,
-        request_bytes: request.changes.iter().map(|it| it.1.held_bytes()).sum(),
-    };
+    let writer = Writer::new((leader, &participant), progress, &mut request, if_locked);
     let outcome = match request.savepoints {
         Some(_) => Box::pin(writer.change_rows_under_a_savepoint(request.changes)).await,
         None => writer.change_rows(request.changes).await,
@@ -91,7 +88,8 @@ pub async fn write_rows(
                 participant.companions.take();
             }
             participant.conclude(Course::Done);
-            Ok((progress, participant.last_write.borrow().written()?))
+            let written = participant.last_write.borrow().written()?;
+            Ok(wrote(written, writer.has_met_newer.get()))
         }
         // A rewind has given up on this write, and the transaction may since have prepared.
         Err(refusal)
@@ -122,7 +120,6 @@ pub async fn write_rows(
 fn describe(participant: &Participant, request: &mut Write) {
     participant.seniority.set(request.seniority);
     (participant.history.borrow_mut()).open(request.views.as_deref());
-    participant.is_tentative.set(request.is_tentative);
     participant.companions.replace(request.companions.take());
     participant.principals.set(request.principals);
     participant.evictable.replace(request.evictable.take());
@@ -203,7 +200,36 @@ fn afford(bytes: usize) -> Result<(), Refusal> {
     effort::memory::afford(bytes).map_err(|fault| Refusal::Sql(fault.into()))
 }
 
-impl Writer<'_> {
+impl<'a> Writer<'a> {
+    fn new(
+        (leader, participant): (&'a Rc<Leader>, &'a Rc<Participant>),
+        progress: Progress,
+        request: &mut Write,
+        if_locked: IfLocked,
+    ) -> Self {
+        Self {
+            leader,
+            participant,
+            caller: Caller {
+                progress: Some(progress),
+                ..request.caller
+            },
+            footing: request.footing,
+            if_locked,
+            lock_timeout: request.lock_timeout,
+            predecessor: request.predecessor,
+            noted_under: participant.journal.borrow_mut().open(request.savepoints),
+            age: request.age(),
+            views: request.views.take(),
+            request_bytes: request.changes.iter().map(|it| it.1.held_bytes()).sum(),
+            is_retry: request.retry_age.is_some(),
+            search: request.search.take(),
+            brief_deferral_ends: Cell::default(),
+            // An earlier leader may have made some of the changes.
+            has_met_newer: (!participant.last_write.borrow().rows.is_empty()).into(),
+        }
+    }
+
     /// A failure leaves the transaction as it stands, for a rewind. That may also come sooner, and
     /// then this takes not one step further.
     async fn change_rows_under_a_savepoint(

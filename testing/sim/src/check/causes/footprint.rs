@@ -94,6 +94,8 @@ impl Words {
             }
         } else if self.has("stdin") || WRITING.iter().any(|it| self.has(it)) {
             Access::Write
+        } else if self.starts_with(&["declare"]) && self.has("share") {
+            Access::Lock
         } else {
             Access::Read
         }

@@ -86,12 +86,11 @@ impl Executor {
             .map(|it| it.default());
         let values: Vec<_> = given.chain(hidden).collect();
         let (mut stream, mut count) = (Stream::open(root, &run.parameters), 0);
-        while let Some(rows) = cx.blame_a_tear(stream.next(&cx).await).await? {
+        while let Some(rows) = stream.next(&cx).await? {
             count += rows.len() as u64;
             cx.store_rows(table, cx.evaluate(&values, &rows, &[]).await?)
                 .await?;
         }
-        cx.refuse_if_torn().await?;
         cx.check_reads_after_locks(Ok(count)).await
     }
 }

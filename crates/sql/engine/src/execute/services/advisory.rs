@@ -46,12 +46,8 @@ impl Context<'_> {
             Advice::LockForTransaction | Advice::TryForTransaction => {
                 let aim = Aim::Key;
                 let lock = Lock { mode, aim, if_held };
-                let written = txn.write(vec![(key.clone(), Change::Lock(lock))]).await?;
-                let is_taken = written != [Written::Skipped];
-                if is_taken {
-                    self.note_advised(key, lock);
-                }
-                is_taken
+                let written = txn.write(vec![(key, Change::Lock(lock))]).await?;
+                written != [Written::Skipped]
             }
             Advice::Lock | Advice::Try => self.lock_for_session(&txn, key, mode, if_held).await?,
             Advice::Unlock => {
@@ -90,7 +86,7 @@ impl Context<'_> {
         if is_taken {
             self.caller.effects.note(Effect::TookSessionLock);
             self.note_untold_session_lock(&key, mode);
-            self.note_session_lock(key, mode, if_held);
+            self.note_session_lock(key, mode);
         }
         Ok(is_taken)
     }

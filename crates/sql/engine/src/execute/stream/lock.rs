@@ -2,45 +2,47 @@
 //!
 //! Rows are locked as they are pulled. Applications avoid deadlocks by locking in a fixed order, so
 //! locks that may be waited for are taken in the order of the rows, and not at all shards at once.
+//!
+//! Once SKIP LOCKED has had to skip, it also [tests](coordinator::Transaction::test_locks) a growing
+//! window of the rows to come, beside each try. So it gets past any number of held rows in a few trips.
 
-use std::mem;
+use std::collections::VecDeque;
 use std::rc::Rc;
-use std::slice::from_ref;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use base::Key;
 use bytes::Bytes;
 use catalog::Table;
-use coordinator::{Change, Isolation, Mode, Reader, TxnError, Written};
-use planner::{IfMoved, Lock, LockTarget, Read, RowLock};
+use coordinator::{Availability, Change, IfHeld, Isolation, Mode, Search, TxnError, Written};
+use futures_lite::future::try_zip;
+use planner::{Lock, LockTarget};
 use types::{SqlError, Value, key};
 
 use super::{Pulled, Source, Stream};
 use crate::Failure;
+use crate::execute::memory::Share;
 use crate::execute::{Context, Parameters, Row};
 
 /// More rows than this, in no stated order, are locked shard by shard: a round trip for each shard,
 /// where keeping their order could take one for each row.
 const MAX_ROWS_IN_TURN: usize = 32;
-/// Through how many commits a row is followed from key to key.
-const MAX_MOVES: usize = 1024;
-
-/// A row on its way through its locks.
-struct Candidate {
-    row: Row,
-    /// Whether any part of it is from a version that is newer than the statement's snapshot.
-    is_newer: bool,
-    /// Whether any part of it has been followed to another key.
-    has_moved: bool,
-}
-
-/// The answer to a lock, and the key to which its row was followed, if it was.
-type Answer = (Written, Option<Key>);
+/// How many rows are tested at first, for each that is wanted. Each rival holds about as many.
+const FIRST_WINDOW: usize = 16;
+const MAX_WINDOW_BYTES: usize = 1 << 20;
+/// A search that rivals have kept beating to free rows for this long, and this often, goes first.
+const RACE_PATIENCE: Duration = Duration::from_millis(20);
+const MAX_LOST_RACES: usize = 4;
 
 pub struct Locking {
     lock: Rc<Lock>,
     input: Stream,
     parameters: Parameters,
+    /// For each target. Empty until the first pull.
+    searches: Vec<Search>,
+    /// Rows that SKIP LOCKED has read ahead, and not found held.
+    ahead: VecDeque<Row>,
+    share: Share,
 }
 
 impl Locking {
@@ -49,105 +51,126 @@ impl Locking {
             lock: lock.clone(),
             input: Stream::open(&lock.input, parameters),
             parameters: parameters.clone(),
+            searches: Vec::new(),
+            ahead: VecDeque::new(),
+            share: Share::default(),
         }
     }
 
-    /// The rows that could be locked, filled in.
-    async fn lock(
-        &self,
-        cx: &Context<'_>,
-        target: &LockTarget,
-        rows: Vec<Candidate>,
-    ) -> Result<Vec<Candidate>, Failure> {
-        let key = |Candidate { row, .. }: &Candidate| {
-            key::encode(target.table.id, target.key.iter().map(|&it| &row[it]))
+    fn note_searches(&mut self, cx: &Context<'_>) {
+        let search = |it: &LockTarget| {
+            let (rows, filter) = ((it.table.id, it.lock.mode), it.filter.as_ref());
+            Search::new(rows, filter, &self.parameters, it.is_exhaustive)
         };
-        let keys: Vec<_> = rows.iter().map(key).collect();
-        let mut turns: Vec<usize> = (0..keys.len()).collect();
-        if !self.lock.is_ordered && keys.len() > MAX_ROWS_IN_TURN {
-            turns.sort_by_key(|&place| (keys[place].slot(), &keys[place]));
+        self.searches = self.lock.targets.iter().map(search).collect();
+        if let Some(statement) = cx.statement() {
+            (self.searches.iter()).for_each(|search| statement.note_search(search));
         }
-        let in_turn: Vec<_> = turns.iter().map(|&place| keys[place].clone()).collect();
-        let written = lock_keys(cx, &target.table, &in_turn, target.lock).await?;
-        let mut written: Vec<_> = turns.into_iter().zip(written).collect();
-        written.sort_by_key(|(place, _)| *place);
-        let mut locked = Vec::with_capacity(rows.len());
-        for (mut candidate, (place, (written, new_key))) in rows.into_iter().zip(written) {
-            let is_newer = match written {
-                Written::Locked(_) => false,
-                Written::LockedNewer(_) => true,
-                _ => {
-                    if candidate.is_newer {
-                        cx.note_other_partners();
-                    }
+    }
+
+    /// The rows that could be locked in every target, filled in.
+    async fn lock(&self, cx: &Context<'_>, mut rows: Vec<Row>) -> Result<Vec<Row>, Failure> {
+        (rows.iter_mut()).for_each(|row| row.resize(self.lock.width, Value::Null));
+        for (target, search) in self.lock.targets.iter().zip(&self.searches) {
+            let keys: Vec<_> = rows.iter().map(|row| key_in(target, row)).collect();
+            let mut turns: Vec<usize> = (0..keys.len()).collect();
+            if !self.lock.is_ordered && keys.len() > MAX_ROWS_IN_TURN {
+                turns.sort_by_key(|&place| (keys[place].slot(), &keys[place]));
+            }
+            let in_turn: Vec<_> = turns.iter().map(|&place| keys[place].clone()).collect();
+            let written = lock_keys(cx, &target.table, &in_turn, target.lock, Some(search)).await?;
+            let mut written: Vec<_> = turns.into_iter().zip(written).collect();
+            written.sort_by_key(|(place, _)| *place);
+            let mut locked = Vec::with_capacity(rows.len());
+            for (mut row, (_, written)) in rows.into_iter().zip(written) {
+                let Written::Locked(stored) = written else {
                     continue;
+                };
+                if let Some(stored) = stored {
+                    let values = target.table.decode(&stored)?;
+                    (target.fills.iter())
+                        .for_each(|&(at, column)| row[at] = values[column].clone());
                 }
-            };
-            if let Some(newest) = written.row() {
-                let values = target.table.decode(newest)?;
-                for &(at, column) in &target.fills {
-                    let read = mem::replace(&mut candidate.row[at], values[column].clone());
-                    let has_changed_among = |places: &[usize]| {
-                        is_newer && places.contains(&at) && !read.is_identical(&values[column])
-                    };
-                    if has_changed_among(&target.joined_by) {
-                        cx.note_other_partners();
-                    }
-                    if has_changed_among(&target.lateral) {
-                        let conflict = TxnError::Conflict(keys[place].clone());
-                        return Err(cx.failure_in(&target.table, conflict));
-                    }
-                }
+                locked.push(row);
             }
-            candidate.is_newer |= is_newer;
-            candidate.has_moved |= new_key.is_some();
-            locked.push(candidate);
+            rows = locked;
         }
-        Ok(locked)
+        Ok(rows)
     }
 
-    /// Judges again the rows that have changed, and only those, since a condition may be volatile.
-    async fn recheck(
+    /// Locks the first `wanted` rows that are free, or as many as there are.
+    async fn lock_free(&mut self, cx: &Context<'_>, wanted: usize) -> Pulled {
+        let (host, mut locked, mut window) = (&cx.executor.host, Vec::new(), 0);
+        let (began, mut known_free, mut lost_races) = (host.now(), 0, 0);
+        while locked.len() < wanted {
+            let lacking = wanted - locked.len();
+            self.read_ahead(cx, lacking + window).await?;
+            if self.ahead.is_empty() {
+                break;
+            }
+            let tried = Vec::from_iter(self.ahead.drain(..lacking.min(self.ahead.len())));
+            let (tries, tests) = (tried.len(), window.min(self.ahead.len()));
+            let (won, tested) = self.try_and_test(cx, tried, tests).await?;
+            let is_lost = won.len() < tries && known_free >= tries;
+            locked.extend(won);
+            known_free = self.drop_taken(cx, tested);
+            window = match window {
+                0 => FIRST_WINDOW * wanted,
+                _ if known_free < 2 * wanted => window * 4,
+                _ => window,
+            }
+            .min(cx.batch_rows());
+            lost_races += usize::from(is_lost);
+            if lost_races >= MAX_LOST_RACES
+                && locked.len() < wanted
+                && host.now() - began >= RACE_PATIENCE
+                && let Some(statement) = cx.statement().filter(|it| !it.has_precedence())
+            {
+                base::rare!("sql: a search that skips goes ahead of its rivals");
+                Box::pin(statement.go_first()).await?;
+            }
+        }
+        Ok(Some(locked).filter(|rows| !rows.is_empty()))
+    }
+
+    /// Has about `count` rows ahead, unless there are no more or they are wide.
+    async fn read_ahead(&mut self, cx: &Context<'_>, count: usize) -> Result<(), Failure> {
+        let mut bytes: usize = self.ahead.iter().map(|it| types::row::held_bytes(it)).sum();
+        while self.ahead.len() < count
+            && bytes < MAX_WINDOW_BYTES
+            && let Some(rows) = self.input.take(cx, count - self.ahead.len()).await?
+        {
+            bytes += rows
+                .iter()
+                .map(|it| types::row::held_bytes(it))
+                .sum::<usize>();
+            self.ahead.extend(rows);
+        }
+        Ok(cx.hold(&mut self.share, bytes)?)
+    }
+
+    /// Locks what it can of `rows`, and meanwhile tests the next `count`.
+    async fn try_and_test(
         &self,
         cx: &Context<'_>,
-        mut rows: Vec<Candidate>,
-    ) -> Result<Vec<Row>, Failure> {
-        if let Some(recheck) = &self.lock.recheck_keys
-            && rows.iter().any(|it| it.has_moved)
-        {
-            let moved = rows.iter().filter(|it| it.has_moved);
-            let moved = Vec::from_iter(moved.map(|it| it.row.clone()));
-            let mut passes = (cx.test(recheck, &moved, &self.parameters).await?).into_iter();
-            rows.retain(|it| !it.has_moved || passes.next() == Some(true));
+        rows: Vec<Row>,
+        count: usize,
+    ) -> Result<(Vec<Row>, Vec<Availability>), Failure> {
+        let target = &self.lock.targets[0];
+        let keys = self.ahead.range(..count).map(|row| key_in(target, row));
+        let found = cx.found(self.searches.first());
+        let tested = (cx.txn().await).test_locks(found, target.lock.mode, keys.collect());
+        try_zip(self.lock(cx, rows), async { Ok(tested.await?) }).await
+    }
+
+    /// Drops those of the first rows ahead that are not free, and counts the others.
+    fn drop_taken(&mut self, cx: &Context<'_>, tested: Vec<Availability>) -> usize {
+        if tested.contains(&Availability::Stale) {
+            (cx.statement()).inspect(|statement| statement.note_skipped_stale());
         }
-        let changed = rows.iter_mut().filter(|it| it.is_newer);
-        let mut newer = Vec::from_iter(changed.map(|it| mem::take(&mut it.row)));
-        for join in &self.lock.outer_joins {
-            let matches = cx.test(&join.condition, &newer, &self.parameters).await?;
-            for (row, _) in newer.iter_mut().zip(matches).filter(|(_, it)| !it) {
-                cx.note_other_partners();
-                (join.nullable.iter()).for_each(|&place| row[place] = Value::Null);
-            }
-        }
-        let passes = match &self.lock.recheck {
-            Some(recheck) if !newer.is_empty() => {
-                cx.test(recheck, &newer, &self.parameters).await?
-            }
-            _ => vec![true; newer.len()],
-        };
-        let is_join = self.lock.targets.len() > 1 || !self.lock.uses_only_its_targets;
-        if is_join && passes.contains(&false) {
-            cx.note_other_partners();
-        }
-        cx.note_newer_dropped(passes.iter().filter(|it| !**it).count());
-        let mut judged = newer.into_iter().zip(passes);
-        let kept = |it: Candidate| match it.is_newer {
-            true => judged
-                .next()
-                .and_then(|(row, passes)| passes.then_some(row)),
-            false => Some(it.row),
-        };
-        Ok(rows.into_iter().filter_map(kept).collect())
+        let mut verdicts = tested.iter();
+        (self.ahead).retain(|_| verdicts.next().is_none_or(|it| *it == Availability::Free));
+        (tested.iter().filter(|it| **it == Availability::Free)).count()
     }
 }
 
@@ -155,97 +178,57 @@ impl Locking {
 impl Source for Locking {
     async fn pull(&mut self, cx: &Context<'_>, wanted: usize) -> Pulled {
         refuse_if_read_only(cx)?;
-        let Some(rows) = self.input.take(cx, wanted).await? else {
-            return Ok(None);
-        };
-        let candidate = |mut row: Row| {
-            row.resize(self.lock.width, Value::Null);
-            Candidate {
-                row,
-                is_newer: false,
-                has_moved: false,
-            }
-        };
-        let mut rows = Vec::from_iter(rows.into_iter().map(candidate));
-        for target in &self.lock.targets {
-            rows = self.lock(cx, target, rows).await?;
+        if self.searches.is_empty() {
+            self.note_searches(cx);
         }
-        self.recheck(cx, rows).await.map(Some)
+        // An input with effects must make no row that is not wanted.
+        if self.lock.targets[0].lock.if_held == IfHeld::Skip && !self.lock.input.has_effects {
+            return self.lock_free(cx, wanted).await;
+        }
+        match self.input.take(cx, wanted).await? {
+            Some(rows) => self.lock(cx, rows).await.map(Some),
+            None => Ok(None),
+        }
     }
 }
 
-/// The row at each of `keys`, which are among those that `read` names, if it could be locked.
+fn key_in(target: &LockTarget, row: &[Value]) -> Key {
+    key::encode(target.table.id, target.key.iter().map(|&it| &row[it]))
+}
+
+/// The row at each of `keys` that could be locked.
 pub async fn lock_rows(
     cx: &Context<'_>,
-    read: &Read,
-    parameters: &Parameters,
+    table: &Rc<Table>,
     keys: &[Key],
-    lock: RowLock,
+    request: coordinator::Lock,
 ) -> Result<Vec<Option<Bytes>>, Failure> {
     refuse_if_read_only(cx)?;
-    let answers = lock_keys(cx, &read.table, keys, lock).await?;
-    let named = match answers.iter().any(|(_, new_key)| new_key.is_some()) {
-        true => read.access.keys(parameters)?,
-        false => Vec::new(),
-    };
-    let row = |(written, new_key): &Answer| {
-        let is_named = new_key.as_ref().is_none_or(|key| named.contains(key));
-        written.row().filter(|_| is_named).cloned()
-    };
-    Ok(answers.iter().map(row).collect())
+    let written = lock_keys(cx, table, keys, request, None).await?;
+    Ok(written.iter().map(|it| it.row().cloned()).collect())
 }
 
 fn refuse_if_read_only(cx: &Context<'_>) -> Result<(), SqlError> {
     (cx.caller).refuse_if_read_only("SELECT FOR UPDATE or FOR SHARE")
 }
 
+/// Locks the rows that the statement has found at `keys`. As in PostgreSQL, a cursor passes over the
+/// rows that its own transaction has changed since it was opened.
 async fn lock_keys(
     cx: &Context<'_>,
     table: &Rc<Table>,
     keys: &[Key],
-    RowLock { request, if_moved }: RowLock,
-) -> Result<Vec<Answer>, Failure> {
-    let mut written = lock_found(cx, table, &cx.run.reader, keys, request).await?;
-    cx.note_locked(keys, request, &written).await?;
-    if request.mode == Mode::KeyShare && cx.txn().await.isolation() != Isolation::ReadCommitted {
-        keep_to_snapshot(cx, table, keys, &mut written).await?;
-    }
-    let follows = if_moved != IfMoved::Fail && cx.attempt().is_none();
-    if !follows {
-        cx.refuse_moved(table, if_moved, &written)?;
-    }
-    let mut answers = Vec::with_capacity(keys.len());
-    for (key, written) in keys.iter().zip(written) {
-        let is_sought = written == Written::Displaced
-            || written == Written::Moved && if_moved == IfMoved::Follow;
-        let answer = match follows && is_sought {
-            true => Box::pin(follow(cx, table, key, request)).await?,
-            false => (written, None),
-        };
-        let has_left = answer.1.as_ref().is_some_and(|new_key| new_key != key);
-        answers.push(match has_left && if_moved == IfMoved::PassOver {
-            true => (Written::Unmatched, None),
-            false => answer,
-        });
-    }
-    Ok(answers)
-}
-
-/// Locks the rows that `reader` has at `keys`. As in PostgreSQL, a cursor passes over the rows that
-/// its own transaction has changed since it was opened.
-async fn lock_found(
-    cx: &Context<'_>,
-    table: &Rc<Table>,
-    reader: &Reader,
-    keys: &[Key],
     request: coordinator::Lock,
+    search: Option<&Search>,
 ) -> Result<Vec<Written>, Failure> {
     let changes = Vec::from_iter(keys.iter().map(|key| (key.clone(), Change::Lock(request))));
     let mut txn = cx.txn().await;
     let written = match request.if_held.waits() {
-        true => txn.write_in_order(reader, changes).await,
-        false => txn.write_found(reader, changes).await,
+        true => txn.write_in_order(cx.found(search), changes).await,
+        false => txn.write_found(cx.found(search), changes).await,
     };
+    let is_read_committed = txn.isolation() == Isolation::ReadCommitted;
+    drop(txn);
     let mut written = written.map_err(|error| cx.failure_in(table, error))?;
     cx.note_explicit_lock();
     let is_overwritten = |(key, it): &(&Key, &mut Written)| {
@@ -256,9 +239,12 @@ async fn lock_found(
         .map(|(key, answer)| (key.clone(), answer))
         .unzip();
     if !own_keys.is_empty() {
-        let earlier = Box::pin(reader.before_own_writes(&own_keys)).await;
-        let earlier = earlier.map_err(|error| cx.failure_in(table, error))?;
-        (own_answers.into_iter().zip(earlier)).for_each(|(answer, earlier)| *answer = earlier);
+        // They were not stale when it overwrote them, so its snapshot has what they replaced.
+        let reader = cx.run.reader.clone().detached();
+        let earlier = Box::pin(reader.get(&own_keys)).await?;
+        for (answer, row) in own_answers.into_iter().zip(earlier) {
+            *answer = row.map_or(Written::Unmatched, |row| Written::Locked(Some(row)));
+        }
     }
     if let Some(watch) = &cx.run.kept.watch {
         for (key, written) in keys.iter().zip(&mut written) {
@@ -267,37 +253,10 @@ async fn lock_found(
             }
         }
     }
-    Ok(written)
-}
-
-/// Locks the row that has moved away from `key`, wherever it now is.
-async fn follow(
-    cx: &Context<'_>,
-    table: &Rc<Table>,
-    key: &Key,
-    request: coordinator::Lock,
-) -> Result<Answer, Failure> {
-    let (mut key, mut reader) = (key.clone(), cx.run.reader.clone());
-    for _ in 0..MAX_MOVES {
-        let Some(next) = reader.follow(&key, |row| table.decode(row)).await? else {
-            break;
-        };
-        (key, reader) = next;
-        let keys = from_ref(&key);
-        let mut written = lock_found(cx, table, &reader, keys, request).await?;
-        if let Written::Locked(row) = &mut written[0] {
-            let row = match row.take() {
-                None => reader.get(keys).await?.pop().flatten(),
-                row => row,
-            };
-            written[0] = row.map_or(Written::Unmatched, Written::LockedNewer);
-        }
-        cx.note_locked(keys, request, &written).await?;
-        if !matches!(written[0], Written::Moved | Written::Displaced) {
-            return Ok((written.remove(0), Some(key)));
-        }
+    if request.mode == Mode::KeyShare && !is_read_committed {
+        keep_to_snapshot(cx, table, keys, &mut written).await?;
     }
-    Err(Failure::moved_row(table))
+    Ok(written)
 }
 
 /// KEY SHARE keeps no update out, so above READ COMMITTED it gives the snapshot's version of a row

@@ -90,7 +90,9 @@ impl Stream {
         let wanted = wanted.clamp(1, cx.batch_rows());
         while self.surplus.is_empty() {
             let Some(rows) = self.pull(cx, wanted).await? else {
-                cx.note_run_out(&self.node.operator);
+                if self.node.operator.locks() {
+                    (cx.statement()).inspect(|statement| statement.note_out_of_rows());
+                }
                 self.state = State::Ended;
                 self.gauge = Gauge::default();
                 return Ok(None);

@@ -90,9 +90,6 @@ impl Reading {
             return Ok(Feed::Keys(vec::IntoIter::default()));
         }
         self.parameters = cx.bind(&read.hoisted, &self.parameters).await?;
-        if read.access.storage == read.table.id {
-            cx.note_use(read.purpose, &read.table, &read.selection, &self.parameters);
-        }
         let mut reach = read.access.reach(&self.parameters)?;
         if read.direction == Some(Direction::Descending) {
             reach.reverse();
@@ -128,11 +125,8 @@ impl Reading {
                         cx.get(some, Use::of(read.purpose, &read.selection, &read.table))
                             .await?
                     }
-                    Some(lock) => Box::pin(lock_rows(cx, read, parameters, some, lock)).await?,
+                    Some(lock) => Box::pin(lock_named(cx, read, parameters, some, lock)).await?,
                 };
-                if read.lock.is_none() || rows.contains(&None) {
-                    cx.note_read(read.purpose, some)?;
-                }
                 self.pace.note(rows.len(), stored_bytes(&rows));
                 keys.nth(some.len() - 1);
                 Ok(Some(select(cx, &read.selection, &rows, parameters).await?))
@@ -150,9 +144,7 @@ impl Reading {
                 let Some(pages) = under_way.front_mut() else {
                     return Ok(None);
                 };
-                let page = pages.next().await?;
-                cx.count_notes()?;
-                match page {
+                match pages.next().await? {
                     Some(page) => return Ok(Some(page)),
                     None => under_way.pop_front(),
                 };
@@ -162,6 +154,35 @@ impl Reading {
     }
 }
 
+/// The rows at those of `keys` that could be locked, and that pass the filter in the snapshot.
+async fn lock_named(
+    cx: &Context<'_>,
+    read: &Read,
+    parameters: &[Value],
+    keys: &[Key],
+    lock: coordinator::Lock,
+) -> Result<Vec<Option<Bytes>>, Failure> {
+    let Selection {
+        filter, padding, ..
+    } = &*read.selection;
+    let Some(filter) = filter else {
+        return lock_rows(cx, &read.table, keys, lock).await;
+    };
+    let mut passing = Vec::new();
+    let usage = Use::of(read.purpose, &read.selection, &read.table);
+    for (key, row) in keys.iter().zip(cx.get(keys, usage).await?) {
+        if let Some(row) = row
+            && filter.holds(&*padding.fill(&row)?, parameters)?
+        {
+            passing.push(key.clone());
+        }
+    }
+    (cx.statement()).inspect(|statement| statement.note_missed(keys.len() - passing.len()));
+    let mut rows = lock_rows(cx, &read.table, &passing, lock).await?;
+    rows.resize(keys.len(), None);
+    Ok(rows)
+}
+
 fn scan(
     cx: &Context<'_>,
     read: &Read,
@@ -169,7 +190,7 @@ fn scan(
     parameters: &Parameters,
     wanted: usize,
 ) -> Pages {
-    let reader = cx.fenced(cx.scanner(read.purpose), read.purpose);
+    let reader = cx.fenced(&cx.run.reader, read.purpose);
     let scan = Scan {
         span: keys,
         slot,
@@ -216,12 +237,6 @@ impl Source for Fetching {
         let fetch = &self.fetch;
         if !std::mem::replace(&mut self.is_bound, true) {
             self.parameters = cx.bind(&fetch.hoisted, &self.parameters).await?;
-            cx.note_use(
-                fetch.purpose,
-                &fetch.table,
-                &fetch.selection,
-                &self.parameters,
-            );
         }
         let key = |values: &Row| key::encode(fetch.table.id, &values[..fetch.table.key.len()]);
         let keys: Vec<_> = keys.iter().map(key).collect();
@@ -229,7 +244,6 @@ impl Source for Fetching {
             Rc::as_ptr(fetch).addr(),
             keys.iter().map(|key| Some(key.slot())),
         );
-        cx.note_read(fetch.purpose, &keys)?;
         let rows = cx
             .get(
                 &keys,

@@ -73,6 +73,8 @@ impl<S: RowSink> Writer<'_, '_, S> {
         search: &Node,
         parameters: &Parameters,
     ) -> Result<Batch, Failure> {
+        (self.cx.statement())
+            .inspect(|it| it.note_search(&mutate.search(self.table(), parameters)));
         let (mut found, mut batch) = (Stream::open(search, self.parameters), Batch::default());
         while let Some(rows) = found.next(self.cx).await? {
             for values in rows {
@@ -114,7 +116,6 @@ impl<S: RowSink> Writer<'_, '_, S> {
         if is_late {
             return self.promise(&keys).await;
         }
-        (self.cx).refuse_moved(self.table(), mutate.if_moved, &answers)?;
         (self.pace).observe(answers.iter().filter_map(Written::row).map(Bytes::len));
         for written in answers {
             self.follow(mutate, parameters, written)?;

@@ -1,12 +1,10 @@
 //! MERGE.
 //!
-//! A row of the table is locked only once something is to be done to it. If it has changed by then,
-//! as it may at READ COMMITTED, the deed is chosen again; and if it no longer matches, the source's
-//! row is taken to have matched nothing.
+//! A row of the table is locked only once something is to be done to it.
 
 use binder::{Deed, Merging};
 use coordinator::{Aim, Change, Mode};
-use planner::{Batch, IfMoved, Node};
+use planner::{Batch, Node};
 use types::{SqlError, SqlState, Value};
 
 use super::Writer;
@@ -17,17 +15,11 @@ use crate::{Failure, RowSink};
 type Chosen = Vec<(usize, Row)>;
 
 impl<S: RowSink> Writer<'_, '_, S> {
-    pub(super) async fn merge(
-        &mut self,
-        rows: &Node,
-        merging: &Merging,
-        if_moved: IfMoved,
-    ) -> Result<(), Failure> {
+    pub(super) async fn merge(&mut self, rows: &Node, merging: &Merging) -> Result<(), Failure> {
         let mut found = Stream::open(rows, self.parameters);
         while let Some(rows) = self.next_to_lock(&mut found).await? {
             let chosen = self.choose(merging, rows).await?;
-            let (mut chosen, changed) = self.lock_matched(merging, if_moved, chosen).await?;
-            chosen.extend(self.choose_again(merging, changed).await?);
+            self.lock_matched(merging, &chosen).await?;
             self.carry_out(merging, chosen).await?;
         }
         Ok(())
@@ -40,13 +32,8 @@ impl<S: RowSink> Writer<'_, '_, S> {
         Ok(places.into_iter().zip(rows).filter_map(chosen).collect())
     }
 
-    /// Returns the choices that stand, and the rows whose newest versions differ from what was seen.
-    async fn lock_matched(
-        &self,
-        merging: &Merging,
-        if_moved: IfMoved,
-        chosen: Chosen,
-    ) -> Result<(Chosen, Vec<Row>), Failure> {
+    /// One that has changed since the snapshot is a conflict, so the choices stand.
+    async fn lock_matched(&self, merging: &Merging, chosen: &Chosen) -> Result<(), Failure> {
         let (table, mut batch) = (self.table(), Batch::default());
         let is_matched = |deed: usize| !matches!(merging.deeds[deed], Deed::Insert(_));
         for (_, row) in chosen.iter().filter(|(deed, _)| is_matched(*deed)) {
@@ -57,36 +44,7 @@ impl<S: RowSink> Writer<'_, '_, S> {
                 Change::lock(Mode::NoKeyUpdate, Aim::Row),
             );
         }
-        let locked = self.cx.send(table, batch).await?;
-        self.cx.refuse_moved(table, if_moved, &locked)?;
-        let mut locked = locked.into_iter();
-        let (mut standing, mut changed) = (Chosen::new(), Vec::new());
-        for (deed, mut row) in chosen {
-            if is_matched(deed) {
-                let newest = locked.next().and_then(|it| Some(table.decode(it.row()?)));
-                let newest =
-                    newest.unwrap_or_else(|| Ok(vec![Value::Null; table.columns.len()]))?;
-                let seen: Row = row.splice(..newest.len(), newest).collect();
-                if !seen
-                    .iter()
-                    .zip(&row)
-                    .all(|(then, now)| then.is_identical(now))
-                {
-                    changed.push(row);
-                    continue;
-                }
-            }
-            standing.push((deed, row));
-        }
-        Ok((standing, changed))
-    }
-
-    async fn choose_again(&self, merging: &Merging, mut rows: Vec<Row>) -> Result<Chosen, Failure> {
-        let matches = (self.cx.test(&merging.condition, &rows, self.parameters)).await?;
-        for (row, _) in rows.iter_mut().zip(matches).filter(|(_, it)| !it) {
-            row[..self.table().columns.len()].fill(Value::Null);
-        }
-        self.choose(merging, rows).await
+        self.cx.send(table, batch).await.map(drop)
     }
 
     /// In the order of the rows, though the values of each deed are worked out together.

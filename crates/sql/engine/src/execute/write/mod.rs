@@ -18,10 +18,11 @@ mod upsert;
 
 use std::mem;
 use std::rc::Rc;
+use std::sync::Arc;
 
 use catalog::Table;
-use coordinator::{Change, Isolation, Mode, OwnWrites, TxnError, Written};
-use planner::{Batch, Effects, IfMoved, Method, Write};
+use coordinator::{Aim, Change, Footing, Isolation, Mode, OwnWrites, TxnError, Written};
+use planner::{Batch, Effects, Method, Write};
 use types::row;
 
 pub use aftermath::Aftermath;
@@ -31,7 +32,6 @@ pub use late::LateRows;
 pub use load::Loader;
 
 use self::pace::Pace;
-use super::judged::{Order, lock_of};
 use super::{Context, Parameters, Row, Stream};
 use crate::{CommandTag, Failure, RowSink};
 
@@ -62,9 +62,7 @@ impl Context<'_> {
             Method::Mutate(mutate) => writer.mutate(mutate, parameters).await?,
             // Boxed, so that a write to named keys stays a small future.
             Method::Rewrite(rewrite) => Box::pin(writer.rewrite(rewrite)).await?,
-            Method::Merge(rows, merging, if_moved) => {
-                Box::pin(writer.merge(rows, merging, *if_moved)).await?
-            }
+            Method::Merge(rows, merging) => Box::pin(writer.merge(rows, merging)).await?,
         }
         if !writer.effects.arrivals.is_empty() {
             self.retain(writer.effects.arrivals.size_bytes())?;
@@ -107,66 +105,60 @@ impl Context<'_> {
         changes: planner::Changes,
     ) -> Result<Vec<Written>, Failure> {
         let watched = self.caller.watches.borrow().keys_among(&changes);
-        let judging = self.judging(&changes);
-        let added = self.additions_after_reads(&changes);
         let noted = self.keys_to_note(table, &changes);
         let written = self.make(changes).await;
-        let written = match written.map_err(|error| self.failure_in(table, error)) {
-            Ok(written) => written,
-            Err(failure) => {
-                Box::pin(self.note_failed(judging, &failure)).await;
-                if failure.error.state == types::SqlState::CHECK_VIOLATION {
-                    let _failed_anyway = Box::pin(self.note_added(added)).await;
-                }
-                return Err(failure);
-            }
-        };
+        let written = written.map_err(|error| self.failure_in(table, error))?;
         self.note_overwritten(noted, &written)?;
         (self.caller.watches.borrow()).note_changes(self, watched, &written)?;
-        if !judging.is_empty() {
-            Box::pin(self.note_judged(judging, Order::AtOnce, &written)).await?;
-        }
-        if !added.is_empty() {
-            Box::pin(self.note_added(added)).await?;
-        }
         Ok(written)
     }
 
     /// At READ COMMITTED a few rows are locked in turn: those of an UPDATE or a DELETE by key, and others
     /// as they were given. Applications that make both legs of a transfer in one statement count on that.
-    async fn make(&self, changes: planner::Changes) -> Result<Vec<Written>, TxnError> {
+    async fn make(&self, mut changes: planner::Changes) -> Result<Vec<Written>, TxnError> {
         let mut txn = self.txn().await;
-        let locks = |it: &Change| lock_of(it).is_some_and(|lock| lock.mode > Mode::KeyShare);
+        if txn.isolation() != Isolation::ReadCommitted {
+            return txn.write(changes).await;
+        }
+        self.lock_for_amounts_that_were_read(&mut changes);
+        let locks = |change: &Change| match change {
+            Change::Mutate(it, _) => !it.may_be_reserved(),
+            Change::InsertOrFind(_, mode) => mode.is_some(),
+            Change::Lock(lock) => lock.aim != Aim::Key && lock.mode > Mode::KeyShare,
+            Change::Insert(_) | Change::Put(_) | Change::Remove(_) => false,
+        };
         let is_in_turn = (2..=MAX_CHANGES_IN_TURN).contains(&changes.len())
-            && txn.isolation() == Isolation::ReadCommitted
             && !txn.is_speculative()
             && changes.iter().all(|(_, change)| locks(change));
         if !is_in_turn {
-            return txn.write(changes).await;
+            return txn.write_found(self.found(None), changes).await;
         }
         let mut turns = Vec::from_iter(changes.into_iter().enumerate());
         if matches!(turns[0], (_, (_, Change::Mutate(..)))) {
             turns.sort_by(|(_, (one, _)), (_, (other, _))| one.cmp(other));
         }
         let (places, changes): (Vec<_>, _) = turns.into_iter().unzip();
-        let reader = txn.reader();
-        let written = Box::pin(txn.write_in_order(&reader, changes)).await?;
+        let written = Box::pin(txn.write_in_order(self.found(None), changes)).await?;
         let mut written = Vec::from_iter(places.into_iter().zip(written));
         written.sort_by_key(|(place, _)| *place);
         Ok(written.into_iter().map(|(_, it)| it).collect())
     }
 
-    /// Fails if a row that the statement may still want has moved to another key.
-    pub(super) fn refuse_moved(
-        &self,
-        table: &Table,
-        if_moved: IfMoved,
-        written: &[Written],
-    ) -> Result<(), Failure> {
-        let is_wanted = if_moved != IfMoved::PassOver && written.contains(&Written::Moved);
-        match is_wanted || written.contains(&Written::Displaced) {
-            true => Err(Failure::moved_row(table)),
-            false => Ok(()),
+    /// An addition that goes beside others lands on their sum, which the snapshot does not show. So if
+    /// its amount may come of the snapshot it is an ordinary update.
+    fn lock_for_amounts_that_were_read(&self, changes: &mut planner::Changes) {
+        let annex = &self.run.annex;
+        let is_plain = annex.subqueries.is_empty() && annex.common_tables.is_empty();
+        if self.run.footing == Footing::Newest || is_plain {
+            return;
+        }
+        for (_, change) in changes {
+            if let Change::Mutate(mutation, _) = change
+                && mutation.may_be_reserved()
+                && !base::planted!("reserve-an-amount-that-was-read")
+            {
+                Arc::make_mut(mutation).reservable.clear();
+            }
         }
     }
 

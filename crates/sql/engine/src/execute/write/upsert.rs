@@ -183,17 +183,6 @@ impl<S: RowSink> Writer<'_, '_, S> {
             }
         }
         let answers = self.cx.send(self.table(), batch).await?;
-        if self.cx.run.mixed.is_some() {
-            let keys = |is_won: bool| {
-                let answered = claimants.iter().zip(&answers);
-                let alike = answered.filter(|it| (*it.1 == Written::Inserted) == is_won);
-                alike.map(|((_, key), _)| key.clone()).collect()
-            };
-            self.cx.note_vacant(keys(true)).await?;
-            if upsert.resolution.is_none() {
-                Box::pin(self.cx.note_occupied(keys(false))).await?;
-            }
-        }
         for ((proposal, key), answer) in claimants.into_iter().zip(answers) {
             match answer {
                 Written::Existing(found) => proposal.obstacle = Some(obstacle(key, Some(found))),

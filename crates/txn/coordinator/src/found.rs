@@ -1,0 +1,141 @@
+//! Locks and changes the rows that a statement has found or named.
+
+use base::Key;
+use futures_util::future::try_join_all;
+use protocol::{Availability, Change, Footing, IfHeld, Mode, Search, TestLocks, ToShard, Written};
+
+use crate::deal::{across_splits, deal, in_order};
+use crate::statement::Asked;
+use crate::{Isolation, Reader, Transaction, TxnError};
+
+/// How a statement came by the rows of some changes.
+#[derive(Clone, Copy)]
+pub struct Found<'a> {
+    /// A cursor at READ COMMITTED keeps an older snapshot than its transaction has by now.
+    pub by: &'a Reader,
+    /// At READ COMMITTED: [`Footing::Snapshot`] if a stale row is a conflict, or else [`Footing::Newest`].
+    pub footing: Footing,
+    pub search: Option<&'a Search>,
+}
+
+/// What the requests of the write that is under way say of its statement.
+#[derive(Default)]
+pub(crate) struct Terms {
+    pub minds_stale_rows: bool,
+    pub search: Option<Box<Search>>,
+}
+
+impl Transaction {
+    /// Makes the changes at all their shards at once.
+    pub async fn write_found(
+        &mut self,
+        found: Found<'_>,
+        changes: Vec<(Key, Change)>,
+    ) -> Result<Vec<Written>, TxnError> {
+        let (written, stale) = self.write_past_stale(found, changes).await?;
+        stale.map_or(Ok(written), |key| Err(TxnError::Conflict(key)))
+    }
+
+    /// The same, but each is made only once those before it have been, as taking locks in a fixed
+    /// order demands. That takes a round trip for each run of keys that share a shard.
+    pub async fn write_in_order(
+        &mut self,
+        found: Found<'_>,
+        changes: Vec<(Key, Change)>,
+    ) -> Result<Vec<Written>, TxnError> {
+        let is_held = |(key, change): &(Key, Change)| {
+            (self.statement()).is_some_and(|it| it.has_locked(key, change.mode()))
+        };
+        if changes.iter().all(is_held) {
+            return self.write_found(found, changes).await;
+        }
+        let (mut changes, mut all, mut first_stale) = (changes.into_iter(), Vec::new(), None);
+        while let [(first, _), ..] = changes.as_slice() {
+            let slots = self.shared.router.route(first.slot()).slots;
+            let is_there = |(key, _): &&(Key, Change)| slots.contains(key.slot());
+            let run = changes.as_slice().iter().take_while(is_there).count();
+            let run = changes.by_ref().take(run).collect();
+            // A run that is lost goes on locking, so that the next has all of these rows as spares.
+            let (written, stale) = self.write_past_stale(found, run).await?;
+            all.extend(written);
+            first_stale = first_stale.or(stale);
+        }
+        first_stale.map_or(Ok(all), |key| Err(TxnError::Conflict(key)))
+    }
+
+    /// Also returns the key of a stale row, unless that was to be skipped if it was held.
+    async fn write_past_stale(
+        &mut self,
+        found: Found<'_>,
+        changes: Vec<(Key, Change)>,
+    ) -> Result<(Vec<Written>, Option<Key>), TxnError> {
+        if self.isolation != Isolation::ReadCommitted {
+            let written = self.write_as_of(found.by.snapshot(), Terms::default(), changes);
+            return Ok((written.await?, None));
+        }
+        let minds_stale_rows = found.footing == Footing::Snapshot;
+        let terms = Terms {
+            minds_stale_rows,
+            search: (found.search.filter(|_| minds_stale_rows)).map(|it| it.clone().into()),
+        };
+        let unskippable = |(key, change): &(Key, Change)| {
+            let skips = matches!(change, Change::Lock(it) if it.if_held == IfHeld::Skip);
+            (!skips).then(|| key.clone())
+        };
+        let keys = Vec::from_iter(changes.iter().filter(|_| minds_stale_rows).map(unskippable));
+        let mut written = self
+            .write_as_of(found.by.snapshot(), terms, changes)
+            .await?;
+        let mut stale = None;
+        for (key, answer) in keys.into_iter().zip(&mut written) {
+            if matches!(answer, Written::Outdated | Written::Departed) {
+                *answer = Written::Skipped;
+                stale = stale.or(key);
+            }
+        }
+        Ok((written, stale))
+    }
+
+    /// What its statement, if it has one, must remember of `changes`.
+    pub(crate) fn asked(&self, changes: &[(Key, Change)]) -> Vec<Option<Asked>> {
+        match self.statement.strong_count() {
+            0 => Vec::new(),
+            _ => changes.iter().map(Asked::of).collect(),
+        }
+    }
+
+    /// Says which of `keys` a lock in `mode` would skip just now. It locks none, and holds no borrow,
+    /// so that it can run beside a write.
+    pub fn test_locks(
+        &self,
+        found: Found<'_>,
+        mode: Mode,
+        keys: Vec<Key>,
+    ) -> impl Future<Output = Result<Vec<Availability>, TxnError>> + use<> {
+        let minds_stale_rows =
+            self.isolation == Isolation::ReadCommitted && found.footing == Footing::Snapshot;
+        let search = found.search.filter(|_| minds_stale_rows).cloned();
+        let (reader, seniority) = (found.by.clone(), self.seniority);
+        async move {
+            let router = &reader.shared.router;
+            let tested = across_splits(async || {
+                let (shares, order) = deal(router, keys.iter().cloned(), Key::slot);
+                let _trip = reader
+                    .meter
+                    .leave_for(shares.iter().map(|(route, _)| route.shard));
+                let tests = shares.into_iter().map(|(route, keys)| {
+                    let verb = TestLocks {
+                        caller: reader.caller(route.slots, crate::OwnWrites::Ignored),
+                        seniority,
+                        mode,
+                        search: search.clone(),
+                        keys,
+                    };
+                    async move { router.call(&ToShard { route, verb }).await }
+                });
+                Ok(in_order(try_join_all(tests).await?, &order))
+            });
+            Ok(tested.await?)
+        }
+    }
+}

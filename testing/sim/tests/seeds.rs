@@ -120,14 +120,13 @@ fn shortcut(bug: &str) -> Option<Fault> {
         | "keep-an-earlier-attempt"
         | "leave-an-heir-waiting"
         | "shorten-a-lease-too-far"
-        | "split-without-decisions"
         | "split-without-the-lease" => Fault::HarrySplit,
         "trust-messages-of-an-earlier-boot" => Fault::Haunt,
         "join-two-shipments" => Fault::ResendSnapshot,
         "go-by-the-highest-configuration" => Fault::CallOffMove,
         "vouch-for-a-half-taught-replica" => Fault::Blackout,
         "forgotten-is-undecided" => Fault::Freeze,
-        "commit-without-the-sessions-locks" | "stamp-before-the-prepares" => Fault::DelayPrepares,
+        "commit-without-the-sessions-locks" | "decide-beside-the-prepares" => Fault::DelayPrepares,
         _ => return None,
     })
 }

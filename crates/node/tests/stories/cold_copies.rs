@@ -34,6 +34,7 @@ impl Copies {
         for (name, image) in &self.0 {
             cluster.machine(name).drive().restore(image);
             cluster.machine(name).drive().mend();
+            cluster.machine(name).drive().put_off_compaction();
         }
         cluster.start(&names);
     }
@@ -326,13 +327,18 @@ fn no_heir_goes_on_from_an_empty_replica_while_drained_nodes_keep_its_copies() {
 #[test]
 fn an_heir_that_went_on_empty_while_they_were_down_is_not_healthy_and_can_go_back_again() {
     tell(async |cluster| {
-        let (_, others) = fill_one_shard(cluster).await;
+        let (holders, others) = fill_one_shard(cluster).await;
         let heir = split(cluster, ShardId(0), others[..].try_into().unwrap()).await;
         let copies = Copies::take(cluster, &[DATA, OTHERS].concat()).await;
         add_to_every_row(cluster).await;
         drain(cluster, &others).await;
         copies.put_back(cluster).await;
-        cluster.crash(&others);
+        cluster.crash(&[DATA, OTHERS].concat());
+        // The source's stores were never flushed, so nobody can tell yet that it lacks the heir's rows.
+        for name in &holders {
+            (cluster.machine(name).drive()).restore_store(&DiskImage::default());
+        }
+        cluster.start(&holders);
         cluster.settled().await;
         let failure = cluster.admin().recover(|_| true).await;
         assert_eq!(failure, Err(RecoverError::Unborn(heir)));
@@ -472,6 +478,8 @@ fn copies_that_are_put_back_while_a_split_is_under_way_go_on() {
 pub async fn create_sequences(cluster: &Cluster<'_>) {
     let creations = (0..32).map(|it| format!("CREATE SEQUENCE s{it};"));
     run(&mut cluster.connect().await, &String::from_iter(creations)).await;
+    // A copy that is taken next has finished the commit, and so outlives the oracle's record of it.
+    cluster.sim.sleep(A_WHILE / 10).await;
 }
 
 /// Draws an OID and a number of each sequence, and checks that all are above the `last`.

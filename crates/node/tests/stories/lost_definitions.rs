@@ -103,7 +103,7 @@ fn a_table_whose_truncation_was_lost_keeps_its_rows_however_long_the_shard_was_d
     });
 }
 
-/// By then the other shards have purged the table, and the homes forgotten how every transaction ended.
+/// By then the other shards have purged the table, and the oracle forgotten how every transaction ended.
 #[test]
 fn a_copy_that_is_stale_beyond_the_retention_serves_and_loses_only_its_own_changes() {
     for shard in [CATALOG, OIDS, ShardId(0)] {

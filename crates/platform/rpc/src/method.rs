@@ -33,12 +33,12 @@ pub enum Method {
     // To the leader of a shard.
     Read,
     Scan,
-    Ask,
+    Recall,
     Write,
     Rewind,
     Attest,
     Prepare,
-    Decide,
+    Watch,
     Finish,
     KeepAlive,
     Fused,
@@ -76,6 +76,7 @@ pub enum Method {
     Commits,
     Precede,
     TestLocks,
+    RenewWatch,
 
     // To the oracle nodes.
     LogDecisions,

@@ -69,7 +69,7 @@ impl From<TxnError> for Failure {
             TxnError::Deadlock if base::planted!("call-a-deadlock-unknown") => {
                 return TxnError::OutcomeUnknown.into();
             }
-            TxnError::StaleRead(_) | TxnError::Overtaken => {
+            TxnError::StaleRead(_) | TxnError::Invalidated => {
                 let message =
                     "could not serialize access due to read/write dependencies among transactions";
                 let error = SqlError::new(SqlState::SERIALIZATION_FAILURE, message);

@@ -1,28 +1,77 @@
-//! Two-phase commit: prepare everywhere, take a timestamp, have the home log the decision.
+//! Two-phase commit, with the oracle as its log of decisions, as in Omid.
 //!
-//! The timestamp is asked for only once every prepare has been answered. A reader that passed one of
+//! ```text
+//! coordinator                 shards                    oracle
+//!      |---- Prepare(ticket) --->| log the writes          |
+//!      |---- Watch(ticket) ----->| if it is serializable   |
+//!      |<------------------------|                         |
+//!      |---- Decision(ticket) ---------------------------->| check, stamp and log, in one step
+//!      |<--------------------------------------------------|
+//!      |---- Finish ------------>| stamp and unlock        |
+//! ```
+//!
+//! The decision is asked for only once every prepare has been answered. A reader that passed one of
 //! the rows before that had its snapshot already, so the commit is above it. A later reader meets the
-//! prepared row, and asks the home.
+//! prepared row, and asks the oracle.
 //!
-//! A transaction's *premises* must hold at that very timestamp: that its writes suit the schema, and
-//! if it is serializable, that what it read has not changed.
+//! A transaction's *premises* must hold at its commit timestamp: that its writes suit the schema, and
+//! if it is serializable, that what it read has not changed. The oracle refuses to stamp it in another
+//! epoch, or after its [watches](crate::watches) have run out. It is then checked again, and asks again.
+//!
+//! A blind transaction differs only in how it prepares.
 
 use std::mem;
-use std::sync::Arc;
+use std::pin::pin;
+use std::time::Duration;
 
-use base::{SharedCell, Slot, Timestamp};
-use futures_util::future::try_join_all;
-use oracle::Stamp;
-use protocol::{Decide, Footing, IfOlder, Outcome, Premises, Prepare, Reach, Reads, Refusal};
+use base::{SharedCell, Timestamp};
+use futures_util::future::{try_join, try_join_all};
+use oracle::{CatalogEpoch, Decision, Stamp, Ticket, Unavailable, Verdict};
+use protocol::{Footing, Outcome, Prepare, Prepared, Reach, Reads, Refusal};
 
+use crate::coordinator::LOCKED_PATIENCE;
 use crate::deal::tell_all;
-use crate::ending::Ending;
-use crate::notes::note_graves;
+use crate::ending::Phase;
+use crate::notes::graves_of;
 use crate::refresh::ReadSet;
+use crate::watches::Watches;
 use crate::{Interruption, Isolation, Transaction, TxnError};
 
-/// How often a commit is proposed, when readers push it past the timestamp that it checked.
+/// How often a commit is asked for, if the oracle finds its premises out of date each time.
 const MAX_ATTEMPTS: u32 = 16;
+/// How long a transaction that awaits the oracle is kept alive. With the time that shards then take
+/// to give it up and to find the primary, this comes to about [`LOCKED_PATIENCE`].
+const KEEP_ALIVE_PATIENCE: Duration = Duration::from_millis(400);
+
+/// A commit under way: all that the oracle is to be told.
+pub(crate) struct Commit {
+    decision: Decision,
+    /// Boxed, so that a plain commit stays a small future.
+    watches: Option<Box<Watches>>,
+}
+
+impl Commit {
+    /// Takes in one shard's answer to its prepare.
+    pub fn note(&mut self, prepared: Prepared) {
+        let Prepared {
+            latest_seen,
+            logged,
+            watchers,
+        } = prepared;
+        self.decision.above = self.decision.above.max(latest_seen);
+        if !base::planted!("decide-without-positions") {
+            self.decision.positions.push(logged);
+        }
+        self.decision.watchers.extend(watchers);
+    }
+
+    fn request(&self) -> Decision {
+        Decision {
+            reads: self.watches.as_deref().map(Watches::conditions),
+            ..self.decision.clone()
+        }
+    }
+}
 
 impl Transaction {
     /// Returns the commit timestamp, or `None` if no row was changed. It heeds no change of schema.
@@ -31,16 +80,15 @@ impl Transaction {
     }
 
     /// Commits, unless the schema has changed since it began and `check` objects. That is given a
-    /// transaction whose snapshot is the commit timestamp.
+    /// transaction whose snapshot is in the epoch of the commit, and may be called more than once.
     ///
-    /// One that itself changes the catalog is never checked, and must lock what it relies on: its
-    /// timestamp sends every coordinator to read the catalog, which would overtake it each time.
+    /// One that itself changes the catalog is never checked, and must lock what it relies on.
     pub async fn commit_checked<E: From<TxnError>>(
         mut self,
         check: impl AsyncFn(&Transaction) -> Result<(), E>,
     ) -> Result<Option<Timestamp>, E> {
         self.check_settled()?;
-        let Some(home) = self.home else {
+        if !self.has_changed_rows {
             if (self.reads_to_check()).is_some_and(|it| it.borrow().notes.has_seen_past_snapshot) {
                 Box::pin(self.verify_now()).await?;
             }
@@ -49,110 +97,194 @@ impl Transaction {
                 Box::pin(self.let_go()).await?;
             }
             return Ok(None);
-        };
+        }
         if let Some(locks) = self.company.guards() {
             Box::pin(self.take_up(locks)).await?;
         }
-        let early = base::planted!("stamp-before-the-prepares").then(|| self.shared.oracle.now());
-        self.prepare(home).await?;
-        let stamp = match early {
-            Some(early) if self.reach == Reach::Rows => early.await.map_err(TxnError::from)?,
-            _ => self.commit_stamp().await?,
-        };
-        self.decide(home, stamp, check).await.map(Some)
-    }
-
-    async fn prepare(&self, home: Slot) -> Result<(), TxnError> {
-        let prepares = self.progress.iter().map(|(slots, progress)| {
-            let prepare = Prepare {
-                txn: self.id,
-                progress,
-                home,
-            };
-            tell_all(&self.shared.router, slots, prepare)
-        });
-        self.note_latest_seen(try_join_all(prepares).await?.into_iter().flatten());
-        Ok(())
-    }
-
-    pub(crate) fn note_latest_seen(&self, seen: impl Iterator<Item = Timestamp>) {
-        self.latest_seen.update(|last| seen.fold(last, Ord::max));
-    }
-
-    /// Commits a transaction that all of its shards had prepared before `stamp` was taken.
-    pub(crate) async fn decide<E: From<TxnError>>(
-        &mut self,
-        home: Slot,
-        mut stamp: Stamp,
-        check: impl AsyncFn(&Transaction) -> Result<(), E>,
-    ) -> Result<Timestamp, E> {
-        let mut reads = self.take_reads();
-        self.watch_graves(stamp, &mut reads);
-        if !self.needs_no_check(stamp, &reads) {
-            // Boxed, so that a plain commit stays a small future.
-            Box::pin(self.check_premises(stamp, &reads, &check)).await?;
+        let ticket = self.take_ticket().await?;
+        let mut commit = self.begin_commit(ticket);
+        if base::planted!("decide-beside-the-prepares") && self.reach == Reach::Rows {
+            drop(self.shared.oracle.decide(commit.request()));
         }
-        self.ending = Ending::unknown();
-        let mut answer = self.propose(home, stamp, &reads, 0).await;
-        let mut failure = None;
-        for attempts in 1.. {
-            let Err(Refusal::Overtaken) = answer else {
-                break;
-            };
-            base::rare!("txn: readers send a commit back to its coordinator");
-            let again = async {
-                if attempts == MAX_ATTEMPTS {
-                    return Err(TxnError::Overtaken.into());
-                }
-                stamp = self.commit_stamp().await?;
-                self.watch_graves(stamp, &mut reads);
-                self.check_premises(stamp, &reads, &check).await?;
-                Ok(self.propose(home, stamp, &reads, attempts).await)
-            };
-            answer = match Box::pin(again).await {
-                Ok(answer) => answer,
-                Err(error) => {
-                    failure = Some(error);
-                    // Another copy of the request may have fared better, so only the home can say.
-                    Box::pin(self.shared.router.call_at(home, Decide::abort(self.id))).await
-                }
-            };
+        match self.take_reads() {
+            None => self.prepare(&mut commit).await?,
+            Some(reads) => Box::pin(self.prepare_and_watch(&mut commit, reads)).await?,
         }
-        let Ok(outcome) = answer else {
-            base::rare!("txn: the outcome is unknown");
-            return Err(TxnError::OutcomeUnknown.into());
-        };
+        self.decide(commit, check).await.map(Some)
+    }
 
-        // Dropping the transaction tells its shards.
-        self.ending = Ending::Finish(outcome);
-        match outcome {
-            Outcome::Committed(at) => Ok(at),
-            Outcome::Aborted => {
-                base::rare!("txn: a commit loses to an abort");
-                Err(failure.unwrap_or(TxnError::Interrupted(Interruption::LocksLost).into()))
+    async fn take_ticket(&self) -> Result<Ticket, TxnError> {
+        let (host, oracle) = (&self.shared.host, &self.shared.oracle);
+        match oracle.spare_ticket() {
+            Some(ticket) => Ok(ticket),
+            None => {
+                let ticket = Box::pin(host.timeout(LOCKED_PATIENCE, oracle.ticket())).await;
+                Ok(ticket.or(Err(Unavailable))??)
             }
         }
     }
 
-    /// Oracles that were given up may still run, and a version must never go below the one it replaces,
-    /// or below a snapshot that has been shown that one.
-    pub(crate) async fn commit_stamp(&self) -> Result<Stamp, TxnError> {
-        let stamp = self.reach.commit_stamp(&self.shared.oracle);
-        let stamp = self.shared.while_holding_locks(stamp).await?;
-        if stamp.timestamp <= self.latest_seen.get()
-            && !base::planted!("commit-below-a-later-version")
-        {
-            return Err(TxnError::Interrupted(Interruption::OracleUnavailable));
+    pub(crate) fn begin_commit(&mut self, ticket: Ticket) -> Commit {
+        self.enter(Phase::Preparing);
+        let decision = Decision {
+            planned: (self.reach == Reach::Rows).then(|| self.first_epoch()),
+            changes_catalog: self.reach == Reach::Catalog,
+            ..Decision::new(ticket)
+        };
+        let watches = None;
+        Commit { decision, watches }
+    }
+
+    async fn prepare(&self, commit: &mut Commit) -> Result<(), TxnError> {
+        let (txn, ticket) = (self.id, commit.decision.ticket);
+        let prepares = self.progress.iter().map(|(slots, progress)| {
+            let prepare = Prepare {
+                txn,
+                ticket,
+                progress,
+            };
+            tell_all(&self.shared.router, slots, prepare)
+        });
+        let answers = try_join_all(prepares).await?.into_iter().flatten();
+        answers.for_each(|prepared| commit.note(prepared));
+        Ok(())
+    }
+
+    async fn prepare_and_watch(
+        &self,
+        commit: &mut Commit,
+        mut reads: Reads,
+    ) -> Result<(), TxnError> {
+        // No epoch guards one that changes the catalog, so it must watch the graves too.
+        if self.reach == Reach::Catalog {
+            reads.keys.extend(graves_of(&reads).keys);
         }
-        Ok(stamp)
+        let watching = Watches::set(self, commit.decision.ticket, reads);
+        let ((), watches) = try_join(self.prepare(commit), watching).await?;
+        commit.watches = Some(watches.into());
+        Ok(())
+    }
+
+    /// Commits a transaction that all of its shards have prepared.
+    pub(crate) async fn decide<E: From<TxnError>>(
+        &mut self,
+        mut commit: Commit,
+        check: impl AsyncFn(&Transaction) -> Result<(), E>,
+    ) -> Result<Timestamp, E> {
+        if self.may_have_old_plans(self.shared.oracle.likely_catalog()) {
+            // The oracle would refuse it as it stands, or cannot tell that it is out of date.
+            let checked = async {
+                self.check_plans(&mut commit, self.now().await?, &check)
+                    .await
+            };
+            Box::pin(checked).await?;
+        }
+        self.enter(Phase::Deciding);
+        let verdict = self.shared.oracle.decide(commit.request());
+        let (outcome, failure) = match self.await_oracle(verdict).await {
+            Ok(Verdict::Decided(outcome)) => (Ok(outcome), None),
+            refused => Box::pin(self.decide_again(&mut commit, refused, &check)).await,
+        };
+        let outcome = match outcome {
+            Ok(oracle::Outcome::Committed(at)) => Outcome::Committed(at),
+            Ok(oracle::Outcome::Aborted) => Outcome::Aborted,
+            Ok(oracle::Outcome::Forgotten) | Err(Unavailable) => {
+                base::rare!("txn: the outcome is unknown");
+                return Err(TxnError::OutcomeUnknown.into());
+            }
+        };
+        // Dropping the transaction tells its shards.
+        self.enter(Phase::Decided(outcome, self.shared.oracle.position()));
+        let Outcome::Committed(at) = outcome else {
+            base::rare!("txn: a commit loses to an abort");
+            let reason = match commit.watches {
+                Some(_) => TxnError::Invalidated,
+                None => TxnError::Interrupted(Interruption::LocksLost),
+            };
+            return Err(failure.unwrap_or(reason.into()));
+        };
+        Ok(at)
+    }
+
+    /// Renews its premises and asks again, until the oracle has a record. Returns that, and why an
+    /// abort was asked for if one was.
+    async fn decide_again<E: From<TxnError>>(
+        &self,
+        commit: &mut Commit,
+        mut verdict: Result<Verdict, Unavailable>,
+        check: &impl AsyncFn(&Transaction) -> Result<(), E>,
+    ) -> (Result<oracle::Outcome, Unavailable>, Option<E>) {
+        let (oracle, mut attempts) = (&self.shared.oracle, 1);
+        let failure = loop {
+            let renewed = match (verdict, &mut commit.watches) {
+                (Err(unavailable), _) => return (Err(unavailable), None),
+                (Ok(Verdict::Decided(outcome)), _) => return (Ok(outcome), None),
+                (Ok(Verdict::OtherEpoch(stamp)), _) if attempts < MAX_ATTEMPTS => {
+                    base::rare!("txn: the oracle finds a commit planned for another epoch");
+                    self.check_plans(commit, stamp, check).await
+                }
+                (Ok(Verdict::PastDeadline), Some(watches)) if attempts < MAX_ATTEMPTS => {
+                    base::rare!("txn: the oracle finds that a commit's watches have run out");
+                    watches.renew(self).await.map_err(E::from)
+                }
+                (Ok(_), _) => Err(TxnError::Invalidated.into()),
+            };
+            if let Err(failure) = renewed {
+                break failure;
+            }
+            attempts += 1;
+            verdict = self.await_oracle(oracle.decide(commit.request())).await;
+        };
+        // A refusal is no record, and only a record ends a transaction that has asked to commit.
+        let abort = oracle.abort(commit.decision.ticket);
+        (self.await_oracle(abort).await, Some(failure))
+    }
+
+    /// It may be only this coordinator that cannot reach the oracle. So after a while it stops keeping
+    /// the transaction alive, and its shards ask the oracle themselves and free its rows.
+    async fn await_oracle<T>(&self, answer: impl Future<Output = T>) -> T {
+        let (shared, mut answer) = (&self.shared, pin!(answer));
+        if let Ok(answer) = shared.host.timeout(KEEP_ALIVE_PATIENCE, &mut answer).await {
+            return answer;
+        }
+        let enlisted = shared.writers.borrow_mut().remove_entry(&self.id);
+        let answer = answer.await;
+        shared.writers.borrow_mut().extend(enlisted);
+        answer
+    }
+
+    fn may_have_old_plans(&self, epoch: CatalogEpoch) -> bool {
+        self.reach == Reach::Rows && (epoch != self.first_epoch() || self.has_imported_snapshot())
+    }
+
+    /// Has the commit planned for the epoch of `stamp`, if all that it has done suits that.
+    async fn check_plans<E: From<TxnError>>(
+        &self,
+        commit: &mut Commit,
+        stamp: Stamp,
+        check: &impl AsyncFn(&Transaction) -> Result<(), E>,
+    ) -> Result<(), E> {
+        if self.may_have_old_plans(stamp.catalog) {
+            check(&Transaction::new(&self.shared, stamp, Footing::Snapshot)).await?;
+            if let Some(watches) = &commit.watches {
+                (self.verify(&graves_of(watches.reads()), stamp.timestamp)).await?;
+            }
+        }
+        commit.decision.planned = Some(stamp.catalog);
+        Ok(())
     }
 
     /// Checks the reads of a transaction that wrote nothing, but learned of a row that may be newer
     /// than its snapshot.
     async fn verify_now(&mut self) -> Result<(), TxnError> {
-        let (mut reads, now) = (self.take_reads(), self.shared.oracle.now().await?);
-        self.watch_graves(now, &mut reads);
-        self.check_premises(now, &reads, &async |_| Ok(())).await
+        let Some(mut reads) = self.take_reads() else {
+            return Ok(());
+        };
+        let now = self.shared.oracle.now().await?;
+        if self.reach == Reach::Catalog || self.may_have_old_plans(now.catalog) {
+            reads.keys.extend(graves_of(&reads).keys);
+        }
+        self.verify(&reads, now.timestamp).await
     }
 
     /// The read set, if the commit depends on it.
@@ -161,72 +293,26 @@ impl Transaction {
         read_set.filter(|_| self.isolation == Isolation::Serializable)
     }
 
-    fn take_reads(&mut self) -> Option<Arc<Reads>> {
+    fn take_reads(&mut self) -> Option<Reads> {
         self.end_all_peeks();
         let notes = mem::take(&mut self.reads_to_check()?.borrow_mut().notes);
-        notes.into_reads(self.snapshot()).map(Arc::new)
-    }
-
-    /// Nobody writes to storage that has been dropped or replaced, so its rows would seem unchanged.
-    /// Only a new epoch can bring that about.
-    fn watch_graves(&self, stamp: Stamp, reads: &mut Option<Arc<Reads>>) {
-        if let Some(reads) = reads
-            && (self.reach == Reach::Catalog || self.may_have_old_plans(stamp))
-        {
-            note_graves(Arc::make_mut(reads));
-        }
-    }
-
-    fn needs_no_check(&self, stamp: Stamp, reads: &Option<Arc<Reads>>) -> bool {
-        reads.is_none() && !self.may_have_old_plans(stamp)
-    }
-
-    fn may_have_old_plans(&self, stamp: Stamp) -> bool {
-        self.reach == Reach::Rows
-            && (stamp.catalog != self.first_epoch() || self.has_imported_snapshot())
-    }
-
-    async fn check_premises<E: From<TxnError>>(
-        &self,
-        stamp: Stamp,
-        reads: &Option<Arc<Reads>>,
-        check: &impl AsyncFn(&Transaction) -> Result<(), E>,
-    ) -> Result<(), E> {
-        if self.may_have_old_plans(stamp) {
-            check(&Transaction::new(&self.shared, stamp, Footing::Snapshot)).await?;
-        }
-        match reads {
-            Some(reads) => Ok(self.verify(reads, stamp.timestamp).await?),
-            None => Ok(()),
-        }
+        notes.into_reads(self.snapshot())
     }
 
     /// Fails unless `reads` would give the same at a later timestamp.
     pub(crate) async fn verify(&self, reads: &Reads, at: Timestamp) -> Result<(), TxnError> {
-        let router = &self.shared.router;
-        match router.verify(self.id, reads, at, IfOlder::Wait).await {
-            Err(Refusal::Conflict(key)) => Err(TxnError::StaleRead(key)),
-            verdict => Ok(verdict?),
-        }
+        (self.shared.router.verify(self.id, reads, at).await).map_err(stale_read)
     }
 
-    fn propose(
-        &self,
-        home: Slot,
-        stamp: Stamp,
-        reads: &Option<Arc<Reads>>,
-        attempts: u32,
-    ) -> impl Future<Output = Result<Outcome, Refusal>> {
-        let decide = Decide {
-            txn: self.id,
-            proposal: Outcome::Committed(stamp.timestamp),
-            reach: self.reach,
-            premises: Premises {
-                catalog: (self.reach == Reach::Rows).then_some(stamp.catalog),
-                reads: reads.clone(),
-                attempts,
-            },
-        };
-        self.shared.router.call_at(home, decide)
+    pub(crate) async fn now(&self) -> Result<Stamp, TxnError> {
+        Ok((self.shared.while_holding_locks(self.shared.oracle.now())).await?)
+    }
+}
+
+/// What a shard's refusal means, if it was asked to check a read.
+pub(crate) fn stale_read(refusal: Refusal) -> TxnError {
+    match refusal {
+        Refusal::Conflict(key) => TxnError::StaleRead(key),
+        other => other.into(),
     }
 }

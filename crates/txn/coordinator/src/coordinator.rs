@@ -18,7 +18,7 @@ use crate::{Desk, Interruption, Transaction, TxnError};
 /// someone who waits for them, and no deadlock detector would see that.
 const PREDECESSOR_LIFE: Duration = Duration::from_millis(250);
 /// How long a transaction that holds locks waits for the oracle: time enough for a failover.
-const LOCKED_PATIENCE: Duration = Duration::from_secs(2);
+pub const LOCKED_PATIENCE: Duration = Duration::from_secs(2);
 
 #[derive(Clone)]
 pub struct Coordinator(pub(crate) Rc<Shared>);
@@ -32,7 +32,7 @@ pub struct Shared {
     pub holds: Rc<Holds>,
     /// Where blind transactions are committed, if not on this thread.
     pub desk: SharedCell<Option<Desk>>,
-    /// The slots in which each running transaction may hold locks.
+    /// The slots in which each running transaction may hold locks or watches.
     pub writers: SharedCell<HashMap<TxnId, Vec<SlotRange>>>,
 }
 

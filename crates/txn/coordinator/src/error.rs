@@ -2,7 +2,7 @@
 
 use base::Key;
 use protocol::Refusal;
-use types::SqlError;
+use types::{SqlError, SqlState};
 
 /// After every one of these but [`TxnError::OutcomeUnknown`], the transaction has left no trace.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -16,7 +16,7 @@ pub enum TxnError {
     #[error(
         "another transaction changed the schema, or a row that this one had read, as it committed"
     )]
-    Overtaken,
+    Invalidated,
     #[error("{0}")]
     Interrupted(Interruption),
     #[error("deadlock detected")]
@@ -60,7 +60,6 @@ impl From<Refusal> for TxnError {
             Refusal::NotLeader(_) | Refusal::AskAgain | Refusal::Ceded(_) => {
                 Self::Interrupted(Interruption::ShardUnavailable)
             }
-            Refusal::Overtaken => Self::Overtaken,
             Refusal::LocksLost => Self::Interrupted(Interruption::LocksLost),
             Refusal::Busy | Refusal::Unmatched => Self::Interrupted(Interruption::NeedsSnapshot),
             Refusal::Conflict(key) => Self::Conflict(key),
@@ -69,7 +68,6 @@ impl From<Refusal> for TxnError {
             Refusal::Held(key) => Self::Held(key),
             Refusal::LockTimeout(key) => Self::LockTimeout(key),
             Refusal::TooOld => Self::TooOld,
-            Refusal::Forgotten => Self::Interrupted(Interruption::Forgotten),
             Refusal::Sql(error) => Self::Sql(error),
         }
     }
@@ -78,6 +76,19 @@ impl From<Refusal> for TxnError {
 impl From<oracle::Unavailable> for TxnError {
     fn from(_: oracle::Unavailable) -> Self {
         Self::Interrupted(Interruption::OracleUnavailable)
+    }
+}
+
+impl From<oracle::NoTicket> for TxnError {
+    fn from(refusal: oracle::NoTicket) -> Self {
+        match refusal {
+            oracle::NoTicket::Unavailable => oracle::Unavailable.into(),
+            oracle::NoTicket::Full => Self::Sql(
+                SqlError::new(SqlState::DISK_FULL, refusal.to_string()).with_hint(
+                    "Nothing was committed. `ledgerline status` shows which shard is down.",
+                ),
+            ),
+        }
     }
 }
 

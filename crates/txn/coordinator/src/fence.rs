@@ -24,7 +24,7 @@ use std::rc::Rc;
 use base::{HashSet, Key, SharedCell, Timestamp, TxnId};
 use futures_util::future::{try_join, try_join_all};
 use oracle::Stamp;
-use protocol::{Aim, Change, IfOlder, Reads, Refusal, Written};
+use protocol::{Aim, Change, Reads, Refusal, Written};
 use tokio::sync::OnceCell;
 use types::{Action, ColumnSet};
 
@@ -205,7 +205,7 @@ impl Snapshot {
             add_graves(&mut reads);
         }
         let router = &shared.router;
-        let verify = |reads| router.verify(fence.txn, reads, stamp.timestamp, IfOlder::Wait);
+        let verify = |reads| router.verify(fence.txn, reads, stamp.timestamp);
         let verdict = try_join_all(reads.iter().map(verify)).await;
         self.check_generation(shared)?;
         match verdict {

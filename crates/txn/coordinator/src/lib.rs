@@ -6,14 +6,13 @@
 //!
 //! Invariants:
 //! - A statement has its snapshot before it reads or locks anything, and only a shard answers for a row.
-//! - The commit timestamp is taken after every shard has answered its prepare. So it is above every
-//!   snapshot that could have seen the old rows.
-//! - A client is told of a commit only once its home has logged it.
-//! - Once a decision has been asked for, only the home's answer says how the transaction ended.
+//! - The oracle is asked to commit only after every shard has answered its prepare. So the commit is
+//!   above every snapshot that could have seen the old rows.
+//! - A client is told of a commit only once the oracle has logged it.
+//! - Once a commit has been asked for, only the oracle's record says how the transaction ended.
 //!   Without one the outcome is unknown, and nothing is rolled back.
 //! - Whatever a session commits while it has advisory locks was guarded by them without a break.
-//! - A read settles each prepared row that it meets with the writer's home, and waits for no
-//!   coordinator.
+//! - A read settles each prepared row that it meets with the oracle, and waits for no coordinator.
 //!
 //! Nothing here is durable. This crate knows nothing of SQL or tables, and never reruns anything.
 
@@ -45,6 +44,7 @@ mod statement;
 mod traffic;
 mod transaction;
 mod views;
+mod watches;
 
 pub use blind::{Blind, BlindCommit, BlindError, Patience, Upserts};
 pub use cancel::CancelFlag;

@@ -9,7 +9,7 @@ use protocol::Reads;
 use shard::history::grave_key;
 use types::ColumnSet;
 
-/// Past this, the table with the most notes is noted whole. The notes travel with the decision.
+/// Past this, the table with the most notes is noted whole.
 pub const MAX_BYTES: usize = 1 << 20;
 /// What a note counts for besides its keys. A span costs a request at each of its shards.
 const KEY_BYTES: usize = 16;
@@ -126,22 +126,17 @@ impl Notes {
     }
 }
 
-/// Adds the grave of each table that was read.
-pub fn note_graves(reads: &mut Reads) {
-    reads.keys.retain(|key| key.table() != TableId::GRAVES);
-    let graves = graves_of(reads);
-    reads.keys.extend(graves.keys);
-}
-
 /// For a check in a later epoch. Nobody writes to storage that has been replaced, so its rows would
 /// seem unchanged.
 pub fn add_graves(reads: &mut Vec<Reads>) {
     reads.extend(Vec::from_iter(reads.iter().map(graves_of)));
 }
 
-fn graves_of(reads: &Reads) -> Reads {
+/// The grave of each table that was read.
+pub fn graves_of(reads: &Reads) -> Reads {
     let scanned = reads.spans.iter().map(|(_, span)| table_of(span));
-    let tables: BTreeSet<_> = reads.keys.iter().map(Key::table).chain(scanned).collect();
+    let mut tables: BTreeSet<_> = reads.keys.iter().map(Key::table).chain(scanned).collect();
+    tables.remove(&TableId::GRAVES);
     Reads {
         snapshot: reads.snapshot,
         keys: tables.into_iter().map(grave_key).collect(),

@@ -98,8 +98,8 @@ impl Reader {
             Found::Certain(_) => None,
             Found::InDoubt(doubt) => Some(doubt),
         });
-        let (known, router) = (Verdicts::default(), &self.shared.router);
-        let verdicts = known.on(doubts, router, at).await?;
+        let (known, oracle) = (Verdicts::default(), &self.shared.oracle);
+        let verdicts = known.on(doubts, oracle, at).await?;
         let settle = |found| match found {
             Found::Certain(row) => Ok(row),
             Found::InDoubt(doubt) => verdicts.settle(doubt),

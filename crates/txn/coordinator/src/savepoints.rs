@@ -4,7 +4,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use base::{SharedCell, Slot, SlotRange};
+use base::{SharedCell, SlotRange};
 use futures_util::future::try_join_all;
 use protocol::{self, Reach, Refusal, Rewind, Route, Savepoint, ToShard};
 
@@ -37,7 +37,7 @@ struct Level {
     savepoint: Savepoint,
     /// Where it has written since, but for what later levels account for.
     touched: Vec<SlotRange>,
-    home: Option<Slot>,
+    has_changed_rows: bool,
     reach: Reach,
     has_pins: bool,
     /// The rows that it has read and kept locked since. A rollback leaves them merely read.
@@ -86,7 +86,7 @@ impl Transaction {
         self.savepoints.levels.push(Level {
             savepoint: self.savepoints.last_set,
             touched: Vec::new(),
-            home: self.home,
+            has_changed_rows: self.has_changed_rows,
             reach: self.reach,
             has_pins: self.has_pins,
             guarded_reads: Rc::default(),
@@ -105,7 +105,8 @@ impl Transaction {
         self.end_all_peeks();
         self.savepoints.keep(depth + 1);
         let level = &mut self.savepoints.levels[depth];
-        (self.home, self.reach, self.has_pins) = (level.home, level.reach, level.has_pins);
+        (self.reach, self.has_pins) = (level.reach, level.has_pins);
+        self.has_changed_rows = level.has_changed_rows;
         if let Some(read_set) = &self.snapshot.read_set {
             (read_set.borrow_mut().notes).absorb(level.guarded_reads.take());
         }

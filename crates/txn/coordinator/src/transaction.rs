@@ -1,6 +1,5 @@
 //! A running transaction: its snapshot, and how far it has got at each shard.
 
-use std::cell::Cell;
 use std::pin::pin;
 use std::rc::{Rc, Weak};
 use std::slice::from_ref;
@@ -8,13 +7,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use base::waiting::Observer;
-use base::{Key, Slot, SlotRange, TableId, Timestamp, TxnId};
+use base::{Key, SlotRange, TableId, Timestamp, TxnId};
 use bytes::Bytes;
 use futures_util::future::try_join_all;
 use oracle::{CatalogEpoch, Stamp};
 use protocol::{
-    Aim, Caller, Change, Footing, KeepAlive, OnConflict, Outcome, Principals, Reach, Refusal,
-    Route, ToShard, Verb, Write, Written, Wrote,
+    Aim, Caller, Change, Footing, KeepAlive, OnConflict, Principals, Reach, Refusal, Route,
+    ToShard, Verb, Write, Written, Wrote,
 };
 
 use smallvec::SmallVec;
@@ -23,7 +22,7 @@ use types::{ColumnSet, SqlError, SqlState};
 
 use crate::coordinator::Shared;
 use crate::deal::{deal, in_order};
-use crate::ending::Ending;
+use crate::ending::Phase;
 use crate::footholds::Footholds;
 use crate::found::Terms;
 use crate::pieces::Fate;
@@ -59,8 +58,6 @@ pub struct Transaction {
     pub(crate) company: Company,
     /// Whether it has locked anything that it has not changed.
     pub(crate) has_pins: bool,
-    /// The latest that any of its shards had seen when it prepared there.
-    pub(crate) latest_seen: Cell<Timestamp>,
     pub(crate) footing: Footing,
     pub(crate) statement: Weak<Statement>,
     terms: Terms,
@@ -68,13 +65,12 @@ pub struct Transaction {
     /// While it is speculative, its changes are only gathered here.
     pub(crate) gathered: Option<Blind>,
     meter: Meter,
-    /// Where its decision will be logged: with the first row that it changed.
-    pub(crate) home: Option<Slot>,
+    pub(crate) has_changed_rows: bool,
     pub(crate) reach: Reach,
     written_tables: SmallVec<[TableId; 4]>,
     /// The transaction of which this is a rerun, and a line whose dropping ends that one.
     pub(crate) predecessor: Option<(TxnId, oneshot::Sender<()>)>,
-    pub(crate) ending: Ending,
+    pub(crate) phase: Phase,
 }
 
 impl Transaction {
@@ -100,18 +96,17 @@ impl Transaction {
             views: OpenViews::default(),
             company: Company::Alone,
             has_pins: false,
-            latest_seen: Cell::default(),
             footing,
             statement: Weak::new(),
             terms: Terms::default(),
             progress: Footholds::default(),
             gathered: None,
             meter: Meter::default(),
-            home: None,
+            has_changed_rows: false,
             reach: Reach::Rows,
             written_tables: SmallVec::new(),
             predecessor: None,
-            ending: Ending::Finish(Outcome::Aborted),
+            phase: Phase::Running,
         }
     }
 
@@ -179,12 +174,12 @@ impl Transaction {
     }
 
     pub fn has_changed_rows(&self) -> bool {
-        self.home.is_some()
+        self.has_changed_rows
     }
 
     /// Whether it holds locks and has changed nothing, so that its commit takes no timestamp.
     pub fn has_only_locked(&self) -> bool {
-        self.has_pins && self.home.is_none()
+        self.has_pins && !self.has_changed_rows
     }
 
     pub fn has_locked_nothing(&self) -> bool {
@@ -256,7 +251,6 @@ impl Transaction {
         self.terms = terms;
         self.reserve_only_the_unread(&mut changes);
         let to_hold = self.keys_to_hold(&changes);
-        let slots: Vec<_> = changes.iter().map(|(key, _)| key.slot()).collect();
         for (key, _) in &changes {
             self.note_table(key.table())?;
         }
@@ -277,8 +271,7 @@ impl Transaction {
             statement.note_write(asked, &written, self.shared.host.now() - sent);
         }
         self.has_pins |= written.iter().any(Written::has_pinned_row);
-        let changed = written.iter().position(Written::has_changed_row);
-        self.home = self.home.or(changed.map(|place| slots[place]));
+        self.has_changed_rows |= written.iter().any(Written::has_changed_row);
         Ok(written)
     }
 

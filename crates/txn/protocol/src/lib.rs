@@ -1,5 +1,6 @@
 //! What can be asked of a shard's leader, in the order in which a transaction asks it.
 
+mod commit;
 mod packed;
 mod precedence;
 mod router;
@@ -9,14 +10,15 @@ mod write;
 use std::sync::Arc;
 use std::time::Duration;
 
-use base::{Address, Direction, Key, KeySpan, Limits, ShardId, Slot, SlotRange, Timestamp, TxnId};
+use base::{Address, Direction, Key, KeySpan, Limits, ShardId, SlotRange, Timestamp, TxnId};
 use bytes::Bytes;
-use oracle::{CatalogEpoch, Stamp};
+use oracle::Ticket;
 use rpc::{Message, Method, Request};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use types::{ColumnSet, Increment, Selected, SqlError, SqlState};
 
+pub use self::commit::{Finish, Fused, Outcome, Prepare, Prepared, RenewWatch, Watch, Watched};
 pub use self::packed::PackedSelection;
 pub use self::precedence::{Availability, PRECEDENCE_LIFE, Precede, RowFilter, Search, TestLocks};
 pub use self::router::Router;
@@ -133,11 +135,6 @@ pub enum Refusal {
     Unmatched,
     /// The snapshot is below the horizon, or the writer below the cutoff.
     TooOld,
-    /// The home no longer knows how the transaction ended. It is prepared nowhere any more.
-    Forgotten,
-    /// The commit timestamp is too low, and the home could not show that the premises hold at a
-    /// later one. This copy decided nothing.
-    Overtaken,
     Sql(SqlError),
 }
 
@@ -182,7 +179,7 @@ pub struct Caller {
     pub progress: Option<Progress>,
 }
 
-/// A row that others have prepared changes to, which only those writers' homes can settle.
+/// A row that others have prepared changes to, which only the oracle can settle.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Doubt {
     pub before: Option<Bytes>,
@@ -191,8 +188,7 @@ pub struct Doubt {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Edit {
-    pub writer: TxnId,
-    pub home: Slot,
+    pub ticket: Ticket,
     pub effect: Effect,
 }
 
@@ -204,8 +200,8 @@ pub enum Effect {
 
 impl Doubt {
     /// The row, given which of its writers the snapshot sees.
-    pub fn settle(self, sees: impl Fn(TxnId) -> bool) -> Result<Option<Bytes>, SqlError> {
-        let mut seen = self.edits.into_iter().filter(|edit| sees(edit.writer));
+    pub fn settle(self, sees: impl Fn(Ticket) -> bool) -> Result<Option<Bytes>, SqlError> {
+        let mut seen = self.edits.into_iter().filter(|edit| sees(edit.ticket));
         seen.try_fold(self.before, |row, edit| match edit.effect {
             Effect::Replace(new) => Ok(new),
             Effect::Add(increment) => row.map(|row| increment.add_to(&row)).transpose(),
@@ -287,86 +283,6 @@ impl Verb for Scan {
     }
 }
 
-/// Asks a home, for each writer, whether it committed at or below `snapshot`. A "no" is final.
-#[derive(Serialize, Deserialize)]
-pub struct Ask {
-    pub snapshot: Timestamp,
-    pub writers: Vec<TxnId>,
-}
-
-impl Verb for Ask {
-    type Answer = Vec<bool>;
-    const METHOD: Method = Method::Ask;
-}
-
-/// Logs a transaction's writes, so that it can commit whatever happens to this leader. Any
-/// timestamp that is taken after the answer is above every snapshot that passed over those rows.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Prepare {
-    pub txn: TxnId,
-    pub progress: Progress,
-    /// A slot rather than a shard, since shards split.
-    pub home: Slot,
-}
-
-impl Verb for Prepare {
-    /// The latest commit or snapshot that the shard has seen. Only an oracle that has been given up
-    /// can issue a lower timestamp afterwards.
-    type Answer = Timestamp;
-    const METHOD: Method = Method::Prepare;
-}
-
-/// All of a blind transaction's [`Write`]s at one shard, and its [`Prepare`]. These go to every
-/// shard at once, in no order, so waiting for a lock could make a deadlock. They wait for none.
-#[derive(Serialize, Deserialize)]
-pub struct Fused {
-    pub txn: TxnId,
-    pub home: Slot,
-    pub changes: Vec<(Key, Change)>,
-}
-
-impl Verb for Fused {
-    /// With the latest timestamp, as for a [`Prepare`].
-    type Answer = (Vec<Written>, Timestamp);
-    const METHOD: Method = Method::Fused;
-
-    fn is_wide(&self) -> bool {
-        let sizes = self.changes.iter().map(|(_, change)| change.size_bytes());
-        sizes.sum::<usize>() > HEAVY_BYTES
-    }
-
-    fn is_bulky(&self, limits: Limits) -> bool {
-        write::are_bulky(&self.changes, limits)
-    }
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Outcome {
-    Committed(Timestamp),
-    Aborted,
-}
-
-/// Asks a home to log an outcome. The answer is the one that stands.
-#[derive(Serialize, Deserialize)]
-pub struct Decide {
-    pub txn: TxnId,
-    pub proposal: Outcome,
-    pub reach: Reach,
-    /// What the home must uphold, if it replaces the commit timestamp.
-    pub premises: Premises,
-}
-
-/// What a coordinator found to be so at the commit timestamp that it proposes.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Premises {
-    /// Its writes suit the schema of this epoch.
-    pub catalog: Option<CatalogEpoch>,
-    /// None of these had changed.
-    pub reads: Option<Arc<Reads>>,
-    /// How many earlier proposals were [overtaken](Refusal::Overtaken).
-    pub attempts: u32,
-}
-
 /// What a serializable transaction has read, and as of when.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Reads {
@@ -383,18 +299,9 @@ pub struct Verify {
     pub txn: TxnId,
     pub snapshot: Timestamp,
     pub commit: Timestamp,
-    pub if_older: IfOlder,
     pub rows: Rows,
     /// With all of them, any new version is a change. Otherwise only one that differs in these is.
     pub columns: ColumnSet,
-}
-
-/// What a [`Verify`] does about a row that an older transaction has prepared to change.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub enum IfOlder {
-    Wait,
-    /// For a check that holds readers back, and so must wait for no coordinator.
-    Fail,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -427,48 +334,11 @@ impl Verb for Commits {
     const IS_CANCELLABLE: bool = true;
 }
 
-impl Decide {
-    pub fn abort(txn: TxnId) -> Self {
-        Self {
-            txn,
-            proposal: Outcome::Aborted,
-            reach: Reach::Rows,
-            premises: Premises::default(),
-        }
-    }
-}
-
-/// What a transaction changed, which decides how its commit timestamp is taken.
+/// What a transaction changed, which decides whether its commit starts an epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Reach {
     Rows,
     Catalog,
-}
-
-impl Reach {
-    pub async fn commit_stamp(self, oracle: &oracle::Client) -> Result<Stamp, oracle::Unavailable> {
-        match self {
-            Self::Rows => oracle.now().await,
-            Self::Catalog => oracle.change_catalog().await,
-        }
-    }
-}
-
-impl Verb for Decide {
-    type Answer = Outcome;
-    const METHOD: Method = Method::Decide;
-}
-
-/// Tells a shard how a transaction ended. If this is lost, the shard asks the home.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct Finish {
-    pub txn: TxnId,
-    pub outcome: Outcome,
-}
-
-impl Verb for Finish {
-    type Answer = ();
-    const METHOD: Method = Method::Finish;
 }
 
 /// Asks which other transactions that began before some time hold locks in these tables.

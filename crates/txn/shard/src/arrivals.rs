@@ -1,6 +1,6 @@
 //! Lets each blind transaction begin at a shard only once.
 //!
-//! A late copy of a blind write would be prepared anew, found committed at its home, and applied a
+//! A late copy of a blind write would be prepared anew, found committed by the oracle, and applied a
 //! second time. So a leader remembers who has arrived lately, and refuses anyone older than its
 //! memory. Whoever arrived at an earlier leader is within that leader's lease.
 

@@ -3,7 +3,7 @@
 //! A leader that hands over stops in one instant, and logs its bequest behind all that it has
 //! proposed. The successor inherits the logged parts, as after any election, and lays the bequest
 //! over them. What the bequest leaves out is treated as if the leader had died. So a transaction
-//! that was already finishing needs no mention: its home is asked again.
+//! that was already finishing needs no mention: the oracle is asked again.
 //!
 //! Nobody's place in a queue is kept. A write that was waiting is sent again, and goes on from the
 //! row at which it stopped.
@@ -77,7 +77,7 @@ impl Leader {
         }
         drop(self.log(&Command::Retire {
             term: self.term(),
-            served: self.lease.served(),
+            served: self.promised(),
             bequest_bytes: bequest.len(),
         }));
         self.end();
@@ -126,10 +126,10 @@ impl Leader {
         for bequeathed in bequest.participants {
             base::rare!("shard: a new leader carries on with a transaction");
             let participant = self.restore(bequeathed);
-            if let Stage::Preparing { home } = participant.stage() {
+            if let Stage::Preparing { ticket } = participant.stage() {
                 let leader = self.clone();
                 self.spawn(async move {
-                    let _aborted = verbs::log_changes(&leader, &participant, home).await;
+                    let _aborted = verbs::log_changes(&leader, &participant, ticket).await;
                 });
             }
         }
@@ -190,7 +190,7 @@ fn describe(participant: &Participant, locks: &Locks) -> Option<Bequeathed> {
     let stage = match participant.stage() {
         // One that was inherited with no bequest may have parts missing.
         _ if participant.writes.get() == 0 => return None,
-        Stage::Preparing { home } | Stage::Prepared { home } => Stage::Preparing { home },
+        Stage::Preparing { ticket } | Stage::Prepared { ticket } => Stage::Preparing { ticket },
         Stage::Finishing { .. } | Stage::Gone(_) => return None,
         stage @ (Stage::Writing | Stage::Failed(_)) => stage,
     };

@@ -9,11 +9,11 @@ use base::waiting::Observer;
 use base::{Address, LocalFuture, ShardId, Slot, SlotRange};
 use multiraft::Deposed;
 use protocol::{Finish, Refusal, Route, ToShard, Verb};
-use rpc::Server;
+use rpc::{Method, Server};
 
 use crate::leader::Leader;
 use crate::seat::{Seat, Tenure};
-use crate::{Shards, split, verbs};
+use crate::{Shards, migration, split, verbs};
 
 /// How long a request is held by a replica that is elected and, because of a split, not serving.
 const HOLD_PATIENCE: Duration = Duration::from_secs(1);
@@ -22,7 +22,7 @@ impl Shards {
     pub(crate) fn listen(&self, server: &Server) {
         self.serve(server, verbs::read);
         self.serve(server, verbs::scan);
-        self.serve(server, verbs::ask);
+        self.serve(server, migration::recall);
         self.serve(server, verbs::write);
         self.serve(server, verbs::test_locks);
         self.serve(server, crate::precedence::precede);
@@ -32,7 +32,8 @@ impl Shards {
         self.serve(server, verbs::fused);
         self.serve(server, verbs::verify);
         self.serve(server, verbs::commits);
-        self.serve(server, verbs::decide);
+        self.serve(server, verbs::watch);
+        self.serve(server, verbs::renew_watch);
         self.serve(server, verbs::keep_alive);
         self.serve(server, verbs::holders);
         self.serve(server, verbs::advance);
@@ -82,6 +83,13 @@ impl Shards {
     {
         let leader = (self.find_leader(route.shard).await).map_err(Refusal::NotLeader)?;
         leader.check_route(route)?;
+        if !leader.migration.is_over() && V::METHOD != Method::Recall {
+            let migrated = self
+                .node
+                .host
+                .timeout(HOLD_PATIENCE, leader.migration.await_end());
+            Box::pin(migrated).await.or(Err(Refusal::AskAgain))?;
+        }
         leader.meter.count();
         match leader.within_term(work(leader.clone(), verb)).await {
             Ok(answer) => answer,

@@ -5,9 +5,11 @@ use rpc::fuzz::{Bodies, round_trip};
 
 use crate::history::Reckon;
 use crate::machine::Command;
+use crate::migration::Recall;
 use crate::split::{Inherit, Muster, Parcel};
 
 pub const RECKON: Bodies = Bodies::request::<Reckon>();
+pub const RECALL: Bodies = Bodies::request::<ToShard<Recall>>();
 pub const PARCEL: Bodies = Bodies::request::<ToShard<Parcel>>();
 pub const INHERIT: Bodies = Bodies::request::<ToShard<Inherit>>();
 pub const MUSTER: Bodies = Bodies::request::<ToShard<Muster>>();

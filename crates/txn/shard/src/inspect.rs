@@ -4,11 +4,13 @@ use std::ops::ControlFlow;
 
 use base::{GroupId, HashMap, Key, KeySpan, SlotRange, TableId, Timestamp};
 use bytes::Bytes;
+use oracle::Position;
 use storage::{DiskError, Space, View};
 
 use crate::journal;
 use crate::locks;
 use crate::machine::{self, Replicated};
+use crate::migration;
 use crate::spill;
 use crate::versions::{self, Version};
 
@@ -68,7 +70,7 @@ pub fn is_history((space, key, value): &Record) -> bool {
         }
         Space::History => true,
         Space::State => {
-            machine::decision_of(key).is_some()
+            migration::decision_of(key).is_some()
                 || locks::fingerprint_of(key).is_some()
                 || journal::notes_of(key).is_some()
                 || spill::commit_in(key, value).is_some()
@@ -91,6 +93,13 @@ pub fn slots(store: &dyn View, group: GroupId) -> Result<Option<SlotRange>, Disk
     let mut state = Replicated::new(group);
     state.load(store)?;
     Ok(state.holding.slots())
+}
+
+/// How far the oracle's log must reach, to hold every decision on which a shard has acted.
+pub fn oracle_position(store: &dyn View, group: GroupId) -> Result<Option<Position>, DiskError> {
+    let mut state = Replicated::new(group);
+    state.load(store)?;
+    Ok(state.oracle_position)
 }
 
 /// Whether any transaction is prepared or has spilled, and is not yet finished.

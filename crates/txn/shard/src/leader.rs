@@ -6,18 +6,19 @@ use std::rc::Rc;
 use base::{GroupId, HashMap, HashSet, Key, ShardId, SlotRange, Term, Timestamp, TxnId, codec};
 use futures_lite::future::or;
 use multiraft::{Deposed, Leadership};
-use protocol::{Caller, Heir, Mode, Outcome, Progress, Refusal, replacement_marker};
+use oracle::Position;
+use protocol::{Caller, Heir, Mode, Progress, Refusal, replacement_marker};
 use tokio::sync::Notify;
 
 use crate::arrivals::Arrivals;
 use crate::bequest::Bequest;
-use crate::decisions::Undecided;
 use crate::ended::Ended;
-use crate::history::Bounds;
+use crate::history::{Bounds, TicketCutoff};
 use crate::lease::Lease;
 use crate::locks::{Adder, Locks, Tally, Want};
-use crate::machine::{self, Changes, Command, Part, PartId};
+use crate::machine::{Changes, Command, Part, PartId};
 use crate::meter::Meter;
+use crate::migration::Migration;
 use crate::owners::Owners;
 use crate::participant::{Participant, Stage};
 use crate::precedence::Precedences;
@@ -25,8 +26,9 @@ use crate::refusals::Refusals;
 use crate::seat::Seat;
 use crate::shards::DataNode;
 use crate::spill::{Spills, UnderWay};
-use crate::verbs::{CheckedSpans, OpenSequence};
+use crate::verbs::OpenSequence;
 use crate::versions::{Version, Versions};
+use crate::watches::Watches;
 
 pub struct Leader {
     pub node: Rc<DataNode>,
@@ -39,17 +41,20 @@ pub struct Leader {
     /// No version of any of its rows is later than this.
     pub last_commit: Cell<Timestamp>,
     pub bounds: Cell<Bounds>,
+    pub ticket_cutoff: TicketCutoff,
+    /// The last position of the oracle's log that it has proposed, or inherited.
+    oracle_position: Cell<Option<Position>>,
     pub locks: RefCell<Locks>,
     pub spills: Rc<RefCell<Spills>>,
     pub under_way: UnderWay,
-    pub undecided: Undecided,
+    pub watches: RefCell<Watches>,
+    pub migration: Migration,
     pub arrivals: RefCell<Arrivals>,
     pub finished: Ended,
     pub refusals: Refusals,
     pub owners: Owners,
     pub precedences: Precedences,
     pub sequences: RefCell<HashMap<Key, Rc<OpenSequence>>>,
-    pub checked_spans: CheckedSpans,
     pub meter: Meter,
     has_ended: Cell<bool>,
     /// How many more times it will report its waits in haste.
@@ -77,17 +82,19 @@ impl Leader {
             lease: Lease::inherit(state.lease),
             last_commit: state.last_commit.into(),
             bounds: state.bounds.into(),
+            ticket_cutoff: TicketCutoff::at(state.ticket_cutoff),
+            oracle_position: state.oracle_position.into(),
             locks: Locks::new(node.host.random()).into(),
             spills: state.spills.clone(),
             under_way: UnderWay::default(),
-            undecided: Undecided::above(state.lease),
+            watches: RefCell::default(),
+            migration: Migration::of(&state),
             arrivals: Arrivals::above(state.lease).into(),
             finished: Ended::default(),
             refusals: Refusals::default(),
             owners: Owners::after(state.last_commit),
             precedences: Precedences::default(),
             sequences: RefCell::default(),
-            checked_spans: CheckedSpans::default(),
             meter: Meter::starting(node.host.now()),
             has_ended: Cell::default(),
             alert_looks: Cell::default(),
@@ -104,6 +111,7 @@ impl Leader {
         leader.spawn(leader.clone().watch_inherited_lease());
         leader.spawn(leader.clone().sweep());
         leader.spawn(leader.clone().fold());
+        leader.spawn(leader.clone().hasten_folds());
         leader
     }
 
@@ -112,7 +120,7 @@ impl Leader {
         &self,
         PartId { txn, number }: PartId,
         Part {
-            home,
+            ticket,
             changes,
             pins,
         }: Part,
@@ -120,7 +128,7 @@ impl Leader {
         base::rare!("shard: a new leader inherits prepared rows");
         let mut locks = self.locks.borrow_mut();
         let participant = locks.enlist(txn);
-        participant.enter(Stage::Prepared { home });
+        participant.enter(Stage::Prepared { ticket });
         // News of its outcome has likely gone to the old leader, so it is asked for at once.
         participant.silent_sweeps.set(u32::MAX);
         if let Some(pins) = pins {
@@ -221,12 +229,13 @@ impl Leader {
         self.node.host.or_halt(self.versions().latest(key))
     }
 
-    /// How `txn` ended, or `None` if it has not.
-    pub fn decision(&self, txn: TxnId) -> Result<Option<Outcome>, Refusal> {
-        let decision = machine::logged_decision(&*self.node.store, self.group(), txn);
-        match self.node.host.or_halt(decision) {
-            None => self.check_mark(txn).map(|()| None),
-            logged => Ok(logged),
+    /// Proposes that what is logged next rests on the oracle's log as far as `position`, if that is news.
+    pub fn log_oracle_position(&self, position: Position) {
+        if self.oracle_position.get() < Some(position)
+            && !base::planted!("finish-without-a-position")
+        {
+            self.oracle_position.set(Some(position));
+            drop(self.log(&Command::Heard(position)));
         }
     }
 

@@ -2,7 +2,7 @@
 //!
 //! A leader logs "I may serve snapshots up to L". If it is deposed without knowing, its answers stay
 //! right, because its successor lets nothing commit at or below L. No clock is involved.
-//! A leader that hands over lowers L to what it has really served, so its successor need not wait.
+//! A leader that hands over lowers L to what it has really promised, so its successor seldom waits.
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -63,12 +63,35 @@ impl Leader {
         if !base::planted!("shorten-a-lease-too-far") {
             lease.served.update(|served| served.max(snapshot));
         }
-        if snapshot + span / 2 > lease.proposed.get() {
-            lease.proposed.set(snapshot + span);
-            self.spawn(self.clone().extend_lease(snapshot + span));
-        }
+        self.renew_lease_to(snapshot + span / 2);
         let is_covered = || snapshot <= lease.logged.get() || base::planted!("read-past-lease");
         lease.changed.wait_until(is_covered).await;
+    }
+
+    /// Waits until the lease covers a watch's `deadline`, which the oracle may not have reached yet.
+    pub async fn lease_through(self: &Rc<Self>, deadline: Timestamp) {
+        self.renew_lease_to(deadline);
+        let lease = &self.lease;
+        let is_covered =
+            || deadline <= lease.logged.get() || base::planted!("watch-past-the-lease");
+        lease.changed.wait_until(is_covered).await;
+    }
+
+    /// What is left of the lease if this leader stops now: no successor may commit at or below it.
+    pub fn promised(&self) -> Timestamp {
+        match base::planted!("shorten-a-lease-below-a-watch") {
+            true => self.lease.served(),
+            false => (self.lease.served()).max(self.watches.borrow().last_deadline()),
+        }
+    }
+
+    /// Proposes a lease that goes well beyond `needed`, unless one that reaches it has been.
+    fn renew_lease_to(self: &Rc<Self>, needed: Timestamp) {
+        if needed > self.lease.proposed.get() {
+            let until = needed + self.node.settings.lease / 2;
+            self.lease.proposed.set(until);
+            self.spawn(self.clone().extend_lease(until));
+        }
     }
 
     async fn extend_lease(self: Rc<Self>, until: Timestamp) {

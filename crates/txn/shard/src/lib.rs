@@ -1,4 +1,4 @@
-//! A data node's half of a transaction: row versions, locks, prepared rows and decisions.
+//! A data node's half of a transaction: row versions, locks, prepared rows and watches.
 //!
 //! A shard's leader judges each request against what it holds in memory and in the store, and logs
 //! only the conclusion. Replicas apply the log blindly. The `protocol` crate lists what can be asked, and
@@ -10,12 +10,12 @@
 //! - No two transactions hold a row in modes that conflict, unless they are of one session.
 //! - A version bears its commit timestamp, or else the start of a large transaction that `spill`
 //!   accounts for. What one transaction holds of a node's memory is bounded.
-//! - Nothing is answered at a snapshot above the leader's lease, and no prepare or commit is
-//!   acknowledged until the oracle has passed every earlier leader's lease.
+//! - Nothing is answered at a snapshot above the leader's lease, no watch is promised beyond it,
+//!   and no prepare is acknowledged until the oracle has passed every earlier leader's lease.
 //! - Only the very next leader to serve takes up what a leader bequeaths.
-//! - A transaction has at most one decision, logged at its home. None means undecided, unless the
-//!   transaction is below the mark, where it means nothing.
-//! - Nothing is answered at a snapshot below the horizon, and nothing is prepared below the cutoff.
+//! - A prepared row is finished only on the oracle's word, or on that of a coordinator which has not
+//!   asked the oracle for a commit and never will.
+//! - Nothing is answered at a snapshot below the horizon, and nothing is prepared below the cutoffs.
 //! - A slot is served by at most one shard, whose own log says so. Slots never come back to it.
 //! - A sequence's row is outside all of that: it is overwritten in place, and no snapshot reads it.
 //! - A command that is logged holds about a spill's worth, and then at most one row and the version
@@ -27,7 +27,6 @@
 mod arrivals;
 mod bequest;
 pub mod deadlock;
-mod decisions;
 mod dispatch;
 mod ended;
 mod folder;
@@ -41,6 +40,7 @@ mod lease;
 mod locks;
 mod machine;
 mod meter;
+mod migration;
 mod own_history;
 mod owners;
 mod page_turns;
@@ -49,6 +49,7 @@ mod precedence;
 mod preview;
 mod refusals;
 mod seat;
+mod settle;
 mod shards;
 mod spill;
 mod split;
@@ -57,6 +58,7 @@ mod uncommitted;
 mod verbs;
 mod versions;
 mod waits;
+mod watches;
 mod wide_rows;
 
 use std::time::Duration;

@@ -9,8 +9,9 @@ use std::ops::ControlFlow;
 use std::rc::Rc;
 
 use base::codec::{self, Malformed};
-use base::{GroupId, HashMap, Key, ShardId, Slot, TableId, Term, Timestamp, TxnId};
+use base::{GroupId, HashMap, Key, ShardId, TableId, Term, Timestamp, TxnId};
 use bytes::Bytes;
+use oracle::{Position, Ticket};
 use protocol::Outcome;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -23,6 +24,7 @@ pub use self::estate::Estate;
 use crate::bequest::Bequest;
 use crate::history::Bounds;
 use crate::locks::{Lot, Pins};
+use crate::migration::{home_of, store_decision};
 use crate::spill::{Spills, Undo};
 use crate::split::{Holding, Step};
 use crate::versions::RowWrite;
@@ -31,18 +33,20 @@ use crate::{journal, own_history};
 // The first byte of each key in `Space::State`.
 const BOUNDS: u8 = b'b';
 const CUSTODY: u8 = b'k';
-const DECISION: u8 = b'd';
+pub const DECISION: u8 = b'd';
 pub const FINGERPRINT: u8 = b'f';
 const HOLDING: u8 = b's';
 const KEPT_ITEM: u8 = b'i';
 const LAST_COMMIT: u8 = b'c';
 const LEASE: u8 = b'l';
 pub const NOTES: u8 = b'n';
+const ORACLE_POSITION: u8 = b'h';
 const PART: u8 = b'p';
 const PIECE: u8 = b'w';
 const PURGE: u8 = b'g';
 const SALVAGES: u8 = b'v';
 pub const SPILL: u8 = b'x';
+const TICKET_CUTOFF: u8 = b't';
 
 #[derive(Serialize, Deserialize)]
 pub enum Command {
@@ -50,6 +54,7 @@ pub enum Command {
     Lease(Timestamp),
     /// Followed by the [`Part`], which replicas keep as it came until it is finished.
     Prepare(PartId),
+    /// A home's decision. It is found only in the logs of earlier formats.
     Decide(TxnId, Outcome),
     Finish(PartId, Outcome),
     /// Followed by the [`Fold`].
@@ -95,6 +100,10 @@ pub enum Command {
     },
     /// Followed by [entries](own_history::Entries) of the transaction's history.
     OwnVersions(TxnId),
+    /// No ticket below this may prepare here.
+    CutOffTickets(Timestamp),
+    /// The commands that follow may rest on the oracle's log as far as this.
+    Heard(Position),
 }
 
 /// Finishes a part that is a committed addition, by writing the version that it comes to.
@@ -115,7 +124,8 @@ pub struct PartId {
 /// Some of a transaction's prepared changes, which are finished together.
 #[derive(Serialize, Deserialize)]
 pub struct Part<Write = (Key, RowWrite)> {
-    pub home: Slot,
+    /// Comes first, so that it can be read alone.
+    pub ticket: Ticket,
     pub changes: Changes<Write>,
     /// These go with its writes, even if there are none.
     pub pins: Option<Box<Pins>>,
@@ -136,9 +146,13 @@ pub struct Replicated {
     group: GroupId,
     pub holding: Holding,
     pub lease: Timestamp,
-    /// The latest that it has decided or finished.
+    /// The latest that it has finished.
     pub last_commit: Timestamp,
     pub bounds: Bounds,
+    /// No ticket below this may prepare here.
+    pub ticket_cutoff: Timestamp,
+    /// How far the oracle's log must reach, to hold every decision on which this shard has acted.
+    pub oracle_position: Option<Position>,
     /// How often its slots have gone on from a last copy, in which a sequence may have gone back.
     pub salvages: u32,
     /// The dropped tables of which this replica may still store rows. Each replica removes its own.
@@ -199,6 +213,8 @@ impl Replicated {
             lease: Timestamp::ZERO,
             last_commit: Timestamp::ZERO,
             bounds: Bounds::default(),
+            ticket_cutoff: Timestamp::ZERO,
+            oracle_position: None,
             salvages: 0,
             purging: BTreeMap::new(),
             last_purged: None,
@@ -227,6 +243,12 @@ impl Replicated {
         }
         if let Some(bounds) = store.get(self.group, Space::State, &[BOUNDS])? {
             self.bounds = codec::decode(&bounds)?;
+        }
+        if let Some(cutoff) = store.get(self.group, Space::State, &[TICKET_CUTOFF])? {
+            self.ticket_cutoff = codec::decode(&cutoff)?;
+        }
+        if let Some(position) = store.get(self.group, Space::State, &[ORACLE_POSITION])? {
+            self.oracle_position = codec::decode(&position)?;
         }
         if let Some(salvages) = store.get(self.group, Space::State, &[SALVAGES])? {
             self.salvages = codec::decode(&salvages)?;
@@ -280,6 +302,10 @@ impl Replicated {
         batch.put(group, Space::State, &[&[HOLDING]], &[&holding]);
         let bounds = codec::encode(&self.bounds);
         batch.put(group, Space::State, &[&[BOUNDS]], &[&bounds]);
+        let cutoff = codec::encode(&self.ticket_cutoff);
+        batch.put(group, Space::State, &[&[TICKET_CUTOFF]], &[&cutoff]);
+        let position = codec::encode(&self.oracle_position);
+        batch.put(group, Space::State, &[&[ORACLE_POSITION]], &[&position]);
         if self.salvages > 0 {
             let salvages = codec::encode(&self.salvages);
             batch.put(group, Space::State, &[&[SALVAGES]], &[&salvages]);
@@ -338,10 +364,9 @@ impl Replicated {
             Command::Bury(table) => self.holding.sizes.forget(table),
             Command::Purge(table, dropped_by) => self.begin_purge(table, dropped_by, batch),
             Command::Prepare(id) => self.keep_part(id, command),
-            Command::Decide(txn, outcome) => {
-                let outcome = codec::encode(&outcome);
-                batch.put(group, Space::State, &[&decision_key(txn)], &[&outcome]);
-            }
+            Command::Decide(txn, outcome) => store_decision(group, txn, outcome, batch),
+            Command::CutOffTickets(below) => self.ticket_cutoff = self.ticket_cutoff.max(below),
+            Command::Heard(at) => self.oracle_position = self.oracle_position.max(Some(at)),
             Command::Finish(id, outcome) => {
                 let part = self.take_part(id)?;
                 if let Outcome::Committed(at) = outcome {
@@ -388,7 +413,10 @@ impl Replicated {
     }
 
     fn take_note_of(&mut self, command: &Command) {
-        self.has_changed |= !matches!(command, Command::Advance(_));
+        self.has_changed |= !matches!(
+            command,
+            Command::Advance(_) | Command::CutOffTickets(_) | Command::Heard(_)
+        );
         if let Command::Decide(_, outcome) | Command::Finish(_, outcome) = command
             && let Outcome::Committed(at) = outcome
         {
@@ -489,6 +517,16 @@ impl Replicated {
         self.parts.keys().map(|id| id.txn).min()
     }
 
+    /// The tickets of the prepared parts. One that cannot be read halts the next leader.
+    pub fn tickets(&self) -> impl Iterator<Item = Ticket> {
+        (self.parts.values()).filter_map(|part| codec::take(&mut &part.bytes[..]).ok())
+    }
+
+    /// Of the prepared parts whose decisions are the oracle's.
+    pub fn oldest_ticket(&self) -> Option<Ticket> {
+        self.tickets().filter(|it| home_of(*it).is_none()).min()
+    }
+
     /// The parts that are prepared and not finished, each transaction's in order.
     pub fn parts(&self) -> impl Iterator<Item = Result<(PartId, Part), Malformed>> {
         let parts: BTreeMap<_, _> = self.parts.iter().collect();
@@ -497,31 +535,8 @@ impl Replicated {
     }
 }
 
-/// How `txn` ended, if `group` is its home and has logged that.
-pub fn logged_decision(
-    store: &dyn View,
-    group: GroupId,
-    txn: TxnId,
-) -> Result<Option<Outcome>, DiskError> {
-    let stored = store.get(group, Space::State, &decision_key(txn))?;
-    Ok(stored.map(|bytes| codec::decode(&bytes)).transpose()?)
-}
-
-/// Decisions sort by age, so that the oldest can be dropped together.
-fn decision_key(txn: TxnId) -> [u8; 9] {
-    let mut key = [DECISION; 9];
-    key[1..].copy_from_slice(&txn.start().0.to_be_bytes());
-    key
-}
-
 pub fn is_purge_marker(key: &[u8]) -> bool {
     key.first() == Some(&PURGE)
-}
-
-/// Whose decision a key of `Space::State` holds, if anyone's.
-pub fn decision_of(key: &[u8]) -> Option<TxnId> {
-    let start = key.strip_prefix(&[DECISION])?.try_into().ok()?;
-    Some(TxnId(Timestamp(u64::from_be_bytes(start))))
 }
 
 #[cfg(test)]

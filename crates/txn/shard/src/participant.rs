@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use base::{Key, Signal, Slot, TableId, Timestamp, TxnId};
+use oracle::Ticket;
 use protocol::{Caller, Edit, Effect, Mode, Principals, Progress, Refusal, Stay, Written};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -77,12 +78,12 @@ pub enum Stage {
     Writing,
     /// It will never prepare, and keeps its locks only for its rerun. Its requests get this refusal.
     Failed(Refusal),
-    /// From here on only its home can say how it ends. Its writes are being logged.
-    Preparing { home: Slot },
+    /// From here on only the oracle can say how it ends. Its writes are being logged.
+    Preparing { ticket: Ticket },
     /// Its writes are all in the log.
-    Prepared { home: Slot },
-    /// Its outcome is being asked for, or applied.
-    Finishing { home: Slot },
+    Prepared { ticket: Ticket },
+    /// Its outcome is being applied.
+    Finishing { ticket: Ticket },
     /// It holds nothing any more. Requests that were waiting get this refusal.
     Gone(Refusal),
 }
@@ -287,17 +288,16 @@ impl Participant {
     }
 
     /// One of its changes as a reader must heed it, unless it is sure to commit above the reader's
-    /// snapshot: it commits above its own start, and above any snapshot read before it prepared.
+    /// snapshot: it commits above its ticket, and above any snapshot read before it prepared.
     pub fn edit_for(&self, snapshot: Timestamp, effect: impl FnOnce() -> Effect) -> Option<Edit> {
-        let home = match *self.stage.borrow() {
-            Stage::Preparing { home } | Stage::Prepared { home } | Stage::Finishing { home } => {
-                home
-            }
+        let ticket = match *self.stage.borrow() {
+            Stage::Preparing { ticket }
+            | Stage::Prepared { ticket }
+            | Stage::Finishing { ticket } => ticket,
             Stage::Writing | Stage::Failed(_) | Stage::Gone(_) => return None,
         };
-        (self.txn.start() < snapshot && !base::planted!("skip-prepared-row")).then(|| Edit {
-            writer: self.txn,
-            home,
+        (ticket.0 < snapshot && !base::planted!("skip-prepared-row")).then(|| Edit {
+            ticket,
             effect: effect(),
         })
     }

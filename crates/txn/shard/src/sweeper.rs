@@ -7,13 +7,13 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use protocol::{Decide, Finish, Outcome, Refusal};
+use base::TxnId;
+use protocol::Refusal;
 use types::{SqlError, SqlState};
 
 use crate::leader::Leader;
 use crate::locks::DEFERRING_SWEEPS;
 use crate::participant::{Participant, Stage};
-use crate::verbs;
 
 pub const SWEEP_EVERY: Duration = Duration::from_millis(50);
 /// A transaction of which nothing is heard for this long is abandoned.
@@ -23,10 +23,10 @@ const GENERATION_SWEEPS: u64 = 30;
 
 impl Leader {
     pub async fn sweep(self: Rc<Self>) {
+        self.migrate().await;
         for sweep in 1u64.. {
             if sweep % GENERATION_SWEEPS == 0 {
                 self.arrivals.borrow_mut().age();
-                self.checked_spans.expire(self.node.host.now());
                 self.refusals.expire(self.node.host.now());
             }
             let participants: Vec<_> = self.locks.borrow().participants().cloned().collect();
@@ -40,6 +40,10 @@ impl Leader {
             self.report_lasting_waits();
             drop(participants);
             self.undo_orphans();
+            let abandoned = self.watches.borrow_mut().sweep(ABANDONED_SWEEPS);
+            if !abandoned.is_empty() {
+                self.spawn(self.clone().expire_watches(abandoned));
+            }
             self.node.host.sleep(SWEEP_EVERY).await;
         }
     }
@@ -64,29 +68,19 @@ impl Leader {
                 let mut locks = self.locks.borrow_mut();
                 locks.dismiss(participant, Refusal::LocksLost);
             }
-            Stage::Preparing { home } | Stage::Prepared { home } => {
-                self.spawn(self.clone().settle(participant.clone(), home));
+            Stage::Preparing { ticket } | Stage::Prepared { ticket } => {
+                self.spawn(self.clone().settle_abandoned(participant.txn, ticket));
             }
             Stage::Finishing { .. } | Stage::Gone(_) => {}
         }
     }
 
-    /// Asks the home for an abort, which loses to a commit already there, and applies the answer.
-    async fn settle(self: Rc<Self>, participant: Rc<Participant>, home: base::Slot) {
-        let (router, txn) = (&self.node.router, participant.txn);
-        let outcome = match router.call_at(home, Decide::abort(txn)).await {
-            Ok(_) if base::planted!("abort-without-the-home") => Outcome::Aborted,
-            Ok(outcome) => outcome,
-            // If this still leads, the rows were never finished, and so never counted as prepared.
-            Err(Refusal::Forgotten) if self.leadership.confirm().await.is_ok() => Outcome::Aborted,
-            Err(_) => return,
-        };
-        if outcome == Outcome::Aborted {
-            base::rare!("shard: an abandoned prepare is aborted");
-        } else {
-            base::rare!("shard: an abandoned prepare turns out committed");
+    /// A silent coordinator's request may still be on its way, so its watch must last to its deadline.
+    async fn expire_watches(self: Rc<Self>, abandoned: Vec<TxnId>) {
+        if let Ok(now) = self.node.oracle.now().await {
+            let mut watches = self.watches.borrow_mut();
+            (abandoned.into_iter()).for_each(|txn| watches.expire(txn, now.timestamp));
         }
-        verbs::finish(self, Finish { txn, outcome }).await;
     }
 
     fn note_waiting(&self, participant: &Participant) {

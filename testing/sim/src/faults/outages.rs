@@ -194,15 +194,15 @@ impl Saboteur {
             });
     }
 
-    /// Copies of what one coordinator asks of the shards arrive after their transactions have gone on,
+    /// Copies of what one coordinator asks of the shards and the oracle arrive after their transactions have gone on,
     /// or ended. Whatever they start there is then likely to be passed on to another leader.
     pub(super) async fn repeat_requests(&self) {
-        use Method::{Decide, Finish, Fused, Prepare, Rewind, Write};
+        use Method::{Finish, Fused, LogDecisions, Prepare, Rewind, Watch, Write};
         let (victim, network) = (
             self.random.pick(&self.cluster.coordinators),
             &self.cluster.network,
         );
-        let mut methods = vec![Write, Rewind, Prepare, Fused, Decide, Finish];
+        let mut methods = vec![Write, Rewind, Prepare, Watch, Fused, LogDecisions, Finish];
         self.random.shuffle(&mut methods);
         methods.truncate(self.random.pick(&[1, 2, 3, methods.len()]));
         let is_repeated = move |label| match label {

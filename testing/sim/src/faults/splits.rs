@@ -85,9 +85,19 @@ impl Saboteur {
     }
 
     pub(super) async fn repeat_across_split(&self) {
-        use Method::{Advance, Decide, Finish, Fused, Inherit, Parcel, Prepare, Rewind, Write};
+        use Method::{
+            Advance, Finish, Fused, Inherit, LogDecisions, Parcel, Prepare, Rewind, Write,
+        };
         let mut methods = vec![
-            Write, Rewind, Prepare, Fused, Decide, Finish, Advance, Parcel, Inherit,
+            Write,
+            Rewind,
+            Prepare,
+            Fused,
+            LogDecisions,
+            Finish,
+            Advance,
+            Parcel,
+            Inherit,
         ];
         self.random.shuffle(&mut methods);
         methods.truncate(self.random.pick(&[1, 2, 4, methods.len()]));
@@ -130,7 +140,7 @@ impl Saboteur {
         network.heal();
     }
 
-    /// Readers pass transactions whose decisions, asked for again, reach only the heir.
+    /// Readers pass transactions that are decided only once the heir has their rows.
     async fn cut_undecided(&self, trap: &Trap) {
         trap.loses_decisions.set(true);
         _ = self.host.timeout(MAX_AMBUSH / 2, self.mid_burst()).await;
@@ -163,7 +173,7 @@ impl Saboteur {
                 rpc::labels(frame.bytes)
                     .any(|it| matches!(it, Label::Request(it, _) if it == method))
             };
-            if set.loses_decisions.get() && asks(Method::Decide) {
+            if set.loses_decisions.get() && asks(Method::LogDecisions) {
                 return Fate::Lose;
             }
             if set.is_open.get() || !asks(method) {

@@ -23,11 +23,7 @@ pub const READ_COMMITTED: Bill = Bill {
 
 pub const SERIALIZABLE: Bill = Bill {
     name: "serializable",
-    catches: &[
-        "replace-a-timestamp-unverified",
-        "trust-a-span-that-was-written-to",
-        "verify-past-a-prepared-row",
-    ],
+    catches: &["tell-of-no-watcher", "verify-past-a-prepared-row"],
     make: |random| Lists::at(Level::Serializable, random),
 };
 

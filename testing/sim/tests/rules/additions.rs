@@ -182,13 +182,30 @@ fn a_new_leader_folds_the_additions_that_it_inherits_once_each() {
 }
 
 #[test]
+fn an_undecided_addition_holds_up_no_later_commit_for_long() {
+    tell_catching(&["fold-only-when-told"], async |bank| {
+        let unheard = bank.prepared_addition(300).await.unwrap();
+        let stalled = bank.prepared_addition(1).await.unwrap();
+        let heard = bank.prepared_addition(20).await.unwrap();
+        let at = [unheard.commit().await, heard.commit().await];
+        heard.finish(Committed(at[1])).await;
+        bank.sim.sleep(500 * MILLISECOND).await;
+        assert_eq!(later_versions(bank), [(at[0], 400), (at[1], 420)]);
+
+        let last = stalled.commit().await;
+        stalled.finish(Committed(last)).await;
+        assert_eq!(later_versions(bank)[2], (last, 421));
+    });
+}
+
+#[test]
 fn an_inherited_debit_keeps_its_reservation() {
     tell_catching(&["ignore-other-reservations"], async |bank| {
         let debit = bank.prepared_addition(-60).await.unwrap();
         debit.commit().await;
         bank.kill_leader(Bob).await;
         // The successor cannot learn the outcome, so the debit stays prepared.
-        let question = Passage::Sent(Method::Decide);
+        let question = Passage::Sent(Method::LogDecisions);
         divert(&bank.cluster, &bank.leader(Bob), question, Fate::Lose);
         bank.sim.sleep(LEASE).await;
         assert!(is_busy(bank.prepared_addition(-60).await));
@@ -351,6 +368,7 @@ fn additions_behind_one_that_is_undecided_fill_its_tally_and_then_wait_for_the_r
     let mut settings = Settings::default();
     settings.shard.max_tally_bytes = 2000;
     tell_with(settings, &["add-without-bound"], async |bank| {
+        bank.lose_questions_of(Bob);
         let undecided = bank.prepared_addition(0).await.unwrap();
         let mut added = 0;
         while let Ok(addition) = bank.prepared_addition(1).await {

@@ -89,7 +89,7 @@ fn the_next_holder_sees_a_commit_that_was_under_way_when_the_lock_was_lost() {
         divert(
             &bank.cluster,
             coordinator,
-            Passage::Sent(Method::Decide),
+            Passage::Sent(Method::LogDecisions),
             Fate::Hold,
         );
         locker.run("BEGIN").await.unwrap();
@@ -110,12 +110,12 @@ fn the_next_holder_sees_a_commit_that_was_under_way_when_the_lock_was_lost() {
 fn a_commit_in_one_round_whose_prepare_is_late_does_not_slip_in_behind_the_next_holder() {
     for are_all_late in [true, false] {
         tell_catching(&["commit-without-the-sessions-locks"], async |bank| {
-            let (mut locker, home) = (locker(bank).await, bank.leader(Alice));
+            let (mut locker, written) = (locker(bank).await, bank.leader(Alice));
             locker.run("BEGIN").await.unwrap();
             locker.add(Alice, -1).await.unwrap();
             bank.cluster.network.intercept(move |frame| {
                 let is_prepare = |label| matches!(label, Label::Request(Method::Prepare, _));
-                let is_late = are_all_late || frame.to == home.name();
+                let is_late = are_all_late || frame.to == written.name();
                 match is_late && rpc::labels(frame.bytes).any(is_prepare) {
                     true => Fate::Hold,
                     false => Fate::Deliver,

@@ -39,7 +39,7 @@ fn a_whole_transfer_is_one_message_to_each_shard_and_one_decision() {
         teller.transfer(&[(Alice, -10), (Bob, 10)]).await.unwrap();
         let methods = [
             Method::Fused,
-            Method::Decide,
+            Method::LogDecisions,
             Method::Write,
             Method::Prepare,
         ];
@@ -69,7 +69,7 @@ fn indexes_defaults_and_foreign_keys_leave_a_transfer_blind_and_beside_other_add
         bank.promptly(teller.run(&transfer(2, "bob")))
             .await
             .unwrap();
-        let methods = [Method::Decide, Method::Write, Method::Prepare];
+        let methods = [Method::LogDecisions, Method::Write, Method::Prepare];
         assert_eq!(methods.map(sent), [1, 0, 0]);
         assert_eq!(state(teller.run(&transfer(2, "bob")).await), "23505");
         teller.run("ROLLBACK").await.unwrap();

@@ -1,5 +1,6 @@
-//! A commit takes its timestamp once all of its shards have prepared, and only its home decides it.
+//! The oracle stamps and decides a commit, once all of its shards have prepared.
 
+use base::GroupId;
 use futures_lite::future::zip;
 use rpc::Method;
 use simhost::Fate;
@@ -13,7 +14,7 @@ fn divert_from_teller(bank: &Bank, passage: Passage, fate: Fate) {
 #[test]
 fn a_commit_is_above_a_read_that_passed_its_locked_rows_whoever_leads_by_then() {
     for hands_over in [false, true] {
-        tell_catching(&["stamp-before-the-prepares"], async |bank| {
+        tell_catching(&["decide-beside-the-prepares"], async |bank| {
             let mut teller = bank.teller().await;
             teller.run("BEGIN").await.unwrap();
             teller.add(Alice, -10).await.unwrap();
@@ -57,7 +58,7 @@ fn a_whole_transaction_commits_above_a_read_that_came_just_before_it() {
 fn a_client_is_told_only_once_the_decision_is_logged() {
     tell(async |bank| {
         let mut teller = bank.teller().await;
-        divert_from_teller(bank, Passage::Sent(Method::Decide), Fate::Hold);
+        divert_from_teller(bank, Passage::Sent(Method::LogDecisions), Fate::Hold);
         let transfer = teller.transfer(&[(Alice, -10), (Bob, 10)]);
         let transfer = bank.stalled(SECOND / 10, transfer).await;
         assert_eq!(bank.within(SECOND / 10, bank.balances()).await, [100, 100]);
@@ -83,25 +84,82 @@ fn a_coordinator_that_dies_before_the_decision_leaves_no_commit() {
     }
 }
 
-/// The reader's own shard is sound, and is also the writer's home.
 #[test]
 fn a_reader_does_not_wait_for_a_shard_that_it_does_not_read() {
-    tell(async |bank| {
-        assert_ne!(bank.leader(Alice).name(), bank.leader(Bob).name());
-        let mut teller = bank.teller().await;
-        divert_from_teller(bank, Passage::Sent(Method::Decide), Fate::Hold);
-        let transfer = teller.transfer(&[(Alice, -10), (Bob, 10)]);
-        let _either_way = bank.sim.host().timeout(SECOND / 10, transfer).await;
-        let mut reader = bank.reader().await;
-        bank.cluster.coordinators[0].crash();
-        bank.leader(Bob).crash();
+    for (read, lost, name) in [(Alice, Bob, "alice"), (Bob, Alice, "bob")] {
+        tell(async |bank| {
+            assert_ne!(bank.leader(read).name(), bank.leader(lost).name());
+            let mut teller = bank.teller().await;
+            divert_from_teller(bank, Passage::Sent(Method::LogDecisions), Fate::Hold);
+            let transfer = teller.transfer(&[(Alice, -10), (Bob, 10)]);
+            let _either_way = bank.sim.host().timeout(SECOND / 10, transfer).await;
+            let mut reader = bank.reader().await;
+            bank.cluster.coordinators[0].crash();
+            bank.leader(lost).crash();
 
-        let began = bank.sim.now();
-        let read = reader.run("SELECT balance FROM accounts WHERE id = alice");
-        read.await.unwrap();
-        let wait = bank.sim.now() - began;
-        assert!(wait < SECOND / 10, "the reader waited for {wait:?}");
+            let query = format!("SELECT balance FROM accounts WHERE id = {name}");
+            bank.within(SECOND / 10, reader.run(&query)).await.unwrap();
+        });
+    }
+}
+
+#[test]
+fn the_oracle_and_the_shards_each_record_how_far_the_others_logs_must_reach() {
+    let bugs = ["decide-without-positions", "finish-without-a-position"];
+    tell_catching(&bugs, async |bank| {
+        let applied = |group| {
+            bank.cluster
+                .leader(group)
+                .unwrap()
+                .replica(group)
+                .unwrap()
+                .applied
+        };
+        let groups = [Alice, Bob].map(|account| bank.group(account));
+        let (before, oracles) = (groups.map(applied), applied(GroupId::ORACLE));
+        bank.pay_bob().await;
+        bank.settled().await;
+        let recorded = bank.oracle.recorded().await.unwrap();
+        for (group, before) in groups.into_iter().zip(before) {
+            assert!((before + 1..=applied(group)).contains(&recorded.shards[&group].index));
+            let store = bank.cluster.leader(group).unwrap().drive().inspect();
+            let heard = shard::inspect::oracle_position(&*store, group).unwrap();
+            assert!((oracles + 1..=recorded.oracle.index).contains(&heard.unwrap().index));
+        }
     });
+}
+
+#[test]
+fn a_commit_that_meets_another_epoch_is_checked_and_asked_for_again() {
+    for (change, outcome) in [
+        ("CREATE TABLE other (id int)", None),
+        ("REVOKE ALL ON accounts FROM clerk", Some("42501")),
+    ] {
+        let bugs: &[_] = if outcome.is_some() {
+            &["ignore-the-epoch"]
+        } else {
+            &[]
+        };
+        tell_catching(bugs, async |bank| {
+            let (mut clerk, mut owner) = (bank.teller().await, bank.reader().await);
+            owner
+                .run("CREATE ROLE clerk; GRANT ALL ON accounts TO clerk; COMMIT")
+                .await
+                .unwrap();
+            clerk.run("SET ROLE clerk; COMMIT; BEGIN").await.unwrap();
+            clerk.add(Bob, 10).await.unwrap();
+            divert_from_teller(bank, Passage::Sent(Method::Prepare), Fate::Hold);
+            let committing = bank.stalled(SECOND / 50, clerk.run("COMMIT")).await;
+            owner.run(change).await.unwrap();
+            bank.cluster.heal();
+            let answer = committing.await;
+            assert_eq!(answer.is_err().then(|| state(answer)).as_deref(), outcome);
+            assert_eq!(
+                bank.balances().await[1],
+                if outcome.is_some() { 100 } else { 110 }
+            );
+        });
+    }
 }
 
 #[test]
@@ -151,8 +209,8 @@ fn a_coordinator_aborts_while_a_participant_is_out_of_reach() {
         teller.add(Alice, -10).await.unwrap();
         teller.add(Bob, 10).await.unwrap();
         let (cluster, holders) = (&bank.cluster, bank.cluster.holders(bank.group(Bob)));
-        let home = bank.leader(Alice);
-        let others = holders.iter().filter(|it| it.name() != home.name());
+        let kept = bank.leader(Alice);
+        let others = holders.iter().filter(|it| it.name() != kept.name());
         cluster
             .network
             .isolate(&cluster.coordinators[0], others.map(|it| &**it));

@@ -1,7 +1,7 @@
 //! One decision for each transaction, whoever asks for it and whoever hears of it.
 
 use futures_lite::future::zip;
-use protocol::{Ask, Decide, Outcome, Refusal};
+use protocol::Outcome;
 use rpc::Method;
 use sim::Protocol;
 use simhost::Fate;
@@ -17,21 +17,19 @@ fn a_commit_that_is_asked_for_twice_has_one_timestamp() {
     });
 }
 
-/// The reader's oracle is a minute ahead of the home's, as the last oracle is of those that it evicted.
+/// The reader's oracle is a minute ahead of the writer's, as the last oracle is of those that it evicted.
 #[test]
-fn a_home_whose_oracle_is_behind_a_readers_commits_nothing_below_that_reader() {
+fn an_oracle_that_is_behind_a_readers_commits_nothing_below_that_reader() {
     tell_catching(&["commit-below-a-later-version"], async |bank| {
-        let transfer = bank.prepared_transfer().await;
-        let ask = Ask {
-            snapshot: bank.now().await + 60 * SECOND,
-            ..transfer.ask_about(&transfer)
-        };
-        let txn = ask.writers[0];
-        assert_eq!(bank.call(Alice, ask).await.unwrap(), [false]);
-        let mut decide = Decide::abort(txn);
-        decide.proposal = Outcome::Committed(bank.now().await);
-        let answer = bank.call(Alice, decide).await;
-        assert!(matches!(answer, Err(Refusal::Overtaken)), "{answer:?}");
+        let mut read = bank.begin().await.read(Alice);
+        read.caller.snapshot = read.caller.snapshot + 60 * SECOND;
+        bank.call(Alice, read).await.unwrap();
+        let mut teller = bank.teller().await;
+        assert_eq!(
+            state(teller.transfer(&[(Alice, -10), (Bob, 10)]).await),
+            "40001"
+        );
+        assert_eq!(bank.balances().await, [100, 100]);
     });
 }
 
@@ -39,10 +37,10 @@ fn a_home_whose_oracle_is_behind_a_readers_commits_nothing_below_that_reader() {
 fn an_abort_loses_to_a_commit_that_is_still_waiting_for_its_sync() {
     tell_catching(&["last-decision-wins"], async |bank| {
         let transfer = bank.prepared_transfer().await;
-        bank.slow_down_disks(200 * MILLISECOND);
+        bank.slow_down_oracles(200 * MILLISECOND);
         let clean_up = async {
             bank.sim.sleep(20 * MILLISECOND).await;
-            transfer.decide(Outcome::Aborted).await
+            transfer.abort().await
         };
         let (at, outcome) = zip(transfer.commit(), clean_up).await;
         assert_eq!(outcome, Outcome::Committed(at));
@@ -67,7 +65,7 @@ fn a_silent_coordinators_locks_are_dropped_and_its_prepared_rows_aborted() {
 
 #[test]
 fn a_commit_that_no_shard_was_told_of_is_finished_by_the_clean_up() {
-    let bugs = ["abort-without-the-home", "last-decision-wins"];
+    let bugs = ["abort-without-the-oracle", "last-decision-wins"];
     tell_catching(&bugs, async |bank| {
         let transfer = bank.prepared_transfer().await;
         let at = transfer.commit().await;
@@ -79,12 +77,14 @@ fn a_commit_that_no_shard_was_told_of_is_finished_by_the_clean_up() {
 }
 
 #[test]
-fn a_shard_that_cannot_reach_the_home_keeps_its_rows_prepared() {
-    tell_catching(&["abort-without-the-home"], async |bank| {
+fn a_shard_that_cannot_reach_the_oracle_keeps_its_rows_prepared() {
+    tell_catching(&["abort-without-the-oracle"], async |bank| {
         let transfer = bank.prepared_transfer().await;
         transfer.commit().await;
-        let (home, participant) = (bank.leader(Alice), bank.leader(Bob));
-        bank.cluster.network.cut(&home, &participant);
+        for node in &*bank.cluster.data_nodes {
+            let oracles = bank.cluster.oracles.iter().map(|it| &**it);
+            bank.cluster.network.isolate(node, oracles);
+        }
         bank.cluster.forbid_detours();
         transfer.fall_silent();
         bank.sim.sleep(30 * SECOND).await;
@@ -101,16 +101,18 @@ fn a_shard_that_cannot_reach_the_home_keeps_its_rows_prepared() {
 fn a_decision_that_goes_unanswered_is_unknown_and_neither_rerun_nor_rolled_back() {
     let bugs = ["rerun-unknown-outcome", "roll-back-unknown-outcome"];
     tell_catching(&bugs, async |bank| {
-        let message = Passage::Answered(Method::Decide);
-        divert(
-            &bank.cluster,
-            &bank.cluster.coordinators[0],
-            message,
-            Fate::Lose,
-        );
-        let mut teller = bank.teller().await;
+        let (cluster, mut teller) = (&bank.cluster, bank.teller().await);
+        teller.transfer(&[(Alice, 0), (Bob, 0)]).await.unwrap();
+        for oracle in &*cluster.oracles {
+            (cluster.network).cut_one_way(oracle, &cluster.coordinators[0]);
+            // The shards cannot settle it for themselves before its coordinator has given up.
+            (cluster.network).isolate(oracle, cluster.data_nodes.iter().map(|it| &**it));
+        }
+        cluster.forbid_detours();
         let outcome = teller.transfer(&[(Alice, -10), (Bob, 10)]).await;
         assert_eq!(state(outcome), "40003");
+        bank.sim.sleep(SECOND).await;
+        bank.cluster.heal();
         bank.settled().await;
         assert_eq!(bank.balances().await, [90, 110]);
     });
@@ -120,7 +122,7 @@ fn a_decision_that_goes_unanswered_is_unknown_and_neither_rerun_nor_rolled_back(
 fn a_commit_that_loses_to_a_logged_abort_is_run_again_under_a_new_name() {
     tell_catching(&["last-decision-wins"], async |bank| {
         let (cluster, coordinator) = (&bank.cluster, &bank.cluster.coordinators[0]);
-        let message = Passage::Sent(Method::Decide);
+        let message = Passage::Sent(Method::LogDecisions);
         divert(cluster, coordinator, message, Fate::Hold);
         let freeze_until_aborted = async {
             bank.sim
@@ -147,12 +149,17 @@ fn a_coordinator_that_alone_cannot_reach_the_oracle_gives_up_its_locks() {
         let oracles = cluster.oracles.iter().map(|it| &**it);
         cluster.network.isolate(&cluster.coordinators[0], oracles);
         cluster.forbid_detours();
-        let (commit, write) = zip(stranded.run("COMMIT"), other.add(Bob, 1)).await;
-        assert_eq!(
-            (state(commit).as_str(), write.unwrap().count()),
-            ("40001", 1)
-        );
-        assert!(bank.sim.now() - began < 3 * SECOND);
+        let write = async {
+            let count = other.add(Bob, 1).await.unwrap().count();
+            (count, bank.sim.now() - began)
+        };
+        let (commit, (count, waited)) = zip(stranded.run("COMMIT"), write).await;
+        assert_eq!((state(commit).as_str(), count), ("40003", 1));
+        assert!(waited < 3 * SECOND);
+        other.run("COMMIT").await.unwrap();
+        cluster.heal();
+        bank.settled().await;
+        assert_eq!(bank.balances().await, [100, 101]);
     });
 }
 
@@ -162,7 +169,7 @@ fn a_write_that_returns_rows_has_no_tag_if_its_commit_goes_unanswered() {
     const WRITE: &str = "UPDATE accounts SET balance = balance + 1 RETURNING id";
     for write in [WRITE, "EXECUTE write"] {
         tell(async |bank| {
-            let message = Passage::Answered(Method::Decide);
+            let message = Passage::Answered(Method::LogDecisions);
             let coordinator = &bank.cluster.coordinators[0];
             divert(&bank.cluster, coordinator, message, Fate::Lose);
             let mut teller = bank.teller().await;

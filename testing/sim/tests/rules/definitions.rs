@@ -271,7 +271,7 @@ fn a_change_fails_if_one_that_lost_its_locks_has_written_over_its_gate() {
         // The keeper commits its gate, open and then closed, and is slow to hear of the second.
         let mut decisions = 0;
         tap(&bank.cluster, running, move |passages| {
-            let is_decision = passages.contains(&Passage::Answered(Method::Decide));
+            let is_decision = passages.contains(&Passage::Answered(Method::LogDecisions));
             decisions += usize::from(is_decision);
             match is_decision && decisions > 1 {
                 true => Fate::Hold,

@@ -93,6 +93,7 @@ fn a_successor_admits_a_blind_transaction_that_was_on_its_way_but_none_twice() {
 /// A transfer has committed, and its credit waits in the log behind an undecided addition. A late copy
 /// of the credit's request tries to begin another stay, which would be bequeathed under the same name.
 async fn hand_over_a_late_copy<'a>(bank: &'a Bank<'a>) -> Puppet<'a> {
+    bank.lose_questions_of(Bob);
     let undecided = bank.prepared_addition(1).await.unwrap();
     let transfer = bank.begin_on_newest().await;
     let [credit, late_copy] = [(); 2].map(|()| {
@@ -139,15 +140,17 @@ fn nor_does_it_stop_the_successor() {
 #[test]
 fn a_shortened_lease_still_covers_every_answer_that_was_given() {
     tell_catching(&["shorten-a-lease-too-far"], async |bank| {
+        calm(bank).await;
+        // As a reader would whose oracle is ahead of the writer's.
+        let mut read = bank.begin().await.read(Bob);
+        let snapshot = read.caller.snapshot + 2 * SECOND;
+        read.caller.snapshot = snapshot;
+        bank.call(Bob, read).await.unwrap();
+        bank.hand_over(bank.group(Bob)).await;
         let credit = bank.begin().await;
         credit.add(Bob, 10).await.unwrap();
         credit.prepare(Bob).await.unwrap();
-        calm(bank).await;
-        let (too_low, reader) = (bank.now().await, bank.begin().await);
-        let answer = bank.call(Alice, reader.ask_about(&credit)).await;
-        assert_eq!(answer.unwrap(), [false]);
-        bank.hand_over(bank.group(Alice)).await;
-        assert!(credit.commit_at(too_low).await > reader.snapshot());
+        assert!(credit.commit().await > snapshot);
     });
 }
 

@@ -235,7 +235,12 @@ fn a_lack_of_memory_stops_no_definition_that_is_committing_and_no_rollback() {
         let mut teller = bank.teller().await;
         let write = "UPDATE accounts SET balance = 0 WHERE id = bob";
         for (setup, statement, method, outcome) in [
-            ("SELECT 1", "CREATE DATABASE annex", Method::Decide, None),
+            (
+                "SELECT 1",
+                "CREATE DATABASE annex",
+                Method::LogDecisions,
+                None,
+            ),
             (
                 &*format!("BEGIN; {write}; SAVEPOINT s; {write}"),
                 "ROLLBACK TO s",

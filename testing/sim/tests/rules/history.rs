@@ -11,7 +11,7 @@ use simhost::Fate;
 use storage::Space;
 
 use crate::stage::{
-    Alice, Bank, Bob, MILLISECOND, Passage, SECOND, Teller, divert, state, tap, tell_with,
+    Alice, Bank, Bob, Carol, MILLISECOND, Passage, SECOND, Teller, divert, state, tap, tell_with,
 };
 
 const RETENTION: Duration = SECOND;
@@ -201,13 +201,58 @@ fn a_prepare_that_arrives_below_the_cutoff_is_refused() {
         bank.sim
             .sleep(Settings::default().history.retention / 3)
             .await;
-        // It is still above the horizon, and yet decisions of its age have gone.
+        // It is still above the horizon.
         assert!(bank.call(Bob, writer.read(Bob)).await.is_ok());
-        bank.compact();
-        assert!(bank.has_sifted(Space::State));
         let late = bank.call(Bob, writer.fused(Bob, 10)).await;
         assert!(matches!(late, Err(Refusal::TooOld)), "{late:?}");
         assert_eq!(bank.balances().await, [90, 110]);
+    });
+}
+
+#[test]
+fn an_old_snapshot_keeps_no_decisions_and_no_forgotten_ticket_prepares() {
+    let bugs = ["keep-decisions-for-old-snapshots", "prepare-an-old-ticket"];
+    tell(&bugs, async |bank| {
+        let mut dump = bank.reader().await;
+        let slow = bank.begin().await;
+        slow.add(Carol, 10).await.unwrap();
+        bank.pay_bob().await;
+        let paid = bank.now().await;
+        bank.pay_bob().await;
+        bank.pass_ages().await;
+        assert!(bank.oracle.recorded().await.unwrap().mark.0 > paid);
+        assert!(matches!(slow.prepare(Carol).await, Err(Refusal::LocksLost)));
+
+        // A transaction of any age commits, since it takes its ticket only then.
+        assert_eq!(dump.balances().await, [100, 100]);
+        dump.run("INSERT INTO accounts VALUES (999, 1); COMMIT")
+            .await
+            .unwrap();
+    });
+}
+
+#[test]
+fn a_deposed_leader_does_not_take_a_forgotten_commit_for_an_abort() {
+    tell(&["abort-the-forgotten-unconfirmed"], async |bank| {
+        let transfer = bank.prepared_transfer().await;
+        transfer.commit().await;
+        transfer.fall_silent();
+        // It is about to give the coordinator up.
+        bank.sim.sleep(1100 * MILLISECOND).await;
+        let reader = bank.begin().await;
+        let old = bank.depose(bank.group(Bob)).await;
+        // It hears of no horizon.
+        divert(
+            &bank.cluster,
+            &old,
+            Passage::Sent(Method::Reckon),
+            Fate::Lose,
+        );
+        bank.pass_ages().await;
+        assert!(bank.oracle.recorded().await.unwrap().mark > transfer.ticket());
+        old.set_clock_rate(100);
+        bank.sim.sleep(250 * MILLISECOND).await;
+        assert_eq!(reader.certain_balance(&old, Bob).await, None);
     });
 }
 
@@ -232,12 +277,12 @@ fn a_decision_is_kept_for_as_long_as_any_shard_has_yet_to_finish() {
 
 #[test]
 fn a_coordinator_that_asks_again_for_a_forgotten_decision_reports_an_unknown_outcome() {
-    tell(&["forgotten-is-undecided"], async |bank| {
+    tell(&["commit-a-forgotten-ticket"], async |bank| {
         let (cluster, mut payer) = (&bank.cluster, bank.reader().await);
         payer.add(Alice, -10).await.unwrap();
         payer.add(Bob, 10).await.unwrap();
         let coordinator = &cluster.coordinators[1];
-        let answer = Passage::Answered(Method::Decide);
+        let answer = Passage::Answered(Method::LogDecisions);
         divert(cluster, coordinator, answer, Fate::Hold);
         let freeze = async {
             let is_decided = || cluster.network.frames_held() > 0;
@@ -254,27 +299,30 @@ fn a_coordinator_that_asks_again_for_a_forgotten_decision_reports_an_unknown_out
 }
 
 #[test]
-fn a_reader_whose_question_comes_after_the_home_has_forgotten_reads_again() {
+fn a_reader_whose_question_comes_after_the_oracle_has_forgotten_reads_again() {
     for query in [READ, "SELECT balance FROM accounts WHERE id + 0 = alice"] {
-        tell(&["forgotten-is-undecided"], async |bank| {
-            let transfer = bank.prepared_transfer().await;
-            let committed = Outcome::Committed(transfer.commit().await);
-            bank.pass_ages().await;
-            let (cluster, mut reader) = (&bank.cluster, bank.reader().await);
-            let question = Passage::Sent(Method::Ask);
-            divert(cluster, &cluster.coordinators[1], question, Fate::Hold);
-            let forget = async {
-                let has_asked = || cluster.network.frames_held() > 0;
-                bank.sim.wait_until(has_asked).await;
-                transfer.finish(committed).await;
-                bank.sim.sleep(RETENTION / 2).await;
-                bank.compact();
-                cluster.network.intercept(|_| Fate::Deliver);
-                cluster.network.release();
-            };
-            let (balance, ()) = join(reader.run(query), forget).await;
-            assert_eq!(balance.unwrap().integers(), [[90]]);
-        });
+        tell(
+            &["forgotten-is-undecided", "take-forgotten-for-aborted"],
+            async |bank| {
+                let transfer = bank.prepared_transfer().await;
+                let committed = Outcome::Committed(transfer.commit().await);
+                bank.pass_ages().await;
+                let (cluster, mut reader) = (&bank.cluster, bank.reader().await);
+                let question = Passage::Sent(Method::AskDecisions);
+                divert(cluster, &cluster.coordinators[1], question, Fate::Hold);
+                let forget = async {
+                    let has_asked = || cluster.network.frames_held() > 0;
+                    bank.sim.wait_until(has_asked).await;
+                    transfer.finish(committed).await;
+                    bank.sim.sleep(RETENTION / 2).await;
+                    bank.compact();
+                    cluster.network.intercept(|_| Fate::Deliver);
+                    cluster.network.release();
+                };
+                let (balance, ()) = join(reader.run(query), forget).await;
+                assert_eq!(balance.unwrap().integers(), [[90]]);
+            },
+        );
     }
 }
 

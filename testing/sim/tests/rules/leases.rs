@@ -1,23 +1,24 @@
 //! A shard changes its leader, perhaps without the old one knowing.
 
-use protocol::{Outcome, Refusal};
+use protocol::{Found, Refusal, Rows};
 
-use crate::stage::{Alice, Bob, LEASE, MILLISECOND, tell, tell_catching};
+use crate::stage::{Bob, LEASE, MILLISECOND, balance_in, tell, tell_catching};
 
 #[test]
-fn a_deposed_leader_answers_no_read_page_write_or_question_above_its_lease() {
-    tell_catching(&["read-past-lease"], async |bank| {
+fn a_deposed_leader_answers_no_read_page_write_or_watch_above_its_lease() {
+    tell_catching(&["read-past-lease", "watch-past-the-lease"], async |bank| {
         let within = bank.begin().await;
         let old = bank.depose(bank.group(Bob)).await;
         assert_eq!(within.certain_balance(&old, Bob).await, Some(100));
 
         bank.sim.sleep(LEASE).await;
         let above = bank.begin().await;
-        let (write, question) = (above.write(&[(Bob, 1)]), above.ask_about(&within));
+        let watch = above.watch_on(Rows::Keys(vec![bank.key(Bob)]), MILLISECOND);
+        let write = above.write(&[(Bob, 1)]);
         assert!(bank.call_node(&old, Bob, above.read(Bob)).await.is_none());
         assert!(bank.call_node(&old, Bob, above.scan(Bob)).await.is_none());
         assert!(bank.call_node(&old, Bob, write).await.is_none());
-        assert!(bank.call_node(&old, Bob, question).await.is_none());
+        assert!(bank.call_node(&old, Bob, watch).await.is_none());
     });
 }
 
@@ -32,26 +33,6 @@ fn a_successor_acknowledges_no_prepare_while_the_old_leader_may_answer() {
         // The old leader knows nothing of the credit, which may now commit below this snapshot.
         let reader = bank.begin().await;
         assert!(bank.call_node(&old, Bob, reader.read(Bob)).await.is_none());
-    });
-}
-
-#[test]
-fn a_successor_commits_nothing_that_the_old_home_may_still_call_undecided() {
-    tell_catching(&["ignore-earlier-lease"], async |bank| {
-        let credit = bank.begin().await;
-        credit.add(Bob, 10).await.unwrap();
-        credit.prepare(Bob).await.unwrap();
-        let (too_low, reader) = (bank.now().await, bank.begin().await);
-
-        let old = bank.depose(bank.group(Alice)).await;
-        let at = credit.commit_at(too_low).await;
-        let answer = bank.call_node(&old, Alice, reader.ask_about(&credit)).await;
-        assert_eq!(answer.unwrap().unwrap(), [false]);
-        assert!(at > reader.snapshot());
-
-        let later = bank.begin().await;
-        let answer = bank.call_node(&old, Alice, later.ask_about(&credit)).await;
-        assert!(answer.is_none());
     });
 }
 
@@ -82,14 +63,13 @@ fn a_new_leader_serves_nothing_until_it_has_applied_all_that_came_before() {
     tell_catching(&["serve-once-elected"], async |bank| {
         bank.slow_down_disks(20 * MILLISECOND);
         let transfer = bank.prepared_transfer().await;
-        let at = transfer.commit().await;
-        // The followers hold the decision, but have not heard that it is committed.
-        bank.kill_leader(Alice).await;
-        let reader = bank.begin().await;
-        let answer = bank.call(Alice, reader.ask_about(&transfer)).await;
-        assert_eq!(answer.unwrap(), [true]);
-        let outcome = transfer.decide(Outcome::Aborted).await;
-        assert_eq!(outcome, Outcome::Committed(at));
+        transfer.commit().await;
+        // The followers hold the prepare, but have not heard that it is committed.
+        bank.kill_leader(Bob).await;
+        let found = bank.call(Bob, bank.begin().await.read(Bob)).await.unwrap();
+        if let Found::Certain(row) = &found[0] {
+            assert_eq!(row.as_deref().map(balance_in), Some(110));
+        }
     });
 }
 

@@ -40,7 +40,7 @@ fn an_addition_keeps_its_row_until_it_has_committed() {
         let turn = bank.stalled(A_WHILE, third.add(Bob, 1)).await;
         first.run("ROLLBACK").await.unwrap();
         let mut second = second.await;
-        let decision = Passage::Sent(Method::Decide);
+        let decision = Passage::Sent(Method::LogDecisions);
         divert(cluster, &cluster.coordinators[1], decision, Fate::Hold);
         let committing = bank.stalled(A_WHILE, second.run("COMMIT")).await;
         let turn = bank.stalled(A_WHILE, turn).await;
@@ -98,7 +98,7 @@ fn one_who_waits_to_own_its_row_is_not_refused_for_the_crowd_behind_it() {
         let mut last = bank.holder(PAY_BOB).await;
         let read = bank.stalled(3 * A_WHILE, last.run(LOCK_BOB)).await;
         prepared.await.unwrap();
-        later.finish(later.decide(Outcome::Aborted).await).await;
+        later.finish(later.abort().await).await;
         read.await.unwrap();
     });
 }

@@ -201,8 +201,7 @@ fn a_prepared_lock_outlives_its_leader() {
 
         // Whoever gets the row next does so only once the writer's end is decided.
         let _next = bank.holder(&lock("bob", "UPDATE")).await;
-        let commit = Outcome::Committed(bank.now().await);
-        assert_eq!(writer.decide(commit).await, Outcome::Aborted);
+        assert!(writer.fails_to_commit().await);
     });
 }
 

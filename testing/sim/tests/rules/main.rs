@@ -41,4 +41,5 @@ mod splits;
 mod stage;
 mod timestamps;
 mod unstored;
+mod watches;
 mod writes;

@@ -8,7 +8,7 @@ use node::Settings;
 use rpc::Method;
 use simhost::Fate;
 
-use crate::stage::{Alice, Bob, Carol, MILLISECOND, Passage, tap, tell, tell_catching, tell_with};
+use crate::stage::{Bob, Carol, MILLISECOND, Passage, tap, tell, tell_catching, tell_with};
 
 #[test]
 fn a_reader_ignores_a_row_that_is_only_locked() {
@@ -21,7 +21,7 @@ fn a_reader_ignores_a_row_that_is_only_locked() {
 }
 
 #[test]
-fn a_reader_passes_a_prepared_row_unasked_only_if_its_writer_started_later() {
+fn a_reader_passes_a_prepared_row_unasked_only_if_its_ticket_is_later() {
     tell_catching(&["skip-prepared-row"], async |bank| {
         let earlier = bank.begin().await;
         let _transfer = bank.prepared_transfer().await;
@@ -54,12 +54,11 @@ fn a_reader_passes_a_transfer_whose_coordinator_has_died_without_waiting() {
 
 #[test]
 fn a_writer_that_a_reader_has_passed_commits_above_that_snapshot() {
-    tell_catching(&["missing-decision-is-abort"], async |bank| {
+    tell(async |bank| {
         let transfer = bank.prepared_transfer().await;
-        let too_low = bank.now().await;
         let mut reader = bank.reader().await;
         assert_eq!(reader.balances().await, [100, 100]);
-        transfer.commit_at(too_low).await;
+        transfer.commit().await;
         assert_eq!(reader.balances().await, [100, 100]);
     });
 }
@@ -76,41 +75,36 @@ fn the_answer_undecided_holds_for_no_later_snapshot() {
 
 #[test]
 fn a_question_waits_for_a_decision_that_is_being_logged() {
-    tell_catching(&["answer-while-deciding"], async |bank| {
+    tell_catching(&["seal-past-the-oracles-tail"], async |bank| {
         let transfer = bank.prepared_transfer().await;
-        let at = bank.now().await;
-        let mut reader = bank.reader().await;
-        bank.slow_down_disks(50 * MILLISECOND);
+        bank.slow_down_oracles(50 * MILLISECOND);
         let meanwhile = async {
             bank.sim.sleep(10 * MILLISECOND).await;
-            reader.balances().await
+            bank.balances().await
         };
-        let (logged, seen) = zip(transfer.commit_at(at), meanwhile).await;
-        assert_eq!((logged, seen), (at, [90, 110]));
+        assert_eq!(zip(transfer.commit(), meanwhile).await.1, [90, 110]);
     });
 }
 
 #[test]
 fn a_stream_of_readers_cannot_starve_a_writer() {
-    tell_catching(&["answer-while-deciding"], async |bank| {
+    tell_catching(&["seal-past-the-oracles-tail"], async |bank| {
         let transfer = bank.prepared_transfer().await;
-        let too_low = bank.now().await;
-        bank.balances().await;
-        bank.slow_down_disks(50 * MILLISECOND);
+        bank.slow_down_oracles(50 * MILLISECOND);
         let mut answers = Vec::new();
         let readers = async {
             loop {
                 let reader = bank.begin().await;
-                let question = bank.call(Alice, reader.ask_about(&transfer));
-                answers.push((reader.snapshot(), question.await.unwrap()[0]));
+                answers.push((reader.snapshot(), reader.sees(&transfer).await));
             }
         };
-        let at = or(transfer.commit_at(too_low), readers).await;
-        assert!(
-            answers
-                .iter()
-                .all(|&(snapshot, sees)| sees == (at <= snapshot))
-        );
+        let writer = async {
+            bank.sim.sleep(10 * MILLISECOND).await;
+            bank.within(200 * MILLISECOND, transfer.commit()).await
+        };
+        let at = or(writer, readers).await;
+        let is_right = |&(snapshot, sees): &(_, bool)| sees == (at <= snapshot);
+        assert!(!answers.is_empty() && answers.iter().all(is_right));
     });
 }
 
@@ -155,7 +149,7 @@ fn a_scan_asks_once_about_a_writer_whose_rows_fill_many_pages() {
             let (cluster, questions) = (&bank.cluster, Rc::new(Cell::new(0)));
             let count = questions.clone();
             tap(cluster, &cluster.coordinators[1], move |passages| {
-                let is_question = passages.contains(&Passage::Sent(Method::Ask));
+                let is_question = passages.contains(&Passage::Sent(Method::AskDecisions));
                 count.update(|count| count + usize::from(is_question));
                 Fate::Deliver
             });

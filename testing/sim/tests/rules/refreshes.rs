@@ -154,9 +154,9 @@ fn nothing_commits_below_a_moved_snapshot_at_a_row_whose_lock_is_lost_later() {
         let transfer = bank.stalled(20 * MILLISECOND, transfer).await;
         teller.run(&lock("carol")).await.unwrap();
 
-        let (cluster, home) = (&bank.cluster, bank.leader(Alice));
+        let (cluster, leader) = (&bank.cluster, bank.leader(Alice));
         cluster.forbid_detours();
-        cluster.network.cut(&cluster.coordinators[1], &home);
+        cluster.network.cut(&cluster.coordinators[1], &leader);
         transfer.await.unwrap();
         cluster.heal();
         if let Ok(bob) = teller.run(&read("bob")).await {

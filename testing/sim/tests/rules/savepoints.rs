@@ -124,7 +124,7 @@ fn a_write_that_notices_its_rewind_only_after_the_prepare_leaves_the_transaction
                 writes: before.writes + 2,
                 ..before
             },
-            home: bank.key(Alice).slot(),
+            ticket: oracle::Ticket(caller.txn.start()),
         };
         let prepared = link.call(&ToShard { route, verb }, SECOND);
         rewound.await.unwrap().unwrap();

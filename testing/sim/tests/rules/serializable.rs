@@ -5,7 +5,7 @@ use std::cell::Cell;
 use base::Timestamp;
 use futures_lite::future::{or, zip};
 use node::Settings;
-use protocol::{IfOlder, Rows, Verify};
+use protocol::{Rows, Verify};
 use rpc::Method;
 use simhost::{Conditions, Fate};
 
@@ -21,7 +21,6 @@ fn check_of_bob(bank: &Bank, reader: &Puppet, commit: Timestamp) -> Verify {
         txn: base::TxnId(reader.snapshot()),
         snapshot: reader.snapshot(),
         commit,
-        if_older: IfOlder::Wait,
         columns: types::ColumnSet::ALL,
         rows: Rows::Keys(vec![bank.key(Bob)]),
     }
@@ -29,7 +28,7 @@ fn check_of_bob(bank: &Bank, reader: &Puppet, commit: Timestamp) -> Verify {
 
 #[test]
 fn a_writer_that_prepares_after_a_check_commits_above_it() {
-    tell_catching(&["stamp-before-the-prepares"], async |bank| {
+    tell_catching(&["decide-beside-the-prepares"], async |bank| {
         let (cluster, reader) = (&bank.cluster, bank.begin().await);
         let mut writer = bank.reader().await;
         writer.add(Bob, 10).await.unwrap();
@@ -58,15 +57,15 @@ fn a_deposed_leader_passes_no_check_above_its_lease() {
     });
 }
 
-/// Each of two clients reads the whole table and writes rows of its own, and both prepare before
-/// either is checked. Returns how many commit.
+/// Each of two clients reads the whole table and writes rows of its own, and both commit at
+/// the same moment. Returns how many commit.
 async fn race(bank: &Bank<'_>, writes: [&str; 2]) -> usize {
     let (mut first, mut second) = (bank.teller().await, bank.teller().await);
     for (teller, write) in [&mut first, &mut second].into_iter().zip(writes) {
         let skew = format!("{BEGIN}; SELECT sum(balance) FROM accounts; {write}");
         teller.run(&skew).await.unwrap();
     }
-    let (cluster, check) = (&bank.cluster, Passage::Sent(Method::Verify));
+    let (cluster, check) = (&bank.cluster, Passage::Sent(Method::Watch));
     divert(cluster, &cluster.coordinators[0], check, Fate::Hold);
     let commits = zip(first.run("COMMIT"), second.run("COMMIT"));
     let commits = bank.stalled(50 * MILLISECOND, commits).await;
@@ -76,8 +75,7 @@ async fn race(bank: &Bank<'_>, writes: [&str; 2]) -> usize {
 
 #[test]
 fn of_two_rivals_that_meet_each_others_prepared_rows_exactly_one_wins() {
-    let bugs = ["yield-to-every-rival", "verify-past-a-prepared-row"];
-    tell_catching(&bugs, async |bank| {
+    tell(async |bank| {
         let writes = [
             "UPDATE accounts SET balance = 0 WHERE id = alice",
             "UPDATE accounts SET balance = 0 WHERE id = bob",
@@ -90,8 +88,7 @@ fn of_two_rivals_that_meet_each_others_prepared_rows_exactly_one_wins() {
 fn so_does_one_of_two_rivals_whose_rows_have_spilled() {
     let mut settings = Settings::default();
     settings.shard.spill_bytes = 256;
-    let bugs = ["yield-to-every-rival", "verify-past-a-prepared-row"];
-    tell_with(settings, &bugs, async |bank| {
+    tell_with(settings, &[], async |bank| {
         let writes = [
             "INSERT INTO accounts SELECT generate_series(100, 199), 1",
             "INSERT INTO accounts SELECT generate_series(200, 299), 1",
@@ -112,7 +109,7 @@ async fn summing_writer(bank: &Bank<'_>) -> Teller {
     writer
 }
 
-/// Reads Alice's account without a pause, so that each commit timestamp is too low once checked.
+/// Reads Alice's account without a pause, so that the writer's row is always being asked about.
 async fn keep_reading<T>(bank: &Bank<'_>) -> T {
     let mut reader = bank.teller().await;
     loop {
@@ -121,7 +118,7 @@ async fn keep_reading<T>(bank: &Bank<'_>) -> T {
     }
 }
 
-/// Makes every scan long, and slower than a home would ever hold readers back for.
+/// Makes every scan long, and slower than any watch lasts at first.
 fn with_slow_scans(bugs: &[&'static str], story: impl AsyncFn(&Bank, Teller)) {
     let mut settings = Settings::default();
     settings.shard.page_rows = 64;
@@ -136,23 +133,27 @@ fn with_slow_scans(bugs: &[&'static str], story: impl AsyncFn(&Bank, Teller)) {
 
 #[test]
 fn readers_do_not_starve_a_writer_whose_check_is_long_though_the_table_grows_elsewhere() {
-    with_slow_scans(&["scan-a-checked-span-again"], async |bank, mut writer| {
-        let (mut other, next) = (bank.teller().await, Cell::new(1000));
-        let grow = async {
-            loop {
-                let insert = format!("INSERT INTO sales VALUES ({}, 1)", next.get());
-                other.run(&insert).await.unwrap();
-                next.update(|id| id + 1);
-            }
-        };
-        let commit = or(writer.run("COMMIT"), or(keep_reading(bank), grow));
-        commit.await.unwrap();
-    });
+    with_slow_scans(
+        &["check-again-to-renew-a-watch"],
+        async |bank, mut writer| {
+            let (mut other, next) = (bank.teller().await, Cell::new(1000));
+            let grow = async {
+                loop {
+                    let insert = format!("INSERT INTO sales VALUES ({}, 1)", next.get());
+                    other.run(&insert).await.unwrap();
+                    next.update(|id| id + 1);
+                }
+            };
+            let commit = or(writer.run("COMMIT"), or(keep_reading(bank), grow));
+            // Time for the two pages at each shard, once.
+            bank.within(5 * SECOND, commit).await.unwrap();
+        },
+    );
 }
 
 #[test]
-fn a_span_that_is_checked_again_without_a_scan_still_shows_its_changes() {
-    let bugs = ["trust-a-span-that-was-written-to"];
+fn a_span_that_changes_during_its_check_fails_the_commit() {
+    let bugs = ["watch-no-span", "ignore-watchers"];
     with_slow_scans(&bugs, async |bank, mut writer| {
         let mut other = bank.teller().await;
         let change = async {
@@ -211,7 +212,7 @@ async fn commits_of(bank: &Bank<'_>, rivals: usize) -> usize {
 
 #[test]
 fn a_crowd_of_rivals_commits_at_least_half_as_often_as_one_client_alone() {
-    tell_catching(&["yield-to-every-rival"], async |bank| {
+    tell(async |bank| {
         let fill = "INSERT INTO accounts SELECT generate_series(100, 109), 0";
         bank.teller().await.run(fill).await.unwrap();
         let (alone, together) = (commits_of(bank, 1).await, commits_of(bank, 8).await);

@@ -529,7 +529,7 @@ fn a_row_that_is_being_replaced_keeps_out_those_who_would_share_its_key() {
 fn so_does_one_that_a_new_leader_finds_prepared() {
     tell(async |bank| {
         let (cluster, mut replacer) = (&bank.cluster, bank.holder(REPLACE).await);
-        let decide = Passage::Sent(rpc::Method::Decide);
+        let decide = Passage::Sent(rpc::Method::LogDecisions);
         divert(cluster, &cluster.coordinators[1], decide, Fate::Hold);
         let commit = bank.stalled(50 * MILLISECOND, replacer.run("COMMIT")).await;
         bank.hand_over(bank.group(Bob)).await;

@@ -1,7 +1,7 @@
 //! Locks go when an outcome arrives, and nobody can tell that the store has yet to hear of it.
 
 use base::{Timestamp, TxnId};
-use protocol::{IfOlder, Outcome, Refusal, Rows, Verify};
+use protocol::{Outcome, Refusal, Rows, Verify};
 
 use crate::stage::{Bank, Bob, MILLISECOND, SECOND, tell, tell_catching};
 
@@ -52,7 +52,6 @@ fn an_unstored_version_is_a_conflict_for_an_older_writer_and_an_older_read() {
             txn: TxnId(older.snapshot()),
             snapshot: older.snapshot(),
             commit: bank.now().await,
-            if_older: IfOlder::Wait,
             columns: types::ColumnSet::ALL,
             rows: Rows::Keys(vec![bank.key(Bob)]),
         };

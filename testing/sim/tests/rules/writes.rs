@@ -135,8 +135,7 @@ fn a_late_write_and_prepare_cannot_revive_an_aborted_transaction() {
 
         credit.send(Bob, late).await.unwrap();
         credit.prepare(Bob).await.unwrap();
-        let commit = Outcome::Committed(bank.now().await);
-        assert_eq!(credit.decide(commit).await, Outcome::Aborted);
+        assert!(credit.fails_to_commit().await);
         bank.settled().await;
         assert_eq!(bank.balances().await, [100, 100]);
     });

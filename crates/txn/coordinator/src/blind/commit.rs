@@ -10,6 +10,7 @@ use oracle::Stamp;
 use protocol::{Footing, Fused, Refusal, ToShard, Written};
 
 use super::{Blind, BlindCommit, BlindError, NEEDS_SNAPSHOT, Patience};
+use crate::commit::Commit;
 use crate::deal::{across_splits, deal, in_order};
 use crate::{CancelFlag, Coordinator, Transaction, TxnError};
 
@@ -44,18 +45,21 @@ impl Coordinator {
         blind: &Blind,
         deadline: Deadline<'_>,
     ) -> Result<Option<BlindCommit>, BlindError> {
-        // Its start only names it, so any timestamp will do that nobody else has.
-        let name = self.before(deadline, self.0.oracle.recent()).await?;
-        let start = Stamp::new(name.or(Err(BlindError::NeedsSnapshot))?, blind.catalog);
+        // Its start only names it, so its ticket will do for that too.
+        let ticket = self.before(deadline, self.0.oracle.ticket()).await?;
+        let ticket = ticket.or(Err(BlindError::NeedsSnapshot))?;
+        let start = Stamp::new(ticket.0, blind.catalog);
         let mut transaction = Transaction::new(&self.0, start, Footing::Blind);
-        let echoes = match self.before(deadline, transaction.fuse(blind)).await? {
+        let mut commit = transaction.begin_commit(ticket);
+        let echoes = match self
+            .before(deadline, transaction.fuse(blind, &mut commit))
+            .await?
+        {
             Ok(echoes) => echoes,
             Err(Refusal::Unmatched) => return Err(BlindError::Mispredicted),
             Err(_) => return Ok(None),
         };
-        let stamp = transaction.commit_stamp().await;
-        let stamp = stamp.or(Err(BlindError::NeedsSnapshot))?;
-        let decision = transaction.decide(blind.home(), stamp, async |_| refuse_new_schema());
+        let decision = transaction.decide(commit, async |_| refuse_new_schema());
         conclude(decision.await, echoes).map(Some)
     }
 
@@ -110,25 +114,28 @@ impl Coordinator {
 
 impl Transaction {
     /// Sends each shard its one message, and returns the rows that they send back.
-    async fn fuse(&self, blind: &Blind) -> Result<Vec<Bytes>, Refusal> {
-        let (router, txn, home) = (&self.shared.router, self.id, blind.home());
+    async fn fuse(&self, blind: &Blind, commit: &mut Commit) -> Result<Vec<Bytes>, Refusal> {
+        let (router, txn) = (&self.shared.router, self.id);
         let send = async |(route, changes)| {
-            let verb = Fused { txn, home, changes };
+            let verb = Fused { txn, changes };
             router.call(&ToShard { route, verb }).await
         };
-        across_splits(|| async {
+        let (answers, order) = across_splits(|| async {
             let changes = blind.rounds.iter().flatten().cloned();
             let (shares, order) = deal(router, changes, |(key, _)| key.slot());
             self.enlist(shares.iter().map(|(route, _)| route.slots));
-            let answers = try_join_all(shares.into_iter().map(&send)).await?;
-            self.note_latest_seen(answers.iter().map(|(_, last)| *last));
-            let answers = answers.into_iter().map(|(written, _)| written);
-            Ok(match blind.echoes {
-                0 => Vec::new(),
-                _ => echoes_of(&in_order(answers, &order)),
-            })
+            Ok((try_join_all(shares.into_iter().map(&send)).await?, order))
         })
-        .await
+        .await?;
+        let mut echoed = Vec::new();
+        for (written, prepared) in answers {
+            commit.note(prepared);
+            echoed.extend((blind.echoes > 0).then_some(written));
+        }
+        Ok(match blind.echoes {
+            0 => Vec::new(),
+            _ => echoes_of(&in_order(echoed, &order)),
+        })
     }
 }
 

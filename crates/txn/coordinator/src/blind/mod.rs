@@ -18,7 +18,7 @@ mod commit;
 use std::sync::Arc;
 use std::time::Duration;
 
-use base::{Key, Slot, Timestamp};
+use base::{Key, Timestamp};
 use bytes::Bytes;
 use oracle::{CatalogEpoch, Stamp};
 use protocol::{Change, Footing, Written};
@@ -130,10 +130,6 @@ impl Blind {
         self.echoes += changes.iter().filter(|it| is_echoed(&it.1)).count();
         self.rounds.push(changes);
         Ok(written)
-    }
-
-    fn home(&self) -> Slot {
-        self.rounds[0][0].0.slot()
     }
 }
 

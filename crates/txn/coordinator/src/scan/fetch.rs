@@ -238,7 +238,7 @@ async fn fetch(
     if !doubts.is_empty() {
         base::rare!("txn: a scan meets prepared rows");
         let (known, snapshot) = (latest.borrow().clone(), scan.caller.snapshot);
-        let verdicts = Rc::new(known.on(doubts.iter(), &shared.router, snapshot).await?);
+        let verdicts = Rc::new(known.on(doubts.iter(), &shared.oracle, snapshot).await?);
         latest.replace(verdicts.clone());
         let mut selector = sender.selector();
         let feeding = async {

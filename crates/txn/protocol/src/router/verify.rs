@@ -1,7 +1,6 @@
-//! Has all of a serializable transaction's reads checked, each where its rows are.
+//! Has all of a transaction's reads checked, each where its rows are.
 //!
-//! Its coordinator does this, and so does a home that replaces its commit timestamp. The commits
-//! that have changed some rows are listed in the same way.
+//! The commits that have changed some rows are listed in the same way.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -9,7 +8,7 @@ use base::{Key, KeySpan, SlotRange, Timestamp, TxnId};
 use futures_util::future::try_join_all;
 
 use super::Router;
-use crate::{Commits, IfOlder, Reads, Refusal, Route, Rows, ToShard, Verify};
+use crate::{Commits, Reads, Refusal, Route, Rows, ToShard, Verify};
 
 /// The most keys in one request, so that a leader is not held up by it.
 const MAX_KEYS: usize = 256;
@@ -21,19 +20,14 @@ impl Router {
         txn: TxnId,
         reads: &Reads,
         commit: Timestamp,
-        if_older: IfOlder,
     ) -> Result<(), Refusal> {
         let snapshot = reads.snapshot;
         loop {
-            let shares = self
-                .share_keys(&reads.keys)
-                .chain(self.share_spans(&reads.spans));
-            let checks = shares.map(|(route, rows)| {
+            let checks = self.share(reads).map(|(route, rows)| {
                 let verb = Verify {
                     txn,
                     snapshot,
                     commit,
-                    if_older,
                     rows,
                     columns: reads.columns,
                 };
@@ -74,12 +68,16 @@ impl Router {
             }
         };
         loop {
-            let shares = (self.share_keys(&reads.keys)).chain(self.share_spans(&reads.spans));
-            match try_join_all(shares.map(list)).await {
+            match try_join_all(self.share(reads).map(list)).await {
                 Err(Refusal::Ceded(_)) => {}
                 lists => return Ok(lists?.into_iter().flatten().collect()),
             }
         }
+    }
+
+    /// Divides `reads` into requests, by the routes that are known now.
+    pub fn share(&self, reads: &Reads) -> impl Iterator<Item = (Route, Rows)> {
+        (self.share_keys(&reads.keys)).chain(self.share_spans(&reads.spans))
     }
 
     fn share_keys(&self, keys: &[Key]) -> impl Iterator<Item = (Route, Rows)> {

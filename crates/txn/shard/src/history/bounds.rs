@@ -16,8 +16,8 @@ pub struct Bounds {
     pub horizon: Timestamp,
     /// No transaction that began below this may prepare here.
     pub cutoff: Timestamp,
-    /// No transaction that began below this is prepared anywhere, or ever will be, so its decision
-    /// may go.
+    /// No transaction that began below this is prepared anywhere, or ever will be, so what shards
+    /// have stored of its locks may go.
     pub mark: Timestamp,
 }
 
@@ -55,14 +55,5 @@ impl Leader {
         }
         base::rare!("shard: a writer is below the cutoff");
         Err(Refusal::TooOld)
-    }
-
-    /// Only if this succeeds, after a decision was looked for and not found, is `txn` undecided.
-    pub fn check_mark(&self, txn: TxnId) -> Result<(), Refusal> {
-        if txn.start() >= self.bounds.get().mark || base::planted!("forgotten-is-undecided") {
-            return Ok(());
-        }
-        base::rare!("shard: a home has forgotten a transaction");
-        Err(Refusal::Forgotten)
     }
 }

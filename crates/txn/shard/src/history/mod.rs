@@ -1,12 +1,12 @@
-//! What a shard may let go of: old versions, tombstones, decisions and dropped tables' rows.
+//! What a shard may let go of: old versions, tombstones and dropped tables' rows.
 //!
 //! Almost nothing is deleted. A shard logs its [`Bounds`], refuses whoever falls below them, and gives its
 //! store a sieve for all that only those could have needed. In rounds, each data node learns how far
 //! the bounds may rise from the reckoners on the oracle nodes, to which coordinators tell their
-//! oldest snapshots.
+//! oldest snapshots. The same rounds work out which decisions the oracle may forget.
 //!
-//! A horizon or a cutoff that rises too soon costs someone a 72000, never a promise. Only the mark
-//! must be true, and it is worked out from facts that stay true for ever.
+//! A horizon or a cutoff that rises too soon costs someone a 72000, never a promise. Only the marks
+//! must be true, and they are worked out from facts that stay true for ever.
 
 mod bounds;
 mod graves;
@@ -16,6 +16,7 @@ mod purge;
 mod reckoner;
 mod rounds;
 mod sieve;
+mod tickets;
 
 use std::time::Duration;
 
@@ -26,12 +27,15 @@ pub(crate) use reckoner::Reckon;
 pub use reckoner::{Hold, Terms, serve_reckoner};
 pub(crate) use rounds::go_round;
 pub(crate) use sieve::Leftovers;
+pub(crate) use tickets::TicketCutoff;
 
 const ROUNDS_IN_RETENTION: u32 = 30;
 const MIN_ROUND: Duration = Duration::from_millis(50);
 const MAX_ROUND: Duration = Duration::from_secs(10);
-/// Longer than a coordinator goes on asking for a decision.
+/// Longer than a coordinator goes on trying to reach a shard.
 const MAX_WRITERS_GRACE: Duration = Duration::from_secs(20);
+/// Longer than a prepare waits for its turn at a shard.
+const MAX_TICKET_LIFE: Duration = Duration::from_secs(60);
 
 /// Only those of the oracle nodes count.
 #[derive(Clone, Debug)]
@@ -55,6 +59,11 @@ impl Settings {
     /// How far the cutoff trails likewise.
     pub fn writers_grace(&self) -> Duration {
         self.retention.min(MAX_WRITERS_GRACE)
+    }
+
+    /// How far the ticket cutoff trails the present, whatever snapshots are in use.
+    pub fn ticket_life(&self) -> Duration {
+        self.retention.min(MAX_TICKET_LIFE)
     }
 
     fn round(&self) -> Duration {

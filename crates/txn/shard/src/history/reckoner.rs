@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::leaps::Leaps;
 use super::mark::Mark;
+use super::tickets::TicketBounds;
 use super::{Bounds, ROUNDS_IN_RETENTION, Settings};
 
 /// A coordinator says what it holds this many times in a round.
@@ -57,6 +58,8 @@ pub struct Reckon {
     pub goal: Timestamp,
     /// For each replica, the time below which nothing is prepared in its slots, or ever will be.
     pub settled: Vec<(SlotRange, Timestamp)>,
+    /// The same, of tickets.
+    pub finished_tickets: Vec<(SlotRange, Timestamp)>,
     /// For each replica, its cutoff.
     pub cutoffs: Vec<(SlotRange, Timestamp)>,
     /// For each leader, the time through which its slots need no dropped table's grave.
@@ -69,6 +72,7 @@ pub struct Reckoning {
     pub now: Stamp,
     /// `None` from a reckoner that has only just started.
     pub bounds: Option<Bounds>,
+    pub tickets: Option<TicketBounds>,
     /// No shard needs the grave of a table that was dropped by this time.
     pub cleared: Timestamp,
     /// Every shard has logged a cutoff this high, and so was up after this time.
@@ -118,6 +122,7 @@ struct Reckoner {
     goal: Timestamp,
     leaps: Leaps,
     mark: Mark,
+    ticket_mark: Mark,
     cleared: Mark,
     outlived: Mark,
 }
@@ -139,6 +144,7 @@ impl Reckoner {
             now,
             goal,
             settled,
+            finished_tickets,
             cutoffs,
             cleared,
         } = news;
@@ -147,6 +153,9 @@ impl Reckoner {
         self.goal = self.goal.max(goal);
         for (slots, below) in settled {
             self.mark.note(slots, below);
+        }
+        for (slots, below) in finished_tickets {
+            self.ticket_mark.note(slots, below);
         }
         for (slots, cutoff) in cutoffs {
             self.outlived.note(slots, cutoff);
@@ -160,6 +169,7 @@ impl Reckoner {
             repeat_after: self.settings.round(),
             now: self.now,
             bounds: (self.rounds >= LISTENING_ROUNDS).then(|| self.bounds(at)),
+            tickets: (self.rounds >= LISTENING_ROUNDS).then(|| self.ticket_bounds(at)),
         }
     }
 
@@ -190,6 +200,16 @@ impl Reckoner {
         }
     }
 
+    fn ticket_bounds(&self, at: Instant) -> TicketBounds {
+        let life = self.settings.round() + oracle::SPARE_LIFE + self.settings.ticket_life();
+        let cutoff = match base::planted!("keep-decisions-for-old-snapshots") {
+            true => self.bounds(at).cutoff,
+            false => self.goal.min(self.ago(life, at)),
+        };
+        let mark = self.ticket_mark.reached;
+        TicketBounds { cutoff, mark }
+    }
+
     fn end_round(&mut self) {
         self.rounds = self.rounds.saturating_add(1);
         let retention = self.settings.retention;
@@ -200,6 +220,7 @@ impl Reckoner {
             *silent_rounds <= patience
         });
         self.mark.rise();
+        self.ticket_mark.rise();
         self.cleared.rise();
         self.outlived.rise();
     }

@@ -1,14 +1,16 @@
 //! A data node's rounds: it tells the reckoners what has settled, and has its leaders raise their
-//! bounds as far as every reckoner that answers allows.
+//! bounds as far as every reckoner that answers allows. It tells the oracle what to forget.
 
 use std::mem;
 use std::rc::Rc;
 use std::time::Duration;
 
 use base::{SlotRange, Timestamp};
+use oracle::Ticket;
 
 use super::Bounds;
 use super::reckoner::{Reckon, Reckoning};
+use super::tickets::TicketBounds;
 use crate::seat::Seat;
 use crate::shards::DataNode;
 
@@ -17,12 +19,13 @@ const PATIENCE: Duration = Duration::from_secs(1);
 
 pub async fn go_round(node: Rc<DataNode>, seats: impl Fn() -> Vec<Rc<Seat>>) {
     let (mut news, mut reached, mut has_changed) = (Reckon::default(), Bounds::default(), true);
+    let mut forgotten = Timestamp::ZERO;
     loop {
         // Looked at first, so that the timestamp is above all that has changed.
         for seat in seats() {
             has_changed |= mem::take(&mut seat.state.borrow_mut().has_changed);
         }
-        if has_changed || reached.horizon.min(reached.mark) < news.goal {
+        if has_changed || reached.horizon.min(reached.mark).min(forgotten) < news.goal {
             let Ok(now) = node.oracle.now().await else {
                 continue;
             };
@@ -32,12 +35,23 @@ pub async fn go_round(node: Rc<DataNode>, seats: impl Fn() -> Vec<Rc<Seat>>) {
             news.goal = news.now.timestamp;
         }
         news.settled = seats().iter().filter_map(|seat| seat.settled()).collect();
+        news.finished_tickets = (seats().iter())
+            .filter_map(|seat| seat.finished_tickets())
+            .collect();
         news.cutoffs = seats().iter().filter_map(|seat| seat.cutoff()).collect();
 
         let answers = ask_reckoners(&node, &news).await;
         if let Some(bounds) = (answers.iter().filter_map(|it| it.bounds)).reduce(cautious) {
             reached = bounds;
             seats().iter().for_each(|seat| seat.raise(bounds));
+        }
+        let tickets = answers.iter().filter_map(|it| it.tickets);
+        if let Some(TicketBounds { cutoff, mark }) = tickets.reduce(TicketBounds::cautious) {
+            let leaders = seats().into_iter().filter_map(|seat| seat.leader());
+            leaders.for_each(|leader| leader.cut_off_tickets(cutoff));
+            if mark > forgotten && has_forgotten(&node, mark).await {
+                forgotten = mark;
+            }
         }
         if let Some(now) = answers
             .iter()
@@ -56,6 +70,11 @@ pub async fn go_round(node: Rc<DataNode>, seats: impl Fn() -> Vec<Rc<Seat>>) {
         let pause = answers.iter().map(|answer| answer.repeat_after).min();
         node.host.sleep(pause.unwrap_or(PATIENCE)).await;
     }
+}
+
+async fn has_forgotten(node: &DataNode, mark: Timestamp) -> bool {
+    let forgetting = node.oracle.forget(Ticket(mark));
+    matches!(node.host.timeout(PATIENCE, forgetting).await, Ok(Ok(())))
 }
 
 /// Returns how far the slots of this node's leaders are cleared.
@@ -110,7 +129,6 @@ impl Seat {
     pub(super) fn settled(&self) -> Option<(SlotRange, Timestamp)> {
         let state = self.state.borrow();
         let prepared = state.oldest_prepared().map(|txn| txn.start());
-        let prepared = prepared.filter(|_| !base::planted!("forget-what-is-still-prepared"));
         let below = prepared.into_iter().fold(state.bounds.cutoff, Ord::min);
         Some((state.holding.slots()?, below))
     }

@@ -7,8 +7,8 @@ use storage::{Sieve, Space};
 
 use super::Bounds;
 use crate::locks;
-use crate::machine::{self, Replicated};
-use crate::{journal, spill, versions};
+use crate::machine::Replicated;
+use crate::{journal, migration, spill, versions};
 
 pub struct Leftovers {
     bounds: Bounds,
@@ -62,7 +62,7 @@ impl Sieve for Leftovers {
             }
             Space::History => versions::replaced_at(key).is_some_and(is_past),
             Space::State => {
-                let txn = machine::decision_of(key).or_else(|| locks::fingerprint_of(key));
+                let txn = migration::decision_of(key).or_else(|| locks::fingerprint_of(key));
                 let txn = txn.or_else(|| journal::notes_of(key));
                 txn.is_some_and(|txn| txn.start() < self.bounds.mark)
                     || spill::commit_in(key, value).is_some_and(|(_, at)| at < self.bounds.horizon)

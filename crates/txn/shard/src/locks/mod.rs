@@ -15,11 +15,11 @@ mod unstored;
 
 use std::cmp::Reverse;
 use std::collections::btree_map::Entry;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound::{Excluded, Included};
 use std::rc::{Rc, Weak};
 
-use base::{HashMap, Key, KeySpan, Signal, TxnId};
+use base::{HashMap, Key, KeySpan, Signal, Timestamp, TxnId};
 use protocol::{Mode, Refusal, Stay};
 
 pub use self::fingerprints::{
@@ -55,6 +55,10 @@ pub struct Locks {
     /// Tallies that may have something to fold.
     ripe: VecDeque<Key>,
     pub ripened: Rc<Signal>,
+    /// Tallies in which a committed addition has been found waiting for an undecided one.
+    held_up: BTreeSet<Key>,
+    /// No addition that is still undecided here commits at or below this.
+    settled_through: Timestamp,
     watches: Vec<Weak<dyn ReleaseWatcher>>,
 }
 

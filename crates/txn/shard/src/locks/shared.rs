@@ -152,8 +152,11 @@ impl Locks {
     pub fn fold(&mut self, max_bytes: usize) -> Vec<Fold> {
         let (mut folds, mut bytes) = (Vec::with_capacity(self.ripe.len()), 0);
         while let Some(key) = self.ripe.pop_front() {
-            let mut tally = self.rows.get_mut(&key).and_then(Lock::tally);
-            while let Some((part, at, write)) = tally.as_mut().and_then(|tally| tally.fold()) {
+            let Some(tally) = self.rows.get_mut(&key).and_then(Lock::tally) else {
+                self.held_up.remove(&key);
+                continue;
+            };
+            while let Some((part, at, write)) = tally.fold(self.settled_through) {
                 bytes += key.as_bytes().len() + write.size_bytes();
                 folds.push(Fold {
                     part,
@@ -167,8 +170,32 @@ impl Locks {
                     return folds;
                 }
             }
+            match tally.next_to_fold() {
+                Some(_) => self.held_up.insert(key),
+                None => self.held_up.remove(&key),
+            };
         }
         folds
+    }
+
+    /// When the oldest addition committed that is waiting for an undecided one.
+    pub fn oldest_held_up(&self) -> Option<Timestamp> {
+        let next = |key| self.rows.get(key)?.shared()?.next_to_fold();
+        self.held_up.iter().filter_map(next).min()
+    }
+
+    /// Notes that no addition which is still undecided here commits at or below `through`.
+    pub fn ripen_through(&mut self, through: Timestamp) {
+        self.settled_through = self.settled_through.max(through);
+        for key in std::mem::take(&mut self.held_up) {
+            self.ripen(key);
+        }
+    }
+
+    /// Whether an addition that committed by a time [so noted](Self::ripen_through) is not yet folded.
+    pub fn has_unfolded_through(&self, through: Timestamp) -> bool {
+        let next = |key| self.rows.get(key)?.shared()?.next_to_fold();
+        self.ripe.iter().filter_map(next).any(|at| at <= through)
     }
 
     pub fn retire(&mut self, key: Key) {

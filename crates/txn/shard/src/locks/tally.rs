@@ -11,8 +11,8 @@
 //! The addition of a transaction that is still running is *open*. It holds its room within the bounds,
 //! but holds up no fold: it takes its timestamp only after it prepares, and counts as arriving then.
 //!
-//! So one addition whose home is down holds up the folding of all that follow. Once a tally is
-//! full, newcomers queue for the row, and it takes no more memory than their connections do.
+//! So one undecided addition holds up the folding of all that follow, until the oracle has said that
+//! it is not below them. Once a tally is full, newcomers queue for the row, and it takes no more memory than their connections do.
 
 use std::collections::VecDeque;
 use std::rc::Rc;
@@ -261,12 +261,18 @@ impl Tally {
         );
     }
 
-    /// Makes the next version, if it is certain which that is.
-    pub fn fold(&mut self) -> Option<(PartId, Timestamp, RowWrite)> {
+    /// When the oldest addition committed that is not yet folded.
+    pub fn next_to_fold(&self) -> Option<Timestamp> {
+        Some(self.committed.get(self.folded)?.at)
+    }
+
+    /// Makes the next version, if it is certain which that is. No undecided addition commits at or
+    /// below `settled_through`.
+    pub fn fold(&mut self, settled_through: Timestamp) -> Option<(PartId, Timestamp, RowWrite)> {
         let next = self.committed.get(self.folded)?;
         let open = self.open.front();
         let open = open.filter(|_| base::planted!("fold-behind-an-open-addition"));
-        let oldest = open.or(self.undecided.front());
+        let oldest = open.or(self.undecided.front().filter(|_| next.at > settled_through));
         if oldest.is_some_and(|it| it.place < next.behind) && !base::planted!("fold-out-of-order") {
             base::rare!("shard: a committed addition waits for an undecided one");
             return None;

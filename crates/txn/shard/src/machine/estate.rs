@@ -35,6 +35,8 @@ impl Replicated {
         let Self {
             lease,
             bounds,
+            ticket_cutoff,
+            oracle_position,
             salvages,
             parts,
             group: _,
@@ -65,6 +67,7 @@ impl Replicated {
             sizes: holding.sizes.scaled_to(bytes),
             purging: purging.clone(),
         }));
+        list(&Item::Tickets(*ticket_cutoff, *oracle_position));
         for (id, part) in parts {
             if let Some(share) = share(&part.bytes, slots)?
                 && !base::planted!("split-without-prepared-rows")
@@ -160,6 +163,9 @@ impl Replicated {
                 }
                 Item::Part(id, part) => self.keep_part(id, part),
                 Item::Salvaged(times) => self.salvages = times,
+                Item::Tickets(cutoff, position) => {
+                    (self.ticket_cutoff, self.oracle_position) = (cutoff, position);
+                }
             }
         }
         Ok(())

@@ -231,7 +231,7 @@ impl Cession {
         leader.give_back_reserves();
         seat.pause();
         // Once this is applied, so is all that the leader proposed.
-        self.log(Step::Pause(leader.lease.served())).await?;
+        self.log(Step::Pause(leader.promised())).await?;
         let (ceded, state) = (self.heir.route.slots, &seat.state);
         let bytes = pages.share_of(state.borrow().holding.sizes.total_bytes());
         let estate = |backlog: &mut Backlog| {

@@ -32,7 +32,7 @@ enum Title {
 pub enum Step {
     /// The first command of a shard that the cluster was laid out with.
     Found(SlotRange),
-    /// A source's leader has stopped, having served no snapshot above this.
+    /// A source's leader has stopped, having promised nothing above this.
     Pause(Timestamp),
     /// Like `Cede`, but the rows are not kept. It is found only in the logs of earlier versions.
     CedeOutright(Cut),

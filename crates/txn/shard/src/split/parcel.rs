@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use base::{Term, codec};
+use base::{Term, Timestamp, codec};
 use bytes::Bytes;
 use protocol::Verb;
 use rpc::Method;
@@ -70,6 +70,8 @@ pub enum Item<'a> {
     /// Ends each parcel that is sent again, and overrules the estate: the heir's slots may have gone on
     /// from a last copy so often.
     Salvaged(u32),
+    /// Follows an estate: the ticket cutoff, and how far into the oracle's log its finishes reach.
+    Tickets(Timestamp, Option<oracle::Position>),
 }
 
 impl Item<'_> {

@@ -12,13 +12,13 @@ use protocol::Route;
 use storage::{Change, DiskError, Space, View};
 
 use super::parcel::Item;
-use crate::{Settings, journal, locks, machine, spill, versions};
+use crate::{Settings, journal, locks, machine, migration, spill, versions};
 
 /// One parcel is on its way at a time, so this bounds the rate of writes that a copy keeps up with.
 const MAX_LOTS_IN_PARCEL: usize = 8;
 
-/// Whether the heir of `slots` needs a key. Decisions, fingerprints, lots of notes and the records of
-/// spills name no slot, so both halves keep them all. The rest of `Space::State` is handed on from
+/// Whether the heir of `slots` needs a key. Fingerprints, lots of notes, the records of spills and the
+/// decisions of homes name no slot, so both halves keep them all. The rest of `Space::State` is handed on from
 /// memory, at the cut.
 fn is_owed(slots: SlotRange, space: Space, key: &[u8]) -> bool {
     match versions::slot_of(space, key) {
@@ -26,7 +26,7 @@ fn is_owed(slots: SlotRange, space: Space, key: &[u8]) -> bool {
         None if spill::record_of(key).is_some() => true,
         None if locks::fingerprint_of(key).is_some() => true,
         None if journal::notes_of(key).is_some() => true,
-        None => machine::decision_of(key).is_some() && !base::planted!("split-without-decisions"),
+        None => migration::decision_of(key).is_some(),
     }
 }
 

@@ -1,6 +1,6 @@
 //! A shard stamps or drops a transaction's rows, and releases their locks.
 //!
-//! Until a lock is released, readers ask the home about its row, and are told the same outcome. The
+//! Until a lock is released, readers ask the oracle about its row, and are told the same outcome. The
 //! locks go as soon as the outcome is proposed to the log, unless it concerns rows that were spilled.
 
 use std::rc::Rc;
@@ -12,7 +12,13 @@ use crate::leader::Leader;
 use crate::machine::{Command, PartId};
 use crate::participant::{Addition, Participant, Stage};
 
-pub async fn finish(leader: Rc<Leader>, Finish { txn, outcome }: Finish) {
+pub async fn finish(leader: Rc<Leader>, request: Finish) {
+    let Finish {
+        txn,
+        outcome,
+        recorded,
+    } = request;
+    leader.watches.borrow_mut().remove(txn);
     leader.finished.note(txn);
     leader.refusals.forget(txn);
     let Some(participant) = leader.locks.borrow().participant(txn).cloned() else {
@@ -20,8 +26,11 @@ pub async fn finish(leader: Rc<Leader>, Finish { txn, outcome }: Finish) {
     };
     match participant.stage() {
         Stage::Writing | Stage::Failed(_) => {}
-        Stage::Preparing { home } | Stage::Prepared { home } => {
-            participant.enter(Stage::Finishing { home });
+        Stage::Preparing { ticket } | Stage::Prepared { ticket } => {
+            participant.enter(Stage::Finishing { ticket });
+            if let Some(recorded) = recorded {
+                leader.log_oracle_position(recorded);
+            }
         }
         Stage::Finishing { .. } | Stage::Gone(_) => return,
     }

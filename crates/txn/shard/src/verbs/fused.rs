@@ -2,9 +2,10 @@
 
 use std::rc::Rc;
 
-use base::Timestamp;
+use oracle::Ticket;
 use protocol::{
-    Caller, Footing, Fused, OnConflict, Prepare, Principals, Progress, Refusal, Write, Written,
+    Caller, Footing, Fused, OnConflict, Prepare, Prepared, Principals, Progress, Refusal, Write,
+    Written,
 };
 
 use crate::leader::Leader;
@@ -13,8 +14,8 @@ use crate::verbs::write::{IfLocked, write_rows};
 
 pub async fn fused(
     leader: Rc<Leader>,
-    Fused { txn, home, changes }: Fused,
-) -> Result<(Vec<Written>, Timestamp), Refusal> {
+    Fused { txn, changes }: Fused,
+) -> Result<(Vec<Written>, Prepared), Refusal> {
     let write = Write {
         caller: Caller {
             txn,
@@ -50,8 +51,8 @@ pub async fn fused(
     };
     let request = Prepare {
         txn,
+        ticket: Ticket(txn.start()),
         progress,
-        home,
     };
     Ok((written, prepare(leader, request).await?))
 }

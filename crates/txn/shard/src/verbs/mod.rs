@@ -3,14 +3,12 @@
 //! Other requests run whenever one of these waits, and none of them runs on after the term ends.
 
 mod advance;
-mod ask;
 mod attest;
 mod before;
 mod beside;
 mod change;
 mod claim;
 mod costly;
-mod decide;
 mod finish;
 mod fused;
 mod holders;
@@ -23,12 +21,11 @@ mod rewind;
 mod scan;
 mod skip;
 mod verify;
+mod watch;
 mod write;
 
 pub use advance::{OpenSequence, advance};
-pub use ask::ask;
 pub use attest::attest;
-pub use decide::decide;
 pub use finish::finish;
 pub use fused::fused;
 pub use holders::holders;
@@ -38,5 +35,6 @@ pub use read::read;
 pub use rewind::rewind;
 pub use scan::{MAX_WIDE_PAGES, scan};
 pub use skip::test_locks;
-pub use verify::{CheckedSpans, commits, verify};
+pub use verify::{commits, verify};
+pub use watch::{renew_watch, watch};
 pub use write::write;

@@ -6,15 +6,16 @@
 
 use std::rc::Rc;
 
-use base::{Key, Slot, Timestamp, TxnId, codec};
-use protocol::{Prepare, Refusal};
+use base::{Key, Timestamp, TxnId, codec};
+use oracle::Ticket;
+use protocol::{Prepare, Prepared, Refusal};
 
 use crate::leader::Leader;
 use crate::machine::{Changes, Command, Part, PartId};
 use crate::participant::{Participant, Stage};
 use crate::versions::RowWrite;
 
-pub async fn prepare(leader: Rc<Leader>, request: Prepare) -> Result<Timestamp, Refusal> {
+pub async fn prepare(leader: Rc<Leader>, request: Prepare) -> Result<Prepared, Refusal> {
     let room = match large_footprint(&leader, request.txn) {
         Some(bytes) => {
             let node = &leader.node;
@@ -23,27 +24,57 @@ pub async fn prepare(leader: Rc<Leader>, request: Prepare) -> Result<Timestamp, 
         None => None,
     };
     let participant = match leader.resume(request.txn, request.progress) {
-        Err(_) if base::planted!("prepare-without-locks") => return Ok(Timestamp::ZERO),
+        Err(_) if base::planted!("prepare-without-locks") => {
+            let latest_seen = Timestamp::ZERO;
+            return Ok(Prepared {
+                latest_seen,
+                ..prepared(&leader, Vec::new())
+            });
+        }
         resumed => resumed?,
     };
+    let ticket = request.ticket;
     if let Stage::Writing = participant.stage() {
         leader.check_cutoff(request.txn)?;
-        participant.enter(Stage::Preparing { home: request.home });
-        log_changes(&leader, &participant, request.home).await?;
+        leader.check_ticket(ticket)?;
+        participant.enter(Stage::Preparing { ticket });
+        log_changes(&leader, &participant, ticket).await?;
     }
     drop(room);
-    // A deposed leader may still pass over these rows, at any snapshot within its lease.
+    // A deposed leader may still pass over these rows, or watch them, anywhere within its lease.
     leader.lease.outlast_earlier_leaders().await;
-    let served = || match base::planted!("ignore-earlier-lease") {
+    let verdict = || match participant.stage() {
+        Stage::Preparing { .. } => None,
+        Stage::Prepared { .. } => Some(Ok(())),
+        _ => Some(Err(Refusal::LocksLost)),
+    };
+    participant.changed.wait_for(verdict).await?;
+    Ok(prepared(&leader, watchers(&leader, &participant, ticket)))
+}
+
+fn prepared(leader: &Leader, watchers: Vec<Ticket>) -> Prepared {
+    let served = match base::planted!("ignore-earlier-lease") {
         true => Timestamp::ZERO,
         false => leader.lease.served(),
     };
-    let verdict = || match participant.stage() {
-        Stage::Preparing { .. } => None,
-        Stage::Prepared { .. } => Some(Ok(leader.last_commit.get().max(served()))),
-        _ => Some(Err(Refusal::LocksLost)),
-    };
-    participant.changed.wait_for(verdict).await
+    Prepared {
+        latest_seen: leader.last_commit.get().max(served),
+        logged: (leader.group(), leader.leadership.applied()),
+        watchers,
+    }
+}
+
+/// The others who watch any row that `writer` has prepared.
+fn watchers(leader: &Leader, writer: &Participant, own: Ticket) -> Vec<Ticket> {
+    let watches = leader.watches.borrow();
+    if watches.is_empty() || base::planted!("tell-of-no-watcher") {
+        return Vec::new();
+    }
+    let (keys, additions) = (writer.keys.borrow(), writer.additions.borrow());
+    let keys = keys.iter().chain(additions.iter().map(|it| &it.key));
+    let mut watchers = watches.watchers(keys, leader.spills.borrow().spans_of(writer.txn));
+    watchers.retain(|ticket| *ticket != own);
+    watchers
 }
 
 /// What `txn` has yet to log, if hundreds like it would keep a transfer waiting.
@@ -60,7 +91,7 @@ fn large_footprint(leader: &Leader, txn: TxnId) -> Option<usize> {
 pub async fn log_changes(
     leader: &Rc<Leader>,
     participant: &Rc<Participant>,
-    home: Slot,
+    ticket: Ticket,
 ) -> Result<(), Refusal> {
     check_preparing(participant)?;
     leader.locks.borrow_mut().prepare_additions(participant);
@@ -70,7 +101,7 @@ pub async fn log_changes(
         let number = numbers.next().expect("parts are fewer than their numbers");
         let mut command = codec::encode(&Command::Prepare(PartId { txn, number }));
         let part = Part {
-            home,
+            ticket,
             changes,
             pins,
         };
@@ -102,7 +133,7 @@ pub async fn log_changes(
         logged.await?;
     }
     check_preparing(participant)?;
-    participant.enter(Stage::Prepared { home });
+    participant.enter(Stage::Prepared { ticket });
     Ok(())
 }
 

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use futures_lite::future::or;
-use rpc::Method::{self, Decide, Finish, Fused, Prepare, Write};
+use rpc::Method::{self, Finish, Fused, LogDecisions, Prepare, Write};
 use sim::{Cluster, Member, Trial};
 use simhost::{Fate, Sim};
 
@@ -42,7 +42,9 @@ fn every_point() -> impl Iterator<Item = Point> {
             Point::Answered(step),
         ]
     };
-    let calls = [Write, Prepare, Fused, Decide].into_iter().flat_map(around);
+    let calls = [Write, Prepare, Fused, LogDecisions]
+        .into_iter()
+        .flat_map(around);
     calls.chain([Point::Before(Finish), Point::After(Finish)])
 }
 

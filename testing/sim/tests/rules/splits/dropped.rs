@@ -9,7 +9,7 @@ use crate::history::tell;
 use crate::stage::{Bank, Bob, Puppet, SECOND};
 
 /// The table has gained a column, so its additions carry a padding. This one stays undecided, as
-/// it would while its home is down.
+/// it would while the oracle is down.
 async fn purge_under_an_addition<'a>(bank: &'a Bank<'a>) -> Puppet<'a> {
     let mut owner = bank.teller().await;
     let widen = "ALTER TABLE accounts ADD COLUMN note text";

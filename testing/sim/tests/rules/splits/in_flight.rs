@@ -184,13 +184,13 @@ fn a_blind_write_that_arrived_at_the_source_is_not_let_in_again_at_the_heir() {
 }
 
 #[test]
-fn a_decision_goes_with_its_home() {
-    tell_catching(&["split-without-decisions"], async |bank| {
+fn a_commit_that_neither_half_was_told_of_is_seen_whole() {
+    tell_catching(&["split-without-prepared-rows"], async |bank| {
         let transfer = bank.prepared_transfer().await;
         let at = transfer.commit().await;
         bank.split_off(Alice).await;
         assert_eq!(bank.balances().await, [90, 110]);
-        let late_abort = transfer.decide(Outcome::Aborted).await;
+        let late_abort = transfer.abort().await;
         assert_eq!(late_abort, Outcome::Committed(at));
     });
 }
@@ -198,12 +198,13 @@ fn a_decision_goes_with_its_home() {
 #[test]
 fn what_the_source_told_a_reader_binds_the_heir() {
     tell_catching(&["split-without-the-lease"], async |bank| {
-        let transfer = bank.prepared_transfer().await;
-        let (too_low, mut reader) = (bank.now().await, bank.reader().await);
-        assert_eq!(reader.balances().await, [100, 100]);
+        // As a reader would whose oracle is ahead of the writer's.
+        let mut read = bank.begin().await.read(Alice);
+        let snapshot = read.caller.snapshot + 5 * SECOND;
+        read.caller.snapshot = snapshot;
+        bank.call(Alice, read).await.unwrap();
         bank.split_off(Alice).await;
-        transfer.commit_at(too_low).await;
-        assert_eq!(reader.balances().await, [100, 100]);
+        assert!(bank.prepared_transfer().await.commit().await > snapshot);
     });
 }
 

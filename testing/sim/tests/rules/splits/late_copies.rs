@@ -10,7 +10,7 @@ use base::Slot;
 use futures_util::future::{join_all, join4};
 use node::{Settings, SplitOrder};
 use rpc::Label;
-use rpc::Method::{Attest, Decide, Finish, Fused, Inherit, Parcel, Prepare, Rewind, Write};
+use rpc::Method::{Attest, Finish, Fused, Inherit, LogDecisions, Parcel, Prepare, Rewind, Write};
 use sim::Failure;
 use simhost::{Fate, Random, Sim};
 
@@ -217,7 +217,15 @@ async fn upset(bank: &Bank<'_>, weather: Weather) {
 async fn repeat_requests(bank: &Bank<'_>, is_over: &Cell<bool>) {
     let network = &bank.cluster.network;
     let methods = [
-        Write, Rewind, Attest, Prepare, Fused, Decide, Finish, Parcel, Inherit,
+        Write,
+        Rewind,
+        Attest,
+        Prepare,
+        Fused,
+        LogDecisions,
+        Finish,
+        Parcel,
+        Inherit,
     ];
     while !is_over.get() {
         let random = bank.sim.random().fork();

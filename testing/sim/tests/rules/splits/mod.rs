@@ -1,4 +1,4 @@
-//! A shard splits. The bank's second parts Bob from Carol, and its first sheds every puppet's home.
+//! A shard splits. The bank's second parts Bob from Carol, and its first sheds Alice.
 
 mod dropped;
 mod faults;

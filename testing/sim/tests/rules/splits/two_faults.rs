@@ -1,7 +1,7 @@
 //! Two upsets meet one commit at each of its steps, and all of its requests come again long after.
 
 use futures_lite::future::zip;
-use rpc::Method::{self, Decide, Finish, Fused, Prepare, Write};
+use rpc::Method::{self, Finish, Fused, LogDecisions, Prepare, Write};
 use simhost::Fate;
 
 use crate::stage::Passage::{self, Answered, Sent};
@@ -16,7 +16,6 @@ enum Upset {
 
 use Upset::{HandOver, Kill, Split};
 
-/// Alice's shard is the home.
 const PAIRS: [[Upset; 2]; 6] = [
     [Kill(Alice), Kill(Bob)],
     [HandOver(Alice), HandOver(Bob)],
@@ -39,7 +38,7 @@ async fn upset(bank: &Bank<'_>, upset: Upset) {
 
 async fn transfer_amid(bank: &Bank<'_>, is_whole: bool, step: Passage, upsets: [Upset; 2]) {
     let (cluster, mut teller) = (&bank.cluster, bank.teller().await);
-    let requests = [Write, Fused, Prepare, Decide, Finish].map(Sent);
+    let requests = [Write, Fused, Prepare, LogDecisions, Finish].map(Sent);
     tap(cluster, &cluster.coordinators[0], move |seen| {
         if seen.contains(&step) {
             Fate::Hold
@@ -89,7 +88,7 @@ async fn transfer_amid(bank: &Bank<'_>, is_whole: bool, step: Passage, upsets: [
 }
 
 fn at_each_step(prepare: Method) {
-    let rounds = [prepare, Decide].map(|it| [Sent(it), Answered(it)]);
+    let rounds = [prepare, LogDecisions].map(|it| [Sent(it), Answered(it)]);
     for step in rounds.into_iter().flatten().chain([Sent(Finish)]) {
         for upsets in PAIRS {
             println!("{upsets:?} at {step:?}");

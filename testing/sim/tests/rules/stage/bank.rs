@@ -7,12 +7,12 @@ use base::{GroupId, Key, TableId, Timestamp};
 use node::{Settings, ShardStatus};
 use placement::ShardInfo;
 use protocol::{Refusal, Route, ToShard, Verb};
-use rpc::Links;
+use rpc::{Links, Method};
 use sim::{Cluster, Layout, Member};
-use simhost::Sim;
+use simhost::{Fate, Sim};
 use types::Value;
 
-use super::{MILLISECOND, SECOND, Teller};
+use super::{MILLISECOND, Passage, SECOND, Teller, divert};
 
 /// Far longer than an election, so that a deposed leader is still within its lease.
 pub const LEASE: Duration = Duration::from_secs(8);
@@ -29,7 +29,7 @@ pub struct Bank<'a> {
     pub sim: &'a Sim,
     pub cluster: Cluster,
     pub links: Links,
-    oracle: oracle::Client,
+    pub oracle: oracle::Client,
     ids: [i64; 3],
     table: TableId,
 }
@@ -206,6 +206,18 @@ impl<'a> Bank<'a> {
 
     pub fn slow_down_disks(&self, sync: Duration) {
         for node in &*self.cluster.data_nodes {
+            node.drive().set_latency(sync..=sync);
+        }
+    }
+
+    /// The leader of the account's shard learns of no outcome that it is not told of.
+    pub fn lose_questions_of(&self, account: Account) {
+        let question = Passage::Sent(Method::AskDecisions);
+        divert(&self.cluster, &self.leader(account), question, Fate::Lose);
+    }
+
+    pub fn slow_down_oracles(&self, sync: Duration) {
+        for node in &*self.cluster.oracles {
             node.drive().set_latency(sync..=sync);
         }
     }

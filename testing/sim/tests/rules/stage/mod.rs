@@ -13,7 +13,7 @@ use node::Settings;
 use simhost::Sim;
 
 pub use self::bank::Account::{Alice, Bob, Carol};
-pub use self::bank::{Account, Bank, LEASE, route_to};
+pub use self::bank::{Account, Bank, LEASE, balance_in, route_to};
 pub use self::puppet::Puppet;
 pub use self::teller::{Teller, state};
 pub use self::wiretap::{Passage, count_sent, divert, tap};

@@ -3,12 +3,14 @@
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
+use std::time::Duration;
 
 use base::{KeySpan, Timestamp, TxnId};
+use oracle::{Answer, Decision, Ticket, Verdict};
 use protocol::{
-    Aim, Ask, Caller, Change, Decide, Finish, Footing, Found, Fused, KEEP_ALIVE_EVERY, KeepAlive,
-    Mode, OnConflict, Outcome, PackedSelection, Prepare, Principals, Progress, Read, Refusal,
-    Route, Scan, ToShard, Write,
+    Aim, Caller, Change, Finish, Footing, Found, Fused, KEEP_ALIVE_EVERY, KeepAlive, Mode,
+    OnConflict, Outcome, PackedSelection, Prepare, Principals, Progress, Read, Refusal, Route,
+    Rows, Scan, ToShard, Watch, Watched, Write,
 };
 use sim::Member;
 use types::{
@@ -19,13 +21,14 @@ use types::{
 use super::bank::{Account, balance_in, route_to};
 use super::{Alice, Bank, Bob, Carol, MILLISECOND};
 
-/// Its home is always Alice's shard.
 pub struct Puppet<'a> {
     bank: &'a Bank<'a>,
     id: TxnId,
     footing: Footing,
     /// By the first account of each shard.
     progress: RefCell<BTreeMap<Account, Progress>>,
+    /// What it has gathered for the oracle. Its ticket is its start.
+    decision: RefCell<Decision>,
     /// Its shards are told that it runs for as long as this is held.
     life: RefCell<Option<Rc<()>>>,
 }
@@ -62,7 +65,8 @@ impl Bank<'_> {
     /// A blind addition to Bob, prepared.
     pub async fn prepared_addition(&self, amount: i64) -> Result<Puppet<'_>, Refusal> {
         let addition = self.begin_blind().await;
-        self.call(Bob, addition.fused(Bob, amount)).await?;
+        let (_, prepared) = self.call(Bob, addition.fused(Bob, amount)).await?;
+        addition.decision.borrow_mut().watchers = prepared.watchers;
         Ok(addition)
     }
 }
@@ -93,12 +97,17 @@ impl<'a> Puppet<'a> {
             id,
             footing,
             progress: RefCell::default(),
+            decision: Decision::new(Ticket(id.start())).into(),
             life: Some(life).into(),
         }
     }
 
     pub fn snapshot(&self) -> Timestamp {
         self.id.start()
+    }
+
+    pub fn ticket(&self) -> Ticket {
+        self.decision.borrow().ticket
     }
 
     /// Its coordinator is heard from no more.
@@ -139,7 +148,6 @@ impl<'a> Puppet<'a> {
     pub fn fused(&self, account: Account, amount: i64) -> Fused {
         Fused {
             txn: self.id,
-            home: self.bank.key(Alice).slot(),
             changes: vec![self.change(account, amount)],
         }
     }
@@ -157,32 +165,65 @@ impl<'a> Puppet<'a> {
     pub async fn prepare(&self, account: Account) -> Result<(), Refusal> {
         let prepare = Prepare {
             txn: self.id,
+            ticket: self.ticket(),
             progress: self.caller(account).progress.unwrap(),
-            home: self.bank.key(Alice).slot(),
         };
-        self.bank.call(account, prepare).await.map(drop)
+        let prepared = self.bank.call(account, prepare).await?;
+        let mut decision = self.decision.borrow_mut();
+        decision.above = decision.above.max(prepared.latest_seen);
+        decision.watchers.extend(prepared.watchers);
+        Ok(())
     }
 
-    /// Proposes an outcome to its home, and returns the one that stands.
-    pub async fn decide(&self, proposal: Outcome) -> Outcome {
-        let decide = Decide {
-            proposal,
-            ..Decide::abort(self.id)
-        };
-        self.bank.call(Alice, decide).await.unwrap()
-    }
-
-    /// Proposes a commit at `proposal`, and returns the timestamp that is logged.
-    pub async fn commit_at(&self, proposal: Timestamp) -> Timestamp {
-        match self.decide(Outcome::Committed(proposal)).await {
-            Outcome::Committed(at) => at,
-            Outcome::Aborted => panic!("the transaction was aborted"),
+    /// A watch on `rows` that lasts for `span` from its start.
+    pub fn watch_on(&self, rows: Rows, span: Duration) -> Watch {
+        Watch {
+            txn: self.id,
+            ticket: self.ticket(),
+            snapshot: self.snapshot(),
+            deadline: self.snapshot() + span,
+            rows,
         }
     }
 
-    /// Has its home log a commit, and tells no other shard.
+    /// Sets its one watch, at the account's shard.
+    pub async fn watch(&self, account: Account, watch: Watch) -> Result<(), Refusal> {
+        let (snapshot, deadline) = (watch.snapshot, watch.deadline);
+        let Watched { rivals, .. } = self.bank.call(account, watch).await?;
+        self.decision.borrow_mut().reads = Some(oracle::Reads {
+            snapshot,
+            rivals,
+            deadline,
+        });
+        Ok(())
+    }
+
+    /// Asks the oracle for a commit, and tells no shard.
+    pub async fn decide(&self) -> Verdict {
+        let decision = self.decision.borrow().clone();
+        self.bank.oracle.decide(decision).await.unwrap()
+    }
+
+    /// The same, of a commit that must succeed.
     pub async fn commit(&self) -> Timestamp {
-        self.commit_at(self.bank.now().await).await
+        match self.decide().await {
+            Verdict::Decided(oracle::Outcome::Committed(at)) => at,
+            verdict => panic!("the transaction did not commit: {verdict:?}"),
+        }
+    }
+
+    /// Whether it asks for a commit, and finds an abort logged.
+    pub async fn fails_to_commit(&self) -> bool {
+        self.decide().await == Verdict::Decided(oracle::Outcome::Aborted)
+    }
+
+    /// Asks the oracle for an abort, and returns the outcome that stands.
+    pub async fn abort(&self) -> Outcome {
+        match self.bank.oracle.abort(self.ticket()).await.unwrap() {
+            oracle::Outcome::Committed(at) => Outcome::Committed(at),
+            oracle::Outcome::Aborted => Outcome::Aborted,
+            oracle::Outcome::Forgotten => panic!("the transaction is forgotten"),
+        }
     }
 
     /// Tells both shards how it ended, and gives them time to log what they can.
@@ -195,17 +236,15 @@ impl<'a> Puppet<'a> {
 
     /// Tells one replica of the account's shard how it ended.
     pub fn tell_node(&self, node: &Member, account: Account, outcome: Outcome) {
-        let (route, txn) = (self.bank.route(account), self.id);
+        let (route, verb) = (self.bank.route(account), self.news(outcome));
         let link = self.bank.links.to(&node.address());
-        let verb = Finish { txn, outcome };
         link.send(&ToShard { route, verb });
     }
 
     /// The same, for one shard, which it may be wrong about.
     pub async fn finish_by(&self, route: Route, outcome: Outcome) {
         let leader = self.bank.cluster.leader(route.shard.into()).unwrap();
-        let (link, txn) = (self.bank.links.to(&leader.address()), self.id);
-        let verb = Finish { txn, outcome };
+        let (link, verb) = (self.bank.links.to(&leader.address()), self.news(outcome));
         link.send(&ToShard { route, verb });
         self.bank.sim.sleep(20 * MILLISECOND).await;
     }
@@ -235,9 +274,10 @@ impl<'a> Puppet<'a> {
         }
     }
 
-    pub fn ask_about(&self, writer: &Self) -> Ask {
-        let (snapshot, writers) = (self.snapshot(), vec![writer.id]);
-        Ask { snapshot, writers }
+    /// Whether the oracle says that its snapshot shows `writer`.
+    pub async fn sees(&self, writer: &Self) -> bool {
+        let answers = self.bank.oracle.ask(&[writer.ticket()], self.snapshot());
+        matches!(answers.await.unwrap()[0], Answer::Committed(at) if at <= self.snapshot())
     }
 
     /// The balance that `node` gives at this snapshot, or `None` if it says that it is in doubt.
@@ -246,6 +286,14 @@ impl<'a> Puppet<'a> {
         match &answer.unwrap().unwrap()[0] {
             Found::Certain(row) => row.as_deref().map(balance_in),
             Found::InDoubt(_) => None,
+        }
+    }
+
+    fn news(&self, outcome: Outcome) -> Finish {
+        Finish {
+            txn: self.id,
+            outcome,
+            recorded: None,
         }
     }
 

@@ -1,19 +1,17 @@
 //! Lists the commits that changed some rows between two timestamps.
 //!
-//! This is a read at the later one. A prepared writer that has committed by then is waited for, since
-//! only its end tells this shard its timestamp.
+//! This is a read at the later one, so the oracle is asked about each prepared writer that it meets.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow::{Break, Continue};
 use std::rc::Rc;
 
 use base::{Direction, Key, KeySpan, SlotRange, Timestamp};
-use futures_util::future::join_all;
+use oracle::Ticket;
 use protocol::{Caller, Commits, Refusal, Rows};
 use storage::{DiskError, Space};
 
-use super::judge::Rivals;
-use super::{await_end, locked_keys, push_above};
+use super::{commits_between, locked_keys};
 use crate::leader::Leader;
 use crate::spill::Sight;
 use crate::uncommitted::Uncommitted;
@@ -34,33 +32,29 @@ pub async fn commits(
         progress: None,
     };
     leader.admit(at(request.through)).await?;
-    loop {
-        let search = Search {
-            reader: at(request.through),
-            earlier: leader.sight(at(request.after)),
-            later: leader.sight(at(request.through)),
-            commits: BTreeSet::new(),
-            changed: BTreeSet::new(),
-            rivals: Rivals::new(),
-            too_many_at: None,
-        };
-        let (search, rest) = search.run(&leader, request.rows.clone()).await?;
-        leader.check_horizon(request.after)?;
-        if let Some(key) = search.too_many_at {
-            return Err(Refusal::Conflict(key));
-        }
-        let is_later = async |rival @ (txn, _)| {
-            let is_later = push_above(&leader, request.through, rival).await.is_ok();
-            if !is_later {
-                await_end(&leader, txn).await;
-            }
-            is_later
-        };
-        if !(join_all(search.rivals.into_iter().map(is_later)).await).contains(&false) {
-            let changed = Vec::from_iter(search.changed);
-            return Ok((Vec::from_iter(search.commits), changed, rest));
+    let search = Search {
+        reader: at(request.through),
+        earlier: leader.sight(at(request.after)),
+        later: leader.sight(at(request.through)),
+        commits: BTreeSet::new(),
+        changed: BTreeSet::new(),
+        rivals: BTreeMap::new(),
+        too_many_at: None,
+    };
+    let (mut search, rest) = search.run(&leader, request.rows).await?;
+    leader.check_horizon(request.after)?;
+    if let Some(key) = search.too_many_at {
+        return Err(Refusal::Conflict(key));
+    }
+    let (tickets, keys): (Vec<_>, Vec<_>) = std::mem::take(&mut search.rivals).into_iter().unzip();
+    let commits = commits_between(&leader, &tickets, [request.after, request.through]).await?;
+    for (keys, commit) in keys.iter().zip(commits) {
+        if let Some(commit) = commit {
+            keys.iter().for_each(|key| search.note(key, commit));
         }
     }
+    let changed = Vec::from_iter(search.changed);
+    Ok((Vec::from_iter(search.commits), changed, rest))
 }
 
 struct Search {
@@ -70,7 +64,8 @@ struct Search {
     later: Sight,
     commits: BTreeSet<Timestamp>,
     changed: BTreeSet<Key>,
-    rivals: Rivals,
+    /// The rows that each prepared writer would change.
+    rivals: BTreeMap<Ticket, Vec<Key>>,
     too_many_at: Option<Key>,
 }
 
@@ -135,10 +130,12 @@ impl Search {
         {
             let (added, after) = (committed.into_iter().map(|it| it.0), self.earlier.snapshot);
             (added.filter(|at| *at > after)).for_each(|at| self.note(key, at));
-            let rivals = prepared
-                .iter()
-                .map(|it| (it.writer, (it.home, key.clone())));
-            self.rivals.extend(rivals);
+            for edit in prepared {
+                self.rivals
+                    .entry(edit.ticket)
+                    .or_default()
+                    .push(key.clone());
+            }
         }
     }
 

@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 use std::ops::ControlFlow::{Break, Continue};
 
-use base::{Key, KeySpan, Slot, Timestamp, TxnId};
+use base::{Key, KeySpan, Slot, Timestamp};
+use oracle::Ticket;
 use protocol::{Caller, Edit, Refusal};
 use storage::{DiskError, Space};
 use types::ColumnSet;
@@ -15,8 +16,8 @@ use crate::spill::Sight;
 use crate::uncommitted::Uncommitted;
 use crate::versions::{self, Versions};
 
-/// The writers that have prepared changes to the rows, each with its home and one of those rows.
-pub type Rivals = BTreeMap<TxnId, (Slot, Key)>;
+/// The writers that have prepared changes to the rows, each with one of those rows.
+pub type Rivals = BTreeMap<Ticket, Key>;
 
 pub struct Judge {
     /// The transaction whose reads are checked, at the later timestamp.
@@ -25,13 +26,10 @@ pub struct Judge {
     later: Sight,
     pub columns: ColumnSet,
     pub rivals: Rivals,
-    /// Whether any row has a version that another transaction has spilled and not yet committed.
-    pub has_met_a_spill: bool,
 }
 
 pub enum Finding {
-    /// The span has this many rows.
-    Unchanged(usize),
+    Unchanged,
     UnchangedBefore(Vec<u8>),
     Changed(Key),
 }
@@ -44,7 +42,6 @@ impl Judge {
             later,
             columns,
             rivals: Rivals::new(),
-            has_met_a_spill: false,
         }
     }
 
@@ -61,7 +58,6 @@ impl Judge {
         if !self.later.is_open(stamp) {
             return Ok(self.columns == ColumnSet::ALL || self.has_other_columns(versions, key)?);
         }
-        self.has_met_a_spill = true;
         if let Some(Uncommitted::Others { prepared, .. }) = self.later.uncommitted(stamp, None) {
             self.note_rivals(&versions::key(key)?, prepared);
         }
@@ -133,13 +129,13 @@ impl Judge {
         let Versions { store, group } = versions;
         let end = Some(&span.end[..]);
         store.scan(group, Space::Latest, &span.start, end, &mut visit)?;
-        finding.unwrap_or(Ok(Finding::Unchanged(rows)))
+        finding.unwrap_or(Ok(Finding::Unchanged))
     }
 
     fn note_rivals(&mut self, key: &Key, prepared: Vec<Edit>) {
         for edit in prepared {
-            let rival = self.rivals.entry(edit.writer);
-            rival.or_insert_with(|| (edit.home, key.clone()));
+            let rival = self.rivals.entry(edit.ticket);
+            rival.or_insert_with(|| key.clone());
         }
     }
 }

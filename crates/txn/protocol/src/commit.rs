@@ -1,0 +1,122 @@
+//! The requests of two-phase commit. Between a [`Prepare`] and a [`Finish`] the oracle decides.
+
+use std::time::Duration;
+
+use base::{GroupId, Key, Limits, Timestamp, TxnId};
+use oracle::{Position, Ticket};
+use rpc::Method;
+use serde::{Deserialize, Serialize};
+
+use crate::{Change, HEAVY_BYTES, Progress, Rows, Scan, Stay, Verb, Written, write};
+
+/// Logs a transaction's writes, so that it can commit whatever happens to this leader. Any
+/// timestamp that is issued after the answer is above every snapshot that passed over those rows.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Prepare {
+    pub txn: TxnId,
+    /// The name under which the oracle will log its decision.
+    pub ticket: Ticket,
+    pub progress: Progress,
+}
+
+/// What a shard that has prepared needs the oracle to know.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Prepared {
+    /// The latest commit or snapshot that the shard has seen. Only an oracle that has been given up
+    /// can issue a lower timestamp afterwards.
+    pub latest_seen: Timestamp,
+    /// A copy of this group has the writes if its log reaches this far.
+    pub logged: (GroupId, Position),
+    /// Those who have a [`Watch`] on any of the rows, and so must not commit after this transaction.
+    pub watchers: Vec<Ticket>,
+}
+
+impl Verb for Prepare {
+    type Answer = Prepared;
+    const METHOD: Method = Method::Prepare;
+}
+
+/// All of a blind transaction's [`Write`](crate::Write)s at one shard, and its [`Prepare`]. These go
+/// to every shard at once, in no order, so waiting for a lock could make a deadlock. They wait for none.
+#[derive(Serialize, Deserialize)]
+pub struct Fused {
+    /// Its start is also its ticket.
+    pub txn: TxnId,
+    pub changes: Vec<(Key, Change)>,
+}
+
+impl Verb for Fused {
+    type Answer = (Vec<Written>, Prepared);
+    const METHOD: Method = Method::Fused;
+
+    fn is_wide(&self) -> bool {
+        let sizes = self.changes.iter().map(|(_, change)| change.size_bytes());
+        sizes.sum::<usize>() > HEAVY_BYTES
+    }
+
+    fn is_bulky(&self, limits: Limits) -> bool {
+        write::are_bulky(&self.changes, limits)
+    }
+}
+
+/// Fails with a conflict if another transaction is known to have changed any of some rows since
+/// `snapshot`. Otherwise whoever commits a change to them at or below `deadline` is either among the
+/// answer's rivals, or is told of `ticket` when it prepares.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Watch {
+    pub txn: TxnId,
+    pub ticket: Ticket,
+    pub snapshot: Timestamp,
+    pub deadline: Timestamp,
+    pub rows: Rows,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Watched {
+    /// Names one unbroken keeping of the transaction's watch at this shard.
+    pub stay: Stay,
+    /// Those who have already prepared changes to the rows.
+    pub rivals: Vec<Ticket>,
+    /// The key of a span from which it has yet to look.
+    pub rest: Option<Vec<u8>>,
+}
+
+impl Verb for Watch {
+    type Answer = Watched;
+    const METHOD: Method = Method::Watch;
+    const PATIENCE: Duration = Scan::PATIENCE;
+}
+
+/// Gives a [`Watch`] a later deadline without another look at its rows. Fails if it has been dropped.
+#[derive(Serialize, Deserialize)]
+pub struct RenewWatch {
+    pub txn: TxnId,
+    pub stay: Stay,
+    pub deadline: Timestamp,
+}
+
+impl Verb for RenewWatch {
+    type Answer = ();
+    const METHOD: Method = Method::RenewWatch;
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    Committed(Timestamp),
+    Aborted,
+}
+
+/// Tells a shard how a transaction ended. If this is lost, the shard asks the oracle.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Finish {
+    pub txn: TxnId,
+    pub outcome: Outcome,
+    /// A copy of the oracle has the decision if its log reaches this far. An abort needs no record,
+    /// unless a commit was asked for.
+    pub recorded: Option<Position>,
+}
+
+impl Verb for Finish {
+    type Answer = ();
+    const METHOD: Method = Method::Finish;
+}

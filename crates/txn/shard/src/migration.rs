@@ -1,0 +1,138 @@
+//! Settles the prepared parts of folder formats 2 and 3, whose decisions the oracle never saw.
+//!
+//! Such a part names a *home*: a slot, whose shard logged the decision. An upgrade stops every node,
+//! and no home logs a decision afterwards, so what a home's leader has stored is final. A part with no
+//! record there was never acknowledged, and is aborted.
+//!
+//! A leader that inherits any such part serves nothing but [`Recall`] until it has settled them all.
+//! So no reader, writer or sweeper ever meets one.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use base::{GroupId, Signal, Slot, Timestamp, TxnId, codec};
+use futures_util::future::join_all;
+use oracle::Ticket;
+use protocol::{Finish, Outcome, Refusal, Verb};
+use rpc::Method;
+use serde::{Deserialize, Serialize};
+use storage::{Batch, Space};
+
+use crate::leader::Leader;
+use crate::machine::{DECISION, Replicated};
+use crate::verbs;
+
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+
+/// The home that a stored part names, if it names one. A slot and a ticket are both stored as a
+/// varint in the same place, and no ticket that is as small as a slot may prepare.
+pub fn home_of(ticket: Ticket) -> Option<Slot> {
+    u32::try_from(ticket.0.0).ok().map(Slot)
+}
+
+/// Asks a home for its record of a transaction.
+#[derive(Serialize, Deserialize)]
+pub struct Recall(TxnId);
+
+impl Verb for Recall {
+    type Answer = Option<Outcome>;
+    const METHOD: Method = Method::Recall;
+}
+
+pub async fn recall(leader: Rc<Leader>, Recall(txn): Recall) -> Result<Option<Outcome>, Refusal> {
+    let (host, store) = (&leader.node.host, &leader.node.store);
+    let stored = host.or_halt(store.get(leader.group(), Space::State, &decision_key(txn)));
+    Ok(stored.map(|bytes| host.or_halt(codec::decode(&bytes))))
+}
+
+/// Applies a decision that is still in a home's log. It is kept, and copied to heirs, until no
+/// transaction that began so early is prepared anywhere.
+pub fn store_decision(group: GroupId, txn: TxnId, outcome: Outcome, batch: &mut Batch) {
+    let (key, outcome) = (decision_key(txn), codec::encode(&outcome));
+    batch.put(group, Space::State, &[&key], &[&outcome]);
+}
+
+/// Whose decision a key of `Space::State` holds, if anyone's.
+pub fn decision_of(key: &[u8]) -> Option<TxnId> {
+    let start = key.strip_prefix(&[DECISION])?.try_into().ok()?;
+    Some(TxnId(Timestamp(u64::from_be_bytes(start))))
+}
+
+fn decision_key(txn: TxnId) -> [u8; 9] {
+    let mut key = [DECISION; 9];
+    key[1..].copy_from_slice(&txn.start().0.to_be_bytes());
+    key
+}
+
+/// Whether one leader still has parts that name a home.
+pub struct Migration {
+    is_over: Cell<bool>,
+    ended: Signal,
+}
+
+impl Migration {
+    pub fn of(state: &Replicated) -> Self {
+        Self {
+            is_over: Cell::new(!state.has_parts_with_homes()),
+            ended: Signal::default(),
+        }
+    }
+
+    pub fn is_over(&self) -> bool {
+        self.is_over.get()
+    }
+
+    pub async fn await_end(&self) {
+        self.ended.wait_until(|| self.is_over()).await;
+    }
+}
+
+impl Replicated {
+    pub fn has_parts_with_homes(&self) -> bool {
+        self.tickets().any(|ticket| home_of(ticket).is_some())
+    }
+}
+
+impl Leader {
+    /// Finishes every inherited part that names a home.
+    pub async fn migrate(self: &Rc<Self>) {
+        let parts = self.in_doubt().into_iter();
+        let parts = parts.filter_map(|(txn, ticket)| Some((txn, home_of(ticket)?)));
+        join_all(parts.map(|(txn, home)| self.settle_at_home(txn, home))).await;
+        self.migration.is_over.set(true);
+        self.migration.ended.notify();
+    }
+
+    async fn settle_at_home(self: &Rc<Self>, txn: TxnId, home: Slot) {
+        let outcome = loop {
+            match self.node.router.call_at(home, Recall(txn)).await {
+                Ok(Some(outcome)) => break outcome,
+                // A successor may have finished the part, and the home have dropped its record since.
+                Ok(None) if self.leadership.confirm().await.is_ok() => break Outcome::Aborted,
+                Ok(None) | Err(_) => self.node.host.sleep(RETRY_PAUSE).await,
+            }
+        };
+        let finish = Finish {
+            txn,
+            outcome,
+            recorded: None,
+        };
+        verbs::finish(self.clone(), finish).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_stored_slot_reads_as_a_home_and_no_timestamp_since_1971_does() {
+        for slot in [0, 127, 128, u32::MAX].map(Slot) {
+            let ticket = codec::decode(&codec::encode(&slot)).unwrap();
+            assert_eq!(home_of(ticket), Some(slot));
+        }
+        let year = Duration::from_secs(365 * 24 * 60 * 60);
+        assert_eq!(home_of(Ticket(Timestamp::ZERO + year)), None);
+    }
+}

@@ -1,0 +1,37 @@
+//! Checks a serializable transaction's reads as it prepares, and [watches](crate::watches) them.
+
+use std::rc::Rc;
+
+use base::Timestamp;
+use protocol::{Refusal, RenewWatch, Stay, Watch, Watched};
+use types::ColumnSet;
+
+use super::verify::check_rows;
+use crate::leader::Leader;
+
+pub async fn watch(leader: Rc<Leader>, request: Watch) -> Result<Watched, Refusal> {
+    let Watch {
+        txn,
+        ticket,
+        snapshot,
+        deadline,
+        rows,
+    } = request;
+    leader.lease_through(deadline).await;
+    // The check looks at the locks and the store in this same instant, so no prepare falls between.
+    let fresh = Stay(leader.node.host.random());
+    let stay = (leader.watches.borrow_mut()).add((txn, ticket), &rows, deadline, fresh);
+    let ever_since = [snapshot, Timestamp(u64::MAX)];
+    let (rivals, rest) = check_rows(&leader, txn, ever_since, (rows, ColumnSet::ALL)).await?;
+    let rivals = rivals.into_keys().collect();
+    Ok(Watched { stay, rivals, rest })
+}
+
+pub async fn renew_watch(leader: Rc<Leader>, request: RenewWatch) -> Result<(), Refusal> {
+    leader.lease_through(request.deadline).await;
+    let is_kept = (leader.watches.borrow_mut()).renew(request.txn, request.stay, request.deadline);
+    match is_kept || base::planted!("renew-a-lost-watch") {
+        true => Ok(()),
+        false => Err(Refusal::LocksLost),
+    }
+}

@@ -4,13 +4,14 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use base::{Generation, HashMap, Host, SharedCell, SlotRange, Timestamp, TxnId};
+use base::{Generation, HashMap, Host, ShardId, SharedCell, SlotRange, Timestamp, TxnId};
 use oracle::{Stamp, Unavailable};
 use protocol::Router;
 use protocol::{Footing, KEEP_ALIVE_EVERY, KeepAlive, ToShard};
 use shard::BulkLane;
 use tokio::sync::oneshot;
 
+use crate::acks::Acks;
 use crate::holds::Holds;
 use crate::{Desk, Interruption, Transaction, TxnError};
 
@@ -34,6 +35,7 @@ pub struct Shared {
     pub desk: SharedCell<Option<Desk>>,
     /// The slots in which each running transaction may hold locks or watches.
     pub writers: SharedCell<HashMap<TxnId, Vec<SlotRange>>>,
+    pub(crate) acks: SharedCell<Acks>,
 }
 
 impl Coordinator {
@@ -46,6 +48,7 @@ impl Coordinator {
             holds: Rc::default(),
             desk: SharedCell::default(),
             writers: SharedCell::default(),
+            acks: SharedCell::default(),
         });
         host.spawn(shared.clone().keep_writers_alive());
         let holds = shared.holds.clone();
@@ -108,20 +111,24 @@ impl Shared {
     async fn keep_writers_alive(self: Rc<Self>) {
         loop {
             self.host.sleep(KEEP_ALIVE_EVERY).await;
-            let mut by_shard = BTreeMap::new();
-            for (txn, enlisted) in self.writers.borrow().iter() {
-                for route in enlisted.iter().flat_map(|slots| self.router.routes(*slots)) {
-                    let verb = KeepAlive { txns: Vec::new() };
-                    let request = by_shard.entry(route.shard);
-                    request
-                        .or_insert(ToShard { route, verb })
-                        .verb
-                        .txns
-                        .push(*txn);
-                }
-            }
-            (by_shard.into_values()).for_each(|request| self.keep_alive(request));
+            (self.keep_alives().into_values()).for_each(|request| self.keep_alive(request));
         }
+    }
+
+    fn keep_alives(&self) -> BTreeMap<ShardId, ToShard<KeepAlive>> {
+        let (writers, mut acks) = (self.writers.borrow(), self.acks.borrow_mut());
+        acks.retain(|txn| writers.contains_key(txn));
+        let mut by_shard = BTreeMap::new();
+        for (txn, enlisted) in writers.iter() {
+            for route in enlisted.iter().flat_map(|slots| self.router.routes(*slots)) {
+                let (request, verb) = (by_shard.entry(route.shard), KeepAlive::default());
+                let KeepAlive { txns, acks: acked } =
+                    &mut request.or_insert(ToShard { route, verb }).verb;
+                txns.push(*txn);
+                acked.extend(acks.of(*txn, route.slots).map(|it| (*txn, it)));
+            }
+        }
+        by_shard
     }
 
     pub fn keep_alive(self: &Rc<Self>, request: ToShard<KeepAlive>) {

@@ -16,6 +16,7 @@
 //!
 //! Nothing here is durable. This crate knows nothing of SQL or tables, and never reruns anything.
 
+mod acks;
 mod blind;
 mod cancel;
 mod column_notes;

@@ -29,6 +29,8 @@ pub(crate) enum Fate {
     Left((Key, Change)),
     /// Its row is newer than the snapshot.
     Stale((Key, Change)),
+    /// A shard has split, so it is to be dealt again before the piece is over.
+    Unanswered((Key, Change)),
 }
 
 impl Fate {
@@ -89,6 +91,7 @@ impl Transaction {
                         answers[place] = Some(Written::Unmatched);
                     }
                     Fate::Left(change) => unmade.push_front((place, change)),
+                    Fate::Unanswered(_) => unreachable!("a piece ends with every share answered"),
                     Fate::Stale(change) => {
                         stale = Some(change.0.clone());
                         unmade.push_front((place, change));

@@ -363,38 +363,68 @@ impl Transaction {
         snapshot: Timestamp,
         changes: Vec<(Key, Change)>,
     ) -> Result<Vec<Fate>, Refusal> {
-        let (router, slot) = (&self.shared.router, |(key, _): &(Key, Change)| key.slot());
-        let (mut shares, mut order) = deal(router, changes, slot);
+        let slot = |(key, _): &(Key, Change)| key.slot();
+        let (shares, order) = deal(&self.shared.router, changes, slot);
         self.enlist(shares.iter().map(|(route, _)| route.slots));
         (self.savepoints).touch(shares.iter().map(|(route, _)| route.slots));
-        loop {
-            let writes: Vec<_> = shares
-                .into_iter()
-                .map(|it| self.to_write(snapshot, it))
-                .collect();
-            let shards = writes.iter().map(|write| write.route.shard);
-            let (_trip, sent) = (self.meter.leave_for(shards), self.shared.host.now());
-            match try_join_all(writes.iter().map(|write| self.send(write))).await {
-                Err(Refusal::Ceded(_)) => {}
-                answers => {
-                    let fates = writes.into_iter().zip(answers?).map(|(write, wrote)| {
-                        self.progress.set(write.route.slots, wrote.progress);
-                        if wrote.has_met_newer {
-                            self.statement().inspect(|it| it.note_newer());
-                        }
-                        Fate::of_share(write.verb.changes, wrote.written)
-                    });
-                    return Ok(in_order(fates, &order));
+        let mut fates = in_order(self.write_shares(snapshot, shares).await?, &order);
+        while fates.iter().any(|it| matches!(it, Fate::Unanswered(_))) {
+            base::rare!("txn: a write is dealt again after a split");
+            let (places, changes): (Vec<_>, Vec<_>) = (fates.iter().enumerate())
+                .filter_map(|(place, fate)| match fate {
+                    Fate::Unanswered(change) => Some((place, change.clone())),
+                    _ => None,
+                })
+                .unzip();
+            let (shares, order) = deal(&self.shared.router, changes, slot);
+            let again = Box::pin(self.write_shares(snapshot, shares)).await?;
+            for (place, fate) in places.into_iter().zip(in_order(again, &order)) {
+                fates[place] = fate;
+            }
+        }
+        Ok(fates)
+    }
+
+    /// Stops once a shard turns out to have split. A share that has its answer by then is never sent
+    /// again, so its shard need not keep that.
+    async fn write_shares(
+        &mut self,
+        snapshot: Timestamp,
+        shares: Vec<(Route, Vec<(Key, Change)>)>,
+    ) -> Result<impl Iterator<Item = Vec<Fate>> + use<>, Refusal> {
+        let mut writes: Vec<_> = (shares.into_iter())
+            .map(|it| (self.to_write(snapshot, it), None))
+            .collect();
+        let shards = writes.iter().map(|(write, _)| write.route.shard);
+        let (_trip, sent) = (self.meter.leave_for(shards), self.shared.host.now());
+        let this = &*self;
+        let sends = writes.iter_mut().map(|(write, answer)| async move {
+            let wrote = answer.insert(this.send(write).await?);
+            (this.shared.acks.borrow_mut()).note(this.id, write.route.slots, wrote);
+            Ok(())
+        });
+        let waited = match try_join_all(sends).await {
+            Ok(_) => Duration::ZERO,
+            Err(Refusal::Ceded(_)) => self.shared.host.now() - sent,
+            Err(refusal) => return Err(refusal),
+        };
+        for (write, answer) in &writes {
+            if let Some(wrote) = answer {
+                self.progress.set(write.route.slots, wrote.progress);
+                if wrote.has_met_newer {
+                    self.statement().inspect(|it| it.note_newer());
                 }
             }
-            base::rare!("txn: a write is dealt again after a split");
-            let waited = self.shared.host.now() - sent;
-            let left = |ToShard { verb, .. }: ToShard<Write>| {
-                verb.after_waiting(waited).unwrap_or(verb).changes
-            };
-            let changes = in_order(writes.into_iter().map(left), &order);
-            (shares, order) = deal(router, changes, slot);
         }
+        Ok(writes
+            .into_iter()
+            .map(move |(ToShard { verb, .. }, answer)| match answer {
+                Some(wrote) => Fate::of_share(verb.changes, wrote.written),
+                None => {
+                    let changes = verb.after_waiting(waited).unwrap_or(verb).changes;
+                    changes.into_iter().map(Fate::Unanswered).collect()
+                }
+            }))
     }
 
     /// A shard cannot tell a first write from a late copy of one, and takes no wait of such a copy for
@@ -407,8 +437,7 @@ impl Transaction {
         let outer = Observer::current();
         let on_wait = || {
             outer.iter().for_each(Observer::tell);
-            let (route, txns) = (write.route, vec![self.id]);
-            let verb = KeepAlive { txns };
+            let (route, verb) = (write.route, KeepAlive::of(self.id));
             self.shared.keep_alive(ToShard { route, verb });
         };
         Observer::default().watch(call, on_wait).await

@@ -357,9 +357,18 @@ impl Verb for Holders {
 
 /// Says that these transactions' coordinator is still at work on them. It is answered, so that an
 /// idle coordinator learns of a new leader.
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct KeepAlive {
     pub txns: Vec<TxnId>,
+    /// Writes whose answers have arrived, and will not be asked for again.
+    pub acks: Vec<(TxnId, Progress)>,
+}
+
+impl KeepAlive {
+    pub fn of(txn: TxnId) -> Self {
+        let (txns, acks) = (vec![txn], Vec::new());
+        Self { txns, acks }
+    }
 }
 
 impl Verb for KeepAlive {

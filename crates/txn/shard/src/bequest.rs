@@ -26,9 +26,6 @@ use crate::participant::{LastWrite, Participant, Stage};
 use crate::verbs;
 use crate::versions::RowWrite;
 
-/// An answer that was given this long ago, and not asked for again, has all but surely arrived.
-const ARRIVED_SWEEPS: u32 = 20;
-
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Bequest {
     participants: Vec<Bequeathed>,
@@ -66,7 +63,6 @@ impl Leader {
     /// Ends this leader's service, and leaves its successor what it needs to carry on unnoticed.
     pub fn bequeath(&self) {
         self.give_back_reserves();
-        self.shed_answers();
         let bequest = codec::encode(&self.bequest());
         let piece_bytes = self.node.settings.spill_bytes;
         for (number, piece) in bequest.chunks(piece_bytes).enumerate() {
@@ -81,24 +77,6 @@ impl Leader {
             bequest_bytes: bequest.len(),
         }));
         self.end();
-    }
-
-    /// The rows in a write's answer are kept only in case that was lost. If they come to much, those of
-    /// the oldest answers are forgotten.
-    fn shed_answers(&self) {
-        let mut participants = Vec::from_iter(self.locks.borrow().participants().cloned());
-        participants.retain(|it| it.answered_sweeps.get() >= ARRIVED_SWEEPS);
-        participants.sort_by_key(|it| (it.answered_sweeps.get(), it.txn));
-        let mut total_bytes = 0;
-        for participant in participants {
-            let mut last_write = participant.last_write.borrow_mut();
-            let bytes = last_write.echoed_bytes();
-            if total_bytes + bytes <= self.node.settings.max_note_bytes {
-                total_bytes += bytes;
-            } else {
-                last_write.forget();
-            }
-        }
     }
 
     /// All that is in memory now, and neither logged nor proposed. The node's bound on locked rows

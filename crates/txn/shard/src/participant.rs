@@ -48,8 +48,6 @@ pub struct Participant {
     /// How many copies of write requests have arrived.
     pub copies: Cell<u64>,
     pub last_write: RefCell<LastWrite>,
-    /// Sweeps since its latest write request ended, or came again.
-    pub answered_sweeps: Cell<u32>,
     pub footprint: Footprint,
     /// Bytes used by its pins, its journal and its history.
     pub notes_footprint: Footprint,
@@ -104,7 +102,7 @@ pub enum Course {
     Done,
     /// It failed under a savepoint.
     Refused(Box<Refusal>),
-    /// It is done, and its answer was too large to hand over. A copy fails.
+    /// It is done, and its coordinator has the answer. Nobody waits for that of a late copy.
     Forgotten,
 }
 
@@ -122,15 +120,6 @@ impl LastWrite {
         }
     }
 
-    /// Drops its rows, if it has ended.
-    pub fn forget(&mut self) {
-        match self.course {
-            Course::Done => (self.rows, self.course) = (Vec::new(), Course::Forgotten),
-            Course::Refused(_) => self.rows.clear(),
-            Course::Running | Course::Interrupted | Course::Forgotten => {}
-        }
-    }
-
     pub fn answer(&self) -> Option<Result<Vec<Written>, Refusal>> {
         match &self.course {
             Course::Running | Course::Interrupted => None,
@@ -145,7 +134,10 @@ impl LastWrite {
             Course::Running => Course::Interrupted,
             course => course.clone(),
         };
-        let rows = self.rows.clone();
+        let rows = match course {
+            Course::Refused(_) => Vec::new(),
+            _ => self.rows.clone(),
+        };
         Self { rows, course }
     }
 }
@@ -180,7 +172,6 @@ impl Participant {
             writes: Cell::default(),
             copies: Cell::default(),
             last_write: RefCell::default(),
-            answered_sweeps: Cell::default(),
             footprint: Footprint::of_rows(),
             notes_footprint: Footprint::default(),
             fingerprints_footprint: Footprint::default(),
@@ -264,8 +255,16 @@ impl Participant {
     /// Says how its latest request has ended.
     pub fn conclude(&self, course: Course) {
         self.last_write.borrow_mut().course = course;
-        self.answered_sweeps.set(0);
         self.changed.notify();
+    }
+
+    /// Its coordinator has the answer to the write that led to `progress`.
+    pub fn drop_answer(&self, Progress { stay, writes }: Progress) {
+        let mut last_write = self.last_write.borrow_mut();
+        let is_last = writes == self.writes.get() || base::planted!("drop-a-later-answer");
+        if stay == self.stay.get() && is_last && matches!(last_write.course, Course::Done) {
+            (last_write.rows, last_write.course) = (Vec::new(), Course::Forgotten);
+        }
     }
 
     /// The number of the next part that it logs.

@@ -32,7 +32,6 @@ impl Leader {
             let participants: Vec<_> = self.locks.borrow().participants().cloned().collect();
             for participant in &participants {
                 self.check_on(participant);
-                (participant.answered_sweeps).update(|sweeps| sweeps.saturating_add(1));
                 self.note_waiting(participant);
                 self.thin_crowd(participant);
                 self.evict_blockers(participant);

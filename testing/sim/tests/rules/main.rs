@@ -21,7 +21,6 @@ mod handovers;
 mod hard_cases;
 mod heavy;
 mod history;
-mod known_bugs;
 mod leases;
 mod lock_order;
 mod locked_rows;

@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use futures_lite::future::zip;
 use node::Settings;
-use protocol::{Mode, Refusal};
+use protocol::{KeepAlive, Mode, Refusal};
+use rpc::Method;
 use simhost::Fate;
 
 use crate::stage::*;
@@ -641,10 +642,8 @@ fn a_spilled_row_does_not_hide_that_the_one_beneath_it_is_stale() {
 }
 
 #[test]
-fn a_handover_leaves_out_large_answers_that_were_given_long_ago() {
-    let mut settings = Settings::default();
-    settings.shard.max_note_bytes = 300_000;
-    tell_with(settings, &[], async |bank| {
+fn a_handover_leaves_out_large_answers_that_have_arrived() {
+    tell(async |bank| {
         let table = "CREATE TABLE t (tenant bigint, id int, body text, PRIMARY KEY (tenant, id)); \
                      INSERT INTO t VALUES (bob, 0, repeat('a', 200000))";
         bank.teller().await.run(table).await.unwrap();
@@ -670,15 +669,78 @@ fn a_handover_leaves_out_large_answers_that_were_given_long_ago() {
 }
 
 #[test]
-fn a_write_whose_answer_was_left_out_is_not_made_again() {
+fn but_not_one_that_was_lost_however_long_ago() {
     let mut settings = Settings::default();
     settings.shard.max_note_bytes = 1;
     tell_with(settings, &[], async |bank| {
         let locker = bank.begin().await;
         let lock = || locker.lock(Bob, Mode::Update);
         let (first, copy) = (lock(), lock());
-        locker.send(Bob, first).await.unwrap();
+        let _lost = locker.send(Bob, first).await;
         bank.sim.sleep(2 * SECOND).await;
+        bank.hand_over(bank.group(Bob)).await;
+        let answer = locker.send(Bob, copy).await;
+        assert!(answer.is_ok(), "the repeated write got {answer:?}");
+    });
+}
+
+const WIDE_BOB: &str = "CREATE TABLE t (tenant bigint PRIMARY KEY, body text); \
+                        INSERT INTO t VALUES (bob, repeat('a', 5000))";
+const LOCK_WIDE_BOB: &str = "SELECT length(body) FROM t WHERE tenant = bob FOR UPDATE";
+
+#[test]
+fn nor_one_that_was_lost_after_an_earlier_one_had_arrived() {
+    tell_catching(&["drop-a-later-answer"], async |bank| {
+        let (cluster, mut teller) = (&bank.cluster, bank.teller().await);
+        teller.run(WIDE_BOB).await.unwrap();
+        teller
+            .run(&format!("BEGIN; {LOCK_WIDE_BOB}"))
+            .await
+            .unwrap();
+        let answer = Passage::Answered(Method::Write);
+        divert(cluster, &cluster.coordinators[0], answer, Fate::Lose);
+        let again =
+            teller.run("UPDATE t SET body = body || 'b' WHERE tenant = bob RETURNING length(body)");
+        let again = bank.stalled(SECOND, again).await;
+        cluster.network.release();
+        assert_eq!(again.await.unwrap().integers(), [[5001]]);
+    });
+}
+
+/// The answer for Bob has been dropped by the time that the shard at which the write waits splits.
+#[test]
+fn a_write_that_is_dealt_again_asks_for_no_answer_that_has_arrived() {
+    tell(async |bank| {
+        let mut teller = bank.teller().await;
+        let alice = "INSERT INTO t VALUES (alice, '')";
+        teller.run(&format!("{WIDE_BOB}; {alice}")).await.unwrap();
+        let lock = "SELECT FROM t WHERE tenant = alice FOR UPDATE";
+        let mut holder = bank.holder(lock).await;
+        teller.run("BEGIN; SELECT FROM t").await.unwrap();
+        let both =
+            "UPDATE t SET body = body || 'b' WHERE tenant IN (alice, bob) RETURNING length(body)";
+        let both = bank.stalled(SECOND, teller.run(both)).await;
+        let (both, ()) = zip(both, async {
+            bank.split_off(Alice).await;
+            holder.run("COMMIT").await.unwrap();
+        })
+        .await;
+        let mut lengths = both.unwrap().integers();
+        lengths.sort();
+        assert_eq!(lengths, [[1], [5001]]);
+    });
+}
+
+#[test]
+fn a_late_copy_of_a_write_whose_answer_was_dropped_is_not_made_again() {
+    tell(async |bank| {
+        let locker = bank.begin().await;
+        let lock = || locker.lock(Bob, Mode::Update);
+        let (first, copy) = (lock(), lock());
+        let wrote = bank.call(Bob, first.clone()).await.unwrap();
+        locker.send(Bob, first).await.unwrap();
+        let (txns, acks) = (Vec::new(), vec![(copy.caller.txn, wrote.progress)]);
+        bank.call(Bob, KeepAlive { txns, acks }).await.unwrap();
         bank.hand_over(bank.group(Bob)).await;
         let answer = locker.send(Bob, copy).await;
         assert!(matches!(answer, Err(Refusal::LocksLost)), "{answer:?}");

@@ -1,4 +1,5 @@
-//! A coordinator keeps its slow transactions from being taken for abandoned.
+//! A coordinator keeps its slow transactions from being taken for abandoned, and says which large
+//! answers it has had.
 
 use std::rc::Rc;
 
@@ -6,13 +7,21 @@ use protocol::{KeepAlive, Refusal};
 
 use crate::leader::Leader;
 
-pub async fn keep_alive(leader: Rc<Leader>, KeepAlive { txns }: KeepAlive) -> Result<(), Refusal> {
+pub async fn keep_alive(
+    leader: Rc<Leader>,
+    KeepAlive { txns, acks }: KeepAlive,
+) -> Result<(), Refusal> {
     let mut watches = leader.watches.borrow_mut();
     txns.iter().for_each(|txn| watches.keep_alive(*txn));
     let locks = leader.locks.borrow();
     for participant in txns.into_iter().filter_map(|txn| locks.participant(txn)) {
         participant.silent_sweeps.set(0);
         participant.is_known_to_live.set(true);
+    }
+    for (txn, progress) in acks {
+        if let Some(participant) = locks.participant(txn) {
+            participant.drop_answer(progress);
+        }
     }
     Ok(())
 }

@@ -182,7 +182,6 @@ pub(super) async fn first_answer(
     copy: Progress,
 ) -> Result<Vec<Written>, Refusal> {
     participant.copies.update(|copies| copies + 1);
-    participant.answered_sweeps.set(0);
     participant.changed.notify();
     let copies = participant.copies.get();
     let answer = || {

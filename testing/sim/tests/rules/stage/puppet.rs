@@ -84,7 +84,7 @@ impl<'a> Puppet<'a> {
             while alive.strong_count() > 0 {
                 for node in &*cluster.data_nodes {
                     for route in cluster.map().shards().iter().map(route_to) {
-                        let verb = KeepAlive { txns: vec![id] };
+                        let verb = KeepAlive::of(id);
                         let link = links.to(&node.address());
                         drop(link.call(&ToShard { route, verb }, KEEP_ALIVE_EVERY));
                     }

@@ -160,9 +160,23 @@ impl Journal {
         self.bytes -= struck.map(|note| note.size_bytes()).sum::<usize>();
     }
 
-    pub fn retain(&mut self, is_kept: impl Fn(Slot) -> bool) {
-        self.notes.retain(|note| is_kept(note.key.slot()));
-        self.bytes = self.notes.iter().map(Note::size_bytes).sum();
+    /// The notes on the slots up to `last`, and those above. Both halves go on naming every lot.
+    pub fn split_at(self, last: Slot) -> [Self; 2] {
+        let Self {
+            arrived_under,
+            oldest_under,
+            last_lot,
+            notes,
+            bytes: _,
+        } = self;
+        let (lower, upper) = notes.into_iter().partition(|it| it.key.slot() <= last);
+        [lower, upper].map(|notes: VecDeque<_>| Self {
+            arrived_under,
+            oldest_under,
+            last_lot,
+            bytes: notes.iter().map(Note::size_bytes).sum(),
+            notes,
+        })
     }
 
     fn is_empty(&self) -> bool {

@@ -128,15 +128,13 @@ impl Leader {
         base::rare!("shard: a new leader inherits prepared rows");
         let mut locks = self.locks.borrow_mut();
         let participant = locks.enlist(txn);
-        participant.enter(Stage::Prepared { ticket });
-        // News of its outcome has likely gone to the old leader, so it is asked for at once.
-        participant.silent_sweeps.set(u32::MAX);
+        participant.inherit(Stage::Prepared { ticket });
         if let Some(pins) = pins {
             locks.inherit_pins(&participant, *pins);
         }
         match changes {
             Changes::Writes(writes) => {
-                participant.part.set(Some(number));
+                participant.note_part(number);
                 let keys = HashSet::from_iter(writes.iter().map(|(key, _)| key.clone()));
                 for (key, write) in writes {
                     // A row that takes another's place looks like an update, but was first a deletion.
@@ -150,13 +148,12 @@ impl Leader {
             }
             Changes::Spilled => {
                 base::rare!("shard: a new leader inherits a prepared spill");
-                participant.part.set(Some(number));
+                participant.note_part(number);
             }
             Changes::Addition(key, increment) => {
                 let open = |key: &Key| self.reopen_tally(key);
                 locks.inherit_addition(&participant, (key, increment, Adder::Committing), open);
-                let mut additions = participant.additions.borrow_mut();
-                additions.last_mut().expect("it was just added").part = Some(number);
+                participant.holdings.log_additions(|_| number);
             }
         }
     }
@@ -243,15 +240,14 @@ impl Leader {
     pub fn resume(&self, txn: TxnId, progress: Progress) -> Result<Rc<Participant>, Refusal> {
         let locks = self.locks.borrow();
         let participant = locks.participant(txn).filter(|participant| {
-            progress.stay == participant.stay.get() && participant.has_completed(progress.writes)
+            progress.stay == participant.state().stay && participant.has_completed(progress.writes)
         });
         let Some(participant) = participant else {
             self.check_cutoff(txn)?;
             base::rare!("shard: a transaction finds its locks lost");
             return Err(Refusal::LocksLost);
         };
-        participant.silent_sweeps.set(0);
-        participant.is_known_to_live.set(true);
+        participant.note_heard_from();
         Ok(participant.clone())
     }
 

@@ -108,8 +108,12 @@ impl OwnHistory {
         self.retain_entries(|place| !lot.contains_key(place));
     }
 
-    pub fn retain(&mut self, is_kept: impl Fn(Slot) -> bool) {
-        self.retain_entries(|(key, _)| is_kept(key.slot()));
+    /// The entries of the slots up to `last`, and those above.
+    pub fn split_at(self, last: Slot) -> [Self; 2] {
+        let (mut lower, mut upper) = (self.clone(), self);
+        lower.retain_entries(|(key, _)| key.slot() <= last);
+        upper.retain_entries(|(key, _)| key.slot() > last);
+        [lower, upper]
     }
 
     fn retain_entries(&mut self, is_kept: impl Fn(&Place) -> bool) {

@@ -50,17 +50,14 @@ impl Leader {
     fn check_on(self: &Rc<Self>, participant: &Rc<Participant>) {
         if let (Stage::Writing, Err(too_old)) =
             (participant.stage(), self.check_cutoff(participant.txn))
-            && !participant.is_standing.get()
+            && !participant.state().is_standing
         {
             return self.locks.borrow_mut().dismiss(participant, too_old);
         }
-        let silent_sweeps = &participant.silent_sweeps;
-        silent_sweeps.update(|sweeps| sweeps.saturating_add(1));
-        let is_hasty = silent_sweeps.get() > 2 && base::planted!("abandon-a-slow-client");
-        if silent_sweeps.get() <= ABANDONED_SWEEPS && !is_hasty {
+        let is_hasty = base::planted!("abandon-a-slow-client");
+        if !participant.is_silent_beyond(if is_hasty { 2 } else { ABANDONED_SWEEPS }) {
             return;
         }
-        silent_sweeps.set(0);
         match participant.stage() {
             Stage::Writing | Stage::Failed(_) => {
                 base::rare!("shard: an abandoned transaction loses its locks");
@@ -83,12 +80,10 @@ impl Leader {
     }
 
     fn note_waiting(&self, participant: &Participant) {
-        if participant.is_waiting() {
-            (participant.waiting_sweeps).update(|sweeps| sweeps.saturating_add(1));
-        }
-        let awaited = participant.awaited.borrow().clone();
+        participant.waiting.count_sweep();
+        let awaited = participant.waiting.awaited();
         if let Some((key, _)) = awaited
-            && participant.waiting_sweeps.get() == DEFERRING_SWEEPS
+            && participant.waiting.sweeps() == DEFERRING_SWEEPS
         {
             self.locks.borrow_mut().reconsider(key);
         }
@@ -97,8 +92,8 @@ impl Leader {
     /// Each eviction hands the row to the next in its queue, who is evicted in turn. A holder that is
     /// committing is left to finish.
     pub fn evict_blockers(&self, waiter: &Participant) {
-        let waited = || SWEEP_EVERY * waiter.waiting_sweeps.get();
-        if waiter.evicts_after.get().is_none_or(|it| waited() < it)
+        let waited = || SWEEP_EVERY * waiter.waiting.sweeps();
+        if waiter.waiting.evicts_after().is_none_or(|it| waited() < it)
             || base::planted!("let-a-holder-put-off-a-revocation")
         {
             return;
@@ -116,12 +111,12 @@ impl Leader {
     /// Time spent behind one holder hardly counts, so a long transaction fails none of its waiters.
     fn thin_crowd(&self, participant: &Rc<Participant>) {
         let mut locks = self.locks.borrow_mut();
-        let awaited = participant.awaited.borrow().clone();
+        let awaited = participant.waiting.awaited();
         let Some(queue) = awaited.and_then(|(key, _)| Some(&locks.get(&key)?.queue)) else {
             return;
         };
         let (passed, settings) = (SWEEP_EVERY * queue.watch(participant), &self.node.settings);
-        if participant.minds_crowds.get()
+        if participant.waiting.minds_crowds()
             && queue.len() > settings.max_crowd
             && passed >= settings.crowd_patience
         {

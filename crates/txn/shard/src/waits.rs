@@ -64,8 +64,8 @@ impl Leader {
     fn waits(&self) -> Vec<Wait> {
         let is_alert = self.alert_looks.get() > 0;
         let is_chosen = |it: &Participant| {
-            (it.is_known_to_live.get() || base::planted!("let-a-late-copy-wait"))
-                && (is_alert || it.waiting_sweeps.get() >= LASTING_SWEEPS)
+            (it.is_known_to_live() || base::planted!("let-a-late-copy-wait"))
+                && (is_alert || it.waiting.sweeps() >= LASTING_SWEEPS)
         };
         let locks = self.locks.borrow();
         let wait = |waiter: &Rc<Participant>| {
@@ -73,23 +73,24 @@ impl Leader {
             ahead.extend(self.precedent_of(waiter));
             let mut holders = self.holders_against(waiter);
             // One that defers to a precedence is not yet waiting for the row's holders.
-            holders.retain(|_| ahead.is_empty() || waiter.awaited.borrow().is_some());
+            holders.retain(|_| ahead.is_empty() || waiter.waiting.is_queued());
             Wait {
                 waiter: waiter.txn,
-                seniority: waiter.seniority.get(),
-                companions: waiter.companions.borrow().clone().unwrap_or_default(),
+                seniority: waiter.state().seniority,
+                companions: waiter.companions().unwrap_or_default(),
                 is_deferring: !ahead.is_empty(),
                 holders: [holders, ahead].concat(),
             }
         };
-        let waiters = (locks.participants()).filter(|it| it.is_waiting() && is_chosen(it));
+        let waiters =
+            (locks.participants()).filter(|it| it.waiting.is_under_way() && is_chosen(it));
         waiters.map(wait).collect()
     }
 
     /// The transaction to whose precedence `waiter` is deferring.
     fn precedent_of(&self, waiter: &Participant) -> Option<TxnId> {
-        let behind = waiter.behind.borrow();
-        let (txn, key, mode) = behind.as_deref()?;
+        let behind = waiter.waiting.behind();
+        let (txn, key, mode) = behind.as_ref()?;
         let is_keeper = || self.keepers(waiter, key, *mode).contains(txn);
         (self.precedences.binds(*txn, waiter.txn) && !is_keeper()).then_some(*txn)
     }
@@ -97,9 +98,9 @@ impl Leader {
     /// All who hold the row that `waiter` wants. It waits for one kind at a time, those in memory or
     /// a keeper, but a deadlock may run through any of them.
     fn holders_against(&self, waiter: &Participant) -> Vec<TxnId> {
-        let (locks, behind) = (self.locks.borrow(), waiter.behind.borrow());
-        let kept = behind.as_deref().map(|(_, key, mode)| (key.clone(), *mode));
-        let wanted = waiter.awaited.borrow().clone().or(kept);
+        let (locks, behind) = (self.locks.borrow(), waiter.waiting.behind());
+        let kept = behind.as_ref().map(|(_, key, mode)| (key.clone(), *mode));
+        let wanted = waiter.waiting.awaited().or(kept);
         let Some((key, mode)) = wanted.filter(|_| !base::planted!("name-only-one-keeper")) else {
             return locks.awaited_by(waiter);
         };
@@ -107,7 +108,7 @@ impl Leader {
         let blockers = blockers.iter().map(|holder| holder.txn);
         // To look for a spiller is to read the row, which may be wide and have many waiters.
         let is_in_spans = |txn: &TxnId| self.spills.borrow().may_have(*txn, &key);
-        let spiller = behind.as_deref().map(|(txn, ..)| *txn).filter(is_in_spans);
+        let spiller = behind.as_ref().map(|(txn, ..)| *txn).filter(is_in_spans);
         let is_held_in_memory = || !locks.blockers(waiter, &key, Mode::NoKeyUpdate).is_empty();
         if spiller.is_none() && !is_held_in_memory() {
             return blockers.chain(self.keepers(waiter, &key, mode)).collect();
@@ -162,7 +163,7 @@ impl Leader {
         } else if holders.contains(&victim.holder) {
             base::rare!("shard: a deadlock is broken");
             // One that would evict does so now, or the holder could fend it off by closing a cycle.
-            let evicts = waiter.evicts_after.get().is_some();
+            let evicts = waiter.waiting.evicts_after().is_some();
             match locks.participant(victim.holder).cloned() {
                 Some(holder) if evicts && waiter.may_evict(&holder) => {
                     locks.dismiss(&holder, Refusal::LocksLost);

@@ -25,7 +25,7 @@ const FINGERPRINT_BYTES: usize = 16;
 /// A set for each [`Mode`]. They are trees, which unlike hash tables never stop to grow.
 type Sets = [BTreeSet<u64>; Mode::ALL.len()];
 
-#[derive(Clone, Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Fingerprints {
     /// Those that the store may not have.
     added: Sets,
@@ -33,20 +33,12 @@ pub struct Fingerprints {
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Spilled {
+struct Spilled {
     name: u64,
     /// For each mode, whether any lot of it has been proposed.
     modes: [bool; Mode::ALL.len()],
     /// Those that a rewind has taken back, and that the store may still have.
     removed: Sets,
-}
-
-/// A transaction's fingerprints as a bequest holds them.
-#[derive(Clone, Serialize, Deserialize)]
-pub enum HandedFingerprints {
-    None,
-    Whole(Sets),
-    Spilled(Sets, Spilled),
 }
 
 /// Where the store keeps the fingerprints of one mode.
@@ -137,25 +129,6 @@ impl Fingerprints {
         for hash in &lot.hashes {
             sets[lot.shelf.mode as usize].remove(hash);
         }
-    }
-}
-
-impl HandedFingerprints {
-    pub fn of(fingerprints: Option<Fingerprints>) -> Self {
-        match fingerprints.map(|it| (it.added, it.spilled)) {
-            None => Self::None,
-            Some((added, None)) => Self::Whole(added),
-            Some((added, Some(spilled))) => Self::Spilled(added, spilled),
-        }
-    }
-
-    pub fn take_up(self) -> Option<Fingerprints> {
-        let (added, spilled) = match self {
-            Self::None => return None,
-            Self::Whole(added) => (added, None),
-            Self::Spilled(added, spilled) => (added, Some(spilled)),
-        };
-        Some(Fingerprints { added, spilled })
     }
 }
 

@@ -93,7 +93,7 @@ impl Lock {
     pub(super) fn serve(&mut self, key: &Key) {
         while let Some((next, want)) = self.queue.next(&self.holders) {
             self.holders.grant(key, &next, want);
-            next.awaited.take();
+            next.waiting.awaited.take();
             next.changed.notify();
         }
         if self.shared().is_some() {
@@ -122,7 +122,7 @@ impl Holders {
 
     /// Whether `asker` or its session holds any of the row.
     pub fn include(&self, asker: &Participant) -> bool {
-        let companions = asker.companions.borrow();
+        let companions = asker.companions();
         let mut own = companions.iter().flat_map(|it| &**it).chain([&asker.txn]);
         own.any(|txn| self.held_by(*txn) != Held::default())
     }
@@ -159,12 +159,12 @@ impl Holders {
     pub fn grant(&mut self, key: &Key, participant: &Rc<Participant>, want: Want) -> Held {
         let before = self.held_by(participant.txn);
         if want.mode() == Mode::Update {
-            participant.owned_tables.borrow_mut().insert(key.table());
+            participant.note_owned(key.table());
         }
         match (want, &mut self.hold) {
             (Want::Pin(mode), _) => {
                 if before.pin.is_none() {
-                    participant.pinned.borrow_mut().push(key.clone());
+                    participant.holdings.pinned.borrow_mut().push(key.clone());
                 }
                 self.repin(participant, before.pin, before.pin.max(Some(mode)));
             }
@@ -172,7 +172,7 @@ impl Holders {
                 *mode = want.mode().max(*mode);
             }
             (_, Hold::Free) => {
-                participant.keys.borrow_mut().push(key.clone());
+                participant.holdings.keys.borrow_mut().push(key.clone());
                 self.hold = Hold::Exclusive(participant.clone(), want.mode(), None);
             }
             _ => unreachable!("one writer to a row"),

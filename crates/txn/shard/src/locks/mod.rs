@@ -5,6 +5,8 @@
 //! goes through [`Locks::amend`].
 
 mod fingerprints;
+mod handed;
+mod holdings;
 mod lock;
 mod open;
 mod pins;
@@ -12,6 +14,7 @@ mod queue;
 mod shared;
 mod tally;
 mod unstored;
+mod waiting;
 
 use std::cmp::Reverse;
 use std::collections::btree_map::Entry;
@@ -22,16 +25,18 @@ use std::rc::{Rc, Weak};
 use base::{HashMap, Key, KeySpan, Signal, Timestamp, TxnId};
 use protocol::{Mode, Refusal, Stay};
 
-pub use self::fingerprints::{
-    Fingerprints, HandedFingerprints, Lot, Shelf, Shelves, fingerprint_of,
-};
+pub use self::fingerprints::{Fingerprints, Lot, Shelf, Shelves, fingerprint_of};
+pub use self::handed::HandedLocks;
+pub use self::holdings::{Addition, Holdings};
 use self::lock::Hold;
 pub use self::lock::{Held, Lock, Want};
 use self::pins::Blanket;
 pub use self::pins::{PinnedKeys, Pins};
-pub use self::queue::{DEFERRING_SWEEPS, Queue, Temper, Vigil};
+use self::queue::Vigil;
+pub use self::queue::{DEFERRING_SWEEPS, Queue, Temper};
 pub use self::shared::Adding;
 pub use self::tally::{Adder, Place, Tally};
+pub use self::waiting::Waiting;
 use crate::participant::{Participant, Stage};
 use crate::versions::RowWrite;
 
@@ -117,16 +122,16 @@ impl Locks {
 
     /// Whom `waiter` is waiting for.
     pub fn awaited_by(&self, waiter: &Participant) -> Vec<TxnId> {
-        if let Some((key, mode)) = &*waiter.awaited.borrow() {
+        if let Some((key, mode)) = &*waiter.waiting.awaited.borrow() {
             let blockers = self.blockers(waiter, key, *mode);
             return blockers.iter().map(|holder| holder.txn).collect();
         }
-        Vec::from_iter(waiter.behind.borrow().as_deref().map(|(txn, ..)| *txn))
+        Vec::from_iter(waiter.waiting.behind().map(|(txn, ..)| txn))
     }
 
     /// The waiters that `waiter` lets go first, if no holder keeps it out.
     pub fn deferred_to_by(&self, waiter: &Participant) -> Vec<TxnId> {
-        let Some((key, mode)) = &*waiter.awaited.borrow() else {
+        let Some((key, mode)) = &*waiter.waiting.awaited.borrow() else {
             return Vec::new();
         };
         let lock = (self.rows.get(key)).filter(|lock| lock.holders.admit(waiter, *mode));
@@ -136,7 +141,7 @@ impl Locks {
 
     /// Serves `waiter` before those that it has deferred to.
     pub fn let_ahead(&mut self, waiter: &Participant) {
-        let awaited = waiter.awaited.borrow().clone();
+        let awaited = waiter.waiting.awaited();
         if let Some((key, _)) = awaited {
             self.amend(key, |lock| lock.queue.let_ahead(waiter));
         }
@@ -206,7 +211,7 @@ impl Locks {
     ) -> Option<Held> {
         base::rare!("shard: a rerun takes over a lock");
         earlier.enter(Stage::Failed(Refusal::LocksLost));
-        if earlier.adds_to(key) {
+        if earlier.holdings.adds_to(key) {
             self.keep_additions(earlier, key, 0);
             return self.try_take(rerun, key, want, Temper::Patient);
         }
@@ -219,23 +224,26 @@ impl Locks {
     /// Queues for a row that others hold. `waiter.awaited` is cleared when its turn comes.
     pub fn queue(&mut self, waiter: &Rc<Participant>, key: &Key, want: Want, temper: Temper) {
         self.lock(key).queue.join(waiter, want, temper);
-        waiter.awaited.replace(Some((key.clone(), want.mode())));
-        if waiter.waiting_sweeps.get() >= DEFERRING_SWEEPS {
+        waiter
+            .waiting
+            .awaited
+            .replace(Some((key.clone(), want.mode())));
+        if waiter.waiting.sweeps() >= DEFERRING_SWEEPS {
             self.reconsider(key.clone());
         }
     }
 
     /// Ends whatever wait `waiter` is in.
     pub fn withdraw(&mut self, waiter: &Rc<Participant>) {
-        waiter.behind.take();
-        if let Some((key, _)) = waiter.awaited.take() {
+        waiter.waiting.set_behind(None);
+        if let Some((key, _)) = waiter.waiting.awaited.take() {
             self.amend(key, |lock| lock.queue.leave(waiter));
         }
     }
 
     /// Fails the request that `waiter` is waiting in.
     pub fn turn_away(&mut self, waiter: &Rc<Participant>, why: Refusal) {
-        waiter.turned_away.set(Some(why.into()));
+        waiter.waiting.turned_away.set(Some(why.into()));
         waiter.changed.notify();
         self.withdraw(waiter);
     }
@@ -255,12 +263,12 @@ impl Locks {
         // What is given back was most likely taken last.
         let place = |keys: &[Key]| keys.iter().rposition(|it| it == key).expect("it is listed");
         if held.write.is_some() && most.write.is_none() {
-            let mut keys = participant.keys.borrow_mut();
+            let mut keys = participant.holdings.keys.borrow_mut();
             let place = place(&keys);
             keys.remove(place);
         }
         if held.pin.is_some() && most.pin.is_none() {
-            let mut pinned = participant.pinned.borrow_mut();
+            let mut pinned = participant.holdings.pinned.borrow_mut();
             let place = place(pinned.keys());
             pinned.remove(place);
         }
@@ -279,20 +287,20 @@ impl Locks {
 
     /// Gives back the rows that a change had claimed and not written, when it failed or was cut short.
     pub fn release_unwritten(&mut self, writer: &Rc<Participant>) {
-        let keys = writer.keys.take().into_iter();
+        let keys = writer.holdings.keys.take().into_iter();
         let (written, unwritten): (Vec<_>, _) =
             keys.partition(|key| self.write(writer.txn, key).is_some());
-        writer.keys.replace(written.into());
+        writer.holdings.keys.replace(written.into());
         self.release_writes(writer, unwritten.into_iter());
     }
 
     /// Releases all that a participant holds in memory.
     pub fn release_all(&mut self, participant: &Rc<Participant>) {
         self.withdraw(participant);
-        self.release_writes(participant, participant.keys.take().into_iter());
+        self.release_writes(participant, participant.holdings.keys.take().into_iter());
         self.release_pins(participant);
         self.lift_blankets(participant.txn);
-        for addition in participant.additions.take() {
+        for addition in participant.holdings.additions.take() {
             assert!(addition.part.is_none());
             self.cancel(addition);
         }
@@ -303,7 +311,7 @@ impl Locks {
         if matches!(participant.stage(), Stage::Gone(_)) {
             return;
         }
-        assert!(participant.part.get().is_none());
+        assert!(participant.part().is_none());
         self.release_all(participant);
         self.participants.remove(&participant.txn);
         participant.enter(Stage::Gone(why));
@@ -312,9 +320,9 @@ impl Locks {
     /// Lets those who wait for rows that `keeper` has spilled or blanketed look at them again. They
     /// have no queue, so the longest waiting must look first, or a rerun could starve them.
     pub fn wake_behind(&self, keeper: TxnId) {
-        let is_behind = |it: &&Rc<Participant>| it.row_awaited_from(keeper).is_some();
+        let is_behind = |it: &&Rc<Participant>| it.waiting.row_awaited_from(keeper).is_some();
         let mut waiters = Vec::from_iter(self.participants().filter(is_behind));
-        waiters.sort_by_key(|it| (Reverse(it.waiting_sweeps.get()), it.seniority.get(), it.txn));
+        waiters.sort_by_key(|it| (Reverse(it.waiting.sweeps()), it.state().seniority, it.txn));
         waiters.iter().for_each(|waiter| waiter.changed.notify());
     }
 

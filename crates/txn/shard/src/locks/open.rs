@@ -29,7 +29,9 @@ impl Locks {
         match tally.judge(adding.mutation, adding.parameters) {
             Reservation::Granted(increment) if has_room => {
                 let place = tally.reserve(holder, increment, adding.adder);
-                holder.note_addition(key.clone(), place, adding.adder);
+                holder
+                    .holdings
+                    .note_addition(key.clone(), place, adding.adder);
                 true
             }
             _ => false,
@@ -38,8 +40,8 @@ impl Locks {
 
     /// Cancels all but the first `count` of its additions to a row. None may have been logged.
     pub fn keep_additions(&mut self, holder: &Participant, key: &Key, count: usize) {
-        while holder.additions_to(key) > count {
-            let mut additions = holder.additions.borrow_mut();
+        while holder.holdings.additions_to(key) > count {
+            let mut additions = holder.holdings.additions.borrow_mut();
             let last = additions.iter().rposition(|it| it.key == *key);
             let addition = additions.remove(last.expect("it was counted"));
             drop(additions);
@@ -60,7 +62,10 @@ impl Locks {
         let queue = &mut self.lock(key).queue;
         queue.join(holder, want, temper);
         queue.waiters.rotate_right(1);
-        holder.awaited.replace(Some((key.clone(), want.mode())));
+        holder
+            .waiting
+            .awaited
+            .replace(Some((key.clone(), want.mode())));
     }
 
     /// Keeps newcomers out of a tally, for as long as it has open additions.
@@ -70,8 +75,12 @@ impl Locks {
 
     /// Replaces a tally that holds only `holder`'s additions with the write that they come to.
     pub fn unshare(&mut self, holder: &Rc<Participant>, key: &Key, write: RowWrite) {
-        holder.additions.borrow_mut().retain(|it| it.key != *key);
-        holder.keys.borrow_mut().push(key.clone());
+        holder
+            .holdings
+            .additions
+            .borrow_mut()
+            .retain(|it| it.key != *key);
+        holder.holdings.keys.borrow_mut().push(key.clone());
         let lock = self.lock(key);
         lock.holders.hold = Hold::Exclusive(holder.clone(), Mode::NoKeyUpdate, Some(write));
     }
@@ -82,19 +91,19 @@ impl Locks {
     /// every commit whose news has come.
     pub fn prepare_additions(&mut self, holder: &Rc<Participant>) {
         let first_open = || {
-            let additions = holder.additions.borrow();
+            let additions = holder.holdings.additions.borrow();
             let open = additions.iter().find(|it| it.adder != Adder::Committing);
             open.map(|it| it.key.clone())
         };
         while let Some(key) = first_open() {
-            let additions = holder.additions.take().into_iter();
+            let additions = holder.holdings.additions.take().into_iter();
             let (here, elsewhere): (Vec<_>, _) = additions.partition(|it| it.key == key);
-            holder.additions.replace(elsewhere.into());
+            holder.holdings.additions.replace(elsewhere.into());
             let place = (self.tally(&key)).prepare(holder, here.iter().map(|it| it.place));
             let queue = &mut self.lock(&key).queue;
             queue.note_turn();
             queue.nudge();
-            holder.note_addition(key, place, Adder::Committing);
+            holder.holdings.note_addition(key, place, Adder::Committing);
         }
     }
 }

@@ -92,9 +92,10 @@ impl Pins {
 impl Locks {
     /// Leaves out those that its own additions make needless, once they cannot be taken back.
     pub fn pins(&self, participant: &Participant) -> Pins {
-        let pinned = participant.pinned.borrow();
-        let is_needed =
-            |key: &&Key| !participant.adds_to(key) || participant.has_open_addition(key);
+        let pinned = participant.holdings.pinned.borrow();
+        let is_needed = |key: &&Key| {
+            !participant.holdings.adds_to(key) || participant.holdings.has_open_addition(key)
+        };
         let needed = pinned.keys.iter().filter(is_needed);
         let with_mode = |key: &Key| Some((key.clone(), self.held(participant.txn, key).pin?));
         let own = self.blankets.iter().filter(|it| it.0 == participant.txn);
@@ -182,7 +183,7 @@ impl Locks {
 
     pub(super) fn release_pins(&mut self, participant: &Rc<Participant>) {
         let (pin, write) = (None, Some(Mode::Update));
-        for key in participant.pinned.take().keys {
+        for key in participant.holdings.pinned.take().keys {
             self.amend(key, |it| it.holders.lower(participant, Held { pin, write }));
         }
     }

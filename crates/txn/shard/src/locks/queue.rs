@@ -61,8 +61,8 @@ impl Temper {
     /// One who holds some of the row already may be the very one that the others are waiting for.
     pub(super) fn defers(self, asker: &Participant, holders: &Holders) -> bool {
         let has_deferred = self != Self::Orderly
-            && asker.is_waiting()
-            && asker.waiting_sweeps.get() >= DEFERRING_SWEEPS;
+            && asker.waiting.is_under_way()
+            && asker.waiting.sweeps() >= DEFERRING_SWEEPS;
         self != Self::Impatient && !has_deferred && !holders.include(asker)
     }
 }
@@ -78,12 +78,12 @@ pub struct Vigil {
 impl Queue {
     /// Is called once a sweep for each waiter. Returns for how many it has seen the queue moving.
     pub fn watch(&self, participant: &Participant) -> u32 {
-        let mut vigil = participant.vigil.get();
+        let mut vigil = participant.waiting.vigil.get();
         vigil.sweeps_since_turn = STILL_SWEEPS.min(vigil.sweeps_since_turn + 1);
         if mem::replace(&mut vigil.turns, self.turns) != self.turns {
             vigil.moving_sweeps += mem::take(&mut vigil.sweeps_since_turn);
         }
-        participant.vigil.set(vigil);
+        participant.waiting.vigil.set(vigil);
         vigil.moving_sweeps
     }
 
@@ -92,7 +92,7 @@ impl Queue {
     }
 
     pub(super) fn join(&mut self, participant: &Rc<Participant>, want: Want, temper: Temper) {
-        participant.vigil.set(Vigil {
+        participant.waiting.vigil.set(Vigil {
             turns: self.turns,
             ..Vigil::default()
         });
@@ -158,7 +158,7 @@ impl Queue {
     pub(super) fn next(&mut self, holders: &Holders) -> Option<(Rc<Participant>, Want)> {
         self.servable(holders).next()?;
         let first_adder = self.waiters.iter().find(|it| it.want == Want::Add);
-        let is_due = |it: &Waiter| it.participant.waiting_sweeps.get() >= YIELDING_SWEEPS;
+        let is_due = |it: &Waiter| it.participant.waiting.sweeps() >= YIELDING_SWEEPS;
         let mut place = None;
         if self.was_exclusive && first_adder.is_some_and(is_due) {
             base::rare!("shard: waiting additions go ahead together");

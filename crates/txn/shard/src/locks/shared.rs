@@ -7,9 +7,9 @@ use base::{Key, Timestamp, TxnId};
 use types::{Increment, Mutation, Reservation, SqlError, Value};
 
 use super::queue::Waiter;
-use super::{Adder, Hold, Lock, Locks, Tally, Want};
+use super::{Adder, Addition, Hold, Lock, Locks, Tally, Want};
 use crate::machine::{Fold, PartId};
-use crate::participant::{Addition, Participant};
+use crate::participant::Participant;
 
 /// A change that only adds to its row, and whose sum nobody needs to see.
 #[derive(Clone, Copy)]
@@ -27,7 +27,7 @@ impl Locks {
         mut tally: Tally,
         (increment, adder): (Increment, Adder),
     ) {
-        let key = participant.keys.borrow_mut().pop();
+        let key = participant.holdings.keys.borrow_mut().pop();
         let key = key.expect("it holds a lock");
         let place = tally.reserve(participant, increment, adder);
         let lock = self.lock(&key);
@@ -36,7 +36,7 @@ impl Locks {
             waiter.watching_since = None;
         }
         lock.queue.nudge();
-        participant.note_addition(key, place, adder);
+        participant.holdings.note_addition(key, place, adder);
     }
 
     /// Whether the row's tally has room within its bounds for this addition.
@@ -92,14 +92,16 @@ impl Locks {
                 return error.filter(|_| is_due).map(Err);
             }
         };
-        if participant.awaited.take().is_some() {
+        if participant.waiting.awaited.take().is_some() {
             lock.queue.leave(participant);
         }
         if adder != Adder::Committing {
             // Those who wait only for holders that are committing must not wait for this one.
             lock.queue.rouse();
         }
-        participant.note_addition(key.clone(), place, adder);
+        participant
+            .holdings
+            .note_addition(key.clone(), place, adder);
         Some(Ok(()))
     }
 
@@ -115,7 +117,7 @@ impl Locks {
             return self.share(participant, open(&key), (increment, adder));
         }
         let place = self.tally(&key).reserve(participant, increment, adder);
-        participant.note_addition(key, place, adder);
+        participant.holdings.note_addition(key, place, adder);
     }
 
     pub fn increment(&self, addition: &Addition) -> &Increment {

@@ -21,7 +21,7 @@ impl Locks {
         writer: &Rc<Participant>,
         committed: Timestamp,
     ) -> Vec<Key> {
-        let keys = writer.keys.take().into_vec();
+        let keys = writer.holdings.keys.take().into_vec();
         for key in &keys {
             self.amend(key.clone(), |lock| {
                 let Hold::Exclusive(_, _, Some(write)) = std::mem::take(&mut lock.holders.hold)

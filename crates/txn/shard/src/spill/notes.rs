@@ -30,7 +30,7 @@ impl Leader {
         };
         while is_too_much(participant.undo_bytes()) && !base::planted!("keep-every-note-in-memory")
         {
-            if participant.journal.borrow().bytes() >= participant.history.borrow().bytes() {
+            if participant.state().journal.bytes() >= participant.state().history.bytes() {
                 Box::pin(self.spill_journal(participant)).await?;
             } else {
                 Box::pin(self.spill_history(participant)).await?;
@@ -43,33 +43,36 @@ impl Leader {
     async fn spill_journal(&self, participant: &Participant) -> Result<(), Refusal> {
         base::rare!("shard: a journal spills");
         let (lot, command) = {
-            let (journal, node) = (participant.journal.borrow(), &self.node);
+            let (journal, node) = (&participant.state().journal, &self.node);
             let (lot, stored) = journal.next_lot(node.host.random(), node.settings.spill_bytes);
             let head = Command::Notes(participant.txn, lot.name);
             (lot, codec::encode(&(head, stored)))
         };
         self.log_lot(participant, command).await?;
-        participant.journal.borrow_mut().note_stored(lot);
+        participant.journal_mut().note_stored(lot);
         Ok(())
     }
 
     async fn spill_history(&self, participant: &Participant) -> Result<(), Refusal> {
         base::rare!("shard: the versions that cursors read spill");
-        let lot = (participant.history.borrow()).next_lot(self.node.settings.spill_bytes);
+        let lot = participant
+            .state()
+            .history
+            .next_lot(self.node.settings.spill_bytes);
         let command = codec::encode(&(Command::OwnVersions(participant.txn), &lot));
         self.log_lot(participant, command).await?;
-        participant.history.borrow_mut().note_stored(&lot);
+        participant.history_mut().note_stored(&lot);
         Ok(())
     }
 
     /// Fails if a later request has overtaken this one, and so may have changed what is in memory.
     async fn log_lot(&self, participant: &Participant, command: Vec<u8>) -> Result<(), Refusal> {
-        let request = participant.writes.get();
+        let request = participant.writes();
         let room = self.enter_lane(command.len()).await;
         let remainder = self.send_ahead(command, &room).await?;
         self.leadership.propose(remainder.into_command()).await?;
         participant.check_writing()?;
-        match participant.writes.get() == request {
+        match participant.writes() == request {
             true => Ok(()),
             false => Err(Refusal::NotLeader(None)),
         }
@@ -79,7 +82,7 @@ impl Leader {
     /// part of that is sound only until the transaction is below the cutoff.
     pub fn read_view(&self, reader: Caller) -> Option<ReadView> {
         let (writes, locks) = (reader.progress?.writes, self.locks.borrow());
-        let history = locks.participant(reader.txn)?.history.borrow();
+        let history = &locks.participant(reader.txn)?.state().history;
         let view = history.view_after(reader.txn, writes);
         view.filter(|_| !base::planted!("show-a-cursor-later-writes"))
     }
@@ -90,7 +93,7 @@ impl Leader {
         participant: &Participant,
         savepoint: Savepoint,
     ) -> Result<bool, Refusal> {
-        let mut journal = participant.journal.borrow_mut();
+        let mut journal = participant.journal_mut();
         let Some(lot) = journal.lot_since(savepoint) else {
             return Ok(false);
         };

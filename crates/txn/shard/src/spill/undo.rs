@@ -136,7 +136,7 @@ impl Leader {
 
     fn rows_awaited_from(&self, txn: TxnId) -> BTreeSet<Key> {
         let locks = self.locks.borrow();
-        let keys = (locks.participants()).filter_map(|it| it.row_awaited_from(txn));
+        let keys = (locks.participants()).filter_map(|it| it.waiting.row_awaited_from(txn));
         keys.collect()
     }
 }

@@ -77,7 +77,7 @@ impl Leader {
 
     /// Returns what its pins take.
     pub fn count_notes(&self, participant: &Participant) -> usize {
-        let (pinned, footprint) = (participant.pinned.borrow(), &participant.notes_footprint);
+        let (pinned, footprint) = (participant.holdings.pinned(), &participant.notes_footprint);
         let pin_bytes = pins_cost(pinned.keys().len(), pinned.key_bytes());
         footprint.clear();
         footprint.grow(&self.node, pin_bytes + participant.undo_bytes());
@@ -108,7 +108,7 @@ impl Leader {
     /// One lot gathers while the last is on its way, and no more, so a writer goes no faster than
     /// the log.
     async fn spill_in_turn(self: &Rc<Self>, participant: &Rc<Participant>) -> Result<(), Refusal> {
-        if participant.keys.borrow().is_empty() {
+        if participant.holdings.keys().is_empty() {
             // A rewind has taken its rows back, and a spill of none could not be undone.
             participant.footprint.clear();
             return Ok(());
@@ -136,9 +136,9 @@ impl Leader {
         participant: &Rc<Participant>,
         room: Room,
     ) -> Result<(), Refusal> {
-        let (txn, request) = (participant.txn, participant.writes.get());
+        let (txn, request) = (participant.txn, participant.writes());
         let rows: Vec<_> = {
-            let (locks, keys) = (self.locks.borrow(), participant.keys.borrow());
+            let (locks, keys) = (self.locks.borrow(), participant.holdings.keys());
             let rows = locks.writes(txn, &keys).into_iter();
             rows.map(|(key, it)| (key.clone(), it.clone())).collect()
         };
@@ -146,12 +146,12 @@ impl Leader {
         let command = self.node.host.offload(encode).await;
         let remainder = self.send_ahead(command, &room).await?;
         participant.check_writing()?;
-        if participant.writes.get() != request {
+        if participant.writes() != request {
             return Err(Refusal::NotLeader(None));
         }
         self.check_horizon(txn.start())?;
         participant.footprint.clear();
-        let keys = participant.keys.take().into_vec();
+        let keys = participant.holdings.take_keys();
         self.send_to_store(participant, remainder.into_command(), keys, Some(room));
         Ok(())
     }
@@ -180,12 +180,12 @@ impl Leader {
     /// Logs all of the participant's rows. They stay locked until the store has them, even if it
     /// is dismissed meanwhile. The few that are left when it prepares need no `room`.
     pub fn spill(self: &Rc<Self>, participant: &Rc<Participant>, room: Option<Room>) {
-        let (txn, keys) = (participant.txn, participant.keys.take());
+        let (txn, keys) = (participant.txn, participant.holdings.take_keys());
         let mut command = codec::encode(&Command::Spill(txn));
         command.reserve(participant.footprint.bytes());
         participant.footprint.clear();
         codec::encode_into(&self.locks.borrow().writes(txn, &keys), &mut command);
-        self.send_to_store(participant, command, keys.into_vec(), room);
+        self.send_to_store(participant, command, keys, room);
     }
 
     /// Logs a change to the participant's spilled rows, and releases `keys` once the store has it.

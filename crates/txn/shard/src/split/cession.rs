@@ -214,12 +214,11 @@ impl Cession {
         let leader = seat.leader().ok_or(Dropped)?;
         // Unprepared locks go in one message, so the cut is put off while they are too many.
         let frame_bytes = seat.node.host.limits().frame_bytes;
-        let mut bequest = match leader.bequest_bytes() {
+        let bequest = match leader.bequest_bytes() {
             bytes if bytes <= frame_bytes => leader.bequest(),
             _ if base::planted!("split-without-a-large-transaction") => {
-                let mut bequest = leader.bequest();
-                bequest.retain(|_| false);
-                bequest
+                let [_, none] = leader.bequest().split_at(SlotRange::ALL.last);
+                none
             }
             _ => return Ok(None),
         };
@@ -258,8 +257,7 @@ impl Cession {
         }
 
         let held = state.borrow().holding.slots().expect("a source has slots");
-        let mut kept = bequest.clone();
-        kept.retain(|slot| held.contains(slot));
+        let [kept, given] = bequest.split_at(held.last);
         seat.serve(&self.tenure, held, Some(kept));
         let (pause, has_ceded) = (
             seat.node.host.now() - stopped_at,
@@ -268,8 +266,7 @@ impl Cession {
         let (source, heir) = (seat.shard.0, self.heir.route.shard.0);
         tracing::info!(source, heir, has_ceded, ?pause, "paused to split");
         sent.unwrap_or(Ok(()))?;
-        bequest.retain(|slot| ceded.contains(slot));
-        Ok(has_ceded.then_some(bequest))
+        Ok(has_ceded.then_some(given))
     }
 
     /// Sends parcels until at most `lots` are waiting.

@@ -18,7 +18,7 @@ impl Writer<'_> {
         // A lock turns open additions into a write, which may be of a newer version.
         if let Some(views) = &self.views
             && views.tables.contains(&key.table())
-            && (!matches!(change, Change::Lock(_)) || self.participant.adds_to(key))
+            && (!matches!(change, Change::Lock(_)) || self.participant.holdings.adds_to(key))
         {
             self.note_in_history(key, views);
         }
@@ -36,7 +36,7 @@ impl Writer<'_> {
                 locks.seize(self.participant, key, Want::Pin(Mode::Update));
             }
         }
-        self.participant.journal.borrow_mut().note(Note {
+        self.participant.journal_mut().note(Note {
             under,
             key: key.clone(),
             held,
@@ -51,13 +51,16 @@ impl Writer<'_> {
             true => views.oldest,
             false => views.newest,
         };
-        let view = (participant.history.borrow()).view_after(participant.txn, writes);
+        let view = participant
+            .state()
+            .history
+            .view_after(participant.txn, writes);
         let filed =
             view.and_then(|it| leader.node.host.or_halt(it.version(leader.versions(), key)));
         if filed.is_none() {
             base::rare!("shard: a row's version is kept for a cursor");
-            let (write, version) = (participant.writes.get(), self.own_version(key));
-            (participant.history.borrow_mut()).file(key.clone(), write, version);
+            let (write, version) = (participant.writes(), self.own_version(key));
+            participant.history_mut().file(key.clone(), write, version);
         }
     }
 
@@ -67,7 +70,7 @@ impl Writer<'_> {
         if let Some(row) = unspilled.or_else(|| Some(self.leader.spilled_by(txn, key)?.row)) {
             return OwnVersion::Written(row);
         }
-        let additions = self.participant.additions.borrow();
+        let additions = self.participant.holdings.additions();
         let here = additions.iter().filter(|it| it.key == *key);
         let increments = here.clone().map(|it| locks.increment(it).clone());
         match increments.reduce(Increment::then) {

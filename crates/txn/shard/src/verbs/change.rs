@@ -41,13 +41,13 @@ impl Writer<'_> {
         previewed: impl FnOnce() -> Option<Option<Version>>,
     ) -> Result<Written, Refusal> {
         let (leader, participant) = (self.leader, self.participant);
-        if change.is_key_share() && participant.adds_to(key) {
+        if change.is_key_share() && participant.holdings.adds_to(key) {
             return Ok(Written::Locked(None));
         }
         leader.come_back_to(participant, key).await?;
         self.await_turn_at(key).await?;
         self.note_before(key, &change);
-        if participant.has_open_addition(key) {
+        if participant.holdings.has_open_addition(key) {
             return match Box::pin(self.change_added_row(key, change)).await {
                 Err(Refusal::Conflict(_)) if self.will_retry() => Ok(Written::Outdated),
                 Err(Refusal::Conflict(_)) if self.may_refresh() => Ok(Written::Stale),

@@ -73,14 +73,12 @@ impl Writer<'_> {
         claim: impl Future<Output = Result<Claim, Refusal>>,
     ) -> Result<Claim, Refusal> {
         let (leader, participant) = (self.leader, self.participant);
-        participant.waiting_sweeps.set(0);
-        participant.turned_away.take();
         let is_for_a_key = matches!(change, Change::Lock(lock) if lock.aim == Aim::Key);
-        participant.minds_crowds.set(!is_for_a_key);
-        participant.evicts_after.set(match change {
+        let evicts_after = match change {
             Change::Lock(lock) => lock.if_held.evicts_after(),
             _ => None,
-        });
+        };
+        participant.waiting.begin(!is_for_a_key, evicts_after);
         let giving_up = participant.while_writing(|| self.reason_to_stop(key, change));
         let waiting = or(async { giving_up.await? }, async {
             let _counted = WaitingWrite::admit(&leader.node, self.request_bytes)?;
@@ -109,8 +107,7 @@ impl Writer<'_> {
         loop {
             let is_unkept = || {
                 let keeper = self.obstacle(key, change, || before);
-                (participant.behind)
-                    .replace(keeper.map(|txn| (txn, key.clone(), want.mode()).into()));
+                (participant.waiting).set_behind(keeper.map(|txn| (txn, key.clone(), want.mode())));
                 keeper.is_none()
             };
             participant.changed.wait_until(is_unkept).await;
@@ -120,7 +117,7 @@ impl Writer<'_> {
             (locks.borrow_mut()).queue(participant, key, want, self.temper(change));
             self.leader.evict_blockers(participant);
             let turn = || {
-                let is_granted = participant.awaited.borrow().is_none();
+                let is_granted = !participant.waiting.is_queued();
                 let granted = is_granted.then_some(Ok(Claim::Granted(before)));
                 granted.or_else(|| self.try_add(key, change))
             };
@@ -136,8 +133,8 @@ impl Writer<'_> {
     }
 
     fn reason_to_stop(&self, key: &Key, change: &Change) -> Option<Result<Claim, Refusal>> {
-        if let Some(refusal) = self.participant.turned_away.take() {
-            return Some(Err(*refusal));
+        if let Some(refusal) = self.participant.waiting.take_refusal() {
+            return Some(Err(refusal));
         }
         if self.if_locked == IfLocked::Wait(OnConflict::Fail) && self.has_lost(key, change) {
             base::rare!("shard: a waiter gives up a race that it has lost");
@@ -157,7 +154,7 @@ impl Writer<'_> {
         let (leader, asker) = (self.leader, self.participant);
         let search = self.search.as_deref().filter(|_| if_held == IfHeld::Skip);
         let is_wanted_first = || {
-            let is_behind = asker.awaited.borrow().is_none();
+            let is_behind = !asker.waiting.is_queued();
             let held = || leader.locks.borrow().held(asker.txn, key);
             is_behind && (self.deferral(key, change, held)).is_some_and(|it| !it.is_brief)
         };
@@ -197,11 +194,11 @@ impl Writer<'_> {
     fn succeed(&self, key: &Key, want: Want) -> Option<Held> {
         let (rerun, predecessor) = (self.participant, self.predecessor?);
         let mut locks = self.leader.locks.borrow_mut();
-        if let Some(waiting) = locks.participant(predecessor)
-            && waiting.awaited.borrow().is_some()
-            && waiting.check_writing().is_ok()
+        if let Some(waiter) = locks.participant(predecessor)
+            && waiter.waiting.is_queued()
+            && waiter.check_writing().is_ok()
         {
-            waiting.enter(Stage::Failed(Refusal::LocksLost));
+            waiter.enter(Stage::Failed(Refusal::LocksLost));
         }
         let is_earlier_run = |holder: &Rc<Participant>| {
             (holder.txn == predecessor || holder.is_earlier_run_of(rerun))

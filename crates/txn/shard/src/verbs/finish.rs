@@ -9,8 +9,9 @@ use base::{Key, Timestamp, TxnId};
 use protocol::{Finish, Mode, Outcome, Refusal};
 
 use crate::leader::Leader;
+use crate::locks::Addition;
 use crate::machine::{Command, PartId};
-use crate::participant::{Addition, Participant, Stage};
+use crate::participant::{Participant, Stage};
 
 pub async fn finish(leader: Rc<Leader>, request: Finish) {
     let Finish {
@@ -38,11 +39,11 @@ pub async fn finish(leader: Rc<Leader>, request: Finish) {
         leader.last_commit.update(|last| last.max(at));
         note_owned_rows(&leader, &participant, at);
     }
-    for addition in participant.additions.take() {
+    for addition in participant.holdings.take_additions() {
         finish_addition(&leader, txn, addition, outcome);
     }
     let has_spilled = leader.has_spilled(txn);
-    if let Some(number) = participant.part.take() {
+    if let Some(number) = participant.take_part() {
         let finish = Command::Finish(PartId { txn, number }, outcome);
         let logged = leader.log(&finish);
         let is_early = !has_spilled && !base::planted!("release-once-finish-is-logged");
@@ -68,11 +69,11 @@ fn note_owned_rows(leader: &Leader, participant: &Participant, at: Timestamp) {
     if txn.start() <= leader.lease.inherited {
         leader.owners.note_unknown(at);
     } else if leader.has_spilled(txn) || locks.fingerprints.contains_key(&txn) {
-        for table in participant.owned_tables.borrow().iter() {
+        for table in &participant.state().owned_tables {
             leader.owners.note_unknown_in(*table, at);
         }
     }
-    for key in participant.keys.borrow().iter() {
+    for key in participant.holdings.keys().iter() {
         let held = locks.held(txn, key);
         if held.pin.max(held.write) == Some(Mode::Update) && locks.write(txn, key).is_some() {
             leader.owners.note(key, at);

@@ -40,8 +40,8 @@ pub async fn fused(
     let (progress, written) = match earlier.filter(|earlier| earlier.has_completed(1)) {
         // An earlier copy has made the changes, perhaps at the leader that handed over to this one.
         Some(earlier) => {
-            let (stay, writes) = (earlier.stay.get(), 1);
-            let written = earlier.last_write.borrow().written()?;
+            let (stay, writes) = (earlier.state().stay, 1);
+            let written = earlier.state().last_write.written()?;
             (Progress { stay, writes }, written)
         }
         None => {

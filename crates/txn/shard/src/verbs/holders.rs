@@ -21,11 +21,11 @@ pub async fn holders(leader: Rc<Leader>, request: Holders) -> Result<(Vec<TxnId>
             .any(|it| KeySpan::table(*it).contains(&span.start))
     };
     let holds = |it: &&Rc<Participant>| {
-        it.keys.borrow().iter().any(is_within)
-            || it.pinned.borrow().keys().iter().any(is_within)
+        it.holdings.keys().iter().any(is_within)
+            || it.holdings.pinned().keys().iter().any(is_within)
             || it
-                .additions
-                .borrow()
+                .holdings
+                .additions()
                 .iter()
                 .any(|addition| is_within(&addition.key))
             || locks.blanketed_by(it.txn).any(overlaps)

@@ -15,8 +15,7 @@ pub async fn keep_alive(
     txns.iter().for_each(|txn| watches.keep_alive(*txn));
     let locks = leader.locks.borrow();
     for participant in txns.into_iter().filter_map(|txn| locks.participant(txn)) {
-        participant.silent_sweeps.set(0);
-        participant.is_known_to_live.set(true);
+        participant.note_heard_from();
     }
     for (txn, progress) in acks {
         if let Some(participant) = locks.participant(txn) {

@@ -70,7 +70,7 @@ fn watchers(leader: &Leader, writer: &Participant, own: Ticket) -> Vec<Ticket> {
     if watches.is_empty() || base::planted!("tell-of-no-watcher") {
         return Vec::new();
     }
-    let (keys, additions) = (writer.keys.borrow(), writer.additions.borrow());
+    let (keys, additions) = (writer.holdings.keys(), writer.holdings.additions());
     let keys = keys.iter().chain(additions.iter().map(|it| &it.key));
     let mut watchers = watches.watchers(keys, leader.spills.borrow().spans_of(writer.txn));
     watchers.retain(|ticket| *ticket != own);
@@ -107,27 +107,24 @@ pub async fn log_changes(
         };
         codec::encode_into(&part, &mut command);
         last = Some(leader.leadership.propose(command));
-        Some(number)
+        number
     };
-    let is_unlogged = participant.part.get().is_none();
+    let is_unlogged = participant.part().is_none();
     let pins = is_unlogged.then(|| leader.locks.borrow().pins(participant));
     let pins = pins.filter(|it| !it.is_empty() && !base::planted!("prepare-without-pins"));
     let pins = pins.map(|it| it.within(leader.node.settings.spill_bytes).into());
-    let has_writes = is_unlogged && (pins.is_some() || !participant.keys.borrow().is_empty());
-    for addition in participant.additions.borrow_mut().iter_mut() {
-        if addition.part.is_none() {
-            let increment = leader.locks.borrow().increment(addition).clone();
-            let changes = Changes::Addition(addition.key.clone(), increment);
-            addition.part = log_part(changes, None);
-        }
-    }
+    let has_writes = is_unlogged && (pins.is_some() || !participant.holdings.keys().is_empty());
+    participant.holdings.log_additions(|addition| {
+        let increment = leader.locks.borrow().increment(addition).clone();
+        log_part(Changes::Addition(addition.key.clone(), increment), None)
+    });
     if is_unlogged && leader.has_spilled(txn) {
         leader.spill(participant, None);
-        participant.part.set(log_part(Changes::Spilled, pins));
+        participant.note_part(log_part(Changes::Spilled, pins));
     } else if has_writes {
-        let (locks, keys) = (leader.locks.borrow(), participant.keys.borrow());
+        let (locks, keys) = (leader.locks.borrow(), participant.holdings.keys());
         let changes = Changes::Writes(locks.writes(txn, &keys));
-        participant.part.set(log_part(changes, pins));
+        participant.note_part(log_part(changes, pins));
     }
     if let Some(logged) = last {
         logged.await?;

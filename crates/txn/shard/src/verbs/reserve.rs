@@ -46,7 +46,7 @@ impl Writer<'_> {
     fn may_reserve_more(&self) -> bool {
         let is_rerun = self.predecessor.is_some() && self.footing == Footing::Snapshot;
         !(is_rerun && self.if_locked != IfLocked::Wait(OnConflict::Fail))
-            && self.participant.additions.borrow().len() < MAX_OPEN_ADDITIONS
+            && self.participant.holdings.additions().len() < MAX_OPEN_ADDITIONS
             && !self.leader.has_spilled(self.participant.txn)
     }
 
@@ -72,7 +72,9 @@ impl Writer<'_> {
             base::rare!("shard: an adder waits to have its row to itself");
             let waiting = async {
                 // It is no part of the crowd, which is waiting for it.
-                (participant.minds_crowds).set(base::planted!("turn-an-adder-out-of-its-row"));
+                if !base::planted!("turn-an-adder-out-of-its-row") {
+                    participant.waiting.ignore_crowds();
+                }
                 let temper = self.temper(&change);
                 (locks.borrow_mut()).queue_first(participant, key, want, temper);
                 participant.changed.wait_until(is_alone).await;
@@ -111,7 +113,7 @@ impl Writer<'_> {
         let mut row = latest.row.clone().ok_or(Refusal::LocksLost)?;
         self.note_version(&latest);
         let mut locks = leader.locks.borrow_mut();
-        for addition in (participant.additions.borrow().iter()).filter(|it| it.key == *key) {
+        for addition in (participant.holdings.additions().iter()).filter(|it| it.key == *key) {
             row = locks.increment(addition).add_to(&row)?;
         }
         let write = RowWrite {

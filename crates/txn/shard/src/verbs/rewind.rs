@@ -10,7 +10,7 @@ use base::{Key, Phase};
 use bytes::Bytes;
 use protocol::{Footing, Mode, Progress, Refusal, Rewind, Savepoint};
 
-use super::write::{ROWS_IN_A_TURN, begin, find_or_enlist, first_answer};
+use super::write::{ROWS_IN_A_TURN, find_or_enlist};
 use crate::footprint::{SMALL_BYTES, row_cost};
 use crate::journal::{Note, Way};
 use crate::leader::Leader;
@@ -35,11 +35,11 @@ pub async fn rewind(
     let participant = find_or_enlist(&leader, caller, Footing::Newest)
         .map_err(|lost| leader.refusals.recall(caller, step).unwrap_or(lost))?;
     let progress = participant.progress_after(caller, step);
-    if !begin(&participant, progress) {
-        return first_answer(&participant, progress).await.map(|_| progress);
+    if !participant.begin(progress) {
+        return participant.first_answer(progress).await.map(|_| progress);
     }
     leader.locks.borrow_mut().withdraw(&participant);
-    participant.turned_away.take();
+    participant.waiting.take_refusal();
     participant.changed.notify();
     if let Err(refusal) = go_back(&leader, &participant, to).await {
         (leader.refusals).note(caller, progress, &refusal, leader.node.host.now());
@@ -58,7 +58,7 @@ async fn go_back(
     participant: &Rc<Participant>,
     to: Savepoint,
 ) -> Result<(), Refusal> {
-    let way = participant.journal.borrow().way_to(to);
+    let way = participant.state().journal.way_to(to);
     match way {
         Way::LetGo => let_go(leader, participant).await,
         Way::Retrace => retrace(leader, participant, to).await,
@@ -73,7 +73,7 @@ async fn let_go(leader: &Rc<Leader>, participant: &Rc<Participant>) -> Result<()
         leader.await_spill(participant).await?;
         leader.unspill_all(participant).await?;
     }
-    participant.journal.take();
+    std::mem::take(&mut *participant.journal_mut());
     leader.count_notes(participant);
     Ok(())
 }
@@ -89,7 +89,7 @@ async fn retrace(
         leader.bound_pins(participant);
         leader.spill_fingerprints(participant).await?;
         leader.spill_if_large(participant).await?;
-        let notes = participant.journal.borrow().since(to, ROWS_IN_A_TURN);
+        let notes = participant.state().journal.since(to, ROWS_IN_A_TURN);
         if notes.is_empty() {
             if !leader.recall_notes(participant, to)? {
                 break;
@@ -113,7 +113,7 @@ async fn retrace(
             }
         }
         leader.unspill(participant, unwritten).await?;
-        participant.journal.borrow_mut().strike(count);
+        participant.journal_mut().strike(count);
         if count == ROWS_IN_A_TURN {
             leader.node.host.end_of_turn(Phase::Send).await;
         }
@@ -198,7 +198,7 @@ async fn retake(leader: &Leader, spiller: &Rc<Participant>, key: &Key) -> Result
     if taken.is_none() {
         (locks.borrow_mut()).queue(spiller, key, want, Temper::Impatient);
     }
-    let turn = || spiller.awaited.borrow().is_none().then_some(());
+    let turn = || (!spiller.waiting.is_queued()).then_some(());
     spiller.while_writing(turn).await?;
-    spiller.turned_away.take().map_or(Ok(()), |why| Err(*why))
+    spiller.waiting.take_refusal().map_or(Ok(()), Err)
 }

@@ -7,7 +7,7 @@
 use std::rc::Rc;
 
 use base::{Key, Timestamp};
-use protocol::{Availability, Mode, Refusal, Search, Stay, TestLocks};
+use protocol::{Availability, Mode, Refusal, Search, TestLocks};
 
 use crate::leader::Leader;
 use crate::participant::Participant;
@@ -19,8 +19,7 @@ pub async fn test_locks(
     request: TestLocks,
 ) -> Result<Vec<Availability>, Refusal> {
     let (caller, mode, search) = (request.caller, request.mode, request.search.as_ref());
-    let asker = Participant::new(caller.txn, Stay::default());
-    asker.seniority.set(request.seniority);
+    let asker = Participant::onlooker(caller.txn, request.seniority);
     let mut answers = Vec::with_capacity(request.keys.len());
     for key in &request.keys {
         let minds_versions = search.is_some() && mode > Mode::KeyShare;

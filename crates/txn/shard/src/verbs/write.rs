@@ -70,12 +70,12 @@ pub async fn write_rows(
         written,
         has_met_newer,
     };
-    if !begin(&participant, progress) {
+    if !participant.begin(progress) {
         // The first copy has the same changes, and this one may wait for as long.
         drop(request.changes);
-        return Ok(wrote(first_answer(&participant, progress).await?, true));
+        return Ok(wrote(participant.first_answer(progress).await?, true));
     }
-    describe(&participant, &mut request);
+    participant.describe(&mut request);
     let writer = Writer::new((leader, &participant), progress, &mut request, if_locked);
     let outcome = match request.savepoints {
         Some(_) => Box::pin(writer.change_rows_under_a_savepoint(request.changes)).await,
@@ -83,17 +83,13 @@ pub async fn write_rows(
     };
     match outcome {
         Ok(()) => {
-            if participant.is_standing.get() {
-                // It will never wait again, and each of a session's locks names all the earlier ones.
-                participant.companions.take();
-            }
             participant.conclude(Course::Done);
-            let written = participant.last_write.borrow().written()?;
+            let written = participant.state().last_write.written()?;
             Ok(wrote(written, writer.has_met_newer.get()))
         }
         // A rewind has given up on this write, and the transaction may since have prepared.
         Err(refusal)
-            if participant.writes.get() != progress.writes
+            if participant.writes() != progress.writes
                 && !base::planted!("fail-with-an-overtaken-write") =>
         {
             Err(refusal)
@@ -103,6 +99,7 @@ pub async fn write_rows(
         }
         Err(conflict @ Refusal::Conflict(_))
             if if_locked == IfLocked::Wait(OnConflict::Rerun)
+                && participant.is_running()
                 && !leader.has_spilled(participant.txn) =>
         {
             participant.enter(Stage::Failed(conflict.clone()));
@@ -114,16 +111,6 @@ pub async fn write_rows(
             Err(refusal)
         }
     }
-}
-
-/// Takes in what a request says of its transaction.
-fn describe(participant: &Participant, request: &mut Write) {
-    participant.seniority.set(request.seniority);
-    (participant.history.borrow_mut()).open(request.views.as_deref());
-    participant.companions.replace(request.companions.take());
-    participant.principals.set(request.principals);
-    participant.evictable.replace(request.evictable.take());
-    (participant.is_standing).set(request.footing == Footing::Standing);
 }
 
 pub(super) fn find_or_enlist(
@@ -160,40 +147,6 @@ pub(super) fn find_or_enlist(
     Ok(leader.locks.borrow_mut().enlist(txn))
 }
 
-/// Makes the request that leads to `progress` the running one, unless a copy of it has run.
-pub(super) fn begin(participant: &Participant, progress: Progress) -> bool {
-    let (begun, mut last_write) = (&participant.writes, participant.last_write.borrow_mut());
-    if begun.get() == progress.writes && matches!(last_write.course, Course::Interrupted) {
-        base::rare!("shard: a write goes on where an earlier leader left it");
-    } else if begun.get() >= progress.writes && !base::planted!("repeat-a-repeated-write") {
-        base::rare!("shard: a write arrives twice");
-        return false;
-    } else {
-        begun.set(progress.writes);
-        last_write.rows.clear();
-    }
-    last_write.course = Course::Running;
-    true
-}
-
-/// What the first copy of a request answered, or will. Only the newest copy waits for that.
-pub(super) async fn first_answer(
-    participant: &Participant,
-    copy: Progress,
-) -> Result<Vec<Written>, Refusal> {
-    participant.copies.update(|copies| copies + 1);
-    participant.changed.notify();
-    let copies = participant.copies.get();
-    let answer = || {
-        if participant.writes.get() > copy.writes || participant.copies.get() > copies {
-            // Whoever still wants this answer will ask again.
-            return Some(Err(Refusal::NotLeader(None)));
-        }
-        participant.last_write.borrow().answer()
-    };
-    participant.while_writing(answer).await?
-}
-
 /// A write keeps its changes while it waits, and its answer until the next, for however long.
 fn afford(bytes: usize) -> Result<(), Refusal> {
     effort::memory::afford(bytes).map_err(|fault| Refusal::Sql(fault.into()))
@@ -217,7 +170,7 @@ impl<'a> Writer<'a> {
             if_locked,
             lock_timeout: request.lock_timeout,
             predecessor: request.predecessor,
-            noted_under: participant.journal.borrow_mut().open(request.savepoints),
+            noted_under: participant.journal_mut().open(request.savepoints),
             age: request.age(),
             views: request.views.take(),
             request_bytes: request.changes.iter().map(|it| it.1.held_bytes()).sum(),
@@ -225,7 +178,7 @@ impl<'a> Writer<'a> {
             search: request.search.take(),
             brief_deferral_ends: Cell::default(),
             // An earlier leader may have made some of the changes.
-            has_met_newer: (!participant.last_write.borrow().rows.is_empty()).into(),
+            has_met_newer: (!participant.state().last_write.rows.is_empty()).into(),
         }
     }
 
@@ -235,9 +188,9 @@ impl<'a> Writer<'a> {
         &self,
         changes: Vec<(Key, Change)>,
     ) -> Result<(), Refusal> {
-        let (participant, number) = (self.participant, self.participant.writes.get());
+        let (participant, number) = (self.participant, self.participant.writes());
         let overtaken = async {
-            let is_overtaken = || participant.writes.get() != number;
+            let is_overtaken = || participant.writes() != number;
             participant.changed.wait_until(is_overtaken).await;
             base::rare!("shard: a rewind overtakes a write");
             Err(Refusal::NotLeader(None))
@@ -256,18 +209,13 @@ impl<'a> Writer<'a> {
         leader.lease_for(seen).await;
         let mut preview = leader.preview(&changes).await;
         participant.check_writing()?;
-        if base::planted!("restart-an-interrupted-write") {
-            participant.last_write.borrow_mut().rows.clear();
-        }
-        let done = participant.last_write.borrow().rows.len();
+        let done = participant.state().last_write.rows.len();
         if done > 0 {
             // An earlier leader may have stopped between a change and the spill that it called for.
             leader.make_room(participant, self.footing).await?;
         }
-        let (mut echoed_bytes, count) = (
-            participant.last_write.borrow().echoed_bytes(),
-            changes.len(),
-        );
+        let (mut echoed_bytes, count) =
+            (participant.state().last_write.echoed_bytes(), changes.len());
         for (place, (key, change)) in changes.into_iter().enumerate().skip(done) {
             if echoed_bytes >= leader.node.settings.page_bytes {
                 base::rare!("shard: a write ends early, with a full reply");
@@ -279,7 +227,7 @@ impl<'a> Writer<'a> {
             let outcome = self.change(&key, change, || preview.take(place)).await?;
             echoed_bytes += outcome.row().map_or(0, |row| row.len());
             let is_stale = outcome == Written::Stale;
-            (participant.last_write.borrow_mut().rows).push((key.slot(), outcome));
+            participant.note_written(key.slot(), outcome);
             if is_stale {
                 return Ok(());
             }

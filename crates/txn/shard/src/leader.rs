@@ -3,11 +3,11 @@
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
-use base::{GroupId, HashMap, HashSet, Key, ShardId, SlotRange, Term, Timestamp, TxnId, codec};
+use base::{GroupId, HashMap, Key, ShardId, SlotRange, Term, Timestamp, TxnId, codec};
 use futures_lite::future::or;
 use multiraft::{Deposed, Leadership};
 use oracle::Position;
-use protocol::{Caller, Heir, Mode, Progress, Refusal, replacement_marker};
+use protocol::{Caller, Heir, Progress, Refusal};
 use tokio::sync::Notify;
 
 use crate::arrivals::Arrivals;
@@ -135,14 +135,8 @@ impl Leader {
         match changes {
             Changes::Writes(writes) => {
                 participant.note_part(number);
-                let keys = HashSet::from_iter(writes.iter().map(|(key, _)| key.clone()));
                 for (key, write) in writes {
-                    // A row that takes another's place looks like an update, but was first a deletion.
-                    let mode = match keys.contains(&replacement_marker(&key)) {
-                        true => Mode::Update,
-                        false => write.mode(),
-                    };
-                    locks.seize(&participant, &key, Want::Write(mode));
+                    locks.seize(&participant, &key, Want::Write(write.mode()));
                     locks.set_write(&key, write);
                 }
             }

@@ -517,7 +517,7 @@ const KEY_SHARE: &str = "SELECT balance FROM accounts WHERE id = bob FOR KEY SHA
 
 #[test]
 fn a_row_that_is_being_replaced_keeps_out_those_who_would_share_its_key() {
-    tell_large(&[], async |bank| {
+    tell_large(&["let-a-write-lose-its-mode"], async |bank| {
         let _replacer = bank.holder(REPLACE).await;
         bank.sim.sleep(SECOND).await;
         let mut sharer = bank.teller().await;
@@ -527,8 +527,22 @@ fn a_row_that_is_being_replaced_keeps_out_those_who_would_share_its_key() {
 }
 
 #[test]
-fn so_does_one_that_a_new_leader_finds_prepared() {
-    tell(async |bank| {
+fn but_not_once_its_deletion_has_been_rolled_back() {
+    for undone in [REPLACE, "DELETE FROM accounts WHERE id = bob"] {
+        tell_large(&[], async |bank| {
+            let update = "UPDATE accounts SET balance = 1 WHERE id = bob";
+            let work = format!("{update}; SAVEPOINT s; {undone}; ROLLBACK TO s; {update}");
+            let _updater = bank.holder(&work).await;
+            bank.sim.sleep(SECOND).await;
+            let at_once = format!("{KEY_SHARE} NOWAIT");
+            bank.teller().await.run(&at_once).await.unwrap();
+        });
+    }
+}
+
+#[test]
+fn a_row_that_a_new_leader_finds_prepared_to_be_replaced_keeps_them_out_too() {
+    tell_catching(&["let-a-write-lose-its-mode"], async |bank| {
         let (cluster, mut replacer) = (&bank.cluster, bank.holder(REPLACE).await);
         let decide = Passage::Sent(rpc::Method::LogDecisions);
         divert(cluster, &cluster.coordinators[1], decide, Fate::Hold);

@@ -38,7 +38,7 @@ pub use self::shared::Adding;
 pub use self::tally::{Adder, Place, Tally};
 pub use self::waiting::Waiting;
 use crate::participant::{Participant, Stage};
-use crate::versions::RowWrite;
+use crate::versions::{RowWrite, Version};
 
 /// A waiter names no more of those that it waits for. The others are named as these end.
 const MAX_BLOCKERS: usize = 256;
@@ -170,12 +170,25 @@ impl Locks {
     }
 
     /// Says what the row's writer has made of it.
+    ///
+    /// A spill and a prepared part keep only the write. A row that takes a deleted one's place looks
+    /// like an update there, so its writer also gets a pin, which keeps the stronger mode.
     pub fn set_write(&mut self, key: &Key, write: RowWrite) {
-        let Hold::Exclusive(_, mode, slot) = &mut self.lock(key).holders.hold else {
+        let holders = &mut self.lock(key).holders;
+        let Hold::Exclusive(writer, mode, slot) = &mut holders.hold else {
             unreachable!("a write has a writer");
         };
+        let is_own_deletion = |it: &Version| it.committed == writer.txn.start() && it.row.is_none();
+        let would_lose_mode = *mode > write.mode()
+            || slot.is_none()
+                && write.row.is_some()
+                && write.replaces.as_ref().is_some_and(is_own_deletion);
         *mode = write.mode().max(*mode);
         *slot = Some(write);
+        if would_lose_mode && !base::planted!("let-a-write-lose-its-mode") {
+            let (writer, want) = (writer.clone(), Want::Pin(*mode));
+            holders.grant(key, &writer, want);
+        }
     }
 
     /// Gives `asker` what it wants, if that needs no waiting. Returns what it had before.

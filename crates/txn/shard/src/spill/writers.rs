@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use base::{HashSet, Key, TxnId, codec};
-use protocol::{Footing, Mode, Refusal, replacement_marker};
+use protocol::{Footing, Mode, Refusal};
 
 use super::lane::Room;
 use crate::footprint::{SMALL_BYTES, TINY_BYTES, pins_cost};
@@ -249,16 +249,13 @@ impl Leader {
         self.node.host.or_halt(replaced)
     }
 
-    /// Whether the row that `spiller` has spilled comes, goes or is replaced, rather than only changing.
+    /// Whether the row that `spiller` has spilled comes or goes, rather than only changing.
     fn has_spilled_key(&self, spiller: TxnId, key: &Key) -> bool {
-        let marker = replacement_marker(key);
         let replaces = self.versions().replaced_at(key.as_bytes(), spiller.start());
         let write = RowWrite {
             row: self.latest(key).and_then(|latest| latest.row),
             replaces: self.node.host.or_halt(replaces),
         };
         write.mode() == Mode::Update
-            || self.locks.borrow().write(spiller, &marker).is_some()
-            || self.spilled_by(spiller, &marker).is_some()
     }
 }

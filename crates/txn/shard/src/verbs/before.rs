@@ -7,7 +7,6 @@ use types::Increment;
 
 use super::write::Writer;
 use crate::journal::Note;
-use crate::locks::Want;
 use crate::uncommitted::OwnVersion;
 
 impl Writer<'_> {
@@ -26,15 +25,11 @@ impl Writer<'_> {
 
     fn note_in_journal(&self, key: &Key, under: Savepoint) {
         let (leader, txn) = (self.leader, self.participant.txn);
-        let (version, mut locks) = (self.own_version(key), leader.locks.borrow_mut());
+        let (version, locks) = (self.own_version(key), leader.locks.borrow());
         let mut held = locks.held(txn, key);
         held.pin = held.pin.max(locks.blanketed_pin(txn, key, &**leader));
-        if let OwnVersion::Written(row) = &version {
+        if let OwnVersion::Written(_) = version {
             held.write = held.write.max(Some(Mode::NoKeyUpdate));
-            if row.is_none() {
-                // If it puts a row there and spills it, nothing else shows that it may go again.
-                locks.seize(self.participant, key, Want::Pin(Mode::Update));
-            }
         }
         self.participant.journal_mut().note(Note {
             under,

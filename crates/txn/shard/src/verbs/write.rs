@@ -159,6 +159,7 @@ impl<'a> Writer<'a> {
         request: &mut Write,
         if_locked: IfLocked,
     ) -> Self {
+        let noted_under = participant.journal_mut().open(request.savepoints);
         Self {
             leader,
             participant,
@@ -170,7 +171,7 @@ impl<'a> Writer<'a> {
             if_locked,
             lock_timeout: request.lock_timeout,
             predecessor: request.predecessor,
-            noted_under: participant.journal_mut().open(request.savepoints),
+            noted_under,
             age: request.age(),
             views: request.views.take(),
             request_bytes: request.changes.iter().map(|it| it.1.held_bytes()).sum(),

@@ -221,6 +221,42 @@ impl Terms {
         }
     }
 
+    /// Fails unless what the statement reads, and `now` allows, was allowed under `then` too. Rows
+    /// of that time may hold what was erased before a later grant.
+    pub fn check_past(&self, then: &Catalog, now: &Catalog) -> Result<(), SqlError> {
+        let Self { actor, needs, .. } = self;
+        let reads = |need: &Need| match need.what {
+            Use::Object(_, privilege, _) => privilege == Privileges::SELECT,
+            Use::Reserved(..) => true,
+        };
+        // A superuser can become any role that there was.
+        if !needs.uses.iter().any(reads) || now.rights(actor.current).is_superuser() {
+            return Ok(());
+        }
+        if then.cluster().role(actor.current).is_none() {
+            let name = now.cluster().role_name(actor.current);
+            return Err(denied(format!("permission denied for role {name}")));
+        }
+        if !now.rights(actor.login).is_superuser() {
+            actor.check(then)?;
+        }
+        for need in &needs.uses {
+            let view = needs.views.iter().find(|it| Some(it.oid) == need.via);
+            let rights = then.rights(view.map_or(actor.current, |it| it.owner));
+            match need.what {
+                Use::Object(oid, privilege @ (Privileges::SELECT | Privileges::USAGE), extent) => {
+                    if let Some(object) = then.object(oid) {
+                        rights.require(privilege, &object, extent)?;
+                    }
+                }
+                Use::Object(..) => {}
+                Use::Reserved(_, groups) if rights.acts_as_any(groups) => {}
+                Use::Reserved(name, _) => return Err(denied_for("table", name)),
+            }
+        }
+        Ok(())
+    }
+
     /// Whether any catalog would give both the same verdict.
     pub fn is_like(&self, other: &Self) -> bool {
         std::ptr::eq(self, other) || (self.actor == other.actor && self.needs == other.needs)

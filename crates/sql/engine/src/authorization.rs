@@ -9,7 +9,10 @@
 //!   asks the oracle for the epoch. A revocation is acknowledged only when every lease from before
 //!   its commit has run out. That stops reads too, provided that clocks run at nearly the same rate.
 //!
-//! An imported snapshot gives no view of privileges at all, so it is always judged by today's.
+//! An imported snapshot gives no lease at all, so it is always judged by today's privileges.
+//!
+//! A grant does not reach into the past. Whatever a statement reads, it must also have been allowed
+//! to read as of its snapshot, whether that is imported or its transaction's own.
 
 use std::rc::Rc;
 
@@ -18,7 +21,7 @@ use catalog::{Catalog, Extent, Object, Oid, Permit, Privileges};
 use coordinator::{CatalogEpoch, Isolation, Transaction};
 use types::{Provenance, SqlError, SqlState};
 
-use crate::catalog::{Catalogs, PRIVILEGE_LEASE};
+use crate::catalog::{Admission, Catalogs, PRIVILEGE_LEASE};
 use crate::{Caller, Failure};
 
 /// What a session knows about privileges, beyond its transaction's snapshot.
@@ -30,6 +33,8 @@ pub struct Clearance {
     renewed: Option<(CatalogEpoch, Rc<Catalog>)>,
     /// The catalog by which the latest statement was judged.
     judge: Option<Rc<Catalog>>,
+    /// That of its snapshot, if that is another.
+    past: Option<Rc<Catalog>>,
 }
 
 /// When a statement's plan was chosen.
@@ -49,7 +54,7 @@ impl Clearance {
 
     /// Notes that what runs next is not the statement that was last judged.
     pub fn forget_judge(&mut self) {
-        self.judge = None;
+        (self.judge, self.past) = (None, None);
     }
 
     /// Has the next statement renew the lease.
@@ -114,7 +119,46 @@ impl Caller {
             }
             _ => permit.catalog().clone(),
         };
+        let past = draft.of_snapshot(permit.catalog(), txn);
+        clearance.past = Some(past).filter(|it| !Rc::ptr_eq(it, &catalog));
         permit.check(clearance.judge.insert(catalog))
+    }
+
+    /// For a statement that has just been authorized: sees to it that no later grant shows it the
+    /// rows of its snapshot. The snapshot moves past the grant, if nobody can tell.
+    pub(crate) async fn authorize_snapshot(
+        &self,
+        permit: &Permit,
+        txn: &mut Transaction,
+    ) -> Result<Admission, Failure> {
+        let verdict = match &*self.clearance.borrow() {
+            Clearance {
+                judge: Some(now),
+                past: Some(then),
+                ..
+            } => permit.terms().check_past(then, now),
+            _ => Ok(()),
+        };
+        match verdict {
+            Ok(()) => Ok(Admission::Granted),
+            Err(_) if base::planted!("let-a-grant-reach-the-past") => Ok(Admission::Granted),
+            Err(refusal) if txn.has_imported_snapshot() => {
+                let detail = "That was not allowed yet at the time of the snapshot.";
+                Err(refusal.with_detail(detail).into())
+            }
+            Err(_) if self.draft.borrow().may_move_snapshot(txn) => {
+                Box::pin(txn.move_snapshot()).await?;
+                Ok(Admission::PlanAgain)
+            }
+            Err(_) => Err(Failure::granted_since_snapshot()),
+        }
+    }
+
+    /// The catalog of the running statement's snapshot, if `role` must be allowed by that too.
+    pub(crate) fn past_for(&self, role: Oid) -> Option<Rc<Catalog>> {
+        let clearance = self.clearance.borrow();
+        let (now, then) = (clearance.judge.as_ref()?, clearance.past.as_ref()?);
+        (!now.rights(role).is_superuser()).then(|| then.clone())
     }
 
     /// The catalog by which the running statement was judged, which may be newer than its `own`.
@@ -136,6 +180,12 @@ impl Caller {
         oid: Oid,
         own: &Rc<Catalog>,
     ) -> Result<(), SqlError> {
+        if any_of == Privileges::SELECT
+            && let Some(then) = self.past_for(role)
+            && let Some(object) = then.object(oid)
+        {
+            then.rights(role).require(any_of, &object, Extent::Whole)?;
+        }
         let catalog = self.judge_or(own);
         let rights = catalog.rights(role);
         match (catalog.object(oid), own.object(oid)) {
@@ -163,10 +213,15 @@ impl Caller {
         }
     }
 
-    fn may_read(&self, Provenance { table_oid, columns }: &Provenance) -> bool {
-        let Some(catalog) = &self.clearance.borrow().judge else {
-            return false;
-        };
+    fn may_read(&self, shown: &Provenance) -> bool {
+        let then = self.past_for(self.variables.actor().current);
+        let now = self.clearance.borrow().judge.clone();
+        now.is_some_and(|it| self.may_read_under(&it, shown))
+            && then.is_none_or(|it| self.may_read_under(&it, shown))
+    }
+
+    fn may_read_under(&self, catalog: &Catalog, shown: &Provenance) -> bool {
+        let Provenance { table_oid, columns } = shown;
         let rights = catalog.rights(self.variables.actor().current);
         let Some(table) = catalog.table(Oid(*table_oid)) else {
             return rights.is_superuser();

@@ -128,16 +128,15 @@ fn a_coordinator_that_was_cut_off_during_a_revocation_honours_it() {
 fn an_old_snapshot_is_read_with_todays_privileges() {
     tell_catching(&["keep-the-snapshots-privileges"], async |bank| {
         let mut clerk = clerk(bank).await;
+        let auditor = "CREATE ROLE auditor IN ROLE pg_read_all_data; SET ROLE auditor";
+        let mut newcomer = bank.teller().await;
+        newcomer.run(auditor).await.unwrap();
         let import = format!("BEGIN; SET TRANSACTION SNAPSHOT '{}'", bank.now().await);
         revoke(bank, REVOCATIONS[0]).await;
         assert_eq!(
             state(clerk.run(&format!("{import}; {READ}")).await),
             REFUSED
         );
-
-        let auditor = "CREATE ROLE auditor IN ROLE pg_read_all_data; SET ROLE auditor";
-        let mut newcomer = bank.teller().await;
-        newcomer.run(auditor).await.unwrap();
         newcomer.run(&format!("{import}; {READ}")).await.unwrap();
     });
 }

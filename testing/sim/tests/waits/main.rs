@@ -5,6 +5,7 @@ mod cursors;
 mod databases;
 mod default_level;
 mod dumps;
+mod late_grants;
 mod later_rows;
 mod migrations;
 mod moved_rows;

@@ -163,8 +163,26 @@ impl Draft {
         (self.view()).filter(|it| Some(it.epoch) >= snapshot_epoch(txn))
     }
 
+    /// The catalog that says who could read the rows of `txn`'s snapshot, for a statement that was
+    /// bound in `bound`. Its own grants count, unless they may rest on others' later ones.
+    pub fn of_snapshot(&self, bound: &Rc<Catalog>, txn: &Transaction) -> Rc<Catalog> {
+        let view = self.view_in(txn);
+        let Some(view) = view.filter(|it| !Rc::ptr_eq(&it.then, &it.committed)) else {
+            return bound.clone();
+        };
+        let (then, now) = (&view.then, &view.committed);
+        let are_roles_alike = then.cluster().roles().eq(now.cluster().roles())
+            && then.cluster().databases().eq(now.cluster().databases());
+        let is_all_its_own = |(oid, _): &(&Oid, _)| match now.object(**oid) {
+            Some(object) => are_roles_alike && then.object(**oid) == Some(object),
+            None => true,
+        };
+        let own = self.own.iter().flat_map(|own| &own.objects);
+        overlay(then, own.filter(is_all_its_own))
+    }
+
     /// Whether nobody could tell, or would mind, if `txn` went on to a later snapshot.
-    pub(super) fn may_move_snapshot(&self, txn: &Transaction) -> bool {
+    pub fn may_move_snapshot(&self, txn: &Transaction) -> bool {
         txn.isolation() == Isolation::ReadCommitted
             || (!self.has_read && !txn.has_imported_snapshot())
     }

@@ -109,6 +109,9 @@ impl Executor {
         caller
             .authorize(&plan.permit, Planned::JustNow, &self.catalogs, txn)
             .await?;
+        if caller.authorize_snapshot(&plan.permit, txn).await? == Admission::PlanAgain {
+            return Ok(Admission::PlanAgain);
+        }
         let (draft, path) = (&caller.draft, caller.variables.search_path().into());
         if !plan.written.is_empty() {
             draft.borrow_mut().rely_on(&plan.permit);

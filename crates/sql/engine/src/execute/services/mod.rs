@@ -85,7 +85,7 @@ impl Services<'_> {
             Service::Variable | Service::ChangingVariable => self.variable(operands)?,
             Service::SetVariable => self.set_variable(operands)?,
             Service::Catalog(inquiry @ Inquiry::Privilege(_)) => {
-                self.todays_mirror().answer(inquiry, operands)?
+                self.has_right(inquiry, operands)?
             }
             Service::Catalog(inquiry) => self.mirror().answer(inquiry, operands)?,
             Service::Reference(ty) => {

@@ -7,7 +7,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use parser::ast::{Access, SetScope};
 use pg_catalog::{Mirror, Positions, Relation, Rows, Source};
 use types::sequence::Position;
-use types::{Field, Record, SqlError, SqlState, Value};
+use types::{Field, Inquiry, Record, SqlError, SqlState, Value};
 
 use super::Services;
 use crate::Failure;
@@ -28,10 +28,42 @@ impl Services<'_> {
         self.executor.mirrors.get(&names)
     }
 
-    /// That of the catalog by which the statement was judged, since a view may pick its rows by
-    /// what a role is allowed.
-    pub(super) fn todays_mirror(&self) -> Rc<Mirror> {
-        self.mirror_of(self.caller.judge_or(self.catalog))
+    /// That of the catalog by which the statement was judged, and that of its snapshot if a right
+    /// must be in both. A view may pick its rows by what a role is allowed.
+    fn mirrors_of_rights(&self) -> (Rc<Mirror>, Option<Rc<Mirror>>) {
+        let then = self.caller.past_for(self.current_role());
+        let now = self.mirror_of(self.caller.judge_or(self.catalog));
+        (now, then.map(|it| self.mirror_of(it)))
+    }
+
+    /// `has_table_privilege`, `pg_has_role` and their kin.
+    pub(super) fn has_right(
+        &self,
+        inquiry: Inquiry,
+        operands: &[Value],
+    ) -> Result<Value, SqlError> {
+        let (now, then) = self.mirrors_of_rights();
+        let answer = now.answer(inquiry, operands)?;
+        let lacked_it = then.is_some_and(|it| match it.answer(inquiry, operands) {
+            Ok(answer) => answer == Value::Boolean(false),
+            // It names a role that there was not yet.
+            Err(error) => error.state == SqlState::UNDEFINED_OBJECT,
+        });
+        Ok(if lacked_it { false.into() } else { answer })
+    }
+
+    /// The rows of a relation that lists the current role's memberships.
+    fn memberships(&self, relation: Relation, compute: fn(&Mirror) -> Vec<Row>) -> Rc<Rows> {
+        let (now, then) = self.mirrors_of_rights();
+        let rows = now.rows(relation, compute);
+        let Some(then) = then.map(|it| it.rows(relation, compute)) else {
+            return rows;
+        };
+        let had_it = |row: &&Row| {
+            let mut alike = then.having(0, &row[0]).iter();
+            alike.any(|&at| then.all()[at] == **row)
+        };
+        Rc::new(Vec::from_iter(rows.all().iter().filter(had_it).cloned()).into())
     }
 
     /// `current_setting(name, missing_ok)`
@@ -90,7 +122,7 @@ impl Context<'_> {
                 return Ok(listed.mirror().rows(relation, compute));
             }
             Source::Rights(compute) => {
-                return Ok(self.services().todays_mirror().rows(relation, compute));
+                return Ok(self.services().memberships(relation, compute));
             }
             Source::Sequences(compute) => {
                 compute((&self.services().mirror(), &self.positions().await?))

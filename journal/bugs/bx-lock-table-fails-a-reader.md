@@ -1,6 +1,6 @@
 # Bx. LOCK TABLE gives 40001 to a READ COMMITTED transaction that has only read the table
 
-Status: open
+Status: mended
 
 **How it showed.** A transaction read `prices`, another ran `LOCK TABLE prices` and committed, and the first got `40001` for an insert
 elsewhere. No node had failed, and no definition had changed. In PostgreSQL the `LOCK` waits, and both commit.
@@ -17,6 +17,9 @@ The case then passed, and so did those of the wrong answer. But a transaction of
 Worse, a query then waited behind a `LOCK` or a migration, and those behind any idle reader, which [they never do](../../docs/compatibility.md) now. Three stories in `crates/sim/tests/waits/migrations.rs` hung for that.
 A transaction cannot know at its read whether it will go on to write, so the lock cannot be kept to those that need it. The change was taken out again.
 
-**Test.** `./dev known-bugs a_lock_on_a_table`.
+**Fix.** A `LOCK` asks every coordinator's threads for their open readers, and waits for those. A reader sends nothing. See [premises.md](../premises.md).
 
-**For users.** Run the transaction again on `40001`. Or lock `IN EXCLUSIVE MODE`, which keeps writers out and leaves readers alone.
+**Test.** `local_locks`, in `sim`'s `waits`.
+
+**Cost.** A `LOCK` waits for an idle block that has read its table, and a read-write block at READ COMMITTED waits to read a locked table. Both do in PostgreSQL.
+A reader whose coordinator does not answer within a second still gets `40001`.

@@ -23,3 +23,5 @@ A third found the old snapshot. Statements between still let it keep the old typ
 
 **Cost.** If its client has already seen part of the transaction, the statement gets `40001`, [even at READ COMMITTED](bx-too-late-to-begin-again.md).
 The `0A000` also strikes a statement that was prepared beside some other definition, if a later one changes its parameters' types. A named statement with undeclared parameters takes one more timestamp if it is prepared after its transaction's snapshot.
+
+**Afterwards.** The statements in between are mended too. A preparation is now one of its transaction's [premises](../premises.md), which nothing clears. The tests are `preparations`, in `sim`'s `waits`.

@@ -193,6 +193,7 @@ impl Assembly {
             settings.oracle,
         );
         shard::serve_deadlock_detector(host, server);
+        coordinator::serve_lock_directory(host, server);
         shard::history::serve_reckoner(host, server, settings.history);
         keeper.open(
             replicas,

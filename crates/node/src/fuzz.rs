@@ -57,6 +57,8 @@ fn bodies_of(method: Method) -> Bodies {
         Method::Heartbeat => placement::fuzz::HEARTBEAT,
         Method::Waits => Bodies::request::<shard::deadlock::Waits>(),
         Method::Hold => Bodies::request::<shard::history::Hold>(),
+        Method::LockInquiry => Bodies::request::<coordinator::Inquiry>(),
+        Method::Attend => Bodies::request::<coordinator::Attend>(),
         Method::Reckon => shard::fuzz::RECKON,
         Method::MapNews => placement::fuzz::MAP_NEWS,
         Method::Read => Bodies::request::<ToShard<verb::Read>>(),

@@ -125,6 +125,9 @@ fn shortcut(bug: &str) -> Option<Fault> {
         "join-two-shipments" => Fault::ResendSnapshot,
         "go-by-the-highest-configuration" => Fault::CallOffMove,
         "vouch-for-a-half-taught-replica" => Fault::Blackout,
+        "commit-past-a-closed-gate" | "commit-under-any-schema" | "commit-whatever-was-read" => {
+            Fault::LoseAttendance
+        }
         "forgotten-is-undecided" => Fault::Freeze,
         "commit-without-the-sessions-locks" | "decide-beside-the-prepares" => Fault::DelayPrepares,
         _ => return None,

@@ -69,6 +69,10 @@ pub enum Method {
     // From a shard to its heir.
     Muster,
 
+    // To the directory of local locks on each oracle node.
+    LockInquiry,
+    Attend,
+
     // Between oracles.
     WallClock,
 

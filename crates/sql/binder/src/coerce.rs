@@ -1,7 +1,6 @@
 //! Making an expression be of the type that its place demands.
 
 use types::signature::{self, Coercion, Signature};
-use types::time::Style;
 use types::{Expr, Modifier, Operation, Pattern, Service, SqlError, SqlState, Type, Value, wire};
 
 use crate::scope::{Clause, Scope, Typed};
@@ -95,16 +94,12 @@ impl Scope<'_> {
             self.note_role_constant()?;
         }
         // A plan outlives the day, and the roles that there are.
-        if (times == TimeLiterals::Relative && self.names.now.is_none())
+        if (times == TimeLiterals::Relative && self.resolver.now().is_none())
             || ty.scalar() == Type::RegRole
         {
             return Ok(Expr::Constant(text.into()).cast(Type::Text, ty));
         }
-        let style = Style {
-            zone: self.names.zone.clone(),
-            now: self.names.now,
-            ..Style::default()
-        };
+        let style = self.resolver.style();
         let value = wire::read(ty, wire::Format::Text, text.as_bytes(), &style)?;
         let value = match ty.scalar() {
             Type::Enum(_) => self
@@ -112,7 +107,7 @@ impl Scope<'_> {
                 .evaluate_alone(&[])?,
             scalar if scalar.is_reference() => {
                 let value = self.literal_as_then(text, ty).unwrap_or(value);
-                pg_catalog::Mirror::new(self.names.clone()).reference(ty, &value)?
+                self.resolver.reference(ty, &value)?
             }
             _ => value,
         };
@@ -192,7 +187,6 @@ impl Scope<'_> {
 
     pub fn cast(&mut self, expression: &Expression, name: &TypeName) -> Bound<Typed> {
         let (to, modifier) = self.type_named(name)?;
-        self.need_type(to);
         let typed = match (expression, to, modifier) {
             (Expression::Array(elements), Type::Array(_), _) => {
                 self.array(elements, Some((to, modifier)))?

@@ -6,6 +6,7 @@
 //! Invariants:
 //! - The rules and the errors are PostgreSQL's.
 //! - Binding is synchronous, with the whole catalog at hand.
+//! - A query or a write reaches the catalog only through the `resolver`, which records all it finds.
 //!
 //! This crate knows nothing of shards or transactions, and does no I/O.
 
@@ -23,6 +24,7 @@ mod needs;
 mod query;
 mod record;
 mod relation;
+mod resolver;
 mod scope;
 #[cfg(test)]
 mod tests;
@@ -91,7 +93,7 @@ fn bind_with(
     let mut scope = Scope::new(names, &mut inputs);
     let (mut work, columns) =
         work(statement, &mut scope).map_err(|it| type_name::name_enums(names, it))?;
-    let needs = std::mem::take(&mut scope.needs);
+    let needs = scope.take_needs();
     let nested = scope.finish(work.relation_mut());
     let (slots, time_literals) = (inputs.count(), inputs.time_literals);
     let again = inputs.for_another_try();

@@ -2,8 +2,7 @@
 
 use std::rc::Rc;
 
-use catalog::{Extent, Need, Oid, Privileges, Use, View};
-use types::Type;
+use catalog::{Extent, Need, Needs, Oid, Privileges, Use, View};
 
 use crate::ResultColumn;
 use crate::query::Views;
@@ -26,7 +25,7 @@ impl Scope<'_> {
 
     /// Notes that `found` was looked up by name. A view's sources were, when it was made.
     pub fn need_to_find(&mut self, found: &Named) {
-        let relation = found.oid().and_then(|oid| self.names.catalog.relation(oid));
+        let relation = found.oid().and_then(|oid| self.resolver.relation(oid));
         if let Some(schema) = relation.map(|it| it.schema())
             && !matches!(self.views, Views::Expanding(_))
         {
@@ -67,10 +66,11 @@ impl Scope<'_> {
         }
     }
 
-    /// Notes that the statement names this type.
-    pub fn need_type(&mut self, ty: Type) {
-        if let Type::Enum(oid) = ty.scalar() {
-            self.needs.types.insert(Oid(oid));
+    /// All that it has noted, and all that the resolver has found.
+    pub fn take_needs(&mut self) -> Needs {
+        Needs {
+            resolved: self.resolver.record(),
+            ..std::mem::take(&mut self.needs)
         }
     }
 
@@ -82,14 +82,14 @@ impl Scope<'_> {
         mut relation: Oid,
         mut extents: Vec<Extent>,
     ) {
-        let (catalog, mut via) = (self.names.catalog.clone(), None);
+        let mut via = None;
         loop {
             let uses = extents
                 .iter()
                 .map(|it| Use::Object(relation, privilege, *it));
             self.needs.uses.extend(uses.map(|what| Need { via, what }));
-            let Some((view, base)) = catalog.view(relation).and_then(|it| Some((it, it.base?)))
-            else {
+            let view = self.resolver.view(relation);
+            let Some((view, base)) = view.and_then(|it| Some((it, it.base?))) else {
                 return;
             };
             for extent in &mut extents {

@@ -1,6 +1,5 @@
 //! Several values taken together: records, and the comparison of rows.
 
-use pg_catalog::Mirror;
 use types::{
     Expr, Label, Modifier, Operation, Service, SqlError, SqlState, Type, Value, Volatility,
 };
@@ -94,7 +93,8 @@ impl Scope<'_> {
     /// What `pg_typeof` gives, if that is no [`Type`]: a relation's row type, or `unknown`.
     pub fn rare_type_of(&self, value: &Typed) -> Bound<Option<Typed>> {
         let label = match kind_of(value, &self.records).and_then(|it| it.row_type) {
-            Some(oid) => Mirror::new(self.names.clone())
+            Some(oid) => self
+                .resolver
                 .reference(Type::RegType, &i64::from(oid.0).into())?,
             None if value.ty.is_some() => return Ok(None),
             None => Value::Label(Label {

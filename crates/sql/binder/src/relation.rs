@@ -5,6 +5,7 @@ use std::rc::Rc;
 use types::{SqlError, SqlState};
 
 use crate::Bound;
+use crate::resolver::Resolver;
 use catalog::{Namespace, Oid, Relation, Sequence, Table, View};
 use parser::ast::{QualifiedName, Upkeep};
 
@@ -31,8 +32,8 @@ impl Named {
         }
     }
 
-    pub fn with_oid(oid: Oid, names: &Namespace) -> Bound<Self> {
-        let relation = names.catalog.relation(oid);
+    pub fn with_oid(oid: Oid, resolver: &Resolver) -> Bound<Self> {
+        let relation = resolver.relation(oid);
         Self::of(relation.ok_or_else(|| SqlError::internal("a view's source is gone"))?)
     }
 
@@ -47,14 +48,14 @@ impl Named {
     }
 
     /// Its schema, if it is named without one.
-    pub fn schema(&self, names: &Namespace) -> Option<String> {
+    pub fn schema(&self, resolver: &Resolver) -> Option<String> {
         let schema = match self {
             Self::Table(table) => table.schema,
             Self::View(view) => view.schema,
             Self::Sequence(sequence) => sequence.schema,
             Self::System(_) => return Some(PG_CATALOG.to_owned()),
         };
-        names.catalog.schema(schema).map(|it| it.name.clone())
+        resolver.schema_name(schema).map(str::to_owned)
     }
 }
 
@@ -81,18 +82,22 @@ impl Schema {
     }
 }
 
-pub fn relation(name: &QualifiedName, names: &Namespace) -> Bound<Named> {
-    let path = names.path.names().iter().map(String::as_str);
+pub fn relation(name: &QualifiedName, resolver: &Resolver) -> Bound<Named> {
+    let path = resolver.path().names().iter().map(String::as_str);
+    relation_on(path, name, resolver)
+}
+
+/// What `name` means to one whose search path has these schemas.
+pub fn relation_on<'a>(
+    path: impl Iterator<Item = &'a str> + Clone,
+    name: &'a QualifiedName,
+    resolver: &Resolver,
+) -> Bound<Named> {
     let implicit = Some(PG_CATALOG).filter(|&schema| path.clone().all(|it| it != schema));
     let schemas: Vec<&str> = match &name.schema {
         Some(schema) => vec![schema],
         None => {
-            let is_open = |name: &&str| {
-                names
-                    .catalog
-                    .schema_named(name)
-                    .is_none_or(|it| names.may_search(it))
-            };
+            let is_open = |name: &&str| !resolver.is_closed(name);
             implicit.into_iter().chain(path.filter(is_open)).collect()
         }
     };
@@ -100,7 +105,7 @@ pub fn relation(name: &QualifiedName, names: &Namespace) -> Bound<Named> {
         if let Some(relation) = pg_catalog::Relation::named(schema, &name.name) {
             return Ok(Named::System(relation));
         }
-        if let Some(relation) = names.relation(Some(schema), &name.name) {
+        if let Some(relation) = resolver.relation_named(Some(schema), &name.name) {
             return Named::of(relation);
         }
     }
@@ -115,8 +120,8 @@ pub fn relation(name: &QualifiedName, names: &Namespace) -> Bound<Named> {
     Err(SqlError::new(SqlState::UNDEFINED_TABLE, message))
 }
 
-pub fn table(name: &QualifiedName, names: &Namespace) -> Bound<Rc<Table>> {
-    match relation(name, names)? {
+fn table(name: &QualifiedName, resolver: &Resolver) -> Bound<Rc<Table>> {
+    match relation(name, resolver)? {
         Named::Table(table) => Ok(table),
         Named::View(_) | Named::Sequence(_) | Named::System(_) => Err(SqlError::new(
             SqlState::WRONG_OBJECT_TYPE,
@@ -151,7 +156,7 @@ pub fn generated_in_copy(name: &str) -> SqlError {
 
 /// Checks that what VACUUM or ANALYZE names exists.
 pub fn upkeep(upkeep: &Upkeep, names: &Namespace) -> Bound<()> {
-    let table = table(&upkeep.table, names)?;
+    let table = table(&upkeep.table, &Resolver::new(names))?;
     upkeep
         .columns
         .iter()

@@ -8,29 +8,30 @@ use types::signature::{self, array_of};
 use types::{Array, Label, Modifier, SqlError, SqlState, Type, Value};
 
 use crate::Bound;
+use crate::resolver::Resolver;
 use crate::scope::Scope;
 
 const EFFORT_FOR_A_LABEL: usize = 64;
 
 pub fn named_type(names: &Namespace, written: &TypeName) -> Bound<(Type, Option<Modifier>)> {
+    resolve_type(&Resolver::new(names), written)
+}
+
+pub fn resolve_type(resolver: &Resolver, written: &TypeName) -> Bound<(Type, Option<Modifier>)> {
     let TypeName {
         schema,
         name,
         is_array,
         ..
     } = written;
-    if let Some(schema) = schema
-        .as_ref()
-        .and_then(|it| names.catalog.schema_named(it))
-        && !names.may_search(schema)
-    {
-        return Err(catalog::denied_for("schema", &schema.name));
+    if let Some(schema) = schema.as_ref().filter(|it| resolver.is_closed(it)) {
+        return Err(catalog::denied_for("schema", schema));
     }
     let is_built_in = matches!(schema.as_deref(), None | Some("pg_catalog"));
     let built_in = Type::from_catalog_name(name).filter(|_| is_built_in);
     let made = |name| {
         Some(Type::Enum(
-            names.enumeration(schema.as_deref(), name)?.oid.0,
+            resolver.enum_named(schema.as_deref(), name)?.oid.0,
         ))
     };
     let ty = built_in
@@ -42,15 +43,13 @@ pub fn named_type(names: &Namespace, written: &TypeName) -> Bound<(Type, Option<
         {
             SqlError::unsupported(format!("the type {name}"))
         }
-        _ if names.relation(schema.as_deref(), name).is_some() => {
+        _ if resolver.relation_named(schema.as_deref(), name).is_some() => {
             SqlError::unsupported("a table's row type")
         }
-        Some(schema) if !is_built_in && names.catalog.schema_named(schema).is_none() => {
-            SqlError::new(
-                SqlState::INVALID_SCHEMA_NAME,
-                format!("schema \"{schema}\" does not exist"),
-            )
-        }
+        Some(schema) if !is_built_in && !resolver.has_schema(schema) => SqlError::new(
+            SqlState::INVALID_SCHEMA_NAME,
+            format!("schema \"{schema}\" does not exist"),
+        ),
         _ => {
             let schema = schema.as_ref().map_or(String::new(), |it| format!("{it}."));
             let brackets = if *is_array { "[]" } else { "" };
@@ -92,7 +91,7 @@ pub fn labels_of(enumeration: &Enum) -> Bound<Array> {
 impl Scope<'_> {
     /// The enum that `ty` is, or is an array of, and its values in their order.
     pub fn labels(&self, ty: Type) -> Bound<(Rc<Enum>, Value)> {
-        let found = self.names.catalog.enumeration(Oid(ty.scalar().oid()));
+        let found = self.resolver.enumeration(Oid(ty.scalar().oid()));
         let found = found.ok_or_else(|| {
             SqlError::new(
                 SqlState::UNDEFINED_OBJECT,

@@ -274,6 +274,10 @@ impl Catalog {
         self.gates.get(&table).copied()
     }
 
+    pub fn gates(&self) -> impl Iterator<Item = (Oid, Gate)> {
+        self.gates.iter().map(|(oid, gate)| (*oid, *gate))
+    }
+
     pub fn has_gates(&self) -> bool {
         !self.gates.is_empty()
     }

@@ -41,7 +41,7 @@ pub use constraint::{Constraint, Deferral, ForeignKey, Match, ReferentialAction,
 pub use entry::Entry;
 pub use enumeration::{Enum, Label};
 pub use index::{Index, IndexKey, IndexMethod, IndexState, Uniqueness};
-pub use meaning::Meaning;
+pub use meaning::{Depth, Meaning};
 pub use namespace::{Namespace, SearchPath};
 pub use object::{Object, Oid, Schema};
 pub use permit::{Actor, Need, Needs, Permit, Terms, Use};

@@ -10,24 +10,44 @@ use base::TableId;
 use crate::{Acl, Catalog, Enum, Object, Oid, SearchPath, Version, View};
 
 /// All that the comparison needs of the earlier catalog, which can then be dropped.
+#[derive(Debug)]
 pub struct Meaning {
     /// As [`Object::kind_word`] gives it.
     pub kind: &'static str,
     pub name: String,
     schema_name: Option<String>,
+    path: SearchPath,
     hider: Option<Oid>,
     substance: Substance,
 }
 
+/// How much of an object a statement relies on. The least comes first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Depth {
+    /// Only that its name leads to it, as for a `regclass`. PostgreSQL takes no lock for that.
+    Name,
+    Definition,
+}
+
+#[derive(Debug)]
 enum Substance {
+    Unread,
     Table(Version),
     View(Rc<View>),
     Sequence(TableId),
     Enum(Rc<Enum>),
-    Other,
+    /// Only its name matters to a statement.
+    Nominal,
 }
 
 impl Meaning {
+    pub fn depth(&self) -> Depth {
+        match self.substance {
+            Substance::Unread => Depth::Name,
+            _ => Depth::Definition,
+        }
+    }
+
     /// Whether it keeps the object's whole definition.
     pub fn is_whole(&self) -> bool {
         matches!(self.substance, Substance::View(_) | Substance::Enum(_))
@@ -35,26 +55,32 @@ impl Meaning {
 }
 
 impl Catalog {
-    pub fn meaning_of(&self, oid: Oid, path: &SearchPath) -> Option<Meaning> {
+    pub fn meaning_of(&self, oid: Oid, depth: Depth, path: &SearchPath) -> Option<Meaning> {
         let object = self.object(oid)?;
         Some(Meaning {
             kind: object.kind_word(),
             name: object.name().to_owned(),
             schema_name: self.schema_name_of(&object).map(str::to_owned),
             hider: self.hider_of(&object, path),
+            path: path.clone(),
             substance: match object {
+                _ if depth == Depth::Name => Substance::Unread,
                 Object::Table(table) => Substance::Table(table.version),
                 Object::View(view) => Substance::View(view),
                 Object::Sequence(sequence) => Substance::Sequence(sequence.id),
                 Object::Enum(enumeration) => Substance::Enum(enumeration),
-                _ => Substance::Other,
+                Object::Database(_)
+                | Object::Role(_)
+                | Object::Setting(_)
+                | Object::DefaultAcl(_)
+                | Object::Schema(_) => Substance::Nominal,
             },
         })
     }
 
     /// Whether the object `oid` is found by the same name as `earlier`, and is the same to one
     /// who reads it. That holds too if it is in neither catalog, as a transaction's own new table is not.
-    pub fn keeps_meaning(&self, earlier: Option<&Meaning>, oid: Oid, path: &SearchPath) -> bool {
+    pub fn keeps_meaning(&self, earlier: Option<&Meaning>, oid: Oid) -> bool {
         let (then, now) = match (earlier, self.object(oid)) {
             (Some(then), Some(now)) => (then, now),
             (then, now) => return then.is_none() && now.is_none(),
@@ -66,12 +92,28 @@ impl Catalog {
             (Substance::Enum(then), Object::Enum(now)) => {
                 then.labels.iter().all(|label| now.labels.contains(label))
             }
-            _ => true,
+            (Substance::Unread | Substance::Nominal, _) => true,
+            (
+                Substance::Table(_)
+                | Substance::View(_)
+                | Substance::Sequence(_)
+                | Substance::Enum(_),
+                _,
+            ) => false,
         };
         is_alike
             && now.name() == then.name
             && self.schema_name_of(&now) == then.schema_name.as_deref()
-            && self.hider_of(&now, path) == then.hider
+            && self.hider_of(&now, &then.path) == then.hider
+    }
+
+    /// Whether, besides that, it has gained no column.
+    pub fn keeps_shape(&self, earlier: &Meaning, oid: Oid) -> bool {
+        let has_grown = match (&earlier.substance, self.table(oid)) {
+            (Substance::Table(version), Some(now)) => !now.admits(*version),
+            _ => false,
+        };
+        !has_grown && self.keeps_meaning(Some(earlier), oid)
     }
 
     fn schema_name_of(&self, object: &Object) -> Option<&str> {

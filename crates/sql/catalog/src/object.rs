@@ -34,6 +34,11 @@ impl Oid {
         Self(self.0 + 1)
     }
 
+    /// The table or view whose readers' gate is kept under this one, if any is.
+    pub fn behind_readers_gate(self) -> Option<Self> {
+        (self.0 % Self::STEP == 1).then(|| Self(self.0 - 1))
+    }
+
     /// The type that has this OID, if it is a type's. Whether there is such an enum is not checked.
     pub fn as_type(self) -> Option<Type> {
         match self

@@ -3,12 +3,15 @@
 //! Needs name objects and never roles, so they can be judged again under a later catalog than the
 //! one that the statement was bound in. That is how a revocation reaches an open transaction.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::{Rc, Weak};
 
 use types::SqlError;
 
-use crate::{Catalog, Extent, Object, Oid, Privileges, Role, Securable, View, denied, denied_for};
+use crate::{
+    Catalog, Depth, Extent, Meaning, Object, Oid, Privileges, Role, Securable, View, denied,
+    denied_for,
+};
 
 /// The three roles of a session.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -98,25 +101,22 @@ pub enum Use {
     Reserved(&'static str, &'static [Oid]),
 }
 
-/// All that a statement must be allowed to do.
-#[derive(Clone, Debug, Default, PartialEq)]
+/// All that a statement must be allowed to do, and all that it was bound by.
+#[derive(Clone, Debug, Default)]
 pub struct Needs {
     pub uses: BTreeSet<Need>,
     /// The views that it was bound through, as they then were.
     pub views: Vec<Rc<View>>,
-    /// The enums that it names.
-    pub types: BTreeSet<Oid>,
+    /// Every object that the binder found for it, with what that then meant.
+    pub resolved: BTreeMap<Oid, Rc<Meaning>>,
 }
 
 impl Needs {
-    /// Every object that the statement names, or reaches through a view. Some come more than once.
+    /// Every object on whose definition the statement rests.
     pub fn objects(&self) -> impl Iterator<Item = Oid> {
-        let named = self.uses.iter().filter_map(|need| match need.what {
-            Use::Object(oid, ..) => Some(oid),
-            Use::Reserved(..) => None,
-        });
-        let views = self.views.iter().map(|view| view.oid);
-        named.chain(views).chain(self.types.iter().copied())
+        let all = self.resolved.iter();
+        let read = all.filter(|(_, it)| it.depth() == Depth::Definition);
+        read.map(|(oid, _)| *oid)
     }
 
     pub fn check(&self, role: Oid, catalog: &Catalog) -> Result<(), SqlError> {
@@ -259,7 +259,9 @@ impl Terms {
 
     /// Whether any catalog would give both the same verdict.
     pub fn is_like(&self, other: &Self) -> bool {
-        std::ptr::eq(self, other) || (self.actor == other.actor && self.needs == other.needs)
+        let (own, theirs) = (&self.needs, &other.needs);
+        std::ptr::eq(self, other)
+            || (self.actor == other.actor && own.uses == theirs.uses && own.views == theirs.views)
     }
 }
 

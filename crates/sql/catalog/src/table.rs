@@ -25,8 +25,13 @@ pub struct Table {
     /// What was planned for an earlier version than this may not commit.
     pub oldest_writer: Version,
     /// Nor may the writes, to any table, of one who read an earlier version than this. It moves
-    /// with each change or LOCK for which PostgreSQL would have waited until that reader ended.
+    /// with each change or LOCK for which PostgreSQL would have waited until that reader ended,
+    /// but for an extension.
     pub oldest_reader: Version,
+    /// The versions before and after its last run of *extensions*: changes that only add columns or
+    /// set defaults, and so leave true all that was read of it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub extended: Option<(Version, Version)>,
     /// Every position of a stored row, hidden and dropped ones too.
     pub columns: Vec<Column>,
     /// The columns by which rows are stored: the primary key, or else the hidden column.
@@ -70,6 +75,9 @@ pub struct Gate {
     pub since: Timestamp,
     /// Until it is, those who had begun to write may go on and commit.
     pub is_closed: bool,
+    /// Whether it stands for `LOCK`, whose keeper also waits for those who have only read so far.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub awaits_readers: bool,
 }
 
 impl Table {
@@ -85,6 +93,7 @@ impl Table {
             version: Version::default(),
             oldest_writer: Version::default(),
             oldest_reader: Version::default(),
+            extended: None,
             columns: Vec::new(),
             key: Vec::new(),
             primary_index: None,
@@ -99,7 +108,7 @@ impl Table {
     }
 
     /// Brings what is derived from the rest up to date.
-    pub(crate) fn derive(&mut self) {
+    pub fn derive(&mut self) {
         let not_null = self.visible_columns().filter(|(_, it)| it.is_not_null);
         let not_null = not_null.map(|(column, definition)| NotNull {
             column,
@@ -124,6 +133,17 @@ impl Table {
         };
         let missing = self.columns.iter().filter_map(|it| it.missing.clone());
         self.padding = Padding::new(self.columns.len(), missing.collect());
+    }
+
+    /// Whether a write that was planned for this version of it may commit.
+    pub fn admits(&self, planned: Version) -> bool {
+        self.oldest_writer <= planned
+    }
+
+    /// The oldest version since which it has only been extended, as far as its writers can tell.
+    pub fn only_extended_since(&self) -> Version {
+        let run = self.extended.filter(|(_, to)| *to == self.oldest_writer);
+        run.map_or(self.oldest_writer, |(from, _)| from)
     }
 
     /// What `*` stands for, with their positions.

@@ -129,6 +129,7 @@ impl Caller {
     pub(crate) async fn authorize_snapshot(
         &self,
         permit: &Permit,
+        catalogs: &Catalogs,
         txn: &mut Transaction,
     ) -> Result<Admission, Failure> {
         let verdict = match &*self.clearance.borrow() {
@@ -139,19 +140,32 @@ impl Caller {
             } => permit.terms().check_past(then, now),
             _ => Ok(()),
         };
-        match verdict {
-            Ok(()) => Ok(Admission::Granted),
-            Err(_) if base::planted!("let-a-grant-reach-the-past") => Ok(Admission::Granted),
-            Err(refusal) if txn.has_imported_snapshot() => {
-                let detail = "That was not allowed yet at the time of the snapshot.";
-                Err(refusal.with_detail(detail).into())
-            }
-            Err(_) if self.draft.borrow().may_move_snapshot(txn) => {
-                Box::pin(txn.move_snapshot()).await?;
-                Ok(Admission::PlanAgain)
-            }
-            Err(_) => Err(Failure::granted_since_snapshot()),
+        let Some(refusal) = verdict
+            .err()
+            .filter(|_| !base::planted!("let-a-grant-reach-the-past"))
+        else {
+            return Ok(Admission::Granted);
+        };
+        if !txn.has_imported_snapshot() && Box::pin(self.pass_the_grant(catalogs, txn)).await? {
+            return Ok(Admission::PlanAgain);
         }
+        let detail = "That was not yet allowed at the time of this transaction's snapshot.";
+        Err(refusal.with_detail(detail).into())
+    }
+
+    /// Whether `txn` could go on to a snapshot in a later epoch.
+    async fn pass_the_grant(
+        &self,
+        catalogs: &Catalogs,
+        txn: &mut Transaction,
+    ) -> Result<bool, Failure> {
+        let epoch = txn.catalog_epoch();
+        if self.draft.borrow().may_move_snapshot(txn) {
+            txn.move_snapshot().await?;
+        } else {
+            self.refresh_across_epochs(catalogs, txn).await?;
+        }
+        Ok(txn.catalog_epoch() != epoch)
     }
 
     /// The catalog of the running statement's snapshot, if `role` must be allowed by that too.

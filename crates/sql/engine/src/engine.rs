@@ -1,5 +1,6 @@
 //! The front door: prepare a statement, describe it, run it.
 
+use std::cell::RefCell;
 use std::rc::Rc;
 use std::slice::from_ref;
 use std::sync::Arc;
@@ -12,7 +13,7 @@ use types::wire::Format;
 use types::{Array, SqlError, SqlState, Type, Value, wire};
 
 use crate::catalog::Occupancy;
-use crate::catalog::{Admission, Catalogs, shared_epoch};
+use crate::catalog::{Admission, Catalogs, Draft};
 use crate::execute::{Executor, Reading, Run};
 use crate::lift::lift;
 use crate::prepared::{StatementCache, kept_bytes, script};
@@ -21,7 +22,7 @@ use crate::{
     ResultColumn, RowSink, SimpleStatement,
 };
 use binder::Inference;
-use catalog::Namespace;
+use catalog::{Gate, Namespace};
 use parser::ast::Statement;
 use parser::{Census, copied_bytes, parse};
 use planner::{Plan, Root, plan};
@@ -168,41 +169,35 @@ impl Engine {
         caller: &Caller,
         txn: Transaction,
     ) -> Result<Option<Timestamp>, Failure> {
-        (self
-            .executor
-            .catalogs
-            .commit(caller.database_oid, caller.draft.take(), txn))
-        .await
+        let (catalogs, draft) = (
+            &self.executor.catalogs,
+            caller.draft.borrow_mut().for_commit(),
+        );
+        let outcome = catalogs.commit(caller.database_oid, draft, txn).await;
+        caller.draft.take();
+        outcome
     }
 
-    /// Binds the statement to the schema that the transaction sees.
-    pub async fn describe(
+    /// Binds the statement to the schema that `txn` sees, whose draft is `draft`. A write waits for
+    /// any migration of its tables, as it would to run, and takes the types that that leaves.
+    pub(crate) async fn plan_to_describe(
         &self,
         prepared: &Prepared,
         caller: &Caller,
-        txn: &Transaction,
-    ) -> Result<Rc<Description>, Failure> {
-        Ok(self.plan(prepared, caller, txn).await?.description.clone())
-    }
-
-    /// The same in a transaction of its own, for a statement that may be kept beyond the session's.
-    /// A write waits for any migration of its tables, as it would to run, and takes the types that that leaves.
-    pub(crate) async fn describe_past_gates(
-        &self,
-        prepared: &Prepared,
-        caller: &Caller,
-        txn: &mut Transaction,
-    ) -> Result<Rc<Description>, Failure> {
+        (txn, draft): (&mut Transaction, &RefCell<Draft>),
+    ) -> Result<Rc<Plan>, Failure> {
+        let catalogs = &self.executor.catalogs;
         loop {
             let plan = self.plan(prepared, caller, txn).await?;
-            if plan.written.is_empty() || !meets_a_gate(&plan) {
-                return Ok(plan.description.clone());
+            if plan.written.is_empty()
+                || !(meets_a_gate(&plan) || catalogs.must_look_ahead(&plan, &draft.borrow(), txn))
+            {
+                return Ok(plan);
             }
-            let (draft, path) = (Default::default(), caller.variables.search_path().into());
-            let catalogs = &self.executor.catalogs;
-            let admitted = catalogs.admit(caller.database_oid, (&plan, path), &draft, txn);
+            let bound = (&*plan, caller.variables.search_path().into());
+            let admitted = catalogs.admit_description(caller.database_oid, bound, draft, txn);
             if Box::pin(admitted).await? == Admission::Granted {
-                return Ok(plan.description.clone());
+                return Ok(plan);
             }
         }
     }
@@ -261,8 +256,13 @@ impl Engine {
         invocation: Invocation<'_>,
         txn: &Transaction,
     ) -> Result<(Rc<Plan>, Arc<[Value]>), Failure> {
-        let shared = match self.plan(invocation.prepared, invocation.caller, txn).await {
-            Ok(plan) if is_overtaken(invocation, &plan) => return Err(Failure::overtaken()),
+        let plan = self.plan(invocation.prepared, invocation.caller, txn).await;
+        if let (Ok(plan), Origin::Bound(described)) = (&plan, invocation.origin)
+            && !suits_its_client(&plan.description, described)
+        {
+            Box::pin(self.check_preparation(described, invocation.caller, txn)).await?;
+        }
+        let shared = match plan {
             Ok(plan) if misreads_parameters(invocation, &plan) => {
                 let detail = "A migration has changed the types of the statement's parameters.";
                 let error = SqlError::result_type_changed().with_detail(detail);
@@ -277,6 +277,22 @@ impl Engine {
         match shared {
             Some(shared) => Ok(shared),
             None => Box::pin(self.plan_apart(invocation, txn)).await,
+        }
+    }
+
+    /// Fails if it is another's definition that has changed a statement's types, since its transaction
+    /// prepared it. Otherwise it keeps the types that it was `described` with, as in PostgreSQL.
+    async fn check_preparation(
+        &self,
+        described: &Rc<Description>,
+        caller: &Caller,
+        txn: &Transaction,
+    ) -> Result<(), Failure> {
+        let (catalogs, draft) = (&self.executor.catalogs, caller.draft.borrow().clone());
+        let committed = (catalogs.visible_of_others(caller.database_oid, &draft, txn)).await?;
+        match draft.is_overtaken(described, &committed) {
+            true => Err(Failure::overtaken()),
+            false => Ok(()),
         }
     }
 
@@ -332,7 +348,7 @@ impl Engine {
         caller: &Caller,
         txn: &Transaction,
     ) -> Result<Rc<Plan>, Failure> {
-        let epoch = shared_epoch(txn);
+        let epoch = caller.draft.borrow().shared_epoch(txn);
         if let Some(plan) = epoch.and_then(|epoch| {
             prepared
                 .plans
@@ -343,7 +359,7 @@ impl Engine {
             return Ok(plan);
         }
         let names = self.executor.names(caller, txn).await?;
-        let (plan, bytes) = growth_of(|| plan_afresh(prepared, &prepared.declared, &names));
+        let (plan, bytes) = growth_of(|| plan_afresh(prepared, &prepared.declared, &names, txn));
         let (plan, mut charge) = (plan?, self.memory().room_for_plans().charge());
         // A short text can have a huge plan. If there is no room for that, each run makes it anew.
         let unforeseen_bytes = bytes.saturating_sub(prepared.size_bytes());
@@ -397,7 +413,7 @@ impl Engine {
                 Some(preparation.now),
             );
         }
-        let plan = plan_afresh(invocation.prepared, &declared, &names)?;
+        let plan = plan_afresh(invocation.prepared, &declared, &names, txn)?;
         // A COPY tells its client of its columns each time that it runs.
         let is_copy = matches!(invocation.prepared.statement(), Statement::CopyOut(_));
         if !is_copy && !have_one_shape(&plan.description, described) {
@@ -416,45 +432,49 @@ pub fn have_one_shape(one: &Description, other: &Description) -> bool {
     shapes(one) == shapes(other)
 }
 
-/// Whether another's definition has changed the statement's types since its transaction prepared it.
-fn is_overtaken(invocation: Invocation<'_>, plan: &Plan) -> bool {
-    let (Origin::Bound(described), now) = (invocation.origin, &plan.description) else {
-        return false;
-    };
-    let caller = invocation.caller;
-    !Rc::ptr_eq(described, now)
-        && (described.parameters != now.parameters || !have_one_shape(described, now))
-        && caller.just_prepared.has(described, &caller.outlook())
+/// Whether a client that was given `described` loses nothing if the statement is `now` another.
+fn suits_its_client(now: &Rc<Description>, described: &Rc<Description>) -> bool {
+    Rc::ptr_eq(now, described) || (reads_alike(described, now) && have_one_shape(described, now))
+}
+
+/// Whether every parameter that is read by the types of `then` has the value that `now` would give it.
+fn reads_alike(then: &Description, now: &Description) -> bool {
+    let is_text = |it| matches!(it, Type::Text | Type::Varchar);
+    (then.parameters.iter().zip(&now.parameters)).all(|(then, now)| {
+        let (old, new) = (then.scalar(), now.scalar());
+        then == now || old.is_integer() && new.is_integer() || is_text(old) && is_text(new)
+    })
 }
 
 fn plan_afresh(
     prepared: &Prepared,
     declared: &[Option<Type>],
     names: &Namespace,
+    txn: &Transaction,
 ) -> Result<Rc<Plan>, Failure> {
     let bound = binder::bind(prepared.statement(), names, declared, prepared.inference)?;
     let mut plan = plan(bound, &names.catalog)?;
-    if meets_a_gate(&plan) {
+    // A keeper's plans are shared with nobody.
+    if gates_met(&plan).any(|it| it.keeper != txn.id() || !txn.has_changed_catalog()) {
         Rc::make_mut(&mut plan.description).is_beside_a_migration = true;
     }
     Ok(Rc::new(plan))
 }
 
-fn meets_a_gate(plan: &Plan) -> bool {
+fn gates_met(plan: &Plan) -> impl Iterator<Item = Gate> {
     let written = plan.written.iter().map(|table| table.oid);
-    let mut gates = written.chain(plan.used.iter().map(|oid| oid.of_readers_gate()));
-    gates.any(|oid| plan.annex.catalog.gate(oid).is_some())
+    let gates = written.chain(plan.used.iter().map(|oid| oid.of_readers_gate()));
+    gates.filter_map(|oid| plan.annex.catalog.gate(oid))
+}
+
+fn meets_a_gate(plan: &Plan) -> bool {
+    gates_met(plan).next().is_some()
 }
 
 /// Whether it was described during a migration, by types that may now read a parameter as another value.
 fn misreads_parameters(invocation: Invocation<'_>, plan: &Plan) -> bool {
-    let is_text = |it| matches!(it, Type::Text | Type::Varchar);
-    let reads_alike = |(&then, &now): (&Type, &Type)| {
-        let (old, new) = (then.scalar(), now.scalar());
-        then == now || old.is_integer() && new.is_integer() || is_text(old) && is_text(new)
-    };
     matches!(invocation.origin, Origin::Bound(described) if described.is_beside_a_migration
-        && !(described.parameters.iter().zip(&plan.description.parameters)).all(reads_alike))
+        && !reads_alike(described, &plan.description))
 }
 
 /// The invocation's parameters as `plan` takes them, if it can.

@@ -200,13 +200,6 @@ impl Failure {
         Self { error, cause }
     }
 
-    /// A statement would read rows from before its role was allowed to.
-    pub(crate) fn granted_since_snapshot() -> Self {
-        let detail = "The right to read that was granted after this transaction began.";
-        let (error, cause) = (conflict().with_detail(detail), Cause::Conflict);
-        Self { error, cause }
-    }
-
     /// A statement was run blind, or described on a guess, for want of a snapshot. It must be run again with one.
     pub(crate) fn needs_snapshot() -> Self {
         TxnError::Interrupted(Interruption::NeedsSnapshot).into()

@@ -6,12 +6,13 @@ use std::sync::Arc;
 
 use base::Timestamp;
 use catalog::{Actor, Catalog, Namespace, Oid, SearchPath};
-use parser::ast::Access;
+use coordinator::Transaction;
+use parser::ast::{Access, IsolationLevel};
 use types::time::{self, Style};
 use types::{SqlError, SqlState, Value};
 
 use crate::authorization::Clearance;
-use crate::catalog::Draft;
+use crate::catalog::{Draft, Intent};
 use crate::effects::Effects;
 use crate::execute::{Attempt, Deferred, Draws, LateRows, Sequences, Watches};
 use crate::variables::Variables;
@@ -63,8 +64,8 @@ pub struct Caller {
     pub(crate) watches: RefCell<Watches>,
     /// The cursors that it has declared, of which those that are open live.
     pub(crate) declared: Vec<Weak<pg_catalog::OpenCursor>>,
-    pub(crate) just_prepared: crate::session::Fresh,
-    pub(crate) draft: RefCell<Draft>,
+    /// Shared only with whoever asks its thread which transactions use a relation.
+    pub(crate) draft: Rc<RefCell<Draft>>,
     pub(crate) clearance: RefCell<Clearance>,
     /// When the block was opened, by this coordinator's wall clock: what `now()` gives.
     pub(crate) block_time: time::Timestamp,
@@ -78,6 +79,22 @@ impl Caller {
             actor: self.variables.actor(),
             search_path: self.variables.search_path().into(),
             style: self.variables.style_name(),
+        }
+    }
+
+    /// What `txn` may go on to do, as far as a change to what it has read is concerned.
+    pub(crate) fn intent(&self, is_in_block: bool, txn: &Transaction) -> Intent {
+        if !is_in_block
+            || self.variables.access() == Access::ReadOnly
+            || txn.has_imported_snapshot()
+        {
+            return Intent::None;
+        }
+        match self.variables.isolation() {
+            IsolationLevel::ReadUncommitted | IsolationLevel::ReadCommitted => {
+                Intent::MayWriteWithoutRetry
+            }
+            IsolationLevel::RepeatableRead | IsolationLevel::Serializable => Intent::MayWrite,
         }
     }
 

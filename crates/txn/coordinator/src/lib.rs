@@ -31,6 +31,7 @@ mod fence;
 mod footholds;
 mod found;
 mod holds;
+mod local_locks;
 mod notes;
 mod outwait;
 mod pieces;
@@ -54,6 +55,7 @@ pub use desk::Desk;
 pub use error::{Interruption, TxnError};
 pub use fence::LockingReads;
 pub use found::Found;
+pub use local_locks::{Attend, Attendance, Inquiry, LocalLocks, Users, serve_lock_directory};
 pub use oracle::CatalogEpoch;
 pub use protocol::{
     Aim, Availability, Change, Footing, IfHeld, Lock, Mode, RowFilter, Search, Written, move_marker,

@@ -1,4 +1,4 @@
-//! Waits for the transactions that hold locks in some tables, without taking any.
+//! Waits for the transactions that hold locks in some tables, or use them, without taking any.
 //!
 //! It is a wait like any other to the deadlock detectors and to the lock timeout. It promises
 //! nothing: a leader may be out of date, and a transaction may take its first lock afterwards.
@@ -6,12 +6,12 @@
 use std::time::Duration;
 
 use base::{Key, SlotRange, TableId, TxnId};
-use futures_util::future::join_all;
+use futures_util::future::{join, join_all};
 use protocol::{Holders, IfHeld};
 use shard::deadlock::{Reporter, Wait, Waits, consult};
 
 use crate::deal::tell_all;
-use crate::{Transaction, TxnError};
+use crate::{Inquiry, Transaction, TxnError, Users};
 
 const FIRST_PAUSE: Duration = Duration::from_millis(2);
 const LONGEST_PAUSE: Duration = Duration::from_millis(40);
@@ -27,24 +27,70 @@ impl Transaction {
         tables: &[TableId],
         if_held: IfHeld,
     ) -> Result<(), TxnError> {
-        let (host, router) = (&self.shared.host, &self.shared.router);
+        self.outwait(tables, None, if_held).await
+    }
+
+    /// The same, and until no coordinator's thread names any in answer to `inquiry`. That is
+    /// given the present epoch, and its `readers_since` moves on with the time.
+    pub async fn outwait_users(
+        &self,
+        tables: &[TableId],
+        inquiry: &Inquiry,
+        if_held: IfHeld,
+    ) -> Result<(), TxnError> {
+        self.outwait(tables, Some(inquiry), if_held).await
+    }
+
+    async fn users(&self, holders: &Holders, inquiry: Option<Inquiry>) -> Result<Users, TxnError> {
+        let at_shards = async {
+            match holders.tables.is_empty() {
+                true => Ok(Vec::new()),
+                false => tell_all(&self.shared.router, SlotRange::ALL, holders.clone()).await,
+            }
+        };
+        let at_threads = async {
+            match &inquiry {
+                Some(inquiry) => self.shared.local_users(inquiry).await,
+                None => Users::default(),
+            }
+        };
+        let (answers, mut users) = join(at_shards, at_threads).await;
+        for (named, has_brief) in answers? {
+            users.add(Users { named, has_brief });
+        }
+        Ok(users)
+    }
+
+    async fn outwait(
+        &self,
+        tables: &[TableId],
+        inquiry: Option<&Inquiry>,
+        if_held: IfHeld,
+    ) -> Result<(), TxnError> {
+        let host = &self.shared.host;
+        let now = self.shared.oracle.now().await?;
         let request = Holders {
             tables: tables.into(),
             asker: self.id,
-            before: self.shared.oracle.now().await?.timestamp,
+            before: now.timestamp,
         };
         // An error names what was waited for by a key, which here has only its table.
-        let key = Key::new(tables[0], &[], SlotRange::ALL.first);
+        let table = tables.first().copied().unwrap_or(TableId::GATES);
+        let key = Key::new(table, &[], SlotRange::ALL.first);
         let (began, mut pause, mut were_none) = (host.now(), FIRST_PAUSE, false);
         let mut last_writing = began;
         loop {
-            let answers = tell_all(router, SlotRange::ALL, request.clone()).await?;
-            let holders: Vec<_> = answers.iter().flat_map(|it| it.0.clone()).collect();
+            let inquiry = inquiry.map(|it| Inquiry {
+                epoch: now.catalog,
+                readers_since: it.readers_since.map(|it| it + (host.now() - began)),
+                ..it.clone()
+            });
+            let users = self.users(&request, inquiry).await?;
+            let holders = users.named;
             if !holders.is_empty() {
                 last_writing = host.now();
             }
-            let awaits_commit =
-                answers.iter().any(|it| it.1) && host.now() - last_writing < COMMIT_PATIENCE;
+            let awaits_commit = users.has_brief && host.now() - last_writing < COMMIT_PATIENCE;
             let are_none = holders.is_empty() && !awaits_commit;
             if std::mem::replace(&mut were_none, are_none) && were_none {
                 return Ok(());

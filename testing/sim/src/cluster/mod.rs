@@ -197,6 +197,18 @@ impl Cluster {
         Some(claims.max_by_key(|(term, _)| *term)?.1)
     }
 
+    /// From now on a change finds no transaction that holds no row of its table, as if that one's
+    /// coordinator were slow. So it waits for none, and only the check at their commits is left.
+    pub fn lose_lock_inquiries(&self) {
+        let is_inquiry = |it| matches!(it, rpc::Label::Request(rpc::Method::LockInquiry, _));
+        (self.network).intercept(
+            move |frame| match rpc::labels(frame.bytes).any(is_inquiry) {
+                true => simhost::Fate::Lose,
+                false => simhost::Fate::Deliver,
+            },
+        );
+    }
+
     /// The host of [`Cluster::outside`].
     pub fn host(&self) -> Host {
         self.outside.host()

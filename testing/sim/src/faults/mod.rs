@@ -87,6 +87,8 @@ pub enum Fault {
     Blackout,
     /// Requests that were sent before or during a split arrive again after it.
     RepeatAcrossSplit,
+    /// No directory hears which transactions are open, so changes of schema wait for few of them.
+    LoseAttendance,
 }
 
 impl Fault {
@@ -256,6 +258,7 @@ impl Saboteur {
             Fault::SlowMachine => self.slow_machine().await,
             Fault::RepeatRequests => self.repeat_requests().await,
             Fault::RepeatAcrossSplit => self.repeat_across_split().await,
+            Fault::LoseAttendance => self.lose_attendance().await,
             Fault::DelayPrepares => self.delay_prepares().await,
             Fault::ResendSnapshot => self.resend_snapshot().await,
             Fault::CallOffMove => self.call_off_move().await,

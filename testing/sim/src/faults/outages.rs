@@ -181,6 +181,21 @@ impl Saboteur {
         }
     }
 
+    /// Leaves only the check at the commit between a change of schema and one coordinator's writers.
+    pub(super) async fn lose_attendance(&self) {
+        let victim = self.random.pick(&self.cluster.coordinators);
+        let name = victim.name().to_owned();
+        let is_attend = |label| matches!(label, Label::Request(Method::Attend, _));
+        self.cluster.network.intercept_for(&victim, move |frame| {
+            match frame.from == name && rpc::labels(frame.bytes).any(is_attend) {
+                true => Fate::Lose,
+                false => Fate::Deliver,
+            }
+        });
+        self.idle(self.faults.longest_ms).await;
+        self.cluster.network.release();
+    }
+
     fn hold_prepares(&self, coordinator: &Member) {
         let name = coordinator.name().to_owned();
         let is_prepare = |label| matches!(label, Label::Request(Method::Prepare, _));

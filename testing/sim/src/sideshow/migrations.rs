@@ -1,7 +1,9 @@
 //! Migrations beside open transactions, at all three levels.
 //!
 //! Orders are written through two views, while the table beneath is exchanged for another. A shelf
-//! always holds three rows, however it is rebuilt, and is read by transactions that define things.
+//! always holds three rows, however it is rebuilt, and is read by transactions that define things, and
+//! written by those that began before it gained a column. A vault holds a secret only while its
+//! visitor may not read it.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
@@ -14,6 +16,8 @@ pub const MIGRATIONS: Bill = Bill {
     name: "migrations",
     catches: &[
         "commit-whatever-was-read",
+        "follow-a-table-to-new-storage",
+        "let-a-grant-reach-the-past",
         "read-old-rows-under-a-new-definition",
     ],
     make: |_| Box::<Migrations>::default(),
@@ -65,9 +69,12 @@ impl Migrations {
     }
 
     async fn rebuild_shelf(&self, stage: &mut Stage<'_>) -> Result<(), Halt> {
-        let change = match stage.random.below(3) {
+        let extend = format!("ALTER TABLE shelf ADD extra_{}", self.next_number());
+        let change = match stage.random.below(6) {
             0 => format!("TRUNCATE shelf; {STOCK}"),
             1 => format!("DROP TABLE shelf; CREATE TABLE shelf (n int); {STOCK}"),
+            2 => format!("{extend} int NOT NULL DEFAULT 7"),
+            3 | 4 => format!("{extend} float8 DEFAULT random()"),
             _ => "ALTER TABLE shelf ALTER n TYPE int USING n + 0".to_owned(),
         };
         let begin = begin(stage);
@@ -89,6 +96,55 @@ impl Migrations {
             format!("after {define}, {table} has {count} of its 3 rows")
         })
     }
+
+    async fn dust_shelf(&self, stage: &mut Stage<'_>) -> Result<(), Halt> {
+        let begin = begin(stage);
+        stage.attempt(&[&begin, "TABLE bystander"], &[]).await?;
+        let count = stage
+            .client
+            .execute("UPDATE shelf SET n = n")
+            .await?
+            .count();
+        stage.client.execute("COMMIT").await?;
+        demand(count == 3, || {
+            format!("an update of the shelf found {count} of its 3 rows")
+        })
+    }
+
+    /// Each begins with its change of access, which orders it with the others even if it changes nothing.
+    async fn open_or_close_vault(&self, stage: &mut Stage<'_>) -> Result<(), Halt> {
+        let [access, fill] = stage.random.pick(&[
+            [
+                "GRANT SELECT ON vault TO visitor",
+                "UPDATE vault SET secrets = 0",
+            ],
+            [
+                "REVOKE SELECT ON vault FROM visitor",
+                "UPDATE vault SET secrets = 1",
+            ],
+        ]);
+        let texts = [
+            "BEGIN ISOLATION LEVEL READ COMMITTED",
+            access,
+            fill,
+            "COMMIT",
+        ];
+        stage.attempt(&texts, &[]).await.map(drop)
+    }
+
+    async fn visit_vault(&self, stage: &mut Stage<'_>) -> Result<(), Halt> {
+        let (begin, read) = (begin(stage), "SELECT secrets FROM vault");
+        let texts = [&begin, "SET LOCAL ROLE visitor", "SELECT 1", read];
+        if !stage.attempt(&texts, &["42501"]).await? {
+            return Ok(());
+        }
+        let seen = match stage.client.integer(read).await {
+            Err(failure) if failure.state() == Some("42501") => 0,
+            seen => seen?,
+        };
+        stage.client.execute("ROLLBACK").await?;
+        demand(seen == 0, || "the visitor was shown a secret".to_owned())
+    }
 }
 
 fn begin(stage: &Stage<'_>) -> String {
@@ -102,18 +158,22 @@ impl Sideshow for Migrations {
         let tables = format!(
             "CREATE TABLE east (id int PRIMARY KEY); CREATE TABLE west (id int PRIMARY KEY);
              CREATE VIEW depot AS TABLE east; CREATE VIEW orders AS TABLE depot;
-             CREATE TABLE mover (); CREATE TABLE bystander (); CREATE TABLE shelf (n int); {STOCK}"
+             CREATE TABLE mover (); CREATE TABLE bystander (); CREATE TABLE shelf (n int); {STOCK};
+             CREATE TABLE vault AS SELECT 1 AS secrets; CREATE ROLE visitor"
         );
         stage.client.execute(&tables).await?;
         Ok(())
     }
 
     async fn act(&self, stage: &mut Stage<'_>) -> Result<(), Halt> {
-        match stage.random.below(10) {
+        match stage.random.below(15) {
             0 => self.judge(stage).await,
             1 => self.move_orders(stage).await,
             2 | 3 => self.rebuild_shelf(stage).await,
             4 | 5 => self.count_shelf(stage).await,
+            6 | 7 => self.dust_shelf(stage).await,
+            8 => self.open_or_close_vault(stage).await,
+            9 | 10 => self.visit_vault(stage).await,
             _ => self.order(stage).await,
         }
     }

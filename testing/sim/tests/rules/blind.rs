@@ -195,6 +195,8 @@ fn a_transfer_whose_leader_dies_before_answering_is_applied_once() {
 async fn teller_of_a_replaced_table(bank: &Bank<'_>) -> Teller {
     let (mut teller, mut other) = (bank.teller().await, bank.reader().await);
     teller.transfer(&[(Alice, 0)]).await.unwrap();
+    // Until its coordinator has been idle for a while, a change would tell that of itself.
+    bank.sim.sleep(10 * SECOND).await;
     other.run("DROP TABLE accounts; COMMIT").await.unwrap();
     other.open_accounts().await;
     teller

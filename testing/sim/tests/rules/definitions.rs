@@ -95,14 +95,15 @@ fn a_write_that_is_prepared_during_a_change_takes_the_types_that_it_leaves() {
         owner.run(&format!("{WIDEN}; COMMIT")).await.unwrap();
         assert_eq!(state(writer.run(EXECUTE).await), "40001");
     });
-    // Nor does a write store another value that was prepared too late to wait, however often it is run.
+    // Nor does a write store another value that was prepared too late to take them, however often it is run.
     tell(async |bank| {
         let (mut owner, mut writer) = (bank.teller().await, bank.teller().await);
         owner.run(TABLE).await.unwrap();
         owner.run(WIDEN).await.unwrap();
         let late = format!("BEGIN; TABLE accounts; {PREPARE}; COMMIT");
-        writer.run(&late).await.unwrap();
+        let prepared = bank.stalled(SECOND, writer.run(&late)).await;
         owner.run("COMMIT").await.unwrap();
+        prepared.await.unwrap();
         assert_eq!(state(writer.run(EXECUTE).await), "0A000");
     });
     // Or by a snapshot from before the change.
@@ -136,12 +137,17 @@ fn a_write_that_is_prepared_during_a_change_takes_the_types_that_it_leaves() {
     });
 }
 
+/// It is planned before a change that begins now, and holds no row until long after.
+const LATE_INSERT: &str = "INSERT INTO accounts SELECT 1001, 110 FROM pg_sleep(8)";
+
 #[test]
 fn a_writer_that_planned_before_a_change_cannot_commit_after_it() {
     tell_catching(&["commit-under-any-schema"], async |bank| {
+        bank.cluster.lose_lock_inquiries();
         let mut writer = bank.reader().await;
+        let late = bank.stalled(SECOND, writer.run(LATE_INSERT)).await;
         bank.teller().await.run(AT_MOST_100).await.unwrap();
-        writer.add(Bob, 10).await.unwrap();
+        late.await.unwrap();
         assert_eq!(state(writer.run("COMMIT").await), "40001");
     });
 }
@@ -149,11 +155,22 @@ fn a_writer_that_planned_before_a_change_cannot_commit_after_it() {
 #[test]
 fn nor_can_it_commit_once_the_change_has_read_the_table() {
     tell_catching(&["commit-past-a-closed-gate"], async |bank| {
+        bank.cluster.lose_lock_inquiries();
         let (mut writer, mut owner) = (bank.reader().await, bank.teller().await);
+        let late = bank.stalled(SECOND, writer.run(LATE_INSERT)).await;
         owner.run(&format!("BEGIN; {AT_MOST_100}")).await.unwrap();
-        writer.add(Bob, 10).await.unwrap();
+        late.await.unwrap();
         assert_eq!(state(writer.run("COMMIT").await), "40001");
         owner.run("COMMIT").await.unwrap();
+    });
+}
+
+#[test]
+fn one_whose_snapshot_is_older_than_the_change_is_told_before_it_writes() {
+    tell(async |bank| {
+        let mut writer = bank.reader().await;
+        bank.teller().await.run(AT_MOST_100).await.unwrap();
+        assert!(writer.add(Bob, 10).await.is_err());
     });
 }
 
@@ -216,10 +233,11 @@ fn a_wait_for_writers_can_time_out_or_be_a_deadlock() {
 #[test]
 fn a_writer_whose_row_came_after_a_gate_had_closed_does_not_queue_behind_the_next_keeper() {
     let slow = "BEGIN ISOLATION LEVEL READ COMMITTED; \
-                INSERT INTO accounts SELECT 1001, 0 FROM pg_sleep(1)";
+                INSERT INTO accounts SELECT 1001, 0 FROM pg_sleep(6)";
     for next in [DEBIT, "INSERT INTO other VALUES (1)"] {
         for ending in ["ROLLBACK", "ROLLBACK TO s"] {
             tell_catching(&["queue-behind-the-next-keeper"], async |bank| {
+                bank.cluster.lose_lock_inquiries();
                 let mut first = bank.holder("CREATE TABLE other (id int); COMMIT").await;
                 let (mut second, mut writer) = (bank.holder("SELECT 1").await, bank.teller().await);
                 let late = bank.stalled(SECOND / 2, writer.run(slow)).await;
@@ -227,6 +245,7 @@ fn a_writer_whose_row_came_after_a_gate_had_closed_does_not_queue_behind_the_nex
                     .run("BEGIN; SAVEPOINT s; LOCK accounts")
                     .await
                     .unwrap();
+                bank.cluster.network.release();
                 late.await.unwrap();
 
                 let queued = bank.stalled(SECOND, second.run("LOCK accounts")).await;

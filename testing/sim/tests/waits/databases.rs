@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use crate::pair::tell;
+use futures_lite::future::zip;
+
+use crate::pair::{run, tell};
 
 const SCHEMA: &str = "CREATE DATABASE shop";
 const DROP: &str = "DROP DATABASE shop";
@@ -83,4 +85,29 @@ fn a_session_of_a_dropped_database_cannot_drop_another() {
         assert_eq!(failure.state(), Some("3D000"));
         assert_eq!(pair.first("DROP DATABASE other").await, "DROP DATABASE");
     });
+}
+
+#[test]
+fn two_sessions_cannot_both_force_drop_the_others_database() {
+    for lead in 0..12 {
+        tell(SCHEMA, async |pair| {
+            pair.first("CREATE DATABASE other").await;
+            let drop = async |coordinator, own, doomed, pause| {
+                let mut session = pair.cluster.connect_to(coordinator, own).await.unwrap();
+                session.execute("SELECT 1").await.unwrap();
+                pair.cluster
+                    .host()
+                    .sleep(Duration::from_micros(pause))
+                    .await;
+                run(&mut session, &format!("DROP DATABASE {doomed} (FORCE)")).await
+            };
+            let both = zip(
+                drop(0, "shop", "other", 0),
+                drop(1, "other", "shop", 500 * lead),
+            );
+            let mut answers = <[_; 2]>::from(both.await);
+            answers.sort();
+            assert_eq!(answers, ["3D000", "DROP DATABASE"]);
+        });
+    }
 }

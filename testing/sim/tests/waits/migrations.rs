@@ -76,6 +76,7 @@ fn its_snapshot_keeps_its_order_when_it_forbids_a_null_that_another_has_since_fi
 #[test]
 fn a_write_that_has_missed_a_new_index_is_not_looked_for_in_it() {
     tell(SCHEMA, async |pair| {
+        pair.cluster.lose_lock_inquiries();
         let lock = "SELECT pg_advisory_lock(1)";
         pair.first(lock).await;
         pair.second("BEGIN").await;
@@ -310,6 +311,7 @@ fn no_write_commits_once_what_it_rests_on_has_changed_or_is_being_changed() {
         ]) {
             for ending in ["COMMIT", "SELECT 1"] {
                 tell(SCHEMA, async |pair| {
+                    pair.cluster.lose_lock_inquiries();
                     pair.second(&format!("BEGIN ISOLATION LEVEL {level}; {used}; {write}"))
                         .await;
                     pair.first(&format!("BEGIN; {change}; {ending}")).await;
@@ -372,12 +374,27 @@ fn a_reader_commits_its_writes_beside_what_would_not_wait_for_it_in_postgres() {
 }
 
 #[test]
-fn one_who_locked_a_row_in_a_tables_old_storage_is_told_at_its_commit() {
+fn nobody_locks_a_row_in_a_tables_old_storage() {
     tell(SCHEMA, async |pair| {
         pair.second(SNAPSHOT).await;
         pair.first("ALTER TABLE t ADD PRIMARY KEY (id)").await;
         pair.first("BEGIN; SELECT FROM t FOR UPDATE").await;
-        pair.second("SELECT FROM t FOR UPDATE SKIP LOCKED").await;
+        let claim = "SELECT FROM t FOR UPDATE SKIP LOCKED";
+        assert_eq!(pair.second(claim).await, "40001");
+    });
+}
+
+#[test]
+fn one_who_did_so_unawares_is_told_at_its_commit() {
+    tell(SCHEMA, async |pair| {
+        pair.cluster.lose_lock_inquiries();
+        let lock = "SELECT pg_advisory_lock(1)";
+        pair.first(lock).await;
+        pair.second(SNAPSHOT).await;
+        // It is planned before the rewrite, and locks no row of the table until that has ended.
+        let claim = "SELECT id FROM t WHERE id = 1 AND (SELECT pg_advisory_xact_lock(1)) IS NOT NULL FOR UPDATE";
+        let rewrite = "ALTER TABLE t ADD PRIMARY KEY (id); COMMIT; SELECT pg_advisory_unlock(1)";
+        assert_eq!(pair.waiting(claim, rewrite).await, "1");
         assert_eq!(pair.second("COMMIT").await, "40001");
     });
 }

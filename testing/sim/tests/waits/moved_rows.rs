@@ -266,6 +266,7 @@ fn a_first_statement_finds_the_row_though_it_is_too_late_to_run_its_transaction_
 /// What `ask` makes of a row that moves, in a block that is too far on to be run again.
 fn after_a_move(release: &str, ask: impl AsyncFnOnce(&mut Client)) {
     tell(SCHEMA, async |pair| {
+        pair.cluster.lose_lock_inquiries();
         pair.first("CREATE VIEW v AS SELECT id FROM t").await;
         pair.first("BEGIN; UPDATE t SET id = 3 WHERE id = 1").await;
         let (host, mut client) = (pair.cluster.host(), pair.cluster.connect(1).await.unwrap());

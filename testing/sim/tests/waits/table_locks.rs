@@ -22,6 +22,7 @@ fn a_writer_that_waited_for_a_table_sees_what_the_holder_wrote() {
 #[test]
 fn a_writer_that_a_lock_did_not_wait_for_does_not_commit_what_it_decided_before() {
     tell(SCHEMA, async |pair| {
+        pair.cluster.lose_lock_inquiries();
         assert_eq!(pair.second("BEGIN; UPDATE t SET n = 1").await, "UPDATE 0");
         pair.first(&format!("BEGIN; LOCK t; {ADD_IF_ABSENT}; COMMIT"))
             .await;
@@ -35,6 +36,7 @@ fn nor_does_one_with_a_single_snapshot() {
     for level in ["REPEATABLE READ", "SERIALIZABLE"] {
         for mode in ["SHARE"].into_iter().chain(MODES) {
             tell(SCHEMA, async |pair| {
+                pair.cluster.lose_lock_inquiries();
                 pair.second(&format!(
                     "BEGIN ISOLATION LEVEL {level}; UPDATE t SET n = 1"
                 ))

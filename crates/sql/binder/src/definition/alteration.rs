@@ -4,14 +4,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use base::TableId;
-use catalog::{Catalog, IndexState, Object, Oid, Persistence, Relation, Securable, Table, Version};
+use catalog::{
+    Catalog, IndexState, Object, Oid, Persistence, Relation, Securable, Source, Table, Version,
+};
 
 use super::AccessChange;
 use super::access_change::losers;
 use super::dependency::{depended_on, dependencies};
 use super::editor::Editor;
 use super::expression::columns_read;
-use super::work::Work;
+use super::work::{Conversion, Work};
 
 /// A pass over a statement's claims is charged for only past this many.
 const FREE_CLAIMS: usize = 256;
@@ -31,6 +33,8 @@ pub struct Alteration {
     pub gated: Vec<Oid>,
     /// The tables and views whose readers must not commit a write anywhere, for as long.
     pub seized: Vec<Oid>,
+    /// Whether it is `LOCK`, and so waits even for those of their readers that have yet to write.
+    pub awaits_readers: bool,
     /// The sequences that will give other numbers or lose their names, from which nobody else may draw until the commit.
     pub restarted: Vec<Oid>,
     /// The tables whose defaults draw from those. Their open writers are let finish first.
@@ -114,18 +118,11 @@ impl Editor<'_> {
         let mut changed: BTreeSet<Oid> = self.touched.iter().copied().filter(is_changed).collect();
         let fenced = self.tables_to_fence(&changed);
         let seized = self.relations_to_seize(&changed);
-        for &oid in &fenced {
-            changed.insert(oid);
-            if self.catalog().table(oid).is_some() {
-                self.change_table(oid, |_, table| {
-                    table.version = Version(table.version.0 + 1);
-                    table.oldest_writer = table.version;
-                });
-            }
-        }
+        let extended = self.fence_writers(&fenced);
+        changed.extend(&fenced);
         let locked = self.mark_locked_tables();
         changed.extend(&locked);
-        for &oid in &seized {
+        for &oid in seized.difference(&extended) {
             if self.catalog().table(oid).is_some() {
                 self.change_table(oid, |_, table| table.oldest_reader = table.version);
             }
@@ -158,6 +155,7 @@ impl Editor<'_> {
             restarted,
             gated: BTreeSet::from_iter(gated.copied()).into_iter().collect(),
             seized: seized.into_iter().filter(|_| is_left).collect(),
+            awaits_readers: !self.seized.is_empty(),
             retired: self.retired(&changed),
             discarded: discarded(before, self.catalog(), &changed),
             changed: changed.into_iter().collect(),
@@ -232,6 +230,27 @@ impl Editor<'_> {
             urgent.extend(claims.keys().filter(is_in_charge).cloned());
         }
         urgent
+    }
+
+    /// Gives each of these tables a version that fails older plans, and returns those that are only extended.
+    fn fence_writers(&mut self, fenced: &BTreeSet<Oid>) -> BTreeSet<Oid> {
+        let before = self.before();
+        let is_extended = |oid: &Oid| {
+            let versions = before.table(*oid).zip(self.catalog().table(*oid));
+            versions.is_some_and(|(old, new)| only_extends(old, new, self.conversions.get(oid)))
+        };
+        let extended = BTreeSet::from_iter(fenced.iter().copied().filter(is_extended));
+        for &oid in fenced {
+            if self.catalog().table(oid).is_some() {
+                self.change_table(oid, |_, table| {
+                    let since = table.only_extended_since();
+                    table.version = Version(table.version.0 + 1);
+                    table.oldest_writer = table.version;
+                    table.extended = extended.contains(&oid).then_some((since, table.version));
+                });
+            }
+        }
+        extended
     }
 
     /// Gives a new version to each table whose writers are shut out by LOCK, and returns those.
@@ -466,6 +485,35 @@ fn matters_to_readers(old: &Table, new: &Table) -> bool {
     essence(old) != essence(&new)
 }
 
+/// Whether `new` differs from `old` only by new columns, with their rules, and by defaults.
+fn only_extends(old: &Table, new: &Table, conversion: Option<&Conversion>) -> bool {
+    let (width, mut new) = (old.columns.len(), new.clone());
+    if conversion.is_some_and(|it| it.values.keys().any(|at| *at < width)) {
+        return false;
+    }
+    if new.columns.len() > width {
+        new.columns.truncate(width);
+        (new.constraints).retain(|it| old.constraints.iter().any(|had| had.oid == it.oid));
+        new.indexes.retain(|it| old.index(it.oid).is_some());
+        // A volatile default has the rows copied to new storage, with the values that they had.
+        new.id = old.id;
+        for index in new.all_indexes_mut() {
+            index.id = old.index(index.oid).map_or(index.id, |it| it.id);
+        }
+        for (was, is) in old.columns.iter().zip(&mut new.columns) {
+            is.missing.clone_from(&was.missing);
+        }
+    }
+    let is_default = |it: &Source| matches!(it, Source::Null | Source::Default(_));
+    for (was, is) in old.columns.iter().zip(&mut new.columns) {
+        if is_default(&was.source) && is_default(&is.source) {
+            is.source = was.source.clone();
+        }
+    }
+    new.derive();
+    essence(old) == essence(&new)
+}
+
 /// A table less all that only describes it.
 fn essence(table: &Table) -> Table {
     let mut table = Table {
@@ -474,6 +522,7 @@ fn essence(table: &Table) -> Table {
         version: Version::default(),
         oldest_writer: Version::default(),
         oldest_reader: Version::default(),
+        extended: None,
         persistence: Persistence::Permanent,
         options: Vec::new(),
         comment: None,

@@ -158,7 +158,7 @@ impl Scope<'_> {
         }
         let source = self.assign(typed, column)?;
         // A dump has these before its rows, and indexes after them, whatever depends on what.
-        if !self.names.catalog.indexes_named(&source).is_empty() {
+        if self.resolver.names_an_index(&source) {
             let feature = "a default or a generated column that names an index as a regclass";
             let hint = "No dump could restore it. In a default, use to_regclass('name').";
             return Err(SqlError::unsupported(feature).with_hint(hint));

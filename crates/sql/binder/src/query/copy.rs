@@ -19,7 +19,7 @@ impl Scope<'_> {
             Err(SqlError::new(SqlState::WRONG_OBJECT_TYPE, message)
                 .with_hint("Try the COPY (SELECT ...) TO variant."))
         };
-        let table = match relation(name, &self.names)? {
+        let table = match relation(name, &self.resolver)? {
             Named::Table(table) => table,
             Named::System(system) if !system.is_view() => return self.query_here(&copy.query),
             Named::View(_) | Named::System(_) => return refusal("view"),

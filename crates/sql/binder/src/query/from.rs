@@ -149,7 +149,7 @@ impl Scope<'_> {
         }
         let source = self.views.source(name);
         let found = match &source {
-            Some(source) => Named::with_oid(source.relation, &self.names)?,
+            Some(source) => Named::with_oid(source.relation, &self.resolver)?,
             None => self.other_relation(name)?,
         };
         self.need_to_find(&found);
@@ -181,7 +181,7 @@ impl Scope<'_> {
             }
         };
         item.name = Some(name.name.clone());
-        item.schema = name.schema.clone().or(found.schema(&self.names));
+        item.schema = name.schema.clone().or(found.schema(&self.resolver));
         if source.is_some() || alias.is_some_and(|it| !it.columns.is_empty()) {
             item.own_columns = Some(item.columns.clone());
         }
@@ -195,7 +195,7 @@ impl Scope<'_> {
     /// Puts the stored columns of a table next in the level's row.
     pub fn add_table(&mut self, table: &Rc<Table>, alias: Option<&str>) -> Relation {
         let (relation, name) = (Relation::Scan(table.clone()), alias.unwrap_or(&table.name));
-        let schema = Named::Table(table.clone()).schema(&self.names);
+        let schema = Named::Table(table.clone()).schema(&self.resolver);
         let item = Item {
             name: Some(name.to_owned()),
             schema: schema.filter(|_| alias.is_none()),

@@ -94,7 +94,6 @@ impl Scope<'_> {
         (name, ty): &(String, TypeName),
     ) -> Bound<(Expr, ResultColumn)> {
         let (ty, modifier) = self.type_named(ty)?;
-        self.need_type(ty);
         let input = Expr::Column(source).member_as_input(name, ty);
         let mut expr = match (ty.scalar(), modifier) {
             // Fitting reads it, since the fields say what a bare number counts.

@@ -2,13 +2,13 @@
 
 use std::rc::Rc;
 
-use catalog::{Actor, Namespace, Needs, Oid, SearchPath, View, ViewSource};
+use catalog::{Namespace, Needs, Oid, View, ViewSource};
 use parser::ast::{self, QualifiedName, Statement};
 use types::{Expr, SqlError, SqlState};
 
 use super::{Query, Surroundings, Wording};
 use crate::inputs::{Inference, Inputs};
-use crate::relation::{Named, relation};
+use crate::relation::{Named, relation, relation_on};
 use crate::scope::{Boundary, Item, ItemColumn, Level, Scope};
 use crate::{Bound, ResultColumn};
 
@@ -45,8 +45,8 @@ pub fn view_query(query: &ast::Query, names: &Namespace) -> Bound<ViewQuery> {
     }
     let mentions = scope.mentions.take().into_iter().collect();
     let base = only_source(query).filter(|_| scope.level().keeps_rows);
+    let needs = scope.take_needs();
     let wording = scope.wording;
-    let needs = scope.needs;
     let Views::Defining(sources) = scope.views else {
         unreachable!("expanding a view puts this back")
     };
@@ -172,7 +172,7 @@ impl Scope<'_> {
     /// Notes an object that the text of a new view spells, other than in FROM.
     pub fn mention(&self, oid: u32) {
         if matches!(self.views, Views::Defining(_))
-            && let Some(oid) = self.names.catalog.object_behind(catalog::Oid(oid))
+            && let Some(oid) = self.resolver.object_behind(catalog::Oid(oid))
         {
             self.mentions.borrow_mut().insert(oid);
         }
@@ -181,15 +181,11 @@ impl Scope<'_> {
     /// The relation that `name` means, which is none of the sources of a view being expanded.
     pub(super) fn other_relation(&self, name: &QualifiedName) -> Bound<Named> {
         let Views::Expanding(view) = &self.views else {
-            return relation(name, &self.names);
+            return relation(name, &self.resolver);
         };
         let schemas = view.search_path.iter();
-        let schemas = schemas.filter_map(|&oid| self.names.catalog.schema(oid));
-        let names = Namespace {
-            path: SearchPath::from(schemas.map(|it| it.name.clone()).collect::<Rc<[_]>>()),
-            ..self.names.clone()
-        };
-        relation(name, &names)
+        let path = schemas.filter_map(|&oid| self.resolver.schema_name(oid));
+        relation_on(path, name, &self.resolver)
     }
 
     /// The rows of a view, which FROM calls `called`.
@@ -204,11 +200,11 @@ impl Scope<'_> {
         let outside = (
             std::mem::replace(&mut self.levels, vec![Level::new(Boundary::Open)]),
             std::mem::replace(&mut self.views, Views::Expanding(view.clone())),
-            // Its maker was allowed to look up its names, and whoever reads it need not be.
-            std::mem::replace(&mut self.names.actor, Actor::new(catalog::Role::LEDGERLINE)),
         );
+        let reader = self.resolver.enter_view();
         let bound = self.deeper(|scope| scope.settled(&query, around));
-        (self.levels, self.views, self.names.actor) = outside;
+        self.resolver.leave_view(reader);
+        (self.levels, self.views) = outside;
         self.need_view(view);
         let mut query = bound?;
         for ((column, own), number) in query.columns.iter_mut().zip(&view.columns).zip(1..) {

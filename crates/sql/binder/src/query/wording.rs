@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use catalog::{ViewLiteral, ViewSource, ViewType};
+use catalog::{Oid, ViewLiteral, ViewSource, ViewType};
 use parser::Mention;
 use parser::ast::{ColumnName, Location, QualifiedName, TypeName};
 use types::identifier::quote;
@@ -16,7 +16,7 @@ use types::{Modifier, SqlError, SqlState, Type, Value, wire};
 use super::Views;
 use super::view::is_spelled;
 use crate::scope::{Clause, Scope, Typed};
-use crate::type_name::{modified, named_type};
+use crate::type_name::{modified, resolve_type};
 use crate::{Bound, ResultColumn, TimeLiterals};
 
 /// Spelling out `(record).*` repeats the record, and is not done if the text would outgrow this.
@@ -54,9 +54,10 @@ impl Scope<'_> {
         if let Views::Expanding(view) = &self.views
             && let Some(ty) = view.type_spelled(schema.as_deref(), name)
         {
+            self.resolver.enumeration(Oid(ty.scalar().oid()));
             return modified(ty, written);
         }
-        let found = named_type(&self.names, written)?;
+        let found = resolve_type(&self.resolver, written)?;
         if matches!(
             (&self.views, found.0.scalar()),
             (Views::Defining(_), Type::Enum(_))
@@ -69,7 +70,7 @@ impl Scope<'_> {
             let known = ViewType {
                 schema: schema.clone(),
                 name: name.clone(),
-                ty: named_type(&self.names, &bare)?.0,
+                ty: resolve_type(&self.resolver, &bare)?.0,
             };
             if !self.wording.types.contains(&known) {
                 self.wording.types.push(known);

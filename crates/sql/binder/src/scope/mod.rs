@@ -21,6 +21,7 @@ pub use level::{Boundary, Capture, Level, PlacedTable};
 use crate::algebra::Nested;
 use crate::inputs::Inputs;
 use crate::query::{Budget, Usage, Views, Wording, WorkingRead};
+use crate::resolver::Resolver;
 use crate::{Bound, ResultColumn};
 
 /// An expression and its type. The type of a quoted literal, a NULL or an undeclared parameter
@@ -101,7 +102,7 @@ impl Clause {
 
 pub struct Scope<'a> {
     pub inputs: &'a mut Inputs,
-    pub names: Namespace,
+    pub resolver: Resolver,
     /// The outermost first. There is always one.
     pub levels: Vec<Level>,
     pub nested: Nested,
@@ -129,7 +130,7 @@ impl<'a> Scope<'a> {
     pub fn new(names: &Namespace, inputs: &'a mut Inputs) -> Self {
         Self {
             inputs,
-            names: names.clone(),
+            resolver: Resolver::new(names),
             levels: vec![Level::new(Boundary::Open)],
             nested: Nested::default(),
             subquery_names: HashMap::default(),

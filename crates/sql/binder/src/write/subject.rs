@@ -29,19 +29,13 @@ impl Scope<'_> {
     /// `verb` is what the statement does to it, such as "insert into".
     pub(super) fn subject(&mut self, name: &QualifiedName, verb: &str) -> Bound<Subject> {
         let refusal = |message| Err(SqlError::new(SqlState::WRONG_OBJECT_TYPE, message));
-        let found = relation(name, &self.names)?;
+        let found = relation(name, &self.resolver)?;
         self.need_to_find(&found);
         match found {
             Named::Table(table) => Ok(Subject { table, view: None }),
             Named::View(view) => self.through(&view, verb),
             Named::Sequence(_) => refusal(format!("cannot change sequence \"{}\"", name.name)),
-            Named::System(it)
-                if !self
-                    .names
-                    .catalog
-                    .rights(self.names.actor.current)
-                    .is_superuser() =>
-            {
+            Named::System(it) if !self.resolver.is_superuser() => {
                 Err(catalog::denied_for("table", it.name()))
             }
             Named::System(_) => refusal(format!("\"{name}\" is not a table")),
@@ -51,7 +45,7 @@ impl Scope<'_> {
     fn through(&mut self, view: &Rc<View>, verb: &str) -> Bound<Subject> {
         let (query, name) = (self.expand_view(view, &view.name)?, view.name.clone());
         let mut conditions = Vec::new();
-        let flat = match self.names.catalog.is_writable(view.oid) {
+        let flat = match self.resolver.is_writable(view.oid) {
             true => flatten(query.relation, &mut conditions)?,
             false => None,
         };

@@ -15,8 +15,9 @@ use coordinator::{Aim, Change, IfHeld, Lock, Mode, Transaction};
 use types::SqlError;
 use types::time::Zone;
 
-use super::gate::{Kind, Leftover};
+use super::gate::{Barred, Kind, Leftover};
 use super::oids::Oids;
+use super::premises::Occasion;
 use super::stored::{self, Entry};
 use super::{Catalogs, Draft, Sponsor, build};
 use crate::Failure;
@@ -45,9 +46,7 @@ pub struct Request<'a> {
 impl Request<'_> {
     /// For `DROP DATABASE`, `catalog` is not of the session's own database, which may have gone.
     fn check_session(&self, catalog: &Catalog) -> Result<(), SqlError> {
-        if self.connected_to != catalog.database() {
-            stored::check_exists(&catalog.cluster_only(self.connected_to))?;
-        }
+        stored::check_database(catalog, self.connected_to)?;
         self.actor.check_in(self.connected_to, catalog)
     }
 
@@ -144,7 +143,7 @@ impl<'a> Author<'a> {
                 alteration = define_from(first_free.await?)?;
             }
             if !alteration.changed.is_empty() || !alteration.gated.is_empty() {
-                self.draft.borrow().check_admitted(&committed)?;
+                (self.draft.borrow()).check(&committed, Occasion::Advance)?;
             }
             (self.hold_others_back(&committed, &alteration, request.if_held, deadline)).await?;
             let newer_rows = self
@@ -190,20 +189,25 @@ impl<'a> Author<'a> {
             alteration.gated.iter().copied().partition(is_urgent);
         if !urgent.is_empty() {
             // Their writers are waited for apart, so that only they can put off a revocation.
-            self.shut_out(committed, (&others, &[]), if_held).await?;
+            self.shut_out(committed, Barred::writers(&others), if_held)
+                .await?;
         }
         let evicts = !urgent.is_empty() || (others.is_empty() && !alteration.urgent.is_empty());
         let if_held = || match evicts {
             true => catalogs.evicting_at(deadline),
             false => if_held,
         };
-        let gated = (&alteration.gated[..], &alteration.seized[..]);
+        let gated = Barred {
+            writers: &alteration.gated,
+            readers: &alteration.seized,
+            awaits_readers: alteration.awaits_readers,
+        };
         self.shut_out(committed, gated, if_held()).await?;
         if !alteration.numbered.is_empty() {
             (self.txn.outwait_holders(&alteration.numbered, if_held())).await?;
         }
         // Only now, for the writers that were waited for may have had to draw.
-        (self.shut_out(committed, (&alteration.restarted, &[]), if_held())).await?;
+        (self.shut_out(committed, Barred::writers(&alteration.restarted), if_held())).await?;
         self.seize_graves(alteration, deadline).await
     }
 
@@ -234,8 +238,11 @@ impl<'a> Author<'a> {
             return;
         }
         let draft = self.draft.borrow();
-        let read = draft.contested(&[], committed, self.txn.id()).into_iter();
-        let written = draft.relied_on().map(|oid| (oid, Hold::Write));
+        let read = self
+            .catalogs
+            .contested(&draft, draft.premises.read(), committed, self.txn);
+        let read = read.map(|(oid, _)| oid);
+        let written = draft.premises.changed().map(|oid| (oid, Hold::Write));
         for (oid, least) in written.chain(read.map(|oid| (oid, Hold::Rely))) {
             let hold = alteration.claims.entry(Claim::Object(oid)).or_insert(least);
             *hold = least.max(*hold);
@@ -343,7 +350,7 @@ impl<'a> Author<'a> {
         let swapped = alteration.changed.iter().filter(is_swapped);
         let retired = alteration.retired.iter().chain(swapped);
         for old in retired.filter_map(|oid| committed.table(*oid)) {
-            let is_used = self.draft.borrow().uses.contains_key(&old.oid);
+            let is_used = self.draft.borrow().premises.has_read(old.oid);
             if is_used && self.txn.has_missed_changes_to(old.id).await? {
                 return Err(Failure::unseen_rows(Some(old)));
             }
@@ -399,8 +406,7 @@ impl<'a> Author<'a> {
                 }
                 _ => {}
             }
-            // Its own writes are to the version that it has just made, and need no other's leave.
-            draft.admitted.retain(|(table, _)| *table != oid);
+            draft.premises.note_own_version(oid);
             draft.own_mut().objects.insert(oid, new);
         }
         if growth_bytes > 0 && !alteration.only_removes {

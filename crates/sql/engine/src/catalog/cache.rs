@@ -7,12 +7,13 @@ use std::time::Duration;
 use base::{HashMap, Host, SharedCell};
 use binder::definition::Step;
 use catalog::{Catalog, Database, Oid};
-use coordinator::{CatalogEpoch, Coordinator, Transaction};
+use coordinator::{Attendance, CatalogEpoch, Coordinator, Transaction};
 use tokio::sync::OnceCell;
 use types::{SqlError, SqlState};
 
 use super::load::Loaded;
 use super::oids::Oids;
+use super::premises::Sessions;
 use super::{ByEpoch, snapshot_epoch};
 use crate::prepared::Plans;
 use crate::{Failure, Settings};
@@ -29,6 +30,8 @@ pub struct Catalogs {
     /// How many rows one step of an index's build takes on.
     pub(super) batch_rows: usize,
     pub(super) max_weight_bytes: usize,
+    pub sessions: Rc<Sessions>,
+    pub(super) attendance: Attendance,
     databases: Rc<SharedCell<HashMap<Oid, Cached>>>,
     /// Of every statement that has any.
     plans: Rc<SharedCell<Vec<Weak<SharedCell<Plans>>>>>,
@@ -51,7 +54,10 @@ impl Cached {
 
 impl Catalogs {
     pub fn new(host: &Host, coordinator: &Coordinator, settings: &Settings) -> Self {
+        let sessions = Rc::new(Sessions::default());
         let catalogs = Self {
+            attendance: Attendance::new(coordinator, sessions.clone()),
+            sessions,
             host: host.clone(),
             coordinator: coordinator.clone(),
             oids: Rc::default(),
@@ -153,6 +159,17 @@ impl Catalogs {
     pub async fn latest(&self, database: Oid) -> Result<(Rc<Catalog>, CatalogEpoch), Failure> {
         let now = self.coordinator.begin().await?;
         Ok((self.committed(database, &now).await?, now.catalog_epoch()))
+    }
+
+    /// One at least as late as any epoch that this thread has heard of. Mostly that costs no message.
+    pub(super) async fn last_heard_of(&self, database: Oid) -> Result<Rc<Catalog>, Failure> {
+        let epoch = self.coordinator.likely_catalog();
+        let loaded = |it: &Cached| it.epochs.get(epoch)?.get().cloned();
+        let known = self.databases.borrow().get(&database).and_then(loaded);
+        match known {
+            Some(catalog) => Ok(catalog),
+            None => Ok(self.latest(database).await?.0),
+        }
     }
 
     /// A catalog with the latest roles and databases. Any database's has those, even once that

@@ -1,19 +1,17 @@
-//! What one transaction has to do with the catalog: its own changes, its locks, and the versions of
-//! the tables that it writes.
+//! What one transaction has to do with the catalog: its own changes, its locks, and all that it
+//! relies on.
 
 use std::cell::OnceCell;
 use std::rc::Rc;
 
 use binder::definition::{AccessChange, Claim, Hold};
-use catalog::{Actor, Catalog, IndexKey, IndexState, Object, Oid, Sequence, Table, Terms, Version};
+use catalog::{Actor, Catalog, IndexKey, IndexState, Object, Oid, Table};
 use coordinator::{CatalogEpoch, Isolation, Transaction};
 use imbl::{OrdMap, OrdSet, Vector};
-use smallvec::SmallVec;
 
 use super::gate::Leftover;
+use super::premises::Premises;
 use super::stored::Entry;
-use super::uses::Used;
-use super::warrant::Warrant;
 use super::weight::Gain;
 use super::{Catalogs, snapshot_epoch};
 use crate::Failure;
@@ -21,16 +19,7 @@ use crate::Failure;
 /// Cheap to clone, as a savepoint must. Dropping it tidies up after a rollback.
 #[derive(Clone, Default)]
 pub struct Draft {
-    /// The tables that it may have written, each with the oldest version that it planned for.
-    pub(super) admitted: SmallVec<[(Oid, Version); 4]>,
-    /// The sequences that it has drawn from, each as it was committed when it gave the numbers.
-    pub(super) drawn: SmallVec<[Rc<Sequence>; 1]>,
-    /// All that its statements have rested on.
-    pub(super) uses: OrdMap<Oid, Rc<Used>>,
-    /// The weight of the definitions that those keep whole.
-    pub(super) used_bytes: usize,
-    /// Those of its statements that write or lock, since it last changed the catalog.
-    pub(super) permits: SmallVec<[Rc<Terms>; 4]>,
+    pub(super) premises: Premises,
     /// Until it has, it can move to a later snapshot without anyone being the wiser.
     pub(super) has_read: bool,
     /// Most transactions have none.
@@ -50,14 +39,12 @@ pub struct Own {
     pub access_changes: Vector<(AccessChange, String, String)>,
     /// Whether its commit must wait out the leases on privileges.
     pub has_revoked: bool,
-    /// One for each definition that a revocation could yet undo.
-    pub warrants: Vector<Warrant>,
     /// The tables into whose new storage it has copied rows that its snapshot does not show.
     pub newer_rows: OrdSet<Oid>,
     pub view: Option<Viewpoint>,
 }
 
-/// The catalog that a transaction went on to when it last changed it.
+/// The catalog that a transaction went on to when it last changed it, or followed an extension.
 #[derive(Clone)]
 pub struct Viewpoint {
     epoch: CatalogEpoch,
@@ -96,10 +83,15 @@ impl Own {
 }
 
 impl Draft {
-    /// What has been read cannot be unread, nor a number undrawn.
     pub fn go_back_to(&mut self, saved: &Self) {
-        (self.admitted, self.own) = (saved.admitted.clone(), saved.own.clone());
-        self.permits.clone_from(&saved.permits);
+        // What has been read cannot be unread.
+        let Self {
+            premises,
+            own,
+            has_read: _,
+        } = saved;
+        self.premises.go_back_to(premises);
+        self.own.clone_from(own);
     }
 
     /// About how much memory the definitions take that it has made since it was `earlier`.
@@ -110,12 +102,6 @@ impl Draft {
 
     pub(super) fn own_mut(&mut self) -> &mut Own {
         Rc::make_mut(self.own.get_or_insert_default())
-    }
-
-    /// The tables and sequences that must not be changed under it before it commits.
-    pub fn relied_on(&self) -> impl Iterator<Item = Oid> {
-        let tables = self.admitted.iter().map(|(oid, _)| *oid);
-        tables.chain(self.drawn.iter().map(|it| it.oid))
     }
 
     pub(super) fn holds(&self, claim: &Claim, hold: Hold) -> bool {
@@ -129,6 +115,10 @@ impl Draft {
 
     pub(super) fn has_changes(&self) -> bool {
         self.own.as_ref().is_some_and(|own| !own.objects.is_empty())
+    }
+
+    pub(super) fn has_changed(&self, oid: Oid) -> bool {
+        (self.own.as_ref()).is_some_and(|own| own.objects.contains_key(&oid))
     }
 
     /// `committed`, with its own changes.
@@ -146,6 +136,12 @@ impl Draft {
             Box::pin(txn.confirm_locks()).await?;
         }
         Ok(self.over(committed))
+    }
+
+    /// The epoch whose cached plans `txn` may use and add to. A transaction that has changed the
+    /// catalog, or gone on to a later one, sees one that is nobody else's, and has none.
+    pub fn shared_epoch(&self, txn: &Transaction) -> Option<CatalogEpoch> {
+        snapshot_epoch(txn).filter(|_| !txn.has_changed_catalog() && self.view_in(txn).is_none())
     }
 
     /// Whether `txn`'s statements see an older catalog than that of `epoch`.
@@ -202,6 +198,19 @@ impl Catalogs {
         let committed = self.committed(database, txn).await?;
         super::stored::check_exists(&committed)?;
         draft.still_over(&committed, txn).await
+    }
+
+    /// What [`visible`](Self::visible) gives, without the transaction's own changes.
+    pub async fn visible_of_others(
+        &self,
+        database: Oid,
+        draft: &Draft,
+        txn: &Transaction,
+    ) -> Result<Rc<Catalog>, Failure> {
+        match draft.view_in(txn) {
+            Some(view) => Ok(view.committed.clone()),
+            None => self.committed(database, txn).await,
+        }
     }
 
     /// Has `txn`'s statements see the latest catalog from now on, with its own changes.

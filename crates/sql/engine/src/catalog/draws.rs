@@ -24,7 +24,7 @@ impl Draft {
     /// Whether a restart of `sequence` could not tell that this transaction has drawn from it, were
     /// it to draw now without a lock.
     pub fn is_unseen_drawer(&self, sequence: Oid) -> bool {
-        self.admitted.is_empty() && self.drawn.iter().all(|it| it.oid != sequence)
+        !self.premises.has_written_any() && !self.premises.has_drawn_from(sequence)
     }
 
     /// Whether a lock keeps others from changing `sequence`.
@@ -39,7 +39,7 @@ impl Draft {
         (known, latest): (&Catalog, &Catalog),
         sequences: &[Oid],
     ) -> Result<(), Failure> {
-        self.check_drawn(latest)?;
+        self.premises.check_drawn(latest)?;
         for &oid in sequences {
             let newest = latest.sequence(oid);
             if let Some(named) = known.sequence(oid)
@@ -47,18 +47,9 @@ impl Draft {
             {
                 return Err(Failure::restarted_sequence(&named.name));
             }
-            if self.drawn.iter().all(|it| it.oid != oid) {
-                self.drawn.extend(newest.cloned());
-            }
-        }
-        Ok(())
-    }
-
-    pub(super) fn check_drawn(&self, committed: &Catalog) -> Result<(), Failure> {
-        for then in &self.drawn {
-            if (committed.sequence(then.oid)).is_none_or(|now| !now.continues(then)) {
-                return Err(Failure::restarted_sequence(&then.name));
-            }
+            newest
+                .into_iter()
+                .for_each(|it| self.premises.note_draw(it));
         }
         Ok(())
     }

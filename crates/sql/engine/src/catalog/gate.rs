@@ -8,9 +8,11 @@
 //! A writer that already holds a row may find a gate closed behind it, if either was slow. It waits for
 //! a lock that stands for that gate alone, since the next to lock the definition would wait for its row.
 //!
-//! A sequence that is being restarted has one too, which is closed from the start. So is a *readers'
-//! gate*, which stands in for PostgreSQL's ACCESS EXCLUSIVE lock on a table or a view. It holds back
-//! only those readers that also write, since what they write may rest on what they have read.
+//! A sequence that is being restarted has one too, which is closed from the start. A *readers' gate*
+//! stands in for PostgreSQL's ACCESS EXCLUSIVE lock on a table or a view. It holds back only those
+//! readers that also write, since what they write may rest on what they have read.
+//!
+//! `premises::local_locks` says just whom a keeper waits for.
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
@@ -22,6 +24,7 @@ use catalog::{Catalog, Gate, Oid};
 use coordinator::{Change, IfHeld, Written};
 
 use super::news::announce;
+use super::premises::inquiry;
 use super::stored::{self, Entry};
 use super::{Author, Catalogs, Draft};
 use crate::Failure;
@@ -92,20 +95,40 @@ impl Draft {
     }
 }
 
+/// Whom a change holds back.
+#[derive(Clone, Copy)]
+pub(super) struct Barred<'a> {
+    /// Those who write these tables, or draw from these sequences.
+    pub writers: &'a [Oid],
+    /// Those who read these relations, and write anything.
+    pub readers: &'a [Oid],
+    /// See [`Gate::awaits_readers`].
+    pub awaits_readers: bool,
+}
+
+impl<'a> Barred<'a> {
+    pub fn writers(writers: &'a [Oid]) -> Self {
+        Self {
+            writers,
+            readers: &[],
+            awaits_readers: false,
+        }
+    }
+}
+
 impl Author<'_> {
-    /// Returns once nobody else can commit a write to `relations`, or begin to draw from them, or
-    /// commit any write after reading one of `seized`. It has locked their definitions.
+    /// Returns once none of `barred` can commit. It has locked the definitions that they use.
     pub(super) async fn shut_out(
         &mut self,
         committed: &Catalog,
-        (relations, seized): (&[Oid], &[Oid]),
+        barred: Barred<'_>,
         if_held: IfHeld,
     ) -> Result<(), Failure> {
         let is_shut = |oid| self.draft.borrow().keeps_gate(self.database, oid);
         let exists = |oid: &Oid| committed.relation(*oid).is_some();
-        let relations = relations.iter().copied().filter(exists);
+        let relations = barred.writers.iter().copied().filter(exists);
         let relations = Vec::from_iter(relations.filter(|oid| !is_shut(*oid)));
-        let seized = seized.iter().copied().filter(exists);
+        let seized = barred.readers.iter().copied().filter(exists);
         let seized = seized.map(Oid::of_readers_gate).filter(|it| !is_shut(*it));
         let gates = Vec::from_iter(relations.iter().copied().chain(seized));
         if gates.is_empty() {
@@ -116,6 +139,7 @@ impl Author<'_> {
             keeper: self.txn.id(),
             since: catalogs.coordinator.now().await?,
             is_closed: false,
+            awaits_readers: barred.awaits_readers,
         };
         let closed = Gate {
             is_closed: true,
@@ -127,7 +151,7 @@ impl Author<'_> {
             .collect();
         let leftover = |entry: &Entry| Rc::new(Leftover::new(catalogs, Kind::Gate(*entry, open)));
         let leftovers: Vec<_> = entries.iter().map(leftover).collect();
-        let put = |entries: &[Entry], gate| {
+        let put = |gate| {
             entries
                 .iter()
                 .map(|it| it.put(&gate))
@@ -136,17 +160,15 @@ impl Author<'_> {
 
         let tables = relations.iter().filter_map(|oid| committed.table(*oid));
         let storage: Vec<_> = tables.map(|it| it.id).collect();
-        if !storage.is_empty() {
-            let writers = &entries[..relations.len()];
-            catalogs.commit_apart(put(writers, open)?, writers).await?;
-            self.txn.outwait_holders(&storage, if_held).await?;
+        if !storage.is_empty() || gates.len() > relations.len() {
+            catalogs.commit_apart(put(open)?, &entries).await?;
+            let inquiry = inquiry(open, database, gates.iter().copied());
+            self.txn.outwait_users(&storage, &inquiry, if_held).await?;
         }
         let kept = BTreeMap::from([(Claim::Gates(open.since), Hold::Replace)]);
         self.hold(committed, &kept, |_| (IfHeld::Wait, None))
             .await?;
-        catalogs
-            .commit_apart(put(&entries, closed)?, &entries)
-            .await?;
+        catalogs.commit_apart(put(closed)?, &entries).await?;
 
         self.txn.changes_catalog();
         let removals = entries.iter().map(|it| it.remove(&closed));

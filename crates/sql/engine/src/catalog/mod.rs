@@ -7,18 +7,20 @@
 //! Four rules keep definitions and rows in step:
 //! - Whoever changes a definition first locks all that the change depends on, and works it out from
 //!   the latest catalog (`author`).
-//! - A writer commits only if, at its commit timestamp, each of its tables still admits the version
-//!   that it planned for (`admission`). That is what makes a change safe.
-//! - A change waits for the writers that it would fail, and holds new ones back (`gate`). That is
-//!   only courtesy, until it has to read the table: then the closed gate fails whoever slipped by.
-//! - What a transaction only reads must not change under it either, if it goes on to write (`uses`).
+//! - A writer commits only if all that it has relied on still holds at its commit timestamp
+//!   (`premises`). That is what makes a change safe.
+//! - A change waits for the writers that it would fail, and holds new ones back (`gate`, `admission`).
+//!   That is only courtesy, until it has to read the table: then the closed gate fails whoever slipped by.
+//! - A statement reads rows only under definitions that they suit (`basis`).
 
 mod admission;
 mod author;
 mod backfill;
+mod basis;
 mod build;
 mod by_epoch;
 mod cache;
+mod commit;
 mod draft;
 mod draws;
 mod gate;
@@ -27,32 +29,27 @@ mod load;
 mod news;
 mod occupancy;
 mod oids;
+mod premises;
 mod rows;
 mod sponsor;
 mod stored;
-mod uses;
-mod warrant;
 mod weight;
 
 use coordinator::{CatalogEpoch, Transaction};
 
-pub use admission::{Admission, PRIVILEGE_LEASE};
+pub use admission::Admission;
 pub use author::{Author, Request, Settled};
 pub use build::Built;
 pub use by_epoch::ByEpoch;
 pub use cache::Catalogs;
 pub use catalog::Table;
+pub use commit::PRIVILEGE_LEASE;
 pub use draft::Draft;
 pub use draws::with_sequences;
 pub use occupancy::{Occupancy, Occupant};
+pub use premises::{Intent, Occasion, Preparations};
 pub use rows::{TableRows, duplicate_in};
 pub use sponsor::{Shield, Sponsor};
-
-/// The epoch whose cached plans `txn` may use and add to. A transaction that has changed the
-/// catalog sees one that is nobody else's, and has none.
-pub fn shared_epoch(txn: &Transaction) -> Option<CatalogEpoch> {
-    snapshot_epoch(txn).filter(|_| !txn.has_changed_catalog())
-}
 
 /// That of an imported snapshot is not known.
 fn snapshot_epoch(txn: &Transaction) -> Option<CatalogEpoch> {

@@ -133,6 +133,11 @@ pub fn grave(id: TableId, epoch: CatalogEpoch) -> (Key, Change) {
 
 /// Fails if the catalog's own database has been dropped.
 pub fn check_exists(catalog: &Catalog) -> Result<(), SqlError> {
+    check_database(catalog, catalog.database())
+}
+
+/// Fails if a session's `database` has been dropped.
+pub fn check_database(catalog: &Catalog, database: Oid) -> Result<(), SqlError> {
     let gone = || {
         SqlError::new(
             SqlState::INVALID_CATALOG_NAME,
@@ -141,7 +146,7 @@ pub fn check_exists(catalog: &Catalog) -> Result<(), SqlError> {
     };
     catalog
         .cluster()
-        .database(catalog.database())
+        .database(database)
         .map(drop)
         .ok_or_else(gone)
 }

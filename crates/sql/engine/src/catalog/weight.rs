@@ -130,7 +130,7 @@ impl Draft {
     /// About how much memory it keeps in the views and enums that it has used, and its warrants in
     /// definitions that it has since replaced.
     pub fn kept_bytes(&self) -> usize {
-        self.used_bytes + (self.own.as_ref()).map_or(0, |own| own.gain.replaced_bytes)
+        self.premises.used_bytes() + (self.own.as_ref()).map_or(0, |own| own.gain.replaced_bytes)
     }
 
     /// About how much memory `seen`, which its statements now see, does not share with `earlier`.

@@ -109,14 +109,23 @@ impl Executor {
         caller
             .authorize(&plan.permit, Planned::JustNow, &self.catalogs, txn)
             .await?;
-        if caller.authorize_snapshot(&plan.permit, txn).await? == Admission::PlanAgain {
+        if caller
+            .authorize_snapshot(&plan.permit, &self.catalogs, txn)
+            .await?
+            == Admission::PlanAgain
+        {
             return Ok(Admission::PlanAgain);
         }
         let (draft, path) = (&caller.draft, caller.variables.search_path().into());
         if !plan.written.is_empty() {
             draft.borrow_mut().rely_on(&plan.permit);
         }
-        if matches!(plan.root, Root::Utility) || draft.borrow_mut().admit_at_once(plan, &path, txn)
+        let intent = caller.intent(caller.is_in_block, txn);
+        self.catalogs.note_holder(draft, txn, intent);
+        if matches!(plan.root, Root::Utility)
+            || self
+                .catalogs
+                .admit_at_once((plan, &path), &mut draft.borrow_mut(), txn)
         {
             return Ok(Admission::Granted);
         }

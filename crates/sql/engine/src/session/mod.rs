@@ -7,7 +7,6 @@
 mod control;
 mod course;
 mod cursors;
-mod fresh;
 mod guess;
 mod identity;
 mod idle;
@@ -32,7 +31,6 @@ use crate::catalog::Occupant;
 pub use crate::execute::SavepointNumber;
 pub use control::Completion;
 pub use cursors::Cursor;
-pub(crate) use fresh::Fresh;
 pub use identity::Login;
 pub use lookahead::Lookahead;
 pub use restore::Checkpoint;
@@ -122,8 +120,7 @@ impl Session {
             is_in_block: false,
             watches: Default::default(),
             declared: Vec::new(),
-            just_prepared: Fresh::default(),
-            draft: Default::default(),
+            draft: engine.executor().catalogs.sessions.enter(database.oid),
             block_time: engine.wall_time(),
             statement_time: engine.wall_time(),
             clearance: Default::default(),
@@ -362,7 +359,8 @@ impl Session {
     /// Commits the statements that have run without a BEGIN. Drop this, and the outcome is unknown.
     pub async fn commit_implicit_block(&mut self) -> Result<(), Failure> {
         if self.state.block == Block::Idle {
-            self.caller.just_prepared.clear();
+            // The batch has only prepared statements, and its transaction is over.
+            self.caller.draft.take();
         }
         match self.state.block {
             Block::Implicit => self.commit().await,
@@ -385,9 +383,6 @@ impl Session {
     /// Checks that a statement which touches data may run here.
     fn start(&mut self, statement: &Statement) -> Result<(), SqlError> {
         self.refuse_if_failed()?;
-        if matches!(statement, Statement::Definition(_)) {
-            self.caller.just_prepared.clear();
-        }
         match statement {
             Statement::Vacuum(_) => self.refuse_inside_block("VACUUM")?,
             Statement::Definition(it) if let Some(name) = it.stands_alone() => {
@@ -440,7 +435,6 @@ impl Session {
         self.guess.check(self.course.catalog_epoch())?;
         self.state.block = Block::Idle;
         self.state.savepoints.clear();
-        self.caller.just_prepared.clear();
         if self.has_deferred_checks() {
             Box::pin(self.check_deferred()).await?;
         }
@@ -458,6 +452,7 @@ impl Session {
         }
         self.first_run = None;
         self.caller.draws.take();
+        self.caller.draft.take();
         self.caller.last_commit = timestamp.or(self.caller.last_commit);
         self.caller.variables.commit();
         Ok(())

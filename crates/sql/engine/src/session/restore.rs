@@ -14,8 +14,8 @@ use super::course::Course;
 use super::guess::Guess;
 use super::savepoints::Savepoints;
 use super::statements::Statements;
-use super::{Block, Fresh, Session};
-use crate::catalog::Draft;
+use super::{Block, Session};
+use crate::catalog::{Draft, Preparations};
 use crate::execute::{Deferred, SavepointNumber, Sequences};
 use crate::variables::Variables;
 use crate::{Caller, Cause};
@@ -54,13 +54,13 @@ pub struct Checkpoint {
     savepoints: Savepoints,
     variables: Variables,
     sequences: Rc<Sequences>,
-    just_prepared: Fresh,
+    preparations: Preparations,
 }
 
 impl Checkpoint {
     /// Whether going back to it would leave some statement of the transaction as it was prepared.
     pub fn follows_a_preparation(&self) -> bool {
-        !self.just_prepared.is_empty()
+        !self.preparations.is_empty()
     }
 }
 
@@ -74,7 +74,7 @@ impl Session {
             savepoints: self.state.savepoints.clone(),
             variables: self.caller.variables.clone(),
             sequences: self.caller.sequences.borrow().clone(),
-            just_prepared: self.caller.just_prepared.clone(),
+            preparations: self.caller.draft.borrow().preparations().clone(),
         })
     }
 
@@ -96,7 +96,7 @@ impl Session {
             savepoints,
             variables: self.caller.variables.clone(),
             deferred: self.caller.deferred.get_mut().clone(),
-            draft: self.caller.draft.get_mut().clone(),
+            draft: self.caller.draft.borrow_mut().clone(),
         }
     }
 
@@ -168,7 +168,6 @@ impl Caller {
             deferred,
             draft,
             watches,
-            just_prepared,
             // No rollback undoes these. `effects` knows when that forbids a retry.
             locks: _,
             locks_charge: _,
@@ -193,7 +192,7 @@ impl Caller {
         match undo {
             Undo::RetryStatement(StatementStart { saved, .. }) | Undo::Savepoint(saved) => {
                 *deferred.get_mut() = saved.deferred.clone();
-                draft.get_mut().go_back_to(&saved.draft);
+                draft.borrow_mut().go_back_to(&saved.draft);
                 watches.get_mut().go_back_to(saved.number);
             }
             Undo::RetryTransaction(..) | Undo::Rollback => {
@@ -209,18 +208,16 @@ impl Caller {
             }
             Undo::Savepoint(saved) => {
                 variables.go_back_to(&saved.variables);
-                just_prepared.clear();
             }
             Undo::RetryTransaction(checkpoint, _) => {
                 *variables = checkpoint.variables.clone();
                 *sequences.get_mut() = checkpoint.sequences.clone();
-                *just_prepared = checkpoint.just_prepared.clone();
+                draft.replace(Draft::after(&checkpoint.preparations));
                 draws.get_mut().take_back();
                 watches.get_mut().last_savepoint = checkpoint.savepoints.last_set();
             }
             Undo::Rollback => {
                 variables.roll_back();
-                just_prepared.clear();
                 draws.take();
             }
         }

@@ -158,7 +158,7 @@ impl Session {
             + name.len()
             + variables.bytes_apart_from(last.map(|it| &it.variables))
             + deferred.bytes_apart_from(last.map(|it| &it.deferred))
-            + (self.caller.draft.get_mut()).bytes_apart_from(last.map(|it| &it.draft));
+            + (self.caller.draft.borrow_mut()).bytes_apart_from(last.map(|it| &it.draft));
         let total_bytes = savepoints.held_bytes() + bytes;
         let room = self.engine.memory().check(bytes, total_bytes);
         room.map_err(|error| self.state.savepoints.refuse(name, error))?;

@@ -10,8 +10,9 @@ use parser::ast::IsolationLevel;
 use types::{SqlError, SqlState};
 
 use super::{Block, Session};
-use crate::Failure;
+use crate::catalog::{Catalogs, Occasion};
 use crate::effects::Effect;
+use crate::{Caller, Failure};
 
 impl Session {
     /// Readies the block's transaction for a statement. It begins now, if this is its first.
@@ -49,12 +50,8 @@ impl Session {
         if !transaction.begin_statement() || epoch <= transaction.catalog_epoch() {
             return Ok(());
         }
-        let (catalogs, caller) = (&self.engine.executor().catalogs, &self.caller);
-        let suits = async |later: &Transaction| {
-            let committed = catalogs.committed(caller.database_oid, later).await?;
-            Ok(caller.draft.borrow().check_admitted(&committed).is_ok())
-        };
-        Box::pin(transaction.try_refresh_across_epochs(suits)).await
+        let catalogs = &self.engine.executor().catalogs;
+        Box::pin(self.caller.refresh_across_epochs(catalogs, transaction)).await
     }
 
     fn adopt(&mut self, mut transaction: Transaction) -> &mut Transaction {
@@ -113,6 +110,25 @@ impl Session {
         self.adopt(transaction).import_snapshot(snapshot);
         self.caller.effects.note(Effect::ImportedSnapshot);
         Ok(())
+    }
+}
+
+impl Caller {
+    /// Moves `txn`'s snapshot to the present, if all that it has read and relied on still holds.
+    pub(crate) async fn refresh_across_epochs(
+        &self,
+        catalogs: &Catalogs,
+        txn: &mut Transaction,
+    ) -> Result<(), Failure> {
+        let suits = async |later: &Transaction| {
+            let committed = catalogs.committed(self.database_oid, later).await?;
+            Ok(self
+                .draft
+                .borrow()
+                .check(&committed, Occasion::Advance)
+                .is_ok())
+        };
+        txn.try_refresh_across_epochs(suits).await
     }
 }
 

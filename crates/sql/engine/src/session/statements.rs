@@ -1,5 +1,6 @@
 //! The statements that a session has prepared, by name.
 
+use std::cell::RefCell;
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -9,12 +10,13 @@ use types::{Operation, Service, SqlError, SqlState, Type, Value};
 
 use super::course::Course;
 use super::guess::Guess;
-use super::{Session, control};
+use super::{Block, Session, control};
 use crate::execute::Services;
 use crate::{Charge, Description, Failure, Prepared, ResultColumn};
 use binder::{Preparation, TimeLiterals};
 use catalog::Namespace;
 use parser::ast::{Execute, Prepare, Statement};
+use planner::Plan;
 
 /// The most statements that a session may keep under names. One more is refused with 54000.
 const MAX_NAMED: usize = 10_000;
@@ -92,20 +94,21 @@ impl Session {
         if name.is_empty() {
             self.close_statement(name);
         }
-        let (prepared, mut description) = match &*self.engine.prepare(text, declared).await? {
-            [] => (None, describe_unbound(declared, None)),
-            [prepared] => {
-                self.admit(prepared)?;
-                (
-                    Some(prepared.clone()),
-                    self.describe(prepared, declared).await?,
-                )
-            }
-            _ => {
-                let message = "cannot insert multiple commands into a prepared statement";
-                return Err(SqlError::new(SqlState::SYNTAX_ERROR, message).into());
-            }
-        };
+        let (prepared, (mut description, plan)) =
+            match &*self.engine.prepare(text, declared).await? {
+                [] => (None, (describe_unbound(declared, None), None)),
+                [prepared] => {
+                    self.admit(prepared)?;
+                    (
+                        Some(prepared.clone()),
+                        self.describe(prepared, declared).await?,
+                    )
+                }
+                _ => {
+                    let message = "cannot insert multiple commands into a prepared statement";
+                    return Err(SqlError::new(SqlState::SYNTAX_ERROR, message).into());
+                }
+            };
         if !name.is_empty() && description.time_literals != TimeLiterals::Absolute {
             self.open_implicit_block();
             Rc::make_mut(&mut description).preparation = Some(Preparation {
@@ -134,9 +137,10 @@ impl Session {
             room.map_err(|error| self.note_refusal(&statement, error))?;
         }
         let description = &statement.description;
-        if !description.parameters.is_empty() || description.columns.is_some() {
-            let outlook = self.caller.outlook();
-            self.caller.just_prepared.note(description, outlook);
+        if let Some(plan) = plan
+            && (!description.parameters.is_empty() || description.columns.is_some())
+        {
+            (self.caller.draft.borrow_mut()).note_preparation(description, &plan);
         }
         let statement = Rc::new(statement);
         let outcome = self.state.statements.insert(name, statement.clone());
@@ -260,43 +264,56 @@ impl Session {
         }
     }
 
+    /// With the plan that gave it, if the binder has seen the statement.
     async fn describe(
         &mut self,
         prepared: &Prepared,
         declared: &[Option<Type>],
-    ) -> Result<Rc<Description>, Failure> {
-        let unbound = |columns| Ok(describe_unbound(declared, columns));
+    ) -> Result<(Rc<Description>, Option<Rc<Plan>>), Failure> {
+        let unbound = |columns| Ok((describe_unbound(declared, columns), None));
         match prepared.statement() {
             Statement::Session(statement) => return unbound(control::columns(statement)?),
             Statement::Cursor(_) | Statement::Prepare(_) => return unbound(None),
             Statement::Execute(execute) => return unbound(self.columns_of(execute)),
             _ => {}
         }
-        if let Some(description) = self.guess_description(prepared) {
-            return Ok(description);
-        }
-        self.refresh_snapshot().await?;
-        match &self.transaction {
-            Some(transaction) => {
-                self.engine
-                    .describe(prepared, &self.caller, transaction)
-                    .await
-            }
-            // A snapshot of its own sees every acknowledged change to the schema, and leaves that
-            // of the session's transaction to be taken when the statement is run.
-            None => {
-                let mut transaction = self.begin_aside().await?;
-                transaction.join(&self.caller.locks);
-                transaction.set_lock_timeout(self.caller.variables.timeouts().lock);
-                (self
-                    .engine
-                    .describe_past_gates(prepared, &self.caller, &mut transaction))
-                .await
-            }
-        }
+        let plan = match self.guess_plan(prepared) {
+            Some(plan) => plan,
+            None => self.plan_to_describe(prepared).await?,
+        };
+        Ok((plan.description.clone(), Some(plan)))
     }
 
-    fn guess_description(&mut self, prepared: &Prepared) -> Option<Rc<Description>> {
+    async fn plan_to_describe(&mut self, prepared: &Prepared) -> Result<Rc<Plan>, Failure> {
+        self.refresh_snapshot().await?;
+        // A snapshot of its own sees every acknowledged change to the schema, and leaves that of the
+        // session's transaction to be taken when the statement is run.
+        let mut aside = match self.transaction {
+            Some(_) => None,
+            None => Some((self.begin_aside().await?, RefCell::default())),
+        };
+        let (engine, caller) = (&self.engine, &self.caller);
+        let (txn, draft) = match &mut aside {
+            Some((transaction, draft)) => {
+                transaction.join(&caller.locks);
+                (transaction, &*draft)
+            }
+            None => (
+                self.transaction.as_mut().expect("it has begun"),
+                &*caller.draft,
+            ),
+        };
+        if self.state.block == Block::Explicit {
+            let catalogs = &engine.executor().catalogs;
+            catalogs.note_holder(&caller.draft, txn, caller.intent(true, txn));
+        }
+        txn.set_lock_timeout(caller.variables.timeouts().lock);
+        engine
+            .plan_to_describe(prepared, caller, (txn, draft))
+            .await
+    }
+
+    fn guess_plan(&mut self, prepared: &Prepared) -> Option<Rc<Plan>> {
         // A replay could not be rewound: each of its answers is given only once.
         if self.transaction.is_some() || matches!(self.course, Course::Replaying(_)) {
             return None;
@@ -308,7 +325,7 @@ impl Session {
         };
         let plan = self.engine.ready_plan(prepared, &self.caller, epoch)?;
         self.guess = Guess::Made(epoch);
-        Some(plan.description.clone())
+        Some(plan)
     }
 }
 

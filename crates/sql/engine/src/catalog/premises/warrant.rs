@@ -11,10 +11,10 @@ use binder::definition::{Alteration, Claim};
 use catalog::{Actor, Catalog, Extent, Object, Oid, Role, Terms};
 use imbl::OrdMap;
 
-use super::Draft;
-use super::admission::check_permits;
-use super::draft::overlay;
+use super::check_permits;
 use crate::Failure;
+use crate::catalog::Draft;
+use crate::catalog::draft::overlay;
 
 /// The authority for one definition, and for the writes since the definition before it.
 #[derive(Clone)]
@@ -32,7 +32,7 @@ pub struct Warrant {
 }
 
 impl Warrant {
-    fn check(&self, latest: &Rc<Catalog>, outcome: &Rc<Catalog>) -> Result<(), Failure> {
+    pub(super) fn check(&self, latest: &Rc<Catalog>, outcome: &Rc<Catalog>) -> Result<(), Failure> {
         // The first catalog is at hand, and it costs time to make the second.
         check_permits(&self.permits, outcome)
             .or_else(|_| check_permits(&self.permits, &overlay(latest, &self.objects)))?;
@@ -57,7 +57,7 @@ impl Warrant {
 
 impl Draft {
     /// Notes that `actor` is changing the catalog `seen`, which is `committed` with its own changes.
-    pub(super) fn note_definition(
+    pub(in crate::catalog) fn note_definition(
         &mut self,
         actor: Actor,
         connected_to: Oid,
@@ -65,7 +65,8 @@ impl Draft {
         seen: &Catalog,
         alteration: &Alteration,
     ) {
-        let permits = mem::take(&mut self.permits);
+        self.premises.connected_to = Some(connected_to);
+        let permits = mem::take(&mut self.premises.permits);
         // Nothing can be taken from the superuser `ledgerline`.
         if (actor == Actor::default() && permits.is_empty())
             || base::planted!("forget-what-came-before-a-definition")
@@ -81,23 +82,14 @@ impl Draft {
         let places = BTreeSet::from_iter(schemas.chain([seen.database()]));
         let own = self.own_mut();
         own.gain.note_warrant();
-        own.warrants.push_back(Warrant {
+        let objects = own.objects.clone();
+        self.premises.warrants.push_back(Warrant {
             actor,
             connected_to,
             places: (places.into_iter().filter_map(|it| committed.object(it))).collect(),
             roles: (roles.filter_map(|it| committed.cluster().role(it).cloned())).collect(),
             permits: permits.into_iter().collect(),
-            objects: own.objects.clone(),
+            objects,
         });
-    }
-
-    pub(super) fn has_warrants(&self) -> bool {
-        (self.own.as_ref()).is_some_and(|own| !own.warrants.is_empty())
-    }
-
-    pub(super) fn check_warrants(&self, latest: &Rc<Catalog>) -> Result<(), Failure> {
-        let outcome = &self.over(latest);
-        let mut warrants = self.own.iter().flat_map(|own| &own.warrants);
-        warrants.try_for_each(|warrant| warrant.check(latest, outcome))
     }
 }

@@ -1,0 +1,167 @@
+//! The only way from a statement that is being bound to the catalog.
+//!
+//! A [`Scope`](crate::scope::Scope) holds a [`Resolver`] and no catalog. Every method that gives
+//! out any part of an object records that object, so the list of what a statement rests on is
+//! complete by construction. Its transaction keeps that list, and checks it at its commit.
+//!
+//! A new kind of object needs a method here, which must record it, and a case in [`Meaning`].
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use catalog::{Actor, Depth, Enum, Meaning, Namespace, Oid, Relation, Role, SearchPath, View};
+use pg_catalog::Mirror;
+use types::time::{Style, Timestamp};
+use types::{Expr, Type, Value};
+
+use crate::Bound;
+
+pub struct Resolver {
+    names: Namespace,
+    found: RefCell<BTreeMap<Oid, Depth>>,
+}
+
+/// What [`Resolver::enter_view`] has set aside.
+pub struct Outside(Actor);
+
+impl Resolver {
+    pub fn new(names: &Namespace) -> Self {
+        Self {
+            names: names.clone(),
+            found: RefCell::default(),
+        }
+    }
+
+    /// All that it has found, with what each means.
+    pub fn record(&self) -> BTreeMap<Oid, Rc<Meaning>> {
+        let Namespace { catalog, path, .. } = &self.names;
+        let meaning = |(&oid, &depth): (&Oid, &Depth)| {
+            Some((oid, Rc::new(catalog.meaning_of(oid, depth, path)?)))
+        };
+        self.found.borrow().iter().filter_map(meaning).collect()
+    }
+
+    fn note(&self, oid: Oid, depth: Depth) {
+        let mut found = self.found.borrow_mut();
+        let known = found.entry(oid).or_insert(depth);
+        *known = depth.max(*known);
+    }
+
+    fn note_relation<'a>(&self, found: Option<Relation<'a>>) -> Option<Relation<'a>> {
+        found.inspect(|it| match it {
+            Relation::Index(table, _) => self.note(table.oid, Depth::Definition),
+            _ => self.note(it.oid(), Depth::Definition),
+        })
+    }
+
+    fn note_enum<'a>(&self, found: Option<&'a Rc<Enum>>) -> Option<&'a Rc<Enum>> {
+        found.inspect(|it| self.note(it.oid, Depth::Definition))
+    }
+}
+
+/// What gives out objects, and records them.
+impl Resolver {
+    pub fn relation(&self, oid: Oid) -> Option<Relation<'_>> {
+        self.note_relation(self.names.catalog.relation(oid))
+    }
+
+    /// What `schema.name` means, or `name` alone.
+    pub fn relation_named(&self, schema: Option<&str>, name: &str) -> Option<Relation<'_>> {
+        self.note_relation(self.names.relation(schema, name))
+    }
+
+    pub fn view(&self, oid: Oid) -> Option<&Rc<View>> {
+        match self.relation(oid)? {
+            Relation::View(view) => Some(view),
+            _ => None,
+        }
+    }
+
+    pub fn enumeration(&self, oid: Oid) -> Option<&Rc<Enum>> {
+        self.note_enum(self.names.catalog.enumeration(oid))
+    }
+
+    pub fn enum_named(&self, schema: Option<&str>, name: &str) -> Option<&Rc<Enum>> {
+        self.note_enum(self.names.enumeration(schema, name))
+    }
+
+    pub fn schema_name(&self, oid: Oid) -> Option<&str> {
+        let schema = self.names.catalog.schema(oid)?;
+        self.note(oid, Depth::Definition);
+        Some(&schema.name)
+    }
+
+    /// The `regclass` or its like, or the array of those, that has this name or this OID.
+    pub fn reference(&self, ty: Type, value: &Value) -> Bound<Value> {
+        let value = Mirror::new(self.names.clone()).reference(ty, value)?;
+        for oid in self.names.catalog.mentions(&Expr::Constant(value.clone())) {
+            self.note(oid, Depth::Name);
+        }
+        Ok(value)
+    }
+
+    /// The object that has `oid`, or that the type with `oid` comes with.
+    pub fn object_behind(&self, oid: Oid) -> Option<Oid> {
+        let found = self.names.catalog.object_behind(oid);
+        found.inspect(|it| self.note(*it, Depth::Name))
+    }
+
+    /// Whether rows can be deleted through `relation`: a table, or a view whose bases end in one.
+    pub fn is_writable(&self, mut relation: Oid) -> bool {
+        while let Some(base) = self.view(relation).and_then(|view| view.base) {
+            relation = base;
+        }
+        matches!(self.relation(relation), Some(Relation::Table(_)))
+    }
+}
+
+/// What gives out no object. Where a name was looked for in vain, the [`Meaning`] of what it then
+/// led to notices a later namesake.
+impl Resolver {
+    pub fn path(&self) -> &SearchPath {
+        &self.names.path
+    }
+
+    pub fn has_schema(&self, name: &str) -> bool {
+        self.names.catalog.schema_named(name).is_some()
+    }
+
+    /// Whether there is a schema of this name in which the role may not look.
+    pub fn is_closed(&self, name: &str) -> bool {
+        let schema = self.names.catalog.schema_named(name);
+        schema.is_some_and(|it| !self.names.may_search(it))
+    }
+
+    pub fn is_superuser(&self) -> bool {
+        (self.names.catalog.rights(self.names.actor.current)).is_superuser()
+    }
+
+    pub fn names_an_index(&self, expr: &Expr) -> bool {
+        !self.names.catalog.indexes_named(expr).is_empty()
+    }
+
+    /// What the literal `'now'` means, if that is settled.
+    pub fn now(&self) -> Option<Timestamp> {
+        self.names.now
+    }
+
+    /// How literal dates and times are read.
+    pub fn style(&self) -> Style {
+        Style {
+            zone: self.names.zone.clone(),
+            now: self.names.now,
+            ..Style::default()
+        }
+    }
+
+    /// A view's maker was allowed to look up its names, and whoever reads it need not be.
+    pub fn enter_view(&mut self) -> Outside {
+        let maker = Actor::new(Role::LEDGERLINE);
+        Outside(std::mem::replace(&mut self.names.actor, maker))
+    }
+
+    pub fn leave_view(&mut self, Outside(actor): Outside) {
+        self.names.actor = actor;
+    }
+}

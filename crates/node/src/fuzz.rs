@@ -51,6 +51,7 @@ fn bodies_of(method: Method) -> Bodies {
         Method::ChangeCatalog => oracle::fuzz::CHANGE_CATALOG,
         Method::LeapCatalog => oracle::fuzz::LEAP_CATALOG,
         Method::LogDecisions => oracle::fuzz::LOG_DECISIONS,
+        Method::AwaitReceipt => oracle::fuzz::AWAIT_RECEIPT,
         Method::AskDecisions => oracle::fuzz::ASK_DECISIONS,
         Method::SummarizeDecisions => oracle::fuzz::SUMMARIZE_DECISIONS,
         Method::WallClock => oracle::fuzz::WALL_CLOCK,

@@ -31,7 +31,32 @@ struct Tenure {
     next_round: RefCell<Option<Outcome>>,
     is_copying: Cell<bool>,
     applied: Cell<Position>,
+    /// The index up to which this replica's own log is synced.
+    synced: Cell<u64>,
+    sync_ended: Signal,
     end: Outcome,
+}
+
+/// A command on its way through the log.
+#[derive(Clone)]
+pub struct Appended {
+    tenure: Rc<Tenure>,
+    outcome: Outcome,
+}
+
+impl Appended {
+    /// Resolves once it is committed, applied and in the store.
+    pub async fn committed(self) -> Result<Position, Deposed> {
+        self.outcome.clone().wait().await?;
+        Ok(self.outcome.0.position.get())
+    }
+
+    /// Resolves once the leader has synced it, and never if the leader is deposed first.
+    pub async fn synced(self) -> Position {
+        let is_synced = |it: &Position| (1..=self.tenure.synced.get()).contains(&it.index);
+        let position = || Some(self.outcome.0.position.get()).filter(is_synced);
+        self.tenure.sync_ended.wait_for(position).await
+    }
 }
 
 /// Commands that will share a log entry.
@@ -82,11 +107,13 @@ impl Leadership {
         &self,
         command: Vec<u8>,
     ) -> impl Future<Output = Result<Position, Deposed>> + use<> {
-        let outcome = self.queue(command);
-        async move {
-            outcome.clone().wait().await?;
-            Ok(outcome.0.position.get())
-        }
+        self.submit(command).committed()
+    }
+
+    /// The same, for a caller that also wants to hear when this replica has synced the command.
+    pub fn submit(&self, command: Vec<u8>) -> Appended {
+        let (tenure, outcome) = (self.0.clone(), self.queue(command));
+        Appended { tenure, outcome }
     }
 
     /// The last entry that this leader has applied, which is therefore committed.
@@ -154,8 +181,15 @@ impl Leadership {
             next_round: RefCell::default(),
             is_copying: Cell::default(),
             applied: Cell::default(),
+            synced: Cell::default(),
+            sync_ended: Signal::default(),
             end: Outcome::default(),
         }))
+    }
+
+    pub(crate) fn set_synced(&self, index: u64) {
+        self.0.synced.set(index);
+        self.0.sync_ended.notify();
     }
 
     pub(crate) fn set_applied(&self, position: Position) {

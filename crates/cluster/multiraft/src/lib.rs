@@ -40,8 +40,8 @@ mod status;
 mod throttle;
 
 pub use context::Settings;
-pub use group::{Claim, Remnant, Salvage, TERMS_LEAPT, Testimony};
-pub use leadership::{Deposed, Leadership};
+pub use group::{Claim, Remnant, Salvage, TERMS_LEAPT, Testimony, Witness};
+pub use leadership::{Appended, Deposed, Leadership};
 pub use message::Position;
 pub use replicas::Replicas;
 pub use spec::{Founding, GroupSpec, Member, Roster, StateMachine};

@@ -36,6 +36,11 @@ impl Position {
         let term = Term(term);
         Self { term, index }
     }
+
+    /// Whether every log that holds this entry is known to hold `other` too.
+    pub fn covers(self, other: Self) -> bool {
+        self.term == other.term && self.index >= other.index
+    }
 }
 
 /// A random number that a replica gives to one boot of one peer, to show on all that it sends.

@@ -4,7 +4,7 @@ use base::{Address, GroupId, NodeId, Term};
 use serde::{Deserialize, Serialize};
 use storage::{Batch, DiskError, View};
 
-use crate::Leadership;
+use crate::{Leadership, Witness};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Member {
@@ -70,6 +70,14 @@ pub trait StateMachine {
     /// Writes all that `load` will need, as of the last command. Called about ten times a second,
     /// so state that lives for less than that seldom reaches the store at all.
     fn save(&mut self, batch: &mut Batch);
+
+    /// Whether [`witness`](Self::witness) is to be called.
+    fn is_witness(&self) -> bool {
+        false
+    }
+
+    /// This follower has synced `command`, which may yet be lost. Some commands are left out.
+    fn witness(&mut self, _command: &[u8], _witness: Witness) {}
 
     /// This replica leads, and every command of earlier terms is applied and in the store.
     fn lead(&mut self, leadership: Leadership);

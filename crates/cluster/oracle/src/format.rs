@@ -38,6 +38,17 @@ pub enum Command {
     Receipt(u64),
 }
 
+impl Command {
+    /// The number in an encoded [`Command::Receipt`]. No longer command is decoded.
+    pub fn receipt_in(bytes: &[u8]) -> Option<u64> {
+        const MAX_RECEIPT_BYTES: usize = 11;
+        match (bytes.len() <= MAX_RECEIPT_BYTES).then(|| codec::decode(bytes))? {
+            Ok(Self::Receipt(receipt)) => Some(receipt),
+            _ => None,
+        }
+    }
+}
+
 /// No primary has issued anything above these.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Limits {

@@ -4,8 +4,8 @@ use rpc::fuzz::{Bodies, round_trip};
 
 use crate::format::Command;
 use crate::protocol::{
-    Ask, ChangeCatalog, Decide, LeapCatalog, Second, Summarize, Timestamps, UnconfirmedTimestamps,
-    WallClock,
+    Ask, AwaitReceipt, ChangeCatalog, Decide, LeapCatalog, Second, Summarize, Timestamps,
+    UnconfirmedTimestamps, WallClock,
 };
 
 pub const TIMESTAMPS: Bodies = Bodies::request::<Timestamps>();
@@ -15,6 +15,7 @@ pub const UNCONFIRMED_TIMESTAMPS: Bodies = Bodies::request::<UnconfirmedTimestam
 pub const WALL_CLOCK: Bodies = Bodies::request::<WallClock>();
 pub const SECOND: Bodies = Bodies::request::<Second>();
 pub const LOG_DECISIONS: Bodies = Bodies::request::<Decide>();
+pub const AWAIT_RECEIPT: Bodies = Bodies::request::<AwaitReceipt>();
 pub const ASK_DECISIONS: Bodies = Bodies::request::<Ask>();
 pub const SUMMARIZE_DECISIONS: Bodies = Bodies::request::<Summarize>();
 

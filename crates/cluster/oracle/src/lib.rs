@@ -10,7 +10,7 @@
 //! - A schema change commits at the first timestamp of a new [`CatalogEpoch`].
 //! - A commit is checked, stamped and appended in one step. So once a timestamp has been issued,
 //!   every commit below it is in the log or lost for good, and a reader need not wait for a writer.
-//! - The first record of a [`Ticket`] stands, and nobody is told of one before it is committed.
+//! - The first record of a [`Ticket`] stands, and nobody acts on one before it is committed.
 //! - A ticket below the mark is forgotten, and never commits.
 //!
 //! Clocks only make timestamps readable. This crate knows nothing of rows, locks or routes. Its log of
@@ -26,6 +26,7 @@ mod pages;
 mod positions;
 mod primary;
 mod protocol;
+mod receipts;
 mod server;
 
 use std::time::Duration;

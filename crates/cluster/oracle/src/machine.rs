@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use base::{GroupId, Host, Timestamp, codec};
-use multiraft::{Leadership, Replicas, StateMachine};
+use multiraft::{Leadership, Replicas, StateMachine, Witness};
 use rpc::Links;
 use storage::{Batch, DiskError, Space, Store, View};
 
@@ -13,6 +13,8 @@ use crate::format::{Command, LIMITS_KEY, Limits, PageNumber};
 use crate::pages::Pages;
 use crate::positions::Positions;
 use crate::primary::{Decider, Issuer, Primary};
+use crate::protocol::Progress;
+use crate::receipts::Receipts;
 use crate::{Outcome, Settings, Ticket};
 
 /// Allows for timestamps that were issued and that no shard had yet seen.
@@ -72,6 +74,7 @@ pub struct Machine {
     links: Links,
     limits: Limits,
     applied: Rc<Applied>,
+    receipts: Rc<Receipts>,
     primary: Rc<RefCell<Option<Primary>>>,
 }
 
@@ -82,6 +85,7 @@ impl Machine {
         replicas: &Replicas,
         links: &Links,
         applied: Rc<Applied>,
+        receipts: Rc<Receipts>,
         primary: Rc<RefCell<Option<Primary>>>,
     ) -> Self {
         Self {
@@ -90,6 +94,7 @@ impl Machine {
             links: links.clone(),
             limits: Limits::default(),
             applied,
+            receipts,
             primary,
         }
     }
@@ -139,11 +144,27 @@ impl StateMachine for Machine {
         self.applied.positions.borrow_mut().save(batch);
     }
 
+    fn is_witness(&self) -> bool {
+        true
+    }
+
+    fn witness(&mut self, command: &[u8], witness: Witness) {
+        if let Some(receipt) = Command::receipt_in(command) {
+            self.receipts.answer(receipt, Progress::Synced(witness));
+        }
+    }
+
     fn lead(&mut self, leadership: Leadership) {
         let (host, applied) = (&self.host, self.applied.clone());
         let window = applied.settings.window;
         let issuer = Rc::new(Issuer::new(host, leadership.clone(), self.limits, window));
-        let decider = Rc::new(Decider::new(host, leadership, issuer.clone(), applied));
+        let decider = Rc::new(Decider::new(
+            host,
+            leadership,
+            issuer.clone(),
+            applied,
+            self.receipts.clone(),
+        ));
         host.spawn((issuer.clone()).keep_time(self.replicas.clone(), self.links.clone()));
         host.spawn(decider.clone().delete_forgotten_pages());
         self.primary.replace(Some(Primary { issuer, decider }));

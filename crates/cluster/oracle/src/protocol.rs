@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use base::{Address, GroupId, Timestamp};
-use multiraft::{Claim, Position, Testimony};
+use multiraft::{Claim, Position, Testimony, Witness};
 use rpc::{Message, Method, Request};
 use serde::{Deserialize, Serialize};
 
@@ -54,7 +54,7 @@ pub struct Decide {
     pub mark: Ticket,
     /// How many timestamps to bring back, to serve as names and tickets.
     pub spares: u32,
-    /// A random number, which the primary logs after the request's other commands.
+    /// Drawn at random for each attempt, which the primary logs after the request's other commands.
     pub receipt: u64,
 }
 
@@ -81,6 +81,7 @@ pub struct Conflicts {
     pub watchers: Vec<Ticket>,
 }
 
+/// Counts for nothing until the entry is known to be committed.
 #[derive(Serialize, Deserialize)]
 pub struct Decided {
     /// One for each proposal.
@@ -88,6 +89,18 @@ pub struct Decided {
     pub spares: Grant,
     /// The entry that holds the request's receipt.
     pub position: Position,
+    /// Present if the primary has only synced the entry, and has not seen it committed.
+    pub claim: Option<Claim>,
+}
+
+/// Asks the primary to say when the entry with this receipt is committed, or a standby when it has synced it.
+#[derive(Serialize, Deserialize)]
+pub struct AwaitReceipt(pub u64);
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum Progress {
+    Synced(Witness),
+    Committed(Position),
 }
 
 /// Asks about tickets, each for a reader at some snapshot.
@@ -182,4 +195,12 @@ impl Message for Summarize {
 
 impl Request for Summarize {
     type Reply = Reply<Recorded>;
+}
+
+impl Message for AwaitReceipt {
+    const METHOD: Method = Method::AwaitReceipt;
+}
+
+impl Request for AwaitReceipt {
+    type Reply = Progress;
 }

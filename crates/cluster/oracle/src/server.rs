@@ -13,9 +13,10 @@ use crate::Settings;
 use crate::machine::{Applied, Machine};
 use crate::primary::Primary;
 use crate::protocol::{
-    Ask, ChangeCatalog, Decide, Grant, LeapCatalog, NotPrimary, Second, Summarize, Timestamps,
-    UnconfirmedTimestamps, WallClock,
+    Ask, AwaitReceipt, ChangeCatalog, Decide, Grant, LeapCatalog, NotPrimary, Second, Summarize,
+    Timestamps, UnconfirmedTimestamps, WallClock,
 };
+use crate::receipts::Receipts;
 
 /// Runs this node's replica of the oracle, and answers clients whenever it is the primary.
 pub fn serve(
@@ -49,8 +50,9 @@ pub fn serve(
     door.admit(server, async |_, it, LeapCatalog| {
         it.issuer.leap_catalog().await
     });
-    door.admit(server, async |_, it, request: Decide| {
-        it.decider.decide(request).await
+    door.admit(server, async |door, it, request: Decide| {
+        let claim = || door.replicas.claim(GroupId::ORACLE);
+        it.decider.decide(request, claim).await
     });
     door.admit(server, async |_, it, request: Ask| {
         it.decider.ask(request).await
@@ -59,11 +61,15 @@ pub fn serve(
     let (standby, clock) = (replicas.clone(), host.clone());
     server.serve(move |Second| ready(standby.testimony(GroupId::ORACLE)));
     server.on_request(move |WallClock, responder| responder.reply(&clock.wall_clock()));
+    let receipts = Rc::new(Receipts::default());
+    let awaited = receipts.clone();
+    server.on_request(move |AwaitReceipt(receipt), responder| awaited.ask(receipt, responder));
     let machine = Machine::new(
         host,
         replicas,
         links,
         door.applied.clone(),
+        receipts,
         door.primary.clone(),
     );
     replicas.open(group, Box::new(machine));

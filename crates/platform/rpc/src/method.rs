@@ -86,6 +86,7 @@ pub enum Method {
     LogDecisions,
     AskDecisions,
     SummarizeDecisions,
+    AwaitReceipt,
 }
 
 impl Method {

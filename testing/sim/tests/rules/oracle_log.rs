@@ -9,6 +9,7 @@ use oracle::{
     Answer, CatalogEpoch, Client, Decision, NoTicket, Outcome, Position, Reads, Ticket, Verdict,
 };
 use sim::Member;
+use simhost::Conditions;
 
 use crate::stage::{Bank, MILLISECOND, SECOND, tell, tell_catching, tell_with};
 
@@ -375,6 +376,64 @@ fn a_slow_disk_at_any_one_oracle_delays_no_decision() {
             bank.sim.sleep(2 * SECOND).await;
         }
     });
+}
+
+#[test]
+fn a_decision_takes_three_hops_or_four_without_a_standby() {
+    const HOP: Duration = Duration::from_millis(4);
+    tell(async |bank| {
+        let (oracle, alone) = (&client(bank), &client_of(bank, [&primary(bank)]));
+        let sync = HOP / 40;
+        (bank.cluster.oracles.iter()).for_each(|it| it.drive().set_latency(sync..=sync));
+        bank.cluster.network.set_conditions(Conditions {
+            latency: HOP..=HOP,
+            ..Conditions::default()
+        });
+        for (oracle, expected) in [(oracle, 3), (alone, 4)] {
+            let [first, second] = tickets(oracle).await;
+            commit(oracle, first).await;
+            let began = bank.sim.now();
+            commit(oracle, second).await;
+            let hops = (bank.sim.now() - began).div_duration_f64(HOP);
+            assert_eq!(hops as u32, expected);
+        }
+    });
+}
+
+#[test]
+fn a_decision_that_only_the_primary_has_synced_is_not_acknowledged() {
+    tell_catching(&["trust-the-primarys-sync-alone"], async |bank| {
+        let oracle = &client(bank);
+        let [ticket] = tickets(oracle).await;
+        let old = bank.depose(GroupId::ORACLE).await;
+        let new = &client_of(bank, [&primary(bank)]);
+        let verdict = oracle.decide(Decision::new(ticket)).await;
+        old.crash();
+        assert_eq!(verdict, new.abort(ticket).await.map(Verdict::Decided));
+    });
+}
+
+#[test]
+fn a_decision_waits_for_two_disks() {
+    for fast in 0..3 {
+        tell(async |bank| {
+            let oracle = &client(bank);
+            for _ in 0..2 {
+                let [ticket] = tickets(oracle).await;
+                let sync = 100 * MILLISECOND;
+                let slow = bank
+                    .cluster
+                    .oracles
+                    .iter()
+                    .enumerate()
+                    .filter(|it| it.0 != fast);
+                slow.for_each(|(_, it)| it.drive().set_latency(sync..=sync));
+                bank.stalled(sync - MILLISECOND, commit(oracle, ticket))
+                    .await
+                    .await;
+            }
+        });
+    }
 }
 
 #[test]

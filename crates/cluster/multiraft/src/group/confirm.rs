@@ -11,9 +11,9 @@ use std::collections::VecDeque;
 use base::{NodeId, Term};
 use serde::{Deserialize, Serialize};
 
-use super::Group;
+use super::{Group, Witness};
 use crate::leadership::Outcome;
-use crate::message::Message;
+use crate::message::{Message, Position};
 
 /// With this many rounds unanswered, further requests gather in the next.
 const MAX_ROUNDS_IN_FLIGHT: usize = 256;
@@ -50,6 +50,13 @@ impl Claim {
     /// If so, the leader had no successor when the earlier of the two was asked for.
     pub fn is_seconded_by(&self, testimony: Testimony) -> bool {
         self.seconders.contains(&testimony.node) && testimony.term <= self.term
+    }
+
+    /// If so, and the leader had synced `entry` before it made this claim, the entry is committed.
+    pub fn commits(&self, entry: Position, witness: Witness) -> bool {
+        self.seconders.contains(&witness.node)
+            && entry.term == self.term
+            && witness.position.covers(entry)
     }
 }
 
@@ -113,5 +120,28 @@ impl Group {
             outcome.settle(Ok(()));
             rounds.open.pop_front();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_seconder_that_has_the_entry_in_its_term_commits_it() {
+        let (term, seconders) = (Term(2), vec![NodeId(1)]);
+        let claim = Claim { term, seconders };
+        let commits = |entry_term, node, term, index| {
+            let (node, position) = (NodeId(node), Position::new(term, index));
+            claim.commits(Position::new(entry_term, 7), Witness { node, position })
+        };
+        assert!(commits(2, 1, 2, 7) && commits(2, 1, 2, 8));
+        assert!(
+            !commits(2, 3, 2, 7),
+            "a learner, or a voter that makes no quorum"
+        );
+        assert!(!commits(2, 1, 2, 6), "an earlier entry");
+        assert!(!commits(2, 1, 3, 8), "a successor's log");
+        assert!(!commits(1, 1, 1, 7), "a claim from a later term");
     }
 }

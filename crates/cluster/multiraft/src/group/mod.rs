@@ -17,6 +17,7 @@ mod salvage;
 mod ship;
 mod teach;
 mod truncate;
+mod witness;
 
 pub use self::confirm::{Claim, Testimony};
 use std::collections::BTreeMap;
@@ -33,6 +34,7 @@ use self::persist::Syncs;
 use self::restart::Recovery;
 pub use self::salvage::{Remnant, Salvage, TERMS_LEAPT};
 use self::truncate::Retention;
+pub use self::witness::Witness;
 use crate::configuration::Configuration;
 use crate::context::Context;
 use crate::discard;

@@ -88,9 +88,11 @@ impl Group {
         let write = self.syncs.pending.pop_front().expect("a write was pending");
         self.syncs.term = write.term;
         self.syncs.overtaken_ticks = 0;
+        let before = self.raft.raft_log.persisted;
         if let Some(last) = self.log().position(write.last_index) {
             self.raft.on_persist_entries(last.index, last.term.0);
         }
+        self.report_synced(before);
         let synced = self.raft.raft_log.persisted;
         self.raft.mut_store().trim_cache(synced);
         self.release(write.held);

@@ -3,19 +3,23 @@
 //! Decisions, questions and timestamps gather in separate batches, which share a frame when they
 //! leave together. So no snapshot or question waits for the sync of an unrelated decision.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
-use std::mem;
+use std::future::pending;
 use std::rc::Rc;
 
 use base::{GroupId, Timestamp};
+use futures_lite::future::or;
 use multiraft::Position;
-use rpc::Link;
+use rpc::{CallError, Link};
 
 use super::batches::{Batch, Gathered};
 use super::{CALL_PATIENCE, Client, State};
 use crate::format::MAX_ITEM_BYTES;
-use crate::protocol::{Ask, Commit, Conflicts, Decide, Proposal, Summarize};
+use crate::protocol::{
+    Ask, AwaitReceipt, Commit, Conflicts, Decide, Decided, NotPrimary, Progress, Proposal, Reply,
+    Summarize,
+};
 use crate::{Answer, Decision, NoTicket, Outcome, Recorded, Ticket, Unavailable, Verdict};
 
 /// All that a batch has for the oracle's log.
@@ -200,29 +204,73 @@ impl Client {
 }
 
 impl State {
-    async fn append(&self, mut appends: Appends) -> Result<Vec<Verdict>, Unavailable> {
+    async fn append(&self, appends: Appends) -> Result<Vec<Verdict>, Unavailable> {
         let sent = Cell::new(self.host.now());
-        let request = Decide {
-            proposals: mem::take(&mut appends.proposals),
+        let spares = self.spares.borrow().wanted(sent.get());
+        let request = RefCell::new(Decide {
+            proposals: appends.proposals,
             positions: Vec::from_iter(appends.positions),
             mark: appends.mark,
-            spares: self.spares.borrow().wanted(sent.get()),
-            receipt: self.host.random(),
-        };
+            spares,
+            receipt: 0,
+        });
         let ask = async |primary: &Link| {
             sent.set(self.host.now());
-            primary.call(&request, CALL_PATIENCE).await
+            self.decide(primary, &request).await
         };
         let (mut decided, generation) = self.ask_primary(ask).await?;
         self.note_position(decided.position);
         decided.spares.first.generation = generation;
-        (self.spares.borrow_mut()).refill(decided.spares, request.spares, sent.get());
+        (self.spares.borrow_mut()).refill(decided.spares, spares, sent.get());
         for verdict in &mut decided.verdicts {
             if let Verdict::OtherEpoch(stamp) = verdict {
                 stamp.generation = generation;
             }
         }
         Ok(decided.verdicts)
+    }
+
+    /// The syncs of the primary and one standby commit the entry, and the client hears of both in
+    /// three hops. The primary's word that it is committed takes four, and needs no particular standby.
+    async fn decide(
+        &self,
+        primary: &Link,
+        request: &RefCell<Decide>,
+    ) -> Result<Reply<Decided>, CallError> {
+        let (receipt, turn) = (self.host.random(), self.witness.get());
+        request.borrow_mut().receipt = receipt;
+        let decided = primary.call(&*request.borrow(), CALL_PATIENCE);
+        let progress_at = |oracle: &Link| oracle.call(&AwaitReceipt(receipt), CALL_PATIENCE);
+        let committed = progress_at(primary);
+        let synced = self
+            .standby_beside(primary, turn)
+            .map(|it| progress_at(&it));
+        let decided = match decided.await? {
+            Ok(decided) => decided,
+            elsewhere => return Ok(elsewhere),
+        };
+        let entry = decided.position;
+        let Some(claim) =
+            (decided.claim.as_ref()).filter(|_| !base::planted!("trust-the-primarys-sync-alone"))
+        else {
+            return Ok(Ok(decided));
+        };
+        let by_standby = async {
+            if let Some(synced) = synced
+                && let Ok(Progress::Synced(witness)) = synced.await
+                && claim.commits(entry, witness)
+            {
+                return Ok(true);
+            }
+            pending().await
+        };
+        let by_primary = async {
+            let progress = committed.await;
+            self.witness.set(turn + 1);
+            Ok(matches!(progress?, Progress::Committed(it) if it.covers(entry)))
+        };
+        let is_committed: Result<bool, CallError> = or(by_standby, by_primary).await;
+        Ok(is_committed?.then_some(decided).ok_or(NotPrimary(None)))
     }
 
     async fn ask(&self, request: Ask) -> Result<Vec<Option<Answer>>, Unavailable> {

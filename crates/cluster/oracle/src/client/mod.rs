@@ -55,6 +55,8 @@ struct State {
     primary: SharedCell<Link>,
     /// Which of the others to ask beside it. This moves on whenever one lets a batch down.
     standby: Cell<usize>,
+    /// Which of the others to ask about decisions. This moves on whenever the primary is quicker.
+    witness: Cell<usize>,
     timestamps: Rc<Batches<Count>>,
     appends: Rc<Batches<Appends>>,
     questions: Rc<Batches<Ask>>,
@@ -82,6 +84,7 @@ impl Client {
             generation: Cell::default(),
             primary: links.to(&oracles[0]).into(),
             standby: Cell::new(host.random() as u8 as usize),
+            witness: Cell::default(),
             timestamps: Batches::new(),
             appends: Batches::new(),
             questions: Batches::new(),

@@ -6,13 +6,14 @@ use std::time::Duration;
 
 use base::{GroupId, Host, Signal, Timestamp, codec};
 use futures_lite::future::or;
-use multiraft::{Deposed, Leadership, Position};
+use multiraft::{Appended, Claim, Deposed, Leadership, Position};
 
 use super::Issuer;
 use super::tail::{Step, Tail};
 use crate::format::{Command, MAX_ITEM_BYTES, Record, Records};
 use crate::machine::Applied;
-use crate::protocol::{Answers, Ask, Decide, Decided, Grant, Proposal};
+use crate::protocol::{Answers, Ask, Decide, Decided, Grant, Progress, Proposal};
+use crate::receipts::Receipts;
 use crate::{Recorded, Stamp, Ticket, Verdict};
 
 /// The rest between two deletions of pages.
@@ -23,6 +24,7 @@ pub struct Decider {
     leadership: Leadership,
     issuer: Rc<Issuer>,
     applied: Rc<Applied>,
+    receipts: Rc<Receipts>,
     tail: RefCell<Tail>,
     tail_shrank: Signal,
     mark_rose: Signal,
@@ -34,21 +36,27 @@ impl Decider {
         leadership: Leadership,
         issuer: Rc<Issuer>,
         applied: Rc<Applied>,
+        receipts: Rc<Receipts>,
     ) -> Self {
         Self {
             host: host.clone(),
             leadership,
             issuer,
             applied,
+            receipts,
             tail: RefCell::default(),
             tail_shrank: Signal::default(),
             mark_rose: Signal::default(),
         }
     }
 
-    /// The reply follows the commit of an entry that was appended after the request came. So it
-    /// speaks only of committed records, and this primary had no successor when it was asked.
-    pub async fn decide(self: Rc<Self>, request: Decide) -> Result<Decided, Deposed> {
+    /// The reply names an entry that was appended after the request came. Once that is committed, so
+    /// is every record that the reply speaks of, and this primary had no successor when it was asked.
+    pub async fn decide(
+        self: Rc<Self>,
+        request: Decide,
+        claim: impl FnOnce() -> Option<Claim>,
+    ) -> Result<Decided, Deposed> {
         let Decide {
             proposals,
             positions,
@@ -72,21 +80,42 @@ impl Decider {
             is_full: self.applied.is_full(),
         };
         self.log(positions, &records, mark.min(Ticket(first)));
-        let committed = self
+        let entry = self
             .leadership
-            .append(codec::encode(&Command::Receipt(receipt)));
+            .submit(codec::encode(&Command::Receipt(receipt)));
+        let has_mark = mark > Ticket::default();
+        (self.host).spawn(
+            self.clone()
+                .await_commit(entry.clone(), receipt, records, has_mark),
+        );
 
-        let position = committed.await?;
-        self.tail.borrow_mut().note_committed(&records);
-        self.tail_shrank.notify();
-        if mark > Ticket::default() {
-            self.mark_rose.notify();
-        }
+        let committed = async { Ok((entry.clone().committed().await?, None)) };
+        let synced = async { Ok((entry.clone().synced().await, Some(claim().ok_or(Deposed)?))) };
+        let (position, claim) = or(committed, synced).await?;
         Ok(Decided {
             verdicts,
             spares,
             position,
+            claim,
         })
+    }
+
+    async fn await_commit(
+        self: Rc<Self>,
+        entry: Appended,
+        receipt: u64,
+        records: Vec<(Ticket, Record)>,
+        has_mark: bool,
+    ) {
+        let Ok(position) = entry.committed().await else {
+            return;
+        };
+        self.receipts.answer(receipt, Progress::Committed(position));
+        self.tail.borrow_mut().note_committed(&records);
+        self.tail_shrank.notify();
+        if has_mark {
+            self.mark_rose.notify();
+        }
     }
 
     fn stamp(

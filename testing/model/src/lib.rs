@@ -17,12 +17,18 @@
 //! [`members`] is a model of its own, of the part of Raft that is ours.
 
 mod checks;
+pub mod commit;
+#[cfg(test)]
+mod decision_tests;
 pub mod hot_row;
 pub mod members;
 mod reader;
 pub mod refresh;
+pub mod row;
+pub mod search;
 mod shard;
 pub mod split;
+pub mod standby;
 #[cfg(test)]
 mod tests;
 mod writer;

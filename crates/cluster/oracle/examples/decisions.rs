@@ -37,7 +37,7 @@ fn main() {
     };
     let folder = PathBuf::from(env::args().nth(1).expect("a folder"));
     let (port, seconds, clients, kept) =
-        (number(2, 7700), number(3, 20), number(4, 4), number(5, 5));
+        (number(2, 7700), number(3, 20), number(4, 8), number(5, 5));
     let members = Vec::from_iter((0..3).map(|place| Member {
         node: NodeId(place + 1),
         address: Address::from(&*format!("127.0.0.1:{}", port + place)),

@@ -133,7 +133,9 @@ impl Records {
 }
 
 /// Names 256 consecutive tickets, whose records are stored under one key.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct PageNumber(u64);
 
 impl PageNumber {

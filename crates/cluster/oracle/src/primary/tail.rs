@@ -2,7 +2,8 @@
 
 use base::{HashMap, Timestamp};
 
-use crate::format::Record;
+use crate::format::{PageNumber, Record};
+use crate::pages::PageRecords;
 use crate::protocol::{Commit, Proposal};
 use crate::{Answer, CatalogEpoch, Outcome, Reads, Stamp, Ticket, Verdict};
 
@@ -12,8 +13,15 @@ pub type Committed<'a> = &'a dyn Fn(Ticket) -> Option<Outcome>;
 /// What this primary has appended to the log, and has not yet seen committed.
 #[derive(Default)]
 pub struct Tail {
-    records: HashMap<Ticket, Record>,
+    /// A page stays until all of its records are committed, so look among the committed ones first.
+    pages: HashMap<PageNumber, TailPage>,
     mark: Ticket,
+}
+
+#[derive(Default)]
+struct TailPage {
+    records: PageRecords,
+    uncommitted: usize,
 }
 
 /// One step of the primary, in which nothing else is stamped or appended.
@@ -34,9 +42,22 @@ impl Tail {
     }
 
     pub fn note_committed(&mut self, records: &[(Ticket, Record)]) {
-        for (ticket, _) in records {
-            self.records.remove(ticket);
+        let page_of = |it: &(Ticket, Record)| PageNumber::locate(it.0).0;
+        for run in records.chunk_by(|one, next| page_of(one) == page_of(next)) {
+            let page = self
+                .pages
+                .get_mut(&page_of(&run[0]))
+                .expect("it was appended");
+            page.uncommitted -= run.len();
+            if page.uncommitted == 0 {
+                self.pages.remove(&page_of(&run[0]));
+            }
         }
+    }
+
+    fn outcome(&self, ticket: Ticket) -> Option<Outcome> {
+        let (number, place) = PageNumber::locate(ticket);
+        Some(self.pages.get(&number)?.records.get(place)?.outcome())
     }
 
     /// Answers a reader whose snapshot is no later than this primary's last timestamp, so that every
@@ -52,7 +73,7 @@ impl Tail {
             Some(outcome) => return Some(outcome.into()),
             None => {}
         }
-        match self.records.get(&ticket).map(|it| it.outcome()) {
+        match self.outcome(ticket) {
             Some(outcome) if base::planted!("answer-from-the-oracles-tail") => Some(outcome.into()),
             Some(Outcome::Committed(timestamp))
                 if timestamp <= snapshot && !base::planted!("seal-past-the-oracles-tail") =>
@@ -135,14 +156,16 @@ impl Step<'_> {
 
     /// What stands once all that has been appended commits.
     fn outcome(&self, ticket: Ticket) -> Option<Outcome> {
-        let appended = || self.tail.records.get(&ticket).map(|it| it.outcome());
+        let appended = || self.tail.outcome(ticket);
         let forgotten = (ticket < self.tail.mark).then_some(Outcome::Forgotten);
         (self.committed)(ticket).or_else(appended).or(forgotten)
     }
 
     fn append(&mut self, ticket: Ticket, record: Record) {
-        let earlier = self.tail.records.insert(ticket, record);
-        assert!(earlier.is_none(), "{ticket:?} is decided twice");
+        let (number, place) = PageNumber::locate(ticket);
+        let page = self.tail.pages.entry(number).or_default();
+        page.records.insert(place, record);
+        page.uncommitted += 1;
         self.appended.push((ticket, record));
     }
 }

@@ -10,11 +10,14 @@
 //! of a recent ticket. Such a lookup reads only memory, whether or not there is a record. Any other
 //! reads one key. Pages reach the store only in a save, so the store never shows a later command.
 
-use std::collections::BTreeMap;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeSet;
 use std::mem;
 use std::ops::{ControlFlow, Range};
 
-use base::{Direction, GroupId, codec};
+use base::{Direction, GroupId, HashMap, codec};
 use storage::{Batch, DiskError, Space, Stretch, View};
 
 use crate::format::{self, PageNumber, RETENTION_KEY, Record, Retention};
@@ -30,17 +33,41 @@ pub struct Pages {
     /// The store still has the pages from here up to `retention.first_page`.
     first_stored: PageNumber,
     /// Every page from `cached_from` on, whole. Of earlier pages, only records that are not yet saved.
-    cache: BTreeMap<PageNumber, Page>,
+    cache: HashMap<PageNumber, Page>,
+    /// The keys of `cache`.
+    order: BTreeSet<PageNumber>,
     cached_from: PageNumber,
     unsaved: Vec<PageNumber>,
     cache_bytes: usize,
     max_cache_bytes: usize,
 }
 
+/// The records of one page, in the order of their places.
+#[derive(Default)]
+pub struct PageRecords(Vec<(u8, Record)>);
+
+impl PageRecords {
+    /// Tickets mostly come in order, so the end is tried first.
+    fn search(&self, place: u8) -> Result<usize, usize> {
+        match self.0.last() {
+            Some(&(last, _)) if last < place => Err(self.0.len()),
+            _ => self.0.binary_search_by_key(&place, |it| it.0),
+        }
+    }
+
+    pub fn get(&self, place: u8) -> Option<Record> {
+        Some(self.0[self.search(place).ok()?].1)
+    }
+
+    pub fn insert(&mut self, place: u8, record: Record) {
+        let index = self.search(place).expect_err("a ticket is decided once");
+        self.0.insert(index, (place, record));
+    }
+}
+
 #[derive(Default)]
 struct Page {
-    /// In the order of their places.
-    records: Vec<(u8, Record)>,
+    records: PageRecords,
     /// What the store has of this page, key included.
     stored_bytes: usize,
     is_unsaved: bool,
@@ -52,31 +79,14 @@ impl Page {
             return Ok(Self::default());
         };
         Ok(Self {
-            records: format::decode_page(&bytes)?,
+            records: PageRecords(format::decode_page(&bytes)?),
             stored_bytes: PageNumber::KEY_BYTES + bytes.len(),
             is_unsaved: false,
         })
     }
 
-    /// Tickets mostly come in order, so the end is tried first.
-    fn search(&self, place: u8) -> Result<usize, usize> {
-        match self.records.last() {
-            Some(&(last, _)) if last < place => Err(self.records.len()),
-            _ => self.records.binary_search_by_key(&place, |it| it.0),
-        }
-    }
-
-    fn get(&self, place: u8) -> Option<Record> {
-        Some(self.records[self.search(place).ok()?].1)
-    }
-
-    fn insert(&mut self, place: u8, record: Record) {
-        let index = self.search(place).expect_err("a ticket is decided once");
-        self.records.insert(index, (place, record));
-    }
-
     fn memory_bytes(&self) -> usize {
-        PAGE_OVERHEAD_BYTES + self.records.capacity() * size_of::<(u8, Record)>()
+        PAGE_OVERHEAD_BYTES + self.records.0.capacity() * size_of::<(u8, Record)>()
     }
 }
 
@@ -85,7 +95,8 @@ impl Pages {
         Self {
             retention: Retention::default(),
             first_stored: PageNumber::default(),
-            cache: BTreeMap::new(),
+            cache: HashMap::default(),
+            order: BTreeSet::new(),
             cached_from: PageNumber::default(),
             unsaved: Vec::new(),
             cache_bytes: 0,
@@ -125,9 +136,12 @@ impl Pages {
             return Ok(Some(Outcome::Forgotten));
         }
         let (number, place) = PageNumber::locate(ticket);
-        let mut record = self.cache.get(&number).and_then(|page| page.get(place));
+        let mut record = self
+            .cache
+            .get(&number)
+            .and_then(|page| page.records.get(place));
         if record.is_none() && number < self.cached_from {
-            record = Page::read(store, number)?.get(place);
+            record = Page::read(store, number)?.records.get(place);
         }
         Ok(record.map(Record::outcome))
     }
@@ -137,10 +151,11 @@ impl Pages {
         let (number, place) = PageNumber::locate(ticket);
         let page = self.cache.entry(number).or_insert_with(|| {
             self.cache_bytes += PAGE_OVERHEAD_BYTES;
+            self.order.insert(number);
             Page::default()
         });
         self.cache_bytes -= page.memory_bytes();
-        page.insert(place, record);
+        page.records.insert(place, record);
         self.cache_bytes += page.memory_bytes();
         if !mem::replace(&mut page.is_unsaved, true) {
             self.unsaved.push(number);
@@ -163,7 +178,7 @@ impl Pages {
             }
             ControlFlow::Continue(())
         })?;
-        Ok((count > 0 || self.cache.range(forgotten).next().is_some()).then_some(end))
+        Ok((count > 0 || self.order.range(forgotten).next().is_some()).then_some(end))
     }
 
     pub fn delete_below(&mut self, end: PageNumber) {
@@ -209,12 +224,13 @@ impl Pages {
         let mut merged;
         let page = if number < self.cached_from {
             merged = Page::read(store, number)?;
-            (cached.records.iter()).for_each(|&(place, record)| merged.insert(place, record));
+            (cached.records.0.iter())
+                .for_each(|&(place, record)| merged.records.insert(place, record));
             &mut merged
         } else {
             cached
         };
-        let value = format::encode_page(&page.records);
+        let value = format::encode_page(&page.records.0);
         batch.put(GroupId::ORACLE, Space::State, &[&number.key()], &[&value]);
         self.retention.bytes -= page.stored_bytes as u64;
         page.stored_bytes = PageNumber::KEY_BYTES + value.len();
@@ -223,12 +239,13 @@ impl Pages {
     }
 
     fn evict_while(&mut self, must_go: impl Fn(&Self, PageNumber) -> bool) {
-        while let Some((&first, page)) = self.cache.first_key_value()
+        while let Some(&first) = self.order.first()
             && must_go(self, first)
         {
+            let page = self.cache.remove(&first).expect("it is in the order");
             self.cache_bytes -= page.memory_bytes();
             self.cached_from = self.cached_from.max(first.next());
-            self.cache.pop_first();
+            self.order.pop_first();
         }
     }
 }

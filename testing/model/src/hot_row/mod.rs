@@ -3,7 +3,7 @@
 //! A writer lets go when its outcome arrives, before the store has its version. So does an adder,
 //! unless its column is reservable, and then it takes no turn. A commit may take any timestamp above
 //! those issued before its prepare, and news of it may come at any time. How readers learn of
-//! outcomes, and what a new leader does, is [`Protocol`](crate::Protocol)'s business.
+//! outcomes, and what a new leader does, is [`commit`](crate::commit)'s business.
 
 #[cfg(test)]
 mod tests;
@@ -55,7 +55,7 @@ enum Stage {
     Unborn,
     Running,
     Prepared,
-    /// Its home has decided, and the shard has not heard.
+    /// The oracle has decided, and the shard has not heard.
     Decided,
     /// The shard knows that its addition has committed.
     Unfolded,

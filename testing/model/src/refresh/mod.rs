@@ -39,7 +39,7 @@ pub struct World {
     row: Row,
     /// The row as the old leader had it, with its lease.
     deposed: Option<(Row, Timestamp)>,
-    /// The rival's commit timestamp, and whether its home has logged that.
+    /// The rival's commit timestamp, and whether the oracle has logged that.
     proposal: Option<Timestamp>,
     is_committed: bool,
     /// The new snapshot, and whether the transaction has moved to it.

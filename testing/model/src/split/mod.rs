@@ -2,7 +2,7 @@
 //!
 //! The source is written to throughout. Its leader may be replaced or give up an attempt at any
 //! point, and the map may call the split off. Once the heir serves it is just a shard with a new
-//! leader, which [`Protocol`](crate::Protocol) covers.
+//! leader, which [`row`](crate::row) covers.
 
 #[cfg(test)]
 mod tests;

@@ -6,8 +6,6 @@
 //! sync real logs in `FOLDER`. Each decision names an epoch and two shards' positions, as a transfer's
 //! does. The mark trails by `KEPT_SECONDS`. Every second, a line shows the rate, the store and the memory.
 
-#![expect(clippy::disallowed_methods, reason = "it runs real hosts on threads")]
-
 use std::collections::VecDeque;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};

@@ -24,11 +24,12 @@ async fn cost(bank: &Bank<'_>, reader: &mut Teller) -> RangeInclusive<u64> {
     let reads = || nodes.iter().map(|it| it.drive().store_reads()).sum::<u64>();
     // The first time, the coordinator may have to read the catalog too.
     reader.balances().await;
-    let mut counts = [0; 40];
-    for count in &mut counts {
+    let mut counts = [u64::MAX; 40];
+    // Each is the lesser of two passes, since a data node's round of reclaiming reads the store too.
+    for place in (0..40).chain(0..40) {
         let before = reads();
         reader.balances().await;
-        *count = reads() - before;
+        counts[place] = counts[place].min(reads() - before);
     }
     counts.sort_unstable();
     assert!(counts[0] > 0);

@@ -42,3 +42,5 @@ single key, and no stale report can name a lock that the session holds now. The 
 lists them all, so a session may have 4,096.
 
 A leader's crash ends the sessions whose locks it held. A handover or a split does not.
+
+The bound on the journal has since gone: see [undo-and-cursors.md](undo-and-cursors.md).

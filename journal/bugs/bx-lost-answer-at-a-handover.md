@@ -1,6 +1,6 @@
 # BX. A handover fails a transaction whose large answer was lost on its way
 
-Status: open
+Status: mended
 
 **How it showed.** A transaction locked a wide row, and the shard's answer was lost. Over a second later, before the coordinator had asked again, the shard was handed over. The repeated request
 was refused, and the client got `40001`. A rolling restart is to fail no transaction (promise 58). No wrong answer is given, and nothing is lost.
@@ -10,6 +10,6 @@ So it takes a broken connection, more than 32 MiB of such answers at one shard, 
 
 **What was tried.** To hand on every answer made the handover outlast its time, and failed every transaction at the shard. The answer cannot be worked out again, since it may hold rows as they were before the write.
 
-**Test.** `known_bugs::a_handover_fails_no_transaction_whose_large_answer_was_lost`, in `sim`, which is expected to fail.
+**Fix.** [Keep-alives acknowledge large answers](../transaction-state.md#answers). A shard drops those, and hands over all others.
 
-**For users.** Run the transaction again on `40001`.
+**Test.** `spills::but_not_one_that_was_lost_however_long_ago` and the three after it, in `sim`.

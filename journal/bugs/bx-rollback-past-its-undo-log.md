@@ -1,6 +1,6 @@
 # BX. `ROLLBACK TO` fails with 54000 once there is more than 32 MiB to undo at one shard
 
-Status: open
+Status: mended
 
 **How it showed.** A transaction inserted 200 rows of 20 KB at one shard, and changed them all ten times under savepoints. `ROLLBACK TO` failed, and the whole transaction had to be rolled back.
 Under a savepoint an error is to undo only what came since (promise 27). No wrong answer is given.
@@ -11,6 +11,6 @@ A note also holds the row if the transaction had written it before, so far fewer
 **What was weighed.** Notes can now [spill to the store](bx-journal-forgotten-at-a-handover.md), so the bound could in principle go. But a write that turns a transaction's additions into a row reads all of its notes back
 into memory, and the bound is all that limits that. To lift it would trade a clear error for a way to exhaust a data node, so it was left.
 
-**Test.** `./dev known-bugs a_rollback_to`.
+**Fix.** [Notes no longer change](../undo-and-cursors.md), so only a rollback reads them back, a lot at a time. The bound is gone.
 
-**For users.** Set the savepoint before the transaction's first write or lock, or commit a large change in parts. After `54000`, roll the whole transaction back.
+**Test.** `spills::a_rollback_undoes_any_amount_and_memory_holds_little_of_it`, in `sim`.

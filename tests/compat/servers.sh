@@ -26,7 +26,7 @@ start_servers() {
   unset PGPORT PGDATABASE
   export PGUSER=postgres
 
-  as_owner initdb -U postgres -A trust --locale=C --encoding=UTF8 --no-sync "$postgres" >/dev/null
+  as_owner initdb -U postgres -A trust --locale=C.UTF-8 --encoding=UTF8 --no-sync "$postgres" >/dev/null
   for part in crt key; do
     as_owner sh -c 'umask 077; cat >"$0"' "$postgres/server.$part" <"$CLUSTER/secrets/coordinator-1/node.$part"
   done

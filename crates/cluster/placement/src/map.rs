@@ -33,7 +33,7 @@ pub struct ClusterMap {
     /// At most one for each source.
     splits: Vec<Split>,
     seating: Seating,
-    established: bool,
+    establishment: Establishment,
     /// No id is used twice.
     next_node: NodeId,
     next_shard: ShardId,
@@ -42,6 +42,14 @@ pub struct ClusterMap {
     /// The versions that were skipped whenever the map went on from its last copy.
     skipped: Vec<Range<u64>>,
     lineage: Lineage,
+}
+
+/// The first two are stored as `false` and `true` are, which is what earlier formats have here.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum Establishment {
+    Pending,
+    BeforeLocales,
+    WithLocales,
 }
 
 impl ClusterMap {
@@ -56,7 +64,7 @@ impl ClusterMap {
             shards: Vec::new(),
             splits: Vec::new(),
             seating: Seating::first((1..).map(NodeId).take(oracles.len()).collect()),
-            established: false,
+            establishment: Establishment::Pending,
             next_node: NodeId(oracles.len() as u32 + 1),
             next_shard: ShardId(0),
             first_heir: ShardId(0),
@@ -207,14 +215,19 @@ impl ClusterMap {
     /// Whether the group of this shard or heir may still start afresh.
     fn is_founding(&self, id: ShardId) -> bool {
         let mut splits = self.splits.iter();
-        !self.established
+        !self.is_established()
             || splits.any(|split| split.heir.id == id && split.stage == Stage::Founding)
     }
 
     /// Whether every Raft group that was laid out has had a leader. Nothing is served before that,
     /// and none of them starts afresh after it.
     pub fn is_established(&self) -> bool {
-        self.established
+        self.establishment != Establishment::Pending
+    }
+
+    /// Whether it was established by a release whose only locale was C, which its first databases keep.
+    pub fn predates_locales(&self) -> bool {
+        self.establishment == Establishment::BeforeLocales
     }
 
     /// The Raft group of a shard or heir.

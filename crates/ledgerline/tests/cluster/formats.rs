@@ -94,6 +94,7 @@ async fn assert_opens_whole(format: u32) {
     let cluster = TestCluster::open(&fixture.join("cluster"), folder).await;
     cluster.heal().await;
     assert_whole(&cluster, &fixture);
+    assert_keeps_its_locale(&cluster, "older");
 
     let mut run = cluster.with_environment(BINARY);
     let words = "workload quillpay run --style all --seconds 1 --clients 8 --records";
@@ -101,6 +102,25 @@ async fn assert_opens_whole(format: u32) {
     cluster.stop().unwrap();
     cluster.heal().await;
     assert_whole(&cluster, &fixture);
+    assert_keeps_its_locale(&cluster, "newer");
+}
+
+/// Only ASCII had cases when its indexes were built. It makes a database called `new`.
+fn assert_keeps_its_locale(cluster: &TestCluster, new: &str) {
+    let run = |database: &str, sql: &str| {
+        let mut psql = cluster.with_environment("psql");
+        let psql = psql.args(["-XAtq", "-c", sql, database]);
+        output(psql.env("PGCLIENTENCODING", "UTF8"))
+    };
+    let cases = r#"SELECT lower('É'), lower('É' COLLATE "C.utf8"), current_setting('lc_ctype'), datctype
+        FROM pg_database WHERE datname = current_database()"#;
+    for database in ["ledgerline", "postgres"] {
+        assert_eq!(run(database, cases), "É|é|C|C\n");
+    }
+    // From now on it has a row of its own.
+    run("postgres", "COMMENT ON DATABASE postgres IS 'stored'");
+    run("postgres", &format!("CREATE DATABASE {new}"));
+    assert_eq!(run(new, cases), "é|é|C.UTF-8|C.UTF-8\n");
 }
 
 fn unpack(format: u32) -> TempDir {

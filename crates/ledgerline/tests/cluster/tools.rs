@@ -18,7 +18,7 @@ async fn psql_describes_a_schema_as_it_does_in_postgres() {
 
     let databases = output(&mut tool(&cluster, 1, r"psql -X -A -c \l+ shop"));
     assert!(
-        databases.contains("\nshop|postgres|UTF8|C|C|"),
+        databases.contains("\nshop|postgres|UTF8|C.UTF-8|C.UTF-8|"),
         "{databases}"
     );
     let roles = output(&mut tool(&cluster, 1, r"psql -X -A -c \du+ shop"));
@@ -192,6 +192,35 @@ async fn a_column_that_no_dump_could_restore_is_refused() {
     let generated = "ADD c oid GENERATED ALWAYS AS ('t_pkey'::regclass) STORED";
     assert_refused(generated, "0A000");
     output(psql().arg("ALTER TABLE t ADD c text DEFAULT to_regclass('t_pkey')"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_dump_keeps_the_locale_of_its_database_and_the_collations_in_it() {
+    let cluster = TestCluster::start().await;
+    let run = |database: &str, sql: &str| {
+        output(tool(&cluster, 1, "psql -X -A -t -q -c").args([sql, database]))
+    };
+    for (locale, lower) in [("C", "É"), ("C.UTF-8", "é")] {
+        output(tool(&cluster, 0, "createdb kept --template template0 --locale").arg(locale));
+        run(
+            "kept",
+            r#"CREATE TABLE t (d text, c text COLLATE "C", u text COLLATE "C.utf8",
+                 a text GENERATED ALWAYS AS (lower(d) || lower(c) || lower(u)) STORED,
+                 b text GENERATED ALWAYS AS (lower(d COLLATE "C") || lower(d)) STORED,
+                 e text DEFAULT lower('É' COLLATE "C.utf8"), f text DEFAULT lower('É'::name));
+               CREATE VIEW v AS SELECT lower(d COLLATE "C") AS x, lower(c COLLATE "C.utf8") AS y FROM t"#,
+        );
+        let dump = cluster.dir().join("dump");
+        output(tool(&cluster, 0, "pg_dump kept --create --file").arg(&dump));
+        run("postgres", "DROP DATABASE kept WITH (FORCE)");
+        output(tool(&cluster, 0, "psql -X -v ON_ERROR_STOP=1 postgres -f").arg(&dump));
+
+        run("kept", "INSERT INTO t VALUES ('É', 'É', 'É')");
+        let query = "SELECT current_setting('lc_ctype'), a, b, e, f, x, y FROM t, v";
+        let expected = format!("{locale}|{lower}Éé|É{lower}|é|É|É|é\n");
+        assert_eq!(run("kept", query), expected);
+        run("postgres", "DROP DATABASE kept WITH (FORCE)");
+    }
 }
 
 fn create_database(cluster: &TestCluster, name: &str) {

@@ -7,6 +7,7 @@ use types::{
 
 use crate::Bound;
 use crate::coerce::types_of;
+use crate::collation::Derivation;
 use crate::query::{check_ordered, is_window_function};
 use crate::relation::Schema;
 use crate::scope::{Clause, Scope, Typed};
@@ -86,18 +87,21 @@ impl Scope<'_> {
                 .is_none_or(|from| signature::coercion(from, to).is_some())
         {
             let mut value = arguments.remove(0);
+            let collation = value.collation;
             // For a client's parameter PostgreSQL chooses the function that takes a moment.
             if matches!(to, Type::Date | Type::Timestamp) && self.inputs.is_undeclared(&value) {
                 value = Typed::new(self.convert(value, Type::TimestampTz)?, Type::TimestampTz);
             }
-            return Ok(Typed::new(self.convert_explicitly(value, to)?, to));
+            return Ok(Typed::new(self.convert_explicitly(value, to)?, to).deriving(collation));
         }
         if name == "aclexplode" && arguments.len() == 1 {
             arguments = vec![self.plain_call("_pg_acl_lines", arguments, &[])?];
         }
-        let signature = signature::function(name, &types_of(&arguments))?;
+        let mut signature = signature::function(name, &types_of(&arguments))?;
+        let collation = Derivation::of_call(&arguments, &signature.parameters)?;
+        signature.callee = self.collated(signature.callee, collation)?;
         let arguments = self.convert_arguments(arguments, &signature)?;
-        self.result_of(&signature, arguments)
+        Ok(self.result_of(&signature, arguments)?.deriving(collation))
     }
 
     /// The functions that ask about the server, the connection or the transaction.
@@ -125,7 +129,7 @@ impl Scope<'_> {
         )))
     }
 
-    pub fn aggregate_call(&mut self, call: &Call) -> Bound<(Aggregate, Type)> {
+    pub fn aggregate_call(&mut self, call: &Call) -> Bound<(Aggregate, Type, Derivation)> {
         let name = call.function.name.as_str();
         let (arguments, duplicates) = match &call.arguments {
             _ if !call.names.is_empty() => {
@@ -184,7 +188,7 @@ impl Scope<'_> {
             aggregate.order.push(by.key(column));
             aggregate.arguments.push(key);
         }
-        Ok((aggregate, ty))
+        Ok((aggregate, ty, Derivation::among(&arguments)?))
     }
 
     /// One with no DISTINCT, ORDER BY or FILTER.
@@ -207,13 +211,21 @@ impl Scope<'_> {
 
 /// Puts the elements of a VARIADIC array in its place, once they have been given one type.
 fn spread_last(arguments: &mut Vec<Typed>) -> Bound<()> {
-    let Some(Expr::Apply(Operation::Array(ty), elements)) = arguments.pop().map(|it| it.expr)
+    let Some(Typed {
+        expr: Expr::Apply(Operation::Array(ty), elements),
+        collation,
+        ..
+    }) = arguments.pop()
     else {
         return Err(SqlError::unsupported(
             "VARIADIC before anything but ARRAY[...] of one dimension",
         ));
     };
-    arguments.extend(elements.into_iter().map(|it| Typed::new(it, ty.scalar())));
+    arguments.extend(
+        elements
+            .into_iter()
+            .map(|it| Typed::new(it, ty.scalar()).deriving(collation)),
+    );
     Ok(())
 }
 

@@ -69,6 +69,13 @@ impl Scope<'_> {
                 self.inputs.infer(index, to)?;
                 self.finish_input(Expr::Parameter(index), to)
             }
+            (None, Expr::Apply(mark @ Operation::Collate(_), mut operands)) => {
+                let value = self.convert(Typed::unknown(operands.remove(0)), to)?;
+                Ok(match to.is_collatable() {
+                    true => Expr::Apply(mark, vec![value]),
+                    false => value,
+                })
+            }
             (None, null) => Ok(null),
         }
     }
@@ -197,13 +204,14 @@ impl Scope<'_> {
             _ => self.bind(expression)?,
         };
         let fields = typed.modifier.filter(|_| to.scalar() == Type::Record);
+        let collation = typed.collation;
         let mut expr = self.convert_explicitly(typed, to)?;
         if let Some(modifier) = modifier {
             expr = Expr::Apply(Operation::Cut(to, modifier), vec![expr]);
         }
         Ok(Typed {
             modifier: modifier.or(fields),
-            ..Typed::new(expr, to)
+            ..Typed::new(expr, to).deriving(collation)
         })
     }
 
@@ -213,7 +221,11 @@ impl Scope<'_> {
             return Err(SqlError::new(SqlState::CANNOT_COERCE, message));
         }
         let from = typed.ty;
-        let expr = self.convert_visibly(typed, to)?;
+        let mut expr = self.convert_visibly(typed, to)?;
+        // A constant `name` would be printed as text, whose collation is another.
+        if from.is_none() && to == Type::Name {
+            self.mark_type(&mut expr, to);
+        }
         // Widening an integer takes no operation, but a definition must remember that it was asked for.
         let is_widened = from.is_some_and(|from| {
             let (from, to) = (from.scalar(), to.scalar());

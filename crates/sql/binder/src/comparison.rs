@@ -7,7 +7,8 @@ use parser::ast::{Expression, Literal, SubqueryUse};
 use types::{Expr, Operation, SqlError, Type, signature};
 
 use crate::Bound;
-use crate::coerce::{mismatch, types_of};
+use crate::coerce::types_of;
+use crate::collation::Derivation;
 use crate::inputs::EFFORT_FOR_A_NODE;
 use crate::scope::{Scope, Typed, syntax_error};
 
@@ -54,11 +55,10 @@ impl Scope<'_> {
     pub fn apply_operator(&mut self, name: &str, operands: Vec<Typed>) -> Bound<Typed> {
         progress(EFFORT_FOR_A_NODE);
         let signature = signature::operator(name, &types_of(&operands))?;
+        let collation = Derivation::among(&operands)?;
         let operands = self.convert_arguments(operands, &signature)?;
-        Ok(Typed::new(
-            Expr::Apply(signature.callee, operands),
-            signature.returns,
-        ))
+        let expr = Expr::Apply(self.collated(signature.callee, collation)?, operands);
+        Ok(Typed::new(expr, signature.returns).deriving(collation))
     }
 
     /// Two operands as `=` would take them.
@@ -75,7 +75,7 @@ impl Scope<'_> {
         let Typed {
             ty: own, modifier, ..
         } = operands[0];
-        let first = operands[0].clone();
+        let (first, collation) = (operands[0].clone(), Derivation::among(&operands)?);
         let (mut operands, common) = self.comparable(operands)?;
         // A local time that the zone's clocks skip would not come back from being made a moment.
         if let (Some(Type::Date | Type::Timestamp), Type::TimestampTz) = (own, common) {
@@ -90,7 +90,9 @@ impl Scope<'_> {
             (Some(own), _) if own.is_integer() && common.is_integer() => {
                 return Ok(Typed::new(value, own));
             }
-            (Some(Type::Name), Type::Text) => return Ok(Typed::new(value, Type::Name)),
+            (Some(Type::Name), Type::Text) => {
+                return Ok(Typed::new(value, Type::Name).deriving(collation));
+            }
             (Some(own @ Type::Real), Type::Double)
             | (Some(own @ (Type::Date | Type::Timestamp)), _) => own,
             _ => common,
@@ -98,7 +100,7 @@ impl Scope<'_> {
         let modifier = modifier.filter(|_| own == Some(ty));
         Ok(Typed {
             modifier,
-            ..Typed::new(value.cast(common, ty), ty)
+            ..Typed::new(value.cast(common, ty), ty).deriving(collation)
         })
     }
 
@@ -210,20 +212,5 @@ impl Scope<'_> {
             self.infix("<=", subject, high)?.expr,
         ];
         Ok(boolean(Operation::And, sides))
-    }
-
-    /// There is one collation, under several names.
-    pub fn collate(&mut self, value: &Expression, collation: &str) -> Bound<Typed> {
-        let value = self.bind(value)?;
-        if let Some(ty) = value.ty.filter(|ty| !ty.is_collatable()) {
-            return Err(mismatch(format!(
-                "collations are not supported by type {ty}"
-            )));
-        }
-        if !["default", "C", "POSIX", "ucs_basic"].contains(&collation) {
-            let error = SqlError::unsupported(format!("the collation \"{collation}\""));
-            return Err(error.with_hint("Text is compared by its bytes, as under \"C\"."));
-        }
-        Ok(value)
     }
 }

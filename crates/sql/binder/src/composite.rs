@@ -6,6 +6,7 @@ use types::signature::{self, array_of};
 use types::{Array, Expr, Field, Modifier, Operation, SqlError, SqlState, Test, Type};
 
 use crate::coerce::{common_modifier, mismatch, read_by_fields, types_of};
+use crate::collation::Derivation;
 use crate::scope::{Scope, Typed};
 use crate::{Bound, ResultColumn};
 
@@ -39,6 +40,7 @@ impl Scope<'_> {
             None => signature::common_type("ARRAY", &types_of(&elements))?,
         };
         let modifier = common_modifier(&elements, part);
+        let collation = Derivation::among(&elements)?;
         let fields = wanted.and_then(|(_, modifier)| modifier);
         let operands = (elements.into_iter())
             .map(|element| self.convert_explicitly(read_by_fields(element, part, fields)?, part));
@@ -51,7 +53,7 @@ impl Scope<'_> {
         };
         Ok(Typed {
             modifier,
-            ..Typed::new(Expr::Apply(operation, operands), ty)
+            ..Typed::new(Expr::Apply(operation, operands), ty).deriving(collation)
         })
     }
 
@@ -73,7 +75,7 @@ impl Scope<'_> {
             .ty
             .map(|ty| ty.element().ok_or_else(|| wrong("array on right side")));
         let signature = signature::operator(operator, &[left.ty, element.transpose()?])?;
-        let test = match signature.callee {
+        let test = match self.collated(signature.callee, Derivation::among([&left, &right])?)? {
             _ if signature.returns != Type::Boolean => {
                 return Err(wrong("operator to yield boolean"));
             }
@@ -139,7 +141,7 @@ impl Scope<'_> {
         };
         Ok(Typed {
             modifier: whole.modifier,
-            ..Typed::new(Expr::Apply(operation, operands), ty)
+            ..Typed::new(Expr::Apply(operation, operands), ty).deriving(whole.collation)
         })
     }
 
@@ -238,12 +240,12 @@ impl Scope<'_> {
     pub fn row_constructor(&mut self, values: &[Expression]) -> Bound<Typed> {
         let mut fields = Vec::new();
         for (index, value) in self.row_values(values)?.into_iter().enumerate() {
-            let modifier = value.modifier;
+            let (modifier, collation) = (value.modifier, value.collation.implicit());
             let (mut expr, ty) = self.settle(value)?;
             self.mark_type(&mut expr, ty);
             let value = Typed {
                 modifier,
-                ..Typed::new(expr, ty)
+                ..Typed::new(expr, ty).deriving(collation)
             };
             let column = ResultColumn::of(&Field::unnamed(index, ty).name, &value);
             fields.push((value, column));

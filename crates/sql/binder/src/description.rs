@@ -6,6 +6,7 @@ use catalog::Oid;
 use types::time::{self, Timestamp};
 use types::{Expr, Field, Modifier, Type};
 
+use crate::collation::Derivation;
 use crate::scope::Typed;
 
 /// What a statement takes and what it gives.
@@ -66,6 +67,7 @@ pub struct ResultColumn {
     pub name: String,
     pub ty: Type,
     pub modifier: Option<Modifier>,
+    pub collation: Derivation,
     /// If it is simply a column of a table or a view: that relation, and the column's number.
     pub origin: Option<(Oid, i16)>,
 }
@@ -76,6 +78,7 @@ impl ResultColumn {
             name: name.to_owned(),
             ty,
             modifier: None,
+            collation: Derivation::declared(ty, None),
             origin: None,
         }
     }
@@ -88,9 +91,11 @@ impl ResultColumn {
 
     /// One that holds `value`. If that is of no type yet, it is taken for text.
     pub(crate) fn of(name: &str, value: &Typed) -> Self {
+        let ty = value.ty.unwrap_or(Type::Text);
         Self {
             modifier: value.modifier,
-            ..Self::new(name, value.ty.unwrap_or(Type::Text))
+            collation: value.collation.for_result(ty),
+            ..Self::new(name, ty)
         }
     }
 
@@ -102,6 +107,7 @@ impl ResultColumn {
     pub(crate) fn typed(&self, expr: Expr) -> Typed {
         Typed {
             modifier: self.modifier,
+            collation: self.collation.implicit(),
             ..Typed::new(expr, self.ty)
         }
     }

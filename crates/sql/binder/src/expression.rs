@@ -6,6 +6,7 @@ use types::{Expr, Operation, SqlError, SqlState, Type, Value, wire};
 
 use crate::Bound;
 use crate::coerce::common_modifier;
+use crate::collation::Derivation;
 use crate::comparison::boolean;
 use crate::query::check_ordered;
 use crate::scope::{Clause, Scope, Typed};
@@ -127,13 +128,14 @@ impl Scope<'_> {
     ) -> Bound<Typed> {
         let operands = self.bind_all(operands)?;
         let modifier = operands[0].ty.and_then(|ty| common_modifier(&operands, ty));
+        let collation = Derivation::among(&operands)?;
         let (operands, ty) = self.unify(name, operands)?;
         if operation != Operation::Coalesce {
             check_ordered(ty)?;
         }
         Ok(Typed {
             modifier,
-            ..Typed::new(Expr::Apply(operation, operands), ty)
+            ..Typed::new(Expr::Apply(operation, operands), ty).deriving(collation)
         })
     }
 
@@ -159,6 +161,7 @@ impl Scope<'_> {
         // The ELSE has the first say in their type.
         results.rotate_right(1);
         let modifier = results[0].ty.and_then(|ty| common_modifier(&results, ty));
+        let collation = Derivation::among(&results)?;
         let (mut results, ty) = self.unify("CASE", results)?;
         let otherwise = results.remove(0);
         let subject = volatile
@@ -179,7 +182,7 @@ impl Scope<'_> {
         );
         Ok(Typed {
             modifier,
-            ..Typed::new(expr, ty)
+            ..Typed::new(expr, ty).deriving(collation)
         })
     }
 }
@@ -211,9 +214,8 @@ fn literal(literal: &Literal) -> Bound<Typed> {
         Literal::Number(digits) => number(digits).map(|(value, ty)| (value, Some(ty)))?,
     };
     Ok(Typed {
-        expr: Expr::Constant(value),
         ty,
-        modifier: None,
+        ..Typed::unknown(Expr::Constant(value))
     })
 }
 

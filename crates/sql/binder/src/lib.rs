@@ -13,6 +13,7 @@
 pub mod algebra;
 mod call;
 mod coerce;
+mod collation;
 mod comparison;
 mod composite;
 pub mod definition;
@@ -35,6 +36,7 @@ use std::rc::Rc;
 
 use types::{Expr, SqlError, SqlState, Type};
 
+pub use collation::Derivation;
 pub use description::{Description, Preparation, ResultColumn, TimeLiterals};
 pub use expression::number;
 pub use inputs::Inference;

@@ -13,7 +13,7 @@ use std::rc::Rc;
 use catalog::{Actor, Depth, Enum, Meaning, Namespace, Oid, Relation, Role, SearchPath, View};
 use pg_catalog::Mirror;
 use types::time::{Style, Timestamp};
-use types::{Expr, Type, Value};
+use types::{Expr, Locale, Type, Value};
 
 use crate::Bound;
 
@@ -139,6 +139,11 @@ impl Resolver {
 
     pub fn names_an_index(&self, expr: &Expr) -> bool {
         !self.names.catalog.indexes_named(expr).is_empty()
+    }
+
+    /// The database's, which never changes.
+    pub fn locale(&self) -> Locale {
+        self.names.catalog.locale()
     }
 
     /// What the literal `'now'` means, if that is settled.

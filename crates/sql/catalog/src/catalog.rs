@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use imbl::{OrdMap, OrdSet};
-use types::{Expr, Operation, Type, Value};
+use types::{Expr, Locale, Operation, Type, Value};
 
 use crate::{
     Cluster, Constraint, DefaultAcl, Enum, ForeignKey, Gate, Index, Object, Oid, Schema, Sequence,
@@ -104,9 +104,14 @@ macro_rules! accessors {
 impl Catalog {
     /// That of a new database in a new cluster.
     pub fn new(database: Oid) -> Self {
+        Self::founded(database, Locale::Utf8)
+    }
+
+    /// What is built in, in a cluster whose first databases have `locale`.
+    pub fn founded(database: Oid, locale: Locale) -> Self {
         let mut catalog = Self {
             database,
-            cluster: Cluster::default(),
+            cluster: Cluster::founded(locale),
             objects: OrdMap::new(),
             gates: OrdMap::new(),
             schemas: OrdMap::new(),
@@ -131,6 +136,12 @@ impl Catalog {
 
     pub fn database(&self) -> Oid {
         self.database
+    }
+
+    /// Which letters have a case in this database. Nothing is run in one that has been dropped.
+    pub fn locale(&self) -> Locale {
+        let database = self.cluster.database(self.database);
+        (database.and_then(|it| Locale::named(&it.lc_ctype))).unwrap_or_default()
     }
 
     pub fn cluster(&self) -> &Cluster {

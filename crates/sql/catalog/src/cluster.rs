@@ -4,6 +4,7 @@ use std::rc::Rc;
 
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
+use types::Locale;
 
 use crate::{Acl, Oid, Role};
 
@@ -15,6 +16,17 @@ pub struct Database {
     /// `None` until a GRANT or a REVOKE names it.
     pub acl: Option<Acl>,
     pub comment: Option<String>,
+    /// As it was spelled. It decides nothing, since every locale here sorts text by its bytes.
+    #[serde(default = "unstated_locale")]
+    pub lc_collate: String,
+    /// As it was spelled. It never changes, since indexes and checks depend on it.
+    #[serde(default = "unstated_locale")]
+    pub lc_ctype: String,
+}
+
+/// That of a database which was stored before there was a choice.
+fn unstated_locale() -> String {
+    Locale::C.name().to_owned()
 }
 
 /// What `ALTER DATABASE` or `ALTER ROLE` has `SET`.
@@ -41,9 +53,9 @@ impl Database {
     pub const LEDGERLINE: Oid = Oid(6);
 }
 
-/// A new cluster's.
-impl Default for Cluster {
-    fn default() -> Self {
+impl Cluster {
+    /// As it is until something is stored. Its two databases have `locale`.
+    pub(crate) fn founded(locale: Locale) -> Self {
         let first = [
             (Database::POSTGRES, "postgres", Role::POSTGRES),
             (Database::LEDGERLINE, "ledgerline", Role::LEDGERLINE),
@@ -55,6 +67,8 @@ impl Default for Cluster {
                 owner,
                 acl: None,
                 comment: None,
+                lc_collate: locale.name().to_owned(),
+                lc_ctype: locale.name().to_owned(),
             };
             (oid, Rc::new(database))
         });
@@ -64,9 +78,7 @@ impl Default for Cluster {
             settings: OrdMap::new(),
         }
     }
-}
 
-impl Cluster {
     pub fn databases(&self) -> impl Iterator<Item = &Rc<Database>> {
         self.databases.values()
     }

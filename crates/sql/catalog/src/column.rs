@@ -24,7 +24,7 @@ pub struct Column {
     pub source: Source,
     /// Its value in the rows that were stored before it was added, if there can be any.
     pub missing: Option<Value>,
-    /// As declared. Every collation that is accepted compares bytes.
+    /// Unless it is its type's own. Every collation orders text by its bytes.
     pub collation: Option<String>,
     /// What has been granted on this column alone.
     pub acl: Acl,

@@ -32,7 +32,7 @@ pub struct IndexKey {
     pub ty: Type,
     pub direction: Direction,
     pub nulls: Nulls,
-    /// As declared. Every collation that is accepted compares bytes.
+    /// Unless it is its type's own. Every collation orders text by its bytes.
     pub collation: Option<String>,
     /// As declared. Every class that is accepted orders values as their type does.
     pub operator_class: Option<String>,

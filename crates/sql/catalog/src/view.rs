@@ -38,6 +38,8 @@ pub struct ViewColumn {
     pub name_in_query: String,
     pub ty: Type,
     pub modifier: Option<Modifier>,
+    /// Unless it is its type's own.
+    pub collation: Option<String>,
     /// The number of the column of the view's `base` that it shows unchanged, if there is one.
     pub base_column: Option<i16>,
     /// What has been granted on this column alone.

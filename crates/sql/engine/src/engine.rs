@@ -73,7 +73,11 @@ impl Engine {
         memory: Memory,
         settings: Settings,
     ) -> Self {
-        let catalogs = Catalogs::new(host, &coordinator, &settings);
+        let first_locale = match placement.map().predates_locales() {
+            true => types::Locale::C,
+            false => types::Locale::Utf8,
+        };
+        let catalogs = Catalogs::new(host, &coordinator, &settings, first_locale);
         let statements = StatementCache::new(memory.clone());
         Self {
             host: host.clone(),

@@ -20,6 +20,8 @@ pub struct Attribute<'a> {
     pub number: i16,
     pub ty: Type,
     pub modifier: Option<Modifier>,
+    /// Unless it is its type's own.
+    pub collation: Option<&'a str>,
     pub comment: Option<&'a str>,
     /// If it is a table's.
     pub column: Option<&'a Column>,
@@ -113,6 +115,7 @@ impl<'a> Class<'a> {
             number,
             ty,
             modifier: None,
+            collation: None,
             comment: None,
             column: None,
         };
@@ -129,6 +132,7 @@ impl<'a> Class<'a> {
             Self::Made(View(view)) => (view.columns.iter().zip(1..))
                 .map(|(column, number)| Attribute {
                     modifier: column.modifier,
+                    collation: column.collation.as_deref(),
                     comment: column.comment.as_deref(),
                     ..plain(((&column.name, column.ty), number))
                 })
@@ -154,6 +158,7 @@ impl<'a> Class<'a> {
             number: column.number,
             ty: column.ty,
             modifier: column.modifier,
+            collation: column.collation.as_deref(),
             comment: column.comment.as_deref().filter(|_| column.is_visible()),
             column: Some(column),
         }

@@ -147,6 +147,11 @@ impl Relation {
         }
     }
 
+    /// That of its text, where PostgreSQL declares one: in its tables, and in the standard's views.
+    pub fn collation(self) -> Option<&'static str> {
+        (!self.is_view() || self.schema.name == "information_schema").then_some("C")
+    }
+
     pub fn source(self) -> Source {
         self.definition.source
     }

@@ -5,7 +5,7 @@
 //! the tables in [`signature`].
 //!
 //! Invariants:
-//! - Answers and errors are PostgreSQL 15's under the C collation. Arithmetic never wraps.
+//! - Answers and errors are PostgreSQL 15's under the locale C or C.UTF-8. Arithmetic never wraps.
 //! - Programs and rows may come from anywhere: a malformed one is an error, never a panic.
 //! - The encodings in [`row`] and [`key`] are on disks. They grow by new tags and never change.
 //!
@@ -28,6 +28,7 @@ mod inet;
 pub mod json;
 pub mod key;
 mod library;
+mod locale;
 mod merger;
 mod modifier;
 mod mutation;
@@ -60,6 +61,7 @@ pub use increment::{Bounds, Increment, Reservation};
 pub use inet::Inet;
 pub use library::declaration::Pattern;
 pub use library::{Function, Rows};
+pub use locale::{Collation, Locale};
 pub use merger::Merger;
 pub use modifier::Modifier;
 pub use mutation::{Action, Assignment, Echo, Mutation};

@@ -62,7 +62,14 @@ impl Generator {
                 format!("{text} {operator} {quantifier} (ARRAY[{one}, {two}])")
             }
             42..54 if *kind == Kind::Text => {
-                let test = self.pick(&["# LIKE 'a%'", "# LIKE '_b%'", "lower(#) = 'b'"]);
+                let test = self.pick(&[
+                    "# LIKE 'a%'",
+                    "# LIKE '_b%'",
+                    "lower(#) = 'b'",
+                    "lower(#) = 'é'",
+                    "# ILIKE 'é%'",
+                    r"# ~ '^\w+$'",
+                ]);
                 test.replace('#', text)
             }
             42..54 if *kind == Kind::Bytes => {

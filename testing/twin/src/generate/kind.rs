@@ -98,15 +98,15 @@ const FACTS: [Facts; 18] = [
         Text,
         't',
         "text",
-        "a|a|b|ab|abc|B|ba|c||a b|é",
-        "(#t || #t);upper(#t);lower(#v);substr(#t, 2);left(#t, 1);#i::text;concat(#t, #i);\
+        "a|a|b|ab|abc|B|ba|c||a b|é|É|éЖ ß|ǅİ",
+        "(#t || #t);upper(#t);lower(#v);lower(#t);initcap(#t);upper(#t::name);substr(#t, 2);left(#t, 1);#i::text;concat(#t, #i);\
          #c::text;(#j ->> 'k');replace(#t, 'a', 'b');#d::text;round(#n, 1)::text",
     ),
     facts(
         Varchar,
         'v',
         "varchar(5)",
-        "a|b|ab|abc|B|c|",
+        "a|b|ab|abc|B|c||É|ж",
         "#t::varchar(2);#t::varchar",
     ),
     facts(Char, 'c', "char(3)", "a|b|ab|abc|B", "#t::char(3)"),
@@ -115,7 +115,7 @@ const FACTS: [Facts; 18] = [
         'b',
         "boolean",
         "true|false",
-        "(#j ? 'k');(#a @> ARRAY[1]);(#t LIKE #t);(#t ILIKE 'b%')",
+        "(#j ? 'k');(#a @> ARRAY[1]);(#t LIKE #t);(#t ILIKE 'b%');(#t ILIKE #t);(#t ~* '\\mé')",
     ),
     facts(
         Date,

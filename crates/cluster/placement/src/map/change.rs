@@ -6,7 +6,9 @@
 use base::{Generation, KeyId, NodeId, ShardId, SlotRange};
 use serde::{Deserialize, Serialize};
 
-use super::{ClusterMap, NodeInfo, Profile, Role, ShardInfo, Split, Stage, Standing};
+use super::{
+    ClusterMap, Establishment, NodeInfo, Profile, Role, ShardInfo, Split, Stage, Standing,
+};
 use crate::admission::Verdict;
 use crate::{MAX_SHARDS, REPLICAS};
 
@@ -14,7 +16,8 @@ use crate::{MAX_SHARDS, REPLICAS};
 pub(crate) enum Change {
     Admit(Profile),
     LayOut(Vec<ShardInfo>),
-    Establish,
+    /// Only the logs of earlier releases have this.
+    EstablishBeforeLocales,
     /// Changes a data node's or an oracle's standing, or removes a coordinator.
     Stand {
         node: NodeId,
@@ -68,6 +71,7 @@ pub(crate) enum Change {
     Overtake(Generation),
     /// Has a map that was just restored skip on to this version.
     SkipTo(u64),
+    Establish,
 }
 
 impl ClusterMap {
@@ -77,7 +81,8 @@ impl ClusterMap {
         let made = match change {
             Change::Admit(applicant) => self.admit(applicant),
             Change::LayOut(shards) => self.lay_out(shards),
-            Change::Establish => (!self.established).then(|| self.established = true),
+            Change::EstablishBeforeLocales => self.establish(Establishment::BeforeLocales),
+            Change::Establish => self.establish(Establishment::WithLocales),
             Change::Stand { node, from, to } => self.stand(node, from, to),
             Change::Move {
                 shard,
@@ -120,6 +125,10 @@ impl ClusterMap {
                 self.revise_council();
             }
         })
+    }
+
+    fn establish(&mut self, how: Establishment) -> Option<()> {
+        (!self.is_established()).then(|| self.establishment = how)
     }
 
     fn admit(&mut self, applicant: Profile) -> Option<()> {
@@ -168,15 +177,16 @@ impl ClusterMap {
             (Standing::Active, Standing::Lost) => true,
             _ => false,
         };
+        let is_allowed = is_allowed && self.is_established();
         let node = &mut self.nodes[place];
-        (is_allowed && self.established && node.standing == from).then(|| node.standing = to)
+        (is_allowed && node.standing == from).then(|| node.standing = to)
     }
 
     fn aim(&mut self, id: ShardId, roster: u64, replicas: Vec<NodeId>) -> Option<()> {
         let shard = self.shard(id).filter(|it| it.roster == roster)?;
         let may_hold = |node: &NodeId| shard.is_held_by(*node) || self.is_active(*node);
         let is_sound = is_full(&replicas) && replicas.iter().all(may_hold);
-        if !is_sound || replicas == shard.replicas || !self.established {
+        if !is_sound || replicas == shard.replicas || !self.is_established() {
             return None;
         }
         self.shard_mut(id)?.aim_at(replicas);
@@ -197,7 +207,7 @@ impl ClusterMap {
             whole.first < slots.first && whole.contains(slots.first) && whole.last == slots.last;
         let is_sound = is_full(&replicas) && replicas.iter().all(|node| self.is_active(*node));
         let has_room = self.shards.len() + self.splits.len() < MAX_SHARDS;
-        let is_free = self.established && self.split_of(source).is_none();
+        let is_free = self.is_established() && self.split_of(source).is_none();
         (is_upper_part && is_sound && has_room && is_free).then(|| {
             self.splits.push(Split {
                 source,

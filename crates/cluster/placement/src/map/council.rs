@@ -215,7 +215,7 @@ impl ClusterMap {
     pub(super) fn stand_oracle(&mut self, id: NodeId, from: Standing, to: Standing) -> Option<()> {
         let council = self.council();
         match (from, to) {
-            _ if self.node(id).standing != from || !self.established => return None,
+            _ if self.node(id).standing != from || !self.is_established() => return None,
             (Standing::Active, Standing::Draining) if council.may_unseat(id) => {
                 self.reseat(id, council.spare()?.id);
             }

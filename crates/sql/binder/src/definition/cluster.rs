@@ -2,8 +2,8 @@
 
 use catalog::{Database, Oid, Privileges, Schema, Setting};
 use parser::ast::QualifiedName;
-use parser::ast::definition::{Configure, CreateSchema, Kind, Role};
-use types::SqlState;
+use parser::ast::definition::{Configure, CreateDatabase, CreateSchema, Kind, Role};
+use types::{Locale, SqlError, SqlState};
 
 use super::editor::Editor;
 use super::{Claim, refuse};
@@ -15,8 +15,9 @@ const MAX_SETTINGS_BYTES: usize = 64 << 10;
 const SETTING_OVERHEAD_BYTES: usize = 128;
 
 impl Editor<'_> {
-    pub fn create_database(&mut self, name: &str, owner: Option<&Role>) -> Bound<()> {
-        let owner = self.role(owner.unwrap_or(&Role::Current))?;
+    pub fn create_database(&mut self, create: &CreateDatabase) -> Bound<()> {
+        let name = &create.name;
+        let owner = self.role(create.owner.as_ref().unwrap_or(&Role::Current))?;
         self.require_createdb("create")?;
         self.require_membership(owner)?;
         self.check_database_name(name)?;
@@ -26,6 +27,8 @@ impl Editor<'_> {
             owner,
             acl: None,
             comment: None,
+            lc_collate: locale_name(create.lc_collate.as_deref())?,
+            lc_ctype: locale_name(create.lc_ctype.as_deref())?,
         };
         self.put(database);
         Ok(())
@@ -140,5 +143,16 @@ impl Editor<'_> {
             });
         }
         Ok(())
+    }
+}
+
+/// How `pg_database` shows the locale that CREATE DATABASE was given, or else the default.
+fn locale_name(written: Option<&str>) -> Bound<String> {
+    let name = written.unwrap_or(Locale::Utf8.name());
+    match Locale::named(name) {
+        Some(Locale::C) => Ok(Locale::C.name().to_owned()),
+        Some(Locale::Utf8) => Ok(name.to_owned()),
+        None => Err(SqlError::unsupported(format!("the locale \"{name}\""))
+            .with_hint("Text is always sorted by its bytes. Use \"C.UTF-8\" or \"C\".")),
     }
 }

@@ -78,6 +78,12 @@ impl Editor<'_> {
     }
 
     pub fn index_key(&self, value: &Expression, table: &Table) -> Bound<(Expr, Type)> {
+        // A key is ordered by its bytes, so a collation at its root decides nothing.
+        let mut value = value;
+        while let Expression::Collate(inner, _) = value {
+            self.stored("index expressions", Some(table), |it| it.bind(value))?;
+            value = inner;
+        }
         let (value, ty) = self.stored("index expressions", Some(table), |scope| {
             let value = scope.bind(value)?;
             scope.settle(value)

@@ -1,6 +1,7 @@
 //! CREATE INDEX, and the steps by which an index is built beside its table's writers.
 
 use catalog::{Catalog, Index, IndexKey, IndexMethod, IndexState, Oid, Relation, Table};
+use parser::ast::Expression;
 use parser::ast::definition::{CreateIndex, Kind};
 use types::{Direction, Expr, Nulls, Operation, SqlError, SqlState, Type};
 
@@ -21,8 +22,12 @@ impl Editor<'_> {
         let mut keys = Vec::new();
         for key in &create.keys {
             let (value, ty) = self.index_key(&key.value, &table)?;
+            let collation = match (&key.collation, &key.value) {
+                (None, Expression::Collate(_, name)) | (Some(name), _) => Some(name.as_str()),
+                (None, _) => None,
+            };
             keys.push(IndexKey {
-                collation: options::collation(key.collation.as_deref(), ty)?,
+                collation: options::collation(collation, ty)?,
                 direction: key.direction,
                 nulls: key.nulls,
                 operator_class: options::operator_class(key.operator_class.as_deref(), ty)?,

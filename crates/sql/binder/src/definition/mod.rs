@@ -140,7 +140,7 @@ fn is_meant_to_revoke(command: &Command) -> bool {
 impl Editor<'_> {
     fn run(&mut self, command: &Command) -> Bound<()> {
         match command {
-            Command::CreateDatabase(name, owner) => self.create_database(name, owner.as_ref()),
+            Command::CreateDatabase(create) => self.create_database(create),
             Command::Configure(it) => self.configure(it),
             Command::CreateSchema(it) => self.create_schema(it),
             Command::CreateTable(it) => self.create_table(it),

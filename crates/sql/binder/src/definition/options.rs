@@ -3,7 +3,7 @@
 //! own, for columns.
 
 use parser::ast::definition::{Kind, StorageOption};
-use types::{SqlError, SqlState, Type};
+use types::{Collation, SqlError, SqlState, Type};
 
 use super::refuse;
 use crate::Bound;
@@ -20,9 +20,6 @@ const TABLE_OPTIONS: [&str; 7] = [
 const INDEX_OPTIONS: [&str; 2] = ["deduplicate_items", "fillfactor"];
 
 pub const RESERVABLE: &str = "reservable";
-
-/// Those that compare text by its bytes, as everything here does.
-const COLLATIONS: [&str; 3] = ["C", "POSIX", "ucs_basic"];
 
 /// Adds to the `name=value` list of a table or an index.
 pub fn set(kind: Kind, kept: &mut Vec<String>, options: &[StorageOption]) -> Bound<()> {
@@ -72,10 +69,8 @@ pub fn collation(name: Option<&str>, ty: Type) -> Bound<Option<String>> {
             let message = format!("collations are not supported by type {ty}");
             refuse(SqlState::DATATYPE_MISMATCH, message)
         }
-        None | Some("default") => Ok(None),
-        Some(name) if COLLATIONS.contains(&name) => Ok(Some(name.to_owned())),
-        Some(name) => Err(SqlError::unsupported(format!("the collation \"{name}\""))
-            .with_hint("Text is always compared by its bytes, as under \"C\".")),
+        Some(name) => Ok(Collation::named(name)?.declared_for(ty)),
+        None => Ok(None),
     }
 }
 

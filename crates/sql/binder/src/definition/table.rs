@@ -87,11 +87,15 @@ impl Editor<'_> {
                 "too many column names were specified",
             );
         }
-        let columns = given.iter().enumerate().map(|(place, it)| Column {
-            modifier: it.modifier,
-            ..Column::new(names.get(place).unwrap_or(&it.name), it.ty)
+        let columns = given.iter().enumerate().map(|(place, it)| {
+            let name = names.get(place).unwrap_or(&it.name);
+            Ok(Column {
+                modifier: it.modifier,
+                collation: it.collation.to_declare(name, it.ty)?,
+                ..Column::new(name, it.ty)
+            })
         });
-        Ok(columns.collect())
+        columns.collect()
     }
 
     fn columns_like(&self, Like { table, including }: &Like) -> Bound<Vec<Column>> {
@@ -114,6 +118,7 @@ impl Editor<'_> {
             Relation::View(model) => (model.columns.iter())
                 .map(|column| Column {
                     modifier: column.modifier,
+                    collation: column.collation.clone(),
                     comment: comment(&column.comment),
                     ..Column::new(&column.name, column.ty)
                 })

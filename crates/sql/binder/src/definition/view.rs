@@ -106,6 +106,7 @@ fn columns(given: &[ResultColumn], names: &[String]) -> Bound<Vec<ViewColumn>> {
             name_in_query: column.name.clone(),
             ty: column.ty,
             modifier: column.modifier,
+            collation: column.collation.to_declare(name, column.ty)?,
             base_column: column.origin.map(|(_, number)| number),
             acl: Acl::default(),
             comment: None,
@@ -133,6 +134,10 @@ fn succeed(old: &View, new: &mut View) -> Bound<()> {
             return invalid(format!(
                 "cannot change data type of view column \"{name}\" from {from} to {to}"
             ));
+        }
+        // A view that an earlier release stored does not say which it has.
+        if was.collation.is_some() && was.collation != is.collation {
+            return invalid(format!("cannot change collation of view column \"{name}\""));
         }
         (is.acl, is.comment) = (was.acl.clone(), was.comment.clone());
     }

@@ -172,10 +172,12 @@ impl Editor<'_> {
         work.extend(unbuilt.map(|it| Work::Build { index: it.oid }));
     }
 
-    /// The operators of a column's new type may give other answers for the same stored values.
+    /// The operators of a column's new type or collation may give other answers for the same stored values.
     fn checks_to_validate(&self, old: &Table, new: &Table) -> Vec<Work> {
-        let is_retyped =
-            |at: usize| (old.columns.get(at)).is_some_and(|it| it.ty != new.columns[at].ty);
+        let is_retyped = |at: usize| {
+            let Column { ty, collation, .. } = &new.columns[at];
+            (old.columns.get(at)).is_some_and(|it| it.ty != *ty || it.collation != *collation)
+        };
         let is_in_doubt = |check: &&Constraint| match &check.rule {
             Rule::Check(condition) if check.is_validated => {
                 !self.was_validated(check.oid)

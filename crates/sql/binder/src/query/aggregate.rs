@@ -7,16 +7,20 @@ use super::Deferred;
 use super::rewrite::contains;
 use super::sets::{holds_set, misplaced_set};
 use crate::Bound;
+use crate::collation::Derivation;
 use crate::scope::{Clause, Scope, Typed};
 
 /// The result of `GROUPING` has a bit for each argument.
 const MAX_GROUPING_ARGUMENTS: usize = 31;
 
+/// A call over groups, with the type of its result and the collation of its arguments.
+type GroupCall = (Deferred, Type, Derivation);
+
 impl Scope<'_> {
     pub fn aggregate(&mut self, call: &Call) -> Bound<Typed> {
         self.over_groups(&|scope| {
-            let (aggregate, ty) = scope.aggregate_call(call)?;
-            Ok((Deferred::Aggregate(aggregate), ty))
+            let (aggregate, ty, collation) = scope.aggregate_call(call)?;
+            Ok((Deferred::Aggregate(aggregate), ty, collation))
         })
     }
 
@@ -29,32 +33,36 @@ impl Scope<'_> {
             // These are keys, so a subquery among them is the one that GROUP BY repeats.
             scope.level_mut().in_aggregate = false;
             let keys = scope.bind_all(keys)?.into_iter().map(|key| key.expr);
-            Ok((Deferred::Grouping(keys.collect()), Type::Integer))
+            Ok((
+                Deferred::Grouping(keys.collect()),
+                Type::Integer,
+                Derivation::None,
+            ))
         })
     }
 
     /// Whose columns a call reads shows only once it is bound. If they are an outer query's, it is
     /// bound again there.
-    fn over_groups(&mut self, bind: &dyn Fn(&mut Self) -> Bound<(Deferred, Type)>) -> Bound<Typed> {
+    fn over_groups(&mut self, bind: &dyn Fn(&mut Self) -> Bound<GroupCall>) -> Bound<Typed> {
         let levels = self.levels.iter();
         let before: Vec<_> = (levels.map(|it| (it.references, it.captures.len()))).collect();
         let was_inside = std::mem::replace(&mut self.level_mut().in_aggregate, true);
         let bound = bind(self);
         self.level_mut().in_aggregate = was_inside;
-        let (mut call, ty) = bound?;
+        let (mut call, ty, collation) = bound?;
         check_arguments(&mut call)?;
         let here = self.levels.len() - 1;
         let was_read = |&depth: &usize| self.levels[depth].references > before[depth].0;
         let owner = (0..=here).rfind(was_read).unwrap_or(here);
         if owner == here {
             self.admit_aggregate()?;
-            return Ok(Typed::new(self.defer(call)?, ty));
+            return Ok(Typed::new(self.defer(call)?, ty).deriving(collation));
         }
         for (level, (_, captures)) in self.levels.iter_mut().zip(before).skip(owner + 1) {
             level.captures.truncate(captures);
         }
         let outer = self.at_level(owner, |scope| scope.over_groups(bind))?;
-        Ok(Typed::new(self.carry(owner, outer.expr), ty))
+        Ok(Typed::new(self.carry(owner, outer.expr), ty).deriving(collation))
     }
 
     fn admit_aggregate(&self) -> Bound<()> {

@@ -9,6 +9,7 @@ use types::{Expr, Operation, Service, SqlError, SqlState};
 use super::rewrite::columns_of;
 use super::{Query, Surroundings};
 use crate::algebra::{JoinKind, Relation};
+use crate::collation::Derivation;
 use crate::relation::Named;
 use crate::scope::{Boundary, Capture, Clause, Item, ItemColumn, PlacedTable, Scope};
 use crate::{Bound, ResultColumn};
@@ -229,6 +230,7 @@ fn table_item(table: &Table, first: usize) -> Item {
     let column = |(position, column): (usize, &catalog::Column)| {
         let description = ResultColumn {
             modifier: column.modifier,
+            collation: Derivation::declared(column.ty, column.collation.as_deref()),
             origin: Some((table.oid, column.number)),
             ..ResultColumn::new(&column.name, column.ty)
         };
@@ -252,6 +254,7 @@ fn sequence_row(sequence: &Sequence) -> Relation {
 
 fn system_item(relation: pg_catalog::Relation, first: usize) -> Item {
     let column = |((name, ty), number)| ResultColumn {
+        collation: Derivation::declared(ty, relation.collation()),
         origin: Some((Oid(relation.oid()), number)),
         ..ResultColumn::new(name, ty)
     };

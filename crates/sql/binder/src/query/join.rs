@@ -133,8 +133,18 @@ impl Scope<'_> {
         let (mut values, ty) = self.unify("JOIN/USING", operands)?;
         let [left, right] = pair.each_ref().map(|column| &column.description);
         let is_alike = (left.ty, left.modifier) == (right.ty, right.modifier);
+        let collation = match kind {
+            JoinKind::Inner if left.ty != ty && right.ty == ty => right.collation,
+            JoinKind::Inner | JoinKind::Left => left.collation,
+            JoinKind::Right => right.collation,
+            JoinKind::Full => left
+                .collation
+                .implicit()
+                .merge(right.collation.implicit())?,
+        };
         let description = ResultColumn {
             modifier: left.modifier.filter(|_| is_alike),
+            collation,
             ..ResultColumn::new(&left.name, ty)
         };
         let value = match kind {

@@ -122,6 +122,17 @@ pub fn check_recursive(
             return Err(SqlError::new(SqlState::DATATYPE_MISMATCH, message)
                 .with_hint("Cast the output of the non-recursive term to the correct type."));
         }
+        if seed.collation.implicit() != overall.collation {
+            let message = format!(
+                "recursive query column {number} has one collation in non-recursive term \
+                 but another overall"
+            );
+            return Err(
+                SqlError::new(SqlState::COLLATION_MISMATCH, message).with_hint(
+                    "Use the COLLATE clause to set the collation of the non-recursive term.",
+                ),
+            );
+        }
     }
     Ok(())
 }

@@ -8,6 +8,7 @@ use super::output::check_width;
 use super::recursion::check_recursive;
 use super::{Outputs, Query, Surroundings, Unsettled};
 use crate::algebra::{Recursive, Relation, SetOperation, SetOperator};
+use crate::collation::Derivation;
 use crate::scope::{Clause, Item, Scope, Typed, syntax_error};
 use crate::{Bound, ResultColumn};
 
@@ -149,15 +150,25 @@ fn common_columns(
     }
     let compares =
         (operation.operator, operation.duplicates) != (SetOperator::Union, Duplicates::Keep);
-    let pairs = left.values().into_iter().zip(right.values());
+    let pairs = as_written(left).zip(as_written(right));
     let column = |(pair, named): ((Typed, Typed), &ResultColumn)| {
         let column = common_column(keyword, &named.name, &<[_; 2]>::from(pair))?;
         if compares {
             check_ordered(column.ty)?;
+            if column.collation == Derivation::Conflict {
+                let message = "collation mismatch between implicit collations";
+                return Err(SqlError::new(SqlState::COLLATION_MISMATCH, message));
+            }
         }
         Ok(column)
     };
     pairs.zip(&left.query.columns).map(column).collect()
+}
+
+/// A set operation, unlike an outer query, sees a `COLLATE` in its operand's select list.
+fn as_written(operand: &Unsettled) -> impl Iterator<Item = Typed> {
+    let pairs = operand.values().into_iter().zip(&operand.query.columns);
+    pairs.map(|(value, column)| value.deriving(column.collation))
 }
 
 /// A column that can hold all of `values`. It has a modifier only if they all have that one.
@@ -168,6 +179,7 @@ fn common_column(construct: &str, name: &str, values: &[Typed]) -> Bound<ResultC
     let are_alike = (values.iter()).all(|it| (it.ty, it.modifier) == (Some(ty), modifier));
     Ok(ResultColumn {
         modifier: modifier.filter(|_| are_alike),
+        collation: Derivation::among(values)?.implicit().for_result(ty),
         ..ResultColumn::new(name, ty)
     })
 }

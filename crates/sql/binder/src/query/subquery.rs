@@ -105,6 +105,7 @@ impl Scope<'_> {
         let empty = Expr::Constant(types::Array::list(ty, Vec::new())?.into());
         Ok(Typed {
             modifier: query.columns[0].modifier,
+            collation: query.columns[0].collation.implicit().for_result(ty),
             ..Typed::new(Expr::Apply(Operation::Coalesce, vec![array, empty]), ty)
         })
     }

@@ -11,6 +11,7 @@ use super::rewrite::{columns_of, place, replace};
 use super::sets::{holds_set, misplaced_set};
 use crate::Bound;
 use crate::algebra::{Frame, FrameEdge, Relation, Window, WindowCall, WindowFunction};
+use crate::collation::Derivation;
 use crate::scope::{Clause, Scope, Typed};
 
 const FUNCTIONS: [&str; 11] = [
@@ -37,7 +38,7 @@ pub fn windowing_error(message: impl Into<String>) -> SqlError {
 
 impl Scope<'_> {
     pub fn window_call(&mut self, call: &Call, over: &Over) -> Bound<Typed> {
-        let (function, ty) = self.window_function(call)?;
+        let (function, ty, collation) = self.window_function(call)?;
         if self.clause() != Clause::Results {
             let place = self.clause().name();
             return Err(windowing_error(format!(
@@ -67,7 +68,7 @@ impl Scope<'_> {
         if call.exprs_mut().iter().any(|it| self.holds_window(it)) {
             return Err(windowing_error("window function calls cannot be nested"));
         }
-        Ok(Typed::new(self.defer(call)?, ty))
+        Ok(Typed::new(self.defer(call)?, ty).deriving(collation))
     }
 
     /// Checks the named windows, used or not, and gives the expressions in them.
@@ -117,19 +118,19 @@ impl Scope<'_> {
         check_ordered(ty).map(|()| (value, ty))
     }
 
-    fn window_function(&mut self, call: &Call) -> Bound<(WindowFunction, Type)> {
+    fn window_function(&mut self, call: &Call) -> Bound<(WindowFunction, Type, Derivation)> {
         let name: &str = &match call.function.schema.as_deref() {
             None | Some("pg_catalog") => call.function.name.clone(),
             Some(_) => call.function.to_string(),
         };
         if signature::is_aggregate(name) {
-            let (aggregate, ty) = self.aggregate_call(call)?;
+            let (aggregate, ty, collation) = self.aggregate_call(call)?;
             if matches!(call.arguments, CallArguments::Distinct(_)) || !aggregate.order.is_empty() {
                 return Err(SqlError::unsupported(
                     "DISTINCT or ORDER BY inside a window function",
                 ));
             }
-            return Ok((WindowFunction::Aggregate(aggregate), ty));
+            return Ok((WindowFunction::Aggregate(aggregate), ty, collation));
         }
         if !call.names.is_empty() || !call.order.is_empty() {
             return Err(SqlError::unsupported(
@@ -146,8 +147,9 @@ impl Scope<'_> {
             }
         };
         let types: Vec<_> = arguments.iter().map(|argument| argument.ty).collect();
-        if let Some(function) = self.positional_function(name, arguments)? {
-            return Ok(function);
+        let collation = Derivation::among(&arguments)?;
+        if let Some((function, ty)) = self.positional_function(name, arguments)? {
+            return Ok((function, ty, collation));
         }
         signature::function(name, &types)?;
         let message = format!(

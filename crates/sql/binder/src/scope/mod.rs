@@ -19,6 +19,7 @@ pub use item::{Item, ItemColumn};
 pub use level::{Boundary, Capture, Level, PlacedTable};
 
 use crate::algebra::Nested;
+use crate::collation::Derivation;
 use crate::inputs::Inputs;
 use crate::query::{Budget, Usage, Views, Wording, WorkingRead};
 use crate::resolver::Resolver;
@@ -31,6 +32,7 @@ pub struct Typed {
     pub expr: Expr,
     pub ty: Option<Type>,
     pub modifier: Option<Modifier>,
+    pub collation: Derivation,
 }
 
 impl Typed {
@@ -39,6 +41,7 @@ impl Typed {
             expr,
             ty: Some(ty),
             modifier: None,
+            collation: Derivation::declared(ty, None),
         }
     }
 
@@ -47,6 +50,7 @@ impl Typed {
             expr,
             ty: None,
             modifier: None,
+            collation: Derivation::None,
         }
     }
 }

@@ -9,7 +9,7 @@ use binder::definition::Step;
 use catalog::{Catalog, Database, Oid};
 use coordinator::{Attendance, CatalogEpoch, Coordinator, Transaction};
 use tokio::sync::OnceCell;
-use types::{SqlError, SqlState};
+use types::{Locale, SqlError, SqlState};
 
 use super::load::Loaded;
 use super::oids::Oids;
@@ -27,6 +27,8 @@ pub struct Catalogs {
     pub(super) host: Host,
     pub(super) coordinator: Coordinator,
     pub(super) oids: Rc<Oids>,
+    /// That of the built-in databases.
+    first_locale: Locale,
     /// How many rows one step of an index's build takes on.
     pub(super) batch_rows: usize,
     pub(super) max_weight_bytes: usize,
@@ -53,7 +55,12 @@ impl Cached {
 }
 
 impl Catalogs {
-    pub fn new(host: &Host, coordinator: &Coordinator, settings: &Settings) -> Self {
+    pub fn new(
+        host: &Host,
+        coordinator: &Coordinator,
+        settings: &Settings,
+        first_locale: Locale,
+    ) -> Self {
         let sessions = Rc::new(Sessions::default());
         let catalogs = Self {
             attendance: Attendance::new(coordinator, sessions.clone()),
@@ -61,6 +68,7 @@ impl Catalogs {
             host: host.clone(),
             coordinator: coordinator.clone(),
             oids: Rc::default(),
+            first_locale,
             batch_rows: settings.max_batch_rows,
             max_weight_bytes: settings.max_catalog_bytes,
             databases: Rc::default(),
@@ -215,7 +223,7 @@ impl Catalogs {
 
     async fn load(&self, database: Oid, txn: &Transaction) -> Result<Loaded, Failure> {
         let last = (self.databases.borrow().get(&database)).and_then(|it| it.last.clone());
-        let last = last.unwrap_or_else(|| Loaded::empty(database));
+        let last = last.unwrap_or_else(|| Loaded::empty(database, self.first_locale));
         // Boxed, so that its size is not paid by every statement's future.
         Box::pin(last.move_to(&txn.reader().detached())).await
     }

@@ -8,6 +8,7 @@ use catalog::{Catalog, Object, Oid};
 use coordinator::Reader;
 use futures_util::future::try_join3;
 use imbl::OrdMap;
+use types::Locale;
 
 use super::news::{Bookmark, News};
 use super::stored::{self, CLUSTER, Entry};
@@ -17,6 +18,8 @@ use crate::Failure;
 #[derive(Clone)]
 pub struct Loaded {
     pub catalog: Rc<Catalog>,
+    /// That of the built-in databases, which may have no rows to say so.
+    first_locale: Locale,
     /// Of each row that it was made from.
     revisions: OrdMap<Entry, i64>,
     /// In the cluster's [`News`] and in its own.
@@ -24,9 +27,10 @@ pub struct Loaded {
 }
 
 impl Loaded {
-    pub fn empty(database: Oid) -> Self {
+    pub fn empty(database: Oid, first_locale: Locale) -> Self {
         Self {
-            catalog: Catalog::new(database).into(),
+            catalog: Catalog::founded(database, first_locale).into(),
+            first_locale,
             revisions: OrdMap::new(),
             bookmarks: Default::default(),
         }
@@ -62,7 +66,7 @@ impl Loaded {
                 continue;
             }
             catalog.set_weight(entry.oid, row.as_deref().map_or(0, weight::of_row));
-            let built_in = || Ok(Catalog::new(database).object(entry.oid));
+            let built_in = || Ok(Catalog::founded(database, self.first_locale).object(entry.oid));
             match row.map_or_else(built_in, |row| stored::decode(&row))? {
                 Some(Object::Table(table)) => catalog.put(Rc::unwrap_or_clone(table).into()),
                 Some(Object::View(mut view)) => {

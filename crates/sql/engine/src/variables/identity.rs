@@ -136,6 +136,10 @@ impl Variables {
             }
         }
         let mut values = Values::new(&others)?;
+        if let Some(database) = catalog.cluster().database(catalog.database()) {
+            values.set(table::LC_COLLATE.name, &database.lc_collate)?;
+            values.set(table::LC_CTYPE.name, &database.lc_ctype)?;
+        }
         standing.put_in(&mut values)?;
         Ok(Self::starting_from(values))
     }

@@ -20,6 +20,8 @@ const fn variable(name: &'static str, default: &'static str, rule: Rule) -> Vari
 
 pub const SERVER_VERSION: Variable = variable("server_version", "", Rule::Fact);
 pub const MAX_CONNECTIONS: Variable = variable("max_connections", "", Rule::Fact);
+pub const LC_COLLATE: Variable = variable("lc_collate", "C", Rule::Fact);
+pub const LC_CTYPE: Variable = variable("lc_ctype", "C", Rule::Fact);
 pub const USER: Variable = variable("session_authorization", "", Rule::User);
 pub const ROLE: Variable = variable("role", "none", Rule::User);
 pub const IS_SUPERUSER: Variable = variable("is_superuser", "off", Rule::Fact);
@@ -65,7 +67,7 @@ pub const LEAST_SEVERITY: Variable = variable("client_min_messages", "notice", S
 const SEVERITIES: Rule = Rule::OneOf(&[
     "debug5", "debug4", "debug3", "debug2", "debug1", "log", "info", "notice", "warning", "error",
 ]);
-const LOCALES: Rule = Rule::Only(&["C", "POSIX"]);
+const LOCALES: Rule = Rule::Only(&["C", "POSIX", "C.UTF-8", "C.utf8"]);
 
 /// Those that a client is told of when it connects, and whenever they change.
 pub static REPORTED: &[Variable] = &[
@@ -98,8 +100,8 @@ static UNREPORTED: &[Variable] = &[
     variable("extra_float_digits", "1", Rule::Only(&["1", "2", "3"])),
     IDLE_IN_TRANSACTION_TIMEOUT,
     IDLE_SESSION_TIMEOUT,
-    variable("lc_collate", "C", Rule::Fact),
-    variable("lc_ctype", "C", Rule::Fact),
+    LC_COLLATE,
+    LC_CTYPE,
     variable("lc_messages", "C", LOCALES),
     variable("lc_monetary", "C", LOCALES),
     variable("lc_numeric", "C", LOCALES),

@@ -3,7 +3,9 @@
 use catalog::Table;
 use types::identifier::quote;
 use types::signature::{Coercion, coercion};
-use types::{Comparison, Expr, Function, Modifier, Operation, Pattern, Service, Test, Type, Value};
+use types::{
+    Collation, Comparison, Expr, Function, Modifier, Operation, Pattern, Service, Test, Type, Value,
+};
 
 use super::parentheses::{Shape, Side};
 use super::typing::{declared_as, written};
@@ -140,6 +142,7 @@ impl Printer<'_> {
             (Cast(ty) | Service(self::Service::Reference(ty)), [operand, ..]) => {
                 self.conversion(operand, ty)
             }
+            (Collate(collation), [operand]) => self.collated(operand, collation, ty),
             (Written(ty), [operand]) => self.print(operand, Some(ty)),
             (Function(function, ty), [text, ..]) if function.name() == "enum_in" => {
                 self.cast(self.print(text, None), ty, None)
@@ -165,6 +168,12 @@ impl Printer<'_> {
                 None => call(&format!("{operation:?}"), None),
             },
         }
+    }
+
+    fn collated(&self, operand: &Expr, collation: Collation, ty: Option<Type>) -> Printed {
+        let operand = self.within(self.print(operand, ty), Shape::Collate, Side::First);
+        let name = quote(collation.name());
+        Printed(format!("{operand} COLLATE {name}"), Shape::Collate)
     }
 
     fn local_null_if(&self, local: &Expr, moment: &Expr, ty: Option<Type>) -> Printed {

@@ -9,6 +9,7 @@ pub enum Shape {
     Cast,
     /// A cast by way of text, of what is itself in parentheses.
     Conversion,
+    Collate,
     Product,
     Sum,
     /// Any other operator, or a test such as IS NULL.

@@ -170,8 +170,7 @@ fn is_generated(attribute: &Attribute<'_>) -> bool {
 }
 
 fn collation<'a>(attribute: &Attribute<'a>) -> Option<&'a str> {
-    let declared = attribute.column?.collation.as_deref();
-    declared.filter(|name| *name != "default")
+    attribute.collation.filter(|name| *name != "default")
 }
 
 fn identity<'a>(mirror: &'a Mirror, attribute: &Attribute<'_>) -> Option<&'a Sequence> {

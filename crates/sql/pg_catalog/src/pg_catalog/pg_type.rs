@@ -1,24 +1,14 @@
 //! Types, the casts between them, the labels of enums, and collations.
 
-use catalog::{Column, Oid};
-use types::Type;
+use catalog::Oid;
 use types::signature::{self, Coercion};
+use types::{Collation, Type};
 
 use super::{FIRST_UNSUNG_OID, NO_OID, UTF8, routines};
 use crate::Mirror;
 use crate::class::Class;
 use crate::relation::{Definition, PG_CATALOG};
 use crate::row_type::RowType;
-
-const DEFAULT_COLLATION: Oid = Oid(100);
-const C_COLLATION: Oid = Oid(950);
-/// All of them compare bytes.
-pub const COLLATIONS: [(Oid, &str); 4] = [
-    (DEFAULT_COLLATION, "default"),
-    (C_COLLATION, "C"),
-    (Oid(951), "POSIX"),
-    (Oid(12340), "ucs_basic"),
-];
 
 pub const RELATIONS: &[Definition] = &[
     relation! {
@@ -64,7 +54,7 @@ pub const RELATIONS: &[Definition] = &[
         typbasetype oid = NO_OID,
         typtypmod int4 = -1,
         typndims int4 = 0,
-        typcollation oid = collation(ty, None),
+        typcollation oid = collation_named(ty, None),
         typdefaultbin text, typdefault text,
         typacl _text = mirror.acl_items(mirror.catalog().enumeration(Oid(ty.oid())).and_then(|it| it.acl.as_ref())),
     },
@@ -90,16 +80,16 @@ pub const RELATIONS: &[Definition] = &[
         castmethod char = 'i',
     },
     relation! {
-        pg_collation 3456, Catalog |_| for (oid, name) in COLLATIONS =>
-        oid oid = oid,
-        collname name = name,
+        pg_collation 3456, Catalog |_| for it in Collation::ALL =>
+        oid oid = collation_oid(it),
+        collname name = it.name(),
         collnamespace oid = PG_CATALOG,
         collowner oid = catalog::Role::POSTGRES,
-        collprovider char = if oid == DEFAULT_COLLATION { 'd' } else { 'c' },
+        collprovider char = if it == Collation::Default { 'd' } else { 'c' },
         collisdeterministic bool = true,
-        collencoding int4 = if name == "ucs_basic" { UTF8 } else { -1 },
-        collcollate text = (oid != DEFAULT_COLLATION).then_some("C"),
-        collctype text = (oid != DEFAULT_COLLATION).then_some("C"),
+        collencoding int4 = if matches!(it, Collation::UcsBasic | Collation::Utf8) { UTF8 } else { -1 },
+        collcollate text = locale_name(it),
+        collctype text = locale_name(it),
         colliculocale text, collversion text,
     },
 ];
@@ -118,19 +108,27 @@ fn casts() -> impl Iterator<Item = (Type, Type, Coercion)> {
     pairs.filter_map(|(from, to)| Some((from, to, signature::coercion(from, to)?)))
 }
 
-/// That of a value of type `ty`, which may be a column's.
-pub fn collation(ty: Type, column: Option<&Column>) -> Oid {
-    collation_named(ty, column.and_then(|column| column.collation.as_deref()))
+fn collation_oid(collation: Collation) -> Oid {
+    Oid(match collation {
+        Collation::Default => 100,
+        Collation::C => 950,
+        Collation::Posix => 951,
+        Collation::UcsBasic => 12340,
+        Collation::Utf8 => 12341,
+    })
+}
+
+fn locale_name(collation: Collation) -> Option<&'static str> {
+    match collation {
+        Collation::Default => None,
+        Collation::UcsBasic => Some("C"),
+        other => Some(other.name()),
+    }
 }
 
 /// The collation that was `declared` for a value of type `ty`, or else the type's own.
 pub fn collation_named(ty: Type, declared: Option<&str>) -> Oid {
-    match COLLATIONS.iter().find(|(_, name)| Some(*name) == declared) {
-        Some((oid, _)) => *oid,
-        None if ty.scalar() == Type::Name => C_COLLATION,
-        None if ty.is_collatable() => DEFAULT_COLLATION,
-        None => NO_OID,
-    }
+    Collation::of(ty, declared).map_or(NO_OID, collation_oid)
 }
 
 // The rest is how PostgreSQL lays a type out. Tools compare a column's with its type's.

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 pub use self::arithmetic::Arithmetic;
 pub(crate) use self::cast::{cast, style};
 pub use self::service::{Advice, Advisory, Guarded, Inquiry, Service, Sharing, Volatility};
-use crate::{Function, Modifier, SqlError, Type, Value};
+use crate::{Collation, Function, Modifier, SqlError, Type, Value};
 
 /// Two are equal only if they always give the same answer, down to how it is shown. So constants
 /// must be [identical](Value::is_identical): `'1 month'` is not `'30 days'`, nor 1.0 the same as 1.00.
@@ -101,6 +101,8 @@ pub enum Operation {
     /// Gives its operand. In a definition it marks where a cast to this type was written, which must
     /// outlast a change of a column's type. See [`Expr::unmarked`].
     Written(Type),
+    /// Gives its operand. In a definition it marks where `COLLATE` was written, to be printed back.
+    Collate(Collation),
 }
 
 /// An operator that gives a boolean.
@@ -240,10 +242,12 @@ impl Expr {
         !self.contains(&|it| matches!(it, Operation::Service(_) | Operation::Subquery(_)))
     }
 
-    /// The same without its marks of [written](Operation::Written) casts, as a query would have it.
+    /// The same without its marks of [written](Operation::Written) casts and collations, as a query would have it.
     pub fn unmarked(&self) -> Self {
         match self {
-            Self::Apply(Operation::Written(_), operands) if let [only] = &operands[..] => {
+            Self::Apply(Operation::Written(_) | Operation::Collate(_), operands)
+                if let [only] = &operands[..] =>
+            {
                 only.unmarked()
             }
             Self::Apply(operation, operands) => {

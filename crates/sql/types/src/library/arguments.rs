@@ -5,7 +5,7 @@ use std::ops::Deref;
 use super::Answer;
 use super::declaration::Declaration;
 use crate::time::{Style, Timestamp, Zone};
-use crate::{Array, Float, Numeric, Padded, SqlError, Type, Value};
+use crate::{Array, Float, Locale, Numeric, Padded, SqlError, Type, Value};
 
 /// Dereferences to the arguments that were written, and any defaults.
 pub(crate) struct Arguments<'a> {
@@ -15,6 +15,8 @@ pub(crate) struct Arguments<'a> {
     zone: Option<&'a Value>,
     /// What a polymorphic result turned out to be.
     pub returns: Type,
+    /// For a function declared `with locale`, and otherwise C.
+    pub locale: Locale,
 }
 
 impl<'a> Arguments<'a> {
@@ -44,6 +46,7 @@ impl<'a> Arguments<'a> {
             now,
             zone,
             returns,
+            locale: declaration.locale.unwrap_or_default(),
         })
     }
 

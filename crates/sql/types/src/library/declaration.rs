@@ -11,11 +11,12 @@
 //! | `age(timestamptz) -> interval with zone` | is also given the session's time zone |
 //! | `current_date() -> date with now, zone` | and the start of the transaction |
 //! | `to_json(any) -> json with types` | is also given the types of its arguments |
+//! | `lower(text) -> text with locale` | has a twin for C.UTF-8, and is told which of the two it is |
 //! | `mode(anyelement) -> anyelement within group` | the last argument is in `WITHIN GROUP` |
 
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::Type;
+use crate::{Locale, Type};
 
 /// Which types an argument or a result may have. All but the first three tie it to the others.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -64,8 +65,21 @@ pub struct Declaration {
     pub with_now: bool,
     pub with_zone: bool,
     pub within_group: bool,
+    /// Whose rules it follows, if it depends on a locale. See [`super::Function::in_locale`].
+    pub locale: Option<Locale>,
     /// Names it in messages and stored expressions, whatever else the library gains.
     pub fingerprint: u32,
+}
+
+impl Declaration {
+    /// Its twin for C.UTF-8, if it is the one for C.
+    pub(super) fn twin(&self) -> Option<Self> {
+        (self.locale == Some(Locale::C)).then(|| Self {
+            locale: Some(Locale::Utf8),
+            fingerprint: xxh3_64(format!("{} in C.UTF-8", self.fingerprint).as_bytes()) as u32,
+            ..self.clone()
+        })
+    }
 }
 
 impl Pattern {
@@ -139,6 +153,7 @@ pub(super) fn parse(text: &str) -> Vec<Declaration> {
             with_now: notes.contains("now"),
             with_zone: notes.contains("zone"),
             within_group: notes.contains("within group"),
+            locale: notes.contains("locale").then_some(Locale::C),
             fingerprint: xxh3_64(format!("{name}{oids:?}").as_bytes()) as u32,
         }
     };

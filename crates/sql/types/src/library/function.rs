@@ -7,7 +7,9 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use super::declaration::{Declaration, Parameter, Pattern};
 use super::{Answer, Arguments, Body, LIBRARY};
-use crate::{AggregateFunction, Array, Field, Operation, Record, SqlError, Type, Value, effort};
+use crate::{
+    AggregateFunction, Array, Field, Locale, Operation, Record, SqlError, Type, Value, effort,
+};
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub struct Function(u16);
@@ -20,8 +22,18 @@ impl Function {
         Self(index.try_into().expect("the library is small"))
     }
 
+    /// All that a name can mean, and so none of their [twins](Self::in_locale).
     pub fn all() -> impl Iterator<Item = Self> {
-        (0..LIBRARY.definitions.len()).map(Self::at)
+        (0..LIBRARY.definitions.len() - LIBRARY.twins.len()).map(Self::at)
+    }
+
+    /// A name means the function that follows C. This gives the one that follows `locale`, which is
+    /// stored and sent under a fingerprint of its own, so that no stored expression changes its meaning.
+    pub fn in_locale(self, locale: Locale) -> Self {
+        match locale {
+            Locale::C => self,
+            Locale::Utf8 => LIBRARY.twins.get(&self).copied().unwrap_or(self),
+        }
     }
 
     /// The overloads of a function, or of an operator by its symbol.

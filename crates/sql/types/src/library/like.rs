@@ -7,15 +7,17 @@ const EFFORT_FOR_A_STEP: usize = 4;
 
 pub(super) fn define(library: &mut Library) {
     let plain = |a: &Arguments<'_>| matches(a.text(0)?, a.text(1)?);
-    let caseless = |a: &Arguments<'_>| matches_ignoring_case(a.text(0)?, a.text(1)?);
+    let caseless =
+        |a: &Arguments<'_>| matches(&a.locale.lower(a.text(0)?), &a.locale.lower(a.text(1)?));
     library.function("~~ like(T, text) -> bool for text bpchar", plain);
     library.function("!~~(T, text) -> bool for text bpchar", move |a| {
         Ok(!plain(a)?)
     });
-    library.function("~~*(T, text) -> bool for text bpchar", caseless);
-    library.function("!~~*(T, text) -> bool for text bpchar", move |a| {
-        Ok(!caseless(a)?)
-    });
+    library.function("~~*(T, text) -> bool with locale for text bpchar", caseless);
+    library.function(
+        "!~~*(T, text) -> bool with locale for text bpchar",
+        move |a| Ok(!caseless(a)?),
+    );
     let bytewise = |a: &Arguments<'_>| {
         let text = |index| {
             a.bytes(index)
@@ -60,10 +62,6 @@ fn matches(text: &str, pattern: &str) -> Result<bool, SqlError> {
             (text, pattern) = (text_after.clone(), pattern_after.clone());
         }
     }
-}
-
-fn matches_ignoring_case(text: &str, pattern: &str) -> Result<bool, SqlError> {
-    matches(&text.to_ascii_lowercase(), &pattern.to_ascii_lowercase())
 }
 
 /// Rewrites a pattern whose escape character is `escape`, or that has none, into the usual form.

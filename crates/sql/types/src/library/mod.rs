@@ -1,7 +1,7 @@
 //! Every operator, function and aggregate, each declared on the line that computes it.
 //!
 //! ```text
-//! library.function("lower(text) -> text", |a| Ok(a.text(0)?.to_ascii_lowercase()));
+//! library.function("bit_length(text) -> int4", |a| Ok(8 * a.text(0)?.len() as i64));
 //! ```
 //!
 //! [`declaration`] gives the notation. A family lives in a file of its own, whose `define` is
@@ -69,6 +69,7 @@ const MAX_BUILT_BYTES: usize = 16 << 20;
 static LIBRARY: LazyLock<Library> = LazyLock::new(|| {
     let mut library = Library::default();
     FAMILIES.iter().for_each(|define| define(&mut library));
+    library.add_twins();
     library
 });
 
@@ -78,6 +79,8 @@ type Compute<T> = Arc<dyn Fn(&Arguments<'_>) -> Answer<T> + Send + Sync>;
 #[derive(Default)]
 pub(crate) struct Library {
     definitions: Vec<Definition>,
+    /// From each function that depends on a locale to its twin for C.UTF-8, which has no name to find it by.
+    twins: HashMap<Function, Function>,
     by_name: HashMap<String, Vec<Function>>,
     by_fingerprint: HashMap<u32, Function>,
 }
@@ -177,16 +180,28 @@ impl Library {
 
     fn add(&mut self, text: &str, body: &Body) {
         for declaration in declaration::parse(text) {
-            let function = Function::at(self.definitions.len());
-            let twin = self
-                .by_fingerprint
-                .insert(declaration.fingerprint, function);
-            assert!(twin.is_none(), "{text} is declared twice");
             let name = declaration.name.clone();
+            let function = self.register(declaration, body.clone());
             self.by_name.entry(name).or_default().push(function);
-            let body = body.clone();
-            self.definitions.push(Definition { declaration, body });
         }
+    }
+
+    fn add_twins(&mut self) {
+        for place in 0..self.definitions.len() {
+            let Definition { declaration, body } = &self.definitions[place];
+            if let Some(twin) = declaration.twin() {
+                let twin = self.register(twin, body.clone());
+                self.twins.insert(Function::at(place), twin);
+            }
+        }
+    }
+
+    fn register(&mut self, declaration: Declaration, body: Body) -> Function {
+        let function = Function::at(self.definitions.len());
+        let rival = (self.by_fingerprint).insert(declaration.fingerprint, function);
+        assert!(rival.is_none(), "{} is declared twice", declaration.name);
+        self.definitions.push(Definition { declaration, body });
+        function
     }
 }
 

@@ -1,12 +1,10 @@
 //! Measuring, cutting and joining text. Positions count characters, from 1.
-//!
-//! Under the C collation only the ASCII letters have a case.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
 
 use super::{Answer, Arguments, Library, check_size};
-use crate::{SqlError, SqlState, Value};
+use crate::{Locale, SqlError, SqlState, Value};
 
 const EFFORT_FOR_A_LOOKUP: usize = 32;
 
@@ -120,13 +118,15 @@ fn define_joins(library: &mut Library) {
 }
 
 fn define_rewrites(library: &mut Library) {
-    library.function("lower(text) -> text", |a| {
-        Ok(a.text(0)?.to_ascii_lowercase())
+    library.function("lower(text) -> text with locale", |a| {
+        Ok(a.locale.lower(a.text(0)?))
     });
-    library.function("upper(text) -> text", |a| {
-        Ok(a.text(0)?.to_ascii_uppercase())
+    library.function("upper(text) -> text with locale", |a| {
+        Ok(a.locale.upper(a.text(0)?))
     });
-    library.function("initcap(text) -> text", |a| Ok(capitalise(a.text(0)?)));
+    library.function("initcap(text) -> text with locale", |a| {
+        Ok(capitalise(a.text(0)?, a.locale))
+    });
     library.function("reverse(text) -> text", |a| {
         Ok(a.text(0)?.chars().rev().collect::<String>())
     });
@@ -225,13 +225,16 @@ fn pad<'a>(a: &Arguments<'a>) -> Answer<(&'a str, String)> {
     Ok((text, filler.chars().cycle().take(lacking).collect()))
 }
 
-fn capitalise(text: &str) -> String {
+fn capitalise(text: &str, locale: Locale) -> String {
     let mut is_in_word = false;
-    let recase =
-        |letter: char| match std::mem::replace(&mut is_in_word, letter.is_ascii_alphanumeric()) {
-            true => letter.to_ascii_lowercase(),
-            false => letter.to_ascii_uppercase(),
+    let recase = |letter: char| {
+        let recased = match is_in_word {
+            true => locale.to_lower(letter),
+            false => locale.to_upper(letter),
         };
+        is_in_word = locale.is_alphanumeric(recased);
+        recased
+    };
     text.chars().map(recase).collect()
 }
 

@@ -7,7 +7,7 @@ use types::signature::{self, Signature};
 use types::time::Style;
 use types::wire::{self, Format};
 use types::{
-    Aggregate, Duplicates, Expr, Merger, Modifier, Operation, Output, Selection, Selector,
+    Aggregate, Duplicates, Expr, Locale, Merger, Modifier, Operation, Output, Selection, Selector,
     SqlError, SqlState, Type, Value, row,
 };
 
@@ -126,7 +126,13 @@ fn form(name: &str, types: &[Option<Type>], arguments: &[Argument]) -> Answer {
 fn apply(signature: Signature<Operation>, arguments: &[Argument]) -> Answer {
     let pairs = arguments.iter().zip(signature.parameters);
     let operands = pairs.map(|(argument, ty)| argument.cast(ty));
-    let expr = Expr::Apply(signature.callee, operands.collect::<Result<_, _>>()?);
+    let callee = match signature.callee {
+        Operation::Function(function, ty) => {
+            Operation::Function(function.in_locale(Locale::Utf8), ty)
+        }
+        other => other,
+    };
+    let expr = Expr::Apply(callee, operands.collect::<Result<_, _>>()?);
     evaluate(signature.returns, &expr)
 }
 

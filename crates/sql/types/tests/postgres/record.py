@@ -3,7 +3,7 @@
 
     record.py COUNT [SEED] > answers.tsv
 
-It runs psql, so the PG* variables say which server. The database must be UTF-8 with the C collation.
+It runs psql, so the PG* variables say which server. The database must have the locale C.UTF-8.
 A line holds a kind of question, a name, the arguments as `type:text`, and last the answer.
 """
 

@@ -3,7 +3,7 @@
 use base::effort::{BUDGET, Effort, Fault, SLICE, within};
 use proptest::prelude::*;
 use types::signature::{self, Pattern};
-use types::{Action, Assignment, Expr, Function, SqlError, Type, Value, row, wire};
+use types::{Action, Assignment, Expr, SqlError, Type, Value, row, wire};
 
 use crate::numeric;
 
@@ -171,7 +171,7 @@ fn every_function_survives_giant_arguments() {
     const TRIES: usize = 100;
     let mut runner = proptest::test_runner::TestRunner::deterministic();
     let mut choices = base::HashMap::default();
-    for function in Function::all() {
+    for function in crate::locales::every_function() {
         let type_of = |pattern| match pattern {
             Pattern::Exactly(ty) => Some(ty),
             Pattern::AnyArray | Pattern::AnyCompatibleArray => Type::Numeric.array(),

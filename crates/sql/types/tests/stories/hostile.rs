@@ -5,7 +5,7 @@ use proptest::prelude::*;
 use types::signature::{self, Pattern};
 use types::time::Style;
 use types::wire::{self, Format};
-use types::{Expr, Field, Function, Merger, Operation, Selector, SqlState, Type, Value, key, row};
+use types::{Expr, Field, Merger, Operation, Selector, SqlState, Type, Value, key, row};
 
 use crate::{BALANCE, OWNER, account, audit, constant, credit, numeric};
 
@@ -100,7 +100,7 @@ fn extremes(pattern: Pattern) -> Vec<Value> {
 fn every_function_survives_awkward_arguments() {
     const TRIES: usize = 150;
     let mut runner = proptest::test_runner::TestRunner::deterministic();
-    for function in Function::all() {
+    for function in crate::locales::every_function() {
         let declaration = function.declaration();
         let choices: Vec<_> = declaration
             .parameters

@@ -6,6 +6,7 @@ mod encodings;
 mod expressions;
 mod hostile;
 mod increments;
+mod locales;
 mod mutations;
 mod selections;
 mod times;

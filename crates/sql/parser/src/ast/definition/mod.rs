@@ -26,7 +26,7 @@ pub struct Definition {
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Command {
-    CreateDatabase(String, Option<Role>),
+    CreateDatabase(CreateDatabase),
     Configure(Configure),
     CreateSchema(CreateSchema),
     CreateTable(CreateTable),
@@ -100,6 +100,14 @@ pub struct Configure {
     pub variable: Option<String>,
     /// `None` to reset.
     pub values: Option<Vec<String>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct CreateDatabase {
+    pub name: String,
+    pub owner: Option<Role>,
+    pub lc_collate: Option<String>,
+    pub lc_ctype: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

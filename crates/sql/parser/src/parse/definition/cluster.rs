@@ -5,18 +5,15 @@ use types::SqlError;
 
 use super::{bare, role};
 use crate::ast::SessionStatement;
-use crate::ast::definition::{Behavior, Command, Configure, Drop, Kind, Role};
+use crate::ast::definition::{Behavior, Command, Configure, CreateDatabase, Drop, Kind, Role};
 use crate::parse::{Parsed, node, session, syntax_error};
 
-/// Each option of CREATE DATABASE, and the values that describe the only kind that there is.
-const DATABASE_OPTIONS: [(&str, &[&str]); 11] = [
+/// The options of CREATE DATABASE that leave no choice, and the values that describe every database.
+const DATABASE_OPTIONS: [(&str, &[&str]); 8] = [
     ("allow_connections", &["true"]),
     ("connection_limit", &["-1"]),
     ("encoding", &["utf8", "utf-8", "unicode", "6"]),
     ("is_template", &["false"]),
-    ("lc_collate", &["c", "posix"]),
-    ("lc_ctype", &["c", "posix"]),
-    ("locale", &["c", "posix"]),
     ("locale_provider", &["libc"]),
     ("strategy", &["wal_log", "file_copy"]),
     ("tablespace", &["pg_default"]),
@@ -24,11 +21,18 @@ const DATABASE_OPTIONS: [(&str, &[&str]); 11] = [
 ];
 
 pub fn create_database(pg::CreatedbStmt { dbname, options }: pg::CreatedbStmt) -> Parsed<Command> {
-    let mut owner = None;
+    let [mut owner, mut locale, mut lc_collate, mut lc_ctype] = [const { None }; 4];
     for (name, value) in node::each(options, node::option)? {
         let value = value.map(node::constant_text).transpose()?;
-        if name == "owner" {
-            owner = value.map(Role::Named);
+        let chosen = match &*name {
+            "owner" => Some(&mut owner),
+            "locale" => Some(&mut locale),
+            "lc_collate" => Some(&mut lc_collate),
+            "lc_ctype" => Some(&mut lc_ctype),
+            _ => None,
+        };
+        if let Some(chosen) = chosen {
+            *chosen = value;
             continue;
         }
         let Some((_, allowed)) = DATABASE_OPTIONS.iter().find(|it| it.0 == name) else {
@@ -42,7 +46,12 @@ pub fn create_database(pg::CreatedbStmt { dbname, options }: pg::CreatedbStmt) -
             return Err(error.with_hint(hint));
         }
     }
-    Ok(Command::CreateDatabase(dbname, owner))
+    Ok(Command::CreateDatabase(CreateDatabase {
+        name: dbname,
+        owner: owner.map(Role::Named),
+        lc_collate: lc_collate.or(locale.clone()),
+        lc_ctype: lc_ctype.or(locale),
+    }))
 }
 
 pub fn drop_database(statement: pg::DropdbStmt) -> Command {

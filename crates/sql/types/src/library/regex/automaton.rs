@@ -12,8 +12,9 @@ use regex_automata::hybrid::LazyStateID;
 use regex_automata::hybrid::dfa::{Cache, DFA};
 use regex_automata::nfa::thompson::{self, NFA};
 use regex_automata::util::syntax;
-use regex_automata::{Anchored, Input, MatchKind};
+use regex_automata::{Anchored, Input, MatchError, MatchErrorKind, MatchKind};
 
+use super::boundaries;
 use super::translate::invalid;
 use crate::SqlError;
 use crate::library::Answer;
@@ -46,6 +47,15 @@ pub(super) fn too_complex() -> SqlError {
     invalid("regular expression is too complex")
 }
 
+/// `None` if the search is one for [`boundaries`].
+fn started(state: Result<LazyStateID, MatchError>) -> Answer<Option<LazyStateID>> {
+    match state {
+        Ok(state) => Ok(Some(state)),
+        Err(error) if matches!(error.kind(), MatchErrorKind::Quit { .. }) => Ok(None),
+        Err(_) => Err(too_complex()),
+    }
+}
+
 /// A lazy DFA that sees every match.
 pub(super) struct Automaton {
     dfa: DFA,
@@ -60,6 +70,7 @@ impl Automaton {
     pub fn new(nfa: NFA) -> Answer<Self> {
         let config = DFA::config()
             .match_kind(MatchKind::All)
+            .unicode_word_boundary(true)
             .cache_capacity(CACHE_BYTES)
             .skip_cache_capacity_check(true);
         let built = DFA::builder().configure(config).build_from_nfa(nfa);
@@ -76,7 +87,7 @@ impl Automaton {
         self.dfa.get_nfa().memory_usage() + self.cache.memory_usage()
     }
 
-    /// Reads `span`, and shows `visit` each offset at which a match ends.
+    /// Reads `span`, and shows `visit` each offset at which a match ends, in order. It may start over once.
     pub fn ends(
         &mut self,
         text: &str,
@@ -85,16 +96,20 @@ impl Automaton {
         mut visit: impl FnMut(usize) -> ControlFlow<()>,
     ) -> Answer<()> {
         let input = Input::new(text).range(span.clone()).anchored(anchored);
-        let state = self.dfa.start_state_forward(&mut self.cache, &input);
-        let mut state = state.map_err(|_| too_complex())?;
-        for offset in span.start..=span.end {
-            // The machine reports a match one byte late.
-            state = self.step(state, text.as_bytes().get(offset))?;
-            let is_match = state.is_match() && text.is_char_boundary(offset);
-            if state.is_dead() || is_match && visit(offset).is_break() {
-                break;
+        if let Some(mut state) = started(self.dfa.start_state_forward(&mut self.cache, &input))? {
+            for offset in span.start..=span.end {
+                // The machine reports a match one byte late.
+                state = self.step(state, text.as_bytes().get(offset))?;
+                let is_match = state.is_match() && text.is_char_boundary(offset);
+                if state.is_dead() || state.is_quit() || is_match && visit(offset).is_break() {
+                    break;
+                }
+            }
+            if !state.is_quit() {
+                return Ok(());
             }
         }
+        boundaries::search(self.dfa.get_nfa(), (text, span), anchored, visit);
         Ok(())
     }
 
@@ -107,16 +122,24 @@ impl Automaton {
         anchored: Anchored,
     ) -> Answer<Vec<bool>> {
         let input = Input::new(text).range(span.clone()).anchored(anchored);
-        let state = self.dfa.start_state_reverse(&mut self.cache, &input);
-        let mut state = state.map_err(|_| too_complex())?;
         let mut starts = vec![false; span.len() + 1];
-        for offset in (span.start..=span.end).rev() {
-            state = self.step(state, text.as_bytes()[..offset].last())?;
-            starts[offset - span.start] = state.is_match() && text.is_char_boundary(offset);
-            if state.is_dead() {
-                break;
+        if let Some(mut state) = started(self.dfa.start_state_reverse(&mut self.cache, &input))? {
+            for offset in (span.start..=span.end).rev() {
+                state = self.step(state, text.as_bytes()[..offset].last())?;
+                starts[offset - span.start] = state.is_match() && text.is_char_boundary(offset);
+                if state.is_dead() || state.is_quit() {
+                    break;
+                }
+            }
+            if !state.is_quit() {
+                return Ok(starts);
             }
         }
+        let first = span.start;
+        boundaries::search(self.dfa.get_nfa(), (text, span), anchored, |offset| {
+            starts[offset - first] = true;
+            ControlFlow::Continue(())
+        });
         Ok(starts)
     }
 

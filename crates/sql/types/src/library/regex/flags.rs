@@ -1,7 +1,7 @@
 //! The options of a regular expression, as a function is given them or a pattern starts with them.
 
-use crate::SqlError;
 use crate::library::Answer;
+use crate::{Locale, SqlError};
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(super) struct Flags {
@@ -13,11 +13,16 @@ pub(super) struct Flags {
     pub anchors_at_newline: bool,
     pub ignores_blanks: bool,
     pub is_literal: bool,
+    pub locale: Locale,
 }
 
 impl Flags {
-    pub fn parse(letters: &str) -> Answer<Self> {
-        letters.chars().try_fold(Self::default(), Self::with)
+    pub fn parse(letters: &str, locale: Locale) -> Answer<Self> {
+        let plain = Self {
+            locale,
+            ..Self::default()
+        };
+        letters.chars().try_fold(plain, Self::with)
     }
 
     pub fn with(mut self, letter: char) -> Answer<Self> {

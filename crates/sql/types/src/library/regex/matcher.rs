@@ -15,6 +15,7 @@ use base::effort::spend;
 use regex_automata::Anchored;
 use regex_automata::nfa::thompson::{self, NFA, WhichCaptures};
 
+use super::alphabet::Alphabet;
 use super::automaton::{Automaton, compile};
 use super::dissect::Parts;
 use super::flags::Flags;
@@ -39,6 +40,7 @@ pub(super) struct Matcher {
     pattern: String,
     flags: Flags,
     translation: Translation,
+    alphabet: Alphabet,
     engine: Engine,
 }
 
@@ -82,7 +84,7 @@ impl Matcher {
     }
 
     fn compile(pattern: &str, flags: Flags) -> Answer<Self> {
-        let translation = translate(pattern, flags)?;
+        let (translation, alphabet) = translate(pattern, flags)?;
         let engine = if translation.is_regular() {
             let nfa = compile(&translation.pattern, thompson::Config::new())?;
             Engine::Regular(Box::new(Regular {
@@ -93,12 +95,13 @@ impl Matcher {
                 nfa,
             }))
         } else {
-            Engine::Simulated(Simulation::new(&translation)?)
+            Engine::Simulated(Simulation::new(&translation, flags.locale)?)
         };
         Ok(Self {
             pattern: pattern.to_owned(),
             flags,
             translation,
+            alphabet,
             engine,
         })
     }
@@ -111,11 +114,12 @@ impl Matcher {
     }
 
     pub fn is_match(&self, text: &str) -> Answer<bool> {
+        let reduced = self.alphabet.reduce(text);
         match &self.engine {
             Engine::Regular(regular) => {
-                Ok((regular.end(text, 0, Anchored::No, Length::Shortest)?).is_some())
+                Ok((regular.end(&reduced, 0, Anchored::No, Length::Shortest)?).is_some())
             }
-            Engine::Simulated(simulation) => simulation.is_match(text),
+            Engine::Simulated(simulation) => simulation.is_match(&reduced, text),
         }
     }
 
@@ -130,6 +134,7 @@ impl Matcher {
                 SqlError::unsupported("extracting a match with lookaround or a back reference");
             return Err(error.with_hint("Such a pattern can be tested, with ~ or regexp_like."));
         };
+        let text = &*self.alphabet.reduce(text);
         let (first, starts) = (from, regular.starts(&self.translation, text, from)?);
         let mut all = Vec::new();
         while all.len() < count

@@ -1,6 +1,8 @@
 //! The operators and functions that take a regular expression, `SIMILAR TO` among them.
 
+mod alphabet;
 mod automaton;
+mod boundaries;
 mod dissect;
 mod flags;
 mod matcher;
@@ -23,39 +25,45 @@ use crate::{Array, SqlError, Type, Value};
 pub(super) fn define(library: &mut Library) {
     for (symbol, flags) in [("~", ""), ("~*", "i")] {
         let test = move |a: &Arguments<'_>| {
-            Matcher::get(a.text(1)?, Flags::parse(flags)?)?.is_match(a.text(0)?)
+            Matcher::get(a.text(1)?, Flags::parse(flags, a.locale)?)?.is_match(a.text(0)?)
         };
-        library.function(&format!("{symbol}(T, text) -> bool for text bpchar"), test);
         library.function(
-            &format!("!{symbol}(T, text) -> bool for text bpchar"),
+            &format!("{symbol}(T, text) -> bool with locale for text bpchar"),
+            test,
+        );
+        library.function(
+            &format!("!{symbol}(T, text) -> bool with locale for text bpchar"),
             move |a| Ok(!test(a)?),
         );
     }
-    library.function("regexp_like(text, text, text?) -> bool", |a| {
+    library.function("regexp_like(text, text, text?) -> bool with locale", |a| {
         single(a, 2, "regexp_like")?.is_match(a.text(0)?)
     });
     library.function("similar_to_escape(text, text?) -> text", |a| {
         similar::to_regex(a.text(0)?, a.optional(1, Arguments::text)?.unwrap_or("\\"))
     });
-    library.function("substring(text, text) -> text", |a| {
-        substring(a.text(0)?, a.text(1)?)
+    library.function("substring(text, text) -> text with locale", |a| {
+        substring(a, a.text(1)?)
     });
-    library.function("substring(text, text, text) -> text", |a| {
-        substring(a.text(0)?, &similar::to_regex(a.text(1)?, a.text(2)?)?)
+    library.function("substring(text, text, text) -> text with locale", |a| {
+        substring(a, &similar::to_regex(a.text(1)?, a.text(2)?)?)
     });
     define_replacements(library);
 }
 
 fn define_replacements(library: &mut Library) {
-    library.function("regexp_replace(text, text, text, text?) -> text", |a| {
-        let flags = flags(a, 3)?;
-        replace(
-            a,
-            Matcher::get(a.text(1)?, flags)?.find_all(a.text(0)?, 0, flags.count())?,
-        )
-    });
     library.function(
-        "regexp_replace(text, text, text, int4, int4?, text?) -> text",
+        "regexp_replace(text, text, text, text?) -> text with locale",
+        |a| {
+            let flags = flags(a, 3)?;
+            replace(
+                a,
+                Matcher::get(a.text(1)?, flags)?.find_all(a.text(0)?, 0, flags.count())?,
+            )
+        },
+    );
+    library.function(
+        "regexp_replace(text, text, text, int4, int4?, text?) -> text with locale",
         |a| {
             let matcher = Matcher::get(a.text(1)?, flags(a, 5)?)?;
             match a.get(4).and_then(Value::as_integer) {
@@ -68,33 +76,42 @@ fn define_replacements(library: &mut Library) {
 }
 
 fn define_extractions(library: &mut Library) {
-    library.function("regexp_match(text, text, text?) -> text[]", |a| {
-        let (text, matcher) = (a.text(0)?, single(a, 2, "regexp_match")?);
-        matcher
-            .find(text)?
-            .map(|groups| captured(text, &groups))
-            .transpose()
-    });
-    library.rows("regexp_matches(text, text, text?) -> text[]", |a| {
-        let (text, flags) = (a.text(0)?, flags(a, 2)?);
-        let all = Matcher::get(a.text(1)?, flags)?.find_all(text, 0, flags.count())?;
-        Ok(singly(
-            all.iter()
-                .map(|groups| captured(text, groups))
-                .collect::<Answer<Vec<_>>>()?,
-        ))
-    });
-    library.function("regexp_split_to_array(text, text, text?) -> text[]", |a| {
-        Array::list(Type::Text, split(a, "regexp_split_to_array")?)
-    });
-    library.rows("regexp_split_to_table(text, text, text?) -> text", |a| {
-        Ok(singly(split(a, "regexp_split_to_table")?))
-    });
-    library.function("regexp_count(text, text, int4?, text?) -> int4", |a| {
-        Ok(matches_from(a, &*single(a, 3, "regexp_count")?, 2, usize::MAX)?.len() as i64)
-    });
     library.function(
-        "regexp_substr(text, text, int4?, int4?, text?, int4?) -> text",
+        "regexp_match(text, text, text?) -> text[] with locale",
+        |a| {
+            let (text, matcher) = (a.text(0)?, single(a, 2, "regexp_match")?);
+            matcher
+                .find(text)?
+                .map(|groups| captured(text, &groups))
+                .transpose()
+        },
+    );
+    library.rows(
+        "regexp_matches(text, text, text?) -> text[] with locale",
+        |a| {
+            let (text, flags) = (a.text(0)?, flags(a, 2)?);
+            let all = Matcher::get(a.text(1)?, flags)?.find_all(text, 0, flags.count())?;
+            Ok(singly(
+                all.iter()
+                    .map(|groups| captured(text, groups))
+                    .collect::<Answer<Vec<_>>>()?,
+            ))
+        },
+    );
+    library.function(
+        "regexp_split_to_array(text, text, text?) -> text[] with locale",
+        |a| Array::list(Type::Text, split(a, "regexp_split_to_array")?),
+    );
+    library.rows(
+        "regexp_split_to_table(text, text, text?) -> text with locale",
+        |a| Ok(singly(split(a, "regexp_split_to_table")?)),
+    );
+    library.function(
+        "regexp_count(text, text, int4?, text?) -> int4 with locale",
+        |a| Ok(matches_from(a, &*single(a, 3, "regexp_count")?, 2, usize::MAX)?.len() as i64),
+    );
+    library.function(
+        "regexp_substr(text, text, int4?, int4?, text?, int4?) -> text with locale",
         |a| {
             let (text, found) = (
                 a.text(0)?,
@@ -104,7 +121,7 @@ fn define_extractions(library: &mut Library) {
         },
     );
     library.function(
-        "regexp_instr(text, text, int4?, int4?, int4?, text?, int4?) -> int4",
+        "regexp_instr(text, text, int4?, int4?, int4?, text?, int4?) -> int4 with locale",
         |a| {
             let (text, found) = (
                 a.text(0)?,
@@ -119,7 +136,7 @@ fn define_extractions(library: &mut Library) {
 }
 
 fn flags(a: &Arguments<'_>, index: usize) -> Answer<Flags> {
-    Flags::parse(a.optional(index, Arguments::text)?.unwrap_or(""))
+    Flags::parse(a.optional(index, Arguments::text)?.unwrap_or(""), a.locale)
 }
 
 /// The pattern of a function that has no use for the flag `g`.
@@ -198,8 +215,9 @@ fn captured(text: &str, groups: &Groups) -> Answer<Array> {
     Array::list(Type::Text, pieces(text, groups))
 }
 
-fn substring(text: &str, pattern: &str) -> Answer {
-    let groups = Matcher::get(pattern, Flags::default())?.find(text)?;
+fn substring(a: &Arguments<'_>, pattern: &str) -> Answer {
+    let text = a.text(0)?;
+    let groups = Matcher::get(pattern, Flags::parse("", a.locale)?)?.find(text)?;
     Ok(groups
         .map(|groups| pieces(text, &groups).swap_remove(0))
         .into())

@@ -16,7 +16,9 @@ use regex_automata::util::primitives::StateID;
 use smallvec::{SmallVec, smallvec};
 
 use super::automaton::{compile, too_complex};
+use super::boundaries;
 use super::translate::{Group, Lookaround, Side, Translation};
+use crate::Locale;
 use crate::library::Answer;
 
 /// The most threads that one simulation may hold, which bounds its memory.
@@ -30,6 +32,7 @@ pub(super) struct Simulation {
     roles: Vec<Role>,
     /// How many groups are referred to.
     remembered: usize,
+    locale: Locale,
 }
 
 enum Role {
@@ -51,7 +54,7 @@ struct Thread {
 }
 
 impl Simulation {
-    pub fn new(translation: &Translation) -> Answer<Self> {
+    pub fn new(translation: &Translation, locale: Locale) -> Answer<Self> {
         let nfa = compile(&translation.pattern, thompson::Config::new())?;
         let mut referred = Vec::from_iter(translation.groups.iter().filter_map(Group::refers_to));
         referred.sort_unstable();
@@ -67,7 +70,7 @@ impl Simulation {
                     ignores_case: *ignores_case,
                 },
                 Group::Lookaround(look) => Role::Look(Lookaround {
-                    body: Self::new(&look.body)?,
+                    body: Self::new(&look.body, locale)?,
                     side: look.side,
                     is_negated: look.is_negated,
                 }),
@@ -78,11 +81,13 @@ impl Simulation {
             nfa,
             roles,
             remembered,
+            locale,
         })
     }
 
-    pub fn is_match(&self, text: &str) -> Answer<bool> {
-        Run::new(self, text).ends(0, Anchored::No, &mut |_| Break(()))
+    /// `text` is what the pattern's alphabet makes of `original`.
+    pub fn is_match(&self, text: &str, original: &str) -> Answer<bool> {
+        Run::new(self, text, original).ends(0, Anchored::No, &mut |_| Break(()))
     }
 
     pub fn size_bytes(&self) -> usize {
@@ -98,16 +103,19 @@ impl Simulation {
 struct Run<'a> {
     simulation: &'a Simulation,
     text: &'a str,
+    /// What back references compare.
+    original: &'a str,
     /// For each lookaround that has been met, by its group: its own run, and for a lookbehind the
     /// offsets at which its body's matches end.
     inner: BTreeMap<usize, (Run<'a>, Vec<u32>)>,
 }
 
 impl<'a> Run<'a> {
-    fn new(simulation: &'a Simulation, text: &'a str) -> Self {
+    fn new(simulation: &'a Simulation, text: &'a str, original: &'a str) -> Self {
         Self {
             simulation,
             text,
+            original,
             inner: BTreeMap::new(),
         }
     }
@@ -182,7 +190,7 @@ impl<'a> Run<'a> {
             State::Sparse(sparse) => read = sparse.matches(bytes, offset),
             State::Dense(dense) => read = dense.matches(bytes, offset),
             State::Look { look, next } => {
-                let holds = nfa.look_matcher().matches(*look, bytes, offset);
+                let holds = boundaries::holds(nfa, *look, self.text, offset);
                 here.extend(holds.then(|| at(next)));
             }
             State::Union { alternates } => here.extend(alternates.iter().map(at)),
@@ -232,14 +240,18 @@ impl<'a> Run<'a> {
         Ok(Some((later, thread)))
     }
 
-    /// The length of `span`, if the text at `offset` is the same again.
+    /// The length of the text at `offset` that is the same as `span`, if there is any.
     fn repeats(&self, [start, end]: [u32; 2], offset: usize, ignores_case: bool) -> Option<usize> {
-        let bytes = self.text.as_bytes();
-        let wanted = bytes.get(start as usize..end as usize)?;
-        let found = bytes.get(offset..offset + wanted.len())?;
+        let wanted = self.original.get(start as usize..end as usize)?;
+        let rest = self.original.get(offset..)?;
         spend(wanted.len());
-        (found == wanted || ignores_case && found.eq_ignore_ascii_case(wanted))
-            .then_some(wanted.len())
+        if !ignores_case {
+            return rest.starts_with(wanted).then_some(wanted.len());
+        }
+        // The cases of a letter may differ in length.
+        let (mut found, lower) = (rest.chars(), |it| self.simulation.locale.to_lower(it));
+        let is_same = (wanted.chars()).all(|it| found.next().map(lower) == Some(lower(it)));
+        is_same.then(|| rest.len() - found.as_str().len())
     }
 
     fn looks(
@@ -249,7 +261,7 @@ impl<'a> Run<'a> {
         offset: usize,
     ) -> Answer<bool> {
         if !self.inner.contains_key(&group) {
-            let (mut run, mut ends) = (Run::new(&look.body, self.text), Vec::new());
+            let (mut run, mut ends) = (Run::new(&look.body, self.text, self.original), Vec::new());
             if look.side == Side::Behind {
                 run.ends(0, Anchored::No, &mut |end| {
                     ends.push(end as u32);

@@ -1,27 +1,26 @@
 //! From PostgreSQL's "advanced" regular expressions to the syntax of the library that runs them.
 //!
-//! Every literal is written as an escape, so nothing means there what it did not mean here. Under
-//! the C collation only ASCII has cases and classes.
+//! Every literal is written as an escape, so nothing means there what it did not mean here. The
+//! library's cases and classes are used only for ASCII. Beyond that they are the locale's, spelled out.
 
 use std::fmt::Write;
 use std::iter::Peekable;
 use std::mem;
 use std::str::Chars;
 
+use super::alphabet::{Alphabet, Class, Distinctions};
 use super::flags::Flags;
 use crate::library::Answer;
-use crate::wire::is_space;
-use crate::{SqlError, SqlState};
+use crate::{Locale, SqlError, SqlState};
 
 const MAX_PATTERN_BYTES: usize = 32 << 10;
 const EFFORT_FOR_A_BYTE: usize = 128;
+const EFFORT_FOR_ALL_CASES: usize = 8 << 10;
 const MAX_REPEATS: u32 = 255;
-const WORD_START: &str = r"(?-u:\b{start})";
-const WORD_END: &str = r"(?-u:\b{end})";
-const CLASSES: [&str; 14] = [
-    "alnum", "alpha", "ascii", "blank", "cntrl", "digit", "graph", "lower", "print", "punct",
-    "space", "upper", "word", "xdigit",
-];
+/// Cases and classes make a translation longer. No longer one would compile.
+const MAX_TRANSLATED_BYTES: usize = 2 << 20;
+const WORD_START: &str = r"\b{start}";
+const WORD_END: &str = r"\b{end}";
 
 #[derive(Default)]
 pub(super) struct Translation {
@@ -77,7 +76,21 @@ pub(super) fn invalid(reason: &str) -> SqlError {
     )
 }
 
-pub(super) fn translate(mut pattern: &str, mut flags: Flags) -> Answer<Translation> {
+/// The translation is to be run on texts that the alphabet has reduced.
+pub(super) fn translate(pattern: &str, flags: Flags) -> Answer<(Translation, Alphabet)> {
+    let (translation, distinctions) = translate_over(pattern, flags, &Alphabet::default())?;
+    if flags.locale == Locale::C || !distinctions.has_classes() {
+        return Ok((translation, Alphabet::default()));
+    }
+    let alphabet = Alphabet::new(distinctions);
+    Ok((translate_over(pattern, flags, &alphabet)?.0, alphabet))
+}
+
+fn translate_over(
+    mut pattern: &str,
+    mut flags: Flags,
+    alphabet: &Alphabet,
+) -> Answer<(Translation, Distinctions)> {
     if pattern.len() > MAX_PATTERN_BYTES {
         return Err(invalid("regular expression is too complex"));
     }
@@ -105,6 +118,9 @@ pub(super) fn translate(mut pattern: &str, mut flags: Flags) -> Answer<Translati
     let mut translator = Translator {
         rest: pattern.chars().peekable(),
         flags,
+        alphabet,
+        distinctions: Distinctions::default(),
+        written_bytes: 0,
         groups: 0,
         open_groups: Vec::new(),
         rivals: Vec::new(),
@@ -115,11 +131,11 @@ pub(super) fn translate(mut pattern: &str, mut flags: Flags) -> Answer<Translati
         pattern
             .chars()
             .for_each(|character| translator.literal(character));
-        return Ok(translator.output);
+        return Ok((translator.output, translator.distinctions));
     }
     translator.alternatives(0)?;
     match translator.rest.next() {
-        None => Ok(translator.output),
+        None => Ok((translator.output, translator.distinctions)),
         Some(_) => Err(invalid("parentheses () not balanced")),
     }
 }
@@ -127,6 +143,10 @@ pub(super) fn translate(mut pattern: &str, mut flags: Flags) -> Answer<Translati
 struct Translator<'a> {
     rest: Peekable<Chars<'a>>,
     flags: Flags,
+    alphabet: &'a Alphabet,
+    distinctions: Distinctions,
+    /// For the members of brackets, in lookarounds too.
+    written_bytes: usize,
     groups: u32,
     /// Those that have yet to end, and so cannot be referred to.
     open_groups: Vec<u32>,
@@ -147,15 +167,19 @@ enum Piece {
 /// What a backslash and what follows it stand for, inside brackets or out.
 enum Escape {
     Character(char),
-    Class(&'static str),
+    Class {
+        name: &'static str,
+        is_negated: bool,
+    },
     Constraint(&'static str),
+    WordBoundary(&'static str),
     BackReference(u32),
 }
 
 /// Passes over the white space and the comments of an expanded pattern.
 fn skip_blanks(rest: &mut Peekable<Chars<'_>>, flags: Flags) {
     while flags.ignores_blanks
-        && let Some(blank) = rest.next_if(|it| is_space(*it) || *it == '#')
+        && let Some(blank) = rest.next_if(|it| flags.locale.is_space(*it) || *it == '#')
     {
         while blank == '#' && rest.next_if(|it| *it != '\n').is_some() {}
     }
@@ -247,12 +271,13 @@ impl Translator<'_> {
             } else {
                 "(?s:.)"
             }),
-            '[' if self.takes_all("[:<:]]") => return Ok(self.constraint(WORD_START)),
-            '[' if self.takes_all("[:>:]]") => return Ok(self.constraint(WORD_END)),
+            '[' if self.takes_all("[:<:]]") => return Ok(self.word_boundary(WORD_START)),
+            '[' if self.takes_all("[:>:]]") => return Ok(self.word_boundary(WORD_END)),
             '[' => self.brackets()?,
             '\\' => match self.escape()? {
                 Escape::Character(character) => self.literal(character),
-                Escape::Class(class) => self.emit(&format!("[{class}]")),
+                Escape::Class { name, is_negated } => self.class(name, is_negated)?,
+                Escape::WordBoundary(kind) => return Ok(self.word_boundary(kind)),
                 Escape::Constraint(constraint) => return Ok(self.constraint(constraint)),
                 Escape::BackReference(to) => self.back_reference(to)?,
             },
@@ -264,6 +289,14 @@ impl Translator<'_> {
     fn constraint(&mut self, constraint: &str) -> Piece {
         self.emit(constraint);
         Piece::Constraint
+    }
+
+    fn word_boundary(&mut self, kind: &str) -> Piece {
+        self.distinctions.note_word_boundary();
+        self.constraint(&match self.flags.locale {
+            Locale::C => format!("(?-u:{kind})"),
+            Locale::Utf8 => format!("(?u:{kind})"),
+        })
     }
 
     fn back_reference(&mut self, to: u32) -> Answer<()> {
@@ -409,19 +442,18 @@ impl Translator<'_> {
             return self.numbered_escape().ok_or_else(bad);
         }
         let letter = self.rest.next().ok_or_else(bad)?;
+        let is_negated = letter.is_ascii_uppercase();
+        let class = |name| Escape::Class { name, is_negated };
         Ok(match letter {
-            'd' => Escape::Class("[:digit:]"),
-            'D' => Escape::Class("[:^digit:]"),
-            's' => Escape::Class("[:space:]"),
-            'S' => Escape::Class("[:^space:]"),
-            'w' => Escape::Class("[:word:]"),
-            'W' => Escape::Class("[:^word:]"),
+            'd' | 'D' => class("digit"),
+            's' | 'S' => class("space"),
+            'w' | 'W' => class("word"),
             'A' => Escape::Constraint(r"\A"),
             'Z' => Escape::Constraint(r"\z"),
-            'm' => Escape::Constraint(WORD_START),
-            'M' => Escape::Constraint(WORD_END),
-            'y' => Escape::Constraint(r"(?-u:\b)"),
-            'Y' => Escape::Constraint(r"(?-u:\B)"),
+            'm' => Escape::WordBoundary(WORD_START),
+            'M' => Escape::WordBoundary(WORD_END),
+            'y' => Escape::WordBoundary(r"\b"),
+            'Y' => Escape::WordBoundary(r"\B"),
             'x' => coded(self.number(16, 255))?,
             'u' => coded(self.code_point(4))?,
             'U' => coded(self.code_point(8))?,
@@ -438,22 +470,60 @@ impl Translator<'_> {
 
     fn literal(&mut self, character: char) {
         self.emit("[");
-        self.range(character, character);
+        self.single(character);
         self.emit("]");
     }
 
-    fn range(&mut self, first: char, last: char) {
-        let pattern = &mut self.output.pattern;
-        _ = write!(
-            pattern,
-            "\\x{{{:x}}}-\\x{{{:x}}}",
-            u32::from(first),
-            u32::from(last)
-        );
+    /// As in PostgreSQL, a title-case letter that ignores case matches its two others, and not itself.
+    fn single(&mut self, character: char) {
+        let locale = self.flags.locale;
+        let [one, other] = match self.flags.ignores_case {
+            true => [locale.to_lower(character), locale.to_upper(character)],
+            false => [character; 2],
+        };
+        self.exactly(one, one);
+        if other != one {
+            self.exactly(other, other);
+        }
+    }
+
+    fn range(&mut self, first: char, last: char) -> Answer<()> {
+        self.exactly(first, last);
         if self.flags.ignores_case {
-            let letters = (first..=last.min('z')).filter(char::is_ascii_alphabetic);
-            pattern
-                .extend(letters.flat_map(|it| [it.to_ascii_lowercase(), it.to_ascii_uppercase()]));
+            base::effort::spend((first..=last).size_hint().0.min(EFFORT_FOR_ALL_CASES));
+            for other in self.flags.locale.other_cases(first..=last) {
+                self.exactly(other, other);
+            }
+        }
+        self.check_size()
+    }
+
+    fn exactly(&mut self, first: char, last: char) {
+        self.distinctions.note_range(first, last);
+        let pattern = &mut self.output.pattern;
+        let (before, [first, last]) = (pattern.len(), [first, last].map(u32::from));
+        _ = write!(pattern, "\\x{{{first:x}}}");
+        if last != first {
+            _ = write!(pattern, "-\\x{{{last:x}}}");
+        }
+        self.written_bytes += pattern.len() - before;
+        base::effort::spend(EFFORT_FOR_A_BYTE);
+    }
+
+    /// It is written in brackets, which may stand inside others.
+    fn class(&mut self, name: &str, is_negated: bool) -> Answer<()> {
+        let class = Class::named(name).ok_or_else(|| invalid("invalid character class"))?;
+        self.distinctions.note_class(class);
+        self.emit(&format!("[{}[:{name}:]", if is_negated { "^" } else { "" }));
+        (self.alphabet.members(class)).for_each(|member| self.exactly(member, member));
+        self.emit("]");
+        self.check_size()
+    }
+
+    fn check_size(&self) -> Answer<()> {
+        match self.written_bytes > MAX_TRANSLATED_BYTES {
+            true => Err(invalid("regular expression is too complex")),
+            false => Ok(()),
         }
     }
 
@@ -468,8 +538,8 @@ impl Translator<'_> {
             let first = self.member()?;
             let is_range = self.rest.clone().nth(1) != Some(']') && self.takes('-');
             match (first, is_range.then(|| self.member()).transpose()?) {
-                (Some(only), None) => self.range(only, only),
-                (Some(first), Some(Some(last))) if first <= last => self.range(first, last),
+                (Some(only), None) => self.single(only),
+                (Some(first), Some(Some(last))) if first <= last => self.range(first, last)?,
                 (None, None) => {}
                 _ => return Err(invalid("invalid character range")),
             }
@@ -491,9 +561,8 @@ impl Translator<'_> {
                     return Err(unbalanced());
                 }
                 match name.as_str() {
-                    "lower" | "upper" if self.flags.ignores_case => self.emit("[:alpha:]"),
-                    name if CLASSES.contains(&name) => self.emit(&format!("[:{name}:]")),
-                    _ => return Err(invalid("invalid character class")),
+                    "lower" | "upper" if self.flags.ignores_case => self.class("alpha", false)?,
+                    name => self.class(name, false)?,
                 }
             }
             '[' if self.takes('.') || self.takes('=') => {
@@ -501,8 +570,8 @@ impl Translator<'_> {
             }
             '\\' => match self.escape()? {
                 Escape::Character(character) => return Ok(Some(character)),
-                Escape::Class(class) => self.emit(class),
-                Escape::Constraint(_) | Escape::BackReference(_) => {
+                Escape::Class { name, is_negated } => self.class(name, is_negated)?,
+                Escape::Constraint(_) | Escape::WordBoundary(_) | Escape::BackReference(_) => {
                     return Err(invalid("invalid escape \\ sequence"));
                 }
             },

@@ -77,9 +77,9 @@ pub enum Method {
     WallClock,
 
     // To the leader of a shard.
-    Commits,
     Precede,
     TestLocks,
+    Allot,
     RenewWatch,
 
     // To the oracle nodes.

@@ -2,6 +2,7 @@
 //!
 //! Rows are positional: an `Expr::Column(i)` reads the input row of the operator that holds it.
 
+use std::cell::Cell;
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -292,6 +293,18 @@ pub struct Lock {
     pub width: usize,
     /// Whether the statement has said in what order to lock.
     pub is_ordered: bool,
+    pub(crate) passed_over: Cell<usize>,
+}
+
+impl Lock {
+    /// How many rows SKIP LOCKED passed over when this last ran. It is only a guess at the next time.
+    pub fn passed_over(&self) -> usize {
+        self.passed_over.get()
+    }
+
+    pub fn note_passed_over(&self, rows: usize) {
+        self.passed_over.set(rows);
+    }
 }
 
 pub struct LockTarget {

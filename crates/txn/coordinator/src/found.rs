@@ -1,12 +1,22 @@
 //! Locks and changes the rows that a statement has found or named.
 
-use base::Key;
+use std::time::Duration;
+
+use base::{Instant, Key};
 use futures_util::future::try_join_all;
-use protocol::{Availability, Change, Footing, IfHeld, Mode, Search, TestLocks, ToShard, Written};
+use protocol::{
+    Allot, Availability, Change, Footing, IfHeld, Mode, Search, TestLocks, ToShard, Written,
+};
+
+use types::{Value, key};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::deal::{across_splits, deal, in_order};
 use crate::statement::Asked;
 use crate::{Isolation, Reader, Transaction, TxnError};
+
+/// A search can do without an allotment, so a shard that is away is not waited for.
+const ALLOT_PATIENCE: Duration = Duration::from_millis(100);
 
 /// How a statement came by the rows of some changes.
 #[derive(Clone, Copy)]
@@ -104,8 +114,27 @@ impl Transaction {
         }
     }
 
-    /// Says which of `keys` a lock in `mode` would skip just now. It locks none, and holds no borrow,
-    /// so that it can run beside a write.
+    /// The places of `count` of some `free` rows of one table, such that all others before them have
+    /// been allotted to rivals since `began`. `None` if there are too few, or it cannot be told.
+    pub async fn allot(&self, free: &[Key], count: usize, began: Instant) -> Option<Vec<usize>> {
+        let (shared, table) = (&self.shared, free.first()?.table());
+        let began = self.statement().map_or(began, |it| it.run_began());
+        let request = Allot {
+            txn: self.id,
+            rows: free.iter().map(|key| xxh3_64(key.as_bytes())).collect(),
+            count,
+            running_for: shared.host.now() - began,
+        };
+        let slot = key::encode(table, &[Value::Integer(table.0 as i64)]).slot();
+        let reader = self.reader();
+        let _trip = reader.meter.leave_for([shared.router.route(slot).shard]);
+        let answer = shared
+            .host
+            .timeout(ALLOT_PATIENCE, shared.router.call_at(slot, request));
+        answer.await.ok()?.ok()?
+    }
+
+    /// Says which of `keys` a lock in `mode` would skip just now. It locks none.
     pub fn test_locks(
         &self,
         found: Found<'_>,

@@ -24,6 +24,7 @@ const MAX_READ_KEYS: usize = 1024;
 /// What a gradual scan allows for each row of its first page, and for that page at least.
 const ROW_BYTES: usize = 256;
 const LEAST_PAGE_BYTES: usize = 2048;
+const FEW_ROWS: usize = 32;
 
 /// It shows what its transaction had written when it was made. It may show later writes too, unless
 /// a [view](crate::Transaction::keep_view) is kept for it.
@@ -146,7 +147,9 @@ impl Reader {
     /// For a reader that may want only about `rows`. Pages start small and grow, and until they are
     /// large none is read ahead.
     pub fn scan_gradually(&self, scan: Scan, rows: usize) -> Pages {
-        Pages::new(self, scan, (rows * ROW_BYTES).max(LEAST_PAGE_BYTES))
+        // A few rows may all be at one shard, but many are spread evenly.
+        let share = (rows / self.shards(scan.slot).len()).max(rows.min(FEW_ROWS));
+        Pages::new(self, scan, (share * ROW_BYTES).max(LEAST_PAGE_BYTES))
     }
 
     /// The shards that hold this slot, or all of them.

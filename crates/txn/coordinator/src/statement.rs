@@ -175,6 +175,10 @@ impl Statement {
         self.precedence.borrow().age
     }
 
+    pub fn run_began(&self) -> Instant {
+        self.run.borrow().started
+    }
+
     pub fn has_precedence(&self) -> bool {
         !self.precedence.borrow().searches.is_empty()
     }

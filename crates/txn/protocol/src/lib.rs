@@ -20,7 +20,9 @@ use types::{ColumnSet, Increment, Selected, SqlError, SqlState};
 
 pub use self::commit::{Finish, Fused, Outcome, Prepare, Prepared, RenewWatch, Watch, Watched};
 pub use self::packed::PackedSelection;
-pub use self::precedence::{Availability, PRECEDENCE_LIFE, Precede, RowFilter, Search, TestLocks};
+pub use self::precedence::{
+    Allot, Availability, PRECEDENCE_LIFE, Precede, RowFilter, Search, TestLocks,
+};
 pub use self::router::Router;
 pub use self::sequence::{Advance, Advanced, Motion};
 pub use self::write::{
@@ -315,23 +317,6 @@ impl Verb for Verify {
     type Answer = Option<Vec<u8>>;
     const METHOD: Method = Method::Verify;
     const PATIENCE: Duration = Scan::PATIENCE;
-}
-
-/// Asks which commits have changed any of some rows. Fails with a conflict if they are very many.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Commits {
-    pub txn: TxnId,
-    pub after: Timestamp,
-    pub through: Timestamp,
-    pub rows: Rows,
-}
-
-impl Verb for Commits {
-    /// Their timestamps, the rows that they changed, and the key of a span from which it has yet to look.
-    type Answer = (Vec<Timestamp>, Vec<Key>, Option<Vec<u8>>);
-    const METHOD: Method = Method::Commits;
-    const PATIENCE: Duration = Scan::PATIENCE;
-    const IS_CANCELLABLE: bool = true;
 }
 
 /// What a transaction changed, which decides whether its commit starts an epoch.

@@ -62,6 +62,17 @@ pub struct TestLocks {
     pub keys: Vec<Key>,
 }
 
+/// Asks which `count` of some free rows to try: the first that have not been allotted to a rival
+/// during the asker's statement. The answer has their places, or is `None` if they are too few.
+#[derive(Serialize, Deserialize)]
+pub struct Allot {
+    pub txn: TxnId,
+    /// Hashes of their keys, in the order in which they are wanted.
+    pub rows: Vec<u64>,
+    pub count: usize,
+    pub running_for: Duration,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Availability {
     /// It is worth a try.
@@ -110,4 +121,9 @@ impl Verb for Precede {
 impl Verb for TestLocks {
     type Answer = Vec<Availability>;
     const METHOD: Method = Method::TestLocks;
+}
+
+impl Verb for Allot {
+    type Answer = Option<Vec<usize>>;
+    const METHOD: Method = Method::Allot;
 }

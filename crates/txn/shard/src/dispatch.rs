@@ -25,13 +25,13 @@ impl Shards {
         self.serve(server, migration::recall);
         self.serve(server, verbs::write);
         self.serve(server, verbs::test_locks);
+        self.serve(server, crate::allotments::allot);
         self.serve(server, crate::precedence::precede);
         self.serve(server, verbs::rewind);
         self.serve(server, verbs::attest);
         self.serve(server, verbs::prepare);
         self.serve(server, verbs::fused);
         self.serve(server, verbs::verify);
-        self.serve(server, verbs::commits);
         self.serve(server, verbs::watch);
         self.serve(server, verbs::renew_watch);
         self.serve(server, verbs::keep_alive);

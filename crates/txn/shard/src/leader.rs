@@ -10,6 +10,7 @@ use oracle::Position;
 use protocol::{Caller, Heir, Progress, Refusal};
 use tokio::sync::Notify;
 
+use crate::allotments::Allotments;
 use crate::arrivals::Arrivals;
 use crate::bequest::Bequest;
 use crate::ended::Ended;
@@ -53,6 +54,7 @@ pub struct Leader {
     pub finished: Ended,
     pub refusals: Refusals,
     pub owners: Owners,
+    pub allotments: Allotments,
     pub precedences: Precedences,
     pub sequences: RefCell<HashMap<Key, Rc<OpenSequence>>>,
     pub meter: Meter,
@@ -93,6 +95,7 @@ impl Leader {
             finished: Ended::default(),
             refusals: Refusals::default(),
             owners: Owners::after(state.last_commit),
+            allotments: Allotments::default(),
             precedences: Precedences::default(),
             sequences: RefCell::default(),
             meter: Meter::starting(node.host.now()),

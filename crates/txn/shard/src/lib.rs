@@ -24,6 +24,7 @@
 //!
 //! This crate knows nothing of tables, SQL or clients.
 
+mod allotments;
 mod arrivals;
 mod bequest;
 pub mod deadlock;

@@ -89,6 +89,7 @@ impl Planner {
             targets: lock.targets.iter().map(placed).collect(),
             width: layout.len(),
             is_ordered: lock.is_ordered,
+            passed_over: 0.into(),
         };
         self.built(operator, layout, input.estimate.costing(KEY_COST))
     }

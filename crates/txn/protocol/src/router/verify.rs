@@ -1,14 +1,12 @@
 //! Has all of a transaction's reads checked, each where its rows are.
-//!
-//! The commits that have changed some rows are listed in the same way.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use base::{Key, KeySpan, SlotRange, Timestamp, TxnId};
 use futures_util::future::try_join_all;
 
 use super::Router;
-use crate::{Commits, Reads, Refusal, Route, Rows, ToShard, Verify};
+use crate::{Reads, Refusal, Route, Rows, ToShard, Verify};
 
 /// The most keys in one request, so that a leader is not held up by it.
 const MAX_KEYS: usize = 256;
@@ -36,41 +34,6 @@ impl Router {
             match try_join_all(checks).await {
                 Err(Refusal::Ceded(_)) => {}
                 verdict => return verdict.map(drop),
-            }
-        }
-    }
-
-    /// The commits that have changed any of `reads`, up to and including `through`. `on_changed` is
-    /// told of each row that they changed, perhaps more than once.
-    pub async fn commits(
-        &self,
-        txn: TxnId,
-        reads: &Reads,
-        through: Timestamp,
-        on_changed: impl Fn(Key),
-    ) -> Result<BTreeSet<Timestamp>, Refusal> {
-        let list = async |(route, rows)| {
-            let verb = Commits {
-                txn,
-                after: reads.snapshot,
-                through,
-                rows,
-            };
-            let (mut request, mut commits) = (ToShard { route, verb }, BTreeSet::new());
-            loop {
-                let (more, changed, rest) = self.call(&request).await?;
-                commits.extend(more);
-                changed.into_iter().for_each(&on_changed);
-                match (rest, &mut request.verb.rows) {
-                    (Some(rest), Rows::Span(_, span)) => span.start = rest,
-                    _ => return Ok(commits),
-                }
-            }
-        };
-        loop {
-            match try_join_all(self.share(reads).map(list)).await {
-                Err(Refusal::Ceded(_)) => {}
-                lists => return Ok(lists?.into_iter().flatten().collect()),
             }
         }
     }

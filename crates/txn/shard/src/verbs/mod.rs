@@ -35,6 +35,6 @@ pub use read::read;
 pub use rewind::rewind;
 pub use scan::{MAX_WIDE_PAGES, scan};
 pub use skip::test_locks;
-pub use verify::{commits, verify};
+pub use verify::verify;
 pub use watch::{renew_watch, watch};
 pub use write::write;

@@ -3,19 +3,20 @@
 //! Rows are locked as they are pulled. Applications avoid deadlocks by locking in a fixed order, so
 //! locks that may be waited for are taken in the order of the rows, and not at all shards at once.
 //!
-//! Once SKIP LOCKED has had to skip, it also [tests](coordinator::Transaction::test_locks) a growing
-//! window of the rows to come, beside each try. So it gets past any number of held rows in a few trips.
+//! Where SKIP LOCKED has had to skip, it first [tests](coordinator::Transaction::test_locks) a window of
+//! rows, and has some free ones [allotted](coordinator::Transaction::allot) to it. So it gets past any
+//! number of held rows in a few round trips, and rivals lock different rows side by side.
 
 use std::collections::VecDeque;
+use std::iter::repeat_n;
 use std::rc::Rc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use base::Key;
+use base::{Instant, Key};
 use bytes::Bytes;
 use catalog::Table;
 use coordinator::{Availability, Change, IfHeld, Isolation, Mode, Search, TxnError, Written};
-use futures_lite::future::try_zip;
 use planner::{Lock, LockTarget};
 use types::{SqlError, Value, key};
 
@@ -31,7 +32,7 @@ const MAX_ROWS_IN_TURN: usize = 32;
 const FIRST_WINDOW: usize = 16;
 const MAX_WINDOW_BYTES: usize = 1 << 20;
 /// A search that rivals have kept beating to free rows for this long, and this often, goes first.
-const RACE_PATIENCE: Duration = Duration::from_millis(20);
+const RACE_PATIENCE: Duration = Duration::from_millis(100);
 const MAX_LOST_RACES: usize = 4;
 
 pub struct Locking {
@@ -43,6 +44,8 @@ pub struct Locking {
     /// Rows that SKIP LOCKED has read ahead, and not found held.
     ahead: VecDeque<Row>,
     share: Share,
+    /// How many it has passed over in its last pull.
+    passed_over: usize,
 }
 
 impl Locking {
@@ -54,6 +57,7 @@ impl Locking {
             searches: Vec::new(),
             ahead: VecDeque::new(),
             share: Share::default(),
+            passed_over: 0,
         }
     }
 
@@ -100,27 +104,29 @@ impl Locking {
 
     /// Locks the first `wanted` rows that are free, or as many as there are.
     async fn lock_free(&mut self, cx: &Context<'_>, wanted: usize) -> Pulled {
-        let (host, mut locked, mut window) = (&cx.executor.host, Vec::new(), 0);
-        let (began, mut known_free, mut lost_races) = (host.now(), 0, 0);
+        let (host, expected) = (&cx.executor.host, self.lock.passed_over());
+        let (began, mut locked, mut lost_races) = (host.now(), Vec::new(), 0);
+        let mut window = if expected == 0 {
+            0
+        } else {
+            expected * 5 / 4 + 4 * wanted
+        };
+        self.passed_over = 0;
         while locked.len() < wanted {
             let lacking = wanted - locked.len();
-            self.read_ahead(cx, lacking + window).await?;
-            if self.ahead.is_empty() {
+            if window > 0 {
+                Box::pin(self.drop_taken(cx, lacking, window, began)).await?;
+            }
+            self.read_ahead(cx, lacking).await?;
+            let tried = Vec::from_iter(self.ahead.drain(..lacking.min(self.ahead.len())));
+            if tried.is_empty() {
                 break;
             }
-            let tried = Vec::from_iter(self.ahead.drain(..lacking.min(self.ahead.len())));
-            let (tries, tests) = (tried.len(), window.min(self.ahead.len()));
-            let (won, tested) = self.try_and_test(cx, tried, tests).await?;
-            let is_lost = won.len() < tries && known_free >= tries;
+            let (tries, won) = (tried.len(), self.lock(cx, tried).await?);
+            self.passed_over += tries - won.len();
+            lost_races += usize::from(won.is_empty());
             locked.extend(won);
-            known_free = self.drop_taken(cx, tested);
-            window = match window {
-                0 => FIRST_WINDOW * wanted,
-                _ if known_free < 2 * wanted => window * 4,
-                _ => window,
-            }
-            .min(cx.batch_rows());
-            lost_races += usize::from(is_lost);
+            window = window.max(FIRST_WINDOW * wanted);
             if lost_races >= MAX_LOST_RACES
                 && locked.len() < wanted
                 && host.now() - began >= RACE_PATIENCE
@@ -130,6 +136,9 @@ impl Locking {
                 Box::pin(statement.go_first()).await?;
             }
         }
+        // One that finds the head of a busy queue free has only been lucky.
+        self.lock
+            .note_passed_over(self.passed_over.max(expected * 3 / 4).min(cx.batch_rows()));
         Ok(Some(locked).filter(|rows| !rows.is_empty()))
     }
 
@@ -149,28 +158,60 @@ impl Locking {
         Ok(cx.hold(&mut self.share, bytes)?)
     }
 
-    /// Locks what it can of `rows`, and meanwhile tests the next `count`.
-    async fn try_and_test(
-        &self,
+    /// Drops rows that others have, or are about to, until the next `count` are worth a try.
+    async fn drop_taken(
+        &mut self,
         cx: &Context<'_>,
-        rows: Vec<Row>,
         count: usize,
-    ) -> Result<(Vec<Row>, Vec<Availability>), Failure> {
-        let target = &self.lock.targets[0];
-        let keys = self.ahead.range(..count).map(|row| key_in(target, row));
-        let found = cx.found(self.searches.first());
-        let tested = (cx.txn().await).test_locks(found, target.lock.mode, keys.collect());
-        try_zip(self.lock(cx, rows), async { Ok(tested.await?) }).await
+        mut window: usize,
+        began: Instant,
+    ) -> Result<(), Failure> {
+        let lock = self.lock.clone();
+        let (target, mut free) = (&lock.targets[0], Vec::new());
+        // Sharers do not keep each other out, and a row of a join may fail at another of its locks.
+        let is_contested = lock.targets.len() == 1 && target.lock.mode > Mode::Share;
+        loop {
+            let wanted = (free.len() + window).min(cx.batch_rows());
+            self.read_ahead(cx, wanted).await?;
+            let untested = self.ahead.range(free.len()..wanted.min(self.ahead.len()));
+            let keys = Vec::from_iter(untested.map(|row| key_in(target, row)));
+            if keys.is_empty() {
+                return Ok(());
+            }
+            let found = cx.found(self.searches.first());
+            let tested = (cx.txn().await).test_locks(found, target.lock.mode, keys.clone());
+            let tested = tested.await?;
+            if tested.contains(&Availability::Stale) {
+                (cx.statement()).inspect(|statement| statement.note_skipped_stale());
+            }
+            let is_free = |it: &Availability| *it == Availability::Free;
+            self.keep_ahead(repeat_n(true, free.len()).chain(tested.iter().map(is_free)));
+            free.extend(
+                keys.into_iter()
+                    .zip(&tested)
+                    .filter(|it| is_free(it.1))
+                    .map(|it| it.0),
+            );
+            window *= 2;
+            if free.len() < count {
+                continue;
+            }
+            if !is_contested {
+                return Ok(());
+            }
+            if let Some(places) = cx.txn().await.allot(&free, count, began).await {
+                let through = places.last().map_or(0, |last| last + 1);
+                self.keep_ahead((0..through).map(|it| places.binary_search(&it).is_ok()));
+                return Ok(());
+            }
+        }
     }
 
-    /// Drops those of the first rows ahead that are not free, and counts the others.
-    fn drop_taken(&mut self, cx: &Context<'_>, tested: Vec<Availability>) -> usize {
-        if tested.contains(&Availability::Stale) {
-            (cx.statement()).inspect(|statement| statement.note_skipped_stale());
-        }
-        let mut verdicts = tested.iter();
-        (self.ahead).retain(|_| verdicts.next().is_none_or(|it| *it == Availability::Free));
-        (tested.iter().filter(|it| **it == Availability::Free)).count()
+    /// Passes over those of the first rows ahead for which `kept` is false.
+    fn keep_ahead(&mut self, mut kept: impl Iterator<Item = bool>) {
+        let before = self.ahead.len();
+        self.ahead.retain(|_| kept.next().unwrap_or(true));
+        self.passed_over += before - self.ahead.len();
     }
 }
 

@@ -4,7 +4,6 @@
 //! one that has prepared is met here, as a *rival*, about which the oracle is asked.
 
 mod columns;
-mod commits;
 mod judge;
 
 use std::rc::Rc;
@@ -14,7 +13,6 @@ use oracle::{Answer, Ticket};
 use protocol::{Caller, Refusal, Rows, Verify};
 use types::ColumnSet;
 
-pub use self::commits::commits;
 use self::judge::{Finding, Judge, Rivals};
 use crate::leader::Leader;
 use crate::versions::Versions;

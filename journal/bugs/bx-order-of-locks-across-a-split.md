@@ -1,6 +1,8 @@
 # Bx. A statement that waits while its shard splits takes its locks out of order
 
-Status: open
+Status: mended
+
+Both halves are still sent their whole shares under the same number, but only to report what was done (`Write::only_reports`). The rest then goes in order, as new writes. The test is `splits::locks::a_statement_that_waits_through_a_split_takes_no_later_row_meanwhile`. What follows is how it stood before.
 
 **How it showed.** `SELECT ... ORDER BY id FOR UPDATE` of eight rows at one shard waited for the first. The shard split, and the query then held four later rows while it still waited.
 The holder of the first went on in ascending order, and the query got `40P01`. An `UPDATE` of those rows at READ COMMITTED did the same. No answer was wrong.

@@ -1,6 +1,8 @@
 # Bx. At READ COMMITTED, some statements that lock still leave out a row of a commit that they show
 
-Status: open
+Status: mended
+
+Mended by [one rule](../read-committed.md): a run that meets a newer row is retried. The tests are in `waits::one_snapshot`. What follows is how it stood before.
 
 **How it showed.** A commit closed an account and opened another with its balance. A cursor `FOR SHARE` waited for it, and gave neither. PostgreSQL does the same, and no
 query without a locking clause is affected, nor any other level. But a read is promised all of a commit or none.

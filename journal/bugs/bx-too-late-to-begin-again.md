@@ -1,6 +1,8 @@
 # BX. READ COMMITTED still gets 40001 in a few races, if its statement cannot begin again
 
-Status: open
+Status: mended
+
+Mended by [one rule](../read-committed.md), under which cursors lock their rows as they open and large results are made twice. A statement that has called `setval` or released a session's lock still gets `40001`, by design. The tests are in `waits::one_snapshot`. What follows is how it stood before.
 
 **How it showed.** A cursor `FOR UPDATE` waited for a row whose holder changed its primary key, and its `FETCH` failed
 with `40001`. PostgreSQL gives the row under its new key. So did a statement that had returned over 64 KiB, and a cursor `FOR KEY SHARE`

@@ -32,6 +32,10 @@ pub struct Found<'a> {
 #[derive(Default)]
 pub(crate) struct Terms {
     pub minds_stale_rows: bool,
+    /// Whether each change is made only once those before it have been.
+    pub is_in_order: bool,
+    /// While the halves of a shard that has split are asked how far such a write had got.
+    pub only_reports: bool,
     pub search: Option<Box<Search>>,
 }
 
@@ -42,7 +46,9 @@ impl Transaction {
         found: Found<'_>,
         changes: Vec<(Key, Change)>,
     ) -> Result<Vec<Written>, TxnError> {
-        let (written, stale) = self.write_past_stale(found, changes).await?;
+        let (written, stale) = self
+            .write_past_stale(found, Terms::default(), changes)
+            .await?;
         stale.map_or(Ok(written), |key| Err(TxnError::Conflict(key)))
     }
 
@@ -60,33 +66,46 @@ impl Transaction {
             return self.write_found(found, changes).await;
         }
         let (mut changes, mut all, mut first_stale) = (changes.into_iter(), Vec::new(), None);
-        while let [(first, _), ..] = changes.as_slice() {
-            let slots = self.shared.router.route(first.slot()).slots;
-            let is_there = |(key, _): &&(Key, Change)| slots.contains(key.slot());
-            let run = changes.as_slice().iter().take_while(is_there).count();
+        while changes.len() > 0 {
+            let run = self.run_at_one_shard(changes.as_slice().iter().map(|(key, _)| key));
             let run = changes.by_ref().take(run).collect();
+            let terms = Terms {
+                is_in_order: true,
+                ..Terms::default()
+            };
             // A run that is lost goes on locking, so that the next has all of these rows as spares.
-            let (written, stale) = self.write_past_stale(found, run).await?;
+            let (written, stale) = self.write_past_stale(found, terms, run).await?;
             all.extend(written);
             first_stale = first_stale.or(stale);
         }
         first_stale.map_or(Ok(all), |key| Err(TxnError::Conflict(key)))
     }
 
+    /// How many of the first of `keys` share a shard.
+    pub(crate) fn run_at_one_shard<'k>(&self, keys: impl Iterator<Item = &'k Key>) -> usize {
+        let mut slots = keys.map(Key::slot).peekable();
+        let first = slots
+            .peek()
+            .map(|slot| self.shared.router.route(*slot).slots);
+        (slots.take_while(|slot| first.is_some_and(|it| it.contains(*slot)))).count()
+    }
+
     /// Also returns the key of a stale row, unless that was to be skipped if it was held.
     async fn write_past_stale(
         &mut self,
         found: Found<'_>,
+        terms: Terms,
         changes: Vec<(Key, Change)>,
     ) -> Result<(Vec<Written>, Option<Key>), TxnError> {
         if self.isolation != Isolation::ReadCommitted {
-            let written = self.write_as_of(found.by.snapshot(), Terms::default(), changes);
+            let written = self.write_as_of(found.by.snapshot(), terms, changes);
             return Ok((written.await?, None));
         }
         let minds_stale_rows = found.footing == Footing::Snapshot;
         let terms = Terms {
             minds_stale_rows,
             search: (found.search.filter(|_| minds_stale_rows)).map(|it| it.clone().into()),
+            ..terms
         };
         let unskippable = |(key, change): &(Key, Change)| {
             let skips = matches!(change, Change::Lock(it) if it.if_held == IfHeld::Skip);

@@ -75,7 +75,10 @@ impl Transaction {
             let size = |(_, (key, change)): &(_, (Key, Change))| {
                 key.as_bytes().len() + change.size_bytes()
             };
-            let length = piece_length(unmade.iter().map(size), limits.piece_bytes);
+            let mut length = piece_length(unmade.iter().map(size), limits.piece_bytes);
+            if self.terms.is_in_order {
+                length = self.run_at_one_shard(unmade.range(..length).map(|(_, (key, _))| key));
+            }
             let (places, piece): (Vec<_>, Vec<_>) = unmade.drain(..length).unzip();
             let mut fates = self.write_piece(snapshot, piece).await?;
             self.fence_piece(snapshot, &mut fates).await?;

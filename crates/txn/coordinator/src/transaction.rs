@@ -60,7 +60,7 @@ pub struct Transaction {
     pub(crate) has_pins: bool,
     pub(crate) footing: Footing,
     pub(crate) statement: Weak<Statement>,
-    terms: Terms,
+    pub(crate) terms: Terms,
     pub(crate) progress: Footholds,
     /// While it is speculative, its changes are only gathered here.
     pub(crate) gathered: Option<Blind>,
@@ -377,7 +377,11 @@ impl Transaction {
                 })
                 .unzip();
             let (shares, order) = deal(&self.shared.router, changes, slot);
+            // Both halves must be sent their whole shares, but must not go on side by side.
+            self.terms.only_reports =
+                self.terms.is_in_order && !base::planted!("lock-both-halves-at-once");
             let again = Box::pin(self.write_shares(snapshot, shares)).await?;
+            self.terms.only_reports = false;
             for (place, fate) in places.into_iter().zip(in_order(again, &order)) {
                 fates[place] = fate;
             }
@@ -463,6 +467,7 @@ impl Transaction {
             predecessor: self.predecessor.as_ref().map(|(txn, _)| *txn),
             seniority: self.seniority,
             retry_age: self.statement().and_then(|it| it.retry_age()),
+            only_reports: self.terms.only_reports,
             search: self.terms.search.clone(),
             on_conflict,
             lock_timeout: self.lock_timeout,

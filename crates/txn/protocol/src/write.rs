@@ -25,6 +25,8 @@ pub struct Write {
     pub retry_age: Option<Timestamp>,
     /// What found the rows of its locks, at READ COMMITTED.
     pub search: Option<Box<Search>>,
+    /// Whether it only asks what an earlier copy had done before a split, and makes no further change.
+    pub only_reports: bool,
     pub on_conflict: OnConflict,
     /// How long it may wait for any one lock.
     pub lock_timeout: Option<Duration>,

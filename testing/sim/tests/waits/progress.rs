@@ -60,10 +60,19 @@ impl Outcome {
     }
 }
 
-/// Has `count` clients each repeat `turn` in a transaction, which its client is told has begun.
 async fn load(cluster: &Cluster, count: usize, turn: impl AsyncFn(&mut Worker)) -> Outcome {
+    load_for(SPAN, cluster, count, turn).await
+}
+
+/// Has `count` clients each repeat `turn` in a transaction, which its client is told has begun.
+async fn load_for(
+    span: Duration,
+    cluster: &Cluster,
+    count: usize,
+    turn: impl AsyncFn(&mut Worker),
+) -> Outcome {
     let (host, longest) = (cluster.host(), Cell::new(Duration::ZERO));
-    let end = host.now() + SPAN;
+    let end = host.now() + span;
     let work = async |number: usize| {
         let client = cluster.connect(number % 2).await.unwrap();
         let mut worker = Worker {
@@ -132,7 +141,9 @@ fn so_do_those_that_claim_batches_from_a_long_backlog() {
                 let more = "INSERT INTO jobs SELECT nextval('s'), 0 FROM generate_series(1, 10)";
                 worker.run(more).await;
             };
-            load(pair.cluster, 16, turn).await.demand(20, 400);
+            load_for(SPAN / 4, pair.cluster, 16, turn)
+                .await
+                .demand(25, 80);
         });
     }
 }

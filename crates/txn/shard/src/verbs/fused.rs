@@ -26,6 +26,7 @@ pub async fn fused(
         predecessor: None,
         seniority: txn,
         retry_age: None,
+        only_reports: false,
         search: None,
         on_conflict: OnConflict::Fail,
         lock_timeout: None,

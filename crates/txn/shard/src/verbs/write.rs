@@ -46,6 +46,7 @@ pub(super) struct Writer<'a> {
     pub request_bytes: usize,
     pub age: Timestamp,
     pub is_retry: bool,
+    pub only_reports: bool,
     pub search: Option<Box<Search>>,
     /// When it stops deferring to searches that may not want its rows, once it has begun to.
     pub brief_deferral_ends: Cell<Option<Instant>>,
@@ -175,6 +176,7 @@ impl<'a> Writer<'a> {
             age: request.age(),
             views: request.views.take(),
             request_bytes: request.changes.iter().map(|it| it.1.held_bytes()).sum(),
+            only_reports: request.only_reports,
             is_retry: request.retry_age.is_some(),
             search: request.search.take(),
             brief_deferral_ends: Cell::default(),
@@ -215,6 +217,11 @@ impl<'a> Writer<'a> {
             // An earlier leader may have stopped between a change and the spill that it called for.
             leader.make_room(participant, self.footing).await?;
         }
+        let changes = if self.only_reports {
+            Vec::new()
+        } else {
+            changes
+        };
         let (mut echoed_bytes, count) =
             (participant.state().last_write.echoed_bytes(), changes.len());
         for (place, (key, change)) in changes.into_iter().enumerate().skip(done) {

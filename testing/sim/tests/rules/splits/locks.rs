@@ -3,7 +3,7 @@
 use node::Settings;
 
 use crate::locks::{is_held, lock};
-use crate::stage::{SECOND, tell, tell_with};
+use crate::stage::{SECOND, tell, tell_catching, tell_with};
 
 use super::name;
 
@@ -26,6 +26,47 @@ fn each_half_keeps_its_locks_and_can_roll_back_to_a_savepoint() {
         }
         holder.run("COMMIT").await.unwrap();
     });
+}
+
+#[test]
+fn a_statement_that_waits_through_a_split_takes_no_later_row_meanwhile() {
+    let both = "WHERE id IN (bob, carol)";
+    for (sql, held) in [
+        (
+            format!("SELECT id FROM accounts {both} ORDER BY id FOR UPDATE"),
+            0,
+        ),
+        (
+            format!("UPDATE accounts SET balance = balance + 1 {both} RETURNING id"),
+            0,
+        ),
+        (
+            format!("UPDATE accounts SET balance = balance + 1 {both} RETURNING id"),
+            1,
+        ),
+    ] {
+        tell_catching(&["lock-both-halves-at-once"][held..], async |bank| {
+            let mut in_order = bank.halves();
+            in_order.sort_by_key(|account| bank.key(*account));
+            let names = in_order.map(name);
+            let mut holder = bank.holder(&lock(&names[held], "UPDATE")).await;
+            let mut waiter = bank.holder("SELECT 1").await;
+            let split = async {
+                bank.sim.sleep(SECOND).await;
+                bank.split_off(bank.halves()[1]).await;
+                bank.sim.sleep(SECOND).await;
+                assert_eq!(is_held(bank, &names[1 - held], "SHARE").await, held == 1);
+                holder.run("COMMIT").await.unwrap();
+            };
+            let (rows, ()) = futures_lite::future::zip(waiter.run(&sql), split).await;
+            assert_eq!(rows.unwrap().rows.len(), 2);
+            let sum = waiter
+                .run(&format!("SELECT sum(balance) FROM accounts {both}"))
+                .await;
+            let added = if sql.starts_with("UPDATE") { 2 } else { 0 };
+            assert_eq!(sum.unwrap().integers(), [[200 + added]]);
+        });
+    }
 }
 
 #[test]

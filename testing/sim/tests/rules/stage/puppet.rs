@@ -124,6 +124,7 @@ impl<'a> Puppet<'a> {
             predecessor: None,
             seniority: self.id,
             retry_age: None,
+            only_reports: false,
             search: None,
             on_conflict: OnConflict::Rerun,
             lock_timeout: None,

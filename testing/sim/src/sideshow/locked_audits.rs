@@ -120,7 +120,12 @@ impl LockedAudits {
             either_key(purse)
         );
         let all = format!("SELECT count(*), sum(n) + {POT} FROM (SELECT n FROM purses {rows}) p");
-        let query = random.pick(&[each, all.clone(), all]);
+        // It may give fewer purses, and then proves nothing.
+        let free = format!(
+            "SELECT greatest(count(*), {count}), CASE count(*) WHEN {count} THEN sum(n) + {POT} ELSE 0 END \
+             FROM (SELECT n FROM purses {order} FOR {mode} SKIP LOCKED) p"
+        );
+        let query = random.pick(&[each, free, all.clone(), all]);
         match random.chance(0.3) {
             true => vec![
                 format!("DECLARE c CURSOR FOR {query}"),

@@ -148,6 +148,31 @@ fn so_do_those_that_claim_batches_from_a_long_backlog() {
     }
 }
 
+/// Rows that were allotted and then rolled back are free again for the next round.
+#[test]
+fn rivals_that_skip_take_just_the_head_of_the_queue_between_them() {
+    tell(JOBS, async |pair| {
+        let mut clients = Vec::new();
+        for number in 0..16 {
+            clients.push(pair.cluster.connect(number % 2).await.unwrap());
+        }
+        for limit in [1, 2, 3, 1, 4, 2] {
+            let claim = format!(
+                "BEGIN ISOLATION LEVEL READ COMMITTED; \
+                 SELECT id FROM jobs ORDER BY id LIMIT {limit} FOR UPDATE SKIP LOCKED"
+            );
+            let replies = join_all(clients.iter_mut().map(|it| it.execute(&claim))).await;
+            let claimed = replies.into_iter().flat_map(|it| it.unwrap().integers());
+            let mut claimed = Vec::from_iter(claimed.flatten());
+            claimed.sort_unstable();
+            assert_eq!(claimed, Vec::from_iter(1..=50.min(16 * limit)));
+            for client in &mut clients {
+                client.execute("ROLLBACK").await.unwrap();
+            }
+        }
+    });
+}
+
 #[test]
 fn workers_that_wait_for_the_oldest_job_take_turns() {
     for (millis, fewest, longest) in [(5, 8, 600), (150, 1, 3500)] {

@@ -16,6 +16,9 @@ A run reads everything at one snapshot. If a row that it locks or changes has a 
 A statement that reads nothing but what it names and locks uses the newest versions: once it holds them all they stand together. A key that it *misses* is not locked, so with several keys, one missed and one
 newer, it is run again by its snapshot.
 
+A cursor locks its rows in a first pass, and streams them in a second. The simulator found that one `FOR KEY SHARE` could then get `40001`: a new leader must take every recent
+change for one by a holder of `FOR UPDATE`. A row that the transaction holds already is now never stale for that lock.
+
 One of Hermitage's answers now differs from PostgreSQL's: `DELETE ... WHERE value = 20` deletes the row that has become 20. Deleting neither is to go by half of the update.
 
 ## Progress

@@ -149,6 +149,18 @@ fn so_no_commit_can_fail_a_fetch() {
     });
 }
 
+/// A new leader does not know how the rows of earlier commits were locked.
+#[test]
+fn nor_can_an_update_that_its_shared_keys_let_through() {
+    tell(SCHEMA, async |pair| {
+        pair.second("BEGIN; DECLARE c CURSOR FOR SELECT n FROM t ORDER BY id FOR KEY SHARE")
+            .await;
+        pair.first(COMMITS[0]).await;
+        pair.hand_over_every_shard().await;
+        assert_eq!(pair.second("FETCH ALL c").await, "100 100 0");
+    });
+}
+
 #[test]
 fn but_one_that_skips_takes_only_what_is_fetched() {
     tell(SCHEMA, async |pair| {

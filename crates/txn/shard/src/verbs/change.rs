@@ -23,6 +23,8 @@ struct Target<'a> {
     row: Option<&'a Bytes>,
     /// The newest version, if it is another's and the snapshot does not show it.
     unseen: Option<&'a Version>,
+    /// Whether the transaction had a pin on it in memory, before this change.
+    was_pinned: bool,
 }
 
 /// What a change leaves behind.
@@ -204,6 +206,7 @@ impl Writer<'_> {
             key,
             row: row.as_ref(),
             unseen: replaces.as_ref().filter(is_unseen),
+            was_pinned: before.pin.is_some(),
         };
         if let (Some(latest), None) = (&replaces, held_bytes) {
             self.note_version(latest);
@@ -243,13 +246,14 @@ impl Writer<'_> {
             Change::Lock(lock) if lock.aim == Aim::NewestRow => {
                 lock.mode > Mode::KeyShare || is_there != was_there()
             }
-            // See [`crate::owners`].
+            // See [`crate::owners`]. What that forgets does not matter for a row that is held already,
+            // as a cursor's are when they are fetched.
             Change::Lock(lock) if lock.aim == Aim::Row && lock.mode == Mode::KeyShare => {
+                let (leader, txn) = (self.leader, self.participant.txn);
                 will_retry
-                    && self
-                        .leader
-                        .owners
-                        .may_have_changed(key, self.caller.snapshot)
+                    && !target.was_pinned
+                    && leader.owners.may_have_changed(key, self.caller.snapshot)
+                    && (leader.locks.borrow().blanketed_pin(txn, key, &**leader)).is_none()
                     && was_there()
             }
             // These lock no row that is in their way, and make nothing of its values.
@@ -395,6 +399,7 @@ impl Writer<'_> {
                     key,
                     row: latest.row.as_ref(),
                     unseen: Some(&latest).filter(|latest| self.is_unseen(latest)),
+                    was_pinned: false,
                 };
                 match self.judge(&target, change.clone(), &[]) {
                     Ok((_, written)) => Ok(Some(written)),

@@ -68,15 +68,15 @@ A worker tried as many rows in a round trip as it still lacked, and waited for e
 4. **Divide a gradual scan's first page among the shards.** A window of 300 rows had made each of four shards send about a thousand.
 
 Sixteen workers, batches of ten. In the simulator each also enqueues ten. The real runs had four data nodes and one coordinator, a release build without link-time optimisation, and PostgreSQL 15 with two synchronous standbys, in turn.
-**They shared 32 cores with compilers, at a load of 40 to 80**, so that a round trip took 3 to 5 ms. Trust only large ratios.
+**They shared 32 cores with compilers, at a load of 40 to 100**, so that a round trip took 3 to 5 ms. Trust only large ratios.
 
 | | simulator: turns, longest | real, claims only: a second, longest | real, enqueue and claim: a second, longest |
 |---|---|---|---|
 | `c5f4d421` | | 80, 3,005 ms | 91, 2,470 ms |
 | 1 | 383, 269 ms | 143, 309 ms | 57, 413 ms |
 | 1 and 3 | | 107 to 165, 355 ms | 142 to 206, 288 ms |
-| 1, 3 and 4, with the oracle deciding commits | 2,206, 43 ms | 209 to 214, 191 ms | 154, 233 ms |
-| PostgreSQL | | 2,095 to 2,192, 44 ms | 1,171 to 4,369, 84 ms |
+| 1, 3 and 4, with the oracle deciding commits | 2,206, 43 ms | 209 to 275, 191 ms | 154, 233 ms |
+| PostgreSQL | | 2,095 to 2,659, 44 ms | 1,171 to 4,369, 84 ms |
 
 **Half of PostgreSQL's rate was not reached**: it is about a tenth. Contention is no longer the cause. A claim takes 7 round trips and sometimes 10, against 5 for a lone worker, and enqueuing alone reaches only a fifth of PostgreSQL's rate there.
 What is left is the cost of a trip. Two could go: the outer `DELETE` reads and locks again the rows that its subquery holds. Scans also walk the tombstones at the head of the queue, for an eighth of the time after some seconds, and more as those gather.

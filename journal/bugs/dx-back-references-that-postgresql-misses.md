@@ -13,6 +13,6 @@ Status: open
 That was undone, since it did more harm than the bug. A tester of drivers and SQL, who had not written the code, found that it refused widely copied patterns for MAC addresses and dates, which had PostgreSQL's answers.
 After an upgrade, a table with one in a `CHECK` took no writes.
 
-**Test.** `./dev known-bugs sql_gives`. `tests/sql/postgres/back_references.slt` has patterns that must be taken.
+**Test.** `tests/sql/ledgerline/differences.slt` has one such match. `tests/sql/postgres/back_references.slt` has patterns that must be taken.
 
 **For users.** Try a pattern of those kinds on both servers before you rely on it. `(.)\1+`, `(\w+)\s+\1`, `(a)?b\1` and `(?:(.)\1)+` are of none of them.

@@ -1,6 +1,6 @@
 # DX. Some rare SQL differs from PostgreSQL 15 in ways that were not listed when the promise was made
 
-Status: open
+Status: open; most of the silent ones are mended
 
 **How it showed.** Promise 45 allows only the differences that [compatibility.md](../../docs/compatibility.md) listed at `d6066e1`, and has whatever is missing refused with `0A000`. Comparing with PostgreSQL has found more since.
 They were added to that page, which mends none of them. `git diff d6066e1 -- docs/compatibility.md` shows them all, among the rewordings. They are of three kinds.
@@ -18,6 +18,12 @@ They were added to that page, which mends none of them. `git diff d6066e1 -- doc
 **What was tried.** The differences that gave a wrong answer to ordinary SQL are mended, and have [files of their own](README.md). So are several rare ones, such as [pictures](dx-rare-pictures.md) and [a widened interval's default](dx-default-of-a-widened-interval.md).
 [Back references](dx-back-references-that-postgresql-misses.md) were tried, and still differ. Those above were not attempted: each is rare, and most give a clear error. To accept the generated column or the renamed label would store a value that depends on the session's zone, or a row that breaks its check.
 
-**Test.** `./dev known-bugs sql_gives` tries most of those that one session can show at once.
+**Mended since.** `format_type` names PostgreSQL's built-in types that are missing here, and prints any modifier of a time as PostgreSQL does. Changing a table under one's own cursor gets `55006`.
+`LIKE` gives PostgreSQL's names to the indexes that it copies.
+
+**What stays.** The clear errors. The SQL that PostgreSQL refuses and that has one plain meaning here, such as `0x10`: refusing it would break programs and stored views, and mend no answer.
+Two still give another result, and were not attempted: a locking clause beside its own statement's changes, and rows whose statement sets a zone for each.
+
+**Test.** `in_use.slt`, `format_type.slt` and `copied_indexes.slt` in `tests/sql/postgres`. `tests/sql/ledgerline/differences.slt` has what stays.
 
 **For users.** Read "Differs" in compatibility.md before moving an application, and run its tests against Ledgerline.

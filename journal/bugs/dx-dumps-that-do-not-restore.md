@@ -1,6 +1,6 @@
 # DX. Three rare kinds of dump fail, or do not restore
 
-Status: open
+Status: mended
 
 **How it showed.** In each case `pg_dump` succeeds, and the restore gives an error. The original is unharmed.
 
@@ -23,6 +23,6 @@ All of a coordinator's clients have 608 MiB between them by default. So a fix mu
 A third kind fails as it is dumped: a row whose arrays have tens of millions of decimal places, such as `array_fill(1e-16383, ARRAY[60000])`. That is 300 KB as stored, and a gigabyte as text.
 Such rows were refused for a while. That was undone, since PostgreSQL stores them, promise 43 has no such bound, and the case of an earlier bug stores one.
 
-**Test.** `./dev known-bugs a_dump_restores`.
+**Mended** later, all three: see [the decision](../every-dump-restores.md).
 
-**For users.** Try each backup by restoring it, with `psql -v ON_ERROR_STOP=1` or `pg_restore --exit-on-error`. Shorten a row that has grown too big. Dump wide rows without `--inserts`, as `pg_dump` does by default.
+**Test.** `crates/ledgerline/tests/cluster/dumps.rs`.

@@ -39,6 +39,25 @@ async fn what_nobody_counts_fails_its_statement_before_it_fills_the_coordinator(
 }
 
 #[tokio::test]
+async fn the_rows_that_a_blind_update_returns_stay_within_memory() {
+    let (cluster, client) = start_small().await;
+    let setup = "CREATE TABLE tiny (id int PRIMARY KEY, n int, a numeric[]); \
+                 INSERT INTO tiny VALUES (1, 0, '{}'), (2, 0, array_fill(1e-16383, ARRAY[4000]))";
+    client.batch_execute(setup).await.unwrap();
+    // Some 4 GB of text, from a row of 20 KB.
+    let update = |id| {
+        format!(
+            "UPDATE tiny SET n = n + 1 WHERE id = {id} RETURNING {}",
+            list("a", 60)
+        )
+    };
+    client.batch_execute(&update(1)).await.unwrap();
+    client.batch_execute(&update(2)).await.unwrap_err();
+    assert_took_at_most(&cluster, COORDINATOR, 2 * MEMORY_MIB);
+    assert_serves_a_bystander(&cluster).await;
+}
+
+#[tokio::test]
 async fn what_can_be_done_a_little_at_a_time_stays_within_memory() {
     let (cluster, client) = start_small().await;
     let subquery = "WITH w AS (SELECT repeat('x', 50000) || g AS x) SELECT min(x) || (SELECT max(x) FROM w) > '' FROM w";

@@ -8,6 +8,7 @@ mod crashes;
 mod damage;
 mod demo;
 mod drills;
+mod dumps;
 mod fixture;
 mod foreground;
 mod formats;

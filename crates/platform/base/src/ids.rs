@@ -75,6 +75,7 @@ impl TableId {
     pub const MOVE_MARKERS: Self = Self(8);
     pub const DATABASE_USE: Self = Self(9);
     pub const REPLACEMENT_MARKERS: Self = Self(12);
+    pub const OVERSIZE_MARKS: Self = Self(20);
 }
 
 impl GroupId {

@@ -34,8 +34,13 @@ impl Limits {
         self.frame_bytes / 4 * 3
     }
 
-    /// The longest row that a shard stores.
+    /// The longest row that a shard stores, but for a margin.
     pub fn row_bytes(self) -> usize {
         self.frame_bytes / 4
+    }
+
+    /// The same with its margin, which only rows that have been restored or added to should need.
+    pub fn oversize_row_bytes(self) -> usize {
+        self.row_bytes() + self.row_bytes() / 128
     }
 }

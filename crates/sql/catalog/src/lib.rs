@@ -49,7 +49,7 @@ pub use protection::Protection;
 pub use rights::{Extent, Rights, denied, denied_for};
 pub use role::{Membership, Role};
 pub use sequence::{Owner, Sequence};
-pub use table::{Gate, Persistence, Table, Version};
+pub use table::{AdmittedRow, Gate, Persistence, Table, Version};
 pub use verifier::Verifier;
 pub use view::{View, ViewColumn, ViewLiteral, ViewSource, ViewType};
 

@@ -197,8 +197,12 @@ impl Table {
         &self,
         values: &[Value],
         evaluate: impl Fn(&Expr, &[Value]) -> Result<Value, SqlError>,
-    ) -> Result<(Key, Bytes), SqlError> {
+    ) -> Result<AdmittedRow, SqlError> {
         let row = row::encode(values);
+        let is_oversize = row::check_size(&row).is_err();
+        if is_oversize {
+            self.check_restorable(values)?;
+        }
         self.row_rules
             .validate_by(&row, |check| evaluate(check, values))?;
         let key = self.key_of(values);
@@ -210,6 +214,32 @@ impl Table {
                 SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message).with_table(&self.name)
             );
         }
-        Ok((key, row))
+        let oversize_mark = is_oversize.then(|| self.oversize_mark());
+        Ok(AdmittedRow {
+            key,
+            encoded: row,
+            oversize_mark,
+        })
     }
+
+    /// Fails if a dump of a row with these values could not be made, or restored.
+    pub fn check_restorable(&self, values: &[Value]) -> Result<(), SqlError> {
+        let dumped = Vec::from_iter(self.visible_columns().map(|(at, _)| values[at].clone()));
+        row::check_size_with_margin(&row::encode(&dumped)).map_err(|it| it.with_table(&self.name))
+    }
+
+    /// The key that has a row if this storage may have one beyond [`row::check_size`].
+    pub fn oversize_mark(&self) -> Key {
+        key::encode(
+            TableId::OVERSIZE_MARKS,
+            &[Value::Integer(self.id.0.cast_signed())],
+        )
+    }
+}
+
+pub struct AdmittedRow {
+    pub key: Key,
+    pub encoded: Bytes,
+    /// Its table's [mark](Table::oversize_mark), if that must be written with it.
+    pub oversize_mark: Option<Key>,
 }

@@ -64,6 +64,8 @@ pub struct Caller {
     pub(crate) watches: RefCell<Watches>,
     /// The cursors that it has declared, of which those that are open live.
     pub(crate) declared: Vec<Weak<pg_catalog::OpenCursor>>,
+    /// The tables and indexes under its transaction's cursors, as of the start of a definition.
+    pub(crate) stores_in_use: Vec<base::TableId>,
     /// Shared only with whoever asks its thread which transactions use a relation.
     pub(crate) draft: Rc<RefCell<Draft>>,
     pub(crate) clearance: RefCell<Clearance>,

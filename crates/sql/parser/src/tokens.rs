@@ -93,7 +93,9 @@ fn token_length(text: &[u8]) -> Option<usize> {
         [b'-', b'-', ..] => run(text, |byte| !matches!(byte, b'\n' | b'\r')),
         [b'/', b'*', ..] => comment_length(text),
         [b'e' | b'E', b'\'', ..] => escape_string_length(text)?,
-        [quote @ (b'\'' | b'"'), rest @ ..] => 2 + run(rest, |byte| byte != *quote),
+        // A string of bits has no doubled quotes.
+        [b'b' | b'B' | b'x' | b'X', b'\'', rest @ ..] => 3 + run(rest, |byte| byte != b'\''),
+        [quote @ (b'\'' | b'"'), ..] => quoted_length(text, *quote),
         [b'$', rest @ ..] if rest.first().is_some_and(u8::is_ascii_digit) => {
             1 + run(rest, |byte| byte.is_ascii_digit())
         }
@@ -106,6 +108,15 @@ fn token_length(text: &[u8]) -> Option<usize> {
 
 fn run(text: &[u8], is_within: impl Fn(u8) -> bool) -> usize {
     text.iter().take_while(|byte| is_within(**byte)).count()
+}
+
+/// A quote that is doubled ends nothing.
+fn quoted_length(text: &[u8], quote: u8) -> usize {
+    let mut length = 0;
+    while text.get(length) == Some(&quote) {
+        length += 2 + run(&text[length + 1..], |byte| byte != quote);
+    }
+    length
 }
 
 fn is_letter(byte: u8) -> bool {
@@ -179,6 +190,7 @@ mod tests {
     fn what_is_quoted_is_one_token() {
         let quoted = r#"'a, b' "c, d" E'e\', f' $g$ h, $$ i $g$ /* j, /* k */ l */ -- m, n"#;
         assert_eq!(Census::of(quoted).tokens, 6);
+        assert_eq!(Census::of("'a''b''''' x'1''2'").tokens, 3);
         assert_eq!(Census::of("SELECT a$b, 12 FROM t").tokens, 6);
     }
 

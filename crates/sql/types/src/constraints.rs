@@ -35,6 +35,7 @@ pub struct Check {
 impl Constraints {
     /// Reports the first rule that an encoded row breaks.
     pub fn validate(&self, row: &[u8]) -> Result<(), SqlError> {
+        row::check_size(row).map_err(|error| error.with_table(&self.table))?;
         self.validate_by(row, |condition| condition.evaluate(row, &[]))
     }
 
@@ -43,14 +44,13 @@ impl Constraints {
         self.checks.iter().all(|check| check.condition.is_pure())
     }
 
-    /// As [`validate`](Self::validate), for one who can `evaluate` any check over the row.
+    /// As [`validate`](Self::validate), for one who can `evaluate` any check over the row, and has seen to its size.
     pub fn validate_by(
         &self,
         row: &[u8],
         evaluate: impl Fn(&Expr) -> Result<Value, SqlError>,
     ) -> Result<(), SqlError> {
         let table = &self.table;
-        row::check_size(row).map_err(|error| error.with_table(table))?;
         for rule in &self.not_null {
             if row.column(rule.column)?.is_null() {
                 let column = &rule.column_name;

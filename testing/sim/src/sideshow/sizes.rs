@@ -66,7 +66,9 @@ async fn expect_refusal(stage: &mut Stage<'_>, tenant: i64) -> Result<(), Halt> 
     if limits.frame_bytes == base::Limits::default().frame_bytes {
         return Ok(());
     }
-    let bytes = stage.random.pick(&[limits.row_bytes(), limits.frame_bytes]);
+    let bytes = stage
+        .random
+        .pick(&[limits.oversize_row_bytes(), limits.frame_bytes]);
     let insert = format!("INSERT INTO wide VALUES ({tenant}, 0, repeat('c', {bytes}))");
     match stage.client.execute(&insert).await {
         Err(failure) if failure.state() == Some(TOO_MUCH) => {

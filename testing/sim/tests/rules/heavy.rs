@@ -207,7 +207,7 @@ fn an_error_prints_only_the_beginning_of_a_value_whose_text_is_huge() {
     tell(async |bank| {
         let mut teller = bank.teller().await;
         let setup = "CREATE TABLE t (id int PRIMARY KEY, n int CHECK (n > 0), a numeric[]); \
-                     INSERT INTO t VALUES (1, 1, array_fill(1e-16383, ARRAY[10000]))";
+                     INSERT INTO t VALUES (1, 1, array_fill(1e-16383, ARRAY[4000]))";
         teller.run(setup).await.unwrap();
         for write in ["INSERT INTO t SELECT 2, 0, a FROM t", "UPDATE t SET n = 0"] {
             let effort = Effort::from_now();

@@ -152,13 +152,20 @@ fn one_cancel_reaches_a_statement_on_any_other_thread() {
 }
 
 #[test]
-fn a_message_of_more_than_16_mib_ends_the_connection() {
+fn a_message_that_is_too_long_ends_the_connection() {
     let server = Server::shared();
-    let header = [&b"Q"[..], &((16u32 << 20) + 1).to_be_bytes()].concat();
-    assert_eq!(
-        server.connect().raw(&header).replies(),
-        "FATAL 08P01, closed"
-    );
+    // A simple query may be as long as the longest row's INSERT.
+    for (tag, limit) in [
+        (b'P', 16u32 << 20),
+        (b'B', 16 << 20),
+        (b'Q', (65 << 20) + (256 << 10)),
+    ] {
+        let header = [&[tag][..], &(limit + 1).to_be_bytes()].concat();
+        assert_eq!(
+            server.connect().raw(&header).replies(),
+            "FATAL 08P01, closed"
+        );
+    }
 }
 
 #[test]

@@ -85,7 +85,7 @@ impl Editor<'_> {
 
     pub fn attach_index(&mut self, oid: Oid, mut index: Index, name: Option<&str>) -> Bound<()> {
         let table = self.table(oid);
-        let keys = index.keys.iter().map(|key| key_name(&key.value, &table));
+        let keys = index.keys.iter().map(|key| key_name(key, &table));
         index.name = match name {
             Some(name) => name.to_owned(),
             None => self.name_by_keys(&table, &index, keys.collect()),
@@ -183,24 +183,43 @@ pub fn check_key_count(index: &Index) -> Bound<()> {
 }
 
 /// What a key that is copied from another table adds to the name of its index.
-fn key_name(value: &Expr, table: &Table) -> String {
-    let Expr::Apply(operation, operands) = value else {
-        return match value {
-            Expr::Column(position) => table.columns[*position].name.clone(),
-            _ => "expr".to_owned(),
-        };
+fn key_name(catalog::IndexKey { value, ty, .. }: &catalog::IndexKey, table: &Table) -> String {
+    let fallback = match value {
+        // A cast to a wider integer takes no operation.
+        Expr::Apply(Operation::Arithmetic(_, own), _) if own != ty && ty.is_integer() => {
+            ty.catalog_name()
+        }
+        Expr::Apply(Operation::Case, _) => "case",
+        Expr::Apply(Operation::Cast(ty) | Operation::Cut(ty, _) | Operation::Written(ty), _) => {
+            ty.catalog_name()
+        }
+        _ => "expr",
     };
-    match operation {
-        Operation::Cast(_) | Operation::Cut(..) => return key_name(&operands[0], table),
+    own_name(value, table).unwrap_or(fallback).to_owned()
+}
+
+/// A name that an expression keeps even within a cast, or as the `ELSE` of a `CASE`.
+fn own_name<'a>(value: &Expr, table: &'a Table) -> Option<&'a str> {
+    let (operation, operands) = match value {
+        Expr::Apply(operation, operands) => (operation, operands),
+        Expr::Column(position) => return Some(&table.columns[*position].name),
+        _ => return None,
+    };
+    Some(match operation {
+        Operation::Cast(_)
+        | Operation::Cut(..)
+        | Operation::Written(_)
+        | Operation::Subscript
+        | Operation::Slice => own_name(operands.first()?, table)?,
+        Operation::Case => own_name(operands.last()?, table)?,
         Operation::Function(function, _) if !function.is_operator() => &function.declaration().name,
+        Operation::Array(_) | Operation::Matrix(_) => "array",
         Operation::Coalesce => "coalesce",
         Operation::NullIf => "nullif",
         Operation::Greatest => "greatest",
         Operation::Least => "least",
-        Operation::Case => "case",
-        _ => "expr",
-    }
-    .to_owned()
+        _ => return None,
+    })
 }
 
 impl Editor<'_> {

@@ -5,6 +5,7 @@ use std::cell::Cell;
 use std::rc::{Rc, Weak};
 use std::sync::Arc;
 
+use base::TableId;
 use catalog::Catalog;
 use pg_catalog::OpenCursor;
 use types::{SqlError, SqlState, Value};
@@ -31,6 +32,8 @@ pub struct Cursor {
     is_on_a_row: Cell<bool>,
     /// Absent if it was read whole.
     definitions: Option<Definitions>,
+    /// The tables and indexes that it reads or locks.
+    stores: Vec<TableId>,
     /// Keeps it in `pg_cursors`.
     _listing: Option<Rc<OpenCursor>>,
 }
@@ -70,6 +73,11 @@ impl Cursors {
             catalog: Rc::downgrade(catalog),
             total_bytes: before.unwrap_or(0) + bytes,
         }
+    }
+
+    pub fn stores(&self) -> Vec<TableId> {
+        let open = self.0.iter().filter_map(Weak::upgrade);
+        open.flat_map(|it| it.stores.clone()).collect()
     }
 
     pub fn close_all(&mut self) {
@@ -192,6 +200,9 @@ impl Session {
         });
         let cursor = Rc::new(Cursor {
             definitions,
+            stores: (plan.0.annex.locked.iter().map(|it| it.id))
+                .chain(plan.0.annex.read.iter().copied())
+                .collect(),
             columns,
             rows: Some(rows).into(),
             has_outlasted_transaction: Cell::default(),

@@ -120,6 +120,7 @@ impl Session {
             is_in_block: false,
             watches: Default::default(),
             declared: Vec::new(),
+            stores_in_use: Vec::new(),
             draft: engine.executor().catalogs.sessions.enter(database.oid),
             block_time: engine.wall_time(),
             statement_time: engine.wall_time(),
@@ -383,6 +384,9 @@ impl Session {
     /// Checks that a statement which touches data may run here.
     fn start(&mut self, statement: &Statement) -> Result<(), SqlError> {
         self.refuse_if_failed()?;
+        if matches!(statement, Statement::Definition(_)) {
+            self.caller.stores_in_use = self.cursors.stores();
+        }
         match statement {
             Statement::Vacuum(_) => self.refuse_inside_block("VACUUM")?,
             Statement::Definition(it) if let Some(name) = it.stands_alone() => {

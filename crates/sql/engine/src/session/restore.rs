@@ -180,6 +180,7 @@ impl Caller {
             statement_time: _,
             clearance: _,
             is_in_block: _,
+            stores_in_use: _,
             has_read_clock: _,
             attempt: _,
             shield: _,

@@ -1,5 +1,6 @@
 //! The functions that look something up in the catalog. Most are null if it is not there.
 
+mod missing_types;
 mod privileges;
 mod references;
 
@@ -120,7 +121,8 @@ impl Mirror {
             return Some(self.row_type_name(row));
         }
         let Some(ty) = self.type_of(oid) else {
-            return Some(Pattern::pseudo_type_name(oid.0)?.to_owned());
+            let pseudo = Pattern::pseudo_type_name(oid.0).map(str::to_owned);
+            return pseudo.or_else(|| missing_types::format(oid, modifier));
         };
         use Type::*;
         Some(match (ty.scalar(), modifier) {

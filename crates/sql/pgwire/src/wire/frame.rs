@@ -10,8 +10,10 @@ use super::violation;
 
 /// A tag and a length.
 const HEADER_BYTES: usize = 5;
-/// The longest message that may carry SQL or parameters. A longer one ends the connection.
+/// The longest message of the extended protocol that may carry SQL or parameters. A longer one ends the connection.
 const MAX_FRAME_BYTES: usize = 16 << 20;
+/// The longest simple query, which is how `pg_dump --inserts` restores a row. The rest is for its names.
+const MAX_QUERY_FRAME_BYTES: usize = types::row::MAX_RESTORED_TEXT_BYTES + (1 << 20);
 /// The longest CopyData, as in PostgreSQL. `pg_restore` may send a whole row in one.
 const MAX_COPY_FRAME_BYTES: usize = 1 << 30;
 /// The longest of any other message, the startup packet included. PostgreSQL's own limit.
@@ -220,7 +222,8 @@ fn whole_frame_length(bytes: &[u8]) -> Result<Option<usize>, SqlError> {
         return Ok(None);
     };
     let limit = match tag {
-        b'Q' | b'P' | b'B' | b'F' => MAX_FRAME_BYTES,
+        b'Q' => MAX_QUERY_FRAME_BYTES,
+        b'P' | b'B' | b'F' => MAX_FRAME_BYTES,
         b'd' => MAX_COPY_FRAME_BYTES,
         b'D' | b'E' | b'C' | b'H' | b'S' | b'X' | b'c' | b'f' => MAX_SMALL_FRAME_BYTES,
         _ => return Err(violation(format!("invalid frontend message type {tag}"))),

@@ -40,6 +40,12 @@ impl Batch {
         self.add(0, key, change);
     }
 
+    pub(super) fn mark_oversize(&mut self, row: &super::NewRow) {
+        if let Some((key, change)) = row.oversize_mark() {
+            self.add(1, key, change);
+        }
+    }
+
     pub(super) fn add_rekeyed(&mut self, row: Key) {
         self.bytes += size_of::<Key>() + row.as_bytes().len();
         self.rekeyed.push(row);

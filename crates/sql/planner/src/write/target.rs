@@ -25,6 +25,15 @@ pub struct NewRow {
     pub values: Vec<Value>,
     pub key: Key,
     pub encoded: Bytes,
+    oversize_mark: Option<Key>,
+}
+
+impl NewRow {
+    /// The change that must go with it, if it reaches into the margin of the limits on a row.
+    pub fn oversize_mark(&self) -> Option<(Key, Change)> {
+        let mark = || Change::Put(Some(types::row::encode(&[true.into()])));
+        self.oversize_mark.clone().map(|key| (key, mark()))
+    }
 }
 
 /// What follows from changing rows.
@@ -129,11 +138,16 @@ impl Target {
                 values[position] = expr.evaluate(&values[..], &[])?;
             }
         }
-        let (key, encoded) = self.table.admit(&values, evaluate)?;
+        let catalog::AdmittedRow {
+            key,
+            encoded,
+            oversize_mark,
+        } = self.table.admit(&values, evaluate)?;
         Ok(NewRow {
             values,
             key,
             encoded,
+            oversize_mark,
         })
     }
 
@@ -144,6 +158,7 @@ impl Target {
         claimed: &[Key],
         batch: &mut Batch,
     ) -> Result<Vec<Value>, SqlError> {
+        batch.mark_oversize(&row);
         if !claimed.contains(&row.key) {
             batch.add(0, row.key, Change::Insert(row.encoded));
         }
@@ -168,6 +183,7 @@ impl Target {
         new: NewRow,
         effects: &mut Effects,
     ) -> Result<Vec<Value>, SqlError> {
+        effects.batch.mark_oversize(&new);
         let old_key = self.table.key_of(old);
         if old_key == new.key {
             (effects.batch).add(0, new.key, Change::Put(Some(new.encoded)));

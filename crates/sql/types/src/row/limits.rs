@@ -1,11 +1,18 @@
-//! How large a row may be. One that is stored must also be small enough to be read whole, and
-//! have no more long numbers than can be printed.
+//! How large a row may be. One that is stored must be small enough to be read whole, printed in a
+//! dump, and restored from that.
+//!
+//! `ADD COLUMN` makes every row larger without visiting any, and a restore adds a hidden key. So each
+//! limit has a *margin*. A row that is within the limits can take a margin's worth of added columns
+//! unmeasured. A new row may reach into the margin, as one that is restored must be able to, but its
+//! table is then marked, and has its rows measured when a column is added.
 
 use std::mem;
 
 use base::effort;
 
-use super::{EFFORT_FOR_A_SKIP, Field, MAX_BYTES, NUMERIC, fields, rare};
+use super::{
+    EFFORT_FOR_A_SKIP, FALSE, Field, MAX_BYTES, NULL, NUMERIC, TRUE, WIDEST_INTEGER, fields, rare,
+};
 use crate::effort::MAX_HELD_BYTES;
 use crate::{SqlError, SqlState, Value};
 
@@ -18,29 +25,75 @@ const DIGITS_IN_A_WORD: usize = u64::MAX.ilog10() as usize;
 /// A shorter row cannot reach any of the limits.
 const MIN_DOUBTFUL_BYTES: usize = 8 << 10;
 
+/// The longest that a row's values may be as the literals of an `INSERT`. `COPY` needs at most twice that.
+const MAX_TEXT_BYTES: usize = 64 << 20;
+/// Each margin is this fraction of its limit.
+const MARGINS_IN_A_LIMIT: usize = 256;
+/// The longest text of a row that can be stored.
+pub const MAX_RESTORED_TEXT_BYTES: usize = MAX_TEXT_BYTES + MAX_TEXT_BYTES / MARGINS_IN_A_LIMIT;
+
 #[inline]
 pub fn check_size(row: &[u8]) -> Result<(), SqlError> {
-    if row.len() < MIN_DOUBTFUL_BYTES {
-        return Ok(());
+    match row.len() < MIN_DOUBTFUL_BYTES {
+        true => Ok(()),
+        false => check_within(row, |limit| limit),
     }
-    check("size", row.len(), MAX_BYTES)?;
-    let (mut printing, mut most_held_bytes) = (0, 0);
+}
+
+/// For the columns of a row that a dump would have.
+pub fn check_size_with_margin(row: &[u8]) -> Result<(), SqlError> {
+    check_within(row, |limit| limit + limit / MARGINS_IN_A_LIMIT)
+}
+
+/// Whether these columns could be added to any row that passes [`check_size`].
+pub fn fits_margin(added: &[u8]) -> bool {
+    check_within(added, |limit| limit / MARGINS_IN_A_LIMIT).is_ok()
+}
+
+fn check_within(row: &[u8], share_of: fn(usize) -> usize) -> Result<(), SqlError> {
+    check("size", row.len(), share_of(MAX_BYTES))?;
+    let (mut printing, mut text_bytes, mut most_held_bytes) = (0, 0, 0);
     for field in fields(row) {
         let field = field?;
         for (coefficient, _scale) in numbers_in(field) {
             printing += 2 * coefficient.len().div_ceil(size_of::<u64>()).pow(2);
         }
         printing += documents_in(field).map(effort_for_digits).sum::<usize>();
+        text_bytes += most_text_bytes(field);
         let growth = if has_parts(field) { MAX_GROWTH } else { 1 };
         most_held_bytes += size_of::<Value>() + growth * field.payload.len();
     }
-    check("cost of printing", printing, MAX_PRINTING_EFFORT)?;
-    if most_held_bytes <= MAX_HELD_BYTES {
+    check("cost of printing", printing, share_of(MAX_PRINTING_EFFORT))?;
+    check("size as text", text_bytes, share_of(MAX_TEXT_BYTES))?;
+    if most_held_bytes <= share_of(MAX_HELD_BYTES) {
         return Ok(());
     }
     let held_bytes = fields(row).map(|field| Ok(field?.value()?.size_bytes()));
     let held_bytes = held_bytes.sum::<Result<usize, SqlError>>()?;
-    check("size in memory", held_bytes, MAX_HELD_BYTES)
+    check("size in memory", held_bytes, share_of(MAX_HELD_BYTES))
+}
+
+/// At least the length of a value as a literal or as an element of one, with what follows it.
+fn most_text_bytes(field: Field<'_>) -> usize {
+    let length = field.payload.len();
+    match field.tag {
+        0..=WIDEST_INTEGER => 3 * length + 2,
+        NULL | FALSE | TRUE => "false,".len(),
+        NUMERIC => {
+            let scale = (field.payload.last_chunk()).map_or(0, |it| u16::from_le_bytes(*it));
+            (5 * length / 2).max(scale.into()) + "-0.,".len()
+        }
+        rare::ARRAY => {
+            // A dimension of length one takes a pair of braces for each element.
+            let braces = |count: usize| 2 * count * rare::dimensions_in(field).saturating_sub(1);
+            let (count, bytes) = parts_of_array(field).fold((0, 0), |(count, bytes), it| {
+                (count + 1, bytes + most_text_bytes(it))
+            });
+            bytes + braces(count)
+        }
+        // Any character may be a quote that is escaped, and a byte takes two.
+        tag => rare::most_text_bytes(tag).unwrap_or(2 * length + r#""\\x","#.len()),
+    }
 }
 
 fn check(measure: &str, found: usize, limit: usize) -> Result<(), SqlError> {
@@ -111,6 +164,45 @@ mod tests {
         let arrays = vec![array(Type::Integer, "7", 2_000_000); 3];
         assert_eq!(refusal(&arrays[..2]), None);
         assert_eq!(refusal(&arrays), Some(SqlState::PROGRAM_LIMIT_EXCEEDED));
+    }
+
+    #[test]
+    fn a_row_whose_text_could_not_be_restored_is_refused() {
+        let row = |count| [array(Type::Numeric, "1e-16383", count)];
+        assert_eq!(refusal(&row(4000)), None);
+        assert_eq!(refusal(&row(4200)), Some(SqlState::PROGRAM_LIMIT_EXCEEDED));
+    }
+
+    #[test]
+    fn no_literal_is_longer_than_was_allowed_for() {
+        let elements = [
+            (Type::BigInt, "-9223372036854775808"),
+            (Type::Integer, "-128"),
+            (Type::Numeric, "-1e-300"),
+            (Type::Numeric, "-170141183460469231731687303715884105727.5"),
+            (Type::Real, "-1.2345679e-38"),
+            (Type::Double, "-1.2345678901234567e-308"),
+            (Type::Text, r#"""\"#),
+            (Type::Bytea, "ab"),
+            (Type::Date, "4713-01-01 BC"),
+            (Type::Time, "23:59:59.999999"),
+            (Type::TimestampTz, "4713-01-01 23:59:59.999999+00 BC"),
+            (
+                Type::Interval,
+                "-178000000 years -11 mons -2147483647 days -2562047788:00:00.000001",
+            ),
+            (Type::Inet, "ffff:ffff:ffff:ffff:ffff:ffff:ffff:ffff/127"),
+            (Type::Uuid, "ffffffff-ffff-ffff-ffff-ffffffffffff"),
+            (Type::Jsonb, r#"{"a":[1,1,1,1,1,1,1,"",{"":""}]}"#),
+        ];
+        let lists = elements.map(|(ty, element)| array(ty, element, 100));
+        let nested = format!("{{{}}}", ["{{{{{1}}}}}"; 100].join(","));
+        let nested = wire::parse(Type::Integer.array().unwrap(), &nested).unwrap();
+        for value in lists.into_iter().chain([nested]) {
+            let (text, row) = (value.to_string(), row::encode(&[value]));
+            let most = most_text_bytes(fields(&row).next().unwrap().unwrap());
+            assert!(text.len() <= most, "{} > {most}: {text:.80}", text.len());
+        }
     }
 
     #[test]

@@ -75,6 +75,20 @@ pub(super) fn write(value: &Value, row: &mut RowWriter) {
     }
 }
 
+/// The longest text of a value with this tag, with its quotes and a comma, if that has a bound.
+pub(super) fn most_text_bytes(tag: u8) -> Option<usize> {
+    Some(match tag {
+        REAL | DATE | TIME => 17,
+        DOUBLE => 25,
+        UUID => 37,
+        TIMESTAMP => 33,
+        TIMESTAMP_TZ => 42,
+        INET => 50,
+        INTERVAL => 72,
+        _ => return None,
+    })
+}
+
 pub(super) fn read(Field { tag, payload }: Field<'_>, levels: usize) -> Option<Value> {
     let micros = || Some(i64::from_le_bytes(payload.try_into().ok()?));
     Some(match tag {
@@ -145,6 +159,12 @@ fn array_parts(array: &Array, push: Push) -> RowWriter {
     let shape = array.shape().into_iter().map(Value::Integer);
     let head = [type_part(array.ty())].into_iter().chain(shape);
     joined_by(push, head.chain(array.elements().iter().cloned()))
+}
+
+/// How many an encoded array has.
+pub(super) fn dimensions_in(array: Field<'_>) -> usize {
+    let count = || small(&super::fields(array.payload).nth(1)?.ok()?.plain_value()?);
+    count().unwrap_or(0)
 }
 
 fn array(payload: &[u8], levels: usize) -> Option<Array> {

@@ -100,6 +100,7 @@ impl Modifier {
     /// Such as `timestamp(3) with time zone`.
     pub(crate) fn display_time(self, ty: Type) -> String {
         let digits = match self.number() & ALL_DIGITS {
+            _ if ty != Type::Interval => format!("({})", self.number()),
             ALL_DIGITS => String::new(),
             digits => format!("({digits})"),
         };

@@ -212,7 +212,7 @@ impl Writer<'_> {
             self.note_version(latest);
         }
         let (mark, written) = self.judge(&target, change, computed)?;
-        let max_row_bytes = leader.node.host.limits().row_bytes();
+        let max_row_bytes = leader.node.host.limits().oversize_row_bytes();
         match mark {
             Mark::Nothing => self.keep_only(key, before, None),
             Mark::Pin(mode) => self.keep_only(key, before, Some(mode)),

@@ -1,6 +1,7 @@
 //! Runs definitions: the catalog's part is left to an [`Author`], and the rows' part is done here.
 
 mod check_index;
+mod in_use;
 mod validate;
 mod work;
 
@@ -32,6 +33,7 @@ impl Executor {
         let request = request(Step::Run(command), caller);
         let mut settled = author.settle(&request).await?;
         refuse_if_checks_are_pending(definition, &settled, caller)?;
+        in_use::refuse_if_under_a_cursor(definition, &settled, caller)?;
         if let Some(index) = settled.alteration.awaited_index {
             // The build may be waiting for this transaction.
             let name = settled.before.relation(index).map_or("", |it| it.name());

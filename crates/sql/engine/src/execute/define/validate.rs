@@ -2,10 +2,10 @@
 
 use std::rc::Rc;
 
-use catalog::{Constraint, Oid, Rule, Table};
+use catalog::{Column, Constraint, Oid, Rule, Table};
 use planner::Reference;
 use types::sequence::Position;
-use types::{Expr, Operation, SqlError, SqlState};
+use types::{Expr, Operation, SqlError, SqlState, Value, row};
 
 use crate::Failure;
 use crate::catalog::TableRows;
@@ -30,6 +30,32 @@ impl Context<'_> {
         let message = format!("column \"{column}\" of relation \"{table}\" contains null values");
         let error = SqlError::new(SqlState::NOT_NULL_VIOLATION, message);
         Err(error.with_table(table).with_column(column).into())
+    }
+
+    /// Fails if the value that old rows are to have in `column` makes one too large to be restored. Most
+    /// tables have room for it in every row's margin, and are not read.
+    pub(super) async fn validate_added_column(
+        &self,
+        table: &Table,
+        column: usize,
+    ) -> Result<(), Failure> {
+        let missing = |it: &Column| it.missing.clone().unwrap_or(Value::Null);
+        let added = Vec::from_iter(table.visible_columns().map(|(_, it)| missing(it)));
+        let reader = &self.run.reader;
+        if row::fits_margin(&row::encode(&added))
+            && reader.get(&[table.oversize_mark()]).await? == [None]
+        {
+            return Ok(());
+        }
+        let mut rows = TableRows::any(reader, table, None);
+        while let Some(rows) = rows.next().await? {
+            for mut values in rows {
+                values[column] = missing(&table.columns[column]);
+                table.check_restorable(&values)?;
+                self.breathe(1);
+            }
+        }
+        Ok(())
     }
 
     pub(super) async fn validate(&self, constraint: Oid) -> Result<(), Failure> {

@@ -107,6 +107,7 @@ impl Context<'_> {
             } => {
                 let mut table = Table::clone(table_in(catalog, table));
                 table.columns[column].missing = self.evaluate_alone(&[value], &[]).await?.pop();
+                self.validate_added_column(&table, column).await?;
                 return Ok(Some(table.into()));
             }
             Work::Rewrite {
@@ -163,6 +164,7 @@ impl Context<'_> {
         let (target, mut changes) = (Target::unrelated(table), Vec::new());
         for values in rows {
             let row = self.services().admit(&target, values)?;
+            changes.extend(row.oversize_mark());
             changes.push((row.key, Change::Insert(row.encoded)));
             for index in &table.indexes {
                 changes.extend(entry(table, index, &row.values)?);

@@ -70,6 +70,7 @@ a commit in that epoch would be admitted.
   Exempting such a transaction would have been a silent hole. The workload now names REPEATABLE READ, as any program of that shape must.
 - A write that matches no row is a read too. `UPDATE ... WHERE id = 4` behind a lock missed the row that the last holder had inserted, so such answers are checked, and retried.
 - The first workload never caught a planted bug in that check: the transaction always failed later, at its sum, before it could commit its evidence.
+  The second relied on a `23505`, which the rule for collisions then turned into `40001`. The workload now remembers which rows have been acknowledged.
 
 ## What stays silent
 

@@ -5,7 +5,8 @@
 //! locked must count the same again, since it still has one snapshot. Others get or create a name, and
 //! must find the row that they collided with.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -27,6 +28,7 @@ pub const DEFAULT_LEVEL: Bill = Bill {
             locks: random.pick(&LOCKS),
             wallets: random.pick(&[1, 3]),
             counter: Cell::default(),
+            pages: RefCell::default(),
         })
     },
 };
@@ -58,6 +60,8 @@ struct Tellers {
     locks: &'static [&'static str],
     wallets: u64,
     counter: Cell<i64>,
+    /// The pages of the daybook that acknowledged commits have written.
+    pages: RefCell<BTreeSet<i64>>,
 }
 
 impl Tellers {
@@ -66,7 +70,8 @@ impl Tellers {
         self.counter.get()
     }
 
-    async fn post(&self, stage: &mut Stage<'_>) -> Result<(), Halt> {
+    /// Returns the page of the daybook that it has written, if any.
+    async fn post(&self, stage: &mut Stage<'_>) -> Result<Option<i64>, Halt> {
         let (random, id) = (stage.random, self.next_number());
         let wallet = random.within(1..=self.wallets);
         let of_wallet = |sql: &str| sql.replace('$', &wallet.to_string());
@@ -81,6 +86,7 @@ impl Tellers {
             .map(|_| None)?,
             _ => None,
         };
+        let mut page = None;
         // A write's own lock counts only from the next statement.
         let seen = match lock.starts_with("SELECT") && random.chance(0.3) {
             true => {
@@ -92,15 +98,15 @@ impl Tellers {
             }
             false if execute(stage, &lock).await?.rows.is_empty() => Vec::new(),
             false => {
-                let page = id / TURNS_FOR_A_KEY * 10 + wallet as i64;
-                if random.chance(0.5) && !turn_the_page(stage, page).await? {
-                    return Ok(());
+                if random.chance(0.5) {
+                    let number = id / TURNS_FOR_A_KEY * 10 + wallet as i64;
+                    self.turn_the_page(stage, *page.insert(number)).await?;
                 }
                 execute(stage, &sum).await?.integers()
             }
         };
         let [totals] = &seen[..] else {
-            return Ok(());
+            return Ok(None);
         };
         demand(early.as_ref().is_none_or(|early| *early == seen), || {
             format!("one transaction saw {early:?} and then {seen:?} in wallet {wallet}")
@@ -111,6 +117,21 @@ impl Tellers {
             .sleep(Duration::from_millis(random.pick(&[0, 0, 0, 5, 100])))
             .await;
         let insert = format!("INSERT INTO postings VALUES ({id}, {wallet}, {amount}, {count})");
+        execute(stage, &insert).await?;
+        Ok(page)
+    }
+
+    /// For one that has just been given its wallet's lock. A write, too, must find the last holder's rows.
+    async fn turn_the_page(&self, stage: &mut Stage<'_>, page: i64) -> Result<(), Halt> {
+        let is_there = self.pages.borrow().contains(&page);
+        let update = format!("UPDATE daybooks SET turns = turns + 1 WHERE id = {page}");
+        if execute(stage, &update).await?.count() > 0 {
+            return Ok(());
+        }
+        demand(!is_there, || {
+            format!("{update} missed a row that was committed before its lock")
+        })?;
+        let insert = format!("INSERT INTO daybooks VALUES ({page}, 1) ON CONFLICT DO NOTHING");
         Ok(execute(stage, &insert).await.map(drop)?)
     }
 
@@ -140,24 +161,6 @@ impl Tellers {
     }
 }
 
-/// Only the holder of a wallet's lock writes its pages, so the insert cannot meet a duplicate. If it
-/// does, this leaves a record and returns false. That counts only if it commits, since it may have lost the lock.
-async fn turn_the_page(stage: &mut Stage<'_>, page: i64) -> Result<bool, Failure> {
-    let update = format!("UPDATE daybooks SET turns = turns + 1 WHERE id = {page}");
-    if execute(stage, &update).await?.count() > 0 {
-        return Ok(true);
-    }
-    execute(stage, "SAVEPOINT page").await?;
-    match execute(stage, &format!("INSERT INTO daybooks VALUES ({page}, 1)")).await {
-        Err(duplicate) if duplicate.state() == Some("23505") => {
-            execute(stage, "ROLLBACK TO page").await?;
-            let record = format!("INSERT INTO daybooks VALUES (-{page}, 0) ON CONFLICT DO NOTHING");
-            execute(stage, &record).await.map(|_| false)
-        }
-        outcome => outcome.map(|_| true),
-    }
-}
-
 async fn execute(stage: &mut Stage<'_>, sql: &str) -> Result<Reply, Failure> {
     match stage.client.execute(sql).await {
         Err(failure) if failure.state() == Some(LOST_SESSION_LOCK) => Err(Failure::Disconnected),
@@ -182,11 +185,12 @@ impl Sideshow for Tellers {
     async fn act(&self, stage: &mut Stage<'_>) -> Result<(), Halt> {
         // The second takes the snapshot, and its answer rules out an unseen retry.
         execute(stage, stage.random.pick(&["BEGIN", "BEGIN; SELECT 1"])).await?;
-        match stage.random.chance(0.75) {
+        let page = match stage.random.chance(0.75) {
             true => self.post(stage).await?,
-            false => self.get_or_create(stage).await?,
-        }
+            false => self.get_or_create(stage).await.map(|()| None)?,
+        };
         execute(stage, "COMMIT").await?;
+        self.pages.borrow_mut().extend(page);
         Ok(execute(stage, "SELECT pg_advisory_unlock_all()")
             .await
             .map(drop)?)
@@ -196,7 +200,6 @@ impl Sideshow for Tellers {
         let wrongs = [
             "SELECT purse FROM postings GROUP BY purse HAVING sum(amount) < 0",
             "SELECT purse, seen FROM postings GROUP BY purse, seen HAVING count(*) > 1",
-            "SELECT id FROM daybooks WHERE id < 0",
         ];
         for wrong in wrongs {
             let rows = execute(stage, wrong).await?.integers();

@@ -1,7 +1,7 @@
 # An attempt to break in
 
-Someone who had written none of the security code read it, listed what [security.md](../docs/security.md) and
-[privileges.md](../docs/privileges.md) promise, and attacked a local cluster of three oracles, three data nodes and two
+Someone who had written none of the security code read it, listed what [security.md](../docs/operating/security.md) and
+[privileges.md](../docs/reference/privileges.md) promise, and attacked a local cluster of three oracles, three data nodes and two
 coordinators. No attack got in without credentials, or read a row that had never been granted. The holes were in taking rights away.
 
 ## What did not hold

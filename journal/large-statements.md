@@ -50,7 +50,7 @@ the order of locking, and gives every batch rows for every shard. The same merge
 A cursor must not see its transaction's later writes. Numbering each statement's writes would have put a number
 in every lock and spilled row. Instead a cursor on a table that its transaction has not yet written asks the shards
 for none of its writes, which costs nothing. Otherwise its remaining rows are read into memory before the table
-is written again, within the [limit](../docs/guarantees.md#limits) for a sort.
+is written again, within the [limit](../docs/reference/limits.md) for a sort.
 
 ## Measured
 

@@ -16,4 +16,4 @@ and linked to the last, which takes a new message.
 
 **Test.** `known_bugs::a_coordinator_that_the_restored_oracles_never_knew_gives_no_oid_twice` in `node`.
 
-**For users.** [Stop every coordinator](../../docs/operations.md#go-back-to-a-backup) before you put folders back.
+**For users.** [Stop every coordinator](../../docs/operating/backup.md#restore-the-folders) before you put folders back.

@@ -14,7 +14,7 @@ Nor is it enough to let the commit through if the holder of the lock wrote nothi
 
 **What was tried.** Every statement at READ COMMITTED took a shared lock on the definitions of the tables that it read, as in PostgreSQL (a few lines in `sql/src/catalog/admission.rs`).
 The case then passed, and so did those of the wrong answer. But a transaction of one point read took 1.6 ms where it had taken 0.5, in a debug build, and all readers of a table met at one key.
-Worse, a query then waited behind a `LOCK` or a migration, and those behind any idle reader, which [they never do](../../docs/compatibility.md) now. Three stories in `crates/sim/tests/waits/migrations.rs` hung for that.
+Worse, a query then waited behind a `LOCK` or a migration, and those behind any idle reader, which [they never do](../../docs/reference/sql.md) now. Three stories in `crates/sim/tests/waits/migrations.rs` hung for that.
 A transaction cannot know at its read whether it will go on to write, so the lock cannot be kept to those that need it. The change was taken out again.
 
 **Fix.** A `LOCK` asks every coordinator's threads for their open readers, and waits for those. A reader sends nothing. See [premises.md](../premises.md).

@@ -12,6 +12,6 @@ new counter, so the restored database would repeat their numbers.
 
 A `setval` that goes back is another matter, and no bug. It belongs to no transaction and is seen at once by every snapshot, as in
 PostgreSQL, whose dump likewise has the old rows and the lower counter after `DELETE` and `setval`. After `TRUNCATE` and `setval`,
-PostgreSQL's dump has none of its snapshot's rows. [history.md](../../docs/history.md) says what a dump gives.
+PostgreSQL's dump has none of its snapshot's rows. [history.md](../../docs/developing/history.md) says what a dump gives.
 
 **Test.** `dumps::a_sequence_that_no_table_owns_is_also_shown_past_the_rows_that_it_numbered` in `crates/sim/tests/waits`.

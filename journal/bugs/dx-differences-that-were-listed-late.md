@@ -2,7 +2,7 @@
 
 Status: open; most of the silent ones are mended
 
-**How it showed.** Promise 45 allows only the differences that [compatibility.md](../../docs/compatibility.md) listed at `d6066e1`, and has whatever is missing refused with `0A000`. Comparing with PostgreSQL has found more since.
+**How it showed.** Promise 45 allows only the differences that [compatibility.md](../../docs/reference/sql.md) listed at `d6066e1`, and has whatever is missing refused with `0A000`. Comparing with PostgreSQL has found more since.
 They were added to that page, which mends none of them. `git diff d6066e1 -- docs/compatibility.md` shows them all, among the rewordings. They are of three kinds.
 
 - **Another error, or a needless one.** `GROUPING` of a volatile subquery; an `ON CONFLICT` whose `WHERE` is stricter than its index's; a write through a view that locks; a level that is set after

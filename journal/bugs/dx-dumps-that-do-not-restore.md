@@ -4,7 +4,7 @@ Status: mended
 
 **How it showed.** In each case `pg_dump` succeeds, and the restore gives an error. The original is unharmed.
 
-- **`ADD COLUMN` has taken a row past [the bounds on a row](../../docs/guarantees.md#limits).** The row was within the new value's size of a bound, such as that of 16 MiB. `COPY` gets `54000`, and the table comes back empty.
+- **`ADD COLUMN` has taken a row past [the bounds on a row](../../docs/reference/limits.md).** The row was within the new value's size of a bound, such as that of 16 MiB. `COPY` gets `54000`, and the table comes back empty.
 - **With `--inserts`, a row's statement takes over 16 MiB,** as that for a `bytea` of over 8 MiB does. The connection ends.
 
 **Found by.** A tester of dumps, who had not written the code, found the first. A developer found the second, while mending [its sibling](dx-wide-row-not-restored.md).

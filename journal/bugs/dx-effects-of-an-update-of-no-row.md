@@ -7,7 +7,7 @@ Status: mended
 **Cause.** An uncorrelated subquery was worked out first, so that the shards could be sent its value.
 
 **Fix.** If it has effects, the rows are locked first and changed by the coordinator. One without effects still runs first, and
-[may raise an error](../../docs/compatibility.md#writes) that PostgreSQL would not reach.
+[may raise an error](../../docs/reference/sql.md#writes) that PostgreSQL would not reach.
 
 **Test.** `tests/sql/postgres/effects_of_no_rows.slt`.
 

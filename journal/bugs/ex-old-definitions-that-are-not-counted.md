@@ -8,7 +8,7 @@ Status: open
 **Found by.** The developer who mended [the same for one session](ex-open-transaction-kept-old-catalogs.md).
 
 **Cause.** A session is not charged for the catalog of its oldest cursor, nor for the single tables and views that its deferred checks and its writes name. Those cost nothing while they are current, and become its own only when somebody else replaces them.
-Only the [watch on the whole process](../../docs/guarantees.md#limits) sees them, and the `53200` that it gives may fall on anybody.
+Only the [watch on the whole process](../../docs/reference/limits.md) sees them, and the `53200` that it gives may fall on anybody.
 
 **What was tried.** All that one session could pile up by its cursors and its reads is now counted, or no longer kept. The rest was not attempted: it would take charging a session, while it is idle, for what others change.
 

@@ -4,7 +4,7 @@ The number that matters is committed transfers a second, with p99 at or under 50
 exact. Every figure has three copies and fsync on, and every answer in every run was checked and right.
 The machines are virtual and noisy, so trust only the ratios within one table.
 
-**Every figure on this page predates the fixes that followed `d6066e1`, which made transactions slower.** [Upgrading](upgrading.md#speed) has the only
+**Every figure on this page predates the fixes that followed `d6066e1`, which made transactions slower.** [Upgrading](what-the-fixes-cost.md#speed) has the only
 rates measured since, beside those of `d6066e1`. The runs on many machines could not be repeated, so **150,000 a second has not been shown again**.
 Nor has PostgreSQL been timed beside the mended code. Where a run's commit was not noted, "by" names the commit that recorded its result.
 
@@ -16,7 +16,7 @@ Nor has PostgreSQL been timed beside the mended code. Where a run's commit was n
 | 64 data nodes, at a p99 of 50 ms: interactive 150,000/s, orm 75,000/s | `74163c5` | ceilings of 128,000 and 102,000; no load kept that p99 | **missed** | **not shown again** |
 | 64 data nodes, a hot row by statements: 130/s; 10,000/s if reservable | `74163c5` | 222; 8,800 | met; **missed** | **not shown again**; the row is now held longer |
 | 64 data nodes: load 1 million rows/s | `74163c5` | 7 million | met | not run again |
-| one machine, 64 connections: 0.9 times PostgreSQL with two standbys if sent whole, 0.75 by statements | `74163c5` | 1.03 and 1.09; 0.77 and 0.81 | met | **no longer holds**, by the [ratios](upgrading.md#rates): about 0.8 and 0.6 |
+| one machine, 64 connections: 0.9 times PostgreSQL with two standbys if sent whole, 0.75 by statements | `74163c5` | 1.03 and 1.09; 0.77 and 0.81 | met | **no longer holds**, by the [ratios](what-the-fixes-cost.md#rates): about 0.8 and 0.6 |
 | one machine, many clients: idempotent 2 times, ledger 1.5 | `74163c5` | 2.2, 2.7 | met | **cannot be taken to hold**: 12 hops for 8, and 26 for 10 |
 | the same: guarded 2.5 times, orm 1.5 | `74163c5` | 2.3; 1.3, at a p99 of 158 ms | **missed** | not run again, and takes more hops |
 | one machine, a hot row: guarded 20 times, interactive 1.5, reservable 10 | `74163c5` | 24, 2.8, 14 | met | by the ratios about 19, 0.5 and 12: **only reservable holds** |
@@ -46,7 +46,7 @@ Nor has PostgreSQL been timed beside the mended code. Where a run's commit was n
 32 cores of AMD EPYC and the code of `74163c5`, from before the fixes, beside PostgreSQL 15 with two standbys. Both had TLS and SCRAM on. Stock pgbench ran
 [each form of the transfer](../bench/quillpay/README.md) in a closed loop, with an audit each second, and the systems took turns three times.
 The runs were short and small: **1 million accounts, for 5 s**, or 7 s with over 256 clients, or 4 s for the point read. The build had thin LTO, not
-[the usual whole-program optimisation](../journal/whole-program.md). A multiple is a ratio of medians, and p99 is the worst of the three runs.
+[the usual whole-program optimisation](whole-program.md). A multiple is a ratio of medians, and p99 is the worst of the three runs.
 
 **With a usual pool**: 64 connections to either system; 3 data nodes and 2 coordinators.
 
@@ -62,7 +62,7 @@ The runs were short and small: **1 million accounts, for 5 s**, or 7 s with over
 | a point read, by 32 connections | 99,804, 97,870, 95,799 | | 131,897, 133,522, 135,102 | | 0.73 | 0.5 |
 
 So PostgreSQL was the faster at whatever went a statement at a time, unless the row was hot. **The lead on a hot row came from a shortcut that has been
-[removed](../journal/early-lock-release.md)**, and `merchant-interactive` is now slower than these runs of PostgreSQL. `interactive` met its target by less than its runs
+[removed](early-lock-release.md)**, and `merchant-interactive` is now slower than these runs of PostgreSQL. `interactive` met its target by less than its runs
 differed. PostgreSQL's merchant was not tried with fewer clients, which suit it a little better. The point read is pgbench selecting a random account by its key, and checks only the key that comes back.
 
 With `LEDGERLINE_THREADS=2` in place of the 5 that each coordinator gets here, `guarded` is level (26,515, 25,440, 23,740), and `interactive` falls to 0.49 of
@@ -98,7 +98,7 @@ No run of `orm` at these sizes kept its p99 within 50 ms. Neither miss was profi
 | merchant | 57,511, 57,082, 57,088 | 44,391, 40,263, 43,826 | **-23%** | 46,280, 43,043, 37,255 | 2% |
 
 **`pipelined` and `merchant` were to lose nothing, and both lost**, in every turn. With security off, their CPU for each transfer rose from 252 to 282 µs
-and from 255 to 286. Which change costs this was not isolated. It is not mainly [the commit in one durable round](../journal/one-durable-round.md), since removed.
+and from 255 to 286. Which change costs this was not isolated. It is not mainly [the commit in one durable round](one-durable-round.md), since removed.
 On another such machine, in turn with its parent and with security off, that made 60,780, 64,309 and 67,104 pipelined transfers a second
 to 63,504, 69,137 and 63,874, and 43,532, 45,366 and 47,078 merchant to 42,231, 51,436 and 49,154: level, and 8% lower within the noise.
 
@@ -139,7 +139,7 @@ standbys made 23,435 pipelined transfers a second and Ledgerline 75,052. Then `m
 
 Every rate was held. In runs of 12 to 25 s, p99 is the first quarter of a second, when all the clients connect while their
 schedule runs. There were also bursts of up to 300 ms every few seconds, when all ten stores flushed at once.
-[Flushes are now staggered](../journal/flushes.md). At 66,000 a second, leaving out the two seconds in which clients connect, that
+[Flushes are now staggered](flushes.md). At 66,000 a second, leaving out the two seconds in which clients connect, that
 took p99 from 68, 73, 90 and 249 ms to 26 and 39. At 70,000 a second, `d198928` gave 25, 35 and 45 ms; with those two seconds, about 200.
 
 By the project's own workload, as recorded by `5a974bd`, pipelined, in a closed loop for 10 s, with 10 data nodes, 7 coordinators and 1,280
@@ -164,7 +164,7 @@ bench/memory target/release/ledgerline --only loaded --seconds 150
 ## Applications
 
 The figures in the last section are from before joins, indexes and row locks, and these too are from before security. With that SQL the pipelined rate is level, but only with
-[a build that optimises harder](../journal/whole-program.md), and the interactive rate is about 7% lower. On one machine, with 10 data nodes and
+[a build that optimises harder](whole-program.md), and the interactive rate is about 7% lower. On one machine, with 10 data nodes and
 7 coordinators, the medians that `c325388` recorded were 89,513 and 32,892 a second, where PostgreSQL with two standbys, run afterwards, made 26,329 and 22,354:
 3.4 and 1.47 times. The fleet was not run again.
 
@@ -356,8 +356,8 @@ The old snapshot was exact, but its audit took 7.7 s, where a fresh one takes 0.
 compaction catching up; it was not profiled.
 
 A single COPY of 40 million rows took 58 s, with no node above 347 MiB of its 1,024
-([journal](../journal/large-statements.md)). Nodes with `--memory 256MiB` and 2.6 GiB of files each peaked at 214 MiB, and
-ran 7,587 transfers a second against 7,810 with 4 million accounts ([journal](../journal/memory.md)). That was on a busy
+([journal](large-statements.md)). Nodes with `--memory 256MiB` and 2.6 GiB of files each peaked at 214 MiB, and
+ran 7,587 transfers a second against 7,810 with 4 million accounts ([journal](memory.md)). That was on a busy
 machine whose kernel could cache the files, so it does not show a rate bound by the disk.
 
 ```sh

@@ -78,7 +78,7 @@ operator gives it. If all that survive are empty or half copied, the dead node i
 
 `bench/reshape double` and `bench/reshape lose`, each data node held to one core. The machine's 32 cores
 had a load of 60 to 100 from other work, and these runs had idle priority. So **their latencies and ceilings
-show nothing**, and are given only because they were measured. `docs/performance.md` has both on separate machines.
+show nothing**, and are given only because they were measured. `journal/past-benchmarks.md` has both on separate machines.
 
 | | 4 to 8 nodes | 4 to 3, one killed and wiped |
 |---|---|---|

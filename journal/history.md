@@ -97,7 +97,7 @@ While the 150 million were written, the three nodes' folders, logs included, pea
 tenth and at 2,251 MB in the whole. The 50 million pinned took 6.2 to 7.3 GB, and 1.1 GB once let go. The old
 snapshot was exact in both runs. Its audit takes 10 s where a fresh one takes 0.1, since each row needs a seek.
 
-Both were later run at full size on quiet machines: see `docs/performance.md`. There the only figure over 1.2 was
+Both were later run at full size on quiet machines: see `journal/past-benchmarks.md`. There the only figure over 1.2 was
 the CPU of a point read just after 100 million versions had been pinned.
 
 ## What the benchmark found

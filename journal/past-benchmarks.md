@@ -1,10 +1,12 @@
-# Performance
+# Benchmarks before 0.1.0
+
+Every run, with its targets and misses, as recorded at 0.1.0. [Performance](../docs/performance.md) has the present figures.
 
 The number that matters is committed transfers a second, with p99 at or under 50 ms and every audit
 exact. Every figure has three copies and fsync on, and every answer in every run was checked and right.
 The machines are virtual and noisy, so trust only the ratios within one table.
 
-**Every figure on this page predates the fixes that followed `d6066e1`, which made transactions slower.** [Upgrading](what-the-fixes-cost.md#speed) has the only
+**Every figure on this page predates the fixes that followed `d6066e1`, which made transactions slower.** [What the fixes cost](what-the-fixes-cost.md#speed) has the only
 rates measured since, beside those of `d6066e1`. The runs on many machines could not be repeated, so **150,000 a second has not been shown again**.
 Nor has PostgreSQL been timed beside the mended code. Where a run's commit was not noted, "by" names the commit that recorded its result.
 

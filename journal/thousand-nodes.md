@@ -59,7 +59,7 @@ With 250 nodes under transfers, ten on one address were killed. All 85 audits we
 failed, the longest gap in commits was 394 ms, and one wave of 30 moves restored three copies. Rates from
 this machine mean nothing: at 300 nodes its threads spent up to 40 times longer waiting for a core than on one.
 
-`docs/performance.md` has 1,000 real ones on 100 machines. In the simulator, 1,000 data nodes form in 7.1 s, and a join costs each of them about 140 bytes:
+`journal/past-benchmarks.md` has 1,000 real ones on 100 machines. In the simulator, 1,000 data nodes form in 7.1 s, and a join costs each of them about 140 bytes:
 `cargo test -p node --test stories thousand -- --ignored --nocapture`.
 
 ## Limits

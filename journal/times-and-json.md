@@ -40,5 +40,5 @@ fewer, at the price of parsing the column each time it is read. We have not meas
 ## How it was checked
 
 Random expressions were put to both Ledgerline and PostgreSQL 15, and values, types and SQLSTATEs
-compared. In the last run 24 of 20,000 differed. The kinds of difference are in `docs/compatibility.md`. A sample is kept in
+compared. In the last run 24 of 20,000 differed. The kinds of difference are in `docs/reference/sql.md`. A sample is kept in
 `tests/sql/postgres/times.slt` and `json.slt`.

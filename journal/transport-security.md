@@ -1,6 +1,6 @@
 # TLS, tokens and passwords
 
-Anyone who could reach any port owned the bank. [docs/security.md](../docs/operating/security.md) says what stands now. This says why.
+Anyone who could reach any port owned the bank. [docs/operating/security.md](../docs/operating/security.md) says what stands now. This says why.
 
 ## Where TLS lives
 

@@ -55,4 +55,4 @@ stack, and a count of 500 levels in the parser bounds everything after it.
 Random calls, operators, casts, conditional forms, patterns, pictures, input texts, aggregates,
 parameter inferences and binary round trips were put to PostgreSQL 15 and to a cluster, 6,000 of each,
 comparing values, column names, types, modifiers and SQLSTATEs. That found the two points about floats
-above, and some missing overloads. What still differs is in `docs/compatibility.md`.
+above, and some missing overloads. What still differs is in `docs/reference/sql.md`.

@@ -1,78 +1,9 @@
-# Upgrading, and what the fixes cost
+# What the fixes before 0.1.0 cost
+
+This is the record as of 0.1.0, commit `c5f4d421`. [Upgrade](../docs/operating/upgrade.md) has the steps, and [Performance](../docs/performance.md) the present figures.
 
 A review of `d6066e1` found [over a hundred bugs](bugs/README.md), torn reads and lost updates among them, and more were found after `11a2e39`. Where a fix cost
 speed or availability, or changed a format, the fix was kept. This page adds up those costs. Each link leads to the bug.
-
-## Moving a cluster
-
-**There is no rolling upgrade**, since nodes of different protocols refuse each other. The file `FORMAT` in a data node's folder names its format.
-
-| version | format of its folders | protocol between nodes | to move it here |
-|---|---|---|---|
-| this one | 3 | 3 | |
-| `47e81b5a` | 3 | 3 | [stop every node, and start them on the same folders](#from-11a2e39) |
-| `11a2e39` | 2 | 2 | [stop every node, and start them on the same folders](#from-11a2e39) |
-| `d6066e1` | 1 | 1 | [dump and restore](#from-d6066e1) |
-
-### From `11a2e39`
-
-The steps are the same from `47e81b5a`, as are the first three things to see to afterwards.
-
-1. See that `ledgerline status` says `healthy`, and let any split or move end. A group whose nodes have all restarted [waits](../docs/guarantees.md#what-is-not-promised) if one is missing.
-2. Stop the application, and then every node, with `SIGTERM`.
-3. Copy all the folders, if you may want to go back.
-4. Replace the binary everywhere, the operator's too, and start every node as before. Folders and credentials are read as they are.
-5. Before you start the application, check every partial or expression index, and `REINDEX` those that fail. A function that has been mended
-   [may answer otherwise than when their entries were stored](bugs/dx-index-on-a-mended-function.md). Run this in bash as a superuser, once for each database, with `PGDATABASE` naming it:
-
-   ```sh
-   list='SELECT indexrelid::regclass FROM pg_index WHERE indisvalid AND (indpred IS NOT NULL OR indexprs IS NOT NULL)'
-   psql -XAtc "$list" | while IFS= read -r index; do
-     psql -XAt -v ON_ERROR_STOP=1 -v index="$index" <<<"SELECT :'index', ledgerline.check_index(:'index')" ||
-       psql -X -c "REINDEX INDEX $index"
-   done
-   ```
-
-   A second run should print no error. If a `REINDEX` gets `23505`, the index has let duplicates in: remove them first.
-   If it gets an error from the index's own expression, drop that index. Until then, [rows that give the error cannot be changed or deleted](bugs/dx-entry-outlived-its-row.md).
-   Stored generated columns keep their old values likewise, until their rows are updated.
-
-For a cluster on one machine, that is `ledgerline local stop` with the old binary and `ledgerline local start` with the new.
-
-**There is no way back**, except to those copies, [all of them together](../docs/operating/backup.md#restore-the-folders), or by a dump. This version logs and stores [things that `11a2e39` cannot read](#from-protocol-2-to-3).
-So it marks each folder as of format 3 when it starts on it, and `11a2e39` then [refuses that](bugs/ax-folder-of-a-later-version.md).
-
-Stored definitions and rows are not changed, so see to these afterwards:
-
-- Add again any foreign key with `ON UPDATE CASCADE` whose column is narrower than its parent's, which finds [the orphans that it may have left](bugs/dx-cascade-rounded-back.md).
-- Replace any foreign key [from `text[]` to `name[]`](bugs/dx-foreign-key-from-name-to-varchar.md), or one that [names a parent's column twice](bugs/dx-column-twice-in-a-foreign-key.md), or its dump will not restore.
-- `REINDEX` any index whose expression or predicate has a pattern that is now read otherwise: [a `SIMILAR TO` list that ends in a colon](bugs/dx-similar-list-ending-in-a-colon.md), or [a numbered escape](bugs/dx-regex-escapes-and-bounds.md).
-- Make again any default or check whose constants [lost their types in a dump](bugs/dx-types-of-constants-in-a-dump.md). Until then it is dumped as before.
-- Replace any check, index or generated column that uses [`tableoid`](bugs/dx-tableoid-in-a-definition.md) or [its table's whole row](bugs/dx-whole-row-in-a-check.md).
-- Change a column of the one-byte type `"char"` to `text` if it holds [values beyond ASCII](bugs/dx-char-beyond-ascii.md), or its dump will not restore.
-- Add a plain `UNIQUE` constraint to any column that a foreign key reaches only through [an index on a cast](bugs/dx-index-on-an-idle-cast.md), or its dump will not restore.
-- Make again any view that [names a table as a `regtype`](bugs/dx-regtype-of-a-table-in-a-dump.md), and any definition with [a constant beside a `"char"` or a `name` that is cast to text](bugs/dx-types-of-operands-in-a-dump.md), or its dump may not restore as it was.
-- Replace any default or generated column that [names an index as a `regclass`](bugs/dx-index-named-in-a-dump.md), or its dump will not restore.
-- Make again any view whose `RANGE` has [a fractional offset from an integer](bugs/dx-three-rare-refusals.md), which now gets `0A000`.
-- `E'\v'` is now the letter `v`, as in PostgreSQL 15, and `quote_ident('system_user')` [has quotes](bugs/dx-later-grammar.md). A view that was made with the former keeps its vertical tab.
-- The role `ledgerline` must now write `ledgerline.nodes` and `ledgerline.shards` [in full](bugs/dx-own-schema-hides-a-table.md), as other roles do.
-
-### From `d6066e1`
-
-This version refuses folders of format 1 and leaves them untouched ([A4](bugs/a4-folder-of-an-earlier-version.md)). Stop the application's writes, dump from the old cluster while it runs the old
-binary, and restore into a new cluster, founded with a new folder of credentials.
-
-```sh
-# With PGHOST, PGPORT and the login naming the old cluster:
-pg_dumpall --roles-only >roles.sql
-pg_dump ledgerline >ledgerline.sql                  # and so for each database
-# With them naming the new one:
-psql -f roles.sql                                   # the two built-in roles exist already, and it says so
-psql -v ON_ERROR_STOP=1 -f ledgerline.sql ledgerline    # CREATE DATABASE any other first
-```
-
-Keep the old folders until you have checked the new cluster. The old version writes the dump, and it wrote some views wrongly, so
-compare those with your own definitions ([D15](bugs/d15-names-in-views.md), [D17](bugs/d17-restored-views.md), [D18](bugs/d18-unqualified-names-in-a-dump.md)).
 
 ## Speed
 
@@ -364,3 +295,30 @@ The tests in [format.rs](../crates/node/tests/stories/format.rs) read logs and s
 | the oracle's log and the map | [A3](bugs/a3-recover-from-a-stale-map.md), [A16](bugs/a16-cached-table-that-recover-lost.md), [F10](bugs/f10-removed-key-still-worked.md), the [seating of a spare](bugs/ax-dead-spare-seated.md), and [splits](bugs/ax-recover-during-a-split.md). |
 | credentials | `superuser.scram` has a second line ([F6](bugs/f6-decoy-salt-gave-away-guesses.md)), and the operator's folder a file `founded` ([F5](bugs/f5-init-gave-away-the-authority.md)). |
 | messages between nodes | Reads, writes and commits ([B1](bugs/b1-commit-below-a-moved-snapshot.md), [B3](bugs/b3-guessed-snapshots.md), [B4](bugs/b4-buffered-row-of-a-lost-lock.md), [B6](bugs/b6-holders-out-of-order.md), [B13](bugs/b13-addition-to-a-replaced-row.md), [B17](bugs/b17-reader-waits-for-a-witness.md), [E12](bugs/e12-arrays-of-jsonb-as-text.md)), snapshots ([A1](bugs/a1-snapshot-sent-twice.md)), a replica's status ([A12](bugs/a12-may-stop-and-a-hung-disk.md), [Ax](bugs/ax-vouch-while-a-copy-is-being-made.md)), reports of waits ([B21](bugs/b21-starved-exclusive-lock.md)), and the map's news ([A3](bugs/a3-recover-from-a-stale-map.md)). |
+
+## Limits that were written down after a failing run
+
+These stood at `d6066e1`. Each weakens [a promise](../tests/promises/PROMISES.md), and entered the documents once a run, a seed or a review had shown the promise broken.
+Each is a bug, and not a fix.
+
+| | the limit | weakens | added in | what had failed |
+|---|---|---|---|---|
+| L1 | "The bound of 250 ms is not yet kept under the hostile client": waits of up to 566 ms. `drill hostile` "does not pass yet". | 11 | `5233ed8`, `1ae87fd` | `drill hostile` |
+| L2 | A row of more than 4 MB can delay others by more than 250 ms. | 11 | `5233ed8`, reworded in `74163c5` | `drill hostile` |
+| L3 | Scans with more than 256 KiB of conditions and parameters wait for each other. | 11 | `74163c5` | `drill hostile` |
+| L4 | A deadlock is broken within "200 ms, or 210" at three or more shards, "which is not tested". | 25 | `cc96495`, `d791680` | seed 41249, whose fix made detection slower |
+| L5 | A transaction whose lock died with a leader "may be shown such a row as it held it", though others have changed it since. | 2, 15, 24 | `1ae87fd` | left over from the torn read that `a9c2a2a` mended, which a staged run had shown |
+| L6 | Past 32 MiB of row locks at a shard, others may wait or deadlock "over rows that it never named". | 11, 24, 31 | `7e844a6` | seeds 1782 and 5090; the checker was changed to allow it |
+| L7 | Past 900,000 locked rows, `SKIP LOCKED` and `pg_try_advisory_*` fail with `55P03`. | 24, 26, 45 | `8dffed2` | seeds 52 and 20828 |
+| L8 | READ COMMITTED gets `40001` in "rare races", such as a changed primary key, or a `LATERAL` column under `FOR UPDATE`. | 16 | `8dffed2` | seed 46 is of this kind; the checker was changed to allow it. The row used to be passed over in silence |
+| L9 | `FATAL 40003`: a whole transaction may end its connection with no statement answered. | 29 | `17ed1d0` | a seed, in which a provisional `UPDATE 1` was shown for an update that failed. The answer is now right; the outcome is unknown where it was once a safe abort |
+| L10 | A planned handover fails a large transaction. This is only in journal/bugs.md and failed-seeds.txt, where the seed is commented out; operations.md still says that none fails. | 58 | `d791680` and after | seed 2002157, not mended |
+
+These weaken a promise too, but came with a change for speed and not after a failing run.
+
+| | the limit | weakens | added in |
+|---|---|---|---|
+| L11 | Between a commit and its decision, a reader "may need the transaction's other shards to have leaders". The brief says that readers do not stall behind a prepared row. | 9 | `17ed1d0` |
+| L12 | At READ COMMITTED an addition may return before the last holder has committed, so another connection may not yet see that holder's writes. | 21 | `97d3870` |
+| L13 | Above READ COMMITTED, a transaction may read a sum of a reservable column that its `CHECK` would refuse. | 22 | `97d3870` |
+| L14 | A crash may skip up to 1,024 numbers of a sequence. | 38 | `23dc7b6` |

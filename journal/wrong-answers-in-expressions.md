@@ -1,6 +1,6 @@
 # Wrong answers that one session can get
 
-`docs/compatibility.md` had come to list differences that were simply wrong answers. The rule now: where SQL or
+The SQL reference had come to list differences that were simply wrong answers. The rule now: where SQL or
 PostgreSQL defines a result, we give it or we raise an error. This page goes through that list, as far as it concerns
 one session, and records how the rest were looked for.
 

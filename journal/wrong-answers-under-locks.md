@@ -6,7 +6,7 @@ Some of the limits below have since been mended: [a changed key](bugs/b24-change
 
 ## The problem
 
-Four defects had been reproduced against PostgreSQL 15, and `docs/compatibility.md` listed many more differences as if
+Four defects had been reproduced against PostgreSQL 15, and the SQL reference listed many more differences as if
 writing them down mended them. Each was put to one question: does an application get other rows, or leave other data,
 with no error? If so it was fixed, or made an error. The stories are in `crates/sim/tests/waits`.
 

@@ -2,7 +2,7 @@
 
 Status: mended
 
-**How it showed.** A node added as docs/operations.md says waited for ever, though two oracles were serving.
+**How it showed.** A node added as docs/operating/scale.md says waited for ever, though two oracles were serving.
 
 **Cause.** It saved the oracles' addresses only once they had changed, and the founders never count as a change.
 

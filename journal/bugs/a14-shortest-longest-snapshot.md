@@ -2,7 +2,7 @@
 
 Status: mended
 
-**How it showed.** An open transaction got `72000` after the shortest of the three limits, where docs/history.md says the longest.
+**How it showed.** An open transaction got `72000` after the shortest of the three limits, where docs/developing/history.md says the longest.
 
 **Cause.** A coordinator went by whichever reckoner had answered last, and then told all three that it held nothing.
 

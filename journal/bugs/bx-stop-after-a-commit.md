@@ -8,4 +8,4 @@ the same call sent a `DEALLOCATE` for its cache of prepared statements. That met
 **Cause.** The error is true of the `DEALLOCATE`, and the driver reports it for the call. PostgreSQL does the same when
 it shuts down, and the server cannot know where a call ends.
 
-**Fix.** [guarantees.md](../../docs/reference/errors.md) says so, and what to do about it.
+**Fix.** [errors.md](../../docs/reference/errors.md) says so, and what to do about it.

@@ -2,8 +2,8 @@
 
 Status: open; most of the silent ones are mended
 
-**How it showed.** Promise 45 allows only the differences that [compatibility.md](../../docs/reference/sql.md) listed at `d6066e1`, and has whatever is missing refused with `0A000`. Comparing with PostgreSQL has found more since.
-They were added to that page, which mends none of them. `git diff d6066e1 -- docs/compatibility.md` shows them all, among the rewordings. They are of three kinds.
+**How it showed.** Promise 45 allows only the differences that [the SQL reference](../../docs/reference/sql.md) listed at `d6066e1`, and has whatever is missing refused with `0A000`. Comparing with PostgreSQL has found more since.
+They were added to that page, which mends none of them. `git diff d6066e1 c5f4d421 -- docs/compatibility.md` shows them all, among the rewordings. They are of three kinds.
 
 - **Another error, or a needless one.** `GROUPING` of a volatile subquery; an `ON CONFLICT` whose `WHERE` is stricter than its index's; a write through a view that locks; a level that is set after
   `SET CONSTRAINTS`; a strong `LOCK` in a read-only transaction; an error from a row beyond the `LIMIT`; a deadlock between a change of key and `FOR KEY SHARE`;
@@ -26,4 +26,4 @@ Two still give another result, and were not attempted: a locking clause beside i
 
 **Test.** `in_use.slt`, `format_type.slt` and `copied_indexes.slt` in `tests/sql/postgres`. `tests/sql/ledgerline/differences.slt` has what stays.
 
-**For users.** Read "Differs" in compatibility.md before moving an application, and run its tests against Ledgerline.
+**For users.** Read "Differs" in docs/reference/sql.md before moving an application, and run its tests against Ledgerline.

@@ -165,7 +165,7 @@ pub async fn room() -> SemaphorePermit<'static> {
 }
 
 /// A process that stops the local cluster in `dir` once it is waited for, or we are gone.
-fn undertaker(dir: &Path) -> Child {
+pub fn undertaker(dir: &Path) -> Child {
     let mut shell = Command::new("sh");
     shell.args([
         "-c",

@@ -18,6 +18,7 @@ mod history;
 mod hostile;
 mod large;
 mod login;
+mod manual;
 mod operating;
 mod oracles;
 mod privileges;

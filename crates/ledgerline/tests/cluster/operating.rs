@@ -1,4 +1,4 @@
-//! Growing and shrinking a cluster under load, with the commands of `docs/operations.md`.
+//! Growing and shrinking a cluster under load, with the commands of `docs/operating/scale.md`.
 
 use std::fs;
 use std::process::{Child, Stdio};

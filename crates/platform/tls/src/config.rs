@@ -26,7 +26,7 @@ use crate::certificate::Claims;
 pub(crate) static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
     #[expect(
         deprecated,
-        reason = "ring lacks post-quantum key exchange, as docs/security.md says"
+        reason = "ring lacks post-quantum key exchange: see docs/operating/security.md"
     )]
     let mut provider = crypto::ring::default_provider();
     (provider.cipher_suites).sort_by_key(|it| it.suite() != CipherSuite::TLS13_AES_128_GCM_SHA256);

@@ -201,7 +201,7 @@ impl SqlError {
     pub fn unsupported(feature: impl fmt::Display) -> Self {
         let message = format!("{feature} is not supported");
         Self::new(SqlState::FEATURE_NOT_SUPPORTED, message)
-            .with_hint("Ledgerline's docs/compatibility.md lists what works and what is missing.")
+            .with_hint("Ledgerline's docs/reference/sql.md lists what works and what is missing.")
     }
 
     /// Something that only a bug or damaged bytes can cause.

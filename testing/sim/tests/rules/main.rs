@@ -3,7 +3,6 @@
 //! Most are told at a small [`Bank`](stage::Bank), where the story itself can play a coordinator,
 //! one message at a time. Those in `hard_cases` strike a cluster under load, and the checker judges.
 //! A story that names planted bugs is told again with each of them, and must then fail.
-//! `docs/guarantees.md` says which story shows what.
 
 mod additions;
 mod advisory;

@@ -60,7 +60,7 @@ async fn a_renewal_keeps_its_names_and_only_a_token_adds_one() {
     assert!(names_it());
 }
 
-/// The steps of docs/security.md.
+/// The steps of docs/operating/security.md.
 #[tokio::test(flavor = "multi_thread")]
 async fn the_authority_is_replaced_under_load_and_the_old_one_is_then_refused() {
     let mut fleet = Fleet::found("").await;

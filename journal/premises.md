@@ -34,7 +34,7 @@ lock on a sequence no longer means that the transaction has altered it.
 The inquiry also tells the thread of the gate's epoch. Before that, a transaction with an old snapshot saw no gate at all, and learnt of the change at its commit.
 
 It is only courtesy. A thread that does not answer in a second is passed over, and the check at the commit is left. That hid the check from the
-tests, so they now lose inquiries on purpose, and the simulator has the fault `LoseAttendance`. It was not put through the model checker, since no safety rests on it.
+tests, so they now lose inquiries on purpose, and the simulator has the fault `LoseAttendance`. With that alone, two old planted bugs escaped 148 and 116 seeds. With inserts that sleep between their plan and their lock, they are caught within ten. It was not put through the model checker, since no safety rests on it.
 
 ## Whom to wait for
 
@@ -59,6 +59,10 @@ Waiting covers only those that had begun. One that had not yet touched the table
 2. **Move the snapshot.** That fails if anything that was read has changed.
 3. **Chosen: keep the snapshot, and go on to the latest catalog**, as a transaction that defines something already does. A table records its last run of
    *extensions*: new columns with their rules, and defaults, since Django drops a default straight after adding its column.
+
+That was not enough under contention. A snapshot could not move into another epoch in the middle of a statement, and each migration makes three. So a transfer that
+waited for a busy account across one of them got `40001`, whatever table was being changed. Now the engine is asked whether the running plans suit the later
+catalog: the same storage and indexes, all premises holding, and no right revoked (`coordinator/src/epochs.rs`).
 
 The price: an extension is no longer an exclusive lock against idle readers. A migration that relies on that must say `LOCK`.
 A volatile default moves the rows to new storage, which an old snapshot cannot read. There a transaction that had not used the table before the change gets `40001`

@@ -1,7 +1,7 @@
 //! What all of a coordinator's transactions share.
 
 use std::collections::BTreeMap;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use base::{Generation, HashMap, Host, ShardId, SharedCell, SlotRange, Timestamp, TxnId};
@@ -12,6 +12,7 @@ use shard::BulkLane;
 use tokio::sync::oneshot;
 
 use crate::acks::Acks;
+use crate::epochs::Plans;
 use crate::holds::Holds;
 use crate::{Desk, Interruption, Transaction, TxnError};
 
@@ -31,6 +32,7 @@ pub struct Shared {
     /// Where scans with large selections take turns.
     pub bulk_lane: BulkLane,
     pub holds: Rc<Holds>,
+    pub plans: SharedCell<Option<Weak<dyn Plans>>>,
     /// Where blind transactions are committed, if not on this thread.
     pub desk: SharedCell<Option<Desk>>,
     /// The slots in which each running transaction may hold locks or watches.
@@ -46,6 +48,7 @@ impl Coordinator {
             router,
             bulk_lane: BulkLane::new(host),
             holds: Rc::default(),
+            plans: SharedCell::default(),
             desk: SharedCell::default(),
             writers: SharedCell::default(),
             acks: SharedCell::default(),

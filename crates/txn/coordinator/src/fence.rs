@@ -132,7 +132,7 @@ impl Snapshot {
     /// outcome has told of, in these `columns`.
     pub async fn read_fenced<T>(
         &self,
-        shared: &Shared,
+        shared: &Rc<Shared>,
         columns: ColumnSet,
         read: impl AsyncFnOnce(Timestamp) -> Result<T, TxnError>,
         extent: impl Fn(Option<&T>, &mut Notes),
@@ -148,7 +148,7 @@ impl Snapshot {
     /// The inner result is that of the read, and the outer one says whether it may be used.
     async fn read_behind_fence<T>(
         &self,
-        shared: &Shared,
+        shared: &Rc<Shared>,
         columns: ColumnSet,
         read: impl AsyncFnOnce(Timestamp) -> Result<T, TxnError>,
         extent: &impl Fn(Option<&T>, &mut Notes),
@@ -156,8 +156,10 @@ impl Snapshot {
         let Some((fence, stamp)) = self.fence_ahead(shared).await? else {
             return Ok(read(self.current()).await);
         };
-        // Rows of a later epoch may not suit the plan.
-        let at = match stamp.catalog == self.catalog {
+        let suits = shared.may_read_at(fence.txn, self.epoch(), stamp).await;
+        let move_to_fence =
+            async || Ok::<_, TxnError>(suits && self.move_to_fence(shared, fence, stamp).await?);
+        let at = match suits {
             true => stamp.timestamp,
             false => self.current(),
         };
@@ -168,15 +170,14 @@ impl Snapshot {
                 Err(error) => Err(error),
             }
         };
-        let moving =
-            async { Ok(self.has_read_little() && self.move_to_fence(shared, fence, stamp).await?) };
+        let moving = async { Ok(self.has_read_little() && move_to_fence().await?) };
         let (outcome, has_moved) = try_join(reading, moving).await?;
         if !has_moved {
             let mut notes = ColumnNotes::default();
             notes.add(columns, |notes| extent(outcome.as_ref().ok(), notes));
             let reads = notes.to_reads(self.current());
             if let Some(key) = self.changed_among(shared, fence, stamp, reads).await?
-                && !self.move_to_fence(shared, fence, stamp).await?
+                && !move_to_fence().await?
                 && !base::planted!("read-past-a-fence-unchecked")
             {
                 return Err(TxnError::ReadBehindLock(key));
@@ -243,7 +244,7 @@ impl Snapshot {
             is_free.then_some(read_set.reads.begun - own.begun)
         };
         let begun = other_reads_begun();
-        if begun.is_none() || stamp.catalog != self.catalog {
+        if begun.is_none() {
             return Ok(false);
         }
         let reads = match base::planted!("move-to-a-fence-unchecked") {
@@ -264,7 +265,9 @@ impl Snapshot {
         }
         base::rare!("txn: a snapshot moves to its fence");
         let moved_to = self.current().max(stamp.timestamp);
-        read_set.borrow_mut().moved_to = Some(moved_to);
+        let moved_into = self.epoch().max(stamp.catalog);
+        let read_set = &mut *read_set.borrow_mut();
+        (read_set.moved_to, read_set.moved_into) = (Some(moved_to), moved_into);
         Ok(true)
     }
 

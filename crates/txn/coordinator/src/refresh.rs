@@ -13,7 +13,7 @@ use std::rc::Rc;
 
 use base::{Key, KeySpan, SharedCell, SlotRange, TableId, Timestamp};
 use futures_util::future::{try_join_all, try_join3};
-use oracle::Stamp;
+use oracle::{CatalogEpoch, Stamp};
 use protocol::{Change, Footing, OnConflict, Reach, Reads};
 use types::ColumnSet;
 use types::sequence::Run;
@@ -29,6 +29,8 @@ pub struct ReadSet {
     pub notes: Notes,
     /// The snapshot, if it has been refreshed.
     pub moved_to: Option<Timestamp>,
+    /// The epoch of the last fence to which a read has moved it.
+    pub moved_into: CatalogEpoch,
     /// Whether it may not move, as when the client knows it and so may read at it in some other way.
     pub is_fixed: bool,
     /// The last numbers that it has drawn from each sequence.
@@ -169,8 +171,8 @@ impl Transaction {
     /// Moves the snapshot to the present, or fails with a conflict on `stale`.
     pub(crate) async fn refresh_reads(&mut self, stale: &Key) -> Result<(), TxnError> {
         let now = (self.shared.while_holding_locks(self.shared.oracle.now())).await?;
-        // Another epoch may have other tables, or other rows in them.
-        match now.catalog == self.snapshot.catalog && self.refresh_to(now).await? {
+        let suits = self.shared.may_read_at(self.id, self.catalog_epoch(), now);
+        match suits.await && self.refresh_to(now).await? {
             true => Ok(()),
             false => Err(TxnError::Conflict(stale.clone())),
         }

@@ -87,6 +87,12 @@ impl Snapshot {
         moved_to.unwrap_or(self.timestamp)
     }
 
+    /// That of its [`current`](Self::current) timestamp.
+    pub fn epoch(&self) -> CatalogEpoch {
+        let moved_into = self.read_set.as_ref().map(|it| it.borrow().moved_into);
+        moved_into.map_or(self.catalog, |it| it.max(self.catalog))
+    }
+
     pub fn check_readable(&self) -> Result<(), TxnError> {
         match self.is_readable {
             true => Ok(()),
@@ -135,7 +141,7 @@ impl Transaction {
     }
 
     pub fn catalog_epoch(&self) -> CatalogEpoch {
-        self.snapshot.catalog
+        self.snapshot.epoch()
     }
 
     pub fn isolation(&self) -> Isolation {

@@ -67,6 +67,18 @@ impl Stage<'_> {
         Ok(true)
     }
 
+    /// An insert of one row. It may be slow, so that a change can come between its plan and its lock.
+    fn insert(&self, table: &str, values: &str) -> String {
+        if self.random.chance(0.5) {
+            return format!("INSERT INTO {table} VALUES ({values})");
+        }
+        let seconds = self
+            .random
+            .span(Duration::ZERO..=LONGEST_DAWDLE)
+            .as_secs_f64();
+        format!("INSERT INTO {table} SELECT {values} WHERE pg_sleep({seconds:.3}) IS NOT NULL")
+    }
+
     /// Writes in one go, which may be blind, or else slowly at either of two levels.
     async fn write(&mut self, write: &str, excuses: &[&str]) -> Result<bool, Halt> {
         let begin = match self.random.below(3) {
@@ -223,7 +235,7 @@ impl Sideshow for Rules {
             0 => format!("INSERT INTO rulers VALUES ({parent})"),
             1 => format!("DELETE FROM rulers WHERE id = {parent}"),
             2 => format!("UPDATE ruled SET n = {n}, parent = {parent} WHERE id = {id}"),
-            _ => format!("INSERT INTO ruled VALUES ({id}, {n}, {parent})"),
+            _ => stage.insert("ruled", &format!("{id}, {n}, {parent}")),
         };
         stage.write(&write, &BROKEN).await.map(drop)
     }
@@ -281,9 +293,8 @@ impl Sideshow for Rewrites {
         }
         self.last_coin.update(|coin| coin + 1);
         let coin = self.last_coin.get();
-        let mint = format!(
-            "INSERT INTO coins VALUES ({coin}); UPDATE mint SET minted = minted + 1 WHERE id = 1"
-        );
+        let insert = stage.insert("coins", &coin.to_string());
+        let mint = format!("{insert}; UPDATE mint SET minted = minted + 1 WHERE id = 1");
         stage.write(&mint, &[]).await?;
         self.acknowledged.borrow_mut().push(coin);
         Ok(())

@@ -120,7 +120,7 @@ fn it_obeys_the_new_columns_rules_and_loses_no_value_that_another_has_stored_the
         pair.second("ALTER TABLE accounts ADD memo int").await;
         pair.second("UPDATE accounts SET memo = 5 WHERE id = 2")
             .await;
-        assert_eq!(pair.first(pay).await, "40001");
+        assert_eq!(pair.first(pay).await, "COMMIT");
         assert_eq!(pair.second("SELECT sum(memo) FROM accounts").await, "5");
         let entries = "SELECT ledgerline.check_index('accounts_note_key')";
         assert_eq!(pair.second(entries).await, "16");
@@ -192,6 +192,77 @@ fn transfers_that_keep_coming_through_both_coordinators_all_commit() {
                 pair.second(totals).await,
                 format!("1600 {}", last_key.get())
             );
+        });
+    }
+}
+
+#[test]
+fn so_do_those_that_queue_for_one_account_at_the_default_level() {
+    tell(SCHEMA, async |pair| {
+        let (cluster, host) = (pair.cluster, pair.cluster.host());
+        let (is_done, last_key) = (Cell::new(false), Cell::new(0));
+        let pay = async |payer: usize| {
+            let mut client = cluster.connect(payer % 2).await.unwrap();
+            while !is_done.get() {
+                last_key.update(|it| it + 1);
+                let key = last_key.get();
+                let first = match payer % 4 < 2 {
+                    true => "UPDATE accounts SET balance = balance - 1 WHERE id = 0",
+                    // This moves no snapshot, so the read that follows it must.
+                    false => "SELECT FROM branches WHERE id = 0 FOR UPDATE",
+                };
+                let (guarded, rest) = match payer % 4 < 2 {
+                    true => (1, "UPDATE accounts SET balance = balance + 1 WHERE id = 1"),
+                    false => (2, "UPDATE accounts SET balance = -balance WHERE id = 2"),
+                };
+                for sql in [
+                    &*format!("BEGIN; SELECT key FROM transfers WHERE key = {key}"),
+                    first,
+                    &format!("SELECT balance FROM accounts WHERE id = {guarded}"),
+                    rest,
+                    &format!("INSERT INTO transfers (key) VALUES ({key}); COMMIT"),
+                ] {
+                    assert_ne!(run(&mut client, sql).await, "40001", "{sql}");
+                }
+            }
+        };
+        pair.first("INSERT INTO branches VALUES (0)").await;
+        let migrate = async {
+            for number in 0..12 {
+                host.sleep(Duration::from_millis(50)).await;
+                let table = ["transfers", "accounts"][number % 2];
+                let change = format!("ALTER TABLE {table} ADD c{number} int DEFAULT 1");
+                assert_eq!(pair.second(&change).await, "ALTER TABLE");
+            }
+            is_done.set(true);
+        };
+        zip(join_all((0..8).map(pay)), migrate).await;
+        let totals =
+            "SELECT sum(balance), (SELECT count(*) FROM transfers) FROM accounts WHERE id < 2";
+        assert_eq!(pair.second(totals).await, format!("200 {}", last_key.get()));
+    });
+}
+
+#[test]
+fn a_snapshot_does_not_move_under_a_statement_whose_index_or_storage_has_gone() {
+    for change in [
+        "DROP INDEX by_payer",
+        "ALTER TABLE transfers ADD x float8 DEFAULT random()",
+    ] {
+        tell(SCHEMA, async |pair| {
+            pair.first("CREATE INDEX by_payer ON transfers (payer)")
+                .await;
+            pair.cluster.lose_lock_inquiries();
+            pair.first("SELECT pg_advisory_lock(1)").await;
+            pair.second("RESET default_transaction_isolation").await;
+            pair.second("BEGIN; SELECT 1").await;
+            let count = "SELECT (SELECT count(*) FROM transfers WHERE payer = 1 + length(l::text)) \
+                         FROM pg_advisory_xact_lock(1) l";
+            let add = format!(
+                "{change}; COMMIT; INSERT INTO transfers VALUES (1, 1); COMMIT; SELECT pg_advisory_unlock(1)"
+            );
+            let answer = pair.waiting(count, &add).await;
+            assert!(["1", "40001"].contains(&&*answer), "{change}: {answer}");
         });
     }
 }

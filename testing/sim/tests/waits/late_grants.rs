@@ -168,3 +168,25 @@ fn a_superuser_reads_all_of_the_past_and_a_transaction_may_use_its_own_grants() 
         assert_eq!(pair.second(&own).await, "erased");
     });
 }
+
+#[test]
+fn a_running_statement_is_not_shown_what_was_stored_after_its_revocation() {
+    for revocation in [
+        "REVOKE staff FROM clerk",
+        "REVOKE SELECT ON cards FROM staff",
+    ] {
+        tell(SCHEMA, async |pair| {
+            pair.first("CREATE ROLE clerk IN ROLE staff; SELECT pg_advisory_lock(1)")
+                .await;
+            pair.second("RESET default_transaction_isolation; SET ROLE clerk")
+                .await;
+            pair.second("BEGIN; SELECT 1").await;
+            let read = "SELECT (SELECT card FROM cards WHERE id = 1 + length(l::text)) \
+                        FROM pg_advisory_xact_lock(1) l";
+            let store = format!(
+                "{revocation}; UPDATE cards SET card = 'later'; COMMIT; SELECT pg_advisory_unlock(1)"
+            );
+            assert_eq!(pair.waiting(read, &store).await, "40001", "{revocation}");
+        });
+    }
+}

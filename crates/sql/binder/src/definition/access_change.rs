@@ -15,7 +15,7 @@ pub struct AccessChange {
 
 impl AccessChange {
     /// `None` if nobody's access changes with the object `oid`.
-    pub(super) fn between(before: &Catalog, after: &Catalog, oid: Oid) -> Option<Self> {
+    pub fn between(before: &Catalog, after: &Catalog, oid: Oid) -> Option<Self> {
         let (old, new, cluster) = (before.object(oid), after.object(oid), after.cluster());
         let subject = new.as_ref().or(old.as_ref())?;
         let (state, is_revocation) = match (&old, &new) {

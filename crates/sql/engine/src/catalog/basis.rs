@@ -6,12 +6,15 @@
 
 use std::rc::Rc;
 
-use catalog::{Catalog, Depth, Meaning, Oid, Relation, SearchPath};
-use coordinator::Transaction;
+use base::TxnId;
+use binder::definition::AccessChange;
+use catalog::{Catalog, Depth, Index, Meaning, Oid, Relation, SearchPath, Table};
+use coordinator::{CatalogEpoch, Plans, Transaction};
+use futures_util::future::LocalBoxFuture;
 use planner::Plan;
 
-use super::Draft;
-use super::premises::check_meaning;
+use super::premises::{Occasion, check_meaning};
+use super::{Catalogs, Draft};
 use crate::Failure;
 
 /// What gives a statement's objects their meaning.
@@ -79,5 +82,42 @@ impl Draft {
             }
             _ => Ok(()),
         }
+    }
+}
+
+impl Plans for Catalogs {
+    fn suit<'a>(
+        &'a self,
+        txn: TxnId,
+        epoch: CatalogEpoch,
+        later: &'a Transaction,
+    ) -> LocalBoxFuture<'a, bool> {
+        let verdict = async move {
+            let (database, draft) = self.sessions.draft_of(txn)?;
+            let seen = match draft.view().filter(|it| it.epoch >= epoch) {
+                Some(view) => view.committed.clone(),
+                None => self.loaded(database, epoch)?,
+            };
+            let now = self.committed(database, later).await.ok()?;
+            let mut tables = draft.premises.read().filter_map(|oid| seen.table(oid));
+            let is_stored_alike = |old: &Rc<Table>| {
+                now.table(old.oid).is_some_and(|new| {
+                    let is_kept =
+                        |index: &Index| new.index(index.oid).is_some_and(|it| it.id == index.id);
+                    new.id == old.id && old.indexes.iter().all(is_kept)
+                })
+            };
+            // The statement has been authorized, and must not see what was stored after a revocation.
+            let roles = seen.cluster().roles().map(|it| it.oid);
+            let mut guarded = draft.premises.read().chain(roles).chain([database]);
+            let is_revoked =
+                |oid| AccessChange::between(&seen, &now, oid).is_some_and(|it| it.is_revocation);
+            Some(
+                tables.all(is_stored_alike)
+                    && !guarded.any(is_revoked)
+                    && draft.check(&now, Occasion::Advance).is_ok(),
+            )
+        };
+        Box::pin(async { verdict.await == Some(true) })
     }
 }

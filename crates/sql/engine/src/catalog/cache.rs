@@ -75,7 +75,13 @@ impl Catalogs {
             plans: Rc::default(),
             is_shedding: Rc::default(),
         };
-        host.spawn(catalogs.clone().adopt_orphaned_builds());
+        // The coordinator must not own what owns it.
+        let consulted = Rc::new(catalogs.clone());
+        coordinator.consult(Rc::<Self>::downgrade(&consulted));
+        host.spawn(async move {
+            Self::clone(&consulted).adopt_orphaned_builds().await;
+            drop(consulted);
+        });
         catalogs
     }
 
@@ -169,12 +175,15 @@ impl Catalogs {
         Ok((self.committed(database, &now).await?, now.catalog_epoch()))
     }
 
+    /// The catalog of `epoch`, if that is at hand.
+    pub(super) fn loaded(&self, database: Oid, epoch: CatalogEpoch) -> Option<Rc<Catalog>> {
+        let databases = self.databases.borrow();
+        databases.get(&database)?.epochs.get(epoch)?.get().cloned()
+    }
+
     /// One at least as late as any epoch that this thread has heard of. Mostly that costs no message.
     pub(super) async fn last_heard_of(&self, database: Oid) -> Result<Rc<Catalog>, Failure> {
-        let epoch = self.coordinator.likely_catalog();
-        let loaded = |it: &Cached| it.epochs.get(epoch)?.get().cloned();
-        let known = self.databases.borrow().get(&database).and_then(loaded);
-        match known {
+        match self.loaded(database, self.coordinator.likely_catalog()) {
             Some(catalog) => Ok(catalog),
             None => Ok(self.latest(database).await?.0),
         }

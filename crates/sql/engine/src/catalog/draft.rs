@@ -47,7 +47,7 @@ pub struct Own {
 /// The catalog that a transaction went on to when it last changed it, or followed an extension.
 #[derive(Clone)]
 pub struct Viewpoint {
-    epoch: CatalogEpoch,
+    pub epoch: CatalogEpoch,
     /// That of the epoch, which may be later than the snapshot's.
     pub committed: Rc<Catalog>,
     /// What its statements see.

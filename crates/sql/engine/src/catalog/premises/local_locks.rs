@@ -72,6 +72,15 @@ impl Sessions {
         draft
     }
 
+    /// The database and the draft of `txn`.
+    pub(in crate::catalog) fn draft_of(&self, txn: TxnId) -> Option<(Oid, Draft)> {
+        self.drafts.borrow().iter().find_map(|(database, draft)| {
+            let draft = draft.upgrade()?;
+            let draft = draft.try_borrow().ok()?;
+            (draft.premises.holder?.txn == txn).then(|| (*database, draft.clone()))
+        })
+    }
+
     fn has_vacated(&self, gates: Timestamp) -> bool {
         self.vacated.borrow().contains(&gates)
     }

@@ -1,0 +1,56 @@
+//! Lets a snapshot move into a later epoch in the middle of a statement.
+//!
+//! Another epoch may have other tables, or other rows in them, and the statement's plan is made. But
+//! most epochs only put up a gate or change some other table, and a transfer should not fail for those.
+
+use std::rc::{Rc, Weak};
+
+use base::TxnId;
+use futures_util::future::LocalBoxFuture;
+use oracle::{CatalogEpoch, Stamp};
+use protocol::Footing;
+
+use crate::coordinator::Shared;
+use crate::{Coordinator, Transaction};
+
+/// Whoever knows what a thread's transactions have planned.
+pub trait Plans {
+    /// Whether all that `txn` has planned since `epoch` suits the snapshot of `later` as well.
+    fn suit<'a>(
+        &'a self,
+        txn: TxnId,
+        epoch: CatalogEpoch,
+        later: &'a Transaction,
+    ) -> LocalBoxFuture<'a, bool>;
+}
+
+impl Coordinator {
+    /// Without this, no snapshot leaves its epoch in the middle of a statement.
+    pub fn consult(&self, plans: Weak<dyn Plans>) {
+        self.0.plans.replace(Some(plans));
+    }
+}
+
+impl Shared {
+    /// Whether the running statement of `txn`, whose snapshot is in `epoch`, may read as of `stamp`.
+    pub(crate) async fn may_read_at(
+        self: &Rc<Self>,
+        txn: TxnId,
+        epoch: CatalogEpoch,
+        stamp: Stamp,
+    ) -> bool {
+        if stamp.catalog == epoch {
+            return true;
+        }
+        let Some(plans) = self.plans.borrow().as_ref().and_then(Weak::upgrade) else {
+            return false;
+        };
+        plans
+            .suit(
+                txn,
+                epoch,
+                &Transaction::new(self, stamp, Footing::Snapshot),
+            )
+            .await
+    }
+}

@@ -14,7 +14,10 @@ use crate::deal::tell_all;
 use crate::{Inquiry, Transaction, TxnError, Users};
 
 const FIRST_PAUSE: Duration = Duration::from_millis(2);
-const LONGEST_PAUSE: Duration = Duration::from_millis(40);
+/// A deadlock is confirmed only by the waiter's next report, so it stands for this much longer.
+const LONGEST_PAUSE: Duration = Duration::from_millis(20);
+/// Those who are about to end have done so by then. Only a longer wait fails `NOWAIT`, or is announced.
+const MOMENT: Duration = Duration::from_millis(60);
 /// A commit that takes longer is stuck, most likely with its coordinator, and is not waited for.
 const COMMIT_PATIENCE: Duration = Duration::from_secs(1);
 
@@ -99,7 +102,7 @@ impl Transaction {
                 pause = FIRST_PAUSE;
             } else if (if_held.evicts_after()).is_some_and(|it| host.now() - began >= it) {
                 return Ok(());
-            } else if !if_held.waits() && pause == LONGEST_PAUSE {
+            } else if !if_held.waits() && host.now() - began >= MOMENT {
                 return Err(TxnError::Held(key));
             } else if self.lock_timeout.is_some_and(|it| host.now() - began >= it) {
                 return Err(TxnError::LockTimeout(key));
@@ -107,7 +110,7 @@ impl Transaction {
                 base::rare!("txn: a wait for a table's writers is a deadlock");
                 return (if_held.evicts_after().map(drop)).ok_or(TxnError::Deadlock);
             }
-            if pause == LONGEST_PAUSE {
+            if !were_none && host.now() - began >= MOMENT {
                 base::waiting::announce();
             }
             host.sleep(pause).await;

@@ -116,11 +116,9 @@ fn shortcut(bug: &str) -> Option<Fault> {
         "honour-an-old-bequest" | "prepare-without-pins" | "restart-an-interrupted-write" => {
             Fault::Terminate
         }
-        "abandon-heir-unasked"
-        | "keep-an-earlier-attempt"
-        | "leave-an-heir-waiting"
-        | "shorten-a-lease-too-far"
-        | "split-without-the-lease" => Fault::HarrySplit,
+        "abandon-heir-unasked" | "keep-an-earlier-attempt" | "leave-an-heir-waiting" => {
+            Fault::HarrySplit
+        }
         "trust-messages-of-an-earlier-boot" => Fault::Haunt,
         "join-two-shipments" => Fault::ResendSnapshot,
         "go-by-the-highest-configuration" => Fault::CallOffMove,
@@ -128,7 +126,6 @@ fn shortcut(bug: &str) -> Option<Fault> {
         "commit-past-a-closed-gate" | "commit-under-any-schema" | "commit-whatever-was-read" => {
             Fault::LoseAttendance
         }
-        "forgotten-is-undecided" => Fault::Freeze,
         "commit-without-the-sessions-locks" | "decide-beside-the-prepares" => Fault::DelayPrepares,
         _ => return None,
     })

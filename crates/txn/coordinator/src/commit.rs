@@ -27,7 +27,7 @@ use std::time::Duration;
 use base::{SharedCell, Timestamp};
 use futures_util::future::{try_join, try_join_all};
 use oracle::{CatalogEpoch, Decision, Stamp, Ticket, Unavailable, Verdict};
-use protocol::{Footing, Outcome, Prepare, Prepared, Reach, Reads, Refusal};
+use protocol::{Footing, Outcome, Prepare, Prepared, Reads, Refusal};
 
 use crate::coordinator::LOCKED_PATIENCE;
 use crate::deal::tell_all;
@@ -42,6 +42,13 @@ const MAX_ATTEMPTS: u32 = 16;
 /// How long a transaction that awaits the oracle is kept alive. With the time that shards then take
 /// to give it up and to find the primary, this comes to about [`LOCKED_PATIENCE`].
 const KEEP_ALIVE_PATIENCE: Duration = Duration::from_millis(400);
+
+/// What a transaction changed, which decides whether its commit starts an epoch.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Reach {
+    Rows,
+    Catalog,
+}
 
 /// A commit under way: all that the oracle is to be told.
 pub(crate) struct Commit {

@@ -53,6 +53,10 @@ impl Verdicts {
             }
         }
         if !unknown.is_empty() {
+            while base::planted!("wait-for-the-coordinator")
+                && (oracle.ask(&unknown, snapshot).await?).contains(&Answer::NotBySnapshot)
+            {
+            }
             for (ticket, answer) in unknown.iter().zip(oracle.ask(&unknown, snapshot).await?) {
                 is_visible.insert(*ticket, is_seen(answer, snapshot)?);
             }

@@ -14,10 +14,11 @@ use std::rc::Rc;
 use base::{Key, KeySpan, SharedCell, SlotRange, TableId, Timestamp};
 use futures_util::future::{try_join_all, try_join3};
 use oracle::{CatalogEpoch, Stamp};
-use protocol::{Change, Footing, OnConflict, Reach, Reads};
+use protocol::{Change, Footing, OnConflict, Reads};
 use types::ColumnSet;
 use types::sequence::Run;
 
+use crate::commit::Reach;
 use crate::fence::{Fence, Sights};
 use crate::notes::{Notes, add_graves};
 use crate::snapshot::Snapshot;

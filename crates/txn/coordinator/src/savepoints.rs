@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use base::{SharedCell, SlotRange};
 use futures_util::future::try_join_all;
-use protocol::{self, Reach, Refusal, Rewind, Route, Savepoint, ToShard};
+use protocol::{self, Refusal, Rewind, Route, Savepoint, ToShard};
 
+use crate::commit::Reach;
 use crate::deal::across_splits;
 use crate::notes::Notes;
 use crate::{Interruption, Transaction, TxnError};

@@ -12,14 +12,15 @@ use bytes::Bytes;
 use futures_util::future::try_join_all;
 use oracle::{CatalogEpoch, Stamp};
 use protocol::{
-    Aim, Caller, Change, Footing, KeepAlive, OnConflict, Principals, Reach, Refusal, Route,
-    ToShard, Verb, Write, Written, Wrote,
+    Aim, Caller, Change, Footing, KeepAlive, OnConflict, Principals, Refusal, Route, ToShard, Verb,
+    Write, Written, Wrote,
 };
 
 use smallvec::SmallVec;
 use tokio::sync::oneshot;
 use types::{ColumnSet, SqlError, SqlState};
 
+use crate::commit::Reach;
 use crate::coordinator::Shared;
 use crate::deal::{deal, in_order};
 use crate::ending::Phase;

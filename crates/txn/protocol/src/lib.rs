@@ -319,13 +319,6 @@ impl Verb for Verify {
     const PATIENCE: Duration = Scan::PATIENCE;
 }
 
-/// What a transaction changed, which decides whether its commit starts an epoch.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Reach {
-    Rows,
-    Catalog,
-}
-
 /// Asks which other transactions that began before some time hold locks in these tables.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Holders {

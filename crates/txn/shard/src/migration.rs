@@ -99,12 +99,25 @@ impl Leader {
     pub async fn migrate(self: &Rc<Self>) {
         let parts = self.in_doubt().into_iter();
         let parts = parts.filter_map(|(txn, ticket)| Some((txn, home_of(ticket)?)));
-        join_all(parts.map(|(txn, home)| self.settle_at_home(txn, home))).await;
+        let outcomes = join_all(parts.map(|(txn, home)| self.settle_at_home(txn, home))).await;
+        if !outcomes.is_empty() {
+            let aborted = outcomes
+                .iter()
+                .filter(|it| **it == Outcome::Aborted)
+                .count();
+            let (shard, committed) = (self.shard.0, outcomes.len() - aborted);
+            tracing::info!(
+                shard,
+                committed,
+                aborted,
+                "settled what an earlier version had prepared"
+            );
+        }
         self.migration.is_over.set(true);
         self.migration.ended.notify();
     }
 
-    async fn settle_at_home(self: &Rc<Self>, txn: TxnId, home: Slot) {
+    async fn settle_at_home(self: &Rc<Self>, txn: TxnId, home: Slot) -> Outcome {
         let outcome = loop {
             match self.node.router.call_at(home, Recall(txn)).await {
                 Ok(Some(outcome)) => break outcome,
@@ -119,6 +132,7 @@ impl Leader {
             recorded: None,
         };
         verbs::finish(self.clone(), finish).await;
+        outcome
     }
 }
 

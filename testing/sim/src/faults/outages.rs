@@ -139,13 +139,18 @@ impl Saboteur {
         leader.set_clock_rate(100);
     }
 
-    /// A coordinator stops hearing from some shards in the middle of its commits. Its clock races,
+    /// A coordinator stops hearing from some shards, or from the oracles, in the middle of its commits.
+    /// Its clock races,
     /// so that its patience runs out within the run. Half of the time, no detour brings it the answers.
     pub(super) async fn maroon(&self) {
         let victim = self.random.pick(&self.cluster.coordinators);
         self.mid_burst().await;
-        let nodes = self.cluster.data_nodes.iter();
-        for node in nodes.filter(|_| self.random.chance(0.5)) {
+        let mut unheard = self.cluster.data_nodes.to_vec();
+        unheard.retain(|_| self.random.chance(0.5));
+        if self.random.chance(0.5) {
+            unheard = self.cluster.living_oracles().cloned().collect();
+        }
+        for node in &unheard {
             self.cluster.network.cut_one_way(node, &victim);
         }
         let has_no_detour = self.random.chance(0.5);

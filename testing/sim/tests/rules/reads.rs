@@ -44,7 +44,7 @@ fn a_reader_sees_a_commit_whose_rows_are_still_prepared() {
 
 #[test]
 fn a_reader_passes_a_transfer_whose_coordinator_has_died_without_waiting() {
-    tell(async |bank| {
+    tell_catching(&["wait-for-the-coordinator"], async |bank| {
         bank.prepared_transfer().await.fall_silent();
         let began = bank.sim.now();
         assert_eq!(bank.balances().await, [100, 100]);

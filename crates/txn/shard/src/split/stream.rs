@@ -18,8 +18,8 @@ use crate::{Settings, journal, locks, machine, migration, spill, versions};
 const MAX_LOTS_IN_PARCEL: usize = 8;
 
 /// Whether the heir of `slots` needs a key. Fingerprints, lots of notes, the records of spills and the
-/// decisions of homes name no slot, so both halves keep them all. The rest of `Space::State` is handed on from
-/// memory, at the cut.
+/// decisions of homes name no slot, so both halves keep them all. The rest of `Space::State` is
+/// handed on from memory, at the cut.
 fn is_owed(slots: SlotRange, space: Space, key: &[u8]) -> bool {
     match versions::slot_of(space, key) {
         Some(slot) => slots.contains(slot),

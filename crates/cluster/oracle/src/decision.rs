@@ -77,6 +77,8 @@ pub struct Reads {
 pub enum Outcome {
     Committed(Timestamp),
     Aborted,
+    /// Aborted because another transaction committed a change to what this one had read.
+    Invalidated,
     /// The ticket is below the mark. It may have committed, and otherwise never will.
     Forgotten,
 }
@@ -107,7 +109,7 @@ impl From<Outcome> for Answer {
     fn from(outcome: Outcome) -> Self {
         match outcome {
             Outcome::Committed(timestamp) => Self::Committed(timestamp),
-            Outcome::Aborted => Self::Aborted,
+            Outcome::Aborted | Outcome::Invalidated => Self::Aborted,
             Outcome::Forgotten => Self::Forgotten,
         }
     }

@@ -66,12 +66,13 @@ pub struct Retention {
     pub bytes: u64,
 }
 
-/// A commit timestamp, or zero for an abort.
+/// A commit timestamp, or one of two kinds of abort.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Record(Timestamp);
 
 impl Record {
     pub const ABORT: Self = Self(Timestamp::ZERO);
+    pub const INVALIDATED: Self = Self(Timestamp(u64::MAX));
 
     pub fn commit(timestamp: Timestamp) -> Self {
         Self(timestamp)
@@ -80,14 +81,16 @@ impl Record {
     pub fn outcome(self) -> Outcome {
         match self {
             Self::ABORT => Outcome::Aborted,
+            Self::INVALIDATED => Outcome::Invalidated,
             Self(timestamp) => Outcome::Committed(timestamp),
         }
     }
 
-    /// The distance from the previous commit, or zero for an abort. No two commits share a timestamp.
+    /// The distance from the previous commit, or for an abort one that no two commits have.
     fn to_step(self, previous: &mut u64) -> i64 {
         match self {
             Self::ABORT => 0,
+            Self::INVALIDATED => i64::MIN,
             Self(timestamp) => step(previous, timestamp.0),
         }
     }
@@ -95,6 +98,7 @@ impl Record {
     fn from_step(step: i64, previous: &mut u64) -> Self {
         match step {
             0 => Self::ABORT,
+            i64::MIN => Self::INVALIDATED,
             _ => Self(Timestamp(advance(previous, step))),
         }
     }

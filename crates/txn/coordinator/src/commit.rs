@@ -192,9 +192,10 @@ impl Transaction {
             Ok(Verdict::Decided(outcome)) => (Ok(outcome), None),
             refused => Box::pin(self.decide_again(&mut commit, refused, &check)).await,
         };
+        let is_invalidated = outcome == Ok(oracle::Outcome::Invalidated);
         let outcome = match outcome {
             Ok(oracle::Outcome::Committed(at)) => Outcome::Committed(at),
-            Ok(oracle::Outcome::Aborted) => Outcome::Aborted,
+            Ok(oracle::Outcome::Aborted | oracle::Outcome::Invalidated) => Outcome::Aborted,
             Ok(oracle::Outcome::Forgotten) | Err(Unavailable) => {
                 base::rare!("txn: the outcome is unknown");
                 return Err(TxnError::OutcomeUnknown.into());
@@ -204,9 +205,9 @@ impl Transaction {
         self.enter(Phase::Decided(outcome, self.shared.oracle.position()));
         let Outcome::Committed(at) = outcome else {
             base::rare!("txn: a commit loses to an abort");
-            let reason = match commit.watches {
-                Some(_) => TxnError::Invalidated,
-                None => TxnError::Interrupted(Interruption::LocksLost),
+            let reason = match is_invalidated {
+                true => TxnError::Invalidated,
+                false => TxnError::Interrupted(Interruption::LocksLost),
             };
             return Err(failure.unwrap_or(reason.into()));
         };

@@ -46,7 +46,7 @@ impl Leader {
         let outcome = match self.node.oracle.abort(ticket).await {
             _ if base::planted!("abort-without-the-oracle") => Outcome::Aborted,
             Ok(oracle::Outcome::Committed(at)) => Outcome::Committed(at),
-            Ok(oracle::Outcome::Aborted) => Outcome::Aborted,
+            Ok(oracle::Outcome::Aborted | oracle::Outcome::Invalidated) => Outcome::Aborted,
             // If this still leads, the rows were never finished, and so never counted as prepared.
             Ok(oracle::Outcome::Forgotten)
                 if base::planted!("abort-the-forgotten-unconfirmed")

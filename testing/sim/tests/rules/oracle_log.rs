@@ -261,10 +261,13 @@ fn of_a_serializable_reader_and_a_writer_the_writer_cannot_commit_first() {
         assert_eq!(read(early, NEVER).await, first);
         assert_eq!(
             read(watcher, NEVER).await,
-            Verdict::Decided(Outcome::Aborted)
+            Verdict::Decided(Outcome::Invalidated)
         );
         commit(oracle, rival).await;
-        assert_eq!(read(late, NEVER).await, Verdict::Decided(Outcome::Aborted));
+        assert_eq!(
+            read(late, NEVER).await,
+            Verdict::Decided(Outcome::Invalidated)
+        );
     });
 }
 
@@ -318,7 +321,7 @@ fn a_forgotten_ticket_never_commits_and_defeats_its_readers() {
                     ..Decision::new(reader)
                 })
                 .await;
-            assert_eq!(verdict, Ok(Verdict::Decided(Outcome::Aborted)));
+            assert_eq!(verdict, Ok(Verdict::Decided(Outcome::Invalidated)));
         },
     );
 }

@@ -61,7 +61,7 @@ fn a_watcher_loses_to_a_rival_that_commits_first() {
         let rival = bank.prepared_credit(is_addition).await;
         let watcher = bank.watcher(read).await;
         rival.commit().await;
-        assert!(watcher.fails_to_commit().await);
+        assert!(watcher.is_invalidated().await);
     });
 }
 
@@ -71,7 +71,7 @@ fn a_watcher_loses_to_a_later_writer_that_commits_first() {
     in_every_form(&bugs, async |bank, read, is_addition| {
         let watcher = bank.watcher(read).await;
         bank.prepared_credit(is_addition).await.commit().await;
-        assert!(watcher.fails_to_commit().await);
+        assert!(watcher.is_invalidated().await);
     });
 }
 
@@ -113,7 +113,7 @@ fn a_watcher_loses_to_a_writer_whose_rows_have_spilled() {
             let mut writer = bank.holder(large).await;
             let watcher = bank.watcher(read).await;
             writer.run("COMMIT").await.unwrap();
-            assert!(watcher.fails_to_commit().await);
+            assert!(watcher.is_invalidated().await);
         });
         tell_with(settings.clone(), &["ignore-rivals"], async |bank| {
             let (cluster, mut rival) = (&bank.cluster, bank.holder(large).await);
@@ -123,7 +123,7 @@ fn a_watcher_loses_to_a_writer_whose_rows_have_spilled() {
             let watcher = bank.watcher(read).await;
             cluster.heal();
             committing.await.unwrap();
-            assert!(watcher.fails_to_commit().await);
+            assert!(watcher.is_invalidated().await);
         });
     }
 }
@@ -173,7 +173,7 @@ fn a_silent_coordinators_watch_lasts_until_its_deadline_and_no_longer() {
         second.fall_silent();
         bank.sim.sleep(SPAN / 2).await;
         bank.pay_bob().await;
-        assert!(first.fails_to_commit().await && second.fails_to_commit().await);
+        assert!(first.is_invalidated().await && second.is_invalidated().await);
 
         bank.sim.sleep(SPAN).await;
         let writer = bank.begin_blind().await;
@@ -211,4 +211,20 @@ fn a_watch_that_has_run_out_and_been_lost_is_set_again() {
             );
         });
     }
+}
+
+#[test]
+fn a_serializable_commit_that_was_given_up_for_its_silence_blames_no_rival() {
+    tell_catching(&[], async |bank| {
+        let (cluster, mut teller) = (&bank.cluster, bank.teller().await);
+        let work = "BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT sum(balance) FROM accounts; \
+                    UPDATE accounts SET balance = 0 WHERE id = alice";
+        teller.run(work).await.unwrap();
+        let decision = Passage::Sent(Method::LogDecisions);
+        divert(cluster, &cluster.coordinators[0], decision, Fate::Hold);
+        let committing = bank.stalled(3 * SECOND, teller.run("COMMIT")).await;
+        cluster.heal();
+        let failure = format!("{:?}", committing.await.unwrap_err());
+        assert!(failure.contains("failed or stalled"), "{failure}");
+    });
 }

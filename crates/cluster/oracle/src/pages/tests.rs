@@ -59,6 +59,7 @@ fn ticket(number: u64) -> Ticket {
 fn record(number: u64) -> Record {
     match number % 7 {
         0 => Record::ABORT,
+        1 => Record::INVALIDATED,
         _ => Record::commit(Timestamp(1_000_000_000 + number)),
     }
 }

@@ -120,7 +120,7 @@ impl Step<'_> {
         let conflicts = commit.conflicts.as_deref();
         if let Some(reads) = conflicts.and_then(|it| it.reads.as_ref()) {
             if self.has_rival_won(reads) {
-                return Ok(Record::ABORT);
+                return Ok(Record::INVALIDATED);
             }
             if timestamp > reads.deadline && !base::planted!("ignore-the-deadline") {
                 return Err(Verdict::PastDeadline);
@@ -136,7 +136,7 @@ impl Step<'_> {
                 && self.outcome(watcher).is_none()
                 && !base::planted!("ignore-watchers")
             {
-                self.append(watcher, Record::ABORT);
+                self.append(watcher, Record::INVALIDATED);
             }
         }
         if commit.changes_catalog && !base::planted!("schema-change-keeps-epoch") {
@@ -149,7 +149,7 @@ impl Step<'_> {
         let has_won = |rival: &Ticket| match self.outcome(*rival) {
             Some(Outcome::Committed(timestamp)) => timestamp > reads.snapshot,
             Some(Outcome::Forgotten) => true,
-            Some(Outcome::Aborted) | None => false,
+            Some(Outcome::Aborted | Outcome::Invalidated) | None => false,
         };
         reads.rivals.iter().any(has_won) && !base::planted!("ignore-rivals")
     }

@@ -218,11 +218,16 @@ impl<'a> Puppet<'a> {
         self.decide().await == Verdict::Decided(oracle::Outcome::Aborted)
     }
 
+    /// Whether it asks for a commit, and is told that what it read has changed.
+    pub async fn is_invalidated(&self) -> bool {
+        self.decide().await == Verdict::Decided(oracle::Outcome::Invalidated)
+    }
+
     /// Asks the oracle for an abort, and returns the outcome that stands.
     pub async fn abort(&self) -> Outcome {
         match self.bank.oracle.abort(self.ticket()).await.unwrap() {
             oracle::Outcome::Committed(at) => Outcome::Committed(at),
-            oracle::Outcome::Aborted => Outcome::Aborted,
+            oracle::Outcome::Aborted | oracle::Outcome::Invalidated => Outcome::Aborted,
             oracle::Outcome::Forgotten => panic!("the transaction is forgotten"),
         }
     }

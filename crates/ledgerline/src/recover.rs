@@ -1,21 +1,27 @@
 //! `ledgerline recover`: says what going on from a last copy may lose, asks, and then does it.
 
 use std::io::{self, BufRead, IsTerminal};
+use std::path::{Path, PathBuf};
 
 use base::GroupId;
-use node::{LastCopy, RecoveryPlan};
+use node::{LastCopy, Later, Loss, RecoveryPlan};
 
 use crate::admin::Target;
+use crate::discards::{DiscardFile, time};
 use crate::output::{counted, say};
 
-const SHARD_LOSSES: &str = "\
-A shard's copy may lack the last transactions that were acknowledged before the others were lost.
-Those are lost from that shard, and may remain at others: a transfer may have paid and not been
-received, and an index may disagree with its table. Sequences there will skip far ahead.
-A transaction that is still prepared anywhere, and whose decision was lost, is rolled back there.
+const STOPS: &str = "\
+The cluster will serve nobody until this has finished, and its oracles and data nodes will restart.
+If the last copies have kept up, no commit is lost. If not, this will say what is, and ask again.
+This also gives your word that no running node's disk is an old copy.";
+const RESUMES: &str =
+    "An earlier recovery has stopped the cluster, and did not finish. This will finish it.";
+const IN_PART: &str = "\
+A last copy lacks commits. With --keep-later they are lost from that copy, and may remain at other
+shards: a transfer may have paid and not been received, and an index may disagree with its table.
 Afterwards, check whatever must hold across rows.";
 const ORACLE_LOSSES: &str = "\
-Timestamps will go on a minute above the latest that any shard has used. No rows are lost by that.";
+Timestamps will go on a minute above the latest that any shard has used.";
 const MAP_LOSSES: &str = "\
 The map will be the newest that any running node has, in memory or on its disk.";
 
@@ -29,11 +35,41 @@ pub struct Args {
     /// Do not ask for confirmation
     #[arg(long)]
     yes: bool,
+    /// Where to write any commits that are discarded [default: discarded-TIME.jsonl, in --dir or else here]
+    #[arg(long, value_name = "FILE")]
+    discarded: Option<PathBuf>,
+    // It keeps the commits of the other shards when a last copy is far behind, which may be hours of
+    // them. It is off because a transaction may then be left in part. Turn it on only if those commits
+    // are worth more than whole books. See journal/recovery-to-one-moment.md.
+    /// If a last copy is behind, keep the later commits of other shards. Transactions may be left in part
+    #[arg(long, conflicts_with = "discarded")]
+    keep_later: bool,
 }
 
-pub fn run(Args { target, yes }: Args) -> anyhow::Result<()> {
-    let confirm = move |plan: &RecoveryPlan| say(describe(plan)).is_ok() && (yes || ask());
-    let done = target.ask(async move |admin| Ok(admin.recover(confirm).await?))?;
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let name = jiff::Timestamp::now().strftime("discarded-%Y%m%dT%H%M%SZ.jsonl");
+    let default = || (args.target.dir.clone().unwrap_or_default()).join(name.to_string());
+    let path = args.discarded.clone().unwrap_or_else(default);
+    let (mut file, shown) = (DiscardFile::at(path.clone()), path.clone());
+    let confirm =
+        move |plan: &RecoveryPlan| say(describe(plan, &shown)).is_ok() && (args.yes || ask());
+    let (done, count) = args.target.ask(async move |admin| {
+        let later = match args.keep_later {
+            true => Later::Keep,
+            false => Later::Discard(&mut file),
+        };
+        Ok((admin.recover(later, confirm).await?, file.count()))
+    })?;
+    match done.loss {
+        None => say("no last copy was behind, so no commit is lost")?,
+        Some(Loss::After(cut)) => say(format!(
+            "the cluster is as it was at {}; {} since then are in {}",
+            time(cut),
+            counted(count, "change"),
+            path.display()
+        ))?,
+        Some(Loss::InPart) => say("transactions may be left in part")?,
+    }
     let groups = counted(done.groups.len(), "group");
     if done.evicted.is_empty() {
         return say(format!("recovered {groups}"));
@@ -44,13 +80,28 @@ pub fn run(Args { target, yes }: Args) -> anyhow::Result<()> {
     ))
 }
 
-fn describe(plan: &RecoveryPlan) -> String {
+fn describe(plan: &RecoveryPlan, file: &Path) -> String {
+    match plan.loss {
+        None => describe_groups(plan),
+        Some(Loss::InPart) => format!("{IN_PART}\n"),
+        Some(Loss::After(cut)) => format!(
+            "A last copy lacks commits. So that no transaction is left in part, the whole cluster will go \
+             back to\n{}. Every later commit will be discarded, at every shard.\n\
+             What is left of them will first be written to {}.\n\
+             If you decline, the cluster stays stopped until this is run again, perhaps with --keep-later.\n",
+            time(cut),
+            file.display()
+        ),
+    }
+}
+
+fn describe_groups(plan: &RecoveryPlan) -> String {
     let copies = Vec::from_iter(plan.groups.iter().map(describe_copy));
     let has = |is_so: fn(GroupId) -> bool| plan.groups.iter().any(|it| is_so(it.group));
     let losses = [
         (has(|it| it == GroupId::MAP), MAP_LOSSES),
         (has(|it| it == GroupId::ORACLE), ORACLE_LOSSES),
-        (has(|it| it.shard().is_some()), SHARD_LOSSES),
+        (plan.is_resumed, RESUMES),
     ];
     let mut parts = vec![copies.join("\n")];
     parts.extend(losses.iter().filter(|it| it.0).map(|it| it.1.to_owned()));
@@ -68,7 +119,7 @@ fn describe(plan: &RecoveryPlan) -> String {
              Make sure that they are switched off, and not merely out of reach."
         ));
     }
-    parts.push("This also gives your word that no running node's disk is an old copy.\n".into());
+    parts.push(format!("{STOPS}\n"));
     parts.join("\n\n").trim_start().to_owned()
 }
 
@@ -80,8 +131,12 @@ fn describe_copy(copy: &LastCopy) -> String {
     };
     let time = (copy.last_used).and_then(|it| jiff::Timestamp::from_nanosecond(it.0.into()).ok());
     let time = time.map_or(String::new(), |it| format!(", last used at about {it:.0}"));
+    let warning = match copy.misses_commits {
+        true => "; that copy lacks commits",
+        false => "",
+    };
     format!(
-        "{group} will go on from its copy on {}{time}",
+        "{group} will go on from its copy on {}{time}{warning}",
         copy.survivor
     )
 }

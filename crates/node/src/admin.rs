@@ -19,7 +19,7 @@ use rpc::{CallError, Links, Request};
 pub use self::drain::{Drain, Progress};
 pub use self::init::{InitError, InitOptions};
 pub use self::objection::{Objection, Spread};
-pub use self::recover::{LastCopy, RecoverError, RecoveryPlan};
+pub use self::recover::{Archive, LastCopy, Later, Loss, RecoverError, RecoveryPlan};
 pub use self::spare::SpareError;
 pub use self::split::{SplitError, SplitOrder};
 pub use self::vouch::VouchError;

@@ -8,14 +8,15 @@ use placement::{ClusterMap, Keeper, Membership, OracleCommits, Reporter, Role};
 use protocol::Router;
 use rpc::{Links, Server};
 use shard::Shards;
-use storage::Disk;
+use storage::{Disk, DiskError};
 
 use crate::charter::{Charter, Stance};
-use crate::commits::SavedCommits;
 use crate::follower::{Follower, SavedMap};
 use crate::founding::Notary;
 use crate::identity::{Identity, claim_store};
+use crate::incarnation::SavedIncarnation;
 use crate::old_copies::OldCopies;
+use crate::positions::{SavedPositions, Witnessed};
 use crate::{Config, Front, StartError, council, cutoff, stop};
 
 /// A running node. It runs for as long as its host does, whether or not this is kept.
@@ -125,6 +126,7 @@ impl Assembly {
             server,
             reporter,
         } = &self;
+        let incarnation = self.incarnation(&disk)?;
         let known = identity.as_ref().map(|it| it.membership.node);
         let stance = Stance {
             profile: config.profile(),
@@ -133,12 +135,14 @@ impl Assembly {
         };
         let notary = Notary::serve(host, server, disk.log.clone(), stance, known)?;
         let keeper = Keeper::serve(host, links, server, reporter, config.oracles());
-        let saved = SavedCommits::load(disk.log.clone())?;
-        keeper.recall_progress(saved.all());
         let membership @ Membership { cluster, node: id } = notary.settle(links, reporter).await?;
         claim_store(&*disk.store, membership)?;
         links.set_cluster(cluster);
         reporter.note_cluster(cluster);
+        let (own_notary, own_keeper) = (notary.clone(), keeper.clone());
+        let peers = move || [own_notary.oracles(), own_keeper.witnesses()].concat();
+        incarnation.follow(membership, peers).await?;
+        incarnation.note_replicas();
         host.spawn(notary.clone().keep_up(links.clone(), keeper.clone()));
         if host.network().has_key() {
             host.spawn((notary.clone()).show_key(links.clone(), reporter.clone(), membership));
@@ -161,7 +165,6 @@ impl Assembly {
                 false => None,
             };
             self.take_seat(&charter, commits, &replicas, store, &keeper);
-            (self.host).spawn(saved.follow(self.host.clone(), keeper, replicas.clone()));
             council::follow(notary, replicas).await;
         });
         Ok(node)
@@ -220,31 +223,26 @@ impl Assembly {
             server,
             reporter,
         } = &self;
-        let placement = self.join(identity.as_ref()).await?;
-        let membership = placement.membership();
-        claim_store(&*disk.store, membership)?;
-        let identity =
-            identity.unwrap_or_else(|| Identity::new(reporter.profile(), membership, None));
-        let mut saved = SavedMap::new(disk.log.clone(), identity);
-        saved.advance(placement.map()).await?;
-        self.await_map(&placement, |map| !map.shards().is_empty())
-            .await;
-        saved.advance(placement.map()).await?;
-        let committed = SavedCommits::load(disk.log.clone())?;
-        committed.raise_to(placement.committed()).await?;
+        let incarnation = self.incarnation(&disk)?;
+        let saved_positions = SavedPositions::load(disk.log.clone(), reporter)?;
+        let (placement, saved) = self.join_with(&disk, identity, &incarnation).await?;
+        let oracle = council::oracle_client(host, links, &placement);
+        let witnessed = Witnessed::ask(host, &oracle, reporter, &*disk.log).await;
+        host.spawn(saved_positions.keep_up(host.clone(), reporter.clone()));
 
-        let id = membership.node;
+        let id = placement.membership().node;
         let store = disk.store.clone();
+        incarnation.note_replicas();
         let replicas = self.replicas(id, disk);
         let router = Router::new(host, links, placement.clone());
-        let oracle = council::oracle_client(host, links, &placement);
         host.spawn(cutoff::watch(
             host.clone(),
             oracle.clone(),
             replicas.clone(),
         ));
         let settings = config.settings.shard.clone();
-        let shards = Shards::start(host, &replicas, store, server, router, oracle, settings);
+        let peers = (router, oracle, reporter.bulletin().clone());
+        let shards = Shards::start(host, &replicas, store, server, peers, settings);
         let old_copies = OldCopies::find(&replicas, &saved.get(), id);
         let (open, unopened) = (shards.clone(), old_copies.clone());
         reporter.report_shards(move || [open.reports(), unopened.reports()].concat());
@@ -252,7 +250,7 @@ impl Assembly {
             host,
             placement.clone(),
             saved,
-            committed,
+            witnessed,
             &replicas,
             shards,
             old_copies.clone(),
@@ -271,9 +269,33 @@ impl Assembly {
         })
     }
 
+    /// Joins as a data node, and saves the cluster's incarnation and a map that has shards.
+    async fn join_with(
+        &self,
+        disk: &Disk,
+        identity: Option<Identity>,
+        incarnation: &Rc<SavedIncarnation>,
+    ) -> Result<(placement::Client, SavedMap), StartError> {
+        let placement = self.join(identity.as_ref()).await?;
+        let membership = placement.membership();
+        claim_store(&*disk.store, membership)?;
+        let map = placement.clone();
+        let peers = move || [map.map().oracles(), map.map().witnesses()].concat();
+        incarnation.follow(membership, peers).await?;
+        let identity =
+            identity.unwrap_or_else(|| Identity::new(self.reporter.profile(), membership, None));
+        let mut saved = SavedMap::new(disk.log.clone(), identity);
+        saved.advance(placement.map()).await?;
+        self.await_map(&placement, |map| !map.shards().is_empty())
+            .await;
+        saved.advance(placement.map()).await?;
+        Ok((placement, saved))
+    }
+
     async fn coordinator(self) -> Result<Node, StartError> {
         let Self { host, links, .. } = &self;
         let settings = self.config.settings.clone();
+        links.generation().follow_hearsay();
         let placement = self.join(None).await?;
         self.await_map(&placement, ClusterMap::is_established).await;
 
@@ -304,6 +326,11 @@ impl Assembly {
         seeds.extend_from_slice(&config.join);
         let known = identity.map(|it| it.membership);
         Ok(placement::Client::join(host, links, server, reporter, &seeds, known).await?)
+    }
+
+    fn incarnation(&self, disk: &Disk) -> Result<Rc<SavedIncarnation>, DiskError> {
+        let (log, bulletin) = (disk.log.clone(), self.reporter.bulletin());
+        SavedIncarnation::load(&self.host, &self.links, &self.server, log, bulletin)
     }
 
     async fn await_map(&self, placement: &placement::Client, is_ready: fn(&ClusterMap) -> bool) {

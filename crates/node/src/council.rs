@@ -1,13 +1,14 @@
 //! Keeps an oracle node as the [`Council`] would have it, and everyone else in touch with the
 //! oracles as they are replaced.
 
-use std::ops::RangeInclusive;
 use std::rc::Rc;
 use std::time::Duration;
 
 use base::{GroupId, Host};
+use futures_util::future::join_all;
 use multiraft::Replicas;
-use placement::{ClusterMap, Council, OracleCommits, Role, Survey};
+use placement::messages::{AskReport, PATIENCE};
+use placement::{ClusterMap, Council, OracleCommits, Report, Role, Survey};
 use rpc::Links;
 
 use crate::charter::Charter;
@@ -15,27 +16,26 @@ use crate::founding::Notary;
 
 /// How long an empty oracle waits for another, which may only be starting, to say who the nodes are.
 const RECALL_PATIENCE: Duration = Duration::from_secs(3);
-/// How long one that has logs waits to hear from any other node. Its replicas wait little longer.
-const HEARING_PATIENCE: Duration = Duration::from_millis(1500);
 const RECALL_PAUSE: Duration = Duration::from_millis(200);
 
 /// Asks the other nodes how far the oracles had got, for one that has lost its disk.
 pub(crate) async fn recall_commits(host: &Host, links: &Links, charter: &Charter) -> OracleCommits {
-    recall_within(RECALL_PATIENCE..=RECALL_PATIENCE, host, links, charter).await
+    recall(RECALL_PATIENCE, host, links, charter).await
 }
 
 /// The same for one whose disk may be old. Its replicas are open, so its own map says who the nodes are.
 /// If that was never flushed, those that run make themselves known by their heartbeats.
 pub(crate) async fn tell_commits(host: Host, links: Links, charter: Charter, replicas: Replicas) {
-    let patience = RECALL_PAUSE * 2..=HEARING_PATIENCE;
-    let commits = recall_within(patience, &host, &links, &charter).await;
+    let commits = recall(RECALL_PAUSE * 2, &host, &links, &charter).await;
     replicas.tell_committed(GroupId::ORACLE, commits.oracle);
     replicas.tell_committed(GroupId::MAP, commits.map);
 }
 
-/// It waits out `patience` to hear from a node that is no oracle, and the least of that for a map.
-async fn recall_within(
-    patience: RangeInclusive<Duration>,
+/// Waits for as long as it takes to hear from a data node, since nothing is served without one, and only
+/// those save how far the oracles had got. Oracles that have a leader need no such word. It then waits
+/// for a map, which names the other data nodes, but no longer than `patience`.
+async fn recall(
+    patience: Duration,
     host: &Host,
     links: &Links,
     charter: &Charter,
@@ -44,16 +44,25 @@ async fn recall_within(
     loop {
         let survey = Survey::take(links, &charter.council.addresses()).await.ok();
         let reports = survey.iter().flat_map(|it| it.reports.values());
-        let ours = reports.filter(|it| it.cluster == Some(charter.cluster));
-        let has_heard = ours.clone().any(|it| it.profile.role != Role::Oracle)
-            || base::planted!("recall-in-haste");
-        let patience = match has_heard {
-            true => *patience.start(),
-            false => *patience.end(),
+        let ours = reports.filter(|it| it.cluster.is_none_or(|it| it == charter.cluster));
+        let is_led = |group| {
+            let mut replicas = ours.clone().filter_map(|it| it.replica(group));
+            replicas.any(|it| it.role == multiraft::Role::Leader)
         };
-        commits = ours.fold(commits, |all, it| all.raised_to(it.oracle_commits));
-        let map = survey.and_then(|it| it.map);
-        if has_heard && map.is_some_and(|it| it.is_established()) || host.now() - began > patience {
+        let is_led = is_led(GroupId::ORACLE) && is_led(GroupId::MAP);
+        // Another oracle passes on reports that are up to a second old.
+        let witnesses = ours
+            .clone()
+            .filter(|it| it.profile.role == Role::Data && !is_led);
+        let ask = |it: &Report| links.to(&it.profile.address).call(&AskReport, PATIENCE);
+        let fresh = Vec::from_iter(join_all(witnesses.map(ask)).await.into_iter().flatten());
+        let has_heard = is_led || !fresh.is_empty() || base::planted!("recall-in-haste");
+        let known = ours
+            .chain(&fresh)
+            .filter(|it| it.cluster == Some(charter.cluster));
+        commits = known.fold(commits, |all, it| all.raised_to(it.oracle_commits));
+        let has_map = (survey.and_then(|it| it.map)).is_some_and(|it| it.is_established());
+        if has_heard && (has_map || host.now() - began > patience) {
             return commits;
         }
         host.sleep(RECALL_PAUSE).await;
@@ -81,15 +90,12 @@ pub(crate) fn oracle_client(
 ) -> oracle::Client {
     let mut map = placement.map();
     let client = oracle::Client::new(host, links, map.oracles());
-    client.follow(map.oracles(), map.generation());
     let (follower, placement) = (client.clone(), placement.clone());
     host.spawn(async move {
         loop {
-            let is_news = |it: &ClusterMap| {
-                it.council_version() > map.council_version() || it.generation() > map.generation()
-            };
+            let is_news = |it: &ClusterMap| it.council_version() > map.council_version();
             map = placement.map_when(is_news).await;
-            follower.follow(map.oracles(), map.generation());
+            follower.follow(map.oracles());
         }
     });
     client

@@ -14,9 +14,9 @@ use shard::Shards;
 use storage::Log;
 
 use crate::StartError;
-use crate::commits::SavedCommits;
 use crate::identity::Identity;
 use crate::old_copies::OldCopies;
+use crate::positions::Witnessed;
 
 /// Only a leader acts on a split, and the lead may come to this node at any time.
 const REMINDER: Duration = Duration::from_millis(100);
@@ -54,7 +54,7 @@ pub(crate) struct Follower {
     id: NodeId,
     replicas: Replicas,
     shards: Shards,
-    committed: Rc<SavedCommits>,
+    witnessed: Witnessed,
     old_copies: OldCopies,
 }
 
@@ -64,7 +64,7 @@ impl Follower {
         host: &Host,
         placement: placement::Client,
         mut saved: SavedMap,
-        committed: SavedCommits,
+        witnessed: Witnessed,
         replicas: &Replicas,
         shards: Shards,
         old_copies: OldCopies,
@@ -73,13 +73,10 @@ impl Follower {
             id: placement.membership().node,
             replicas: replicas.clone(),
             shards,
-            committed: Rc::new(committed),
+            witnessed,
             old_copies,
         };
         this.follow(&saved.get());
-        host.spawn(
-            (this.committed.clone()).drop_as_replicas_recover(host.clone(), replicas.clone()),
-        );
         let own_host = host.clone();
         host.spawn(async move {
             loop {
@@ -112,10 +109,7 @@ impl Follower {
     }
 
     fn spec(&self, map: &ClusterMap, shard: &ShardInfo) -> GroupSpec {
-        GroupSpec {
-            committed: self.committed.of(shard.id),
-            ..map.shard_group(shard)
-        }
+        self.witnessed.inform(map.shard_group(shard))
     }
 
     /// The map may be older than an open replica's log. So that is told which roster the group has

@@ -188,6 +188,11 @@ impl Notary {
         }
     }
 
+    pub fn oracles(&self) -> Vec<Address> {
+        let stance = self.stance.borrow();
+        (stance.charter.as_ref()).map_or(Vec::new(), |it| it.council.addresses())
+    }
+
     pub async fn charter_when(&self, holds: impl Fn(&Council) -> bool) -> Charter {
         let found = || (self.stance.borrow().charter.clone()).filter(|it| holds(&it.council));
         self.kept.wait_for(found).await

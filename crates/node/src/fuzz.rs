@@ -88,6 +88,10 @@ fn bodies_of(method: Method) -> Bodies {
         Method::Pulse => multiraft::fuzz::PULSE,
         Method::Recover => Bodies::request::<map::Recover>(),
         Method::Map => Bodies::request::<map::AskMap>(),
+        Method::LatestDraw => oracle::fuzz::LATEST_DRAW,
+        Method::Incarnation => Bodies::request::<map::AskIncarnation>(),
+        Method::Reincarnate => Bodies::request::<map::Reincarnate>(),
+        Method::Discards => Bodies::request::<shard::AskDiscards>(),
         Method::UnconfirmedTimestamps => oracle::fuzz::UNCONFIRMED_TIMESTAMPS,
         Method::Second => oracle::fuzz::SECOND,
     };

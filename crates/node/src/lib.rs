@@ -15,7 +15,6 @@ mod admin;
 mod assembly;
 mod budget;
 mod charter;
-mod commits;
 mod config;
 mod council;
 mod cutoff;
@@ -24,12 +23,14 @@ mod founding;
 mod front;
 pub mod fuzz;
 mod identity;
+mod incarnation;
 mod old_copies;
+mod positions;
 mod stop;
 
 pub use admin::{
-    Admin, Drain, InitError, InitOptions, LastCopy, Objection, Progress, RecoverError,
-    RecoveryPlan, SpareError, SplitError, SplitOrder, Spread, VouchError,
+    Admin, Archive, Drain, InitError, InitOptions, LastCopy, Later, Loss, Objection, Progress,
+    RecoverError, RecoveryPlan, SpareError, SplitError, SplitOrder, Spread, VouchError,
 };
 pub use assembly::{Node, start};
 pub use budget::Budget;
@@ -39,3 +40,4 @@ pub use placement::{
     ClusterStatus, GroupStatus, NodeState, NodeStatus, Refusal, Role, ShardStatus, Standing,
     Unavailable,
 };
+pub use shard::{Discard, Fate};

@@ -9,6 +9,7 @@
 //! | [`refresh`] | a snapshot that moves |
 //! | [`split`] | how a row passes from one shard to another |
 //! | [`members`] | the part of Raft that is ours |
+//! | [`recovery`] | a forced recovery from a copy that is behind |
 //!
 //! The tests search the small scenarios, and drop each rule in turn to see a promise break. The example
 //! `search` runs the large ones. This crate shares no protocol code with the database, so a change to
@@ -19,6 +20,7 @@ pub mod commit;
 mod decision_tests;
 pub mod hot_row;
 pub mod members;
+pub mod recovery;
 pub mod refresh;
 pub mod row;
 pub mod search;

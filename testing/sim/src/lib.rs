@@ -6,12 +6,14 @@
 //! use [`Cluster`] and [`Client`] directly.
 //!
 //! - Equal seeds give equal runs, event for event.
-//! - Faults stay within the promises, so any failure is a bug.
+//! - Faults stay within the promises, so any failure is a bug. A disaster goes beyond them, and is
+//!   held to what a forced recovery promises.
 //! - The checker believes only what clients heard and what the stores hold at the end.
 
 mod check;
 mod client;
 mod cluster;
+mod disaster;
 mod faults;
 mod run;
 mod scenario;

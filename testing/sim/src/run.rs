@@ -48,6 +48,9 @@ pub fn run_seed(sim: &Sim, only: Option<Fault>, bill: Option<Bill>) -> Result<Su
     let mut scenario = Scenario::draw(sim.random());
     let plot = Random::new(sim.seed().rotate_left(16) ^ 1);
     let only = only.or(scenario::draw_ambush(&plot).filter(|_| bill.is_none()));
+    if only == Some(Fault::Disaster) {
+        return crate::disaster::run(sim);
+    }
     if let Some(fault) = only {
         scenario.narrow_to(fault, &plot);
     }

@@ -172,6 +172,11 @@ fn draw_settings(random: &Random) -> Settings {
     vary(random, &mut oracle.window, &[ms(200), ms(10_000)]);
     vary(random, &mut oracle.decision_cache_bytes, &[0, 1000]);
     vary(random, &mut shard.lease, &[ms(20), ms(2000), ms(5000)]);
+    vary(
+        random,
+        &mut shard.resolve_every,
+        &[ms(50), ms(2000), ms(2000)],
+    );
     // The least is below any row's size. It also sizes a handover's log entries, and a byte to each
     // would make one take longer than recovery may.
     vary(random, &mut shard.spill_bytes, &[16, 700, 1500]);

@@ -120,6 +120,15 @@ fn shortcut(bug: &str) -> Option<Fault> {
             Fault::HarrySplit
         }
         "trust-messages-of-an-earlier-boot" => Fault::Haunt,
+        "draw-off-the-record"
+        | "forget-history-that-a-voter-needs"
+        | "resolve-past-prepared-rows"
+        | "roll-a-sequence-back"
+        | "roll-a-spill-back-by-its-start"
+        | "serve-behind-the-fence"
+        | "start-without-the-oracles-record"
+        | "trust-a-last-copy"
+        | "trust-the-last-oracle" => Fault::Disaster,
         "join-two-shipments" => Fault::ResendSnapshot,
         "go-by-the-highest-configuration" => Fault::CallOffMove,
         "vouch-for-a-half-taught-replica" => Fault::Blackout,

@@ -170,6 +170,11 @@ impl Machine {
         self.process.replace(Process::start(&self.hardware));
     }
 
+    /// Says how to start the present process's program again, should it [restart](Host::restart).
+    pub fn on_restart(&self, start: impl FnOnce() + 'static) {
+        self.process().program.set(Some(Box::new(start)));
+    }
+
     /// Freezes the process. Its clocks run on, and its connections stay open.
     pub fn pause(&self) {
         tracing::info!("{} freezes", self.name());

@@ -103,6 +103,8 @@ pub(crate) struct Halted(pub String);
 pub(crate) struct Process {
     pub hardware: Rc<Hardware>,
     pub sockets: RefCell<Vec<Weak<Socket>>>,
+    /// What starts its successor, should it restart itself.
+    pub program: Cell<Option<Box<dyn FnOnce()>>>,
     this: Weak<Self>,
     number: usize,
     started_at: Duration,
@@ -125,6 +127,7 @@ impl Process {
         let process = Rc::new_cyclic(|this| Self {
             hardware: hardware.clone(),
             sockets: RefCell::default(),
+            program: Cell::default(),
             this: this.clone(),
             number: processes.len(),
             started_at: hardware.clocks.monotonic(),
@@ -175,8 +178,17 @@ impl Process {
             }
             self.hardware.drive.lose_power();
             self.sockets.take();
+            self.program.take();
             drop(self.tasks.take());
         }
+    }
+
+    fn end_from_within(&self, reason: &str) -> ! {
+        // The caller may hold borrows that the other tasks' drops need, so those go afterwards.
+        let tasks = mem::take(&mut *self.tasks.borrow_mut());
+        self.world().after(Duration::ZERO, move || drop(tasks));
+        self.kill();
+        resume_unwind(Box::new(Halted(reason.to_owned())))
     }
 
     fn shared(&self) -> Rc<Self> {
@@ -329,11 +341,14 @@ impl Scheduler for Process {
             tracing::error!("halted: {reason}");
             self.hardware.halts.borrow_mut().push(reason.to_owned());
         }
-        // The caller may hold borrows that the other tasks' drops need, so those go afterwards.
-        let tasks = mem::take(&mut *self.tasks.borrow_mut());
-        self.world().after(Duration::ZERO, move || drop(tasks));
-        self.kill();
-        resume_unwind(Box::new(Halted(reason.to_owned())))
+        self.end_from_within(reason)
+    }
+
+    fn restart(&self) -> ! {
+        if let Some(program) = self.program.take().filter(|_| !self.has_ended()) {
+            self.world().after(Duration::ZERO, program);
+        }
+        self.end_from_within("it restarts")
     }
 }
 

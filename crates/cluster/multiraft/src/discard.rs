@@ -20,7 +20,13 @@ pub fn register(context: &Context, group: GroupId) -> Result<(), DiskError> {
 /// The groups of which the disk holds anything. One may be named twice.
 pub fn groups_on_disk(context: &Context) -> Result<Vec<GroupId>, DiskError> {
     let mut groups = context.disk.log.groups();
-    groups.retain(|group| ![GroupId::NODE, GroupId::COMMITS].contains(group));
+    let corners = [
+        GroupId::NODE,
+        GroupId::COMMITS,
+        GroupId::INCARNATION,
+        GroupId::POSITIONS,
+    ];
+    groups.retain(|group| !corners.contains(group));
     (context.disk.store).scan(GroupId::NODE, Space::Local, &[], None, &mut |key, _| {
         groups.extend(codec::decode::<GroupId>(key));
         ControlFlow::Continue(())

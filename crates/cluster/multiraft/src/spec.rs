@@ -39,7 +39,7 @@ pub struct GroupSpec {
     /// The term and index of an entry that the group was seen to have committed before this boot.
     pub committed: Option<(Term, u64)>,
     /// Such an entry is still being sought, and will be [told](crate::Replicas::tell_committed).
-    /// The replica answers others meanwhile, but takes no part, for a few seconds at most.
+    /// The replica answers others meanwhile, but takes no part.
     pub awaits_word: bool,
 }
 

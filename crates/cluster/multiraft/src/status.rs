@@ -55,6 +55,8 @@ pub enum Wait {
     DataLost,
     /// All have answered, and none has all the entries that were committed.
     CommitsLost,
+    /// It has restarted, and nobody outside its group has yet said how far the log had got.
+    Witness,
 }
 
 /// Why a node leads only those groups that no other member can.
@@ -160,6 +162,9 @@ impl fmt::Display for Wait {
             Self::DataLost => {
                 f.write_str("waits because every replica is empty, though the group once held data")
             }
+            Self::Witness => f.write_str(
+                "restarted, and waits to hear from outside its group how far the log had got",
+            ),
             Self::CommitsLost => f.write_str("waits because every copy that is left lacks commits"),
         }
     }

@@ -1,10 +1,10 @@
 //! The bytes of the oracle's log and store. Variants and fields go by position, so none may move.
 
-use base::{GroupId, Timestamp, codec};
+use base::{GroupId, Key, Timestamp, codec};
 use multiraft::Position;
 use serde::{Deserialize, Serialize};
 
-use crate::{CatalogEpoch, Outcome, Ticket};
+use crate::{CatalogEpoch, Draw, Outcome, Ticket};
 
 pub const LIMITS_KEY: &[u8] = b"limits";
 pub const RETENTION_KEY: &[u8] = b"retention";
@@ -12,6 +12,8 @@ pub const RETENTION_KEY: &[u8] = b"retention";
 const PAGE_PREFIX: u8 = b'p';
 /// Followed by a shard's group. The value is a [`Position`].
 pub const SHARD_PREFIX: u8 = b's';
+/// Followed by a sequence's key.
+pub const DRAW_PREFIX: u8 = b'd';
 /// The most that one record or position takes in a command.
 pub const MAX_ITEM_BYTES: usize = 25;
 
@@ -36,6 +38,8 @@ pub enum Command {
     DeletePages(PageNumber),
     /// Ends the commands of the request that bore this number.
     Receipt(u64),
+    /// A shard has committed this state of a sequence.
+    Draw(Key, Draw),
 }
 
 impl Command {

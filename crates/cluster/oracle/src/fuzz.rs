@@ -4,8 +4,8 @@ use rpc::fuzz::{Bodies, round_trip};
 
 use crate::format::Command;
 use crate::protocol::{
-    Ask, AwaitReceipt, ChangeCatalog, Decide, LeapCatalog, Second, Summarize, Timestamps,
-    UnconfirmedTimestamps, WallClock,
+    Ask, AwaitReceipt, ChangeCatalog, Decide, LatestDraw, LeapCatalog, Second, Summarize,
+    Timestamps, UnconfirmedTimestamps, WallClock,
 };
 
 pub const TIMESTAMPS: Bodies = Bodies::request::<Timestamps>();
@@ -17,6 +17,7 @@ pub const SECOND: Bodies = Bodies::request::<Second>();
 pub const LOG_DECISIONS: Bodies = Bodies::request::<Decide>();
 pub const AWAIT_RECEIPT: Bodies = Bodies::request::<AwaitReceipt>();
 pub const ASK_DECISIONS: Bodies = Bodies::request::<Ask>();
+pub const LATEST_DRAW: Bodies = Bodies::request::<LatestDraw>();
 pub const SUMMARIZE_DECISIONS: Bodies = Bodies::request::<Summarize>();
 
 /// Reads any bytes as a command of the oracle's log.

@@ -18,6 +18,7 @@
 
 mod client;
 mod decision;
+mod draws;
 mod format;
 pub mod fuzz;
 mod machine;
@@ -36,6 +37,7 @@ use serde::{Deserialize, Serialize};
 
 pub use client::{Client, SPARE_LIFE, Unavailable};
 pub use decision::{Answer, Decision, NoTicket, Outcome, Reads, Recorded, Ticket, Verdict};
+pub use draws::Draw;
 pub use machine::salvage_commands;
 pub use multiraft::Position;
 pub use server::serve;

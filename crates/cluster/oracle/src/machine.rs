@@ -9,6 +9,7 @@ use multiraft::{Leadership, Replicas, StateMachine, Witness};
 use rpc::Links;
 use storage::{Batch, DiskError, Space, Store, View};
 
+use crate::draws::Draws;
 use crate::format::{Command, LIMITS_KEY, Limits, PageNumber};
 use crate::pages::Pages;
 use crate::positions::Positions;
@@ -32,6 +33,7 @@ pub struct Applied {
     settings: Settings,
     pages: RefCell<Pages>,
     positions: RefCell<Positions>,
+    draws: RefCell<Draws>,
 }
 
 impl Applied {
@@ -41,6 +43,7 @@ impl Applied {
             store,
             pages: Pages::empty(settings.decision_cache_bytes).into(),
             positions: RefCell::default(),
+            draws: RefCell::default(),
             settings,
         }
     }
@@ -51,6 +54,10 @@ impl Applied {
 
     pub fn positions(&self) -> Ref<'_, Positions> {
         self.positions.borrow()
+    }
+
+    pub fn draws(&self) -> Ref<'_, Draws> {
+        self.draws.borrow()
     }
 
     pub fn outcome(&self, ticket: Ticket) -> Option<Outcome> {
@@ -108,6 +115,7 @@ impl StateMachine for Machine {
         let cache_bytes = self.applied.settings.decision_cache_bytes;
         self.applied.pages.replace(Pages::load(store, cache_bytes)?);
         self.applied.positions.replace(Positions::load(store)?);
+        self.applied.draws.replace(Draws::load(store)?);
         Ok(())
     }
 
@@ -130,6 +138,10 @@ impl StateMachine for Machine {
                 (reports.into_iter())
                     .for_each(|(shard, position)| positions.raise(shard, position));
             }
+            Command::Draw(sequence, draw) => {
+                (self.applied.positions.borrow_mut()).raise(draw.logged.0, draw.logged.1);
+                self.applied.draws.borrow_mut().note(sequence, draw);
+            }
             Command::Forget(mark) => pages.forget(mark),
             Command::DeletePages(end) => pages.delete_below(end),
             Command::Receipt(_) => {}
@@ -142,6 +154,7 @@ impl StateMachine for Machine {
         let saved = (self.applied.pages.borrow_mut()).save(&*self.applied.store, batch);
         self.host.or_halt(saved);
         self.applied.positions.borrow_mut().save(batch);
+        self.applied.draws.borrow_mut().save(batch);
     }
 
     fn is_witness(&self) -> bool {

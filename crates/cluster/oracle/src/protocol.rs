@@ -119,6 +119,10 @@ pub struct Answers {
 #[derive(Serialize, Deserialize)]
 pub struct Summarize;
 
+/// Logs a state of a sequence, if one is given, and asks for the latest that is logged.
+#[derive(Serialize, Deserialize)]
+pub struct LatestDraw(pub base::Key, pub Option<crate::Draw>);
+
 /// Names the oracle that most likely is the primary, if that is known.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct NotPrimary(pub Option<Address>);
@@ -203,4 +207,12 @@ impl Message for AwaitReceipt {
 
 impl Request for AwaitReceipt {
     type Reply = Progress;
+}
+
+impl Message for LatestDraw {
+    const METHOD: Method = Method::LatestDraw;
+}
+
+impl Request for LatestDraw {
+    type Reply = Reply<Option<crate::Draw>>;
 }

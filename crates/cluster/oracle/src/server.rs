@@ -13,8 +13,8 @@ use crate::Settings;
 use crate::machine::{Applied, Machine};
 use crate::primary::Primary;
 use crate::protocol::{
-    Ask, AwaitReceipt, ChangeCatalog, Decide, Grant, LeapCatalog, NotPrimary, Second, Summarize,
-    Timestamps, UnconfirmedTimestamps, WallClock,
+    Ask, AwaitReceipt, ChangeCatalog, Decide, Grant, LatestDraw, LeapCatalog, NotPrimary, Second,
+    Summarize, Timestamps, UnconfirmedTimestamps, WallClock,
 };
 use crate::receipts::Receipts;
 
@@ -58,6 +58,9 @@ pub fn serve(
         it.decider.ask(request).await
     });
     door.admit(server, async |_, it, Summarize| it.decider.recorded().await);
+    door.admit(server, async |_, it, request: LatestDraw| {
+        it.decider.latest_draw(request).await
+    });
     let (standby, clock) = (replicas.clone(), host.clone());
     server.serve(move |Second| ready(standby.testimony(GroupId::ORACLE)));
     server.on_request(move |WallClock, responder| responder.reply(&clock.wall_clock()));

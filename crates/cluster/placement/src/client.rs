@@ -8,7 +8,8 @@ use futures_util::future::select_ok;
 use rpc::{CallError, Links, Server};
 
 use crate::edition::{Edition, Update};
-use crate::messages::{AskMap, Commits, Heartbeat, JOIN_PATIENCE, Join, News, PATIENCE, Setback};
+use crate::map::MAX_WITNESSES;
+use crate::messages::{AskMap, Heartbeat, JOIN_PATIENCE, Join, News, PATIENCE, Setback};
 use crate::{
     ClusterMap, ClusterStatus, Membership, NodeInfo, Refusal, Reporter, Role, Survey, Unavailable,
 };
@@ -17,8 +18,8 @@ pub(crate) const HEARTBEAT: Duration = Duration::from_millis(500);
 /// The pause between tries while the node is kept waiting: to join, for founding to end, or for
 /// the next step of a move or split.
 const EAGER_PAUSE: Duration = Duration::from_millis(100);
-/// How many data nodes are asked for their maps at once. The first answer will do.
-const MAX_WITNESSES: usize = 8;
+/// More heartbeats than a leader answers between being deposed and finding out.
+const MAX_DENIALS: u32 = 4;
 
 #[derive(Clone)]
 pub struct Client(Rc<State>);
@@ -29,8 +30,6 @@ struct State {
     links: Links,
     edition: SharedCell<Edition>,
     changed: Signal,
-    /// See [`Client::committed`].
-    committed: SharedCell<Commits>,
 }
 
 impl Client {
@@ -44,13 +43,13 @@ impl Client {
         membership: Option<Membership>,
     ) -> Result<Self, Refusal> {
         let (mut oracles, mut pause) = (seeds.to_vec(), EAGER_PAUSE);
-        let (id, map, committed) = loop {
+        let (id, map) = loop {
             let report = reporter.report();
             let join = Join { report, membership };
             match apply(links, &mut oracles, &mut pause, &join).await {
-                Ok((id, map, committed)) => match superseding(links, reporter, &map).await {
+                Ok((id, map)) => match superseding(links, reporter, &map).await {
                     Some(restored) => oracles = restored.oracles(),
-                    None => break (id, map, committed),
+                    None => break (id, map),
                 },
                 Err(Some(Setback::Refused(refusal))) => return Err(refusal),
                 Err(Some(setback)) => reporter.waiting(setback),
@@ -60,7 +59,6 @@ impl Client {
         };
         links.set_cluster(map.cluster());
         let client = Self::of(host, links, id, map);
-        *client.0.committed.borrow_mut() = committed;
         let this = client.clone();
         server.on_request(move |News { update }, responder| {
             this.absorb(update);
@@ -77,14 +75,12 @@ impl Client {
 
     pub(crate) fn of(host: &Host, links: &Links, id: NodeId, map: Rc<ClusterMap>) -> Self {
         map.enforce(host);
-        links.generation().note(map.generation());
         let state = Rc::new(State {
             id,
             host: host.clone(),
             links: links.clone(),
             edition: SharedCell::new(Edition::new(map)),
             changed: Signal::default(),
-            committed: SharedCell::new(Commits::new()),
         });
         let client = Rc::downgrade(&state);
         links.set_relays(move |peer| {
@@ -98,11 +94,6 @@ impl Client {
             cluster: self.map().cluster(),
             node: self.0.id,
         }
-    }
-
-    /// How far the map's leader knew the logs of this node's shards to be committed, when it joined.
-    pub fn committed(&self) -> Commits {
-        self.0.committed.borrow().clone()
     }
 
     /// The newest version that this node has seen.
@@ -131,7 +122,6 @@ impl Client {
         }
         if self.map().version() > before {
             self.map().enforce(&self.0.host);
-            self.0.links.generation().note(self.map().generation());
             self.0.changed.notify();
         }
     }
@@ -167,17 +157,9 @@ impl Client {
         }
     }
 
-    /// Whether this node has heard of a generation that its map has yet to reach.
-    fn is_superseded(&self) -> bool {
-        self.map().generation() < self.0.links.generation().get()
-    }
-
-    /// A node that is superseded gets no timestamps until it knows which oracles are left. It may reach
-    /// none but those that were given up, so it asks the data nodes.
+    /// After a recovery, a node may know of no oracles but those that were given up. So it asks the data
+    /// nodes which are left.
     async fn fetch_restored_map(&self) {
-        if !self.is_superseded() {
-            return;
-        }
         let map = self.map();
         let (ours, above) = (&map, map.version());
         let ask = |witness: &NodeInfo| {
@@ -186,7 +168,7 @@ impl Client {
             Box::pin(async move {
                 let theirs = call.await.ok().flatten();
                 let theirs = theirs.filter(|it| it.cluster() == ours.cluster());
-                (theirs.filter(|it| it.generation() > ours.generation())).ok_or(())
+                (theirs.filter(|it| it.recovered_at() > ours.recovered_at())).ok_or(())
             })
         };
         let mut witnesses = Vec::from_iter(map.nodes_of(Role::Data));
@@ -202,7 +184,9 @@ impl Client {
 
     /// Sends heartbeats to one oracle for as long as it leads, and then tries the next.
     async fn beat(self, reporter: Reporter) {
-        let mut spacing = Duration::ZERO;
+        let (mut spacing, generation) = (Duration::ZERO, self.0.links.generation());
+        // The last generation in which an oracle was found to be.
+        let (mut confirmed, mut denials) = (generation.get(), 0);
         for turn in 0.. {
             let oracles = self.map().oracles();
             // The last is the likeliest to lead the map.
@@ -211,7 +195,9 @@ impl Client {
                 .links
                 .to(&oracles[oracles.len() - 1 - turn % oracles.len()]);
             loop {
-                self.fetch_restored_map().await;
+                if confirmed < generation.get() {
+                    self.fetch_restored_map().await;
+                }
                 let reply = match link.call(&self.heartbeat(&reporter), PATIENCE).await {
                     Ok(Ok(reply)) => reply,
                     Err(CallError::Barred) => self.0.host.halt(Refusal::Removed),
@@ -222,8 +208,14 @@ impl Client {
                 if let Some(update) = reply.update {
                     self.absorb(update);
                 }
-                if self.is_superseded() {
+                confirmed = reply.generation;
+                if confirmed < generation.get() {
                     break;
+                }
+                reporter.bulletin().want(reply.last_commit);
+                denials = if reply.is_listed { 0 } else { denials + 1 };
+                if denials >= MAX_DENIALS {
+                    self.leave_a_lost_past();
                 }
                 let is_awaited = !self.map().is_established() || self.map().is_busy(self.0.id);
                 let pause = if is_awaited { EAGER_PAUSE } else { HEARTBEAT };
@@ -232,6 +224,17 @@ impl Client {
             // A crowd must not fall upon oracles that are holding an election.
             let pause = spacing / oracles.len() as u32;
             self.0.host.sleep(pause.max(EAGER_PAUSE)).await;
+        }
+    }
+
+    /// The oracles have been put back from a backup that is older than this node's admission. A coordinator
+    /// would go on with OIDs and definitions from the time that was undone.
+    fn leave_a_lost_past(&self) {
+        if (self.map().find_node(self.0.id)).is_some_and(|it| it.role == Role::Coordinator)
+            && !base::planted!("outlive-a-restore")
+        {
+            tracing::warn!("restarting, since the cluster has no record of this coordinator");
+            self.0.host.restart();
         }
     }
 
@@ -287,7 +290,7 @@ async fn apply(
     oracles: &mut Vec<Address>,
     pause: &mut Duration,
     join: &Join,
-) -> Result<(NodeId, Rc<ClusterMap>, Commits), Option<Setback>> {
+) -> Result<(NodeId, Rc<ClusterMap>), Option<Setback>> {
     let mut best = None;
     for oracle in oracles.clone() {
         let reply = match links.to(&oracle).call(join, JOIN_PATIENCE).await {
@@ -300,7 +303,7 @@ async fn apply(
         oracles.splice(..0, reply.oracles);
         *pause = reply.spacing.max(*pause);
         match reply.outcome {
-            Ok((id, map)) => return Ok((id, map, reply.committed)),
+            Ok(admitted) => return Ok(admitted),
             // One oracle that has lost its disk must not make the cluster look unfounded.
             Err(Setback::NotFounded) => best = best.or(Some(Setback::NotFounded)),
             Err(Setback::NotLeader) => best = Some(Setback::NotLeader),

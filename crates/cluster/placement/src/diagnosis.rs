@@ -107,6 +107,13 @@ impl Survey {
         Vec::from_iter(others.filter(|it| self.of(it).is_some_and(may_keep)))
     }
 
+    fn is_fenced(&self) -> bool {
+        let cluster = self.map.as_ref().map(|map| map.cluster());
+        let ours = self.reports.values().filter(|it| it.cluster == cluster);
+        let latest = ours.map(|it| it.generation).max();
+        latest.is_some_and(|it| it.is_fenced())
+    }
+
     fn status_before_founding(&self) -> ClusterStatus {
         let mut nodes = self.nodes();
         let is_heard = |oracle: &&Address| self.reports.keys().any(|it| it.address == **oracle);
@@ -218,6 +225,9 @@ impl Survey {
         if is_recovered && is_empty && !all.any(|it| it.has_rows_for(shard)) {
             group.waiting.get_or_insert_with(|| words::ROWLESS.into());
         }
+        if self.is_fenced() {
+            group.waiting.get_or_insert_with(|| words::FENCED.into());
+        }
         ShardStatus {
             id: shard.id,
             slots: shard.slots,
@@ -252,7 +262,14 @@ impl Survey {
             leader: leader.map(|member| member.name.into()),
             term,
             waiting: match leader.and_then(|it| it.report) {
-                Some(report) => (report.leads_stranded_heir(id)).then(|| words::STRANDED.into()),
+                Some(report) => {
+                    (report.shards.iter().filter(|it| id == it.shard.into())).find_map(|it| {
+                        let stranded = it.is_stranded.then_some(words::STRANDED);
+                        stranded
+                            .or(it.lacks_outcome.then_some(words::LACKS_OUTCOME))
+                            .map(String::from)
+                    })
+                }
                 None => Some(explain(&members, map)),
             },
         }

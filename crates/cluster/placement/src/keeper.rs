@@ -6,7 +6,6 @@ mod door;
 mod herald;
 mod leader;
 mod machine;
-mod overtake;
 mod roll;
 mod rounds;
 
@@ -22,8 +21,9 @@ use self::door::Door;
 use self::herald::Audience;
 use self::leader::Leader;
 use self::machine::Machine;
-use self::roll::{Progress, Roll};
+use self::roll::Roll;
 use crate::edition::Edition;
+use crate::map::MAX_WITNESSES;
 use crate::messages::{
     AskView, Divide, Heartbeat, HeartbeatReply, Join, JoinReply, LayOut, Setback, Stand, View,
 };
@@ -47,7 +47,6 @@ struct State {
     founding: Cell<Founding>,
     leadership: RefCell<Option<Leadership>>,
     roll: RefCell<Roll>,
-    progress: RefCell<Progress>,
     door: Door,
     audience: Audience,
     /// Notified when the map changes or a heartbeat arrives.
@@ -71,7 +70,6 @@ impl Keeper {
             founding: Cell::new(Founding::Allowed),
             leadership: RefCell::default(),
             roll: RefCell::default(),
-            progress: RefCell::default(),
             door: Door::default(),
             audience: Audience::default(),
             news: Signal::default(),
@@ -114,9 +112,17 @@ impl Keeper {
         self.0.host.spawn(self.0.clone().fill_vacancies());
         self.0.host.spawn(self.0.clone().herald());
         self.0.host.spawn(self.0.clone().seek_strays());
-        self.0
-            .host
-            .spawn(self.0.clone().overtake_lost_generations());
+    }
+
+    /// A few of the data nodes that have lately spoken to this oracle, whether or not its map has them.
+    pub fn witnesses(&self) -> Vec<Address> {
+        let roll = self.0.roll.borrow();
+        let mut heard = Vec::from_iter(roll.fresh(self.0.host.now()).map(|(_, report)| report));
+        heard.retain(|it| it.profile.role == Role::Data);
+        heard.sort_by_key(|it| std::cmp::Reverse(it.generation));
+        let addresses = heard.into_iter().map(|it| it.profile.address.clone());
+        let listed = self.0.map().map_or(Vec::new(), |map| map.witnesses());
+        Vec::from_iter(addresses.take(MAX_WITNESSES).chain(listed))
     }
 
     /// Waits for this replica to apply a version of which `holds` is true.
@@ -176,9 +182,7 @@ impl State {
         if is_followed && let Ok((id, map)) = &outcome {
             self.audience.note(*id, map.version());
         }
-        let progress = |(id, map): &(_, Rc<ClusterMap>)| self.progress.borrow().at(*id, map);
         JoinReply {
-            committed: outcome.as_ref().map(progress).unwrap_or_default(),
             oracles: self.oracles.borrow().clone(),
             spacing: self.roll.borrow().spacing(),
             outcome,
@@ -198,10 +202,13 @@ impl State {
     }
 
     fn heartbeat(&self, beat: Heartbeat, own: &Reporter) -> Result<HeartbeatReply, Setback> {
+        let is_listed = (self.map()?.find_node(beat.node))
+            .is_some_and(|it| it.profile() == beat.report.profile);
         // Even a keeper that does not lead notes it, so that an operator can find the node with no
         // map to go by. But a node that has been removed may have a namesake by now.
         if !self.map()?.has_removed(beat.node) {
-            self.progress.borrow_mut().note(&beat.report);
+            let shards = beat.report.shards.iter();
+            shards.for_each(|it| own.bulletin().want(it.timeline.last_commit));
             self.roll.borrow_mut().note(beat.report, self.host.now());
         }
         // A node that has missed a change of oracles may never have heard of the one that leads.
@@ -213,6 +220,9 @@ impl State {
         Ok(HeartbeatReply {
             update: self.edition().update_for(beat.version),
             commits: own.own_commits(),
+            is_listed,
+            generation: self.links.generation().get(),
+            last_commit: own.bulletin().wanted(),
             spacing: self.roll.borrow().spacing(),
         })
     }

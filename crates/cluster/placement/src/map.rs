@@ -21,6 +21,9 @@ use self::restore::Lineage;
 pub use self::shard::{ShardInfo, Split, Stage};
 use crate::Refusal;
 
+/// How many data nodes are asked one question at once.
+pub(crate) const MAX_WITNESSES: usize = 8;
+
 /// One version of the map.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterMap {
@@ -96,6 +99,12 @@ impl ClusterMap {
     /// The nodes of one role that have not been removed, in order of id.
     pub fn nodes_of(&self, role: Role) -> impl Iterator<Item = &NodeInfo> {
         self.members().filter(move |node| node.role == role)
+    }
+
+    /// A few data nodes, to be asked what the oracles may have forgotten.
+    pub fn witnesses(&self) -> Vec<Address> {
+        let active = (self.nodes_of(Role::Data)).filter(|it| it.standing == Standing::Active);
+        Vec::from_iter(active.take(MAX_WITNESSES).map(|it| it.address.clone()))
     }
 
     /// The node that this map names as `id`, for instance among a shard's replicas.

@@ -1,24 +1,20 @@
 //! What nodes and operators ask of the map's keepers and of each other. All are safe to repeat.
 
-use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use base::{Address, BootId, GroupId, NodeId, ShardId, SlotRange, Term};
+use base::{Address, BootId, Generation, GroupId, NodeId, ShardId, SlotRange, Timestamp};
 use multiraft::{Salvage, VouchError};
 use rpc::{Message, Method, Request};
 use serde::{Deserialize, Serialize};
 
 use crate::edition::Update;
-use crate::{ClusterMap, Membership, OracleCommits, Refusal, Report, Standing};
+use crate::{ClusterMap, Incarnation, Membership, OracleCommits, Refusal, Report, Standing};
 
 /// How long a caller waits for an answer. Short, so that one lost heartbeat is soon made good.
 pub const PATIENCE: Duration = Duration::from_millis(600);
 /// Before it answers a [`Join`], the leader makes calls of its own.
 pub(crate) const JOIN_PATIENCE: Duration = Duration::from_secs(2);
-
-/// For each shard, the term and index of an entry that it has committed.
-pub type Commits = BTreeMap<ShardId, (Term, u64)>;
 
 /// Asks the map's leader for a place in the cluster.
 #[derive(Serialize, Deserialize)]
@@ -33,8 +29,6 @@ pub(crate) struct JoinReply {
     pub oracles: Vec<Address>,
     /// The least pause before the node asks again, which grows with the cluster.
     pub spacing: Duration,
-    /// Those of the node's shards, as far as this keeper has heard.
-    pub committed: Commits,
     pub outcome: Result<(NodeId, Rc<ClusterMap>), Setback>,
 }
 
@@ -74,6 +68,12 @@ pub(crate) struct Heartbeat {
 pub(crate) struct HeartbeatReply {
     pub update: Option<Update>,
     pub commits: OracleCommits,
+    /// The keeper's own. One that was given up, and still runs, stays behind.
+    pub generation: Generation,
+    /// The latest that it has heard of from any shard.
+    pub last_commit: Timestamp,
+    /// Whether its map has the sender, under that id.
+    pub is_listed: bool,
     /// The least pause before the next heartbeat, which grows with the cluster.
     pub spacing: Duration,
 }
@@ -99,15 +99,6 @@ pub struct Stand {
     pub node: NodeId,
     pub from: Standing,
     pub to: Standing,
-}
-
-impl Stand {
-    /// Begins a generation, as any eviction does, but shuts out nobody: no node has this id.
-    pub const EVICT_NOBODY: Self = Self {
-        node: NodeId(0),
-        from: Standing::Active,
-        to: Standing::Evicted,
-    };
 }
 
 /// Asks the map's leader to have `source` cede its upper `slots` to a new shard on `replicas`. The
@@ -162,6 +153,14 @@ pub struct AskMap {
     pub above: u64,
 }
 
+/// Asks an oracle or a data node for the incarnation that it has saved, if any.
+#[derive(Serialize, Deserialize)]
+pub struct AskIncarnation;
+
+/// Has an oracle or a data node enter an incarnation. The reply says that it has saved this or a later one.
+#[derive(Serialize, Deserialize)]
+pub struct Reincarnate(pub Incarnation);
+
 macro_rules! request {
     ($name:ident, $method:ident, $reply:ty) => {
         impl Message for $name {
@@ -185,3 +184,5 @@ request!(AskView, View, View);
 request!(Vouch, Vouch, Option<Vec<Result<(), VouchError>>>);
 request!(Recover, Recover, bool);
 request!(AskMap, Map, Option<Rc<ClusterMap>>);
+request!(AskIncarnation, Incarnation, Option<Incarnation>);
+request!(Reincarnate, Reincarnate, bool);

@@ -10,13 +10,13 @@ use rpc::{LatestGeneration, Links, Outages, Server};
 use serde::{Deserialize, Serialize};
 
 use crate::messages::{AskMap, AskReport, Recover, Vouch};
-use crate::{ClusterMap, Profile, ShardReport};
+use crate::{Bulletin, ClusterMap, Profile, ShardReport};
 
 /// A node that is cut off from a whole cluster names only this many of its peers.
 const MAX_UNREACHABLE: usize = 16;
 
 /// For the oracle's group and the map's, the term and index of an entry that it has committed.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OracleCommits {
     pub oracle: Option<(Term, u64)>,
     pub map: Option<(Term, u64)>,
@@ -40,9 +40,9 @@ pub struct Report {
     pub cluster: Option<ClusterId>,
     /// Of a data node's or a coordinator's copy of the map. Zero if it has none.
     pub map_version: u64,
-    /// The latest that it has heard of, which may be later than its map's.
+    /// That in which it speaks.
     pub generation: Generation,
-    /// The latest that the answers to its heartbeats have told of.
+    /// The latest that it has saved, its shards have logged, or the answers to its heartbeats have told of.
     pub oracle_commits: OracleCommits,
     /// What the node is waiting for, until it has started.
     pub starting: Option<String>,
@@ -76,8 +76,10 @@ impl Report {
         self.replica(shard.into()).is_none() && self.shards.iter().any(|it| it.shard == shard)
     }
 
-    pub(crate) fn leads_stranded_heir(&self, group: GroupId) -> bool {
-        (self.shards.iter()).any(|it| it.is_stranded && group == it.shard.into())
+    /// Whether it leads `group`, which has a majority and yet needs `ledgerline recover`.
+    pub(crate) fn awaits_an_order(&self, group: GroupId) -> bool {
+        (self.shards.iter())
+            .any(|it| (it.is_stranded || it.lacks_outcome) && group == it.shard.into())
     }
 }
 
@@ -91,6 +93,7 @@ struct State {
     boot: BootId,
     outages: Outages,
     generation: LatestGeneration,
+    bulletin: Bulletin,
     cluster: Cell<Option<ClusterId>>,
     oracle_commits: Cell<OracleCommits>,
     map: RefCell<Option<MapSource>>,
@@ -106,6 +109,7 @@ impl Reporter {
             boot: BootId(host.random()),
             outages: links.outages(),
             generation: links.generation().clone(),
+            bulletin: Bulletin::default(),
             cluster: Cell::default(),
             oracle_commits: Cell::default(),
             map: RefCell::default(),
@@ -126,11 +130,10 @@ impl Reporter {
         let this = reporter.clone();
         server.on_request(move |Recover { boot, group, order }, responder| {
             let replicas = this.0.replicas.get().filter(|_| boot == this.0.boot);
-            let is_taken =
-                replicas.is_some_and(|it| match this.report().leads_stranded_heir(group) {
-                    true => it.log_order(group, order),
-                    false => it.salvage(group, order),
-                });
+            let is_taken = replicas.is_some_and(|it| match this.report().awaits_an_order(group) {
+                true => it.log_order(group, order),
+                false => it.salvage(group, order),
+            });
             responder.reply(&is_taken);
         });
         reporter
@@ -138,6 +141,10 @@ impl Reporter {
 
     pub fn profile(&self) -> &Profile {
         &self.0.profile
+    }
+
+    pub fn bulletin(&self) -> &Bulletin {
+        &self.0.bulletin
     }
 
     /// Says why the node cannot start yet: to anyone who asks, and once in its log.
@@ -152,8 +159,16 @@ impl Reporter {
         self.0.cluster.set(Some(cluster));
     }
 
-    pub(crate) fn note_oracle_commits(&self, heard: OracleCommits) {
+    pub fn note_oracle_commits(&self, heard: OracleCommits) {
         self.0.oracle_commits.update(|it| it.raised_to(heard));
+    }
+
+    /// How far the oracles' logs must reach, to hold all that this data node has acted on.
+    pub fn positions_relied_on(&self) -> OracleCommits {
+        OracleCommits {
+            map: self.0.oracle_commits.get().map,
+            ..relied_on_by(&self.0.shards.borrow()())
+        }
     }
 
     /// What this node's own replicas have applied, if it is an oracle.
@@ -193,16 +208,17 @@ impl Reporter {
         let replicas = self.0.replicas.get();
         let mut unreachable = self.0.outages.peers();
         unreachable.truncate(MAX_UNREACHABLE);
+        let shards = self.0.shards.borrow()();
         Report {
             profile: self.0.profile.clone(),
             boot: self.0.boot,
             cluster: self.0.cluster.get(),
             map_version: self.map().map_or(0, |map| map.version()),
             generation: self.0.generation.get(),
-            oracle_commits: self.0.oracle_commits.get(),
+            oracle_commits: self.0.oracle_commits.get().raised_to(relied_on_by(&shards)),
             starting: self.0.starting.borrow().clone(),
             replicas: replicas.map(Replicas::statuses).unwrap_or_default(),
-            shards: self.0.shards.borrow()(),
+            shards,
             sickness: replicas.and_then(Replicas::sickness),
             unreachable,
         }
@@ -217,4 +233,10 @@ impl Reporter {
         let groups = doubted.iter().map(|replica| replica.group);
         groups.map(|group| replicas.vouch(group)).collect()
     }
+}
+
+fn relied_on_by(shards: &[ShardReport]) -> OracleCommits {
+    let oracle = shards.iter().filter_map(|it| it.oracle_position).max();
+    let (oracle, map) = (oracle.map(|it| (it.term, it.index)), None);
+    OracleCommits { oracle, map }
 }

@@ -1,6 +1,7 @@
 //! What a replica of a shard tells the map about the shard.
 
 use base::{ShardId, SlotRange, Timestamp};
+use multiraft::Position;
 use serde::{Deserialize, Serialize};
 
 use crate::ShardInfo;
@@ -18,12 +19,30 @@ pub struct ShardReport {
     pub wards: Vec<ShardId>,
     /// It leads an heir that has lost the rows of its split, and waits for an operator's order to go back to them.
     pub is_stranded: bool,
+    /// It leads, and has gone on from a copy that missed how a transaction ended, which the oracle has
+    /// forgotten since. Those rows wait for an operator's order.
+    pub lacks_outcome: bool,
     /// About how much its rows' newest versions take.
     pub bytes: u64,
     /// The latest of its commits and leases. No snapshot above this has been served.
     pub last_used: Timestamp,
+    pub timeline: Timeline,
+    /// How far the oracle's log must reach, to hold every decision on which it has acted.
+    pub oracle_position: Option<Position>,
+    /// That of the oldest transaction which is prepared here. It is given only behind a fence.
+    pub oldest_ticket: Option<Timestamp>,
     /// `None` unless this replica leads, and has led for long enough to know.
     pub requests_per_second: Option<u32>,
+}
+
+/// The moments to which a replica's rows can be taken back, and those that it has seen.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Timeline {
+    /// The earliest of which it still has every version.
+    pub horizon: Timestamp,
+    /// It has stored every commit up to this one that its slots will ever have.
+    pub resolved: Timestamp,
+    pub last_commit: Timestamp,
 }
 
 impl ShardReport {
@@ -35,8 +54,12 @@ impl ShardReport {
             last_heir: None,
             wards: Vec::new(),
             is_stranded: false,
+            lacks_outcome: false,
             bytes: 0,
             last_used: Timestamp::ZERO,
+            timeline: Timeline::default(),
+            oracle_position: None,
+            oldest_ticket: None,
             requests_per_second: None,
         }
     }

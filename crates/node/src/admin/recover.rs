@@ -1,28 +1,36 @@
 //! Brings back every group that has lost its majority for good, from the best copy that is left.
 //!
-//! The order matters. The map comes first, since data nodes need it to start, and it takes in the
-//! newest version that any running node has, in memory or on its disk. The lost nodes are then evicted,
-//! a generation begins, and the catalog's epoch leaps, before any shard goes on. The oracle comes last, since
-//! only the shards know which timestamps have been used.
+//! 1. The map comes first, since data nodes need it to start. It takes in the newest version that any
+//!    running node has, in memory or on its disk, and the lost nodes are evicted.
+//! 2. Every node is fenced, so that no client is served (`fence`).
+//! 3. Each shard's last copy goes on alone. The oracle's comes last, since only the shards know which
+//!    timestamps have been used.
+//! 4. If a last copy was behind, the operator is asked again, and the later commits are written to a
+//!    file (`moment`).
+//! 5. The oracles and data nodes restart into a new incarnation, in which each shard discards those
+//!    commits before it serves.
 //!
 //! Each round acts on a fresh survey, so the command may be interrupted and run again.
 
-use std::collections::BTreeSet;
-use std::time::Duration;
+mod fence;
+mod moment;
 
-use base::{Generation, GroupId, ShardId, Term, Timestamp};
-use multiraft::{Remnant, Salvage, TERMS_LEAPT};
-use placement::messages::{PATIENCE, Recover, Stand};
+use std::collections::BTreeSet;
+
+use base::{GroupId, Instant, ShardId, Term, Timestamp};
+use multiraft::{Position, Remnant, Salvage, TERMS_LEAPT};
+use oracle::Recorded;
+use placement::messages::{PATIENCE, Recover};
 use placement::{
-    ClusterMap, Finding, NodeInfo, Prognosis, Report, Role, ShardInfo, ShardReport, Standing,
-    Survey, offer_old_copies,
+    ClusterMap, Finding, NodeInfo, Prognosis, Role, ShardInfo, ShardReport, Standing, Survey,
+    offer_old_copies,
 };
 
-use super::vouch::{PAUSE, RECOVERY_PATIENCE, is_all_led, what_waits};
+use self::fence::Fence;
+use self::moment::Judgement;
+pub use self::moment::{Archive, Later, Loss};
+use super::vouch::{PAUSE, RECOVERY_PATIENCE, Word, is_all_led, what_waits};
 use super::{Admin, VouchError};
-
-/// How long the leader of a restored map has to find a coordinator that only data nodes can reach.
-const SEARCH_FOR_STRAYS: Duration = Duration::from_secs(5);
 
 /// What an operator must agree to.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -32,6 +40,10 @@ pub struct RecoveryPlan {
     pub evicted: BTreeSet<String>,
     /// If the map is to be recovered, the data nodes that do not answer, and may have a newer one.
     pub unheard: BTreeSet<String>,
+    /// An earlier run has stopped the cluster, and did not finish.
+    pub is_resumed: bool,
+    /// Known only once every group has a leader, and present only if a last copy was behind.
+    pub loss: Option<Loss>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -41,6 +53,8 @@ pub struct LastCopy {
     pub survivor: String,
     /// For a shard, about the latest time at which this copy is known to have been used.
     pub last_used: Option<Timestamp>,
+    /// Whether it is known already to lack commits.
+    pub misses_commits: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -85,138 +99,76 @@ pub enum RecoverError {
     )]
     Uncharted(ShardId),
     #[error(
-        "{0} is running, and has not heard which oracles are given up, so it might still use them\n\
-         hint: stop it, or let it reach the oracle that is left, and then run this again"
+        "a last copy is behind, and the cluster cannot go back to its time, since {0}\n\
+         hint: the cluster stays stopped. Start any node that is missing and run this again, or restore a \
+         backup. `--keep-later` goes on with what is left, and may leave transactions in part"
     )]
-    Stray(String),
+    NoMoment(&'static str),
+    #[error(
+        "cannot write down what would be discarded: {0}\n\
+         hint: nothing has been discarded, and the cluster stays stopped; run this again"
+    )]
+    Unwritten(String),
+}
+
+/// One run of the command.
+struct Recovery<'a, Confirm> {
+    admin: &'a Admin,
+    confirm: Confirm,
+    later: Later<'a>,
+    word: Word,
+    agreed: RecoveryPlan,
+    /// The groups whose survivors have taken their orders.
+    done: BTreeSet<GroupId>,
+    deadline: Instant,
 }
 
 impl Admin {
-    /// Asks `confirm` before it gives anything up: once, or again if it learns of more to give up,
+    /// Asks `confirm` before it gives anything up: once, and again whenever it learns of more to give up,
     /// as it does when the shards cannot be seen until the map is back. Returns all that was agreed.
     ///
     /// Agreeing also [vouches](Self::vouch_for_all) for every node that is running.
     pub async fn recover(
         &self,
-        mut confirm: impl FnMut(&RecoveryPlan) -> bool,
+        later: Later<'_>,
+        confirm: impl FnMut(&RecoveryPlan) -> bool,
     ) -> Result<RecoveryPlan, RecoverError> {
-        let mut word = self.take_word().await.map_err(VouchError::from)?;
-        let (mut agreed, mut done) = (RecoveryPlan::default(), BTreeSet::new());
-        let mut deadline = self.host.now() + RECOVERY_PATIENCE;
-        let (mut led_since, mut is_generation_new) = (None, false);
+        let word = self.take_word().await.map_err(VouchError::from)?;
+        let mut recovery = Recovery {
+            admin: self,
+            confirm,
+            later: match later {
+                Later::Keep => Later::Keep,
+                Later::Discard(archive) => Later::Discard(archive),
+            },
+            word,
+            agreed: RecoveryPlan::default(),
+            done: BTreeSet::new(),
+            deadline: self.host.now() + RECOVERY_PATIENCE,
+        };
+        let mut fence = None;
         loop {
             let began = self.host.now();
             let survey = self.survey().await.map_err(VouchError::from)?;
             if is_sending_rows_to_an_heir(&survey) {
-                deadline = began + RECOVERY_PATIENCE;
+                recovery.renew_patience();
             }
-            let is_late = began > deadline;
-            if let Some(map) = &survey.map {
+            let is_late = began > recovery.deadline;
+            if let Some(map) = &survey.map
+                && let fence = fence.get_or_insert_with(|| Fence::new(&self.host, map))
+                && fence.catch_up(&survey).await
+            {
                 let findings = survey.findings(map);
-                let scene = Scene::new(&survey, map, &findings, &done);
-                scene.check_witnesses()?;
-                if scene.awaits_old_copies(&done, is_late)? {
-                    self.rest(began, PAUSE).await;
-                    continue;
-                }
-                let news = scene.plan().without(&agreed);
-                if news != RecoveryPlan::default() {
-                    confirm(&news).then_some(()).ok_or(RecoverError::Declined)?;
-                    is_generation_new &= news.groups.is_empty();
-                    agreed.groups.extend(news.groups);
-                    agreed.evicted.extend(news.evicted);
-                    agreed.unheard.extend(news.unheard);
-                    deadline = self.host.now() + RECOVERY_PATIENCE;
-                    continue;
-                }
-                if let Some(outcome) = scene.outcome(&agreed, is_late) {
-                    return outcome.map(|()| agreed);
-                }
-                if !agreed.groups.is_empty() {
-                    self.use_word(&mut word, &findings).await?;
-                    led_since = scene.is_map_led().then(|| led_since.unwrap_or(began));
-                    let has_searched = led_since.is_some_and(|it| began - it >= SEARCH_FOR_STRAYS);
-                    let is_all_told = scene.stray().is_none()
-                        && (has_searched || scene.has_heard_every_coordinator());
-                    let steps = self.take_next_steps(&scene, is_all_told, &mut is_generation_new);
-                    for group in steps.await {
-                        done.insert(group);
-                        deadline = self.host.now() + RECOVERY_PATIENCE;
-                    }
+                let scene = Scene::new(&survey, map, &findings, &recovery.done);
+                if recovery.go_round(&scene, fence, is_late).await? {
+                    return Ok(recovery.agreed);
                 }
             }
-            if is_late {
+            if began > recovery.deadline {
                 return Err(VouchError::StillWaiting(what_waits(&survey)).into());
             }
             self.rest(began, PAUSE).await;
         }
-    }
-
-    /// Returns the groups whose survivors have taken their orders. The oracle's waits until all that can
-    /// be told know which oracles are given up.
-    async fn take_next_steps(
-        &self,
-        scene: &Scene<'_>,
-        is_all_told: bool,
-        is_generation_new: &mut bool,
-    ) -> Vec<GroupId> {
-        let (survey, mut done) = (scene.survey, Vec::new());
-        let lost = scene.last_copies.iter().flat_map(|(it, _)| &it.down);
-        let unevicted: Vec<_> = lost.filter(|it| it.standing != Standing::Evicted).collect();
-        if scene.is_map_led() && !unevicted.is_empty() {
-            for node in unevicted {
-                *is_generation_new |= self.stand(survey, node, Standing::Evicted).await.is_ok();
-            }
-            return done;
-        }
-        let has_shards = (scene.last_copies.iter()).any(|(it, _)| it.group.shard().is_some());
-        if has_shards && !*is_generation_new {
-            // Whoever has read what is about to be lost must fail, even if no node is given up.
-            let begun = self.ask_leader(&survey.oracles, &Stand::EVICT_NOBODY, PATIENCE);
-            *is_generation_new = begun.await.is_some();
-            return done;
-        }
-        if has_shards && !self.leap_catalog(scene).await {
-            return done;
-        }
-        if has_shards {
-            // So each order bears the generation, which its survivor may have yet to hear of.
-            self.links.generation().note(scene.map.generation());
-        }
-        for &(finding, survivor) in &scene.last_copies {
-            let mut seen_term = finding.term;
-            let commands = match finding.group.shard() {
-                Some(shard) => {
-                    let losses = scene.losses(finding, survivor);
-                    // The term leaps as often as the sequences do, so that it keeps count of that.
-                    let own = scene.remnant(finding, survivor).map_or(0, |it| it.last.0.0);
-                    seen_term = seen_term.max(Term(own + (losses as u64 - 1) * TERMS_LEAPT));
-                    match scene.commands_for_shard(shard, losses) {
-                        Some(commands) if scene.unclaimed(shard, survivor).is_none() => commands,
-                        _ => continue,
-                    }
-                }
-                None if finding.group == GroupId::MAP && survey.best_informed().is_none() => {
-                    let lost = finding.down.iter().map(|it| it.id);
-                    let heard = scene.latest_generation();
-                    (scene.map).salvage_commands(lost, heard, self.host.wall_clock())
-                }
-                None if scene.has_heard_every_shard() && is_all_told => {
-                    oracle::salvage_commands(scene.last_used(|_| true))
-                }
-                None => continue,
-            };
-            let order = Salvage {
-                seen_term,
-                reached: scene.map.reached_roster(finding.group),
-                lost: finding.down.iter().map(|it| it.id).collect(),
-                commands,
-            };
-            if self.order(survey, survivor, finding.group, order).await {
-                done.push(finding.group);
-            }
-        }
-        done
     }
 
     async fn order(&self, survey: &Survey, to: &NodeInfo, group: GroupId, order: Salvage) -> bool {
@@ -225,19 +177,132 @@ impl Admin {
         let reply = self.links.to(&to.address).call(&request, PATIENCE).await;
         reply.unwrap_or(false)
     }
+}
 
-    /// A shard's copy may lack changes to the catalog. So before it serves, whatever was concluded from
-    /// the catalog must be put in doubt. An oracle that is itself recovered does that as it goes on.
-    async fn leap_catalog(&self, scene: &Scene<'_>) -> bool {
-        match scene.findings[1].prognosis {
-            Prognosis::LastCopy(_) | Prognosis::NoCopy => true,
-            Prognosis::Unclear | Prognosis::Viable => false,
-            Prognosis::Led if base::planted!("salvage-within-an-epoch") => true,
-            Prognosis::Led => {
-                let oracle = oracle::Client::new(&self.host, &self.links, scene.map.oracles());
-                oracle.leap_catalog().await.is_ok()
+impl<Confirm: FnMut(&RecoveryPlan) -> bool> Recovery<'_, Confirm> {
+    /// Returns whether the cluster serves again.
+    async fn go_round(
+        &mut self,
+        scene: &Scene<'_>,
+        fence: &mut Fence,
+        is_late: bool,
+    ) -> Result<bool, RecoverError> {
+        scene.check_witnesses()?;
+        if scene.awaits_old_copies(&self.done, is_late)? {
+            return Ok(false);
+        }
+        let is_resumed = fence.is_up() && !self.agreed.is_under_way();
+        let plan = RecoveryPlan {
+            is_resumed,
+            ..scene.plan()
+        };
+        if self.agreed.add(plan, &mut self.confirm)? {
+            self.renew_patience();
+            return Ok(false);
+        }
+        match scene.outcome(&self.agreed, is_late) {
+            Some(Ok(())) => self.conclude(scene, fence).await,
+            // The shards that have a copy need not wait for one that has none.
+            Some(Err(error)) if fence.is_up() && scene.has_heard_every_group() => {
+                match self.conclude(scene, fence).await {
+                    Ok(false) => Ok(false),
+                    Ok(true) | Err(RecoverError::NoMoment(_)) => Err(error),
+                    Err(other) => Err(other),
+                }
+            }
+            Some(Err(error)) => Err(error),
+            None if self.agreed.is_under_way() => {
+                self.admin.use_word(&mut self.word, scene.findings).await?;
+                self.take_next_steps(scene, fence).await;
+                Ok(false)
+            }
+            None => Ok(false),
+        }
+    }
+
+    async fn take_next_steps(&mut self, scene: &Scene<'_>, fence: &mut Fence) {
+        let (admin, survey) = (self.admin, scene.survey);
+        let mut recorded = None;
+        if scene.is_map_led() {
+            let lost = scene.last_copies.iter().flat_map(|(it, _)| &it.down);
+            let unevicted = Vec::from_iter(lost.filter(|it| it.standing != Standing::Evicted));
+            for node in &unevicted {
+                let _shown_by_the_next_survey = admin.stand(survey, node, Standing::Evicted).await;
+            }
+            let ends =
+                (scene.last_copies.iter()).map(|(it, node)| (it.group, scene.end_of(it, node)));
+            if !unevicted.is_empty() || !fence.raise(survey, ends.collect()).await {
+                return;
+            }
+            // Only an oracle that has lost nothing can show that a copy has kept up.
+            if !fence
+                .incarnation()
+                .last_copies
+                .contains_key(&GroupId::ORACLE)
+            {
+                let is_led = scene.findings[1].prognosis == Prognosis::Led;
+                match is_led.then(|| self.oracle(scene, fence)) {
+                    Some(oracle) => recorded = oracle.recorded().await.ok(),
+                    None => return,
+                }
+                if recorded.is_none() {
+                    return;
+                }
             }
         }
+        for &(finding, survivor) in &scene.last_copies {
+            if let Some(order) = scene.order_for(finding, survivor, recorded.as_ref(), admin)
+                && admin.order(survey, survivor, finding.group, order).await
+            {
+                self.done.insert(finding.group);
+                self.renew_patience();
+            }
+        }
+    }
+
+    /// Decides what is discarded, and lifts the fence. Returns false if a node has kept it from that.
+    async fn conclude(
+        &mut self,
+        scene: &Scene<'_>,
+        fence: &mut Fence,
+    ) -> Result<bool, RecoverError> {
+        if !fence.raise(scene.survey, [].into()).await {
+            return Ok(false);
+        }
+        let oracle = self.oracle(scene, fence);
+        let confirm = |plan| self.agreed.add(plan, &mut self.confirm).map(drop);
+        let judgement = scene
+            .judge(fence, &oracle, &mut self.later, confirm)
+            .await?;
+        if let Judgement::Pending = judgement {
+            return Ok(false);
+        }
+        // The operator and the export may have taken any time.
+        self.renew_patience();
+        // Coordinators keep their clients, and so do not restart. This has them drop all that they
+        // have concluded from the catalog, and the numbers that they have drawn ahead.
+        let now = match base::planted!("salvage-within-an-epoch") {
+            true => oracle.now().await,
+            false => oracle.leap_catalog().await,
+        };
+        let Ok(now) = now else {
+            return Ok(false);
+        };
+        fence.lift(scene.survey, judgement, now.timestamp);
+        let lost = (scene.findings.iter()).filter(|it| it.prognosis == Prognosis::NoCopy);
+        (self
+            .admin
+            .reopen(fence, &Vec::from_iter(lost.map(|it| it.group))))
+        .await?;
+        Ok(true)
+    }
+
+    fn oracle(&self, scene: &Scene<'_>, fence: &Fence) -> oracle::Client {
+        oracle::Client::new(&self.admin.host, &fence.links, scene.map.oracles())
+    }
+
+    fn renew_patience(&mut self) {
+        self.deadline = self.admin.host.now() + RECOVERY_PATIENCE;
     }
 }
 
@@ -246,18 +311,43 @@ fn is_sending_rows_to_an_heir(survey: &Survey) -> bool {
     let Some(map) = &survey.map else {
         return false;
     };
-    let leaders = Vec::from_iter(survey.reports.values().flat_map(|report| {
-        let leads = |it: &&ShardReport| {
-            (report.replica(it.shard.into())).is_some_and(|it| it.role == multiraft::Role::Leader)
-        };
-        report.shards.iter().filter(leads)
-    }));
+    let leaders = Vec::from_iter(moment::leaders(survey).map(|(_, shard)| shard));
     let unborn = leaders.iter().filter(|it| it.slots.is_none());
     let mut heirs = unborn.filter_map(|it| map.shard(it.shard));
     heirs.any(|heir| leaders.iter().any(|it| it.has_rows_for(heir)))
 }
 
 impl RecoveryPlan {
+    fn is_under_way(&self) -> bool {
+        self.is_resumed || !self.groups.is_empty()
+    }
+
+    /// Takes in whatever is new in `plan`, once that is confirmed. Returns whether anything was.
+    fn add(
+        &mut self,
+        plan: Self,
+        confirm: &mut impl FnMut(&Self) -> bool,
+    ) -> Result<bool, RecoverError> {
+        let news = plan.without(self);
+        if news == Self::default() {
+            return Ok(false);
+        }
+        confirm(&news).then_some(()).ok_or(RecoverError::Declined)?;
+        let Self {
+            groups,
+            evicted,
+            unheard,
+            is_resumed,
+            loss,
+        } = news;
+        self.groups.extend(groups);
+        self.evicted.extend(evicted);
+        self.unheard.extend(unheard);
+        self.is_resumed |= is_resumed;
+        self.loss = loss.or(self.loss);
+        Ok(true)
+    }
+
     fn without(mut self, agreed: &Self) -> Self {
         let is_agreed = |new: &LastCopy| {
             let mut groups = agreed.groups.iter();
@@ -266,6 +356,7 @@ impl RecoveryPlan {
         self.groups.retain(|it| !is_agreed(it));
         self.evicted.retain(|it| !agreed.evicted.contains(it));
         self.unheard.retain(|it| !agreed.unheard.contains(it));
+        self.loss.take_if(|it| Some(*it) == agreed.loss);
         self
     }
 }
@@ -320,19 +411,12 @@ impl<'a> Scene<'a> {
         self.is_map_led() && self.shards().all(is_final)
     }
 
-    fn has_heard_every_coordinator(&self) -> bool {
-        let mut coordinators = self.map.nodes_of(Role::Coordinator);
-        coordinators.all(|it| self.survey.of(it).is_some())
+    fn has_heard_every_group(&self) -> bool {
+        self.has_heard_every_shard() && self.findings[1].prognosis == Prognosis::Led
     }
 
     fn reports(&self) -> impl Iterator<Item = &ShardReport> {
         self.survey.reports.values().flat_map(|it| &it.shards)
-    }
-
-    fn latest_generation(&self) -> Generation {
-        let reports = self.survey.reports.values();
-        let ours = reports.filter(|it| it.cluster == Some(self.map.cluster()));
-        ours.map(|it| it.generation).max().unwrap_or_default()
     }
 
     fn last_used(&self, counts: impl Fn(ShardId) -> bool) -> Timestamp {
@@ -347,6 +431,7 @@ impl<'a> Scene<'a> {
             last_used: (finding.group.shard())
                 .map(|shard| self.last_used(|it| it == shard))
                 .filter(|it| *it > Timestamp::ZERO),
+            misses_commits: finding.misses_commits,
         };
         let lost = self.last_copies.iter().flat_map(|(it, _)| &it.down);
         let is_unheard =
@@ -356,6 +441,7 @@ impl<'a> Scene<'a> {
             groups: self.last_copies.iter().map(describe).collect(),
             evicted: lost.map(|it| it.name.clone()).collect(),
             unheard: unheard.map(|it| it.name.clone()).collect(),
+            ..RecoveryPlan::default()
         }
     }
 
@@ -410,14 +496,6 @@ impl<'a> Scene<'a> {
         self.survey.of(node).is_some_and(|it| it.starting.is_none())
     }
 
-    /// A node that serves, and whose map is from before the oracles were given up.
-    fn stray(&self) -> Option<&NodeInfo> {
-        let restored = self.map.recovered_at()?;
-        let is_behind = |it: &Report| it.starting.is_none() && it.map_version < restored;
-        let mut nodes = self.map.members().filter(|it| it.role != Role::Oracle);
-        nodes.find(|it| self.survey.of(it).is_some_and(is_behind))
-    }
-
     /// A shard whose log has given up slots that the map neither gives nor promises to another.
     fn uncharted(&self) -> Option<ShardId> {
         let is_short = |report: &&ShardReport| {
@@ -432,6 +510,53 @@ impl<'a> Scene<'a> {
     fn remnant(&self, finding: &Finding<'_>, survivor: &NodeInfo) -> Option<&'a Remnant> {
         let replica = self.survey.of(survivor)?.replica(finding.group)?;
         replica.remnant.as_ref()
+    }
+
+    /// Where the log of a last copy ends.
+    fn end_of(&self, finding: &Finding<'_>, survivor: &NodeInfo) -> Position {
+        let last = self.remnant(finding, survivor).map(|it| it.last);
+        last.map_or(Position::ORIGIN, |(term, index)| Position { term, index })
+    }
+
+    /// `None` while that group must wait for another. `recorded` is an oracle's that has lost nothing.
+    fn order_for(
+        &self,
+        finding: &Finding<'_>,
+        survivor: &NodeInfo,
+        recorded: Option<&Recorded>,
+        admin: &Admin,
+    ) -> Option<Salvage> {
+        let (mut seen_term, lost) = (finding.term, finding.down.iter().map(|it| it.id));
+        let commands = match finding.group.shard() {
+            Some(shard) => {
+                let (losses, end) = (
+                    self.losses(finding, survivor),
+                    self.end_of(finding, survivor),
+                );
+                // The term leaps at least as often as the sequences do, so that it keeps count of that.
+                seen_term = seen_term.max(Term(end.term.0 + (losses as u64 - 1) * TERMS_LEAPT));
+                let has_kept_up = recorded.is_some_and(|it| match it.shards.get(&finding.group) {
+                    Some(recorded) => end >= *recorded,
+                    None => !self.map.has_laid_out(shard) && self.has_slots(shard),
+                });
+                self.unclaimed(shard, survivor).is_none().then_some(())?;
+                self.commands_for_shard(shard, if has_kept_up { 0 } else { losses })?
+            }
+            None if finding.group == GroupId::MAP => {
+                self.survey.best_informed().is_none().then_some(())?;
+                (self.map).salvage_commands(lost.clone(), admin.host.wall_clock())
+            }
+            None if self.has_heard_every_shard() => {
+                oracle::salvage_commands(self.last_used(|_| true))
+            }
+            None => return None,
+        };
+        Some(Salvage {
+            seen_term,
+            reached: self.map.reached_roster(finding.group),
+            lost: lost.collect(),
+            commands,
+        })
     }
 
     /// How often the group may have gone on from a last copy since this one's time, counting now. The
@@ -451,10 +576,7 @@ impl<'a> Scene<'a> {
         let named = (remnant.into_iter()).flat_map(|it| it.electorates.iter().flatten().copied());
         let mut gone = BTreeSet::from_iter(named.filter(|it| self.map.has_removed(*it)));
         gone.extend(finding.down.iter().map(|it| it.id));
-        match base::planted!("leap-once-for-all-losses") {
-            true => 1,
-            false => gone.len().saturating_sub(1).max(by_terms),
-        }
+        gone.len().saturating_sub(1).max(by_terms)
     }
 
     /// The copy may have missed a split. If so, it must let go of the slots that another shard now serves.
@@ -533,7 +655,7 @@ impl<'a> Scene<'a> {
         {
             return Some(VouchError::StillWaiting(what_waits(self.survey)).into());
         }
-        let needs_only_a_word = agreed.groups.is_empty()
+        let needs_only_a_word = !agreed.is_under_way()
             && self.findings.iter().any(|it| !it.doubted.is_empty())
             && (map == Prognosis::Viable || all(|it| it != Prognosis::Unclear));
         needs_only_a_word.then(|| RecoverError::NotNeeded(what_waits(self.survey)))
@@ -542,10 +664,6 @@ impl<'a> Scene<'a> {
     /// `None` while there is more to do, or to wait for.
     fn outcome(&self, agreed: &RecoveryPlan, is_late: bool) -> Option<Result<(), RecoverError>> {
         if !is_all_led(self.survey, self.findings) {
-            let stray = self
-                .stray()
-                .filter(|_| is_late && self.is_last_copy(GroupId::ORACLE));
-            let stray = stray.map(|it| RecoverError::Stray(it.name.clone()));
             let mut overdue = self.last_copies.iter().filter(|_| is_late);
             let unclaimed = overdue.find_map(|(finding, survivor)| {
                 let source = finding.group.shard()?;
@@ -554,9 +672,9 @@ impl<'a> Scene<'a> {
                     self.unclaimed(source, survivor)?,
                 ))
             });
-            return (stray.or(unclaimed).or_else(|| self.obstacle(agreed))).map(Err);
+            return (unclaimed.or_else(|| self.obstacle(agreed))).map(Err);
         }
-        if agreed.groups.is_empty() {
+        if !agreed.is_under_way() {
             return Some(Err(RecoverError::NothingLost));
         }
         if let Some(shard) = self.uncharted() {

@@ -47,6 +47,20 @@ pub(super) struct Word {
     pub used_for: Vec<String>,
 }
 
+impl Word {
+    /// For the boots that have reported.
+    pub fn for_all_in(survey: &Survey) -> Self {
+        let reports = survey.reports.values();
+        Self {
+            boots: BTreeMap::new(),
+            hearsay: reports
+                .map(|it| (it.profile.address.clone(), it.boot))
+                .collect(),
+            used_for: Vec::new(),
+        }
+    }
+}
+
 impl Admin {
     /// Gives the operator's word that the disk of the node `name` is not an old copy, and returns
     /// how many of its replicas that frees. The word holds only until the node restarts.

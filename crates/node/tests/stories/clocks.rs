@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use simhost::Sim;
 
-use crate::cluster::{Cluster, DATA, ORACLES, everyone, integers, tell, tell_catching};
+use crate::cluster::{Cluster, DATA, ORACLES, Recover, everyone, integers, tell, tell_catching};
 use crate::last_copy::{COUNT, add_to_every_row, fill};
 
 const HOUR: Duration = Duration::from_secs(60 * 60);
@@ -81,7 +81,7 @@ fn the_leap_of_an_oracle_that_restarts_and_is_recovered_ages_no_snapshot() {
         drop(cluster.launch("oracle-3", config));
         cluster.start(&DATA);
         cluster.sim.sleep(RETENTION / 6).await;
-        cluster.admin().recover(|_| true).await.unwrap();
+        cluster.admin().go_back(|_| true).await.unwrap();
         add_to_every_row(cluster).await;
         let mut connection = cluster.connect().await;
         let end = taken + RETENTION * 9 / 10;

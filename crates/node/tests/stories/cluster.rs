@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use base::Address;
 use node::{Admin, ClusterStatus, Config, InitError, InitOptions, Node, NodeState, NodeStatus};
-use node::{Role, Settings, StartError};
+use node::{Later, RecoverError, RecoveryPlan, Role, Settings, StartError};
 use simhost::{Machine, Sim, Stream};
 use workload::connection::{Connection, Login};
 
@@ -63,6 +63,14 @@ pub async fn integers<const N: usize>(connection: &mut Connection<Stream>, sql: 
     connection.query(sql).await.unwrap().integers().unwrap()
 }
 
+fn boot(machine: Machine, config: Config) -> impl Future<Output = Result<Node, StartError>> {
+    machine.restart();
+    let (same_machine, same_config) = (machine.clone(), config.clone());
+    machine.on_restart(move || drop(boot(same_machine, same_config)));
+    let (host, disk) = (machine.host(), machine.disk());
+    machine.run(async move { node::start(&host, config, Some(disk)).await })
+}
+
 impl<'a> Cluster<'a> {
     pub fn new(sim: &'a Sim) -> Self {
         let machines = RefCell::default();
@@ -103,10 +111,7 @@ impl<'a> Cluster<'a> {
         name: &str,
         config: Config,
     ) -> impl Future<Output = Result<Node, StartError>> + use<> {
-        let machine = self.machine(name);
-        machine.restart();
-        let (host, disk) = (machine.host(), machine.disk());
-        machine.run(async move { node::start(&host, config, Some(disk)).await })
+        boot(self.machine(name), config)
     }
 
     pub async fn refusal(&self, name: &str, config: Config) -> StartError {
@@ -196,5 +201,22 @@ impl<'a> Cluster<'a> {
     pub async fn settled(&self) -> ClusterStatus {
         self.sim.sleep(A_WHILE).await;
         self.admin().status().await.unwrap()
+    }
+}
+
+pub trait Recover {
+    /// `ledgerline recover`, for a story that does not read what it discards.
+    async fn go_back(
+        &self,
+        confirm: impl FnMut(&RecoveryPlan) -> bool,
+    ) -> Result<RecoveryPlan, RecoverError>;
+}
+
+impl Recover for Admin {
+    async fn go_back(
+        &self,
+        confirm: impl FnMut(&RecoveryPlan) -> bool,
+    ) -> Result<RecoveryPlan, RecoverError> {
+        self.recover(Later::Discard(&mut Vec::new()), confirm).await
     }
 }

@@ -6,8 +6,8 @@ use rpc::Method;
 use simhost::{DiskImage, Fate, Stream};
 use workload::connection::Connection;
 
-use crate::cluster::{A_WHILE, Cluster, DATA, ORACLES, integers, tell};
-use crate::last_copy::{add_to_every_row, count, fill, recover};
+use crate::cluster::{A_WHILE, Cluster, DATA, ORACLES, Recover, integers, tell, tell_catching};
+use crate::last_copy::{RESOLVING, add_to_every_row, count, fill, recover};
 use crate::last_of_a_split::lose_every;
 
 const OTHERS: [&str; 3] = ["data-4", "data-5", "data-6"];
@@ -99,6 +99,7 @@ pub async fn fill_one_shard(cluster: &Cluster<'_>) -> (Vec<&'static str>, Vec<&'
     let fill = "CREATE TABLE t (id int PRIMARY KEY, n int); \
                 INSERT INTO t SELECT id, 1 FROM generate_series(1, 20) id";
     run(&mut cluster.connect().await, fill).await;
+    cluster.sim.sleep(RESOLVING).await;
     let holders = &status.shards[0].group.replicas;
     (data.into_iter()).partition(|name| holders.iter().any(|it| it == name))
 }
@@ -122,7 +123,7 @@ async fn undrain(cluster: &Cluster<'_>, names: &[&str]) {
 /// Checks that `recover` asks nothing, and that both it and the status say to undrain all of `keepers`.
 async fn is_refused_for(cluster: &Cluster<'_>, keepers: &[&str]) {
     let status = cluster.settled().await;
-    let refusal = cluster.admin().recover(|_| panic!("it went on")).await;
+    let refusal = cluster.admin().go_back(|_| panic!("it went on")).await;
     let advice = status.shards.last().unwrap().group.waiting.clone();
     for text in [refusal.unwrap_err().to_string(), advice.unwrap()] {
         let is_named = |name| text.contains(&format!("`ledgerline node undrain {name}`"));
@@ -145,7 +146,7 @@ fn copies_of_a_shard_that_has_since_left_them_all_are_kept_and_it_goes_on_from_t
             copies.put_back(cluster).await;
             if restored.contains(&ORACLES) {
                 cluster.settled().await;
-                assert!(cluster.admin().recover(|_| true).await.is_err());
+                assert!(cluster.admin().go_back(|_| true).await.is_err());
             }
             let status = cluster.settled().await;
             assert!(holders.iter().all(|name| has_copy(cluster, name)));
@@ -340,7 +341,7 @@ fn an_heir_that_went_on_empty_while_they_were_down_is_not_healthy_and_can_go_bac
         }
         cluster.start(&holders);
         cluster.settled().await;
-        let failure = cluster.admin().recover(|_| true).await;
+        let failure = cluster.admin().go_back(|_| true).await;
         assert_eq!(failure, Err(RecoverError::Unborn(heir)));
         cluster.start(&others);
         let status = cluster.settled().await;
@@ -394,7 +395,7 @@ fn it_keeps_the_rows_of_an_heir_whose_nodes_are_down() {
         cluster.wipe(&OTHERS);
         copies.put_back(cluster).await;
         cluster.settled().await;
-        let refused = cluster.admin().recover(|_| true).await;
+        let refused = cluster.admin().go_back(|_| true).await;
         assert_eq!(refused, Err(RecoverError::Unclaimed(ShardId(0), heir)));
         (DATA.iter()).for_each(|name| cluster.machine(name).drive().compact());
 
@@ -417,7 +418,7 @@ fn a_recovery_that_shuts_out_no_node_still_fails_the_transactions_that_are_open(
         run(&mut writer, READ).await;
         copies.put_back(cluster).await;
         cluster.sim.sleep(A_WHILE / 5).await;
-        let plan = cluster.admin().recover(|_| true).await.unwrap();
+        let plan = cluster.admin().go_back(|_| true).await.unwrap();
         assert!(plan.evicted.is_empty());
 
         let read = reader.query("SELECT sum(n) FROM t").await;
@@ -456,6 +457,7 @@ fn copies_that_are_put_back_while_a_split_is_under_way_go_on() {
         tell(async |cluster| {
             fill(cluster).await;
             let copies = Copies::take(cluster, &DATA).await;
+            add_to_every_row(cluster).await;
             let shard = match has_split_before {
                 true => split(cluster, ShardId(0), DATA).await,
                 false => ShardId(0),
@@ -478,8 +480,7 @@ fn copies_that_are_put_back_while_a_split_is_under_way_go_on() {
 pub async fn create_sequences(cluster: &Cluster<'_>) {
     let creations = (0..32).map(|it| format!("CREATE SEQUENCE s{it};"));
     run(&mut cluster.connect().await, &String::from_iter(creations)).await;
-    // A copy that is taken next has finished the commit, and so outlives the oracle's record of it.
-    cluster.sim.sleep(A_WHILE / 10).await;
+    cluster.sim.sleep(RESOLVING).await;
 }
 
 /// Draws an OID and a number of each sequence, and checks that all are above the `last`.
@@ -526,5 +527,49 @@ fn nor_does_a_copy_from_before_a_split_whose_heir_has_been_recovered() {
             recover(cluster).await;
             draw_above(cluster, &mut last).await;
         }
+    });
+}
+
+#[test]
+fn a_copy_that_missed_its_own_recovery_and_then_an_heirs_gives_no_number_twice() {
+    tell(async |cluster| {
+        let (holders, others) = fill_one_shard(cluster).await;
+        create_sequences(cluster).await;
+        let mut last = [0; 33];
+        let oldest = Copies::take(cluster, &[holders, others.clone()].concat()).await;
+        draw_above(cluster, &mut last).await;
+        oldest.put_back(cluster).await;
+        recover(cluster).await;
+        split(cluster, ShardId(0), others[..].try_into().unwrap()).await;
+        let heirs = Copies::take(cluster, &others).await;
+        draw_above(cluster, &mut last).await;
+        for copies in [heirs, oldest] {
+            copies.put_back(cluster).await;
+            recover(cluster).await;
+            draw_above(cluster, &mut last).await;
+        }
+    });
+}
+
+#[test]
+fn a_coordinator_that_the_restored_oracles_never_knew_gives_no_oid_twice() {
+    tell_catching(&["outlive-a-restore"], async |cluster| {
+        fill(cluster).await;
+        let copies = Copies::take(cluster, &[ORACLES, DATA].concat()).await;
+        cluster.crash(&["coordinator-1"]);
+        let mut old = cluster.connect_through("coordinator-2").await;
+        old.query("CREATE TABLE lost (id int)").await.unwrap();
+        copies.put_back(cluster).await;
+        cluster.settled().await;
+        let _if_it_is_needed = cluster.admin().go_back(|_| true).await;
+
+        let mut new = cluster.connect().await;
+        for name in ["a", "b", "c"] {
+            let create = format!("CREATE TABLE {name} (id int)");
+            new.query(&create).await.unwrap();
+        }
+        let _may_be_refused = old.query("CREATE TABLE old (id int)").await;
+        let tables = "SELECT count(*) FROM pg_tables WHERE tablename IN ('a', 'b', 'c')";
+        assert_eq!(integers(&mut new, tables).await, [3], "a table was lost");
     });
 }

@@ -7,12 +7,14 @@ use rpc::{Label, Links, Method};
 use simhost::{Fate, Machine, Stream};
 use workload::connection::Connection;
 
-use crate::cluster::{A_WHILE, Cluster, DATA, ORACLES, everyone, integers, tell_catching};
+use crate::cluster::{
+    A_WHILE, Cluster, DATA, ORACLES, Recover, everyone, integers, tell, tell_catching,
+};
 use crate::last_copy::{COUNT, add_to_every_row, count, fill};
 use crate::last_map::{cut_off_two_oracles, isolate_two_oracles, recover_through_the_last_oracle};
 use crate::last_of_a_split::lose_every;
 
-const BUGS: &[&str] = &["hear-of-no-generation", "outlive-a-generation"];
+const BUGS: &[&str] = &["serve-any-generation", "outlive-a-generation"];
 const STRAY: &str = "coordinator-3";
 
 /// The coordinator joins through the two, and is cut off from all else while they are given up and
@@ -50,7 +52,7 @@ async fn let_back(cluster: &Cluster<'_>, nodes: &[&str]) {
 
 #[test]
 fn a_statement_whose_snapshot_came_from_the_evicted_is_run_again_with_a_true_one() {
-    tell_catching(&[BUGS[0], BUGS[1], "overtake-unasked"], async |cluster| {
+    tell_catching(BUGS, async |cluster| {
         let mut astray = lead_astray(cluster).await;
         let (read, ()) = join(integers(&mut astray, COUNT), let_back(cluster, &DATA)).await;
         assert_eq!(read, [20, 40]);
@@ -98,7 +100,7 @@ async fn recover_while_two_data_nodes_run(cluster: &Cluster<'_>) -> Connection<S
 
 #[test]
 fn a_coordinator_reads_and_commits_nothing_at_two_evicted_copies_that_still_have_a_leader() {
-    tell_catching(&["keep-to-an-evicted-leader"], async |cluster| {
+    tell(async |cluster| {
         let mut between = recover_while_two_data_nodes_run(cluster).await;
         add_to_every_row(cluster).await;
         assert_eq!(integers(&mut between, COUNT).await, [20, 40]);
@@ -109,7 +111,7 @@ fn a_coordinator_reads_and_commits_nothing_at_two_evicted_copies_that_still_have
 
 #[test]
 fn nor_does_one_that_gets_timestamps_and_no_news_of_the_map() {
-    tell_catching(&["hear-of-no-generation"], async |cluster| {
+    tell(async |cluster| {
         cluster.sim.network().intercept(|frame| {
             let is_news = |it| {
                 matches!(
@@ -131,7 +133,7 @@ fn nor_does_one_that_gets_timestamps_and_no_news_of_the_map() {
 
 #[test]
 fn a_map_that_missed_two_evictions_of_which_nodes_have_heard_is_restored_above_them() {
-    tell_catching(&["restore-below-a-generation"], async |cluster| {
+    tell(async |cluster| {
         fill(cluster).await;
         cluster.crash(&["oracle-3", "data-1", "data-3"]);
         cluster.sim.sleep(A_WHILE / 5).await;
@@ -143,27 +145,27 @@ fn a_map_that_missed_two_evictions_of_which_nodes_have_heard_is_restored_above_t
             }
         });
         let admin = cluster.admin();
-        let _either_way = (cluster.sim.host().timeout(A_WHILE, admin.recover(|_| true))).await;
+        let _either_way = (cluster.sim.host().timeout(A_WHILE, admin.go_back(|_| true))).await;
         cluster.crash(&ORACLES[..2]);
         cluster.sim.network().release();
         cluster.start(&["oracle-3"]);
         cluster.settled().await;
-        admin.recover(|_| true).await.unwrap();
+        admin.go_back(|_| true).await.unwrap();
         assert_eq!(count(cluster).await, [20, 20]);
     });
 }
 
 #[test]
 fn a_node_with_word_of_a_generation_that_no_map_has_stops_no_timestamps() {
-    tell_catching(&["await-a-lost-generation"], async |cluster| {
+    tell(async |cluster| {
         fill(cluster).await;
         let mut session = cluster.connect_through("coordinator-2").await;
         let node = cluster.launch("coordinator-3", cluster.config("coordinator-3"));
         let map = node.await.unwrap().map().unwrap();
-        for generation in [100, 200, u8::MAX] {
+        for generation in [100, 201, u64::MAX] {
             let links = Links::new(&cluster.sim.host());
             links.set_cluster(map.cluster());
-            links.generation().note(Generation(generation));
+            links.generation().enter(Generation(generation));
             let link = links.to(&cluster.machine("data-1").address());
             link.call(&AskReport, A_WHILE).await.unwrap();
             cluster.sim.sleep(A_WHILE / 5).await;
@@ -182,7 +184,13 @@ async fn lose_a_generation(cluster: &Cluster<'_>) -> (Connection<Stream>, [Machi
     cluster.sim.sleep(A_WHILE / 5).await;
     // Two evictions are logged, and no other node takes in the map that has them.
     cluster.sim.network().intercept(|frame| {
-        let lost = [Method::Heartbeat, Method::MapNews, Method::Recover];
+        let mut lost = vec![
+            Method::Heartbeat,
+            Method::MapNews,
+            Method::Recover,
+            Method::Incarnation,
+        ];
+        lost.extend((frame.to == "data-2").then_some(Method::Reincarnate));
         let is_lost = |it| matches!(it, Label::Request(method, _) if lost.contains(&method));
         match frame.to != "coordinator-2" && rpc::labels(frame.bytes).any(is_lost) {
             true => Fate::Lose,
@@ -190,7 +198,7 @@ async fn lose_a_generation(cluster: &Cluster<'_>) -> (Connection<Stream>, [Machi
         }
     });
     let admin = cluster.admin();
-    let _either_way = (cluster.sim.host().timeout(A_WHILE, admin.recover(|_| true))).await;
+    let _either_way = (cluster.sim.host().timeout(A_WHILE, admin.go_back(|_| true))).await;
     let away = ["oracle-1", "oracle-2", "coordinator-2"].map(|it| cluster.machine(it));
     away.iter().for_each(|it| it.pause());
     cluster.crash(&["data-2", "coordinator-1"]);
@@ -205,7 +213,7 @@ async fn lose_a_generation(cluster: &Cluster<'_>) -> (Connection<Stream>, [Machi
 
 #[test]
 fn nodes_that_return_with_word_of_a_generation_whose_map_was_given_up_stop_no_timestamps() {
-    tell_catching(&["restore-below-a-generation"], async |cluster| {
+    tell(async |cluster| {
         let (mut returning, away) = lose_a_generation(cluster).await;
         away.iter().for_each(|it| it.resume());
         cluster.sim.sleep(A_WHILE).await;
@@ -216,7 +224,7 @@ fn nodes_that_return_with_word_of_a_generation_whose_map_was_given_up_stop_no_ti
 
 #[test]
 fn nor_do_they_read_old_rows_before_they_have_been_told() {
-    tell_catching(&["restore-just-above-a-generation"], async |cluster| {
+    tell(async |cluster| {
         let (mut returning, away) = lose_a_generation(cluster).await;
         // The leads go to the one data node that their map has not evicted.
         let evicted = ["data-1", "data-3"].map(|it| cluster.machine(it));
@@ -262,7 +270,7 @@ async fn recover_on_both_sides(cluster: &Cluster<'_>, sides: [&[&str]; 2]) {
     cluster.sim.sleep(A_WHILE / 2).await;
     for side in [machines(0), machines(1)] {
         let admin = node::Admin::new(&side[0].host(), &[side[2].address()]);
-        let recovery = side[0].run(async move { admin.recover(|_| true).await });
+        let recovery = side[0].run(async move { admin.go_back(|_| true).await });
         recovery.await.unwrap();
     }
     cluster.sim.network().heal();
@@ -286,7 +294,7 @@ fn of_two_sides_that_each_restored_the_map_one_serves_all_once_the_cut_heals() {
 
 #[test]
 fn so_does_one_that_restored_the_map_while_the_other_gave_up_its_data_nodes() {
-    tell_catching(&["restore-below-a-generation"], async |cluster| {
+    tell(async |cluster| {
         let first = ["oracle-1", "oracle-2", "data-1"];
         recover_on_both_sides(cluster, [&first, &["oracle-3", "data-2", "data-3"]]).await;
     });

@@ -5,13 +5,14 @@ use futures_util::future::join;
 use node::{Admin, RecoverError, RecoveryPlan, Refusal, SplitOrder, StartError};
 use rpc::Method;
 use simhost::{DiskImage, Fate};
-use storage::{Durability, LogChange};
 
 use crate::cluster::{
-    A_WHILE, Cluster, DATA, ORACLES, everyone, has_leaders, integers, tell, tell_catching,
+    A_WHILE, Cluster, DATA, ORACLES, Recover, everyone, has_leaders, integers, tell, tell_catching,
 };
 use crate::last_of_a_split::lose_every;
 
+/// Every shard resolves a commit within this time. A copy that falls behind sooner may take it along.
+pub const RESOLVING: std::time::Duration = std::time::Duration::from_millis(1500);
 pub const COUNT: &str = "SELECT count(*), sum(n) FROM t";
 
 /// Founds the cluster, with twenty rows of one each.
@@ -60,7 +61,7 @@ async fn advice(cluster: &Cluster<'_>) -> Vec<String> {
 pub async fn recover(cluster: &Cluster<'_>) -> RecoveryPlan {
     cluster.sim.network().heal();
     assert_eq!(advice(cluster).await, ["ledgerline recover"]);
-    cluster.admin().recover(|_| true).await.unwrap()
+    cluster.admin().go_back(|_| true).await.unwrap()
 }
 
 /// Starts `new` nodes, and waits until they have taken the places of the evicted.
@@ -79,7 +80,7 @@ fn a_power_cut_from_which_one_machine_does_not_return_takes_one_command() {
         fill(cluster).await;
         cut_power_but_for_good(cluster, &["oracle-1", "data-1"]);
         assert_eq!(advice(cluster).await, ["ledgerline vouch --all"]);
-        let refused = cluster.admin().recover(|_| panic!("nothing is lost")).await;
+        let refused = cluster.admin().go_back(|_| panic!("nothing is lost")).await;
         assert!(matches!(refused, Err(RecoverError::NotNeeded(_))));
         let vouched = cluster.admin().vouch_for_all().await.unwrap();
         assert_eq!(vouched, ["oracle-2", "oracle-3", "data-2", "data-3"]);
@@ -111,7 +112,7 @@ fn shards_go_on_from_their_last_copies_once_that_is_confirmed_and_the_lost_stay_
         fill(cluster).await;
         cluster.crash(&["data-1", "data-3"]);
         cluster.settled().await;
-        let declined = cluster.admin().recover(|_| false).await;
+        let declined = cluster.admin().go_back(|_| false).await;
         assert_eq!(declined, Err(RecoverError::Declined));
 
         let plan = recover(cluster).await;
@@ -243,6 +244,7 @@ fn a_last_copy_that_is_still_alone_can_be_recovered_again_from_an_old_disk() {
         cluster.crash(&DATA[..2]);
         recover(cluster).await;
         add_to_every_row(cluster).await;
+        cluster.sim.sleep(RESOLVING).await;
         let old = cluster.machine("data-3").drive().copy();
         add_to_every_row(cluster).await;
         cluster.sim.sleep(A_WHILE / 20).await;
@@ -275,11 +277,12 @@ fn a_copy_from_before_an_earlier_recovery_does_not_seem_to_lack_commits_after_it
             cluster.start(&["data-3"]);
             cluster.settled().await;
         }
+        add_to_every_row(cluster).await;
         cluster.crash(&["data-3"]);
         cluster.machine("data-3").drive().restore(&old);
         cluster.start(&["data-3"]);
         recover(cluster).await;
-        // The oracles still have their note of the history that was given up.
+        // The oracle still has its record of the history that was given up.
         cluster.start(&["data-3"]);
         assert!(has_leaders(&cluster.settled().await));
         assert_eq!(count(cluster).await, [20, 20]);
@@ -343,33 +346,6 @@ async fn lose_commits(cluster: &Cluster<'_>) -> DiskImage {
     mislaid
 }
 
-/// Restarts the oracles with `change` made to their notes of the shards. Returns the note that one had.
-async fn change_the_oracles_notes(cluster: &Cluster<'_>, change: LogChange) -> LogChange {
-    let mut before = LogChange::Remove;
-    for name in ORACLES {
-        before = change_an_oracles_note(cluster, name, change.clone()).await;
-    }
-    cluster.start(&ORACLES);
-    before
-}
-
-/// Leaves it stopped. Returns the note that it had.
-async fn change_an_oracles_note(cluster: &Cluster<'_>, name: &str, change: LogChange) -> LogChange {
-    let machine = cluster.machine(name);
-    machine.restart();
-    let (log, changes) = (machine.disk().log, vec![(GroupId::COMMITS, change)]);
-    let before = log.recover(GroupId::COMMITS).unwrap().record;
-    let written = machine.run(async move { log.write(changes, Durability::Synced).await });
-    written.await.unwrap();
-    machine.crash();
-    before.map_or(LogChange::Remove, LogChange::SetRecord)
-}
-
-pub async fn make_the_oracles_forget(cluster: &Cluster<'_>) -> LogChange {
-    cluster.crash(&ORACLES);
-    change_the_oracles_notes(cluster, LogChange::Remove).await
-}
-
 async fn assert_shards_wait(cluster: &Cluster<'_>) {
     for shard in cluster.settled().await.shards {
         assert_eq!(shard.group.leader, None);
@@ -380,7 +356,7 @@ async fn assert_shards_wait(cluster: &Cluster<'_>) {
 
 #[test]
 fn the_oracles_know_of_lost_commits_after_they_have_all_restarted() {
-    tell_catching(&["note-commits-only-in-memory"], async |cluster| {
+    tell_catching(&["start-without-the-oracles-record"], async |cluster| {
         lose_commits(cluster).await;
         (ORACLES.iter()).for_each(|name| cluster.machine(name).cut_power());
         cluster.start(&everyone());
@@ -391,35 +367,18 @@ fn the_oracles_know_of_lost_commits_after_they_have_all_restarted() {
 }
 
 #[test]
-fn so_does_the_next_leader_of_the_map() {
-    tell_catching(&["note-commits-only-as-leader"], async |cluster| {
+fn so_does_the_next_primary() {
+    tell_catching(&["start-without-the-oracles-record"], async |cluster| {
         lose_commits(cluster).await;
-        let leader = cluster.admin().status().await.unwrap().map.leader.unwrap();
+        let leader = cluster
+            .admin()
+            .status()
+            .await
+            .unwrap()
+            .oracle
+            .leader
+            .unwrap();
         cluster.crash(&[&leader]);
-        cluster.start(&DATA);
-        assert_shards_wait(cluster).await;
-    });
-}
-
-#[test]
-fn so_does_an_oracle_that_was_cut_off_from_the_leader_of_the_map() {
-    tell_catching(&["note-commits-only-through-the-leader"], async |cluster| {
-        fill(cluster).await;
-        let leader = cluster.healthy().await.map.leader.unwrap();
-        let others = Vec::from_iter(ORACLES.into_iter().filter(|it| *it != leader));
-        let network = cluster.sim.network();
-        network.cut(&cluster.machine(&leader), &cluster.machine(others[0]));
-        cluster.crash(&["data-3"]);
-        cluster.sim.sleep(A_WHILE / 4).await;
-        add_to_every_row(cluster).await;
-        cluster.sim.sleep(A_WHILE / 4).await;
-        cluster.crash(&DATA[..2]);
-        cluster.wipe(&DATA[..2]);
-        // Whichever leads next has only what that one knew.
-        cluster.crash(&ORACLES);
-        network.heal();
-        let note = change_an_oracles_note(cluster, others[0], LogChange::Remove).await;
-        change_the_oracles_notes(cluster, note).await;
         cluster.start(&DATA);
         assert_shards_wait(cluster).await;
     });
@@ -462,11 +421,11 @@ fn an_old_disk_that_is_vouched_for_alone_follows_no_deposed_leader() {
 #[test]
 fn a_shard_that_waits_for_lost_commits_still_waits_after_restarts() {
     for is_disk_found in [false, true] {
-        tell_catching(&["forget-why-a-shard-waits"], async move |cluster| {
+        tell(async move |cluster| {
             let mislaid = lose_commits(cluster).await;
             cluster.start(&DATA);
             assert_shards_wait(cluster).await;
-            make_the_oracles_forget(cluster).await;
+            cluster.start(&ORACLES);
             (DATA.iter()).for_each(|name| cluster.machine(name).cut_power());
             cluster.start(&DATA);
             assert_shards_wait(cluster).await;
@@ -485,37 +444,6 @@ fn a_shard_that_waits_for_lost_commits_still_waits_after_restarts() {
             assert_eq!(count(cluster).await, [20, sum]);
         });
     }
-}
-
-#[test]
-fn a_replica_stops_waiting_for_lost_commits_once_the_others_have_gone_on_without_them() {
-    let bugs = ["wait-beside-a-leader", "keep-a-spent-note"];
-    tell_catching(&bugs, async |cluster| {
-        fill(cluster).await;
-        cluster.crash(&["data-3"]);
-        // So that the lost entry's term is not soon reached again.
-        let old = cluster.machine("data-3").drive().copy();
-        for _ in 0..8 {
-            cluster.start(&DATA);
-            cluster.healthy().await;
-        }
-        cluster.sim.sleep(A_WHILE / 20).await;
-        cluster.crash(&DATA);
-        cluster.wipe(&DATA[..2]);
-        cluster.machine("data-3").drive().restore(&old);
-        cluster.start(&["data-1"]);
-        cluster.settled().await;
-        make_the_oracles_forget(cluster).await;
-        cluster.start(&DATA[1..]);
-        replace(cluster, &[]).await;
-
-        // With its note, data-1 would not help the others to a leader.
-        cluster.crash(&DATA);
-        cluster.start(&DATA[..2]);
-        assert_eq!(advice(cluster).await, ["ledgerline vouch --all"]);
-        cluster.admin().vouch_for_all().await.unwrap();
-        assert_eq!(count(cluster).await, [20, 20]);
-    });
 }
 
 #[test]
@@ -579,39 +507,6 @@ fn two_disks_that_lack_a_commit_elect_no_leader_though_each_is_vouched_for_alone
 }
 
 #[test]
-fn the_oracles_forget_commits_that_were_undone_by_putting_every_disk_back() {
-    tell_catching(&["remember-an-undone-commit"], async |cluster| {
-        fill(cluster).await;
-        cluster.crash(&DATA);
-        let copies = DATA.map(|name| cluster.machine(name).drive().copy());
-        // Each start begins a term.
-        for _ in 0..5 {
-            cluster.start(&DATA);
-            cluster.healthy().await;
-        }
-        cluster.sim.sleep(A_WHILE / 10).await;
-        cluster.crash(&DATA);
-        for (name, copy) in DATA.iter().zip(&copies) {
-            cluster.machine(name).drive().restore(copy);
-        }
-        // As if those that knew were away while the shards went on.
-        let notes = make_the_oracles_forget(cluster).await;
-        cluster.start(&DATA);
-        cluster.healthy().await;
-        cluster.crash(&ORACLES);
-        change_the_oracles_notes(cluster, notes).await;
-        cluster.sim.sleep(2 * A_WHILE).await;
-        add_to_every_row(cluster).await;
-
-        (DATA.iter()).for_each(|name| cluster.machine(name).cut_power());
-        cluster.start(&DATA[1..]);
-        assert_eq!(advice(cluster).await, ["ledgerline vouch --all"]);
-        cluster.admin().vouch_for_all().await.unwrap();
-        assert_eq!(count(cluster).await, [20, 40]);
-    });
-}
-
-#[test]
 fn one_machine_of_three_is_enough_after_a_power_cut() {
     tell(async |cluster| {
         fill(cluster).await;
@@ -651,6 +546,7 @@ fn a_stale_oracle_issues_no_timestamp_twice_and_its_map_forgets_no_node() {
         cluster.start(&["data-4"]);
         cluster.sim.sleep(2 * A_WHILE).await;
         add_to_every_row(cluster).await;
+        cluster.sim.sleep(RESOLVING).await;
         cluster.crash(&ORACLES[1..]);
         let plan = recover(cluster).await;
         let groups = Vec::from_iter(plan.groups.iter().map(|it| it.group));
@@ -664,7 +560,7 @@ fn a_stale_oracle_issues_no_timestamp_twice_and_its_map_forgets_no_node() {
 /// The lost copies had committed more than the last one has, and come back without restarting.
 #[test]
 fn copies_that_were_only_frozen_cannot_add_to_the_new_history() {
-    tell_catching(&["salvage-and-await-the-lost"], async |cluster| {
+    tell(async |cluster| {
         fill(cluster).await;
         leave_behind(cluster, "data-2", DATA);
         cluster.settled().await;
@@ -725,7 +621,7 @@ fn a_last_copy_that_missed_a_split_lets_go_of_what_the_heir_serves() {
 
 #[test]
 fn a_copy_from_before_an_earlier_recovery_repeats_no_number_that_was_given_after_it() {
-    tell_catching(&["leap-once-for-all-losses"], async |cluster| {
+    tell_catching(&["draw-off-the-record"], async |cluster| {
         const DRAW: &str = "SELECT nextval('s')";
         fill(cluster).await;
         (cluster.connect().await.query("CREATE SEQUENCE s").await).unwrap();

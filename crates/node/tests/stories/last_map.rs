@@ -6,7 +6,9 @@ use base::ShardId;
 use node::{RecoverError, Refusal, SplitOrder, Spread, StartError};
 use rpc::Method;
 
-use crate::cluster::{A_WHILE, Cluster, DATA, ORACLES, everyone, integers, tell, tell_catching};
+use crate::cluster::{
+    A_WHILE, Cluster, DATA, ORACLES, Recover, everyone, integers, tell, tell_catching,
+};
 use crate::last_copy::{COUNT, add_to_every_row, count, fill, recover, replace};
 use crate::last_of_a_split::lose_every;
 use crate::oracles::{add_spare, admin, remove, through};
@@ -50,7 +52,7 @@ fn the_map_is_not_recovered_while_no_holder_of_some_shard_can_be_asked() {
         for starting in [&["oracle-3"][..], &DATA] {
             cluster.start(starting);
             cluster.settled().await;
-            let refused = cluster.admin().recover(|_| true).await;
+            let refused = cluster.admin().go_back(|_| true).await;
             assert!(matches!(refused, Err(RecoverError::Unwitnessed(_))));
         }
         cluster.start(&NEWCOMERS);
@@ -136,7 +138,7 @@ fn the_last_oracle_may_be_one_that_replaced_another() {
         drop(cluster.launch("oracle-4", through(cluster, "oracle-4", "oracle-1")));
         cluster.start(&DATA);
         cluster.sim.sleep(A_WHILE).await;
-        let plan = admin(cluster, "oracle-4").recover(|_| true).await.unwrap();
+        let plan = admin(cluster, "oracle-4").go_back(|_| true).await.unwrap();
         assert_eq!(Vec::from_iter(plan.evicted), ["oracle-1", "oracle-2"]);
     });
 }
@@ -348,13 +350,13 @@ pub fn isolate_two_oracles(cluster: &Cluster<'_>) {
 pub async fn recover_through_the_last_oracle(cluster: &Cluster<'_>) {
     let (operator, last) = (cluster.machine("operator"), cluster.machine("oracle-3"));
     let admin = node::Admin::new(&operator.host(), &[last.address()]);
-    let recovery = operator.run(async move { admin.recover(|_| true).await });
+    let recovery = operator.run(async move { admin.go_back(|_| true).await });
     recovery.await.unwrap();
 }
 
 #[test]
 fn a_coordinator_that_reaches_the_last_oracle_leaves_the_evicted_that_still_run() {
-    tell_catching(&["keep-to-an-evicted-primary"], async |cluster| {
+    tell(async |cluster| {
         fill(cluster).await;
         let mut between = cluster.connect_through("coordinator-2").await;
         recover_while_two_oracles_run(cluster).await;
@@ -395,7 +397,7 @@ fn a_coordinator_that_starts_while_the_evicted_still_run_waits_for_the_last_orac
 /// Generations would hide the want of the guard that `bug` removes, so it must also hold without them.
 fn tell_of_a_second_guard(bug: &'static str, story: impl AsyncFn(&Cluster) + Copy + UnwindSafe) {
     tell_catching(&[bug], story);
-    base::probe::plant(Some("hear-of-no-generation"));
+    base::probe::plant(Some("serve-any-generation"));
     tell(story);
     base::probe::plant(None);
 }
@@ -425,7 +427,7 @@ fn a_coordinator_that_only_the_evicted_know_learns_of_the_recovery_from_a_data_n
 
 #[test]
 fn a_timestamp_from_evicted_oracles_commits_nothing_below_a_later_version() {
-    tell_of_a_second_guard("commit-below-a-later-version", async |cluster| {
+    tell(async |cluster| {
         fill(cluster).await;
         let mut astray = cluster.connect_through("coordinator-2").await;
         let add = "UPDATE t SET n = n + 1 WHERE id = 1";
@@ -445,7 +447,7 @@ fn a_timestamp_from_evicted_oracles_commits_nothing_below_a_later_version() {
 
 #[test]
 fn nor_does_it_commit_below_a_snapshot_that_has_read_the_row() {
-    tell_of_a_second_guard("commit-below-a-later-version", async |cluster| {
+    tell(async |cluster| {
         fill(cluster).await;
         let mut astray = cluster.connect_through("coordinator-2").await;
         let add = "UPDATE t SET n = n + 1 WHERE id = 1";

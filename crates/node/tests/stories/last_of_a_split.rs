@@ -10,10 +10,8 @@ use rpc::{Label, Method};
 use simhost::Fate;
 use workload::connection::{Connection, Login};
 
-use crate::cluster::{A_WHILE, Cluster, DATA, integers, tell, tell_catching};
-use crate::last_copy::{
-    add_to_every_row, count, fill, leave_behind, make_the_oracles_forget, recover, replace,
-};
+use crate::cluster::{A_WHILE, Cluster, DATA, Recover, integers, tell, tell_catching};
+use crate::last_copy::{add_to_every_row, count, fill, leave_behind, recover, replace};
 
 const HEIRS: [&str; 3] = ["data-4", "data-5", "data-6"];
 
@@ -153,19 +151,19 @@ fn so_is_one_whose_last_copy_is_empty_even_by_a_source_that_missed_the_split_too
     }
 }
 
-/// The oracles may have forgotten how far the heir had got.
-async fn wipe_two_disks_of_an_heir(cluster: &Cluster<'_>, is_forgotten: bool) {
+/// Unless the heir has split, the oracle has no record of how far it had got.
+async fn wipe_two_disks_of_an_heir(cluster: &Cluster<'_>, has_split: bool) {
     start(cluster).await;
     let heir = split_without_one(cluster, HEIRS).await;
-    let next = split_onto(cluster, heir, DATA).await;
-    cluster.admin().await_heir(next).await.unwrap();
-    cluster.wipe(&HEIRS[..2]);
-    if is_forgotten {
-        make_the_oracles_forget(cluster).await;
+    if has_split {
+        let next = split_onto(cluster, heir, DATA).await;
+        cluster.admin().await_heir(next).await.unwrap();
+        cluster.sim.sleep(A_WHILE / 10).await;
     }
+    cluster.wipe(&HEIRS[..2]);
     cluster.start(&HEIRS);
     cluster.settled().await;
-    let refused = cluster.admin().recover(|_| false).await;
+    let refused = cluster.admin().go_back(|_| false).await;
     assert_eq!(refused, Err(RecoverError::Declined));
     assert!(cluster.admin().vouch_for_all().await.is_err());
 
@@ -178,9 +176,9 @@ async fn wipe_two_disks_of_an_heir(cluster: &Cluster<'_>, is_forgotten: bool) {
 
 #[test]
 fn an_heir_whose_two_disks_are_wiped_goes_back_to_its_split_only_on_an_order() {
-    tell(async |cluster| wipe_two_disks_of_an_heir(cluster, false).await);
+    tell(async |cluster| wipe_two_disks_of_an_heir(cluster, true).await);
     tell_catching(&["go-back-to-a-split-unasked"], async |cluster| {
-        wipe_two_disks_of_an_heir(cluster, true).await;
+        wipe_two_disks_of_an_heir(cluster, false).await;
     });
 }
 
@@ -197,7 +195,7 @@ fn a_node_that_missed_a_split_of_its_own_shard_is_enough_for_both_halves() {
 
 #[test]
 fn an_heir_that_is_sent_its_rows_again_gives_way_to_an_heir_of_its_own() {
-    tell(async |cluster| {
+    tell_catching(&["forget-an-order-as-rows-arrive"], async |cluster| {
         start(cluster).await;
         let heir = split_without_one(cluster, HEIRS).await;
         let next = split_onto(cluster, heir, DATA).await;
@@ -285,7 +283,7 @@ fn rows_that_are_sent_again_keep_each_transfer_whole_though_their_sender_crashes
         cluster.start(&HEIRS[2..]);
         cluster.settled().await;
         let admin = cluster.admin();
-        let (recovered, ()) = join(admin.recover(|_| true), crash_the_senders).await;
+        let (recovered, ()) = join(admin.go_back(|_| true), crash_the_senders).await;
         recovered.unwrap();
         assert_eq!(count(cluster).await, [20, 20]);
         add_to_every_row(cluster).await;
@@ -330,7 +328,7 @@ fn a_source_lets_the_rows_go_once_the_last_copy_of_its_heir_has_them_and_recover
         cluster.machine("data-6").drive().restore(&old_disk);
         cluster.start(&["data-6"]);
         cluster.settled().await;
-        let refused = cluster.admin().recover(|_| true).await;
+        let refused = cluster.admin().go_back(|_| true).await;
         assert_eq!(refused, Err(RecoverError::Unborn(heir)));
         let status = cluster.settled().await;
         let shard = status.shards.iter().find(|it| it.id == heir).unwrap();

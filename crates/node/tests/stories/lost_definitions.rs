@@ -4,12 +4,13 @@ use std::time::Duration;
 
 use base::ShardId;
 use futures_util::future::join;
-use node::ClusterStatus;
+use node::{ClusterStatus, Later, Loss};
 use rpc::{Label, Method};
 use simhost::{Fate, Stream};
 use workload::connection::Connection;
 
-use crate::cluster::{A_WHILE, Cluster, ORACLES, integers, tell, tell_catching};
+use crate::cluster::{A_WHILE, Cluster, ORACLES, Recover, integers, tell, tell_catching};
+use crate::last_copy::RESOLVING;
 
 const DATA: [&str; 5] = ["data-1", "data-2", "data-3", "data-4", "data-5"];
 /// Of the five. The graves are at shard 0.
@@ -45,6 +46,7 @@ async fn lose_two_copies(
     let shard = status.shards.iter().find(|it| it.id == shard).unwrap();
     let names = Vec::from_iter(shard.group.replicas.iter().map(String::as_str));
     let (last, lost) = names.split_last().unwrap();
+    cluster.sim.sleep(RESOLVING).await;
     cluster.crash(&[last]);
     cluster.sim.sleep(A_WHILE / 10).await;
     meanwhile.await;
@@ -54,7 +56,12 @@ async fn lose_two_copies(
 }
 
 async fn recover(cluster: &Cluster<'_>) {
-    cluster.admin().recover(|_| true).await.unwrap();
+    cluster.admin().go_back(|_| true).await.unwrap();
+}
+
+async fn recover_keeping_later(cluster: &Cluster<'_>) {
+    let plan = cluster.admin().recover(Later::Keep, |_| true).await;
+    assert_eq!(plan.unwrap().loss, Some(Loss::InPart));
 }
 
 async fn run(connection: &mut Connection<Stream>, sql: &str) {
@@ -89,9 +96,17 @@ fn a_table_whose_truncation_was_lost_keeps_its_rows_however_long_the_shard_was_d
     let bugs = &["heed-a-void-grave", "purge-while-a-shard-is-down"];
     tell_catching(bugs, async |cluster| {
         let mut connection = fill(cluster).await;
+        // So that history does not wait for the shard.
+        for name in ORACLES {
+            let mut config = cluster.config(name);
+            let history = &mut config.settings.history;
+            (history.retention, history.longest_snapshot) = (RETENTION, RETENTION);
+            drop(cluster.launch(name, config));
+        }
+        cluster.healthy().await;
         lose_two_copies(cluster, CATALOG, run(&mut connection, "TRUNCATE t")).await;
         cluster.sim.sleep(3 * RETENTION).await;
-        recover(cluster).await;
+        recover_keeping_later(cluster).await;
         let mut connection = cluster.connect().await;
         run(
             &mut connection,
@@ -124,7 +139,7 @@ fn a_copy_that_is_stale_beyond_the_retention_serves_and_loses_only_its_own_chang
                 }
             })
             .await;
-            recover(cluster).await;
+            recover_keeping_later(cluster).await;
             let mut connection = cluster.connect().await;
             let rows = "SELECT count(*), count(*) FILTER (WHERE n = 2) FROM u";
             let [all, kept] = integers(&mut connection, rows).await;
@@ -160,7 +175,7 @@ fn a_new_table_gets_no_oid_that_the_last_copy_of_the_counter_had_not_seen_drawn(
             }
         })
         .await;
-        recover(cluster).await;
+        recover_keeping_later(cluster).await;
         let mut connection = cluster.connect().await;
         run(&mut connection, "CREATE TABLE c (id int)").await;
         let tables = "SELECT count(*), (SELECT count(*) FROM c) FROM pg_tables \

@@ -18,3 +18,4 @@ mod oracles;
 mod scale;
 mod serving;
 mod status;
+mod whole_books;

@@ -57,6 +57,8 @@ pub trait Scheduler {
     fn offload(&self, pool: Pool, job: Box<dyn FnOnce() + Send>);
     /// Ends the process at once, saying why.
     fn halt(&self, reason: &str) -> !;
+    /// Replaces the process with a fresh run of the same program, as abruptly as a crash would.
+    fn restart(&self) -> !;
 }
 
 pub trait Entropy {
@@ -225,6 +227,11 @@ impl Host {
 
     pub fn halt(&self, reason: impl Display) -> ! {
         self.0.halt(&reason.to_string())
+    }
+
+    /// Starts the program again in this process's place. Only what is synced outlives that.
+    pub fn restart(&self) -> ! {
+        self.0.restart()
     }
 
     /// Unwraps a result whose failure, such as a damaged disk's, the node must not outlive.

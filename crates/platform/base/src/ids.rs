@@ -50,9 +50,9 @@ id! {
     Term(u64)
 }
 id! {
-    /// Counts the times that a cluster has given up nodes which may still be running.
+    /// Numbers a cluster's incarnations. Each step of a forced recovery raises it.
     #[derive(Default)]
-    Generation(u8)
+    Generation(u64)
 }
 id! {
     /// A table. Never reused, so a dropped table's rows cannot appear in its namesake.
@@ -83,13 +83,32 @@ impl GroupId {
     pub const NODE: Self = Self(0);
     pub const ORACLE: Self = Self(1);
     pub const MAP: Self = Self(2);
-    /// Not a Raft group: the corner of the log where a node notes how far the shards had got.
+    /// Not a Raft group: the corner of the log where earlier formats noted how far the shards had got.
     pub const COMMITS: Self = Self(3);
+    /// Not a Raft group: the corner of the log where a node keeps its cluster's incarnation.
+    pub const INCARNATION: Self = Self(4);
+    /// Not a Raft group: the corner of the log where a data node notes how far the oracles had got.
+    pub const POSITIONS: Self = Self(5);
     const FIRST_SHARD: u32 = 16;
 
     /// The shard that this group holds, if it holds one.
     pub fn shard(self) -> Option<ShardId> {
         self.0.checked_sub(Self::FIRST_SHARD).map(ShardId)
+    }
+}
+
+impl Generation {
+    /// Whether no client is served in it, because a recovery is under way. Such generations are odd.
+    pub fn is_fenced(self) -> bool {
+        self.0 % 2 == 1
+    }
+
+    /// A later generation, which is fenced or not. It follows the `clock`, so two recoveries that know
+    /// nothing of each other take different numbers, and the later prevails.
+    #[must_use]
+    pub fn next(self, clock: std::time::Duration, is_fenced: bool) -> Self {
+        let pairs = (self.0 / 2 + 1).max(clock.as_micros() as u64);
+        Self(pairs.saturating_mul(2) | u64::from(is_fenced))
     }
 }
 

@@ -153,6 +153,10 @@ impl Scheduler for Machine {
     fn halt(&self, reason: &str) -> ! {
         process::halt(reason)
     }
+
+    fn restart(&self) -> ! {
+        process::restart()
+    }
 }
 
 /// The allocator keeps what a thread frees, for some seconds and for that thread alone. Long jobs

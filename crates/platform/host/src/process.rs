@@ -2,8 +2,10 @@
 
 use std::backtrace::Backtrace;
 use std::io::{self, Write};
+use std::os::unix::process::CommandExt;
+use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::{panic, thread};
+use std::{env, panic, thread};
 
 use rustix::process::{self, Resource};
 use tokio::signal::unix::{SignalKind, signal};
@@ -74,6 +76,21 @@ pub fn halt(reason: &str) -> ! {
     // The disk may be full, and there is nowhere else to say so.
     let _ = io::stderr().write_all(format!("error: {reason}\n").as_bytes());
     exit(1)
+}
+
+/// Runs the same command line again under the same process id, so no supervisor sees an exit.
+pub fn restart() -> ! {
+    // The file may have been replaced by another version since. The kernel still has this one.
+    let program = env::current_exe().ok().filter(|path| path.exists());
+    let mut command = Command::new(program.unwrap_or_else(|| "/proc/self/exe".into()));
+    let mut words = env::args_os();
+    if let Some(name) = words.next() {
+        command.arg0(name);
+    }
+    let error = command.args(words).exec();
+    halt(&format!(
+        "cannot restart: {error}\nhint: start this node again, as before"
+    ))
 }
 
 #[expect(unsafe_code, reason = "the standard library has no `_exit`")]

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use crate::{CallError, Method};
 
 const VERSION: u8 = 3;
-pub const HEADER_BYTES: usize = 2 + size_of::<u64>();
+pub const HEADER_BYTES: usize = 2 + 2 * size_of::<u64>();
 const LENGTH_BYTES: usize = size_of::<u32>();
 
 /// Pairs a reply with its request, on one link.
@@ -41,12 +41,13 @@ impl From<BadFrame> for std::io::Error {
     }
 }
 
-/// Fills in the header, for which `frame` has left room. Its second byte is zero if the sender has
-/// no cluster, and otherwise one more than the generation.
+/// Fills in the header, for which `frame` has left room. Its second byte says whether the sender has
+/// a cluster.
 pub fn seal(frame: &mut [u8], cluster: Option<ClusterId>, generation: Generation) {
     frame[0] = VERSION;
-    frame[1] = cluster.map_or(0, |_| generation.0.saturating_add(1));
-    frame[2..HEADER_BYTES].copy_from_slice(&cluster.map_or(0, |id| id.0).to_le_bytes());
+    frame[1] = cluster.is_some().into();
+    frame[2..10].copy_from_slice(&cluster.map_or(0, |id| id.0).to_le_bytes());
+    frame[10..HEADER_BYTES].copy_from_slice(&generation.0.to_le_bytes());
 }
 
 /// What a parcel can carry: a value to be encoded, or [`Verbatim`] bytes.
@@ -93,17 +94,18 @@ pub struct Parcels<'a> {
 
 impl<'a> Parcels<'a> {
     pub fn open(frame: &'a [u8]) -> Result<Self, BadFrame> {
-        let (header, rest) = frame
-            .split_first_chunk::<HEADER_BYTES>()
-            .ok_or(BadFrame::Malformed)?;
-        match *header {
-            [VERSION, known, cluster @ ..] => Ok(Self {
-                cluster: (known != 0).then(|| ClusterId(u64::from_le_bytes(cluster))),
-                generation: Generation(known.saturating_sub(1)),
-                rest,
-            }),
-            [version, ..] => Err(BadFrame::Version(version)),
+        let (&[version, has_cluster], rest) =
+            frame.split_first_chunk().ok_or(BadFrame::Malformed)?;
+        if version != VERSION {
+            return Err(BadFrame::Version(version));
         }
+        let (cluster, rest) = rest.split_first_chunk().ok_or(BadFrame::Malformed)?;
+        let (generation, rest) = rest.split_first_chunk().ok_or(BadFrame::Malformed)?;
+        Ok(Self {
+            cluster: (has_cluster != 0).then(|| ClusterId(u64::from_le_bytes(*cluster))),
+            generation: Generation(u64::from_le_bytes(*generation)),
+            rest,
+        })
     }
 
     pub fn take(&mut self) -> Result<Option<(Label, &'a [u8])>, BadFrame> {
@@ -126,15 +128,15 @@ mod tests {
     fn frame_of_one_request() -> Vec<u8> {
         let mut frame = vec![0; HEADER_BYTES];
         append(&mut frame, Label::Request(Method::Found, 9), &"hi");
-        seal(&mut frame, Some(ClusterId(5)), Generation(0));
+        seal(&mut frame, Some(ClusterId(5)), Generation(6));
         frame
     }
 
     #[test]
     fn the_format_is_what_other_builds_of_this_version_write() {
-        let header = [3, 1, 5, 0, 0, 0, 0, 0, 0, 0];
+        let header = [VERSION, 1, 5, 0, 0, 0, 0, 0, 0, 0, 6, 0, 0, 0, 0, 0, 0, 0];
         let parcel = [1, 1, 9, 3, 0, 0, 0, 2, b'h', b'i'];
-        assert_eq!(frame_of_one_request(), [header, parcel].concat());
+        assert_eq!(frame_of_one_request(), [&header[..], &parcel].concat());
     }
 
     #[test]

@@ -1,24 +1,54 @@
-//! The latest generation that a node has heard of.
+//! The generation in which a node speaks, and word of later ones.
 //!
-//! Every frame bears its sender's, and a node notes that before it reads any parcel. So whoever is
-//! answered knows all that the peer knew, even by way of a relay, and a leader's followers know it
-//! before they acknowledge an entry.
+//! Every frame bears its sender's, and a server refuses the work of any other. So a node that a forced
+//! recovery has left behind gets nothing done at one that it has reached, and the reverse.
+//!
+//! A node with a disk enters a generation only once it has saved what that stands for. A coordinator
+//! saves nothing, and moves on as soon as it hears of one, before it reads any parcel of that frame.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU8, Ordering};
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use base::Generation;
 
 /// All of a node's threads share one.
 #[derive(Clone, Default)]
-pub struct LatestGeneration(Arc<AtomicU8>);
+pub struct LatestGeneration(Arc<State>);
+
+#[derive(Default)]
+struct State {
+    entered: AtomicU64,
+    heard: AtomicU64,
+    follows_hearsay: AtomicBool,
+}
 
 impl LatestGeneration {
     pub fn get(&self) -> Generation {
-        Generation(self.0.load(Ordering::SeqCst))
+        Generation(self.0.entered.load(SeqCst))
     }
 
-    pub fn note(&self, generation: Generation) {
-        self.0.fetch_max(generation.0, Ordering::SeqCst);
+    pub fn enter(&self, generation: Generation) {
+        self.0.entered.fetch_max(generation.0, SeqCst);
+    }
+
+    /// From now on, enters each generation that it hears of. For a fenced one it takes the number
+    /// just below, which no server has, so it is refused by the old and the new alike.
+    pub fn follow_hearsay(&self) {
+        self.0.follows_hearsay.store(true, SeqCst);
+    }
+
+    /// Whether a peer has spoken in a later generation since the last call.
+    pub fn take_news(&self) -> bool {
+        Generation(self.0.heard.swap(0, SeqCst)) > self.get()
+    }
+
+    /// `is_ours` says that the speaker is known to be of this node's cluster.
+    pub(crate) fn hear(&self, generation: Generation, is_ours: bool) {
+        self.0.heard.fetch_max(generation.0, SeqCst);
+        if is_ours && self.0.follows_hearsay.load(SeqCst) {
+            let is_kept_out = generation.is_fenced() && !base::planted!("serve-behind-the-fence");
+            self.enter(Generation(generation.0 - u64::from(is_kept_out)));
+        }
     }
 }

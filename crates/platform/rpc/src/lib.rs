@@ -62,7 +62,9 @@ pub enum CallError {
     Overloaded,
     #[error("the node belongs to another cluster")]
     WrongCluster,
-    #[error("the node does not serve this request: it is starting, or has another role")]
+    #[error(
+        "the node does not serve this request: it is starting, has another role, or is of another incarnation"
+    )]
     NotServed,
     #[error("the node sent or received something malformed")]
     Malformed,

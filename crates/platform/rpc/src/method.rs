@@ -87,6 +87,16 @@ pub enum Method {
     AskDecisions,
     SummarizeDecisions,
     AwaitReceipt,
+
+    // What a forced recovery has decided: asked by nodes, and told by an operator.
+    Incarnation,
+    Reincarnate,
+
+    // From an operator to the leader of a shard.
+    Discards,
+
+    // To the oracle nodes.
+    LatestDraw,
 }
 
 impl Method {
@@ -101,6 +111,8 @@ impl Method {
                 | Self::Divide
                 | Self::Recover
                 | Self::LeapCatalog
+                | Self::Reincarnate
+                | Self::Discards
         )
     }
 
@@ -126,6 +138,13 @@ impl Method {
                 | Self::Recover
                 | Self::LeapCatalog
                 | Self::Map
+                | Self::Incarnation
+                | Self::Reincarnate
         )
+    }
+
+    /// Whether this may pass between generations, as all must by which a node catches up.
+    pub fn spans_generations(self) -> bool {
+        self.admits_strangers() || matches!(self, Self::Heartbeat | Self::MapNews | Self::Probe)
     }
 }

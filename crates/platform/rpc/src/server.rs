@@ -13,7 +13,7 @@ use base::effort::{self, BUDGET, Fault, SLICE};
 use base::host::Pool;
 use base::network::{Connection, Incoming, Listener};
 use base::waiting::Observer;
-use base::{Address, ClusterId, HashMap, KeyId, Phase, SharedCell};
+use base::{Address, HashMap, KeyId, Phase, SharedCell};
 use bytes::Bytes;
 use futures_lite::future::or;
 use serde::Serialize;
@@ -263,7 +263,7 @@ impl Server {
                     {
                         forbid(label)
                     }
-                    _ => self.deliver(parcels.cluster, label, &frame.slice_ref(body), peer),
+                    _ => self.deliver(&parcels, label, &frame.slice_ref(body), peer),
                 };
                 if let Some(answer) = answer {
                     let _lost = peer.outbox.push(answer, &());
@@ -278,7 +278,7 @@ impl Server {
     /// Acts on one parcel, and returns any answer that is not a handler's to give.
     fn deliver(
         &self,
-        sender: Option<ClusterId>,
+        sender: &Parcels,
         label: Label,
         body: &Bytes,
         peer: &Rc<Peer>,
@@ -303,8 +303,12 @@ impl Server {
         Some(Label::Refusal(id?, handled.err()?))
     }
 
-    fn handler(&self, sender: Option<ClusterId>, method: Method) -> Result<Rc<Handler>, CallError> {
-        match (sender, self.links.endpoint().cluster.get()) {
+    fn handler(&self, sender: &Parcels, method: Method) -> Result<Rc<Handler>, CallError> {
+        let is_of_our_time = sender.generation == self.links.generation().get()
+            || method.spans_generations()
+            || base::planted!("serve-any-generation");
+        match (sender.cluster, self.links.endpoint().cluster.get()) {
+            _ if !is_of_our_time => return Err(CallError::NotServed),
             (theirs, ours) if theirs == ours => {}
             (Some(_), Some(_)) => return Err(CallError::WrongCluster),
             _ if method.admits_strangers() => {}

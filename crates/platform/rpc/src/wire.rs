@@ -60,14 +60,9 @@ impl Endpoint {
     }
 
     pub fn note_generation(&self, parcels: &Parcels) {
-        if parcels.generation > self.generation.get()
-            && parcels.cluster == self.cluster.get()
-            && !base::planted!("hear-of-no-generation")
-            // This would hide the want of two other guards.
-            && !base::planted!("commit-below-a-later-version")
-            && !base::planted!("take-admission-on-trust")
-        {
-            self.generation.note(parcels.generation);
+        if parcels.generation > self.generation.get() {
+            let is_ours = parcels.cluster == self.cluster.get();
+            self.generation.hear(parcels.generation, is_ours);
         }
     }
 }

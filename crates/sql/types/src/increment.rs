@@ -55,6 +55,11 @@ pub enum Reservation {
 }
 
 impl Increment {
+    /// The place of each column that it adds to, and the amount.
+    pub fn terms(&self) -> impl Iterator<Item = (usize, &Value)> {
+        self.terms.iter().map(|term| (term.column, &term.amount))
+    }
+
     /// About how much memory it takes.
     pub fn size_bytes(&self) -> usize {
         let amounts = self.terms.iter().map(|term| term.amount.size_bytes());

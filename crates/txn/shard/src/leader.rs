@@ -24,6 +24,7 @@ use crate::owners::Owners;
 use crate::participant::{Participant, Stage};
 use crate::precedence::Precedences;
 use crate::refusals::Refusals;
+use crate::resolved::LostOutcome;
 use crate::seat::Seat;
 use crate::shards::DataNode;
 use crate::spill::{Spills, UnderWay};
@@ -57,6 +58,7 @@ pub struct Leader {
     pub allotments: Allotments,
     pub precedences: Precedences,
     pub sequences: RefCell<HashMap<Key, Rc<OpenSequence>>>,
+    pub lost_outcome: LostOutcome,
     pub meter: Meter,
     has_ended: Cell<bool>,
     /// How many more times it will report its waits in haste.
@@ -98,6 +100,7 @@ impl Leader {
             allotments: Allotments::default(),
             precedences: Precedences::default(),
             sequences: RefCell::default(),
+            lost_outcome: LostOutcome::default(),
             meter: Meter::starting(node.host.now()),
             has_ended: Cell::default(),
             alert_looks: Cell::default(),

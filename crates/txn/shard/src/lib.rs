@@ -49,6 +49,7 @@ mod participant;
 mod precedence;
 mod preview;
 mod refusals;
+mod resolved;
 mod seat;
 mod settle;
 mod shards;
@@ -65,6 +66,7 @@ mod wide_rows;
 use std::time::Duration;
 
 pub use deadlock::serve_deadlock_detector;
+pub use resolved::{AskDiscards, Bookmark, Discard, DiscardPage, Fate};
 pub use shards::{Shards, salvage_commands};
 pub use spill::BulkLane;
 pub use versions::{Version, Versions};
@@ -74,6 +76,8 @@ pub struct Settings {
     /// How far past a snapshot a lease reaches. Shorter than an election, so that a new leader
     /// seldom has to wait it out.
     pub lease: Duration,
+    /// The pause between a shard's resolved timestamps, while anything commits.
+    pub resolve_every: Duration,
     /// A transaction spills its rows or its journal at a shard whenever they take this much memory,
     pub spill_bytes: usize,
     /// or sooner, unless it is small, while all of a node's locked rows take more than this,
@@ -109,6 +113,7 @@ impl Default for Settings {
     fn default() -> Self {
         Self {
             lease: Duration::from_millis(500),
+            resolve_every: Duration::from_millis(250),
             spill_bytes: 1 << 20,
             max_locked_bytes: 1 << 30,
             max_unspilled_bytes: 64 << 20,

@@ -25,6 +25,7 @@ use crate::bequest::Bequest;
 use crate::history::Bounds;
 use crate::locks::{Lot, Pins};
 use crate::migration::{home_of, store_decision};
+use crate::resolved::{self, Rollback};
 use crate::spill::{Spills, Undo};
 use crate::split::{Holding, Step};
 use crate::versions::RowWrite;
@@ -44,6 +45,7 @@ const ORACLE_POSITION: u8 = b'h';
 const PART: u8 = b'p';
 const PIECE: u8 = b'w';
 const PURGE: u8 = b'g';
+const RESOLVED: u8 = b'r';
 const SALVAGES: u8 = b'v';
 pub const SPILL: u8 = b'x';
 const TICKET_CUTOFF: u8 = b't';
@@ -104,6 +106,9 @@ pub enum Command {
     CutOffTickets(Timestamp),
     /// The commands that follow may rest on the oracle's log as far as this.
     Heard(Position),
+    /// Every commit up to this timestamp is earlier in the log.
+    Resolve(Timestamp),
+    RollBack(Rollback),
 }
 
 /// Finishes a part that is a committed addition, by writing the version that it comes to.
@@ -148,6 +153,8 @@ pub struct Replicated {
     pub lease: Timestamp,
     /// The latest that it has finished.
     pub last_commit: Timestamp,
+    /// See [`resolved`].
+    pub resolved: Timestamp,
     pub bounds: Bounds,
     /// No ticket below this may prepare here.
     pub ticket_cutoff: Timestamp,
@@ -212,6 +219,7 @@ impl Replicated {
             holding: Holding::default(),
             lease: Timestamp::ZERO,
             last_commit: Timestamp::ZERO,
+            resolved: Timestamp::ZERO,
             bounds: Bounds::default(),
             ticket_cutoff: Timestamp::ZERO,
             oracle_position: None,
@@ -237,6 +245,9 @@ impl Replicated {
         }
         if let Some(at) = store.get(self.group, Space::State, &[LAST_COMMIT])? {
             self.last_commit = codec::decode(&at)?;
+        }
+        if let Some(resolved) = store.get(self.group, Space::State, &[RESOLVED])? {
+            self.resolved = codec::decode(&resolved)?;
         }
         if let Some(holding) = store.get(self.group, Space::State, &[HOLDING])? {
             self.holding = codec::decode(&holding)?;
@@ -298,6 +309,8 @@ impl Replicated {
         batch.put(group, Space::State, &[&[LEASE]], &[&lease]);
         let last_commit = codec::encode(&self.last_commit);
         batch.put(group, Space::State, &[&[LAST_COMMIT]], &[&last_commit]);
+        let resolved = codec::encode(&self.resolved);
+        batch.put(group, Space::State, &[&[RESOLVED]], &[&resolved]);
         let holding = codec::encode(&self.holding);
         batch.put(group, Space::State, &[&[HOLDING]], &[&holding]);
         let bounds = codec::encode(&self.bounds);
@@ -378,11 +391,7 @@ impl Replicated {
                 self.take_part(fold.part)?;
                 self.commit(&fold.key, &fold.write, fold.at, batch);
             }
-            Command::Overwrite(overwrite) => {
-                let (key, write, at) = *overwrite;
-                (self.holding.sizes).grow(key.table(), write.growth_bytes(&key));
-                write.commit(group, &key, at, batch);
-            }
+            Command::Overwrite(overwrite) => self.overwrite(*overwrite, batch),
             Command::Spill(txn) => self.spill(txn, &codec::decode::<Vec<_>>(command)?, batch),
             Command::Fingerprints => codec::decode::<Lot>(command)?.apply(group, batch),
             Command::Notes(txn, name) => {
@@ -391,6 +400,8 @@ impl Replicated {
             }
             Command::OwnVersions(txn) => own_history::store(group, txn, command, batch)?,
             Command::Undo(undo) => self.undo(undo, batch),
+            Command::Resolve(through) => self.resolved = self.resolved.max(through),
+            Command::RollBack(step) => self.roll_back(group, step, batch),
             Command::Split(step) => self.apply_step(step, batch)?,
         }
         Ok(())
@@ -415,7 +426,10 @@ impl Replicated {
     fn take_note_of(&mut self, command: &Command) {
         self.has_changed |= !matches!(
             command,
-            Command::Advance(_) | Command::CutOffTickets(_) | Command::Heard(_)
+            Command::Advance(_)
+                | Command::CutOffTickets(_)
+                | Command::Heard(_)
+                | Command::Resolve(_)
         );
         if let Command::Decide(_, outcome) | Command::Finish(_, outcome) = command
             && let Outcome::Committed(at) = outcome
@@ -428,6 +442,14 @@ impl Replicated {
         self.last_commit = self.last_commit.max(at);
         (self.holding.sizes).grow(key.table(), write.growth_bytes(key));
         write.commit(self.group, key, at, batch);
+    }
+
+    fn overwrite(&mut self, (key, write, at): (Key, RowWrite, Timestamp), batch: &mut Batch) {
+        (self.holding.sizes).grow(key.table(), write.growth_bytes(&key));
+        write.commit(self.group, &key, at, batch);
+        if write.row.is_some() {
+            resolved::spare(self.group, &key, at, batch);
+        }
     }
 
     fn spill(&mut self, txn: TxnId, rows: &[LoggedWrite], batch: &mut Batch) {

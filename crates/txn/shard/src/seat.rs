@@ -11,13 +11,14 @@ use std::time::Duration;
 use base::{Host, Instant, ShardId, Signal, SlotRange, Timestamp, codec};
 use futures_lite::future::or;
 use multiraft::{Deposed, Leadership, StateMachine};
-use placement::ShardReport;
+use placement::{ShardReport, Timeline};
 use storage::{Batch, DiskError, View};
 
 use crate::bequest::Bequest;
 use crate::history::Leftovers;
 use crate::leader::Leader;
 use crate::machine::{Command, Replicated};
+use crate::resolved::Spreading;
 use crate::shards::DataNode;
 use crate::split::{Ceding, Step};
 
@@ -45,6 +46,7 @@ pub struct Tenure {
     pub leadership: Leadership,
     pub has_served: Cell<bool>,
     pub ceding: Ceding,
+    pub spreading: Spreading,
     /// An index of the log by which this shard held its slots, once its source has asked.
     pub inherited_by: Cell<Option<u64>>,
     /// Its source has told it to serve, and it lacks what it was handed.
@@ -92,9 +94,12 @@ impl Seat {
         self.leader.borrow().clone()
     }
 
-    /// Starts a leader, who takes up `bequest`.
-    pub fn serve(&self, tenure: &Tenure, slots: SlotRange, bequest: Option<Bequest>) {
+    /// Starts a leader, who takes up `bequest`. If a recovery has discarded commits, that comes first.
+    pub fn serve(self: &Rc<Self>, tenure: &Rc<Tenure>, slots: SlotRange, bequest: Option<Bequest>) {
         tenure.has_served.set(true);
+        if let Some(gap) = self.gap_ahead() {
+            return self.spawn(tenure, self.clone().roll_back(tenure.clone(), slots, gap));
+        }
         let leader = Leader::start(self, tenure.leadership.clone(), slots, bequest);
         self.leader.replace(Some(leader));
         self.changed.notify();
@@ -153,8 +158,20 @@ impl Seat {
             is_stranded: self.tenure().is_some_and(|it| it.has_lost_rows.get())
                 && holding.slots().is_none()
                 && state.salvages == 0,
+            lacks_outcome: self.lacks_outcome(),
             bytes: holding.sizes.total_bytes(),
-            last_used: (state.last_commit.max(state.lease)).max(state.bounds.cutoff),
+            last_used: (state.last_commit.max(state.lease))
+                .max(state.bounds.cutoff.max(state.ticket_cutoff))
+                .max(state.resolved),
+            timeline: Timeline {
+                horizon: state.bounds.horizon,
+                resolved: state.resolved,
+                last_commit: state.last_commit,
+            },
+            oracle_position: state.oracle_position,
+            oldest_ticket: (self.node.bulletin.is_fenced())
+                .then(|| Some(state.oldest_ticket()?.0))
+                .flatten(),
             requests_per_second: self.leader().and_then(|it| it.meter.per_second(now)),
         }
     }
@@ -195,9 +212,7 @@ impl StateMachine for Machine {
     }
 
     fn note_missed_salvages(&mut self, count: u64) {
-        if !base::planted!("leap-once-for-all-losses") {
-            self.0.state.borrow_mut().salvages += count as u32;
-        }
+        self.0.state.borrow_mut().salvages += count as u32;
     }
 
     fn is_cheap_to_save(&self) -> bool {
@@ -218,6 +233,7 @@ impl StateMachine for Machine {
             leadership,
             has_served: Cell::default(),
             ceding: Ceding::default(),
+            spreading: Spreading::default(),
             inherited_by: Cell::default(),
             has_lost_rows: Cell::default(),
             no_handover_until: Cell::default(),

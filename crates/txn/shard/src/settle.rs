@@ -47,10 +47,10 @@ impl Leader {
             _ if base::planted!("abort-without-the-oracle") => Outcome::Aborted,
             Ok(oracle::Outcome::Committed(at)) => Outcome::Committed(at),
             Ok(oracle::Outcome::Aborted | oracle::Outcome::Invalidated) => Outcome::Aborted,
-            // If this still leads, the rows were never finished, and so never counted as prepared.
             Ok(oracle::Outcome::Forgotten)
                 if base::planted!("abort-the-forgotten-unconfirmed")
-                    || self.leadership.confirm().await.is_ok() =>
+                    || self.leadership.confirm().await.is_ok()
+                        && self.may_abort_forgotten(txn, ticket) =>
             {
                 Outcome::Aborted
             }
@@ -96,6 +96,10 @@ impl Leader {
     }
 
     async fn finish_as_recorded(self: &Rc<Self>, txn: TxnId, outcome: Outcome) {
+        // Behind a fence the oracle may lack decisions, and what is prepared here is evidence of that.
+        if self.node.bulletin.is_fenced() {
+            return;
+        }
         let finish = Finish {
             txn,
             outcome,

@@ -5,14 +5,13 @@ use std::rc::Rc;
 
 use base::{HashMap, Host, ShardId, Slot, SlotRange, codec};
 use multiraft::{GroupSpec, Replicas};
-use placement::{ClusterMap, ShardInfo, ShardReport};
+use placement::{Bulletin, ClusterMap, ShardInfo, ShardReport};
 use protocol::Router;
 use protocol::{Heir, Route};
 use rpc::Server;
 use storage::Store;
 use tokio::sync::Semaphore;
 
-use crate::Settings;
 use crate::history::{self, Graves};
 use crate::machine::Command;
 use crate::page_turns::PageTurns;
@@ -21,6 +20,7 @@ use crate::spill::BulkLane;
 use crate::split::Step;
 use crate::verbs::MAX_WIDE_PAGES;
 use crate::wide_rows::WideRows;
+use crate::{Settings, resolved};
 
 /// What the last copy of a shard must apply, given any shard that holds the slots just above its own.
 /// Its sequences leap once for each of `losses`.
@@ -46,6 +46,7 @@ pub struct DataNode {
     pub replicas: Replicas,
     pub oracle: oracle::Client,
     pub router: Router,
+    pub bulletin: Bulletin,
     pub settings: Settings,
     pub graves: Graves,
     /// The sum of all the participants' footprints.
@@ -79,8 +80,7 @@ impl Shards {
         replicas: &Replicas,
         store: Rc<dyn Store>,
         server: &Server,
-        router: Router,
-        oracle: oracle::Client,
+        (router, oracle, bulletin): (Router, oracle::Client, Bulletin),
         settings: Settings,
     ) -> Self {
         let node = DataNode {
@@ -89,6 +89,7 @@ impl Shards {
             replicas: replicas.clone(),
             oracle,
             router,
+            bulletin,
             settings,
             graves: Graves::default(),
             locked_bytes: Rc::default(),
@@ -107,6 +108,9 @@ impl Shards {
             seats: Rc::default(),
         };
         shards.listen(server);
+        shards.serve_discards(server);
+        let this = shards.clone();
+        host.spawn(resolved::publish(shards.node.clone(), move || this.seats()));
         let this = shards.clone();
         host.spawn(history::go_round(shards.node.clone(), move || this.seats()));
         shards

@@ -81,6 +81,8 @@ impl Member {
             return;
         }
         self.machine.restart();
+        let this = self.clone();
+        self.machine.on_restart(move || this.start());
         self.earlier_map.replace(self.map());
         self.node.take();
         self.starts.update(|starts| starts + 1);

@@ -89,11 +89,18 @@ pub enum Fault {
     RepeatAcrossSplit,
     /// No directory hears which transactions are open, so changes of schema wait for few of them.
     LoseAttendance,
+    /// Two of three disks are lost, and a recovery is forced. It has a run of its own.
+    Disaster,
 }
 
 impl Fault {
     /// These take many steps, and need a cluster that is set up for them. So each has a run to itself.
-    pub const AMBUSHES: [Self; 3] = [Self::ResendSnapshot, Self::CallOffMove, Self::Blackout];
+    pub const AMBUSHES: [Self; 4] = [
+        Self::ResendSnapshot,
+        Self::CallOffMove,
+        Self::Blackout,
+        Self::Disaster,
+    ];
 }
 
 /// Which faults a run has.
@@ -262,6 +269,7 @@ impl Saboteur {
             Fault::DelayPrepares => self.delay_prepares().await,
             Fault::ResendSnapshot => self.resend_snapshot().await,
             Fault::CallOffMove => self.call_off_move().await,
+            Fault::Disaster => unreachable!("a disaster has no saboteur"),
             Fault::Blackout => self.black_out().await,
         }
     }

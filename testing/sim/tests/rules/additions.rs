@@ -41,7 +41,7 @@ fn additions_are_folded_in_timestamp_order_whatever_the_order_of_their_news() {
     ] {
         let is_in_commit_order = news == [1, 2, 0];
         let bugs = ["fold-out-of-order"].repeat(usize::from(!is_in_commit_order));
-        tell_catching(&bugs, async |bank| {
+        crate::stage::tell_between_resolves(&bugs, async |bank| {
             let additions = prepared_additions(bank).await;
             let mut at = [base::Timestamp::ZERO; 3];
             let mut readers = Vec::new();
@@ -63,7 +63,7 @@ fn additions_are_folded_in_timestamp_order_whatever_the_order_of_their_news() {
 
 #[test]
 fn an_addition_that_arrives_after_the_news_of_a_commit_does_not_hold_up_its_fold() {
-    tell(async |bank| {
+    crate::stage::tell_between_resolves(&[], async |bank| {
         let [first, second, aborted] = prepared_additions(bank).await;
         let at = [first.commit().await, second.commit().await];
         first.finish(Committed(at[0])).await;
@@ -183,7 +183,7 @@ fn a_new_leader_folds_the_additions_that_it_inherits_once_each() {
 
 #[test]
 fn an_undecided_addition_holds_up_no_later_commit_for_long() {
-    tell_catching(&["fold-only-when-told"], async |bank| {
+    crate::stage::tell_between_resolves(&["fold-only-when-told"], async |bank| {
         let unheard = bank.prepared_addition(300).await.unwrap();
         let stalled = bank.prepared_addition(1).await.unwrap();
         let heard = bank.prepared_addition(20).await.unwrap();
@@ -200,7 +200,7 @@ fn an_undecided_addition_holds_up_no_later_commit_for_long() {
 
 #[test]
 fn an_inherited_debit_keeps_its_reservation() {
-    tell_catching(&["ignore-other-reservations"], async |bank| {
+    crate::stage::tell_between_resolves(&["ignore-other-reservations"], async |bank| {
         let debit = bank.prepared_addition(-60).await.unwrap();
         debit.commit().await;
         bank.kill_leader(Bob).await;

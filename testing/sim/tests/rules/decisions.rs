@@ -66,7 +66,7 @@ fn a_silent_coordinators_locks_are_dropped_and_its_prepared_rows_aborted() {
 #[test]
 fn a_commit_that_no_shard_was_told_of_is_finished_by_the_clean_up() {
     let bugs = ["abort-without-the-oracle", "last-decision-wins"];
-    tell_catching(&bugs, async |bank| {
+    crate::stage::tell_between_resolves(&bugs, async |bank| {
         let transfer = bank.prepared_transfer().await;
         let at = transfer.commit().await;
         transfer.fall_silent();

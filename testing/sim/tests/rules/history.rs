@@ -24,10 +24,28 @@ const SCAN: &str = "SELECT sum(balance) FROM accounts";
 const WRITE: &str = "UPDATE accounts SET balance = 0 WHERE id = alice";
 
 pub fn tell(bugs: &[&'static str], story: impl AsyncFn(&Bank)) {
+    tell_with(short_history(), bugs, story);
+}
+
+/// What is prepared stays so, until its shard is told or gives its coordinator up.
+pub fn tell_unresolved(bugs: &[&'static str], story: impl AsyncFn(&Bank)) {
+    tell(bugs, async |bank| {
+        bank.cluster.network.intercept(|frame| {
+            let is_question = |it| matches!(it, rpc::Label::Request(Method::AskDecisions, _));
+            match frame.from.starts_with("data") && rpc::labels(frame.bytes).any(is_question) {
+                true => Fate::Lose,
+                false => Fate::Deliver,
+            }
+        });
+        story(bank).await;
+    });
+}
+
+fn short_history() -> Settings {
     let mut settings = Settings::default();
     settings.history.retention = RETENTION;
     settings.history.longest_snapshot = LONGEST_SNAPSHOT;
-    tell_with(settings, bugs, story);
+    settings
 }
 
 impl Bank<'_> {
@@ -233,7 +251,7 @@ fn an_old_snapshot_keeps_no_decisions_and_no_forgotten_ticket_prepares() {
 
 #[test]
 fn a_deposed_leader_does_not_take_a_forgotten_commit_for_an_abort() {
-    tell(&["abort-the-forgotten-unconfirmed"], async |bank| {
+    tell_unresolved(&["abort-the-forgotten-unconfirmed"], async |bank| {
         let transfer = bank.prepared_transfer().await;
         transfer.commit().await;
         transfer.fall_silent();
@@ -258,7 +276,7 @@ fn a_deposed_leader_does_not_take_a_forgotten_commit_for_an_abort() {
 
 #[test]
 fn a_decision_is_kept_for_as_long_as_any_shard_has_yet_to_finish() {
-    tell(&["forget-what-is-still-prepared"], async |bank| {
+    tell_unresolved(&["forget-what-is-still-prepared"], async |bank| {
         let transfer = bank.prepared_transfer().await;
         let committed = Outcome::Committed(transfer.commit().await);
         transfer.tell_node(&bank.leader(Alice), Alice, committed);
@@ -301,7 +319,7 @@ fn a_coordinator_that_asks_again_for_a_forgotten_decision_reports_an_unknown_out
 #[test]
 fn a_reader_whose_question_comes_after_the_oracle_has_forgotten_reads_again() {
     for query in [READ, "SELECT balance FROM accounts WHERE id + 0 = alice"] {
-        tell(
+        tell_unresolved(
             &["forgotten-is-undecided", "take-forgotten-for-aborted"],
             async |bank| {
                 let transfer = bank.prepared_transfer().await;
@@ -474,7 +492,8 @@ fn a_grave_outlasts_a_shard_that_has_not_heard_of_it_and_then_goes_with_every_re
             .run("DROP TABLE accounts")
             .await
             .unwrap();
-        bank.sim.sleep(AGES).await;
+        // History waits for a shard that is not heard from, but not for ever.
+        bank.sim.sleep(LONGEST_SNAPSHOT + AGES).await;
         assert!(cluster.has_grave(table));
 
         absent.crash();
@@ -562,6 +581,8 @@ fn a_snapshot_that_is_sent_again_after_a_compaction_brings_the_bounds() {
     let replica = &mut settings.replica;
     (replica.flush_every_bytes, replica.log_tail_bytes) = (1, 1);
     (replica.snapshot_chunk_bytes, replica.copy_bytes_per_second) = (1, 2000);
+    // History waits this long for the successor.
+    settings.history.longest_snapshot = 60 * AGES;
     tell_with(settings, &[], async |bank| {
         let (group, leader) = (bank.group(Alice), bank.leader(Alice));
         let (mut nodes, network) = (bank.cluster.data_nodes.iter(), &bank.cluster.network);

@@ -147,7 +147,7 @@ fn a_wait_that_has_ended_closes_no_cycle_though_the_detectors_have_yet_to_hear()
 
 #[test]
 fn a_lock_that_does_not_wait_is_never_refused_for_a_commit_that_was_acknowledged() {
-    tell(async |bank| {
+    crate::stage::tell_between_resolves(&[], async |bank| {
         let transfer = bank.prepared_transfer().await;
         let committed = Outcome::Committed(transfer.commit().await);
         let (mut taker, skipping) = (bank.teller().await, lock("bob", "UPDATE SKIP LOCKED"));

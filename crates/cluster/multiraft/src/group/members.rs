@@ -50,6 +50,10 @@ impl Group {
             .count()
     }
 
+    pub fn is_on_every_voter(&self, index: u64) -> bool {
+        self.voters_with(index) == self.configuration.voters.len()
+    }
+
     /// The other voters, best leader first.
     pub(super) fn other_voters(&self) -> Vec<NodeId> {
         let members = self.configuration.members().map(|member| member.node);

@@ -52,16 +52,14 @@ const UNANSWERED_TICKS: u32 = 2;
 const SILENT_TICKS: u32 = 10;
 /// Far more heartbeats than a leader sends once it has no majority.
 const MAX_HEARTBEATS_IGNORED: u32 = 100;
-/// See [`GroupSpec::awaits_word`].
-const WORD_TICKS: u32 = 20;
 
 pub struct Recovery {
     /// The version of a roster that the group is known to have reached, unless it may be new.
     reached: Option<u64>,
     /// See [`GroupSpec::committed`].
     committed: Option<Position>,
-    /// How much longer it waits to be told of such an entry.
-    word_ticks: u32,
+    /// It has yet to be told of such an entry.
+    awaits_word: bool,
     /// How many heartbeats have come from leaders while no log that answered had that entry.
     heartbeats_ignored: u32,
     began_empty: bool,
@@ -82,7 +80,7 @@ impl Recovery {
         Self {
             reached: (spec.founding == Founding::Over).then_some(spec.roster.version),
             committed: (spec.committed).map(|(term, index)| Position { term, index }),
-            word_ticks: if spec.awaits_word { WORD_TICKS } else { 0 },
+            awaits_word: spec.awaits_word,
             heartbeats_ignored: 0,
             began_empty: last_index == 0,
             is_vouched_for: false,
@@ -128,11 +126,6 @@ impl Group {
     }
 
     pub(super) fn tick_recovery(&mut self) {
-        match self.recovery.word_ticks {
-            0 => {}
-            1 => self.tell_committed(None),
-            _ => self.recovery.word_ticks -= 1,
-        }
         let is_stuck = self.recovery.is_asking() || self.leader().is_none();
         let patience = if self.recovery.is_asking() {
             UNANSWERED_TICKS
@@ -158,7 +151,7 @@ impl Group {
     }
 
     pub fn tell_committed(&mut self, entry: Option<(Term, u64)>) {
-        if mem::take(&mut self.recovery.word_ticks) == 0 {
+        if !mem::take(&mut self.recovery.awaits_word) {
             return;
         }
         self.recovery.committed = entry.map(|(term, index)| Position { term, index });
@@ -220,7 +213,7 @@ impl Group {
 
     /// A leader that lasts has a majority, so what that lacks is lost for good.
     pub(super) fn note_heartbeat(&mut self) {
-        if !self.misses_commits() || base::planted!("wait-beside-a-leader") {
+        if !self.misses_commits() {
             return;
         }
         self.recovery.heartbeats_ignored += 1;
@@ -289,9 +282,9 @@ impl Group {
                 let silent = self.peers.iter().filter(|(_, peer)| peer.report.is_none());
                 nodes.extend(silent.map(|(node, _)| node));
             }
-            match (nodes.is_empty(), self.recovery.word_ticks) {
-                (true, 0) => Wait::DataLost,
-                (true, _) => Wait::CatchingUp,
+            match (nodes.is_empty(), self.recovery.awaits_word) {
+                (true, false) => Wait::DataLost,
+                (true, true) => Wait::Witness,
                 (false, _) => Wait::Answers(nodes),
             }
         })
@@ -411,7 +404,7 @@ impl Group {
                 self.send_question(witness.node);
             }
         }
-        if self.recovery.word_ticks > 0 {
+        if self.recovery.awaits_word {
             return;
         }
         let electable = || self.electable_reports().map(|it| &it.configuration);

@@ -114,10 +114,8 @@ impl Group {
         let survivor = self.own_member().expect("the order was taken").clone();
         let mut configuration = self.configuration.with_only(survivor, order.reached);
         let is_lost = |it: &Member| order.lost.contains(&it.node);
-        if !base::planted!("salvage-and-await-the-lost") {
-            configuration.goal.members.retain(|it| !is_lost(it));
-            self.aim.members.retain(|it| !is_lost(it));
-        }
+        configuration.goal.members.retain(|it| !is_lost(it));
+        self.aim.members.retain(|it| !is_lost(it));
         configuration.number += CONFIGURATIONS_LEAPT;
         let leap = match base::planted!("salvage-without-a-leap") {
             true => 1,

@@ -100,16 +100,15 @@ fn each_planted_bug_fails_the_story_that_is_about_it() {
             "finish-unwanted-jobs",
             "follow-a-leader-below-the-note",
             "go-on-from-old-disks",
-            "hear-of-no-generation",
             "leap-short-of-the-note",
             "refill-from-a-copy-that-is-behind",
-            "salvage-and-await-the-lost",
+            "serve-any-generation",
+            "serve-behind-the-fence",
             "ship-nothing-among-pieces",
             "take-admission-on-trust",
             "testify-from-an-old-disk",
             "vouch-against-the-oracles",
             "vouch-the-note-away",
-            "wait-beside-a-leader",
         ]
         .contains(bug)
     });

@@ -175,6 +175,17 @@ impl Client {
         }
     }
 
+    /// Records `news` of a sequence, and with it that position of its shard. Returns its latest state.
+    pub async fn latest_draw(
+        &self,
+        sequence: &base::Key,
+        news: Option<crate::Draw>,
+    ) -> Result<Option<crate::Draw>, Unavailable> {
+        let request = crate::protocol::LatestDraw(sequence.clone(), news);
+        let ask = async |primary: &Link| primary.call(&request, CALL_PATIENCE).await;
+        Ok(self.0.ask_primary(ask).await?.0)
+    }
+
     /// Takes in all that was acknowledged, to anyone, before this call.
     pub async fn recorded(&self) -> Result<Recorded, Unavailable> {
         let ask = async |primary: &Link| primary.call(&Summarize, CALL_PATIENCE).await;

@@ -49,8 +49,6 @@ struct State {
     host: Host,
     links: Links,
     oracles: SharedCell<Vec<Link>>,
-    /// Of the map that named the oracles, if a map did.
-    generation: Cell<Option<Generation>>,
     /// The oracle to ask first.
     primary: SharedCell<Link>,
     /// Which of the others to ask beside it. This moves on whenever one lets a batch down.
@@ -81,7 +79,6 @@ impl Client {
             host: host.clone(),
             links: links.clone(),
             oracles: SharedCell::new(oracles.iter().map(|it| links.to(it)).collect()),
-            generation: Cell::default(),
             primary: links.to(&oracles[0]).into(),
             standby: Cell::new(host.random() as u8 as usize),
             witness: Cell::default(),
@@ -158,9 +155,8 @@ impl Client {
 
     /// From now on, looks for the primary among these, and heeds no other. One that has been given up
     /// may still run, and take itself to be the primary.
-    pub fn follow(&self, oracles: Vec<Address>, generation: Generation) {
+    pub fn follow(&self, oracles: Vec<Address>) {
         assert!(!oracles.is_empty(), "a cluster has oracles");
-        self.0.generation.set(Some(generation));
         let links = oracles.iter().map(|address| self.0.links.to(address));
         self.0.oracles.replace(links.collect());
         let primary = self.0.primary.borrow().clone();
@@ -237,7 +233,7 @@ impl State {
         for attempt in 0usize.. {
             let asked = self.primary.borrow().clone();
             let latest = self.links.generation();
-            let generation = self.generation.get().unwrap_or(latest.get());
+            let generation = latest.get();
             let hint = match ask(&asked).await {
                 Ok(Ok(_)) if !self.is_heeded(&asked) || generation < latest.get() => None,
                 Ok(Ok(answer)) => {
@@ -268,7 +264,6 @@ impl State {
 
     fn is_heeded(&self, oracle: &Link) -> bool {
         (self.oracles.borrow().iter()).any(|it| it.address() == oracle.address())
-            || base::planted!("keep-to-an-evicted-primary")
     }
 
     fn next_to_ask(&self, last: &Link, hint: Option<Address>) -> Link {

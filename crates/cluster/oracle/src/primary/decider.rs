@@ -10,9 +10,10 @@ use multiraft::{Appended, Claim, Deposed, Leadership, Position};
 
 use super::Issuer;
 use super::tail::{Step, Tail};
+use crate::draws::{Draw, MAX_DRAW_BYTES};
 use crate::format::{Command, MAX_ITEM_BYTES, Record, Records};
 use crate::machine::Applied;
-use crate::protocol::{Answers, Ask, Decide, Decided, Grant, Progress, Proposal};
+use crate::protocol::{Answers, Ask, Decide, Decided, Grant, LatestDraw, Progress, Proposal};
 use crate::receipts::Receipts;
 use crate::{Recorded, Stamp, Ticket, Verdict};
 
@@ -175,6 +176,19 @@ impl Decider {
         or(self.deposed(), answered).await?;
         let position = self.leadership.applied();
         Ok(Answers { answers, position })
+    }
+
+    pub async fn latest_draw(
+        &self,
+        LatestDraw(sequence, news): LatestDraw,
+    ) -> Result<Option<Draw>, Deposed> {
+        let is_sound = |it: &Draw| it.row.len() + sequence.as_bytes().len() <= MAX_DRAW_BYTES;
+        let news = news
+            .filter(is_sound)
+            .map(|it| Command::Draw(sequence.clone(), it));
+        let command = codec::encode(&news.unwrap_or(Command::Receipt(0)));
+        self.leadership.propose(command).await?;
+        Ok(self.applied.draws().of(&sequence))
     }
 
     pub async fn recorded(self: Rc<Self>) -> Result<Recorded, Deposed> {

@@ -97,8 +97,7 @@ impl Survey {
         let term = replicas.iter().map(|(_, it)| it.term).max();
         let leads = |it: &ReplicaStatus| it.role == Role::Leader && Some(it.term) == term;
         let leader = replicas.iter().find(|(_, it)| leads(it)).map(|it| it.0);
-        let is_stranded =
-            |it: &&NodeInfo| self.of(it).is_some_and(|it| it.leads_stranded_heir(group));
+        let is_stranded = |it: &&NodeInfo| self.of(it).is_some_and(|it| it.awaits_an_order(group));
         if let (Some(leader), Some(term)) = (leader.filter(is_stranded), term) {
             // It has a majority, so no member need be given up.
             return Finding {
@@ -114,8 +113,11 @@ impl Survey {
         let is_unseated = |it: &Report| group.shard().is_none() && it.starting.is_none();
         let is_opening = |it: &Report| it.replica(group).is_none() && !is_unseated(it);
         let is_any_opening = up.iter().filter_map(|it| self.of(it)).any(is_opening);
-        let has_lost_commits =
-            (replicas.iter()).any(|(_, it)| it.waiting == Some(Wait::CommitsLost));
+        // An empty replica of a shard has no witness while the oracle is lost, and may have had commits.
+        let has_lost_commits = replicas.iter().any(|(_, it)| match it.waiting {
+            Some(Wait::Witness) => group.shard().is_some(),
+            _ => it.waiting == Some(Wait::CommitsLost),
+        });
         let statuses = Vec::from_iter(replicas.iter().map(|(_, it)| *it));
         let shard = group.shard().and_then(|id| map.group_of(id));
         let has_rows = statuses.iter().any(|it| it.remnant.is_some());

@@ -4,10 +4,16 @@ use base::{NodeId, SlotRange};
 use multiraft::Wait;
 
 use super::{Finding, Member, Prognosis};
-use crate::{ClusterMap, NodeInfo, ShardInfo, Split, Stage, Standing};
+use crate::{ClusterMap, NodeInfo, Role, ShardInfo, Split, Stage, Standing};
 
 pub const STRANDED: &str = "the disks that had its rows are lost, and the copy that is left dates from \
                             before a split gave it any.";
+
+pub const LACKS_OUTCOME: &str = "the disks that knew how one of its transactions ended are lost, and the \
+                                 oracle no longer knows, so that transaction's rows cannot be used.";
+
+pub const FENCED: &str = "a recovery has stopped the cluster, and has not finished. Unless it is still \
+                          running, run `ledgerline recover` again.";
 
 pub const ROWLESS: &str = "it has gone on from a copy that has none of its rows, and no running node \
                            offers them. If this lasts, keep the folders of its former nodes. \
@@ -48,6 +54,13 @@ pub fn explain(members: &[Member], map: &ClusterMap) -> String {
     let mut text = troubles.join("; ") + ".";
     if !lost.is_empty() {
         text += " Put back a disk that holds the data.";
+    }
+    let is_unwitnessed = |it: &Member| {
+        it.report.is_some_and(|it| it.profile.role == Role::Oracle)
+            && it.wait() == Some(&Wait::Witness)
+    };
+    if members.iter().any(is_unwitnessed) {
+        text += " Start any data node.";
     }
     if !down.is_empty() {
         text += &format!(" Bring back {}.", list(down.iter().copied()));

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
-use base::{Generation, GroupId, KeyId, NodeId, ShardId, codec};
+use base::{GroupId, KeyId, NodeId, ShardId, codec};
 use multiraft::{Deposed, Leadership, Replicas};
 
 use super::State;
@@ -89,9 +89,6 @@ impl Leader<'_> {
 
     pub async fn stand(&self, Stand { node, from, to }: Stand) -> Result<Standing, Setback> {
         let change = match to {
-            Standing::Evicted if node == Stand::EVICT_NOBODY.node => {
-                Change::Overtake(Generation(self.keeper.map()?.generation().0 + 1))
-            }
             Standing::Evicted => Change::Evict(node),
             _ => Change::Stand { node, from, to },
         };

@@ -76,9 +76,6 @@ impl StateMachine for Machine {
             return;
         }
         edition.map().enforce(&self.keeper.host);
-        if self.keeper.leadership.borrow().is_some() {
-            (self.keeper.links.generation()).note(edition.map().generation());
-        }
         match from.is_multiple_of(STORED_STEPS) || version > from + 1 {
             true => self
                 .unsaved
@@ -102,9 +99,6 @@ impl StateMachine for Machine {
 
     fn lead(&mut self, leadership: Leadership) {
         self.keeper.leadership.replace(Some(leadership));
-        // Not before: a last copy applies its restoration before that is on its disk.
-        let generation = self.keeper.edition().map().generation();
-        self.keeper.links.generation().note(generation);
     }
 
     fn follow(&mut self) {

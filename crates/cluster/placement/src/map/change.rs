@@ -3,7 +3,7 @@
 //! A change may be applied long after it was thought of, by a leader that knew less. So each says
 //! what it took for granted, and does nothing if that no longer holds.
 
-use base::{Generation, KeyId, NodeId, ShardId, SlotRange};
+use base::{KeyId, NodeId, ShardId, SlotRange};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -64,11 +64,10 @@ pub(crate) enum Change {
     Restore(Box<ClusterMap>),
     /// This node has joined with this key, which is barred if it is removed.
     Identify(NodeId, KeyId),
-    /// Gives up a data node or an oracle while the map has a leader, and so begins a generation.
+    /// Gives up a data node or an oracle while the map has a leader.
     Evict(NodeId),
-    /// Goes on to this generation, since nodes have heard of one whose map is lost, or since a shard
-    /// is to be recovered with no node given up.
-    Overtake(Generation),
+    /// Counts this many recoveries. It is found only in the logs of earlier versions.
+    Overtake(u8),
     /// Has a map that was just restored skip on to this version.
     SkipTo(u64),
     Establish,
@@ -105,9 +104,9 @@ impl ClusterMap {
             Change::Identify(node, key) => self.identify(node, key),
             Change::Evict(node) => {
                 let evicted = self.stand(node, Standing::Active, Standing::Evicted);
-                evicted.map(|()| self.begin_generation())
+                evicted.map(|()| self.count_recovery())
             }
-            Change::Overtake(generation) => self.overtake(generation),
+            Change::Overtake(count) => self.overtake(count.into()),
             Change::SkipTo(version) => self.skip_to(version),
         };
         if made.is_some() {

@@ -6,19 +6,17 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use base::{Generation, NodeId, codec};
+use base::{NodeId, codec};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Change, ClusterMap, Standing};
-use crate::{Refusal, Role};
+use crate::Refusal;
 
 /// Far more versions than the last copy can have missed, of the map or of one shard's roster.
 const VERSIONS_LEAPT: u64 = 1_000_000;
 /// The same for nodes that joined, and for heirs.
 const IDS_LEAPT: u32 = 10_000;
-/// The most evictions that a restored map allows for having missed, since there are few generations.
-const MAX_GENERATIONS_LEAPT: usize = 16;
 /// More changes than a leader that has been deposed goes on to log.
 const MAX_LINEAGE: usize = 256;
 
@@ -41,31 +39,19 @@ impl Lineage {
 
 impl ClusterMap {
     /// What the last copy of the map must apply, given that this is the newest version to be found.
-    /// Nodes may have `heard` of a generation whose map is lost, and would heed no oracle of an earlier one.
-    /// Those that are away may have heard of one more for each node, and must find themselves behind.
     ///
     /// The version skips to the `wall_clock` in microseconds. So if another oracle has restored the map
     /// unseen, the two share no version, and every node comes to prefer the same one.
     pub fn salvage_commands(
         &self,
         lost: impl Iterator<Item = NodeId>,
-        heard: Generation,
         wall_clock: Duration,
     ) -> Vec<Vec<u8>> {
-        let mut found = self.clone();
-        if !base::planted!("restore-below-a-generation") {
-            let evictable = self.members().filter(|it| it.role != Role::Coordinator);
-            let unheard = match base::planted!("restore-just-above-a-generation") {
-                true => 0,
-                false => evictable.count().min(MAX_GENERATIONS_LEAPT),
-            };
-            found.count_generations_to(usize::from(heard.max(self.generation()).0) + unheard);
-        }
         let (from, to) = (Standing::Active, Standing::Evicted);
         let evictions = lost.map(|node| Change::Stand { node, from, to });
         let skip = (!base::planted!("restore-to-a-rivals-version"))
             .then_some(Change::SkipTo(wall_clock.as_micros() as u64));
-        let changes = [Change::Restore(found.into())].into_iter();
+        let changes = [Change::Restore(self.clone().into())].into_iter();
         changes
             .chain(skip)
             .chain(evictions)
@@ -75,7 +61,7 @@ impl ClusterMap {
 
     pub(super) fn restore(&mut self, found: Self) -> Option<()> {
         (found.cluster == self.cluster).then(|| {
-            self.count_generations_to(found.skipped.len());
+            self.count_recoveries_to(found.skipped.len());
             match self.descends_from(&found) {
                 true => self.adopt_council(&found.council()),
                 false => *self = found,
@@ -98,13 +84,13 @@ impl ClusterMap {
         Some(())
     }
 
-    pub(super) fn overtake(&mut self, generation: Generation) -> Option<()> {
-        (generation > self.generation()).then(|| self.count_generations_to(generation.0.into()))
+    pub(super) fn overtake(&mut self, count: usize) -> Option<()> {
+        (count > self.skipped.len().min(254)).then(|| self.count_recoveries_to(count))
     }
 
-    fn count_generations_to(&mut self, count: usize) {
+    fn count_recoveries_to(&mut self, count: usize) {
         while self.skipped.len() < count {
-            self.begin_generation();
+            self.count_recovery();
         }
     }
 
@@ -120,18 +106,13 @@ impl ClusterMap {
 
     /// Whoever is evicted may still run. So though no version is skipped, every node must be told, as
     /// if the map had been restored.
-    pub(super) fn begin_generation(&mut self) {
+    pub(super) fn count_recovery(&mut self) {
         self.skipped.push(self.version + 1..self.version + 1);
     }
 
-    /// The first version of this generation, unless no node has ever been given up.
+    /// The first version since a node was last given up, if one ever was.
     pub fn recovered_at(&self) -> Option<u64> {
         self.skipped.last().map(|versions| versions.end)
-    }
-
-    pub fn generation(&self) -> Generation {
-        // A frame has room for no more.
-        Generation(self.skipped.len().min(usize::from(u8::MAX - 1)) as u8)
     }
 
     /// Checks that `node`, which has acted on the version `saved`, may go by this one. If this is not
@@ -153,7 +134,7 @@ mod tests {
     use base::ClusterId;
 
     use super::*;
-    use crate::Profile;
+    use crate::{Profile, Role};
 
     fn with(mut map: ClusterMap, names: &[&str]) -> ClusterMap {
         for &name in names {
@@ -177,7 +158,7 @@ mod tests {
     }
 
     #[test]
-    fn to_evict_a_node_from_a_map_that_is_led_begins_a_generation_and_skips_nothing() {
+    fn to_evict_a_node_from_a_map_that_is_led_counts_as_a_recovery_and_skips_nothing() {
         let oracle = Profile {
             name: "o".into(),
             role: Role::Oracle,
@@ -188,7 +169,6 @@ mod tests {
         let mut map = ClusterMap::founded(ClusterId(7), &[oracle]);
         (0..2).for_each(|_| map.apply(Change::Evict(NodeId(1))));
         assert_eq!((map.version(), map.recovered_at()), (1, Some(1)));
-        assert_eq!(map.generation(), Generation(1));
     }
 
     #[test]

@@ -52,7 +52,7 @@ impl ShardInfo {
         // A copy that was opened since its node joined has not been told of those commits.
         let is_untold = |it: &ReplicaStatus| lacks_commits && it.waiting == Some(Wait::CatchingUp);
         let waits_in_vain = |replica: &ReplicaStatus| match &replica.waiting {
-            Some(Wait::DataLost | Wait::CommitsLost) => true,
+            Some(Wait::DataLost | Wait::CommitsLost | Wait::Witness) => true,
             Some(Wait::Answers(nodes)) => !nodes.iter().any(|it| self.is_held_by(*it)),
             _ => false,
         };

@@ -64,11 +64,15 @@ impl Watch {
                 });
                 let shards = held().map(|shard| ShardReport {
                     last_used: base::Timestamp::ZERO,
+                    timeline: crate::Timeline::default(),
+                    oracle_position: None,
+                    oldest_ticket: None,
                     shard: shard.id,
                     slots: Some(shard.slots),
                     last_heir: None,
                     wards: Vec::new(),
                     is_stranded: false,
+                    lacks_outcome: false,
                     bytes: 0,
                     requests_per_second: Some(self.requests_per_second),
                 });

@@ -6,12 +6,11 @@
 mod atlas;
 mod verify;
 
-use std::cell::Cell;
 use std::iter;
 use std::rc::Rc;
 use std::time::Duration;
 
-use base::{Address, Generation, HashMap, Host, ShardId, SharedCell, Slot, SlotRange};
+use base::{Address, HashMap, Host, ShardId, SharedCell, Slot, SlotRange};
 use rpc::{CallError, Link, Links};
 use types::{SqlError, SqlState};
 
@@ -35,8 +34,6 @@ struct State {
     atlas: SharedCell<Atlas>,
     /// The replica of each shard that is asked first.
     guesses: SharedCell<HashMap<ShardId, Link>>,
-    /// Of the map under which the guesses were made.
-    generation: Cell<Generation>,
 }
 
 impl Router {
@@ -65,7 +62,6 @@ impl Router {
             placement,
             atlas: SharedCell::default(),
             guesses: SharedCell::default(),
-            generation: Cell::default(),
         }))
     }
 
@@ -212,14 +208,7 @@ impl Router {
         true
     }
 
-    /// Two copies that were given up may still run, and have a leader that answers.
     fn guess(&self, shard: ShardId) -> Option<Link> {
-        let generation = self.0.placement.map().generation();
-        if self.0.generation.replace(generation) != generation
-            && !base::planted!("keep-to-an-evicted-leader")
-        {
-            self.0.guesses.borrow_mut().clear();
-        }
         let known = self.0.guesses.borrow().get(&shard).cloned();
         known.or_else(|| Some(self.try_next(shard, self.replicas(shard).first()?)))
     }

@@ -41,7 +41,10 @@ impl Leader {
 
     /// Whatever has been read at `snapshot` before this succeeds was whole.
     pub fn check_horizon(&self, snapshot: Timestamp) -> Result<(), Refusal> {
-        if snapshot >= self.bounds.get().horizon || base::planted!("read-below-the-horizon") {
+        let is_discarded = self.node.bulletin.is_discarded(snapshot);
+        if snapshot >= self.bounds.get().horizon && !is_discarded
+            || base::planted!("read-below-the-horizon")
+        {
             return Ok(());
         }
         base::rare!("shard: a snapshot is below the horizon");

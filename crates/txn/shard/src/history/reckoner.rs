@@ -60,6 +60,8 @@ pub struct Reckon {
     pub settled: Vec<(SlotRange, Timestamp)>,
     /// The same, of tickets.
     pub finished_tickets: Vec<(SlotRange, Timestamp)>,
+    /// For each leader, the timestamp that all of its voters have resolved.
+    pub resolved: Vec<(SlotRange, Timestamp)>,
     /// For each replica, its cutoff.
     pub cutoffs: Vec<(SlotRange, Timestamp)>,
     /// For each leader, the time through which its slots need no dropped table's grave.
@@ -70,6 +72,8 @@ pub struct Reckon {
 pub struct Reckoning {
     pub repeat_after: Duration,
     pub now: Stamp,
+    /// The highest of the data nodes' goals. The horizon gets there only once every shard has resolved it.
+    pub goal: Timestamp,
     /// `None` from a reckoner that has only just started.
     pub bounds: Option<Bounds>,
     pub tickets: Option<TicketBounds>,
@@ -123,6 +127,7 @@ struct Reckoner {
     leaps: Leaps,
     mark: Mark,
     ticket_mark: Mark,
+    resolved: Mark,
     cleared: Mark,
     outlived: Mark,
 }
@@ -145,6 +150,7 @@ impl Reckoner {
             goal,
             settled,
             finished_tickets,
+            resolved,
             cutoffs,
             cleared,
         } = news;
@@ -157,6 +163,9 @@ impl Reckoner {
         for (slots, below) in finished_tickets {
             self.ticket_mark.note(slots, below);
         }
+        for (slots, through) in resolved {
+            self.resolved.note(slots, through);
+        }
         for (slots, cutoff) in cutoffs {
             self.outlived.note(slots, cutoff);
         }
@@ -168,6 +177,7 @@ impl Reckoner {
             outlived: self.outlived.reached,
             repeat_after: self.settings.round(),
             now: self.now,
+            goal: self.goal,
             bounds: (self.rounds >= LISTENING_ROUNDS).then(|| self.bounds(at)),
             tickets: (self.rounds >= LISTENING_ROUNDS).then(|| self.ticket_bounds(at)),
         }
@@ -193,8 +203,10 @@ impl Reckoner {
             let span = self.settings.round() + spare_life + grace;
             self.goal.min(oldest - span).min(self.ago(span, at))
         };
+        // Any voter may become a last copy, and the cluster then goes back to what that has resolved.
+        let needed = (self.resolved.reached).max(self.ago(self.settings.longest_snapshot, at));
         Bounds {
-            horizon: trailing_by(self.settings.retention),
+            horizon: trailing_by(self.settings.retention).min(needed),
             cutoff: trailing_by(self.settings.writers_grace()),
             mark: self.mark.reached,
         }
@@ -221,6 +233,7 @@ impl Reckoner {
         });
         self.mark.rise();
         self.ticket_mark.rise();
+        self.resolved.rise();
         self.cleared.rise();
         self.outlived.rise();
     }

@@ -20,7 +20,8 @@ const PATIENCE: Duration = Duration::from_secs(1);
 pub async fn go_round(node: Rc<DataNode>, seats: impl Fn() -> Vec<Rc<Seat>>) {
     let (mut news, mut reached, mut has_changed) = (Reckon::default(), Bounds::default(), true);
     let mut forgotten = Timestamp::ZERO;
-    loop {
+    // A recovery picks its moment by the history that is there. The node restarts afterwards.
+    while !node.bulletin.is_fenced() {
         // Looked at first, so that the timestamp is above all that has changed.
         for seat in seats() {
             has_changed |= mem::take(&mut seat.state.borrow_mut().has_changed);
@@ -38,9 +39,11 @@ pub async fn go_round(node: Rc<DataNode>, seats: impl Fn() -> Vec<Rc<Seat>>) {
         news.finished_tickets = (seats().iter())
             .filter_map(|seat| seat.finished_tickets())
             .collect();
+        news.resolved = (seats().iter().filter_map(|seat| seat.resolved_everywhere())).collect();
         news.cutoffs = seats().iter().filter_map(|seat| seat.cutoff()).collect();
 
         let answers = ask_reckoners(&node, &news).await;
+        (answers.iter()).for_each(|answer| node.bulletin.want(answer.goal));
         if let Some(bounds) = (answers.iter().filter_map(|it| it.bounds)).reduce(cautious) {
             reached = bounds;
             seats().iter().for_each(|seat| seat.raise(bounds));

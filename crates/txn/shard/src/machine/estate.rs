@@ -37,6 +37,7 @@ impl Replicated {
             bounds,
             ticket_cutoff,
             oracle_position,
+            resolved,
             salvages,
             parts,
             group: _,
@@ -68,6 +69,7 @@ impl Replicated {
             purging: purging.clone(),
         }));
         list(&Item::Tickets(*ticket_cutoff, *oracle_position));
+        list(&Item::Resolved(*resolved));
         for (id, part) in parts {
             if let Some(share) = share(&part.bytes, slots)?
                 && !base::planted!("split-without-prepared-rows")
@@ -138,6 +140,10 @@ impl Replicated {
             let before = mem::replace(self, Self::new(group));
             (self.salvages, self.holding.heirs) = (before.salvages, before.holding.heirs);
             (Space::REPLICATED.iter()).for_each(|space| batch.clear_space(group, *space));
+            // A crash may keep that without the next save, and the log before it is not read again.
+            if !base::planted!("forget-an-order-as-rows-arrive") {
+                self.save(batch);
+            }
         }
         self.holding.receive_up_to(from.next());
         let mut items = &items[..];
@@ -162,6 +168,7 @@ impl Replicated {
                     self.spills.borrow_mut().forget(self.bounds.horizon);
                 }
                 Item::Part(id, part) => self.keep_part(id, part),
+                Item::Resolved(through) => self.resolved = through,
                 Item::Salvaged(times) => self.salvages = times,
                 Item::Tickets(cutoff, position) => {
                     (self.ticket_cutoff, self.oracle_position) = (cutoff, position);
@@ -171,7 +178,7 @@ impl Replicated {
         Ok(())
     }
 
-    fn take_parts(&mut self) -> Vec<(PartId, PartBytes)> {
+    pub(crate) fn take_parts(&mut self) -> Vec<(PartId, PartBytes)> {
         let take = |(id, KeptPart { bytes, is_saved })| {
             if is_saved {
                 self.stale.push(id);

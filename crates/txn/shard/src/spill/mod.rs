@@ -133,6 +133,15 @@ impl Spills {
         self.set(group, txn, Record::Committed(at), batch);
     }
 
+    /// Drops the records of all that had not committed by `cut`. Their rows must be gone.
+    pub fn drop_after(&mut self, group: GroupId, cut: Timestamp, batch: &mut Batch) {
+        let late = Arc::make_mut(&mut self.committed).extract_if(.., |_, at| *at > cut);
+        let open = std::mem::take(&mut self.open).into_keys();
+        for txn in open.chain(late.map(|(txn, _)| txn)) {
+            batch.delete(group, Space::State, &[&record_key(txn)]);
+        }
+    }
+
     /// The keys and values by which a store says all this.
     pub fn records(&self) -> impl Iterator<Item = ([u8; 9], Vec<u8>)> {
         let open = (self.open.iter()).map(|(txn, spans)| (*txn, Record::Open(spans.clone())));

@@ -117,6 +117,14 @@ impl Seat {
             bequest,
         };
         let news = ToShard { route, verb };
+        // A copy of the source that lacked the cession would serve the heir's slots too.
+        if let Some(tenure) = self
+            .tenure()
+            .filter(|_| !base::planted!("split-off-the-record"))
+        {
+            let position = tenure.leadership.applied();
+            self.node.report_position(self.shard.into(), position).await;
+        }
         loop {
             match courier.call(&news).await {
                 Ok(has_inherited) => return has_inherited,

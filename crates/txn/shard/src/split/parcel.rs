@@ -72,6 +72,8 @@ pub enum Item<'a> {
     Salvaged(u32),
     /// Follows an estate: the ticket cutoff, and how far into the oracle's log its finishes reach.
     Tickets(Timestamp, Option<oracle::Position>),
+    /// Follows an estate: the source's resolved timestamp.
+    Resolved(Timestamp),
 }
 
 impl Item<'_> {

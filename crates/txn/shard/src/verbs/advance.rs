@@ -10,15 +10,18 @@
 //! says how far the lease reaches, which the caller compares with a fresh timestamp, and a
 //! successor moves no sequence until that lease is over.
 //!
-//! A shard that has gone on from its last copy may have missed draws. So a sequence *leaps* once for
-//! each such loss that its row does not yet count, and one with no row leaps for all of them.
+//! No number is given until the oracle has recorded the row that covers it too. So a copy that has missed
+//! one is known to be behind, and if the shard goes on from it, each sequence goes on from the oracle's
+//! row. The oracle may have lost that as well. So a sequence also *leaps* once for each such loss that
+//! its row does not yet count, and one with no row leaps for all of them.
 
 use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use base::{Key, Signal, Timestamp};
+use base::{Key, Signal, Timestamp, codec};
 use futures_lite::future::zip;
+use oracle::Draw;
 use protocol::{Advance, Advanced, Motion, Refusal};
 use types::SqlError;
 use types::sequence::{Position, Progression, Run};
@@ -63,7 +66,8 @@ pub async fn advance(leader: Rc<Leader>, request: Advance) -> Result<Advanced, R
     if !base::planted!("draw-within-an-earlier-lease") {
         leader.lease.outlast_earlier_leaders().await;
     }
-    let sequence = leader.open_sequence(&request.key, request.progression)?;
+    let recorded = leader.recorded_draw(&request.key).await?;
+    let sequence = leader.open_sequence(&request.key, request.progression, recorded)?;
     let run = match request.motion {
         Motion::Stay => None,
         Motion::Draw(wanted) => sequence.draw(&leader, request.progression, wanted),
@@ -102,10 +106,37 @@ impl Leader {
         Ok(self.lease.until())
     }
 
+    /// What the oracle has of a sequence, if this shard may have missed some of it.
+    async fn recorded_draw(&self, key: &Key) -> Result<Option<Draw>, Refusal> {
+        if self.salvages == 0
+            || self.sequences.borrow().contains_key(key)
+            || base::planted!("leap-from-a-stale-row")
+        {
+            return Ok(None);
+        }
+        let row = self.latest_stored(key).and_then(|version| version.row);
+        let leaps = row.map(|row| Position::decode(&row)).transpose()?;
+        if leaps.is_some_and(|(_, leaps)| leaps >= self.salvages) {
+            return Ok(None);
+        }
+        loop {
+            if let Ok(recorded) = self.node.oracle.latest_draw(key, None).await {
+                return Ok(recorded);
+            }
+        }
+    }
+
+    async fn record_draw(&self, key: &Key, draw: Draw) {
+        while !base::planted!("draw-off-the-record")
+            && (self.node.oracle.latest_draw(key, Some(draw.clone())).await).is_err()
+        {}
+    }
+
     fn open_sequence(
         self: &Rc<Self>,
         key: &Key,
         progression: Progression,
+        recorded: Option<Draw>,
     ) -> Result<Rc<OpenSequence>, SqlError> {
         if let Some(open) = self.sequences.borrow().get(key)
             && !base::planted!("draw-from-what-is-applied")
@@ -115,11 +146,22 @@ impl Leader {
         let stored = self.latest_stored(key);
         let row = stored.as_ref().and_then(|version| version.row.as_deref());
         let (position, leaps) = row.map_or(Ok((progression.origin, 0)), Position::decode)?;
+        let mut jumped = stored.as_ref().map_or(Timestamp::ZERO, |it| it.committed);
+        let mut position = (leaps..self.salvages).fold(position, |it, _| progression.leap(it));
+        if let Some(draw) = recorded.filter(|it| leaps < self.salvages && it.jumped >= jumped) {
+            base::rare!("shard: a sequence goes on from what the oracle has");
+            let theirs = progression.leap(Position::decode(&draw.row)?.0);
+            position = match draw.jumped > jumped {
+                true => theirs,
+                false => progression.further(position, theirs),
+            };
+            jumped = draw.jumped;
+        }
         let state = State {
-            position: (leaps..self.salvages).fold(position, |it, _| progression.leap(it)),
+            position,
             leaps: self.salvages,
             progression,
-            jumped: stored.as_ref().map_or(Timestamp::ZERO, |it| it.committed),
+            jumped,
             proposed_row: stored,
             reserve: MIN_RESERVE,
             used: 0,
@@ -232,10 +274,26 @@ impl OpenSequence {
 
     /// Logs the latest command that the state has made.
     fn propose(self: &Rc<Self>, leader: &Rc<Leader>, command: &Command) {
-        let (logging, sequence) = (leader.log(command), self.clone());
-        let proposed = self.state.borrow().proposed;
+        let (logging, sequence) = (
+            leader.leadership.append(codec::encode(command)),
+            self.clone(),
+        );
+        let (state, own) = (self.state.borrow(), leader.clone());
+        let row = state.proposed_row.as_ref().and_then(|it| it.row.as_deref());
+        let (row, jumped) = (row.expect("it has just been made").to_vec(), state.jumped);
+        let proposed = state.proposed;
         leader.spawn(async move {
-            if logging.await.is_ok() {
+            if let Ok(position) = logging.await {
+                let logged = (own.group(), position);
+                own.record_draw(
+                    &sequence.key,
+                    Draw {
+                        logged,
+                        jumped,
+                        row,
+                    },
+                )
+                .await;
                 let mut state = sequence.state.borrow_mut();
                 state.logged = state.logged.max(proposed);
                 sequence.became_logged.notify();

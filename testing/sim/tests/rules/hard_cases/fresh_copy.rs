@@ -51,7 +51,7 @@ fn recover_goes_on_though_the_row_has_no_room_for_an_addition_that_it_already_sh
     prove(&["fit-a-shown-addition-again"], |bug| {
         // Unless a save comes between, the store then has the sum and still calls the addition prepared.
         for after_ms in [300, 333, 366] {
-            tell(async |bank| {
+            crate::stage::tell_between_resolves(&[], async |bank| {
                 probe::plant(bug);
                 let (lost, last) = lost_and_last(bank);
                 let applied = |it: &Member| it.replica(bank.group(Bob)).unwrap().applied;
@@ -93,12 +93,17 @@ async fn recover_after(bank: &Bank<'_>, mishap: impl AsyncFn(&Member)) {
     recover_from(bank, &lost, last).await;
 }
 
+/// It keeps the later commits, since going back would drop the prepared additions.
 async fn recover_from(bank: &Bank<'_>, lost: &[&Member], last: &Member) {
     lost.iter().for_each(|it| it.bury());
     last.revive();
 
     bank.sim.sleep(3 * SECOND).await;
-    bank.cluster.admin().recover(|_| true).await.unwrap();
+    bank.cluster
+        .admin()
+        .recover(node::Later::Keep, |_| true)
+        .await
+        .unwrap();
     bank.sim.sleep(3 * SECOND).await;
     let before = bank.balances().await[1];
     bank.teller().await.add(Bob, 1).await.unwrap();

@@ -23,7 +23,12 @@ async fn lose_two_and_recover(sim: &Sim, trial: &Trial<'_>, of: &[Member], survi
     trial.await_commits(5 * SOME_COMMITS).await;
     of[(survivor + 2) % 3].bury();
     sim.sleep(3 * SECOND).await;
-    trial.cluster.admin().recover(|_| true).await.unwrap();
+    trial
+        .cluster
+        .admin()
+        .recover(node::Later::Discard(&mut Vec::new()), |_| true)
+        .await
+        .unwrap();
     let branch = "replica: a last copy starts its group anew";
     assert!(base::probe::has_reached(branch));
     trial.await_commits(SOME_COMMITS).await;

@@ -27,7 +27,7 @@ fn an_heir_has_its_sources_horizon_and_every_version_above_it() {
 
 #[test]
 fn a_prepared_row_that_goes_to_an_heir_still_keeps_its_decision_at_the_home() {
-    tell(&["forget-what-is-still-prepared"], async |bank| {
+    crate::history::tell_unresolved(&["forget-what-is-still-prepared"], async |bank| {
         let transfer = bank.prepared_transfer().await;
         let committed = Outcome::Committed(transfer.commit().await);
         transfer.tell_node(&bank.leader(Alice), Alice, committed);

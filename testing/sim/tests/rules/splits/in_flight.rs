@@ -185,7 +185,7 @@ fn a_blind_write_that_arrived_at_the_source_is_not_let_in_again_at_the_heir() {
 
 #[test]
 fn a_commit_that_neither_half_was_told_of_is_seen_whole() {
-    tell_catching(&["split-without-prepared-rows"], async |bank| {
+    crate::stage::tell_between_resolves(&["split-without-prepared-rows"], async |bank| {
         let transfer = bank.prepared_transfer().await;
         let at = transfer.commit().await;
         bank.split_off(Alice).await;

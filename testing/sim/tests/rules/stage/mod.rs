@@ -30,6 +30,13 @@ pub fn tell_catching(bugs: &[&'static str], story: impl AsyncFn(&Bank)) {
     tell_with(Settings::default(), bugs, story);
 }
 
+/// No round of resolving comes meanwhile, which would finish whatever the oracle has decided.
+pub fn tell_between_resolves(bugs: &[&'static str], story: impl AsyncFn(&Bank)) {
+    let mut settings = Settings::default();
+    settings.shard.resolve_every = 3600 * SECOND;
+    tell_with(settings, bugs, story);
+}
+
 pub fn tell_with(settings: Settings, bugs: &[&'static str], story: impl AsyncFn(&Bank)) {
     prove(bugs, |bug| {
         let sim = Sim::new(0);

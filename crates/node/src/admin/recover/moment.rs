@@ -1,0 +1,202 @@
+//! Finds out whether the last copies had kept up, and if not, to which moment the cluster goes back.
+//!
+//! The oracle records how far each shard's log had got with every decision, and each shard records the
+//! same of the oracle's. So whichever side is behind, the other shows it.
+
+use std::io;
+use std::time::Duration;
+
+use base::{GroupId, SlotRange, Timestamp};
+use oracle::{Recorded, Ticket};
+use placement::{Gap, Incarnation, Report, ShardReport, Survey};
+use protocol::Route;
+use shard::{AskDiscards, Bookmark, Discard};
+
+use super::fence::Fence;
+use super::{RecoverError, RecoveryPlan, Scene};
+
+/// How long a leader may take over one page of what is discarded.
+const PAGE_PATIENCE: Duration = Duration::from_secs(10);
+
+/// What a recovery does with the commits that are later than what a last copy has.
+pub enum Later<'a> {
+    /// They stay wherever they survive, so a transaction may be left in part.
+    Keep,
+    /// They are written here, and then discarded at every shard.
+    Discard(&'a mut dyn Archive),
+}
+
+/// Takes a copy of the changes that a recovery is about to discard.
+pub trait Archive {
+    /// Drops whatever an earlier attempt of the same command has written.
+    fn begin(&mut self, cut: Timestamp) -> io::Result<()>;
+    fn write(&mut self, discards: Vec<Discard>) -> io::Result<()>;
+    /// Nothing is discarded until this has made the copy durable.
+    fn finish(&mut self) -> io::Result<()>;
+}
+
+impl Archive for Vec<Discard> {
+    fn begin(&mut self, _: Timestamp) -> io::Result<()> {
+        self.clear();
+        Ok(())
+    }
+
+    fn write(&mut self, discards: Vec<Discard>) -> io::Result<()> {
+        self.extend(discards);
+        Ok(())
+    }
+
+    fn finish(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+/// What is lost because a last copy is behind.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Loss {
+    /// Every commit after this moment, at every shard.
+    After(Timestamp),
+    /// Only what that copy lacks, which may be a part of a transaction.
+    InPart,
+}
+
+/// How one attempt to judge a fenced cluster has ended.
+#[derive(Clone, Copy)]
+pub(super) enum Judgement {
+    /// A node has not answered.
+    Pending,
+    Whole,
+    KeepLater,
+    GoBack(Gap),
+}
+
+/// Each shard's leader, and what it says of that shard.
+pub(super) fn leaders(survey: &Survey) -> impl Iterator<Item = (&Report, &ShardReport)> {
+    survey.reports.values().flat_map(move |report| {
+        let leads = move |shard: &&ShardReport| {
+            let group = shard.shard.into();
+            let terms = survey.reports.values().filter_map(|it| it.replica(group));
+            let latest = terms.map(|it| it.term).max();
+            (report.replica(group))
+                .is_some_and(|it| it.role == multiraft::Role::Leader && Some(it.term) == latest)
+        };
+        (report.shards.iter().filter(leads)).map(move |shard| (report, shard))
+    })
+}
+
+impl Scene<'_> {
+    /// The fence must be up at every node, and the oracle have a leader.
+    pub(super) async fn judge(
+        &self,
+        fence: &Fence,
+        oracle: &oracle::Client,
+        later: &mut Later<'_>,
+        mut confirm: impl FnMut(RecoveryPlan) -> Result<(), RecoverError>,
+    ) -> Result<Judgement, RecoverError> {
+        let incarnation = fence.incarnation();
+        let mut shards = Vec::from_iter(leaders(self.survey));
+        shards.retain(|(_, it)| it.slots.is_some());
+        let is_fenced = |(node, _): &(&Report, _)| node.generation == incarnation.generation;
+        let (true, Ok(recorded)) = (shards.iter().all(is_fenced), oracle.recorded().await) else {
+            return Ok(Judgement::Pending);
+        };
+        let mut ask = |loss| {
+            let loss = Some(loss);
+            confirm(RecoveryPlan {
+                loss,
+                ..RecoveryPlan::default()
+            })
+        };
+        let reports = Vec::from_iter(shards.iter().map(|(_, it)| *it));
+        let archive = match later {
+            _ if !is_any_behind(incarnation, &recorded, &reports) => return Ok(Judgement::Whole),
+            Later::Keep => return ask(Loss::InPart).map(|()| Judgement::KeepLater),
+            Later::Discard(archive) => archive,
+        };
+        let cut = common_moment(incarnation, &reports)?;
+        ask(Loss::After(cut))?;
+        let unwritten = |error: io::Error| RecoverError::Unwritten(error.to_string());
+        if (export(fence, &shards, cut, *archive).await).map_err(unwritten)?
+            && let Ok(now) = oracle.now().await
+            // A coordinator may still be asking for a decision whose rows are about to be dropped.
+            && oracle.forget(Ticket(now.timestamp)).await.is_ok()
+        {
+            let resumed = now.timestamp;
+            return Ok(Judgement::GoBack(Gap { cut, resumed }));
+        }
+        Ok(Judgement::Pending)
+    }
+}
+
+fn is_any_behind(incarnation: &Incarnation, recorded: &Recorded, shards: &[&ShardReport]) -> bool {
+    incarnation.last_copies.iter().any(|(group, end)| {
+        if *group == GroupId::ORACLE {
+            return shards.iter().any(|it| it.oracle_position > Some(*end))
+                && !base::planted!("trust-the-last-oracle");
+        }
+        let lacks_a_commit = recorded.shards.get(group).is_some_and(|it| it > end);
+        let is_unsettled = |it: &&ShardReport| {
+            // It would abort a transaction that may have committed, and been finished by the others.
+            let is_forgotten = it.oldest_ticket.is_some_and(|it| it < recorded.mark.0);
+            let is_forgotten = is_forgotten && !base::planted!("abort-what-a-last-copy-missed");
+            *group == it.shard.into() && (is_forgotten || it.timeline.resolved == Timestamp::ZERO)
+        };
+        lacks_a_commit && !base::planted!("trust-a-last-copy") || shards.iter().any(is_unsettled)
+    })
+}
+
+/// The latest moment at which every slot is whole.
+fn common_moment(
+    incarnation: &Incarnation,
+    shards: &[&ShardReport],
+) -> Result<Timestamp, RecoverError> {
+    let resolved = shards.iter().map(|it| {
+        // What a copy has of an earlier gap is gone from the others.
+        let (resolved, gap) = (
+            it.timeline.resolved,
+            incarnation.gap_ahead_of(it.timeline.resolved),
+        );
+        let gap = gap.filter(|_| !base::planted!("go-back-into-a-gap"));
+        gap.map_or(resolved, |gap| gap.cut.min(resolved))
+    });
+    let cut = resolved.min().unwrap_or_default();
+    let width = |it: SlotRange| u64::from(it.last.0 - it.first.0) + 1;
+    let held: u64 = shards.iter().filter_map(|it| it.slots).map(width).sum();
+    if held != width(SlotRange::ALL) {
+        return Err(RecoverError::NoMoment(
+            "some rows have no copy that is running",
+        ));
+    }
+    if cut == Timestamp::ZERO || shards.iter().any(|it| cut < it.timeline.horizon) {
+        let why = "it is older than the history that the other shards have kept";
+        return Err(RecoverError::NoMoment(why));
+    }
+    Ok(cut)
+}
+
+/// Returns whether every leader has answered.
+async fn export(
+    fence: &Fence,
+    shards: &[(&Report, &ShardReport)],
+    cut: Timestamp,
+    archive: &mut dyn Archive,
+) -> io::Result<bool> {
+    archive.begin(cut)?;
+    for (node, report) in shards {
+        let (shard, slots) = (report.shard, report.slots.expect("it serves"));
+        let (route, link) = (
+            Route { shard, slots },
+            fence.links.bulk_to(&node.profile.address),
+        );
+        let mut next = Some(Bookmark::default());
+        while let Some(from) = next {
+            let request = AskDiscards { route, cut, from };
+            let Ok(Some(page)) = link.call(&request, PAGE_PATIENCE).await else {
+                return Ok(false);
+            };
+            archive.write(page.discards)?;
+            next = page.next;
+        }
+    }
+    archive.finish().map(|()| true)
+}

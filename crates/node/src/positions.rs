@@ -1,0 +1,118 @@
+//! Shows old or wiped disks for what they are, by the positions that another group has recorded.
+//!
+//! The restart rule alone cannot: if two of three copies have forgotten a commit, the best log that is
+//! left looks whole. But the oracle logs each shard's position with every decision, and a shard logs the
+//! oracle's with every finish. So a group that restarts asks the other side how far it must reach.
+//!
+//! A data node opens no shard until the map has a leader. So it also keeps what they know of the oracles
+//! in a record of its own, which it reports from the moment that it starts.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use base::{GroupId, Host, codec};
+use multiraft::{GroupSpec, Position};
+use placement::{OracleCommits, Reporter};
+use storage::{DiskError, Durability, Log, LogChange};
+
+/// The pause between looks at whether the record should change.
+const REVIEW_PAUSE: Duration = Duration::from_millis(250);
+/// How long a node that starts waits for the oracle, before it says so.
+const PATIENCE: Duration = Duration::from_secs(1);
+
+/// What a data node that starts has learnt of how far its shards had got.
+pub(crate) enum Witnessed {
+    UpTo(BTreeMap<GroupId, Position>),
+    /// The oracle is lost, and the recovery that will bring it back needs the shards first. It has the
+    /// operator's word that no disk is old. A disk that is empty may have held anything.
+    Nothing {
+        is_empty: bool,
+    },
+}
+
+impl Witnessed {
+    pub async fn ask(
+        host: &Host,
+        oracle: &oracle::Client,
+        reporter: &Reporter,
+        log: &dyn Log,
+    ) -> Self {
+        while !base::planted!("start-without-the-oracles-record") {
+            let incarnation = reporter.bulletin().incarnation();
+            if incarnation.is_some_and(|it| it.last_copies.contains_key(&GroupId::ORACLE)) {
+                let is_empty = log.groups().iter().all(|it| it.shard().is_none());
+                let is_empty = is_empty && !base::planted!("refill-with-no-witness");
+                return Self::Nothing { is_empty };
+            }
+            match host.timeout(PATIENCE, oracle.recorded()).await {
+                Ok(Ok(recorded)) => return Self::UpTo(recorded.shards),
+                _ => {
+                    reporter.waiting("the oracle has no primary, to say how far the shards had got")
+                }
+            }
+        }
+        Self::UpTo(BTreeMap::new())
+    }
+
+    /// A replica that awaits word is given none. It takes its part once the recovery restarts the node.
+    pub fn inform(&self, spec: GroupSpec) -> GroupSpec {
+        match self {
+            Self::UpTo(positions) => GroupSpec {
+                committed: positions.get(&spec.id).map(|it| (it.term, it.index)),
+                ..spec
+            },
+            Self::Nothing { is_empty } => GroupSpec {
+                awaits_word: *is_empty,
+                ..spec
+            },
+        }
+    }
+}
+
+/// A data node's record of how far the oracles' two groups had got.
+pub(crate) struct SavedPositions {
+    log: Rc<dyn Log>,
+    saved: OracleCommits,
+}
+
+impl SavedPositions {
+    pub fn load(log: Rc<dyn Log>, reporter: &Reporter) -> Result<Self, DiskError> {
+        let damaged = |error| {
+            DiskError(format!(
+                "the record of the oracles' positions holds {error}"
+            ))
+        };
+        let saved = match log.recover(GroupId::POSITIONS)?.record {
+            Some(record) if !base::planted!("forget-how-far-the-oracles-had-got") => {
+                codec::decode(&record).map_err(damaged)?
+            }
+            _ => OracleCommits::default(),
+        };
+        reporter.note_oracle_commits(saved);
+        Ok(Self { log, saved })
+    }
+
+    /// The oracle's log grows even while the cluster is idle, so only what the shards rest on is saved.
+    pub async fn keep_up(mut self, host: Host, reporter: Reporter) {
+        loop {
+            host.sleep(REVIEW_PAUSE).await;
+            let known = self.saved.raised_to(reporter.positions_relied_on());
+            if known != self.saved {
+                // A shard that has finished anything logs its resolved timestamp soon, which syncs this.
+                let durability = match known.map == self.saved.map {
+                    true => Durability::Buffered,
+                    false => Durability::Synced,
+                };
+                let record = LogChange::SetRecord(codec::encode(&known).into());
+                host.or_halt(
+                    (self
+                        .log
+                        .write(vec![(GroupId::POSITIONS, record)], durability))
+                    .await,
+                );
+                self.saved = known;
+            }
+        }
+    }
+}

@@ -1,0 +1,115 @@
+//! A data node's leaders log their resolved timestamps, for as long as anything commits anywhere.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use base::{SlotRange, Timestamp};
+
+use crate::leader::Leader;
+use crate::machine::Command;
+use crate::seat::Seat;
+use crate::shards::DataNode;
+
+const RETRY_PAUSE: Duration = Duration::from_millis(250);
+/// How far past the latest known commit a shard goes on resolving. News of other shards' commits comes
+/// only with heartbeats, and this bridges the pause between two.
+const LINGER: Duration = Duration::from_millis(1500);
+
+/// How far one term's resolved timestamps have spread.
+#[derive(Default)]
+pub struct Spreading {
+    is_resolving: Cell<bool>,
+    /// An index of the log, and what a copy that reaches it has resolved of which slots.
+    awaited: Cell<Option<(u64, SlotRange, Timestamp)>>,
+    everywhere: Cell<Option<(SlotRange, Timestamp)>>,
+}
+
+pub async fn publish(node: Rc<DataNode>, seats: impl Fn() -> Vec<Rc<Seat>>) {
+    loop {
+        node.host.sleep(node.settings.resolve_every).await;
+        if node.bulletin.is_fenced() || !seats().iter().any(|seat| seat.is_due_to_resolve()) {
+            continue;
+        }
+        if let Ok(now) = node.oracle.now().await {
+            (seats().iter()).for_each(|seat| seat.begin_to_resolve(now.timestamp));
+        }
+    }
+}
+
+impl Seat {
+    fn is_due_to_resolve(&self) -> bool {
+        let state = self.state.borrow();
+        self.node.bulletin.want(state.last_commit);
+        self.leader().is_some() && state.resolved < self.node.bulletin.wanted() + LINGER
+    }
+
+    /// `now` must have been issued.
+    fn begin_to_resolve(self: &Rc<Self>, now: Timestamp) {
+        let (Some(leader), Some(tenure)) = (self.leader(), self.tenure()) else {
+            return;
+        };
+        if self.is_due_to_resolve() && !tenure.spreading.is_resolving.replace(true) {
+            let seat = self.clone();
+            self.node.host.spawn(async move {
+                let _next_time = leader.within_term(seat.resolve(&leader, now)).await;
+                tenure.spreading.is_resolving.set(false);
+            });
+        }
+    }
+
+    async fn resolve(&self, leader: &Rc<Leader>, now: Timestamp) -> Option<()> {
+        let oracle = &self.node.oracle;
+        // No decision tells of what an earlier format committed, so a copy that lacks it must show.
+        if self.state.borrow().resolved == Timestamp::ZERO {
+            self.node
+                .report_position(leader.group(), leader.leadership.applied())
+                .await;
+        }
+        // A commit at or below `now` had prepared everywhere before that was issued.
+        let has_parts = self.state.borrow().oldest_prepared().is_some();
+        if has_parts && !base::planted!("resolve-past-prepared-rows") {
+            leader.settle_through(now).await.ok()?;
+        } else if !base::planted!("resolve-though-deposed") {
+            // A last copy believes its whole log. So not even an entry that never commits may claim a
+            // time at which a successor had prepared something.
+            leader.leadership.confirm().await.ok()?;
+        }
+        // The oracle may have gone on from a copy that lacks decisions.
+        (!self.node.bulletin.is_fenced()).then_some(())?;
+        if has_parts {
+            leader.log_oracle_position(oracle.position());
+        }
+        leader.log(&Command::Resolve(now)).await.ok()
+    }
+
+    /// If this replica leads: some slots, and what each of their voters has resolved on its own disk.
+    /// It lags by one call.
+    pub fn resolved_everywhere(&self) -> Option<(SlotRange, Timestamp)> {
+        let (tenure, state) = (self.tenure()?, self.state.borrow());
+        let (spreading, replicas) = (&tenure.spreading, &self.node.replicas);
+        if let Some((index, slots, resolved)) = spreading.awaited.get() {
+            if !replicas.is_on_every_voter(self.shard.into(), index)
+                && !base::planted!("forget-history-that-a-voter-needs")
+            {
+                return spreading.everywhere.get();
+            }
+            spreading.everywhere.set(Some((slots, resolved)));
+        }
+        let index = replicas.applied(self.shard.into())?;
+        (spreading.awaited).set(Some((index, state.holding.slots()?, state.resolved)));
+        spreading.everywhere.get()
+    }
+}
+
+impl DataNode {
+    /// Returns once the oracle has recorded that a shard's log reaches `committed`. A copy that lacks it
+    /// is then known to be behind.
+    pub async fn report_position(&self, group: base::GroupId, committed: oracle::Position) {
+        // Behind the fence, the oracle's record is the evidence of what the last copies lack.
+        while !self.bulletin.is_fenced() && self.oracle.report(&[(group, committed)]).await.is_err()
+        {
+            self.host.sleep(RETRY_PAUSE).await;
+        }
+    }
+}

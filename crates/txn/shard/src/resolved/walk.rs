@@ -1,0 +1,147 @@
+//! Goes through the versions of a shard that are later than some moment, a page at a time.
+
+use std::ops::ControlFlow;
+
+use base::{GroupId, Key, SlotRange, Timestamp};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use storage::{DiskError, Space, View};
+
+use crate::seat::Seat;
+use crate::spill::Spills;
+use crate::versions::{self, Version, Versions};
+
+/// Where a walk goes on.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Cursor {
+    key: Vec<u8>,
+    /// The stamp of the last version that was passed of that row. They come newest first.
+    passed: Option<Timestamp>,
+}
+
+impl Cursor {
+    /// The same place, once the versions that were passed have been taken back.
+    pub fn after_rollback(self) -> Self {
+        let passed = None;
+        Self { passed, ..self }
+    }
+}
+
+/// One version that is too late, and the one that it replaced.
+pub struct Late {
+    pub key: Key,
+    pub version: Version,
+    /// `None` if its transaction spilled it, and has not committed here.
+    pub committed: Option<Timestamp>,
+    pub replaced: Option<Version>,
+}
+
+struct Walk {
+    store: Box<dyn View + Send + Sync>,
+    group: GroupId,
+    slots: SlotRange,
+    spills: Spills,
+    cut: Timestamp,
+    max_rows: usize,
+    max_bytes: usize,
+}
+
+#[derive(Default)]
+pub struct Page {
+    pub versions: Vec<Late>,
+    pub next: Option<Cursor>,
+    bytes: usize,
+}
+
+impl Seat {
+    /// Reads off this thread the next of the versions in `slots` that had not committed by `cut`.
+    pub(super) async fn later_than(&self, cut: Timestamp, slots: SlotRange, from: Cursor) -> Page {
+        let (node, group) = (&self.node, self.shard.into());
+        let walk = Walk {
+            store: node.store.freeze(),
+            spills: node.host.or_halt(Spills::load(&*node.store, group)),
+            group,
+            slots,
+            cut,
+            max_rows: node.settings.page_rows,
+            max_bytes: node.settings.spill_bytes,
+        };
+        let page = node.host.offload(move || walk.page(&from));
+        node.host.or_halt(page.await)
+    }
+}
+
+impl Walk {
+    fn page(&self, from: &Cursor) -> Result<Page, DiskError> {
+        let (mut page, mut examined, mut outcome) = (Page::default(), 0, Ok(()));
+        let mut visit = |key: &[u8], stored: &[u8]| {
+            examined += 1;
+            if examined > self.max_rows {
+                let (key, passed) = (key.to_vec(), None);
+                page.next = Some(Cursor { key, passed });
+            } else if Key::slot_in(key).is_some_and(|slot| self.slots.contains(slot)) {
+                let passed = from.passed.filter(|_| key == from.key);
+                outcome = self.add_row(key, stored, passed, &mut page);
+            }
+            match page.next.is_some() || outcome.is_err() {
+                true => ControlFlow::Break(()),
+                false => ControlFlow::Continue(()),
+            }
+        };
+        (self.store).scan(self.group, Space::Latest, &from.key, None, &mut visit)?;
+        outcome.map(|()| page)
+    }
+
+    /// Follows one row's versions back. Their stamps need not be in order, since a spill's is its start.
+    fn add_row(
+        &self,
+        key: &[u8],
+        latest: &[u8],
+        mut passed: Option<Timestamp>,
+        page: &mut Page,
+    ) -> Result<(), DiskError> {
+        let (store, group) = (&*self.store, self.group);
+        let replaced_at = |stamp| Versions { store, group }.replaced_at(key, stamp);
+        let mut next = match passed {
+            Some(stamp) => replaced_at(stamp)?,
+            None if self.is_kept(versions::split(latest)?.0) => None,
+            None => Some(Version::decode(&Bytes::copy_from_slice(latest))?),
+        };
+        while let Some(version) = next.filter(|it| !self.is_kept(it.committed)) {
+            if page.bytes >= self.max_bytes {
+                let key = key.to_vec();
+                page.next = Some(Cursor { key, passed });
+                break;
+            }
+            let stamp = version.committed;
+            next = replaced_at(stamp)?;
+            if next.as_ref().is_some_and(|it| it.committed == stamp) {
+                base::rare!("shard: a rollback spares a sequence");
+                break;
+            }
+            let rows = next.iter().chain([&version]).flat_map(|it| &it.row);
+            page.bytes += size_of::<Late>() + key.len() + rows.map(Bytes::len).sum::<usize>();
+            page.versions.push(Late {
+                key: versions::key(key)?,
+                version,
+                committed: self.commit_of(stamp),
+                replaced: next.clone(),
+            });
+            passed = Some(stamp);
+        }
+        Ok(())
+    }
+
+    fn commit_of(&self, stamp: Timestamp) -> Option<Timestamp> {
+        match base::planted!("roll-a-spill-back-by-its-start") {
+            true => Some(stamp),
+            false => {
+                (!self.spills.is_open(base::TxnId(stamp))).then(|| self.spills.commit_of(stamp))
+            }
+        }
+    }
+
+    fn is_kept(&self, stamp: Timestamp) -> bool {
+        self.commit_of(stamp).is_some_and(|at| at <= self.cut)
+    }
+}

@@ -1,6 +1,6 @@
 # AX. A coordinator that is left running while every folder is put back can go unnoticed, and then gives OIDs twice
 
-Status: open
+Status: mended, unless the coordinator is cut off or used at once
 
 **How it showed.** The folders of all the oracles and data nodes were put back from one cold copy. A coordinator that had joined since the copy was made kept running.
 Nothing waited for `recover`, and a table that was then created through that coordinator took the place of another.
@@ -14,6 +14,8 @@ To them it is a plain restart, so the epoch does not leap, and that coordinator 
 have caught up first. To wait longer for heartbeats would delay every restart, and still miss a coordinator that is cut off. A sure sign would be a number that is drawn at each start of the oracles
 and linked to the last, which takes a new message.
 
-**Test.** `known_bugs::a_coordinator_that_the_restored_oracles_never_knew_gives_no_oid_twice` in `node`.
+**Fix.** A coordinator restarts itself once four heartbeats in a row are answered by oracles that have no record of it. It is not stopped in the two seconds that those take. Nor is one that the map does list, and that the oracles could not reach as they started.
 
 **For users.** [Stop every coordinator](../../docs/operating/backup.md#restore-the-folders) before you put folders back.
+
+**Test.** `cold_copies::a_coordinator_that_the_restored_oracles_never_knew_gives_no_oid_twice`.

@@ -1,8 +1,6 @@
 # AX. After several faults, data can be lost in ways that no node can tell from a safe case
 
-Status: open
-
-Each has a case in `tests/known-bugs/cases/lost_copies.py`, or for `init` in `founding.py`.
+Status: mended, but for three limits
 
 **Two wiped or [old](ax-old-disks-that-all-lack-a-commit.md) disks and a third that is behind.** The shard [waits for `recover`](ax-two-wiped-disks.md) if the map's leader knows that it had got further.
 [Each oracle saves that note](ax-oracles-forgot-how-far-shards-had-got.md), but it lacks the last second before the loss, and whatever happened while that oracle was down or reached no data node, or before it lost its disk.
@@ -22,5 +20,6 @@ waited for the oracles' disks, or for all three copies, and then one dead node w
 
 **`init` from an old backup.** That backup, with no oracle running, is just what the first `init` sees.
 
-**For users.** If two of a shard's disks are lost and the third node was not running and up to date at the time, look for the disks before you start either node on an empty folder,
-and check balances afterwards. Vouch only for disks that were never put back from a copy. Switch lost machines off before `recover`. Never run `init` to revive a cluster.
+**Fix.** The oracle's log now records every commit's positions, so the notes and their gaps are gone, and `recover` leaves no transaction in part. See [recovery to one moment](../recovery-to-one-moment.md), which also states the three limits that remain.
+
+**Test.** `crates/node/tests/stories/whole_books.rs`, and `./dev sim --fault disaster`.

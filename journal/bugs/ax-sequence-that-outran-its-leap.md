@@ -1,6 +1,6 @@
 # AX. A sequence repeats numbers after `recover`, if the last copy had missed more than it leaps
 
-Status: open
+Status: mended
 
 **How it showed.** While one node was down, a sequence was drawn from or set past the point to which it would leap. The other two copies were lost, and after `recover` it gave those numbers again.
 
@@ -12,6 +12,6 @@ Only the survivor knows the first count, and only the command the second. Their 
 **What was tried.** [The sequence leaps](ax-sequences-repeat-after-recover.md) by 2^24 numbers, or an eighth of those that are left. Only to exhaust it would be safe in every case, and that would stop
 every insert that takes a default from it, after each recovery, though nearly all miss nothing. A much longer leap for `bigint` would do the same to the many `integer` columns that draw from one.
 
-**Test.** `./dev known-bugs a_sequence_repeats`, and `known_bugs::a_copy_that_missed_its_own_recovery_and_then_an_heirs_gives_no_number_twice` in `node`.
+**Fix.** The oracle logs each sequence's latest row before a number is given, and a last copy goes on from that. Only if the oracle has lost the row too is the leap all that guards it. See [recovery to one moment](../recovery-to-one-moment.md).
 
-**For users.** After `recover`, and before applications return, `setval` any sequence that is short, or was set or altered while the last copy was away, past all that it may have given.
+**Test.** `whole_books::a_sequence_goes_on_past_any_draws_and_any_setval_that_the_last_copy_missed`, and `cold_copies::a_copy_that_missed_its_own_recovery_and_then_an_heirs_gives_no_number_twice`.

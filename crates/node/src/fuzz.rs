@@ -34,6 +34,7 @@ pub fn log_entry(input: &[u8]) {
 }
 
 /// The types of every method. There is no wildcard, so that a new method cannot go unfuzzed.
+#[expect(clippy::too_many_lines, reason = "it has a line for each method")]
 fn bodies_of(method: Method) -> Bodies {
     let bodies = match method {
         Method::Charter => Bodies::request::<AskStance>(),

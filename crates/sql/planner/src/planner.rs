@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::rc::Rc;
 
-use base::{HashMap, TableId};
+use base::{HashMap, HashSet, TableId};
 use binder::algebra::{self, CommonTableBody, Nested, Relation, SubqueryKind};
 use catalog::{Catalog, Table};
 use types::{Expr, Operation, Service, SqlError, SqlState, Value, Volatility};
@@ -342,6 +342,23 @@ impl Annex {
         }
         subqueries.reverse();
         subqueries
+    }
+
+    /// Whether running `root` may call a volatile function, at any depth.
+    pub fn calls_volatile(&self, root: &Node) -> bool {
+        let (mut seen, mut unseen) = (HashSet::default(), vec![root]);
+        let is_volatile = |operation: Operation| matches!(operation, Operation::Service(it) if it.volatility() == Volatility::Volatile);
+        while let Some(node) = unseen.pop() {
+            if !seen.insert(node.identity()) {
+                continue;
+            }
+            if (node.operator.exprs().iter()).any(|expr| expr.contains(&is_volatile)) {
+                return true;
+            }
+            unseen.extend(node.operator.inputs());
+            unseen.extend(self.nested_in(&node.operator));
+        }
+        false
     }
 
     /// The subqueries and the common table that a node itself runs.

@@ -149,6 +149,37 @@ fn so_no_commit_can_fail_a_fetch() {
     });
 }
 
+#[test]
+fn but_it_calls_no_volatile_function_twice() {
+    for query in [
+        "SELECT id FROM t WHERE nextval('s') <= 3 ORDER BY id FOR UPDATE",
+        "SELECT id FROM t ORDER BY id, nextval('s') FOR UPDATE",
+        "SELECT id FROM t WHERE (SELECT nextval('s') + 0 * id) <= 3 ORDER BY id FOR UPDATE",
+        "WITH w AS (SELECT id, nextval('s') FROM t) \
+         SELECT id FROM t JOIN w USING (id) ORDER BY id FOR UPDATE OF t",
+    ] {
+        tell(SCHEMA, async |pair| {
+            pair.first("CREATE SEQUENCE s").await;
+            pair.second(&format!("BEGIN; DECLARE c CURSOR FOR {query}"))
+                .await;
+            assert_eq!(pair.second("FETCH ALL c").await, "1 2 3", "{query}");
+            assert_eq!(pair.second("SELECT currval('s')").await, "3", "{query}");
+        });
+    }
+}
+
+#[test]
+fn nor_takes_a_sessions_lock_twice() {
+    tell(SCHEMA, async |pair| {
+        let query = "SELECT id FROM t WHERE id = n - 99 AND pg_try_advisory_lock(id) FOR UPDATE";
+        pair.second(&format!("BEGIN; DECLARE c CURSOR FOR {query}"))
+            .await;
+        assert_eq!(pair.second("FETCH ALL c").await, "1");
+        pair.second("COMMIT; SELECT pg_advisory_unlock(1)").await;
+        assert_eq!(pair.first("SELECT pg_try_advisory_lock(1)").await, "t");
+    });
+}
+
 /// A new leader does not know how the rows of earlier commits were locked.
 #[test]
 fn nor_can_an_update_that_its_shared_keys_let_through() {

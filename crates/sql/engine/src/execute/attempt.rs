@@ -74,10 +74,9 @@ impl Executor {
         {
             query = &project.input;
         }
-        // A second pass might stop at other rows.
-        if let Operator::Limit(limit) = &query.operator
-            && limit.count.is_some()
-        {
+        // A second pass might stop at other rows, and would call volatile functions again.
+        let is_limited = matches!(&query.operator, Operator::Limit(it) if it.count.is_some());
+        if is_limited || annex.calls_volatile(query) {
             return Ok(true);
         }
         let run = Run::new(annex, parameters, txn);

@@ -15,7 +15,7 @@ pub struct Column {
     pub presence: Presence,
     pub is_not_null: bool,
     // With 64 clients all paying one account a statement at a time, `d75fa5e` made 8,600 transfers
-    // a second with this, and 320 without (docs/performance.md). It is off because applications use
+    // a second with this, and 320 without (journal/what-the-fixes-cost.md). It is off because applications use
     // `SET n = n + 1` as a mutex, and two adders that also lock or return the row deadlock. Turn it
     // on, with `SET (reservable = true)`, for a hot balance or counter that nobody uses as a lock.
     // See journal/early-lock-release.md.

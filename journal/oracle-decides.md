@@ -40,7 +40,7 @@ The last two columns are medians, homes first. The limit was 5% slower on `idemp
 
 - **Three hops fewer bought little on one machine.** At 64 clients the main job's ranges overlap. Hops are nearly free
   here, and both designs wait for two syncs. It has not been measured over a network.
-- **At 64 clients a whole transfer costs 8 to 10% more CPU**, and at 1,024 it costs 4 to 8% less. The likely reason is that
+- **At 64 clients a whole transfer costs 4 to 9% more CPU**, and at 1,024 it costs 4 to 8% less. The likely reason is that
   a decision used to share the data nodes' entries, and now wakes three more processes until batches grow. It was not profiled.
 - **A row that is held across statements gains nothing** (`wallet-fee`, `merchant-interactive`), for the same two syncs.
 - The candidate also held other changes to SQL and isolation, so these are not the commit's gains alone.

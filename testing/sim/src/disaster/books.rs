@@ -130,7 +130,7 @@ impl Books {
         for receipt in &receipts {
             check_fate(receipt, numbers.contains(&receipt.number), excuses)?;
         }
-        check_discards(discards, &numbers, excuses.loss)?;
+        check_discards(discards, &numbers, &receipts, excuses.loss)?;
         Ok(moves.len())
     }
 }
@@ -169,19 +169,27 @@ fn check_fate(receipt: &Receipt, is_kept: bool, excuses: Excuses) -> Result<(), 
     is_right.then_some(()).ok_or_else(|| Violation(wrong()))
 }
 
-/// Whatever is listed as discarded must be later than the cut, and gone.
+/// Whatever is listed as discarded must be later than the cut, and gone. But a coordinator may run a
+/// transaction again that had not been decided, which then commits after the recovery.
 fn check_discards(
     discards: &[Discard],
     kept: &BTreeSet<i64>,
+    receipts: &[Receipt],
     loss: Option<Loss>,
 ) -> Result<(), Violation> {
     let Some(Loss::After(cut)) = loss else {
         return Ok(());
     };
+    let is_early = |number| {
+        (receipts.iter()).any(|it| it.number == number && it.commit.is_some_and(|at| at <= cut))
+    };
     for discard in discards {
+        let may_run_again = matches!(discard.fate, Fate::Unfinished(_));
         let row = (discard.after.iter()).flat_map(|it| types::row::decode(it));
         let is_kept = row.into_iter().any(|values| match values[..] {
-            [types::Value::Integer(number), _, _, _] => kept.contains(&number),
+            [types::Value::Integer(number), _, _, _] => {
+                kept.contains(&number) && (!may_run_again || is_early(number))
+            }
             _ => false,
         });
         if is_kept || matches!(discard.fate, Fate::Committed(at) if at <= cut) {

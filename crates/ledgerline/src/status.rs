@@ -300,6 +300,7 @@ mod tests {
             ..GroupStatus::default()
         };
         let mut status = ClusterStatus {
+            cluster_version: None,
             cluster: Some(ClusterId(1)),
             established: true,
             nodes: Vec::new(),

@@ -94,7 +94,13 @@ pub async fn start(host: &Host, config: Config, disk: Option<Disk>) -> Result<No
     })?;
     let assembly = Assembly {
         host: host.clone(),
-        reporter: Reporter::serve(host, &server, &links, profile),
+        reporter: Reporter::serve(
+            host,
+            &server,
+            &links,
+            profile,
+            config.settings.placement.versions,
+        ),
         config,
         links,
         server,

@@ -117,6 +117,7 @@ fn draw_balancing(random: &Random) -> Balancing {
             replace_after: random.pick(&[ms(300), ms(1000), ms(3000)]),
             calm: random.pick(&[ms(100), ms(100), ms(500)]),
             max_shard_bytes: random.pick(&[u64::MAX, u64::MAX, 4000, 1000]),
+            ..placement::Settings::default()
         },
     }
 }

@@ -3,7 +3,7 @@
 //! A node is known by its name and address, so one that has lost its disk gets its old id back.
 //! Only a coordinator, which holds nothing, can lose its name or address to a newcomer.
 
-use base::{Address, ClusterId, NodeId, ShardId};
+use base::{Address, ClusterId, ClusterVersion, NodeId, ShardId, VersionRange};
 use serde::{Deserialize, Serialize};
 
 use crate::{ClusterMap, NodeInfo, Profile, Role, Standing};
@@ -61,6 +61,14 @@ pub enum Refusal {
          without its old certificates"
     )]
     Removed,
+    #[error(
+        "the cluster has been upgraded to version {cluster}, and this node supports only {node}\n\
+         hint: run the release that the other nodes run"
+    )]
+    Version {
+        cluster: ClusterVersion,
+        node: VersionRange,
+    },
     #[error("the cluster already has {MAX_NODES} nodes")]
     Full,
     #[error(

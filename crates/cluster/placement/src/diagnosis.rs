@@ -35,6 +35,7 @@ impl Survey {
         let shards = map.shards().iter().map(|shard| self.shard(map, shard));
         let mut status = ClusterStatus {
             cluster: Some(map.cluster()),
+            cluster_version: Some(map.cluster_version()),
             established: self.established,
             nodes: self.nodes(),
             oracle: self.group(map, GroupId::ORACLE, oracles()),
@@ -141,6 +142,7 @@ impl Survey {
         };
         ClusterStatus {
             cluster: None,
+            cluster_version: None,
             established: false,
             nodes,
             oracle: group.clone(),

@@ -8,6 +8,7 @@ mod leader;
 mod machine;
 mod roll;
 mod rounds;
+mod upgrade;
 
 use std::cell::{Cell, RefCell, RefMut};
 use std::rc::Rc;
@@ -108,6 +109,7 @@ impl Keeper {
         self.0
             .host
             .spawn(self.0.clone().seat_oracles(replicas.clone()));
+        self.0.host.spawn(self.0.clone().upgrade(settings.versions));
         self.0.host.spawn(self.0.clone().make_rounds(settings));
         self.0.host.spawn(self.0.clone().fill_vacancies());
         self.0.host.spawn(self.0.clone().herald());

@@ -9,7 +9,7 @@ mod shard;
 
 use std::ops::Range;
 
-use base::{Address, ClusterId, GroupId, Host, KeyId, NodeId, ShardId, Slot};
+use base::{Address, ClusterId, ClusterVersion, GroupId, Host, KeyId, NodeId, ShardId, Slot};
 use multiraft::{Founding, GroupSpec, Member, Roster};
 use serde::{Deserialize, Serialize};
 
@@ -53,6 +53,10 @@ enum Establishment {
     Pending,
     BeforeLocales,
     WithLocales,
+    Upgraded {
+        version: ClusterVersion,
+        predates_locales: bool,
+    },
 }
 
 impl ClusterMap {
@@ -236,7 +240,20 @@ impl ClusterMap {
 
     /// Whether it was established by a release whose only locale was C, which its first databases keep.
     pub fn predates_locales(&self) -> bool {
-        self.establishment == Establishment::BeforeLocales
+        match self.establishment {
+            Establishment::Upgraded {
+                predates_locales, ..
+            } => predates_locales,
+            other => other == Establishment::BeforeLocales,
+        }
+    }
+
+    /// The latest version whose messages, commands and keys may be used.
+    pub fn cluster_version(&self) -> ClusterVersion {
+        match self.establishment {
+            Establishment::Upgraded { version, .. } => version,
+            _ => ClusterVersion::FIRST,
+        }
     }
 
     /// The Raft group of a shard or heir.

@@ -4,7 +4,7 @@ use std::cell::{Cell, OnceCell, RefCell};
 use std::fmt::Display;
 use std::rc::Rc;
 
-use base::{Address, BootId, ClusterId, Generation, GroupId, Host, ShardId, Term};
+use base::{Address, BootId, ClusterId, Generation, GroupId, Host, ShardId, Term, VersionRange};
 use multiraft::{ReplicaStatus, Replicas, Sickness, VouchError};
 use rpc::{LatestGeneration, Links, Outages, Server};
 use serde::{Deserialize, Serialize};
@@ -36,6 +36,7 @@ impl OracleCommits {
 pub struct Report {
     pub profile: Profile,
     pub boot: BootId,
+    pub versions: VersionRange,
     /// `None` until its disk, or else an oracle, has told it.
     pub cluster: Option<ClusterId>,
     /// Of a data node's or a coordinator's copy of the map. Zero if it has none.
@@ -91,6 +92,7 @@ type MapSource = Box<dyn Fn() -> Rc<ClusterMap>>;
 struct State {
     profile: Profile,
     boot: BootId,
+    versions: VersionRange,
     outages: Outages,
     generation: LatestGeneration,
     bulletin: Bulletin,
@@ -103,10 +105,17 @@ struct State {
 }
 
 impl Reporter {
-    pub fn serve(host: &Host, server: &Server, links: &Links, profile: Profile) -> Self {
+    pub fn serve(
+        host: &Host,
+        server: &Server,
+        links: &Links,
+        profile: Profile,
+        versions: VersionRange,
+    ) -> Self {
         let reporter = Self(Rc::new(State {
             profile,
             boot: BootId(host.random()),
+            versions,
             outages: links.outages(),
             generation: links.generation().clone(),
             bulletin: Bulletin::default(),
@@ -212,6 +221,7 @@ impl Reporter {
         Report {
             profile: self.0.profile.clone(),
             boot: self.0.boot,
+            versions: self.0.versions,
             cluster: self.0.cluster.get(),
             map_version: self.map().map_or(0, |map| map.version()),
             generation: self.0.generation.get(),

@@ -1,6 +1,8 @@
-//! When the map's leader acts of its own accord. Only the oracles' settings count.
+//! When the map's leader acts of its own accord. But for `versions`, only the oracles' settings count.
 
 use std::time::Duration;
+
+use base::VersionRange;
 
 #[derive(Clone, Debug)]
 pub struct Settings {
@@ -11,6 +13,8 @@ pub struct Settings {
     pub calm: Duration,
     /// A shard that is larger is split. This bounds how long one copy takes.
     pub max_shard_bytes: u64,
+    /// The cluster versions that this node reports. Tests set it, to stand for another release.
+    pub versions: VersionRange,
 }
 
 impl Default for Settings {
@@ -19,6 +23,7 @@ impl Default for Settings {
             replace_after: Duration::from_secs(60),
             calm: Duration::from_secs(10),
             max_shard_bytes: 32 << 30,
+            versions: VersionRange::THIS_BUILD,
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use base::{Address, ClusterId, NodeId, ShardId, SlotRange, Term};
+use base::{Address, ClusterId, ClusterVersion, NodeId, ShardId, SlotRange, Term};
 use serde::{Deserialize, Serialize};
 
 use crate::{Role, Standing};
@@ -11,6 +11,8 @@ use crate::{Role, Standing};
 pub struct ClusterStatus {
     /// `None` until the cluster is founded.
     pub cluster: Option<ClusterId>,
+    /// `None` until the cluster is founded.
+    pub cluster_version: Option<ClusterVersion>,
     /// Whether founding has finished.
     pub established: bool,
     pub nodes: Vec<NodeStatus>,

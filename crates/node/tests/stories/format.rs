@@ -1,11 +1,11 @@
 //! Pins what is stored: the disks that an earlier build of this format wrote must still be read.
 //!
 //! Encodings carry no tags, so a field or a variant that moves gives old bytes another meaning.
-//! `format.txt` has the logs and stores of a small cluster that has used a little of everything:
+//! Each `format-N.txt` has the logs and stores of a small cluster that has used a little of everything:
 //! identities, the map, the oracle, a shard's commands and state, rows, keys and the catalog.
 //!
-//! If only the tests of the pinned disks fail, folders in use would be misread. Undo the change, or raise `FORMAT` in
-//! `disk/src/folder.rs` and `node/src/identity.rs`, and then write the file anew:
+//! If only the tests of the pinned disks fail, folders in use would be misread. Undo the change, or add a
+//! migration. A released format's file never changes. This writes the latest format's anew:
 //!
 //! ```sh
 //! REPIN=1 cargo test -p node --test stories format::this_build
@@ -24,7 +24,11 @@ use storage::{Batch, Disk, Durability, Entry, LogChange, Space};
 
 use crate::cluster::{A_WHILE, Cluster, DATA, ORACLES, everyone};
 
-const PINNED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/stories/format.txt");
+const PINNED: [&str; 2] = [
+    concat!(env!("CARGO_MANIFEST_DIR"), "/tests/stories/format-2.txt"),
+    LATEST,
+];
+const LATEST: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/stories/format-4.txt");
 /// The other data nodes refill from the last of these.
 const PINNED_NODES: [&str; 4] = [ORACLES[0], ORACLES[1], ORACLES[2], DATA[0]];
 
@@ -113,14 +117,18 @@ const ANSWERS: [(&str, &str); 13] = [
 
 #[test]
 fn the_pinned_stores_are_read_as_they_were_written() {
-    read_back(&fs::read_to_string(PINNED).unwrap(), |_| true);
+    for file in PINNED {
+        read_back(&fs::read_to_string(file).unwrap(), |_| true);
+    }
 }
 
 #[test]
 fn the_pinned_logs_are_replayed_as_they_were_written() {
-    read_back(&fs::read_to_string(PINNED).unwrap(), |line| {
-        !line.starts_with("key ")
-    });
+    for file in PINNED {
+        read_back(&fs::read_to_string(file).unwrap(), |line| {
+            !line.starts_with("key ")
+        });
+    }
 }
 
 #[test]
@@ -137,7 +145,7 @@ fn this_build_reads_the_disks_that_it_writes() {
     // the test would then accept any change of format. Set it only after changing a format on
     // purpose. See journal/bugs/a4-folder-of-an-earlier-version.md.
     if std::env::var_os("REPIN").is_some() {
-        fs::write(PINNED, text).unwrap();
+        fs::write(LATEST, text).unwrap();
     }
 }
 

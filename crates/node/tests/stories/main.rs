@@ -18,4 +18,5 @@ mod oracles;
 mod scale;
 mod serving;
 mod status;
+mod versions;
 mod whole_books;

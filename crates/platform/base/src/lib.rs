@@ -13,6 +13,7 @@ pub mod network;
 pub mod probe;
 mod signal;
 mod time;
+mod version;
 pub mod waiting;
 
 pub use effort::SharedCell;
@@ -25,3 +26,4 @@ pub use limits::Limits;
 pub use rustc_hash::{FxHashMap as HashMap, FxHashSet as HashSet};
 pub use signal::Signal;
 pub use time::{Instant, Timestamp};
+pub use version::{ClusterVersion, VersionRange};

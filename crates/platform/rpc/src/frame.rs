@@ -1,12 +1,13 @@
-//! What a frame holds: a header that names the sender's cluster and generation, then any number of parcels.
+//! What a frame holds: a header that names the sender's versions, cluster and generation, then any
+//! number of parcels. The versions come first in every release, so any two can tell whether they meet.
 
-use base::{ClusterId, Generation, codec};
+use base::{ClusterId, ClusterVersion, Generation, VersionRange, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::{CallError, Method};
 
-const VERSION: u8 = 3;
-pub const HEADER_BYTES: usize = 2 + 2 * size_of::<u64>();
+const OWN: VersionRange = VersionRange::THIS_BUILD;
+pub const HEADER_BYTES: usize = 3 + 2 * size_of::<u64>();
 const LENGTH_BYTES: usize = size_of::<u32>();
 
 /// Pairs a reply with its request, on one link.
@@ -29,8 +30,8 @@ pub enum Label {
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BadFrame {
-    #[error("the peer speaks version {0} of the node protocol, and this node version {VERSION}")]
-    Version(u8),
+    #[error("the peer speaks {0} of the node protocol, and this node {OWN}")]
+    Version(VersionRange),
     #[error("the peer sent a malformed frame")]
     Malformed,
 }
@@ -41,13 +42,12 @@ impl From<BadFrame> for std::io::Error {
     }
 }
 
-/// Fills in the header, for which `frame` has left room. Its second byte says whether the sender has
+/// Fills in the header, for which `frame` has left room. Its third byte says whether the sender has
 /// a cluster.
 pub fn seal(frame: &mut [u8], cluster: Option<ClusterId>, generation: Generation) {
-    frame[0] = VERSION;
-    frame[1] = cluster.is_some().into();
-    frame[2..10].copy_from_slice(&cluster.map_or(0, |id| id.0).to_le_bytes());
-    frame[10..HEADER_BYTES].copy_from_slice(&generation.0.to_le_bytes());
+    frame[..3].copy_from_slice(&[OWN.oldest.0, OWN.newest.0, cluster.is_some().into()]);
+    frame[3..11].copy_from_slice(&cluster.map_or(0, |id| id.0).to_le_bytes());
+    frame[11..HEADER_BYTES].copy_from_slice(&generation.0.to_le_bytes());
 }
 
 /// What a parcel can carry: a value to be encoded, or [`Verbatim`] bytes.
@@ -94,10 +94,13 @@ pub struct Parcels<'a> {
 
 impl<'a> Parcels<'a> {
     pub fn open(frame: &'a [u8]) -> Result<Self, BadFrame> {
-        let (&[version, has_cluster], rest) =
+        let (&[oldest, newest, has_cluster], rest) =
             frame.split_first_chunk().ok_or(BadFrame::Malformed)?;
-        if version != VERSION {
-            return Err(BadFrame::Version(version));
+        // A release from before there were ranges has only its one version here.
+        let has_range = oldest >= ClusterVersion::FIRST.0;
+        let versions = VersionRange::new(oldest, if has_range { newest } else { oldest });
+        if !versions.meets(OWN) {
+            return Err(BadFrame::Version(versions));
         }
         let (cluster, rest) = rest.split_first_chunk().ok_or(BadFrame::Malformed)?;
         let (generation, rest) = rest.split_first_chunk().ok_or(BadFrame::Malformed)?;
@@ -134,7 +137,7 @@ mod tests {
 
     #[test]
     fn the_format_is_what_other_builds_of_this_version_write() {
-        let header = [VERSION, 1, 5, 0, 0, 0, 0, 0, 0, 0, 6, 0, 0, 0, 0, 0, 0, 0];
+        let header = [4, 4, 1, 5, 0, 0, 0, 0, 0, 0, 0, 6, 0, 0, 0, 0, 0, 0, 0];
         let parcel = [1, 1, 9, 3, 0, 0, 0, 2, b'h', b'i'];
         assert_eq!(frame_of_one_request(), [&header[..], &parcel].concat());
     }
@@ -149,9 +152,15 @@ mod tests {
     }
 
     #[test]
-    fn another_version_is_named() {
-        let mut frame = frame_of_one_request();
-        frame[0] = 7;
-        assert_eq!(Parcels::open(&frame).err(), Some(BadFrame::Version(7)));
+    fn a_peer_is_heard_only_if_its_versions_meet_ours_and_is_otherwise_named() {
+        let refusal = |start: [u8; 2]| {
+            let mut frame = frame_of_one_request();
+            frame[..2].copy_from_slice(&start);
+            Parcels::open(&frame).err().map(|it| it.to_string())
+        };
+        assert_eq!(refusal([4, 9]), None);
+        assert!(refusal([7, 9]).unwrap().contains("speaks versions 7 to 9"));
+        // Its second byte counted its recoveries.
+        assert!(refusal([3, 5]).unwrap().contains("speaks version 3 of"));
     }
 }

@@ -1,102 +1,103 @@
-//! The tag of every message in the system. Tags are positions, so new ones go at the end.
+//! The tag of every message in the system. A number is never changed, or given to another message.
 
-use serde::{Deserialize, Serialize};
+use serde_repr::{Deserialize_repr, Serialize_repr};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize_repr, Deserialize_repr)]
+#[repr(u8)]
 pub enum Method {
     // Asked by nodes and operators that may not know the cluster yet.
-    Charter,
-    Found,
-    LayOut,
-    Join,
-    Report,
-    View,
-    Vouch,
-    Stand,
-    Divide,
+    Charter = 0,
+    Found = 1,
+    LayOut = 2,
+    Join = 3,
+    Report = 4,
+    View = 5,
+    Vouch = 6,
+    Stand = 7,
+    Divide = 8,
 
     // Between the replicas of a group.
-    Raft,
-    Snapshot,
+    Raft = 9,
+    Snapshot = 10,
 
     // To the oracle nodes.
-    Timestamps,
-    ChangeCatalog,
-    Heartbeat,
-    Waits,
-    Hold,
-    Reckon,
+    Timestamps = 11,
+    ChangeCatalog = 12,
+    Heartbeat = 13,
+    Waits = 14,
+    Hold = 15,
+    Reckon = 16,
 
     // From the map's leader.
-    MapNews,
+    MapNews = 17,
 
     // To the leader of a shard.
-    Read,
-    Scan,
-    Recall,
-    Write,
-    Rewind,
-    Attest,
-    Prepare,
-    Watch,
-    Finish,
-    KeepAlive,
-    Fused,
-    Verify,
-    Parcel,
-    Inherit,
-    Advance,
-    Holders,
+    Read = 18,
+    Scan = 19,
+    Recall = 20,
+    Write = 21,
+    Rewind = 22,
+    Attest = 23,
+    Prepare = 24,
+    Watch = 25,
+    Finish = 26,
+    KeepAlive = 27,
+    Fused = 28,
+    Verify = 29,
+    Parcel = 30,
+    Inherit = 31,
+    Advance = 32,
+    Holders = 33,
 
     // Answered by every node's server itself.
-    Relay,
-    Probe,
+    Relay = 34,
+    Probe = 35,
 
     // Between nodes that share a group.
-    Pulse,
+    Pulse = 36,
 
     // From an operator, once a group has lost its majority.
-    Recover,
-    Map,
+    Recover = 37,
+    Map = 38,
 
     // To the oracle nodes.
-    UnconfirmedTimestamps,
-    Second,
+    UnconfirmedTimestamps = 39,
+    Second = 40,
 
     // From an operator to the primary oracle.
-    LeapCatalog,
+    LeapCatalog = 41,
 
     // From a shard to its heir.
-    Muster,
+    Muster = 42,
 
     // To the directory of local locks on each oracle node.
-    LockInquiry,
-    Attend,
+    LockInquiry = 43,
+    Attend = 44,
 
     // Between oracles.
-    WallClock,
+    WallClock = 45,
 
     // To the leader of a shard.
-    Precede,
-    TestLocks,
-    Allot,
-    RenewWatch,
+    Precede = 46,
+    TestLocks = 47,
+    Allot = 48,
+    RenewWatch = 49,
 
     // To the oracle nodes.
-    LogDecisions,
-    AskDecisions,
-    SummarizeDecisions,
-    AwaitReceipt,
+    LogDecisions = 50,
+    AskDecisions = 51,
+    SummarizeDecisions = 52,
+    AwaitReceipt = 53,
 
     // What a forced recovery has decided: asked by nodes, and told by an operator.
-    Incarnation,
-    Reincarnate,
+    Incarnation = 54,
+    Reincarnate = 55,
 
     // From an operator to the leader of a shard.
-    Discards,
+    Discards = 56,
 
     // To the oracle nodes.
-    LatestDraw,
+    LatestDraw = 57,
 }
 
 impl Method {

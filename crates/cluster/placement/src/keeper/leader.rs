@@ -34,6 +34,10 @@ impl Leader<'_> {
         // A deposed leader could refuse a node that it has missed, or pass off an established
         // cluster as one whose shards may start afresh.
         self.leadership.confirm().await?;
+        let (cluster, node) = (self.keeper.map()?.cluster_version(), join.report.versions);
+        if !node.contains(cluster) {
+            return Err(Refusal::Version { cluster, node }.into());
+        }
         let applicant = &join.report.profile;
         let verdict = self.keeper.map()?.judge(applicant, join.membership)?;
         self.call_back(&join.report).await?;

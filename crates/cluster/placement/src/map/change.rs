@@ -3,7 +3,7 @@
 //! A change may be applied long after it was thought of, by a leader that knew less. So each says
 //! what it took for granted, and does nothing if that no longer holds.
 
-use base::{KeyId, NodeId, ShardId, SlotRange};
+use base::{ClusterVersion, KeyId, NodeId, ShardId, SlotRange};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -71,6 +71,8 @@ pub(crate) enum Change {
     /// Has a map that was just restored skip on to this version.
     SkipTo(u64),
     Establish,
+    /// Every node that keeps data supports this cluster version.
+    Upgrade(ClusterVersion),
 }
 
 impl ClusterMap {
@@ -82,6 +84,7 @@ impl ClusterMap {
             Change::LayOut(shards) => self.lay_out(shards),
             Change::EstablishBeforeLocales => self.establish(Establishment::BeforeLocales),
             Change::Establish => self.establish(Establishment::WithLocales),
+            Change::Upgrade(version) => self.upgrade(version),
             Change::Stand { node, from, to } => self.stand(node, from, to),
             Change::Move {
                 shard,
@@ -128,6 +131,16 @@ impl ClusterMap {
 
     fn establish(&mut self, how: Establishment) -> Option<()> {
         (!self.is_established()).then(|| self.establishment = how)
+    }
+
+    fn upgrade(&mut self, version: ClusterVersion) -> Option<()> {
+        let predates_locales = self.predates_locales();
+        (self.is_established() && version > self.cluster_version()).then(|| {
+            self.establishment = Establishment::Upgraded {
+                version,
+                predates_locales,
+            }
+        })
     }
 
     fn admit(&mut self, applicant: Profile) -> Option<()> {

@@ -79,6 +79,7 @@ impl Watch {
                 Report {
                     cluster: None,
                     map_version: 0,
+                    versions: base::VersionRange::THIS_BUILD,
                     generation: base::Generation(0),
                     oracle_commits: crate::OracleCommits::default(),
                     sickness: None,

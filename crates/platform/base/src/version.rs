@@ -1,0 +1,56 @@
+//! Which encodings and behaviour the nodes of a cluster have in common.
+//!
+//! Each build supports a range of cluster versions. Nodes speak to each other only if their ranges
+//! meet. The cluster map names the version in force, and raises it once every node supports a later
+//! one. A build may send, log or store what version N introduced only once the map has reached N.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ClusterVersion(pub u8);
+
+impl ClusterVersion {
+    /// That of every cluster which has never been upgraded while it ran.
+    pub const FIRST: Self = Self(4);
+}
+
+/// The cluster versions that one build can serve in.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VersionRange {
+    pub oldest: ClusterVersion,
+    pub newest: ClusterVersion,
+}
+
+impl VersionRange {
+    pub const THIS_BUILD: Self = Self::new(4, 4);
+
+    pub const fn new(oldest: u8, newest: u8) -> Self {
+        let (oldest, newest) = (ClusterVersion(oldest), ClusterVersion(newest));
+        Self { oldest, newest }
+    }
+
+    pub fn contains(self, version: ClusterVersion) -> bool {
+        (self.oldest..=self.newest).contains(&version)
+    }
+
+    pub fn meets(self, other: Self) -> bool {
+        self.oldest.max(other.oldest) <= self.newest.min(other.newest)
+    }
+}
+
+impl fmt::Display for ClusterVersion {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+impl fmt::Display for VersionRange {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.oldest == self.newest {
+            true => write!(f, "version {}", self.oldest),
+            false => write!(f, "versions {} to {}", self.oldest, self.newest),
+        }
+    }
+}

@@ -16,6 +16,7 @@ mod greedy;
 mod growth;
 mod history;
 mod hostile;
+mod internals;
 mod large;
 mod login;
 mod manual;

@@ -3,13 +3,14 @@
 use std::fs;
 use std::io::Write;
 
-use futures_util::future::join_all;
+use futures_util::future::{join, join_all};
 use tokio_postgres::Client;
 
 use crate::contained::{
     COORDINATOR, MEMORY_MIB, assert_serves_a_bystander, assert_took_at_most, log_in, query,
     read_until_ready, start_small, state,
 };
+use crate::fixture::TestCluster;
 
 fn list(text: &str, count: usize) -> String {
     vec![text; count].join(", ")
@@ -179,22 +180,49 @@ async fn cursors_are_charged_for_the_definitions_that_they_do_not_share() {
     run(&closed).await.unwrap();
 }
 
+const WIDE_ROW: &str = "CREATE TABLE wide (id int PRIMARY KEY, body text); \
+                        INSERT INTO wide VALUES (1, repeat('x', 10000000))";
+/// Its answer carries the whole row.
+const SHARE_WIDE_ROW: &str = "BEGIN; SELECT id FROM wide WHERE id = 1 FOR SHARE";
+/// Their answers together would take a data node past twice its memory.
+const LOCKERS: usize = 90;
+
+async fn assert_data_nodes_coped(cluster: &TestCluster) {
+    assert_serves_a_bystander(cluster).await;
+    for node in ["data-1", "data-2", "data-3"] {
+        assert_took_at_most(cluster, node, 2 * MEMORY_MIB);
+    }
+}
+
+#[tokio::test]
+async fn a_data_node_drops_each_answer_with_a_wide_row_once_it_has_arrived() {
+    let (cluster, client) = start_small().await;
+    client.batch_execute(WIDE_ROW).await.unwrap();
+    let lockers = join_all((0..LOCKERS).map(|_| cluster.connect(0))).await;
+    // Acknowledgements ride on keep-alives, which a fast machine would outrun.
+    let paced = format!("{SHARE_WIDE_ROW}; SELECT pg_sleep(0.05)");
+    for locker in &lockers {
+        locker.batch_execute(&paced).await.unwrap();
+    }
+    assert_data_nodes_coped(&cluster).await;
+}
+
 #[tokio::test]
 async fn a_data_node_keeps_only_so_many_answers_with_a_wide_row() {
     let (cluster, client) = start_small().await;
-    let setup = "CREATE TABLE wide (id int PRIMARY KEY, body text); \
-                 INSERT INTO wide VALUES (1, repeat('x', 10000000))";
-    client.batch_execute(setup).await.unwrap();
-    let (lockers, mut refused) = (join_all((0..90).map(|_| cluster.connect(0))).await, 0);
-    for locker in &lockers {
-        let locking = locker.batch_execute("BEGIN; SELECT id FROM wide WHERE id = 1 FOR SHARE");
-        refused += usize::from(locking.await.is_err_and(|error| state(&error) == "53200"));
-    }
-    assert!(refused > 0);
-    assert_serves_a_bystander(&cluster).await;
-    for node in ["data-1", "data-2", "data-3"] {
-        assert_took_at_most(&cluster, node, 2 * MEMORY_MIB);
-    }
+    client.batch_execute(WIDE_ROW).await.unwrap();
+    let hold = "BEGIN; SELECT id FROM wide WHERE id = 1 FOR UPDATE";
+    client.batch_execute(hold).await.unwrap();
+    let lockers = join_all((0..LOCKERS).map(|_| cluster.connect(0))).await;
+    let locking = join_all(lockers.iter().map(|it| it.batch_execute(SHARE_WIDE_ROW)));
+    // All are then answered at once, before any answer can be acknowledged.
+    let release = client.batch_execute("SELECT pg_sleep(3); ROLLBACK");
+    let (outcomes, released) = join(locking, release).await;
+    released.unwrap();
+    let errors = Vec::from_iter(outcomes.iter().filter_map(|it| it.as_ref().err()));
+    assert!(!errors.is_empty());
+    assert!(errors.iter().all(|it| state(it) == "53200"), "{errors:?}");
+    assert_data_nodes_coped(&cluster).await;
 }
 
 #[tokio::test]

@@ -57,6 +57,8 @@ async fn restore_an_old_disk(sim: &Sim, trial: &Trial<'_>, group: GroupId) {
     let before = applied();
     sim.wait_until(|| applied() > before + 2).await;
     trial.await_commits(SOME_COMMITS).await;
+    // So every shard has a commit that only those two hold, and that may be only a moment old.
+    trial.write_every_row(0).await;
 
     forgetful.cut_power();
     forgetful.drive().restore(&old_disk);
@@ -65,8 +67,11 @@ async fn restore_an_old_disk(sim: &Sim, trial: &Trial<'_>, group: GroupId) {
     cluster.network.cut(&holder, &cluster.outside);
     forgetful.start();
     let why = expect_wait(sim, cluster, group, [&holder, &forgetful]).await;
-    // If heartbeats have spread word of those writes, it is known that the operator's would be false.
-    if why.contains("Every copy that is running lacks commits") {
+    // The oracle logs where each commit lies, so at a shard the operator's word is known to be false.
+    // Of the oracle's own writes it is known only if a shard has heard of them.
+    let is_known = why.contains("Every copy that is running lacks commits");
+    assert!(is_known || group == GroupId::ORACLE, "{why}");
+    if is_known {
         assert!(!offers_a_word(&why, &forgetful), "{why}");
         // An oracle takes the word for its copy of the map, which may lack nothing.
         let taken = cluster.admin().vouch(forgetful.name()).await;

@@ -9,7 +9,7 @@ the clean-up, or additions side by side. Random faults reach deep states only by
 
 **A model beside the code, not the code under a checker.** A node's state holds tasks, sockets and
 Raft, so it cannot be cloned or hashed. The price is that the two can drift apart. Each rule of the
-model therefore also has a story that runs the real code ([the index](rules-and-their-tests.md)).
+model therefore also has a story that runs the real code ([the index](../docs/internals/test-index.md)).
 
 **One read, judged against the decisions.** A reader of both rows would only show that they agree.
 Comparing a single read with what the homes have logged, in every later state too, is stricter and

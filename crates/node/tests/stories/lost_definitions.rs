@@ -6,7 +6,7 @@ use base::ShardId;
 use futures_util::future::join;
 use node::{ClusterStatus, Later, Loss};
 use rpc::{Label, Method};
-use simhost::{Fate, Stream};
+use simhost::{Fate, Machine, Stream};
 use workload::connection::Connection;
 
 use crate::cluster::{A_WHILE, Cluster, ORACLES, Recover, integers, tell, tell_catching};
@@ -253,5 +253,75 @@ fn a_lost_truncation_is_void_though_an_oracle_returns_in_the_middle_of_the_recov
         let mut connection = cluster.connect().await;
         cluster.sim.sleep(12 * RETENTION).await;
         assert_eq!(integers(&mut connection, COUNT).await, [100]);
+    });
+}
+
+/// Once the coordinator has sent `commits` more decisions, its requests for timestamps are lost, and `befall` it.
+fn stall_between_transactions(cluster: &Cluster<'_>, mut commits: usize, befall: fn(&Machine)) {
+    let coordinator = cluster.machine("coordinator-1");
+    cluster.sim.network().intercept(move |frame| {
+        let asks = |method| {
+            let is_asked = |it| matches!(it, Label::Request(asked, _) if asked == method);
+            frame.from == coordinator.name() && rpc::labels(frame.bytes).any(is_asked)
+        };
+        if asks(Method::LogDecisions) {
+            commits = commits.saturating_sub(1);
+        } else if commits == 0 && (asks(Method::Timestamps) || asks(Method::UnconfirmedTimestamps))
+        {
+            befall(&coordinator);
+            return Fate::Lose;
+        }
+        Fate::Deliver
+    });
+}
+
+/// The builder's coordinator lives on, and must not rest its next step on one that was discarded.
+#[test]
+fn an_index_is_whole_whichever_step_of_its_build_is_discarded() {
+    tell_catching(&["build-on-what-was-discarded"], async |cluster| {
+        let mut connection = fill(cluster).await;
+        let create = "CREATE TABLE u (id int PRIMARY KEY, n int); \
+                      INSERT INTO u SELECT id, id FROM generate_series(1, 100) id";
+        run(&mut connection, create).await;
+        let mut other = cluster.connect_through("coordinator-2").await;
+        let (coordinator, network) = (cluster.machine("coordinator-1"), cluster.sim.network());
+        // Its seeds go through the steps.
+        stall_between_transactions(cluster, 1 + cluster.sim.seed() as usize % 4, |_| {});
+        let disaster = async {
+            cluster.sim.sleep(A_WHILE / 10).await;
+            lose_two_copies(cluster, ShardId(0), async {
+                // So that the copy is behind, wherever the entries go.
+                run(&mut other, "DELETE FROM t").await;
+                cluster.crash(&["coordinator-2"]);
+                stall_between_transactions(cluster, 1, Machine::pause);
+                cluster.sim.sleep(A_WHILE / 10).await;
+            })
+            .await;
+            recover(cluster).await;
+            network.release();
+            coordinator.resume();
+        };
+        let (_built_or_not, ()) = join(connection.query("CREATE INDEX i ON u (n)"), disaster).await;
+        cluster.sim.sleep(2 * A_WHILE).await;
+        run(&mut connection, "CREATE INDEX IF NOT EXISTS i ON u (n)").await;
+        let entries = integers(&mut connection, "SELECT ledgerline.check_index('i')").await;
+        assert_eq!(entries, [100]);
+    });
+}
+
+#[test]
+fn a_transaction_that_has_read_what_was_discarded_goes_no_further() {
+    tell_catching(&["renew-a-discarded-snapshot"], async |cluster| {
+        let mut connection = fill(cluster).await;
+        lose_two_copies(cluster, ShardId(0), async {
+            run(&mut connection, "DELETE FROM t").await;
+            run(&mut connection, "BEGIN ISOLATION LEVEL READ COMMITTED").await;
+            assert_eq!(integers(&mut connection, COUNT).await, [0]);
+        })
+        .await;
+        recover(cluster).await;
+        cluster.sim.sleep(A_WHILE).await;
+        let refusal = connection.query("INSERT INTO t VALUES (0); COMMIT").await;
+        assert!(format!("{refusal:?}").contains("40001"), "{refusal:?}");
     });
 }

@@ -65,7 +65,20 @@ impl Coordinator {
         Ok(Transaction::new(&self.0, start, Footing::Snapshot))
     }
 
-    /// The same, for a caller that holds locks in another transaction, and so must not wait long.
+    /// The same, for one that rests on what was read or committed in `generation`. It fails if a
+    /// recovery may have discarded that.
+    pub async fn begin_within(&self, generation: Generation) -> Result<Transaction, TxnError> {
+        let txn = self.begin().await?;
+        self.0.check_generation(generation)?;
+        Ok(txn)
+    }
+
+    /// The latest that this coordinator has heard of.
+    pub fn generation(&self) -> Generation {
+        self.0.oracle.generation()
+    }
+
+    /// Like [`begin`](Self::begin), for a caller that holds locks in another transaction, and so must not wait long.
     pub async fn begin_beside_locks(&self) -> Result<Transaction, TxnError> {
         let start = self.0.while_holding_locks(self.0.oracle.now()).await?;
         Ok(Transaction::new(&self.0, start, Footing::Snapshot))

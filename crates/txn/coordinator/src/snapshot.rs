@@ -219,6 +219,10 @@ impl Transaction {
         self.snapshot.check_readable()?;
         let shared = &self.shared;
         let stamp = shared.while_holding_locks(shared.oracle.now()).await?;
+        // A recovery may have discarded what the old one has shown.
+        if !base::planted!("renew-a-discarded-snapshot") {
+            self.snapshot.check_generation(shared)?;
+        }
         Ok(Snapshot::held(shared, stamp))
     }
 }

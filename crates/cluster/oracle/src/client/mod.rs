@@ -145,7 +145,11 @@ impl Client {
     /// Whether this node has heard that `generation` is over. Its oracles may have been given up, and
     /// a timestamp of theirs be below a commit that was acknowledged before it was asked for.
     pub fn is_superseded(&self, generation: Generation) -> bool {
-        generation < self.0.links.generation().get()
+        generation < self.generation()
+    }
+
+    pub fn generation(&self) -> Generation {
+        self.0.links.generation().get()
     }
 
     /// The way to each oracle node.

@@ -5,6 +5,9 @@
 //! Every step can be repeated, or taken by two at once, so a build whose coordinator has died is
 //! simply carried on by another. A lock keeps them from all doing so.
 //!
+//! A recovery may discard a step's first transactions while its builder lives on. So each step keeps
+//! to one generation, and is otherwise begun again from what is stored.
+//!
 //! The build may be what killed its coordinator. So each adoption is counted in a row, before any
 //! work is done, and a build that is adopted too often without getting further is abandoned.
 //! So is one whose statement has failed.
@@ -13,7 +16,7 @@ use std::future::pending;
 use std::rc::Rc;
 use std::time::Duration;
 
-use base::{Key, KeySpan, TableId, Timestamp};
+use base::{Generation, Key, KeySpan, TableId, Timestamp};
 use binder::definition::Step;
 use catalog::{Catalog, Index, IndexState, Oid, Relation, SearchPath, Table};
 use coordinator::{Aim, Change, IfHeld, Lock, Mode, Written};
@@ -338,7 +341,8 @@ impl Catalogs {
             _ => 0,
         };
         if earlier < MAX_ADOPTIONS || base::planted!("adopt-for-ever") {
-            self.note(vec![build.count_adoptions(earlier + 1)]).await?;
+            self.note(vec![build.count_adoptions(earlier + 1)], None)
+                .await?;
             return Ok(());
         }
         tracing::warn!(
@@ -356,13 +360,19 @@ impl Catalogs {
         sponsor: &Sponsor,
         failures: &mut u32,
     ) -> Result<Progress, Failure> {
+        let generation = Some(self.coordinator.generation());
+        let sponsor = &Sponsor {
+            generation,
+            ..sponsor.clone()
+        };
         let (catalog, _) = self.latest(build.database).await?;
         let (table, index) = match catalog.relation(build.index) {
             Some(Relation::Index(table, index)) if !index.is_complete() => (table, index),
             ended => {
                 sponsor.shield.raise();
                 let removal = (build.key("build"), Change::Put(None));
-                let noted = self.note(vec![removal, build.forget_adoptions()]).await?;
+                let changes = vec![removal, build.forget_adoptions()];
+                let noted = self.note(changes, generation).await?;
                 // This follows the last step, which another coordinator may have taken.
                 sponsor.last_commit.update(|last| noted.or(last));
                 return Ok(ended.map_or(Progress::Void, |_| Progress::Complete));
@@ -424,7 +434,8 @@ impl Catalogs {
                     return Ok(());
                 };
                 let record = build.record(table.key_of(&last).as_bytes());
-                self.note(vec![record, build.forget_adoptions()]).await?;
+                self.note(vec![record, build.forget_adoptions()], sponsor.generation)
+                    .await?;
                 *failures = 0;
             }
         }
@@ -455,8 +466,12 @@ impl Catalogs {
         self.alter_apart(database, &request, sponsor).await
     }
 
-    async fn note(&self, changes: Vec<(Key, Change)>) -> Result<Option<Timestamp>, Failure> {
-        let mut txn = self.coordinator.begin().await?;
+    async fn note(
+        &self,
+        changes: Vec<(Key, Change)>,
+        generation: Option<Generation>,
+    ) -> Result<Option<Timestamp>, Failure> {
+        let mut txn = self.begin_within(generation).await?;
         txn.write(changes).await?;
         txn.commit().await.map_err(Failure::of_side_effect)
     }

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use base::{Signal, Timestamp};
+use base::{Generation, Signal, Timestamp};
 use coordinator::{SessionLocks, Transaction};
 
 use super::Catalogs;
@@ -19,6 +19,8 @@ pub struct Sponsor {
     pub shield: Shield,
     /// The timestamp of the last step of a definition that was committed on its behalf.
     pub last_commit: Rc<Cell<Option<Timestamp>>>,
+    /// That of the earlier transactions on which these rest, if they do.
+    pub generation: Option<Generation>,
 }
 
 /// Holds back a cancel, a timeout or a lack of memory, while its error could be untrue: the statement
@@ -67,9 +69,21 @@ impl Shield {
 
 impl Catalogs {
     pub(super) async fn begin_for(&self, sponsor: &Sponsor) -> Result<Transaction, Failure> {
-        let mut txn = self.coordinator.begin().await?;
+        let mut txn = self.begin_within(sponsor.generation).await?;
         txn.set_lock_timeout(sponsor.lock_timeout);
         txn.join(&sponsor.locks);
         Ok(txn)
+    }
+
+    pub(super) async fn begin_within(
+        &self,
+        generation: Option<Generation>,
+    ) -> Result<Transaction, Failure> {
+        Ok(match generation {
+            Some(generation) if !base::planted!("build-on-what-was-discarded") => {
+                self.coordinator.begin_within(generation).await?
+            }
+            _ => self.coordinator.begin().await?,
+        })
     }
 }

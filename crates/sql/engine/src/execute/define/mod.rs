@@ -136,6 +136,7 @@ impl Executor {
             locks: caller.locks.clone(),
             shield: caller.shield.clone(),
             last_commit: Rc::default(),
+            generation: None,
         };
         let mut settled = loop {
             let settled = (self.catalogs.alter_apart(database, &request, &sponsor)).await?;

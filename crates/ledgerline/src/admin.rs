@@ -116,10 +116,10 @@ pub struct SplitArgs {
 pub fn split(args: SplitArgs) -> anyhow::Result<()> {
     let (shard, at, onto) = (ShardId(args.shard), args.at.map(Slot), args.onto);
     say(args.target.ask(async move |admin| {
-        let heir = admin.split(&SplitOrder { shard, at, onto }).await?;
-        admin.await_heir(heir).await?;
+        let child = admin.split(&SplitOrder { shard, at, onto }).await?;
+        admin.await_child(child).await?;
         Ok(format!(
-            "shard {shard} has split, and shard {heir} is its heir"
+            "shard {shard} has split into shards {shard} and {child}"
         ))
     })?)
 }

@@ -68,7 +68,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let options = InitOptions {
         data_nodes: args.data_nodes,
         shards: args.shards,
-        patience: deadline.saturating_duration_since(Instant::now()),
+        timeout: deadline.saturating_duration_since(Instant::now()),
     };
     let outcome = (args.target).ask(async move |admin| Ok(admin.init(options).await?));
     let is_founded = (outcome.as_ref().err())

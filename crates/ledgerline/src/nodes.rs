@@ -97,8 +97,8 @@ pub fn run(command: Command) -> anyhow::Result<()> {
             })
         }
         Command::MayStop { node, wait } => say(node.target.ask(async move |admin| {
-            let patience = Duration::from_secs(wait.into());
-            admin.may_stop(&node.name, patience).await?;
+            let timeout = Duration::from_secs(wait.into());
+            admin.may_stop(&node.name, timeout).await?;
             Ok(format!("{} may be stopped", node.name))
         })?),
         Command::Drain { leaver, no_wait } => {

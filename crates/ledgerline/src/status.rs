@@ -51,7 +51,7 @@ fn verdict(status: &ClusterStatus) -> String {
     let count = |is_so: fn(&&ShardStatus) -> bool| shards.iter().filter(is_so).count();
     let up = nodes.iter().filter(|it| it.state == NodeState::Up).count();
     let led = count(|shard| shard.group.leader.is_some());
-    // An heir that has lost its rows has a leader, and serves nothing.
+    // A child that has lost its rows has a leader, and serves nothing.
     let is_any_waiting = count(|shard| shard.group.waiting.is_some()) > 0;
     let health = if !status.established {
         "being founded"

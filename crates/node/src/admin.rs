@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use base::{Address, Host, Instant};
 use futures_util::stream::{FuturesUnordered, StreamExt};
-use placement::messages::{AskReport, PATIENCE, Setback};
+use placement::messages::{AskReport, Setback, TIMEOUT};
 use placement::{ClusterStatus, Report, Survey, Unavailable};
 use rpc::{CallError, Links, Request};
 
@@ -62,22 +62,22 @@ impl Admin {
 
     /// What the node at `address` says of itself right now, if it answers.
     pub async fn report(&self, address: &Address) -> Option<Report> {
-        self.links.to(address).call(&AskReport, PATIENCE).await.ok()
+        self.links.to(address).call(&AskReport, TIMEOUT).await.ok()
     }
 
-    /// Puts `order` to each of `oracles` until the map's leader answers, for at least `patience`.
+    /// Puts `order` to each of `oracles` until the map's leader answers, for at least `timeout`.
     /// It goes on for longer while one is silent, which may be the leader behind a flood.
     async fn ask_leader<T, R: Request<Reply = Result<T, Setback>>>(
         &self,
         oracles: &[Address],
         order: &R,
-        patience: Duration,
+        timeout: Duration,
     ) -> Option<T> {
-        let mut deadline = self.host.now() + patience;
+        let mut deadline = self.host.now() + timeout;
         let longest = self.host.now() + rpc::MAX_QUEUEING;
         loop {
             for oracle in oracles {
-                match self.links.to(oracle).call(order, PATIENCE).await {
+                match self.links.to(oracle).call(order, TIMEOUT).await {
                     Ok(Ok(answer)) => return Some(answer),
                     Err(CallError::Silent) => deadline = deadline.max(longest),
                     _ => {}

@@ -4,20 +4,20 @@ use std::rc::Rc;
 
 use base::{GroupId, Host, NodeId};
 use multiraft::{GroupSpec, ReplicaStatus, Replicas};
-use placement::{ClusterMap, Keeper, Membership, OracleCommits, Reporter, Role};
+use placement::{ClusterMap, MapReplica, Membership, OracleCommits, Reporter, Role};
 use protocol::Router;
 use rpc::{Links, Server};
 use shard::Shards;
 use storage::{Disk, DiskError};
 
-use crate::charter::{Charter, Stance};
+use crate::bootstrap_record::{BootstrapRecord, Stance};
 use crate::follower::{Follower, SavedMap};
 use crate::founding::Notary;
 use crate::identity::{Identity, claim_store};
 use crate::incarnation::SavedIncarnation;
 use crate::old_copies::OldCopies;
 use crate::positions::{SavedPositions, Witnessed};
-use crate::{Config, Front, StartError, council, cutoff, stop};
+use crate::{Config, Front, StartError, cutoff, oracle_membership, stop};
 
 /// A running node. It runs for as long as its host does, whether or not this is kept.
 #[derive(Clone)]
@@ -137,19 +137,19 @@ impl Assembly {
         let stance = Stance {
             profile: config.profile(),
             oracles: config.oracles(),
-            charter: identity.and_then(|identity| identity.charter),
+            bootstrap_record: identity.and_then(|identity| identity.bootstrap_record),
         };
         let notary = Notary::serve(host, server, disk.log.clone(), stance, known)?;
-        let keeper = Keeper::serve(host, links, server, reporter, config.oracles());
+        let map_replica = MapReplica::serve(host, links, server, reporter, config.oracles());
         let membership @ Membership { cluster, node: id } = notary.settle(links, reporter).await?;
         claim_store(&*disk.store, membership)?;
         links.set_cluster(cluster);
         reporter.note_cluster(cluster);
-        let (own_notary, own_keeper) = (notary.clone(), keeper.clone());
-        let peers = move || [own_notary.oracles(), own_keeper.witnesses()].concat();
+        let (own_notary, own_map_replica) = (notary.clone(), map_replica.clone());
+        let peers = move || [own_notary.oracles(), own_map_replica.witnesses()].concat();
         incarnation.follow(membership, peers).await?;
         incarnation.note_replicas();
-        host.spawn(notary.clone().keep_up(links.clone(), keeper.clone()));
+        host.spawn(notary.clone().keep_up(links.clone(), map_replica.clone()));
         if host.network().has_key() {
             host.spawn((notary.clone()).show_key(links.clone(), reporter.clone(), membership));
         }
@@ -163,15 +163,23 @@ impl Assembly {
             ..self.clone().started(id, Some(replicas.clone()))
         };
         self.host.clone().spawn(async move {
-            let charter = notary.charter_when(|it| it.is_holder(id)).await;
-            let is_newcomer = charter.council.newcomers().any(|it| it.id == id);
-            let commits = match may_be_wiped && charter.established && !is_newcomer {
-                true => Some(council::recall_commits(&self.host, &self.links, &charter).await),
-                false if may_be_wiped || !charter.established => Some(OracleCommits::default()),
+            let bootstrap_record = notary.bootstrap_record_when(|it| it.is_holder(id)).await;
+            let is_newcomer = bootstrap_record
+                .oracle_membership
+                .newcomers()
+                .any(|it| it.id == id);
+            let commits = match may_be_wiped && bootstrap_record.established && !is_newcomer {
+                true => Some(
+                    oracle_membership::recall_commits(&self.host, &self.links, &bootstrap_record)
+                        .await,
+                ),
+                false if may_be_wiped || !bootstrap_record.established => {
+                    Some(OracleCommits::default())
+                }
                 false => None,
             };
-            self.take_seat(&charter, commits, &replicas, store, &keeper);
-            council::follow(notary, replicas).await;
+            self.take_seat(&bootstrap_record, commits, &replicas, store, &map_replica);
+            oracle_membership::follow(notary, replicas).await;
         });
         Ok(node)
     }
@@ -179,18 +187,20 @@ impl Assembly {
     /// Without `commits`, it seeks them once the replicas are open.
     fn take_seat(
         &self,
-        charter: &Charter,
+        bootstrap_record: &BootstrapRecord,
         commits: Option<OracleCommits>,
         replicas: &Replicas,
         store: Rc<dyn storage::Store>,
-        keeper: &Keeper,
+        map_replica: &MapReplica,
     ) {
         let (host, server, settings) = (&self.host, &self.server, self.config.settings.clone());
         let (awaits_word, commits) = (commits.is_none(), commits.unwrap_or_default());
         let group = |id, committed| GroupSpec {
             committed,
             awaits_word,
-            ..charter.council.group(id, charter.founding())
+            ..bootstrap_record
+                .oracle_membership
+                .group(id, bootstrap_record.founding())
         };
         oracle::serve(
             host,
@@ -203,19 +213,19 @@ impl Assembly {
         );
         shard::serve_deadlock_detector(host, server);
         coordinator::serve_lock_directory(host, server);
-        shard::history::serve_reckoner(host, server, settings.history);
-        keeper.open(
+        shard::history::serve_safe_point_service(host, server, settings.history);
+        map_replica.open(
             replicas,
             group(GroupId::MAP, commits.map),
-            charter.first_map(),
+            bootstrap_record.first_map(),
             settings.placement,
         );
         if awaits_word {
-            let (links, charter) = (self.links.clone(), charter.clone());
-            host.spawn(council::tell_commits(
+            let (links, bootstrap_record) = (self.links.clone(), bootstrap_record.clone());
+            host.spawn(oracle_membership::tell_commits(
                 host.clone(),
                 links,
-                charter,
+                bootstrap_record,
                 replicas.clone(),
             ));
         }
@@ -232,7 +242,7 @@ impl Assembly {
         let incarnation = self.incarnation(&disk)?;
         let saved_positions = SavedPositions::load(disk.log.clone(), reporter)?;
         let (placement, saved) = self.join_with(&disk, identity, &incarnation).await?;
-        let oracle = council::oracle_client(host, links, &placement);
+        let oracle = oracle_membership::oracle_client(host, links, &placement);
         let witnessed = Witnessed::ask(host, &oracle, reporter, &*disk.log).await;
         host.spawn(saved_positions.keep_up(host.clone(), reporter.clone()));
 

@@ -98,13 +98,13 @@ impl Follower {
         self.discard_the_unwanted(map);
         for shard in map.shards().iter().filter(|it| it.is_held_by(self.id)) {
             self.old_copies.forget(shard.id);
-            let is_first = map.has_laid_out(shard.id) || base::planted!("found-an-heir-afresh");
+            let is_first = map.has_laid_out(shard.id) || base::planted!("found-a-child-afresh");
             (self.shards).open(self.spec(map, shard), is_first.then_some(shard.slots));
-            self.replicas.aim(shard.id.into(), map.roster(shard));
+            self.replicas.aim(shard.id.into(), map.replica_set(shard));
         }
-        let heirs = map.splits().iter().map(|split| &split.heir);
-        for heir in heirs.filter(|heir| heir.is_held_by(self.id)) {
-            self.shards.open(self.spec(map, heir), None);
+        let children = map.splits().iter().map(|split| &split.child);
+        for child in children.filter(|child| child.is_held_by(self.id)) {
+            self.shards.open(self.spec(map, child), None);
         }
     }
 
@@ -112,7 +112,7 @@ impl Follower {
         self.witnessed.inform(map.shard_group(shard))
     }
 
-    /// The map may be older than an open replica's log. So that is told which roster the group has
+    /// The map may be older than an open replica's log. So that is told which replica set the group has
     /// reached without it, and stays if it has logged a later one. The first map, which finds no
     /// replica open, is newer than the disk: its leader confirmed it after this node started, and it
     /// succeeds the one that gave this node its replicas. Even so, it is no reason to erase [`OldCopies`].
@@ -131,37 +131,37 @@ impl Follower {
         }
     }
 
-    /// A source's last copy may have missed the ends of splits that the map takes to be over. They are
+    /// A parent's last copy may have missed the ends of splits that the map takes to be over. They are
     /// made again in the order in which they were made, so the oldest descendant whose slots it still
     /// holds is given all from its own first slot on. Returns whether that could be so.
-    fn press_ended_splits(&self, map: &ClusterMap, source: ShardId) -> bool {
+    fn press_ended_splits(&self, map: &ClusterMap, parent: ShardId) -> bool {
         if base::planted!("take-a-split-for-over") {
             return false;
         }
-        let unceded = (map.descendants_of(source))
-            .take_while(|it| self.shards.may_hold(source, it.slots.first));
+        let unceded = (map.descendants_of(parent))
+            .take_while(|it| self.shards.may_hold(parent, it.slots.first));
         let Some((oldest, top)) = unceded.clone().min_by_key(|it| it.id).zip(unceded.last()) else {
             return false;
         };
-        let mut heir = oldest.clone();
-        heir.slots.last = top.slots.last;
-        self.shards.cede(source, &heir);
+        let mut child = oldest.clone();
+        child.slots.last = top.slots.last;
+        self.shards.split_off(parent, &child);
         true
     }
 
     /// Returns whether any of this node's shards is being split.
     fn press_splits(&self, map: &ClusterMap) -> bool {
-        let is_here = |source| map.shard(source).is_some_and(|it| it.is_held_by(self.id));
+        let is_here = |parent| map.shard(parent).is_some_and(|it| it.is_held_by(self.id));
         let mut is_any = false;
         for shard in map.shards().iter().filter(|it| it.is_held_by(self.id)) {
             is_any |= self.press_ended_splits(map, shard.id);
         }
-        for split in map.splits().iter().filter(|split| is_here(split.source)) {
+        for split in map.splits().iter().filter(|split| is_here(split.parent)) {
             is_any = true;
             match split.stage {
                 Stage::Founding => {}
-                Stage::Copying => self.shards.cede(split.source, &split.heir),
-                Stage::CallingOff => self.shards.call_off(split.source, split.heir.id),
+                Stage::Copying => self.shards.split_off(split.parent, &split.child),
+                Stage::CallingOff => self.shards.call_off(split.parent, split.child.id),
             }
         }
         is_any

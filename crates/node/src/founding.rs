@@ -1,4 +1,4 @@
-//! An oracle settles the [`Charter`] with the others, keeps it, and keeps it up to date.
+//! An oracle settles the [`BootstrapRecord`] with the others, keeps it, and keeps it up to date.
 
 use std::cell::{Cell, RefCell};
 use std::pin::pin;
@@ -8,40 +8,42 @@ use std::time::Duration;
 use base::{Address, ClusterId, Host, NodeId, Signal};
 use futures_util::FutureExt;
 use futures_util::future::{join_all, select};
-use placement::messages::{PATIENCE, Setback};
-use placement::{Council, Keeper, Membership, Refusal, Reporter};
+use placement::messages::{Setback, TIMEOUT};
+use placement::{MapReplica, Membership, OracleMembership, Refusal, Reporter};
 use rpc::{CallError, Links, Message, Method, Request, Server};
 use serde::{Deserialize, Serialize};
 use storage::Log;
 
 use crate::StartError;
-use crate::charter::{Charter, Stance, Step, charter_of_a_survivor, next_step};
+use crate::bootstrap_record::{
+    BootstrapRecord, Stance, Step, bootstrap_record_of_a_survivor, next_step,
+};
 use crate::identity::Identity;
 
 /// The pause between rounds of asking the other oracles.
 const PAUSE: Duration = Duration::from_millis(100);
 /// The same, once this one has started.
 const GOSSIP_PAUSE: Duration = Duration::from_millis(500);
-/// How long an oracle of an established cluster waits for another to confirm its charter.
-const LONELY_PATIENCE: Duration = Duration::from_secs(5);
+/// How long an oracle of an established cluster waits for another to confirm its bootstrap record.
+const LONELY_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Asks an oracle where it stands.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum AskStance {
     ToKnow,
-    /// The asker will write a charter if nobody has one.
+    /// The asker will write a bootstrap record if nobody has one.
     ToFound,
 }
 
 impl Message for AskStance {
-    const METHOD: Method = Method::Charter;
+    const METHOD: Method = Method::BootstrapRecord;
 }
 
 impl Request for AskStance {
     type Reply = Stance;
 }
 
-/// Asks the first oracle to try, once, to write a charter.
+/// Asks the first oracle to try, once, to write a bootstrap record.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Found;
 
@@ -49,12 +51,12 @@ impl Message for Found {
     const METHOD: Method = Method::Found;
 }
 
-/// Holds an oracle's charter, and shows it to whoever asks.
+/// Holds an oracle's bootstrap record, and shows it to whoever asks.
 pub(crate) struct Notary {
     host: Host,
     log: Rc<dyn Log>,
     stance: RefCell<Stance>,
-    /// Known once a charter is on the disk.
+    /// Known once a bootstrap record is on the disk.
     id: Cell<Option<NodeId>>,
     kept: Signal,
     is_asked_to_found: Cell<bool>,
@@ -71,8 +73,8 @@ impl Notary {
         stance: Stance,
         id: Option<NodeId>,
     ) -> Result<Rc<Self>, StartError> {
-        if let Some(charter) = &stance.charter {
-            check(charter, &stance)?;
+        if let Some(bootstrap_record) = &stance.bootstrap_record {
+            check(bootstrap_record, &stance)?;
         }
         let is_founder = stance.may_found() && stance.oracles[0] == stance.profile.address;
         let notary = Rc::new(Self {
@@ -97,8 +99,8 @@ impl Notary {
         Ok(notary)
     }
 
-    /// Waits until this oracle has a charter on its disk that another oracle shares, or that no other
-    /// is left to share.
+    /// Waits until this oracle has a bootstrap record on its disk that another oracle shares, or that
+    /// no other is left to share.
     pub async fn settle(
         &self,
         links: &Links,
@@ -112,12 +114,12 @@ impl Notary {
             };
             self.has_told_founder.set(false);
             let own = self.stance.borrow().clone();
-            if let Some(charter) = &own.charter {
-                reporter.note_cluster(charter.cluster);
+            if let Some(bootstrap_record) = &own.bootstrap_record {
+                reporter.note_cluster(bootstrap_record.cluster);
             }
             heard = ask(links, others(&own, &heard).iter(), purpose).await?;
             match next_step(&own, &heard) {
-                Step::Proceed(charter) => return self.keep(charter).await,
+                Step::Proceed(bootstrap_record) => return self.keep(bootstrap_record).await,
                 Step::Enrol(oracles) => {
                     match placement::enrol(links, reporter, None, oracles).await {
                         Ok(()) => tracing::info!("admitted as a spare oracle"),
@@ -126,26 +128,26 @@ impl Notary {
                     }
                 }
                 Step::Refuse(refusal) => return Err(refusal.into()),
-                // The founder may have lost this charter with its disk, and be writing another on
+                // The founder may have lost this bootstrap record with its disk, and be writing another on
                 // this oracle's word that it has none.
                 Step::Copy(_) if self.has_told_founder.get() => {}
-                Step::Copy(charter) => {
-                    if charter.established {
+                Step::Copy(bootstrap_record) => {
+                    if bootstrap_record.established {
                         base::rare!("node: an empty oracle learns its cluster from the others");
                     }
-                    check(&charter, &own)?;
-                    self.stance.borrow_mut().charter = Some(charter.clone());
-                    return self.keep(charter).await;
+                    check(&bootstrap_record, &own)?;
+                    self.stance.borrow_mut().bootstrap_record = Some(bootstrap_record.clone());
+                    return self.keep(bootstrap_record).await;
                 }
                 Step::MayFound(oracles) if purpose == AskStance::ToFound => {
                     let cluster = ClusterId(self.host.random());
                     tracing::info!(%cluster, "founding the cluster");
-                    self.keep(Charter::new(cluster, oracles)).await?;
+                    self.keep(BootstrapRecord::new(cluster, oracles)).await?;
                 }
                 Step::MayFound(_) => reporter.waiting(Setback::NotFounded),
-                Step::Wait(obstacle) => match charter_of_a_survivor(&own, &heard) {
-                    Some(charter) if self.host.now() - began > LONELY_PATIENCE => {
-                        return self.keep(charter).await;
+                Step::Wait(obstacle) => match bootstrap_record_of_a_survivor(&own, &heard) {
+                    Some(bootstrap_record) if self.host.now() - began > LONELY_TIMEOUT => {
+                        return self.keep(bootstrap_record).await;
                     }
                     _ => reporter.waiting(obstacle),
                 },
@@ -157,7 +159,11 @@ impl Notary {
     /// Has the map record this oracle's key, so that it can be barred if the oracle is removed.
     pub async fn show_key(self: Rc<Self>, links: Links, reporter: Reporter, own: Membership) {
         loop {
-            let oracles = self.charter_when(|_| true).await.council.addresses();
+            let oracles = self
+                .bootstrap_record_when(|_| true)
+                .await
+                .oracle_membership
+                .addresses();
             match placement::enrol(&links, &reporter, Some(own), oracles).await {
                 Ok(()) | Err(Some(Setback::Refused(_))) => return,
                 Err(_) => self.host.sleep(PAUSE).await,
@@ -165,18 +171,18 @@ impl Notary {
         }
     }
 
-    /// Follows this oracle's own replica of the map and the other oracles' charters, for ever.
+    /// Follows this oracle's own replica of the map and the other oracles' bootstrap records, for ever.
     /// A spare has no replica, and one that has lost its seat is sent no more of the log.
-    pub async fn keep_up(self: Rc<Self>, links: Links, keeper: Keeper) {
+    pub async fn keep_up(self: Rc<Self>, links: Links, map_replica: MapReplica) {
         loop {
-            let known = self.charter_when(|_| true).await;
-            keeper.note_council(known.council.clone());
-            let from_map = pin!(learn_from_map(known.clone(), &keeper).map(Ok));
+            let known = self.bootstrap_record_when(|_| true).await;
+            map_replica.note_oracle_membership(known.oracle_membership.clone());
+            let from_map = pin!(learn_from_map(known.clone(), &map_replica).map(Ok));
             let from_others = pin!(self.learn_from_others(known.clone(), &links));
-            let (charter, _) = select(from_map, from_others).await.factor_first();
-            let kept = match charter {
-                Ok(charter) if charter == known => continue,
-                Ok(charter) => self.keep(charter).await,
+            let (bootstrap_record, _) = select(from_map, from_others).await.factor_first();
+            let kept = match bootstrap_record {
+                Ok(bootstrap_record) if bootstrap_record == known => continue,
+                Ok(bootstrap_record) => self.keep(bootstrap_record).await,
                 Err(refusal) => Err(refusal.into()),
             };
             if let Err(StartError::Refused(Refusal::Removed)) = kept
@@ -190,60 +196,85 @@ impl Notary {
 
     pub fn oracles(&self) -> Vec<Address> {
         let stance = self.stance.borrow();
-        (stance.charter.as_ref()).map_or(Vec::new(), |it| it.council.addresses())
+        (stance.bootstrap_record.as_ref()).map_or(Vec::new(), |it| it.oracle_membership.addresses())
     }
 
-    pub async fn charter_when(&self, holds: impl Fn(&Council) -> bool) -> Charter {
-        let found = || (self.stance.borrow().charter.clone()).filter(|it| holds(&it.council));
+    pub async fn bootstrap_record_when(
+        &self,
+        holds: impl Fn(&OracleMembership) -> bool,
+    ) -> BootstrapRecord {
+        let found = || {
+            (self.stance.borrow().bootstrap_record.clone())
+                .filter(|it| holds(&it.oracle_membership))
+        };
         self.kept.wait_for(found).await
     }
 
     async fn learn_from_others(
         &self,
-        mut charter: Charter,
+        mut bootstrap_record: BootstrapRecord,
         links: &Links,
-    ) -> Result<Charter, Refusal> {
+    ) -> Result<BootstrapRecord, Refusal> {
         self.host.sleep(GOSSIP_PAUSE).await;
         let own = self.stance.borrow().profile.address.clone();
-        let oracles = charter.council.addresses();
+        let oracles = bootstrap_record.oracle_membership.addresses();
         let others = oracles.iter().filter(|it| **it != own);
         let stances = ask(links, others, AskStance::ToKnow).await?;
-        (stances.iter().flat_map(|it| &it.charter)).for_each(|it| charter.learn(it));
-        Ok(charter)
+        (stances.iter().flat_map(|it| &it.bootstrap_record))
+            .for_each(|it| bootstrap_record.learn(it));
+        Ok(bootstrap_record)
     }
 
-    /// Fails if the charter says that this oracle has been removed.
-    async fn keep(&self, charter: Charter) -> Result<Membership, StartError> {
+    /// Fails if the bootstrap record says that this oracle has been removed.
+    async fn keep(&self, bootstrap_record: BootstrapRecord) -> Result<Membership, StartError> {
         let own = self.stance.borrow().clone();
         let membership = Membership {
-            cluster: charter.cluster,
-            node: charter.council.recognise(&own.profile, self.id.get())?,
+            cluster: bootstrap_record.cluster,
+            node: bootstrap_record
+                .oracle_membership
+                .recognise(&own.profile, self.id.get())?,
         };
-        let is_on_disk = self.id.get().is_some() && own.charter.as_ref() == Some(&charter);
+        let is_on_disk =
+            self.id.get().is_some() && own.bootstrap_record.as_ref() == Some(&bootstrap_record);
         if !is_on_disk {
-            let identity = Identity::new(&own.profile, membership, Some(charter));
+            let identity = Identity::new(&own.profile, membership, Some(bootstrap_record));
             identity.save(&*self.log).await?;
             self.id.set(Some(membership.node));
-            self.stance.borrow_mut().charter = identity.charter;
+            self.stance.borrow_mut().bootstrap_record = identity.bootstrap_record;
             self.kept.notify();
         }
         Ok(membership)
     }
 }
 
-async fn learn_from_map(mut charter: Charter, keeper: &Keeper) -> Charter {
-    let known = (charter.established, charter.council.version());
-    let map = keeper.map_when(|it| (it.is_established(), it.council_version()) > known);
+async fn learn_from_map(
+    mut bootstrap_record: BootstrapRecord,
+    map_replica: &MapReplica,
+) -> BootstrapRecord {
+    let known = (
+        bootstrap_record.established,
+        bootstrap_record.oracle_membership.version(),
+    );
+    let map =
+        map_replica.map_when(|it| (it.is_established(), it.oracle_membership_version()) > known);
     let map = map.await;
-    (charter.established, charter.council) = (map.is_established(), map.council());
-    charter
+    (
+        bootstrap_record.established,
+        bootstrap_record.oracle_membership,
+    ) = (map.is_established(), map.oracle_membership());
+    bootstrap_record
 }
 
-/// Whom to ask: those that `own` was told of, and those that any charter names.
+/// Whom to ask: those that `own` was told of, and those that any bootstrap record names.
 fn others(own: &Stance, heard: &[Stance]) -> Vec<Address> {
-    let charters = heard.iter().chain([own]).flat_map(|it| &it.charter);
-    let named = charters.filter(|it| it.established);
-    let mut others: Vec<_> = named.flat_map(|it| it.council.addresses()).collect();
+    let bootstrap_records = heard
+        .iter()
+        .chain([own])
+        .flat_map(|it| &it.bootstrap_record);
+    let named = bootstrap_records.filter(|it| it.established);
+    let mut others: Vec<_> = named
+        .flat_map(|it| it.oracle_membership.addresses())
+        .collect();
     others.extend_from_slice(&own.oracles);
     others.retain(|it| *it != own.profile.address);
     others.sort();
@@ -257,7 +288,7 @@ pub(crate) async fn ask(
     oracles: impl Iterator<Item = &Address>,
     purpose: AskStance,
 ) -> Result<Vec<Stance>, Refusal> {
-    let calls = oracles.map(|oracle| links.to(oracle).call(&purpose, PATIENCE));
+    let calls = oracles.map(|oracle| links.to(oracle).call(&purpose, TIMEOUT));
     let answers = join_all(calls).await;
     match (answers.iter()).any(|it| matches!(it, Err(CallError::Barred))) {
         true => Err(Refusal::Removed),
@@ -265,13 +296,13 @@ pub(crate) async fn ask(
     }
 }
 
-/// Checks that `charter` is one for this oracle as it was started. Once the cluster is established
-/// its oracles may change, and only the latest council can say.
-fn check(charter: &Charter, own: &Stance) -> Result<(), StartError> {
-    if charter.established {
+/// Checks that `bootstrap_record` is one for this oracle as it was started. Once the cluster is established
+/// its oracles may change, and only the latest oracle membership can say.
+fn check(bootstrap_record: &BootstrapRecord, own: &Stance) -> Result<(), StartError> {
+    if bootstrap_record.established {
         return Ok(());
     }
-    let map = charter.first_map();
+    let map = bootstrap_record.first_map();
     let oracles = map.oracles();
     if oracles != own.oracles {
         let oracles: Vec<_> = oracles.iter().map(Address::as_str).collect();

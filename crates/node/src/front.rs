@@ -4,14 +4,14 @@
 use std::sync::Arc;
 
 use base::Host;
-use coordinator::{Coordinator, Desk};
+use coordinator::{CommitQueue, Coordinator};
 use pgwire::{Seats, Service};
 use placement::Feed;
 use protocol::Router;
 use rpc::{LatestGeneration, Links, Outages};
 
 use crate::Settings;
-use crate::council::oracle_client;
+use crate::oracle_membership::oracle_client;
 
 /// All that a further thread needs in order to serve SQL for a coordinator that has started.
 #[derive(Clone)]
@@ -22,7 +22,7 @@ pub struct Front {
     settings: Settings,
     seats: Arc<Seats>,
     memory: engine::Memory,
-    desk: Desk,
+    commit_queue: CommitQueue,
 }
 
 impl Front {
@@ -42,7 +42,7 @@ impl Front {
             settings,
             seats: Arc::default(),
             memory,
-            desk: coordinator.open_desk(),
+            commit_queue: coordinator.open_commit_queue(),
         };
         (front.service(host, coordinator, placement), front)
     }
@@ -52,7 +52,7 @@ impl Front {
         let links = Links::sharing(host, self.outages.clone(), self.generation.clone());
         let placement = self.map.follow(host, &links);
         let coordinator = coordinator(host, &links, &placement);
-        coordinator.use_desk(self.desk.clone());
+        coordinator.use_commit_queue(self.commit_queue.clone());
         self.service(host, coordinator, placement)
     }
 

@@ -37,7 +37,7 @@ pub fn log_entry(input: &[u8]) {
 #[expect(clippy::too_many_lines, reason = "it has a line for each method")]
 fn bodies_of(method: Method) -> Bodies {
     let bodies = match method {
-        Method::Charter => Bodies::request::<AskStance>(),
+        Method::BootstrapRecord => Bodies::request::<AskStance>(),
         Method::Found => Bodies::message::<Found>(),
         Method::LayOut => Bodies::request::<map::LayOut>(),
         Method::Join => placement::fuzz::JOIN,
@@ -61,7 +61,7 @@ fn bodies_of(method: Method) -> Bodies {
         Method::Hold => Bodies::request::<shard::history::Hold>(),
         Method::LockInquiry => Bodies::request::<coordinator::Inquiry>(),
         Method::Attend => Bodies::request::<coordinator::Attend>(),
-        Method::Reckon => shard::fuzz::RECKON,
+        Method::GetSafePoint => shard::fuzz::GET_SAFE_POINT,
         Method::MapNews => placement::fuzz::MAP_NEWS,
         Method::Read => Bodies::request::<ToShard<verb::Read>>(),
         Method::Scan => Bodies::request::<ToShard<verb::Scan>>(),

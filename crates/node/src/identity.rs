@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use storage::{Batch, DiskError, Durability, Log, LogChange, Space, Store};
 
 use crate::StartError;
-use crate::charter::Charter;
+use crate::bootstrap_record::BootstrapRecord;
 
 /// The version of the encodings on the disk, which new kinds of command or key leave as it is. It comes
 /// first in the record, in every version.
@@ -22,19 +22,23 @@ pub(crate) struct Identity {
     role: Role,
     name: String,
     /// Only an oracle keeps one.
-    pub charter: Option<Charter>,
+    pub bootstrap_record: Option<BootstrapRecord>,
     /// Only a data node keeps one: the latest that it has acted on. It names the oracles, should those
     /// of `--join` be gone, and may be newer than what the last oracle has.
     pub map: Option<Rc<ClusterMap>>,
 }
 
 impl Identity {
-    pub fn new(profile: &Profile, membership: Membership, charter: Option<Charter>) -> Self {
+    pub fn new(
+        profile: &Profile,
+        membership: Membership,
+        bootstrap_record: Option<BootstrapRecord>,
+    ) -> Self {
         Self {
             membership,
             role: profile.role,
             name: profile.name.clone(),
-            charter,
+            bootstrap_record,
             map: None,
         }
     }

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use base::{Address, Generation, GroupId, Host, codec};
 use futures_util::future::join_all;
-use placement::messages::{AskIncarnation, PATIENCE, Reincarnate};
+use placement::messages::{AskIncarnation, Reincarnate, TIMEOUT};
 use placement::{Bulletin, Incarnation, Membership, Refusal};
 use rpc::{Links, Server};
 use storage::{DiskError, Durability, Log, LogChange};
@@ -95,7 +95,7 @@ impl SavedIncarnation {
         if !self.links.generation().take_news() {
             return Ok(());
         }
-        let ask = |peer: &Address| self.links.to(peer).call(&AskIncarnation, PATIENCE);
+        let ask = |peer: &Address| self.links.to(peer).call(&AskIncarnation, TIMEOUT);
         let answers = join_all(peers().iter().map(ask)).await;
         let found = answers.into_iter().flatten().flatten();
         let ours = found.filter(|it| self.member_of(it).is_some());

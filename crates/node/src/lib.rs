@@ -13,10 +13,9 @@
 
 mod admin;
 mod assembly;
+mod bootstrap_record;
 mod budget;
-mod charter;
 mod config;
-mod council;
 mod cutoff;
 mod follower;
 mod founding;
@@ -25,6 +24,7 @@ pub mod fuzz;
 mod identity;
 mod incarnation;
 mod old_copies;
+mod oracle_membership;
 mod positions;
 mod stop;
 

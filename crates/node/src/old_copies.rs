@@ -12,7 +12,7 @@ use std::time::Duration;
 use base::{Host, NodeId, ShardId};
 use futures_util::future::join_all;
 use multiraft::Replicas;
-use placement::messages::{AskReport, PATIENCE};
+use placement::messages::{AskReport, TIMEOUT};
 use placement::{ClusterMap, ShardInfo, ShardReport};
 use rpc::Links;
 
@@ -65,7 +65,7 @@ impl OldCopies {
 }
 
 async fn is_served(links: &Links, map: &ClusterMap, shard: &ShardInfo) -> bool {
-    let ask = |id| links.to(&map.node(id).address).call(&AskReport, PATIENCE);
+    let ask = |id| links.to(&map.node(id).address).call(&AskReport, TIMEOUT);
     let answers = join_all(shard.holders().map(ask)).await;
     let mut reports = answers.into_iter().flatten();
     reports.any(|it| it.cluster == Some(map.cluster()) && it.serves(shard.id))

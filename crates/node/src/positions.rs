@@ -19,7 +19,7 @@ use storage::{DiskError, Durability, Log, LogChange};
 /// The pause between looks at whether the record should change.
 const REVIEW_PAUSE: Duration = Duration::from_millis(250);
 /// How long a node that starts waits for the oracle, before it says so.
-const PATIENCE: Duration = Duration::from_secs(1);
+const TIMEOUT: Duration = Duration::from_secs(1);
 
 /// What a data node that starts has learnt of how far its shards had got.
 pub(crate) enum Witnessed {
@@ -45,7 +45,7 @@ impl Witnessed {
                 let is_empty = is_empty && !base::planted!("refill-with-no-witness");
                 return Self::Nothing { is_empty };
             }
-            match host.timeout(PATIENCE, oracle.recorded()).await {
+            match host.timeout(TIMEOUT, oracle.recorded()).await {
                 Ok(Ok(recorded)) => return Self::UpTo(recorded.shards),
                 _ => {
                     reporter.waiting("the oracle has no primary, to say how far the shards had got")

@@ -8,12 +8,12 @@ use multiraft::Replicas;
 use pgwire::Service;
 
 /// How long a node looks for others to take over what it leads.
-const HANDOVER_PATIENCE: Duration = Duration::from_secs(5);
+const HANDOVER_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long it then stays to say where the lead has gone. In that time it hears from every
 /// coordinator that has locks there.
 const FORWARDING: Duration = protocol::KEEP_ALIVE_EVERY.saturating_mul(2);
 /// How long a coordinator lets open transactions run on.
-const TRANSACTION_PATIENCE: Duration = Duration::from_secs(10);
+const TRANSACTION_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long it gives clients, and shards, to be told the last news.
 const LAST_WORDS: Duration = Duration::from_millis(100);
 
@@ -24,14 +24,14 @@ pub async fn hand_over(host: &Host, replicas: &Replicas) {
         // It may have won an election that was under way.
         replicas.leave().await;
     };
-    if host.timeout(HANDOVER_PATIENCE, leaving).await.is_err() {
+    if host.timeout(HANDOVER_TIMEOUT, leaving).await.is_err() {
         tracing::warn!("stopping while it leads, since no other replica was fit to take over");
     }
 }
 
 pub async fn dismiss_clients(host: &Host, service: &Service) {
     if host
-        .timeout(TRANSACTION_PATIENCE, service.drain())
+        .timeout(TRANSACTION_TIMEOUT, service.drain())
         .await
         .is_err()
     {

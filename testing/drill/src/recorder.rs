@@ -31,7 +31,7 @@ use self::tables::Layout;
 use crate::record::{CLIENTS_FILE, Clock, Entry, Lines, Opening, Wrong};
 
 /// How long a witness waits for an answer before it connects again.
-const PATIENCE: Duration = Duration::from_secs(15);
+const TIMEOUT: Duration = Duration::from_secs(15);
 const TICK: Duration = Duration::from_millis(200);
 
 /// Clients at work.
@@ -205,7 +205,7 @@ impl Witness {
         &mut self,
         work: impl AsyncFnOnce(&mut TcpConnection) -> Result<T, Error>,
     ) -> Result<T, Failure> {
-        let result = self.session.attempt(PATIENCE, work).await;
+        let result = self.session.attempt(TIMEOUT, work).await;
         if let Err(Failure::Refused(error)) = &result {
             self.scene.note_wrong(error.to_string());
             tokio::time::sleep(TICK).await;

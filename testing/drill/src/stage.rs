@@ -31,7 +31,7 @@ use crate::stop::Stop;
 const REST: Duration = Duration::from_secs(1);
 const POLL_PAUSE: Duration = Duration::from_millis(100);
 /// For anything that must happen sooner or later, on however slow a machine.
-const PATIENCE: Duration = Duration::from_secs(120);
+const TIMEOUT: Duration = Duration::from_secs(120);
 /// A lead goes to its group's preferred member once that has kept up for 3 s, and so within this time.
 const HANDOVER_DELAY: Duration = Duration::from_secs(5);
 /// A node that has been slow again and again stays on probation for over ten minutes.
@@ -166,7 +166,7 @@ impl Stage<'_> {
     }
 
     fn poll<T>(&mut self, look: impl FnMut(&mut Self) -> Result<T, String>) -> anyhow::Result<T> {
-        self.poll_for(PATIENCE, look)
+        self.poll_for(TIMEOUT, look)
     }
 
     /// Gives up at once if a node that should be running has stopped.

@@ -19,9 +19,9 @@ use crate::process::{Process, State};
 use crate::{Error, LocalNode, Shape};
 
 /// How long a killed process may take to end.
-const KILL_PATIENCE: Duration = Duration::from_secs(30);
+const KILL_TIMEOUT: Duration = Duration::from_secs(30);
 /// Longer than any node takes to wind down.
-const STOP_PATIENCE: Duration = Duration::from_secs(12);
+const STOP_TIMEOUT: Duration = Duration::from_secs(12);
 const KILL_POLL: Duration = Duration::from_millis(5);
 
 /// A handle on a local cluster. Dropping it leaves the nodes running.
@@ -210,7 +210,7 @@ impl Cluster {
             self.signal(&node.name, Signal::TERM)?;
             self.signal(&node.name, Signal::CONT)?;
         }
-        let deadline = Instant::now() + STOP_PATIENCE;
+        let deadline = Instant::now() + STOP_TIMEOUT;
         while nodes.iter().any(|node| self.pid(&node.name).is_some()) && Instant::now() < deadline {
             thread::sleep(KILL_POLL);
         }
@@ -276,7 +276,7 @@ impl Cluster {
     }
 
     fn await_end(&self, name: &str) -> Result<(), Error> {
-        let (process, deadline) = (self.process(name), Instant::now() + KILL_PATIENCE);
+        let (process, deadline) = (self.process(name), Instant::now() + KILL_TIMEOUT);
         while process.is_some_and(|process| process.state() != State::Ended) {
             if Instant::now() > deadline {
                 return Err(Error::Unkillable(name.to_owned()));

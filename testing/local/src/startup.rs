@@ -14,7 +14,7 @@ use crate::{Cluster, Error, LocalNode};
 
 const POLL: Duration = Duration::from_millis(25);
 /// How long a cluster may take to serve, or a node to open its folder.
-const PATIENCE: Duration = Duration::from_secs(120);
+const TIMEOUT: Duration = Duration::from_secs(120);
 /// How long to wait for a node to take its full part. It may be waiting for others that are
 /// down, or have a whole disk to refill.
 const GRACE: Duration = Duration::from_secs(5);
@@ -122,7 +122,7 @@ impl<'a> Startup<'a> {
 
     async fn serve(&self) -> Result<(), Error> {
         self.found().await?;
-        let served = self.persist(PATIENCE, async || self.check_serving().await);
+        let served = self.persist(TIMEOUT, async || self.check_serving().await);
         served.await.map_err(|reason| self.not_serving(reason))?;
         // The cluster serves, whether or not its last replicas catch up in time.
         let _ = self
@@ -137,7 +137,7 @@ impl<'a> Startup<'a> {
         }
         let options = InitOptions {
             data_nodes: Some(self.cluster.shape().data_nodes),
-            patience: PATIENCE,
+            timeout: TIMEOUT,
             ..InitOptions::default()
         };
         match self.admin.init(options).await {
@@ -154,7 +154,7 @@ impl<'a> Startup<'a> {
             Some(_) => Ok(()),
             None => Err(format!("{} does not answer", node.name)),
         };
-        let answered = self.persist(PATIENCE, answers).await;
+        let answered = self.persist(TIMEOUT, answers).await;
         answered.map_err(|reason| self.not_serving(reason))?;
         // While an oracle or data node is down, this one may well have to wait for it.
         let mut holders = self
@@ -220,10 +220,10 @@ impl<'a> Startup<'a> {
     /// Repeats `check` until it passes, or returns its last complaint.
     async fn persist(
         &self,
-        patience: Duration,
+        timeout: Duration,
         check: impl AsyncFn() -> Result<(), String>,
     ) -> Result<(), String> {
-        let deadline = self.host.now() + patience;
+        let deadline = self.host.now() + timeout;
         loop {
             match check().await {
                 Err(_) if self.host.now() < deadline => self.host.sleep(POLL).await,

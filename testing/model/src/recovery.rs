@@ -15,7 +15,7 @@ type Position = u8;
 const TRANSACTIONS: [usize; 2] = [0, 1];
 /// The shard of the lower slot, that of the upper, and the one to which the upper may move.
 const SHARDS: [usize; 3] = [0, 1, 2];
-const HEIR: usize = 2;
+const CHILD: usize = 2;
 const MAX_RESOLVES: u8 = 2;
 
 #[derive(Clone, Copy)]
@@ -31,7 +31,7 @@ pub enum Rule {
     AForgottenPartIsBehind,
     ResolvingFoldsAdditions,
     ResolvingNeedsTheLead,
-    HeirsInheritNoMoreThanWasResolved,
+    ChildrenInheritNoMoreThanWasResolved,
     HistoryWaitsForEveryVoter,
 }
 
@@ -88,8 +88,8 @@ pub struct State {
     ripe: [[bool; 2]; 2],
     commits: [Option<Timestamp>; 2],
     second_read_first: bool,
-    /// What the source keeps for its heir, once it has split.
-    ceded: Option<Shard>,
+    /// What the parent keeps for its child, once it has split.
+    split_off: Option<Shard>,
     last_copy: LastCopy,
     horizon: Timestamp,
     resolves: u8,
@@ -118,8 +118,8 @@ fn slots_of(txn: usize) -> std::ops::Range<usize> {
 
 impl State {
     fn holder(&self, slot: usize) -> usize {
-        match (slot, self.ceded) {
-            (1, Some(_)) => HEIR,
+        match (slot, self.split_off) {
+            (1, Some(_)) => CHILD,
             _ => slot,
         }
     }
@@ -133,12 +133,14 @@ impl State {
         self.clock
     }
 
-    /// Each slot's rows as the recovery finds them. An heir whose copy has none is sent them again, and a
-    /// source's copy from before the split lets go of them.
+    /// Each slot's rows as the recovery finds them. A child whose copy has none is sent them again, and a
+    /// parent's copy from before the split lets go of them.
     fn survivor(&self, slot: usize) -> Shard {
         match self.last_copy {
-            LastCopy::Shard(HEIR, copy) if slot == 1 && copy.end == 0 && self.ceded.is_some() => {
-                self.ceded.unwrap_or(copy)
+            LastCopy::Shard(CHILD, copy)
+                if slot == 1 && copy.end == 0 && self.split_off.is_some() =>
+            {
+                self.split_off.unwrap_or(copy)
             }
             LastCopy::Shard(shard, copy) if shard == self.holder(slot) => copy,
             _ => self.shards[self.holder(slot)],
@@ -190,12 +192,12 @@ impl Recovery {
     }
 
     fn split(self, state: &mut State) {
-        let mut heir = state.shards[1];
-        if !self.has(Rule::HeirsInheritNoMoreThanWasResolved) {
-            heir.resolved = state.tick();
+        let mut child = state.shards[1];
+        if !self.has(Rule::ChildrenInheritNoMoreThanWasResolved) {
+            child.resolved = state.tick();
         }
-        heir.end = 1;
-        (state.shards[HEIR], state.ceded) = (heir, Some(heir));
+        child.end = 1;
+        (state.shards[CHILD], state.split_off) = (child, Some(child));
         state.shards[1].end += 1;
         state.oracle.positions[1] = state.shards[1].end;
         state.oracle.end += 1;
@@ -270,7 +272,7 @@ impl Model for Recovery {
             actions
                 .extend((!self.has(Rule::ResolvingNeedsTheLead)).then_some(Action::ResolveAlone));
         }
-        actions.extend(state.ceded.is_none().then_some(Action::Split));
+        actions.extend(state.split_off.is_none().then_some(Action::Split));
         actions.push(Action::RaiseHorizon);
         if state.last_copy == LastCopy::KeepsUp {
             actions.extend(SHARDS.map(Action::LeaveShardBehind));
@@ -390,7 +392,7 @@ mod tests {
             AForgottenPartIsBehind,
             ResolvingFoldsAdditions,
             ResolvingNeedsTheLead,
-            HeirsInheritNoMoreThanWasResolved,
+            ChildrenInheritNoMoreThanWasResolved,
             HistoryWaitsForEveryVoter,
         ] {
             let model = Recovery {

@@ -60,7 +60,7 @@ impl Scenario {
             return;
         }
         if random.chance(0.7) {
-            // Newcomers are taught the log from its start, and slowly.
+            // Newcomers are sent the log from its start, and slowly.
             replica.flush_every_bytes = whole.flush_every_bytes;
             (replica.max_entry_bytes, replica.copy_bytes_per_second) = (300, 100_000);
         }
@@ -99,7 +99,7 @@ pub fn draw_limits(random: &Random, settings: &mut Settings) -> Limits {
     shard.page_bytes = shard
         .page_bytes
         .min(random.pick(&[usize::MAX, usize::MAX, 10]));
-    shard.max_tally_bytes = random.pick(&[shard.max_tally_bytes, 1, 400]);
+    shard.max_escrow_bytes = random.pick(&[shard.max_escrow_bytes, 1, 400]);
     let piece_bytes = random.pick(&[frame_bytes / 32, frame_bytes / 32, 1, 100]);
     Limits {
         frame_bytes,
@@ -183,7 +183,7 @@ fn draw_settings(random: &Random) -> Settings {
     vary(random, &mut shard.spill_bytes, &[16, 700, 1500]);
     vary(random, &mut shard.max_note_bytes, &[1, 1200, 100_000]);
     vary(random, &mut shard.max_crowd, &[0, 2]);
-    vary(random, &mut shard.crowd_patience, &[ms(50)]);
+    vary(random, &mut shard.crowd_timeout, &[ms(50)]);
     vary(random, &mut shard.preview_rows, &[1, 2]);
     vary(random, &mut shard.page_rows, &[3, 10]);
     vary(random, &mut shard.page_locks, &[1, 3]);
@@ -199,7 +199,7 @@ fn draw_settings(random: &Random) -> Settings {
     vary(random, &mut sql.max_batch_rows, &[1, 3]);
     vary(
         random,
-        &mut postgres.rerun_patience,
+        &mut postgres.retry_timeout,
         &[ms(0), ms(500), ms(60_000)],
     );
     settings

@@ -35,7 +35,7 @@ fn a_statement_waits_out_the_loss_of_the_primary_oracle() {
 }
 
 #[test]
-fn an_outage_that_outlasts_the_reruns_is_reported_and_the_connection_survives_it() {
+fn an_outage_that_outlasts_the_retries_is_reported_and_the_connection_survives_it() {
     let sim = Sim::new(0);
     sim.run(async {
         let cluster = Cluster::start(&sim, &Layout::default()).await;
@@ -54,7 +54,7 @@ fn an_overload_waits_its_turn_and_is_then_refused_while_begun_transactions_go_on
     sim.run(async {
         let mut layout = Layout::default();
         layout.settings.postgres.max_running = 1;
-        let patience = layout.settings.postgres.queue_patience;
+        let timeout = layout.settings.postgres.queue_timeout;
         let cluster = Cluster::start(&sim, &layout).await;
         let connect = async || cluster.connect(0).await.unwrap();
         let (mut begun, mut slow, mut late) = (connect().await, connect().await, connect().await);
@@ -71,11 +71,11 @@ fn an_overload_waits_its_turn_and_is_then_refused_while_begun_transactions_go_on
         cluster.network.intercept(hold_writes);
         let occupy = slow.execute("UPDATE t SET n = n + 1");
         let crowd = async {
-            sim.sleep(patience / 10).await;
+            sim.sleep(timeout / 10).await;
             let refusal = late.execute("INSERT INTO t VALUES (2, 10)").await;
             assert_eq!(refusal.unwrap_err().state(), Some("53000"));
             let release = async {
-                sim.sleep(patience / 2).await;
+                sim.sleep(timeout / 2).await;
                 assert_eq!(begun.integer("SELECT n FROM t").await, Ok(1));
                 begun.execute("COMMIT").await.unwrap();
                 cluster.heal();

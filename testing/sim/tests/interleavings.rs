@@ -138,7 +138,7 @@ fn a_statement_does_not_see_its_own_entries_in_an_index_where_a_parent_was_locke
 }
 
 #[test]
-fn a_rerun_finds_the_sessions_last_number_as_it_was() {
+fn a_retry_finds_the_sessions_last_number_as_it_was() {
     let schema = "CREATE SEQUENCE s; CREATE TABLE t (id int PRIMARY KEY, v bigint); \
                   INSERT INTO t VALUES (1, 0); SELECT nextval('s')";
     tell(schema, async |cluster, loser, winner| {

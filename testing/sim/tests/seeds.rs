@@ -112,11 +112,11 @@ fn shortcut(bug: &str) -> Option<Fault> {
         "import-under-todays-schema" => Fault::StepClock,
         "decline-too-soon" => Fault::SlowDisk,
         "leave-half-a-snapshot-unmarked" => Fault::InterruptSnapshot,
-        "rerun-unknown-outcome" | "roll-back-unknown-outcome" => Fault::Maroon,
-        "honour-an-old-bequest" | "prepare-without-pins" | "restart-an-interrupted-write" => {
-            Fault::Terminate
-        }
-        "abandon-heir-unasked" | "keep-an-earlier-attempt" | "leave-an-heir-waiting" => {
+        "retry-unknown-outcome" | "roll-back-unknown-outcome" => Fault::Maroon,
+        "restore-an-old-handover-state"
+        | "prepare-without-row-locks"
+        | "restart-an-interrupted-write" => Fault::Terminate,
+        "abandon-child-unasked" | "keep-an-earlier-attempt" | "leave-a-child-waiting" => {
             Fault::HarrySplit
         }
         "trust-messages-of-an-earlier-boot" => Fault::Haunt,
@@ -131,7 +131,7 @@ fn shortcut(bug: &str) -> Option<Fault> {
         | "trust-the-last-oracle" => Fault::Disaster,
         "join-two-shipments" => Fault::ResendSnapshot,
         "go-by-the-highest-configuration" => Fault::CallOffMove,
-        "vouch-for-a-half-taught-replica" => Fault::Blackout,
+        "vouch-for-a-half-caught-up-replica" => Fault::Blackout,
         "commit-past-a-closed-gate" | "commit-under-any-schema" | "commit-whatever-was-read" => {
             Fault::LoseAttendance
         }

@@ -228,7 +228,7 @@ fn large_transactions_that_together_overflow_a_nodes_memory_all_commit() {
     });
 }
 
-/// With several names, some table's definition is on another shard than its grave.
+/// With several names, some table's definition is on another shard than its table tombstone.
 #[test]
 fn a_drop_that_is_overtaken_between_its_two_writes_is_told_to_retry() {
     for name in ["a", "b", "c", "d"] {

@@ -92,13 +92,13 @@ impl Session {
     /// Does `work` once, after a pause if earlier attempts keep failing.
     pub async fn attempt<T>(
         &mut self,
-        patience: Duration,
+        time_limit: Duration,
         work: impl AsyncFnOnce(&mut TcpConnection) -> Result<T, Error>,
     ) -> Result<T, Failure> {
         self.pause().await;
         self.failures_in_a_row += 1;
         let mut connection = self.take_connection().await?;
-        let result = timeout(patience, work(&mut connection))
+        let result = timeout(time_limit, work(&mut connection))
             .await
             .unwrap_or_else(|elapsed| Err(io::Error::from(elapsed).into()));
         if let Err(error) = &result {
@@ -107,7 +107,7 @@ impl Session {
 
         let mut is_sound = matches!(result, Ok(_) | Err(Error::Server(_)));
         if is_sound && connection.in_transaction() {
-            let rollback = timeout(patience, connection.query("ROLLBACK")).await;
+            let rollback = timeout(time_limit, connection.query("ROLLBACK")).await;
             is_sound = matches!(rollback, Ok(Ok(_)));
         }
         if is_sound {
@@ -126,12 +126,12 @@ impl Session {
     /// Attempts `work`, which must be safe to repeat, until it succeeds or is refused.
     pub async fn persist<T>(
         &mut self,
-        patience: Duration,
+        time_limit: Duration,
         work: impl AsyncFnOnce(&mut TcpConnection) -> Result<T, Error> + Clone,
     ) -> Result<T, Error> {
         let started = Instant::now();
         loop {
-            match self.attempt(patience, work.clone()).await {
+            match self.attempt(time_limit, work.clone()).await {
                 Ok(value) => return Ok(value),
                 Err(Failure::Aborted(_) | Failure::InDoubt(_))
                     if started.elapsed() < PERSISTENCE => {}

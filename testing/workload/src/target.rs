@@ -14,7 +14,7 @@ use tokio_util::either::Either;
 
 use crate::connection::{Connection, Error, Login, Statement};
 
-const CONNECT_PATIENCE: Duration = Duration::from_secs(3);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// Logins under way at one coordinator. Each hashes its password for milliseconds, so thousands
 /// that started together would all run out of time together.
 const MAX_LOGINS: usize = 64;
@@ -82,7 +82,7 @@ impl Target {
             connection.prepare(statements).await?;
             Ok(connection)
         };
-        let connected = tokio::time::timeout(CONNECT_PATIENCE, connect).await;
+        let connected = tokio::time::timeout(CONNECT_TIMEOUT, connect).await;
         connected.map_err(io::Error::from)?
     }
 

@@ -14,7 +14,7 @@ use base::{NodeId, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::message::MAX_COUNT;
-use crate::{Member, Roster};
+use crate::{Member, ReplicaSet};
 
 /// Begins an entry that holds a configuration. As the length of a command, it would be absurd.
 const TAG: [u8; 5] = [0xff, 0xff, 0xff, 0xff, 0x0f];
@@ -23,8 +23,8 @@ const TAG: [u8; 5] = [0xff, 0xff, 0xff, 0xff, 0x0f];
 pub struct Configuration {
     /// How many have been logged, with this one. Number 0 stands in until the first is.
     pub number: u64,
-    pub goal: Roster,
-    /// The version of the latest roster that the group has wholly reached.
+    pub goal: ReplicaSet,
+    /// The version of the latest replica set that the group has wholly reached.
     pub reached: u64,
     pub voters: Vec<Member>,
     pub learners: Vec<Member>,
@@ -64,12 +64,12 @@ impl Health {
 }
 
 impl Configuration {
-    pub fn stand_in(roster: &Roster) -> Self {
+    pub fn stand_in(replica_set: &ReplicaSet) -> Self {
         Self {
             number: 0,
-            goal: roster.clone(),
-            reached: roster.version,
-            voters: roster.members.clone(),
+            goal: replica_set.clone(),
+            reached: replica_set.version,
+            voters: replica_set.members.clone(),
             learners: Vec::new(),
             swap: None,
             former: Vec::new(),
@@ -174,7 +174,7 @@ impl Configuration {
     /// What `leader` logs once this configuration is committed, if anything.
     pub fn next(
         &self,
-        aim: &Roster,
+        aim: &ReplicaSet,
         leader: NodeId,
         health: impl Fn(NodeId) -> Health,
     ) -> Option<Self> {
@@ -282,29 +282,29 @@ fn is_majority<'a>(
 mod tests {
     use super::*;
 
-    fn roster(nodes: &[u32]) -> Roster {
+    fn replica_set(nodes: &[u32]) -> ReplicaSet {
         let members = nodes.iter().map(|&node| Member {
             node: NodeId(node),
             address: "somewhere:1".into(),
         });
         let (version, members) = (0, members.collect());
-        Roster { version, members }
+        ReplicaSet { version, members }
     }
 
     fn is_accepted(number: u64, goal: &[u32]) -> bool {
         let configuration = Configuration {
             number,
-            goal: roster(goal),
-            ..Configuration::stand_in(&roster(&[1, 2, 3]))
+            goal: replica_set(goal),
+            ..Configuration::stand_in(&replica_set(&[1, 2, 3]))
         };
         Configuration::from_entry(&configuration.to_entry()).is_some()
     }
 
     #[test]
     fn an_announced_swap_waits_for_a_voter_that_it_needs_and_is_not_withdrawn() {
-        let aim = Roster {
+        let aim = ReplicaSet {
             version: 1,
-            ..roster(&[1, 2, 4])
+            ..replica_set(&[1, 2, 4])
         };
         // The newcomer is too sick to be counted on.
         let next = |from: &Configuration, is_behind: bool| {
@@ -314,7 +314,7 @@ mod tests {
                 is_behind: is_behind && node == NodeId(2),
             })
         };
-        let mut latest = Configuration::stand_in(&roster(&[1, 2, 3]));
+        let mut latest = Configuration::stand_in(&replica_set(&[1, 2, 3]));
         while latest.swap.is_none() {
             latest = next(&latest, false).unwrap();
         }

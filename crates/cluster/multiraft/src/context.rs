@@ -12,7 +12,7 @@ use crate::agenda::Agenda;
 use crate::health::Health;
 use crate::throttle::Throttle;
 
-/// The unit of all patience. Ticks are counted as they are run, and missed ones are never made up,
+/// The unit of all timeouts. Ticks are counted as they are run, and missed ones are never made up,
 /// so a node that was starved or frozen does not wake up and blame its peers.
 pub const TICK: Duration = Duration::from_millis(100);
 

@@ -17,9 +17,9 @@ pub struct Deposed;
 
 /// Good for one term. Once ended, it is ended for ever.
 #[derive(Clone)]
-pub struct Leadership(Rc<Tenure>);
+pub struct Leadership(Rc<LeadershipState>);
 
-struct Tenure {
+struct LeadershipState {
     group: GroupId,
     term: Term,
     previous_term: Term,
@@ -40,7 +40,7 @@ struct Tenure {
 /// A command on its way through the log.
 #[derive(Clone)]
 pub struct Appended {
-    tenure: Rc<Tenure>,
+    state: Rc<LeadershipState>,
     outcome: Outcome,
 }
 
@@ -53,9 +53,9 @@ impl Appended {
 
     /// Resolves once the leader has synced it, and never if the leader is deposed first.
     pub async fn synced(self) -> Position {
-        let is_synced = |it: &Position| (1..=self.tenure.synced.get()).contains(&it.index);
+        let is_synced = |it: &Position| (1..=self.state.synced.get()).contains(&it.index);
         let position = || Some(self.outcome.0.position.get()).filter(is_synced);
-        self.tenure.sync_ended.wait_for(position).await
+        self.state.sync_ended.wait_for(position).await
     }
 }
 
@@ -112,8 +112,8 @@ impl Leadership {
 
     /// The same, for a caller that also wants to hear when this replica has synced the command.
     pub fn submit(&self, command: Vec<u8>) -> Appended {
-        let (tenure, outcome) = (self.0.clone(), self.queue(command));
-        Appended { tenure, outcome }
+        let (state, outcome) = (self.0.clone(), self.queue(command));
+        Appended { state, outcome }
     }
 
     /// The last entry that this leader has applied, which is therefore committed.
@@ -124,9 +124,9 @@ impl Leadership {
     fn queue(&self, command: Vec<u8>) -> Outcome {
         let fits_a_frame = command.len() <= self.0.max_command_bytes;
         assert!(fits_a_frame, "a command is too long");
-        self.request(|tenure| {
-            let mut drafts = tenure.drafts.borrow_mut();
-            let fits = |last: &Draft| last.commands.len() + command.len() <= tenure.max_entry_bytes;
+        self.request(|state| {
+            let mut drafts = state.drafts.borrow_mut();
+            let fits = |last: &Draft| last.commands.len() + command.len() <= state.max_entry_bytes;
             if !drafts.back().is_some_and(fits) {
                 drafts.push_back(Draft::default());
             }
@@ -139,8 +139,8 @@ impl Leadership {
     /// Resolves once a majority has said, after this call, that it knows of no later term. So no
     /// successor had been elected when the call was made. It touches no disk.
     pub fn confirm(&self) -> impl Future<Output = Result<(), Deposed>> + use<> {
-        self.request(|tenure| {
-            let mut round = tenure.next_round.borrow_mut();
+        self.request(|state| {
+            let mut round = state.next_round.borrow_mut();
             round.get_or_insert_default().clone()
         })
         .wait()
@@ -158,7 +158,7 @@ impl Leadership {
         }
     }
 
-    fn request(&self, queue: impl FnOnce(&Tenure) -> Outcome) -> Outcome {
+    fn request(&self, queue: impl FnOnce(&LeadershipState) -> Outcome) -> Outcome {
         if !self.is_current() {
             return self.0.end.clone();
         }
@@ -170,7 +170,7 @@ impl Leadership {
 /// The driver's side.
 impl Leadership {
     pub(crate) fn new(context: &Context, group: GroupId, term: Term, previous_term: Term) -> Self {
-        Self(Rc::new(Tenure {
+        Self(Rc::new(LeadershipState {
             group,
             term,
             previous_term,

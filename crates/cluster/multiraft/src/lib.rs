@@ -10,7 +10,7 @@
 //! - Any start may be from an old or empty disk. So a replica takes no part until every other
 //!   voter of the configuration in the best log has told it how far the log had got, and
 //!   then votes as if it had all that.
-//! - A group moves to a later [`Roster`] one voter at a time, and a voter leaves only for a
+//! - A group moves to a later [`ReplicaSet`] one voter at a time, and a voter leaves only for a
 //!   learner that holds the data. A leader never removes itself.
 //! - Once a replica has heard of a peer's new boot, nothing from an earlier one counts.
 //! - The store holds a prefix of the committed commands and says which, or says that it is half
@@ -18,7 +18,7 @@
 //!   what the store has saved and flushed.
 //! - A snapshot counts only if it matches its sender's count and hash.
 //! - Clocks decide only how soon things happen, and which member had best lead.
-//! - Only an operator's [`Salvage`] breaks these rules, and no older copy can then be added to.
+//! - Only an operator's [`ForcedRecovery`] breaks these rules, and no older copy can then be added to.
 //!
 //! This crate must not know what a command means, nor how groups are placed.
 
@@ -40,9 +40,11 @@ mod status;
 mod throttle;
 
 pub use context::Settings;
-pub use group::{Claim, Remnant, Salvage, TERMS_LEAPT, Testimony, Witness};
+pub use group::{
+    ForcedRecovery, LeadershipClaim, LeadershipConfirmation, Remnant, TERMS_LEAPT, Witness,
+};
 pub use leadership::{Appended, Deposed, Leadership};
 pub use message::Position;
 pub use replicas::Replicas;
-pub use spec::{Founding, GroupSpec, Member, Roster, StateMachine};
+pub use spec::{Founding, GroupSpec, Member, ReplicaSet, StateMachine};
 pub use status::{Delays, ReplicaStatus, Role, Sickness, VouchError, Wait};

@@ -60,7 +60,7 @@ impl GroupLog {
     pub fn recover(context: &Rc<Context>, spec: &GroupSpec) -> Result<Self, DiskError> {
         let damaged = || DiskError(format!("the log of group {} is damaged", spec.id));
         let found = context.disk.log.recover(spec.id)?;
-        let stand_in = Rc::new(Configuration::stand_in(&spec.roster));
+        let stand_in = Rc::new(Configuration::stand_in(&spec.replica_set));
         let Record::V1 {
             term,
             owed,

@@ -71,7 +71,7 @@ pub enum Body {
     Void(Ticket),
     Ticketed(Ticket, Term, Message),
     /// From a leader to a learner. The reply will count for nothing, so any replica may give it.
-    Lesson(Ticket, Term, Message),
+    CatchUpAppend(Ticket, Term, Message),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -89,7 +89,7 @@ pub struct Report {
     pub last: Position,
     /// The latest in its log.
     pub configuration: Rc<Configuration>,
-    /// A roster that it was told the group has reached. It may have discarded what came before.
+    /// A replica set that it was told the group has reached. It may have discarded what came before.
     pub reached: Option<u64>,
 }
 
@@ -195,7 +195,7 @@ impl Digest {
 pub struct Label {
     pub group: GroupId,
     pub from: NodeId,
-    /// Two shipments from one position may differ by leftovers, and so in where their chunks end.
+    /// Two shipments from one position may differ in their garbage, and so in where their chunks end.
     pub nonce: Nonce,
     pub ticket: Ticket,
     pub term: Term,

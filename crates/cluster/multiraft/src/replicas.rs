@@ -18,12 +18,12 @@ use crate::health::Health;
 use crate::message::Chunk;
 use crate::throttle::Throttle;
 use crate::{
-    Claim, GroupSpec, Member, ReplicaStatus, Roster, Salvage, Settings, Sickness, StateMachine,
-    Testimony, VouchError,
+    ForcedRecovery, GroupSpec, LeadershipClaim, LeadershipConfirmation, Member, ReplicaSet,
+    ReplicaStatus, Settings, Sickness, StateMachine, VouchError,
 };
 
 /// How long a request is held while the lead changes hands.
-const CHANGE_PATIENCE: Duration = Duration::from_millis(300);
+const CHANGE_TIMEOUT: Duration = Duration::from_millis(300);
 
 #[derive(Clone)]
 pub struct Replicas {
@@ -37,7 +37,7 @@ pub struct Replicas {
 struct Reopening {
     spec: GroupSpec,
     machine: Box<dyn StateMachine>,
-    aim: Option<Roster>,
+    aim: Option<ReplicaSet>,
 }
 
 impl Replicas {
@@ -108,22 +108,22 @@ impl Replicas {
     /// Tells this replica where its group should be. Whichever replica leads takes the group there,
     /// and then hands the lead to the first member. To call a move off, aim at a later version.
     ///
-    /// Every node that a roster names must keep the group open until a later one is reached.
-    pub fn aim(&self, group: GroupId, roster: Roster) {
+    /// Every node that a replica set names must keep the group open until a later one is reached.
+    pub fn aim(&self, group: GroupId, replica_set: ReplicaSet) {
         if let Some(Some(wish)) = self.erasing.borrow_mut().get_mut(&group) {
-            wish.aim = Some(roster);
+            wish.aim = Some(replica_set);
             return;
         }
-        self.with_groups(|groups| groups.get_mut(&group).map(|group| group.aim(roster)));
+        self.with_groups(|groups| groups.get_mut(&group).map(|group| group.aim(replica_set)));
     }
 
     /// Closes this node's replica, if it is open, and frees its log and store. The group must
-    /// have reached a roster later than any up to `version` that names this node, or be unwanted.
+    /// have reached a replica set later than any up to `version` that names this node, or be unwanted.
     ///
-    /// Does nothing if the replica has logged a roster after `version`, which may have taken it back.
+    /// Does nothing if the replica has logged a replica set after `version`, which may have taken it back.
     /// Only an open replica is asked, so for any other the word must be newer than this boot.
     pub fn discard(&self, group: GroupId, version: u64) {
-        let is_back = |replica: &Group| replica.has_logged_roster_after(version);
+        let is_back = |replica: &Group| replica.has_logged_replica_set_after(version);
         if self.with_groups(|groups| groups.get(&group).is_some_and(is_back))
             && !base::planted!("discard-on-stale-word")
         {
@@ -141,7 +141,8 @@ impl Replicas {
             let wish = this.erasing.borrow_mut().remove(&group).flatten();
             if let Some(Reopening { spec, machine, aim }) = wish {
                 this.open(spec, machine);
-                aim.into_iter().for_each(|roster| this.aim(group, roster));
+                aim.into_iter()
+                    .for_each(|replica_set| this.aim(group, replica_set));
             }
         });
     }
@@ -190,12 +191,12 @@ impl Replicas {
     }
 
     /// `None` unless this replica takes itself to lead `group`.
-    pub fn claim(&self, group: GroupId) -> Option<Claim> {
+    pub fn claim(&self, group: GroupId) -> Option<LeadershipClaim> {
         self.with_groups(|groups| groups.get(&group)?.claim())
     }
 
-    pub fn testimony(&self, group: GroupId) -> Option<Testimony> {
-        self.with_groups(|groups| groups.get(&group)?.testimony())
+    pub fn confirmation(&self, group: GroupId) -> Option<LeadershipConfirmation> {
+        self.with_groups(|groups| groups.get(&group)?.confirmation())
     }
 
     /// Waits, briefly, while this replica is giving up the lead or taking it. Then names the member
@@ -205,7 +206,7 @@ impl Replicas {
         let is_changing =
             |groups: &mut Groups| groups.get(&group).is_some_and(Group::is_changing_hands);
         let settled = (self.context.turn_ended).wait_until(|| !self.with_groups(is_changing));
-        let _either_way = self.context.host.timeout(CHANGE_PATIENCE, settled).await;
+        let _either_way = self.context.host.timeout(CHANGE_TIMEOUT, settled).await;
         self.with_groups(|groups| groups.get(&group)?.likely_leader())
     }
 
@@ -268,14 +269,18 @@ impl Replicas {
 
     /// Makes this replica the whole of its group, whose other members must be gone for good. What
     /// only they held is lost. Returns false if it has no whole copy, or follows a leader.
-    pub fn salvage(&self, group: GroupId, order: Salvage) -> bool {
+    pub fn forced_recovery(&self, group: GroupId, order: ForcedRecovery) -> bool {
         self.context.agenda.add(group);
-        self.with_groups(|groups| groups.get_mut(&group).is_some_and(|it| it.salvage(order)))
+        self.with_groups(|groups| {
+            groups
+                .get_mut(&group)
+                .is_some_and(|it| it.forced_recovery(order))
+        })
     }
 
     /// Proposes the commands of `order` to a group that keeps its members. Returns false unless this
     /// replica leads it.
-    pub fn log_order(&self, group: GroupId, order: Salvage) -> bool {
+    pub fn log_order(&self, group: GroupId, order: ForcedRecovery) -> bool {
         self.with_groups(|groups| groups.get(&group).is_some_and(|it| it.log_order(order)))
     }
 

@@ -14,7 +14,7 @@ pub struct Member {
 
 /// Who should hold a group. A group only ever moves to a higher version.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Roster {
+pub struct ReplicaSet {
     pub version: u64,
     /// The first is the preferred leader.
     pub members: Vec<Member>,
@@ -23,7 +23,7 @@ pub struct Roster {
 /// What it means if every replica of a group turns out to be empty.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Founding {
-    /// The group is new, and they may start it. It has not been aimed at any other roster.
+    /// The group is new, and they may start it. It has not been aimed at any other replica set.
     Allowed,
     /// The group is known to have had a leader, so its data is lost, and they wait.
     Over,
@@ -32,9 +32,9 @@ pub enum Founding {
 #[derive(Clone, Debug)]
 pub struct GroupSpec {
     pub id: GroupId,
-    /// A roster that the group is known to have reached, or else its first. It need not name this
+    /// A replica set that the group is known to have reached, or else its first. It need not name this
     /// node. If the node has ever discarded the group, it is no older than the reason for that.
-    pub roster: Roster,
+    pub replica_set: ReplicaSet,
     pub founding: Founding,
     /// The term and index of an entry that the group was seen to have committed before this boot.
     pub committed: Option<(Term, u64)>,
@@ -58,9 +58,9 @@ pub trait StateMachine {
     /// again, over a store that may already show them. So what this writes must bear repeating.
     fn apply(&mut self, command: &[u8], batch: &mut Batch);
 
-    /// This copy goes on alone, and is older than `count` earlier salvages that its order does not allow for.
-    /// Called before the save that the other replicas will be filled from.
-    fn note_missed_salvages(&mut self, _count: u64) {}
+    /// This copy goes on alone, and is older than `count` earlier forced recoveries that its order does
+    /// not allow for. Called before the save that the other replicas will be filled from.
+    fn note_missed_forced_recoveries(&mut self, _count: u64) {}
 
     /// Saves are put off until this holds, which it must again soon, unless a follower needs a snapshot.
     fn is_cheap_to_save(&self) -> bool {
@@ -83,13 +83,13 @@ pub trait StateMachine {
     fn lead(&mut self, leadership: Leadership);
 
     /// A handover waits until this holds, which it must again soon.
-    fn is_ready_to_bequeath(&self) -> bool {
+    fn is_ready_to_hand_over(&self) -> bool {
         true
     }
 
     /// The lead is about to be handed over, and the leadership ends when this returns. Barring a
     /// fault, all that has been proposed by then commits, and is the last before the successor's term.
-    fn bequeath(&mut self) {}
+    fn log_handover_state(&mut self) {}
 
     /// The leadership has ended. Called once after each `lead`, before any later entry is applied.
     fn follow(&mut self);

@@ -20,8 +20,8 @@ pub struct ReplicaStatus {
     pub synced: u64,
     /// This replica knows that the group has committed an entry.
     pub established: bool,
-    /// The version of the latest roster that this replica knows the group to have wholly reached.
-    pub roster: u64,
+    /// The version of the latest replica set that this replica knows the group to have wholly reached.
+    pub replica_set: u64,
     /// Neither the other members nor an operator have shown that its disk is not old.
     pub is_unproven: bool,
     /// It can help to elect a leader, at least once it is vouched for.

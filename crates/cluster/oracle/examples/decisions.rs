@@ -4,7 +4,8 @@
 //!
 //! Three oracles and the clients each have a thread, and talk over loopback from `PORT` on. The oracles
 //! sync real logs in `FOLDER`. Each decision names an epoch and two shards' positions, as a transfer's
-//! does. The mark trails by `KEPT_SECONDS`. Every second, a line shows the rate, the store and the memory.
+//! does. The watermark trails by `KEPT_SECONDS`. Every second, a line shows the rate, the store and the
+//! memory.
 
 use std::collections::VecDeque;
 use std::path::{Path, PathBuf};
@@ -13,7 +14,7 @@ use std::time::Duration;
 use std::{env, fs, thread};
 
 use base::{Address, ClusterId, GroupId, Host, NodeId};
-use multiraft::{Founding, GroupSpec, Member, Replicas, Roster};
+use multiraft::{Founding, GroupSpec, Member, ReplicaSet, Replicas};
 use oracle::{Client, Decision, Outcome, Position, Settings, Ticket, Verdict};
 use rpc::{Links, Server};
 
@@ -87,7 +88,7 @@ async fn serve(host: Host, folder: &Path, own: Member, members: Vec<Member>) {
     let replicas = Replicas::start(&host, own.node, disk, &links, &server, settings);
     let group = GroupSpec {
         id: GroupId::ORACLE,
-        roster: Roster {
+        replica_set: ReplicaSet {
             version: 0,
             members,
         },
@@ -132,16 +133,19 @@ async fn commit_for_ever(oracle: Client) {
 }
 
 async fn watch(host: &Host, oracle: Client, seconds: u32, kept: u32) {
-    let mut marks = VecDeque::from([Ticket(oracle.now().await.unwrap().timestamp)]);
+    let mut watermarks = VecDeque::from([Ticket(oracle.now().await.unwrap().timestamp)]);
     let (mut rates, mut since) = (Vec::new(), host.now());
     COMMITTED.store(0, Relaxed);
     for second in 1..=seconds {
         host.sleep(SECOND).await;
         let elapsed = host.now() - std::mem::replace(&mut since, host.now());
         let rate = COMMITTED.swap(0, Relaxed) as f64 / elapsed.as_secs_f64() / 1e6;
-        marks.push_back(Ticket(oracle.now().await.unwrap().timestamp));
+        watermarks.push_back(Ticket(oracle.now().await.unwrap().timestamp));
         if second >= kept {
-            oracle.forget(marks.pop_front().unwrap()).await.unwrap();
+            oracle
+                .forget(watermarks.pop_front().unwrap())
+                .await
+                .unwrap();
         }
         let stored = oracle.recorded().await.unwrap().bytes >> 20;
         println!(

@@ -79,7 +79,7 @@ pub enum Outcome {
     Aborted,
     /// Aborted because another transaction committed a change to what this one had read.
     Invalidated,
-    /// The ticket is below the mark. It may have committed, and otherwise never will.
+    /// The ticket is below the watermark. It may have committed, and otherwise never will.
     Forgotten,
 }
 
@@ -121,7 +121,7 @@ pub struct Recorded {
     /// The highest position that has been reported of each shard's log.
     pub shards: BTreeMap<GroupId, Position>,
     /// Tickets below this are forgotten.
-    pub mark: Ticket,
+    pub watermark: Ticket,
     /// The entry of the oracle's own log that this summary follows.
     pub oracle: Position,
     /// What the stored decisions take, keys included.

@@ -25,14 +25,14 @@ pub enum Command {
     /// The last command of a primary that hands over, with the last timestamp that it issued.
     Retire(Timestamp),
     /// The last copy goes on alone, and may have missed any of the above.
-    Salvage {
+    ForcedRecovery {
         last_used: Timestamp,
     },
     /// Records for tickets that had none.
     Decide(Records),
     /// Shards have committed these entries.
     Report(Vec<(GroupId, Position)>),
-    /// Raises the mark.
+    /// Raises the watermark.
     Forget(Ticket),
     /// Deletes the pages below this one, all of whose tickets are forgotten.
     DeletePages(PageNumber),
@@ -63,7 +63,7 @@ pub struct Limits {
 /// Which decisions are kept.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Retention {
-    pub mark: Ticket,
+    pub watermark: Ticket,
     /// No earlier page is stored.
     pub first_page: PageNumber,
     /// Of all stored pages, keys included.
@@ -208,7 +208,7 @@ mod tests {
             (Command::Reserve(last_used), &[0, 7]),
             (Command::ChangeCatalog(7), &[1, 7]),
             (Command::Retire(last_used), &[2, 7]),
-            (Command::Salvage { last_used }, &[3, 7]),
+            (Command::ForcedRecovery { last_used }, &[3, 7]),
             (
                 Command::Decide(Records::new(&records)),
                 &[4, 3, 10, 40, 1, 0, 4, 2],

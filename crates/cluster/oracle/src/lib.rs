@@ -11,7 +11,7 @@
 //! - A commit is checked, stamped and appended in one step. So once a timestamp has been issued,
 //!   every commit below it is in the log or lost for good, and a reader need not wait for a writer.
 //! - The first record of a [`Ticket`] stands, and nobody acts on one before it is committed.
-//! - A ticket below the mark is forgotten, and never commits.
+//! - A ticket below the watermark is forgotten, and never commits.
 //!
 //! Clocks only make timestamps readable. This crate knows nothing of rows, locks or routes. Its log of
 //! decisions is the commit table of Omid (Shacham et al., FAST 2017), read lazily as in Percolator.
@@ -38,7 +38,7 @@ use serde::{Deserialize, Serialize};
 pub use client::{Client, SPARE_LIFE, Unavailable};
 pub use decision::{Answer, Decision, NoTicket, Outcome, Reads, Recorded, Ticket, Verdict};
 pub use draws::Draw;
-pub use machine::salvage_commands;
+pub use machine::forced_recovery_commands;
 pub use multiraft::Position;
 pub use server::serve;
 

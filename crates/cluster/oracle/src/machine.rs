@@ -19,11 +19,11 @@ use crate::receipts::Receipts;
 use crate::{Outcome, Settings, Ticket};
 
 /// Allows for timestamps that were issued and that no shard had yet seen.
-const SALVAGE_MARGIN: Duration = Duration::from_secs(60);
+const FORCED_RECOVERY_MARGIN: Duration = Duration::from_secs(60);
 
 /// What the last copy of the oracle must apply, given the latest timestamp that any shard has used.
-pub fn salvage_commands(last_used: Timestamp) -> Vec<Vec<u8>> {
-    vec![codec::encode(&Command::Salvage { last_used })]
+pub fn forced_recovery_commands(last_used: Timestamp) -> Vec<Vec<u8>> {
+    vec![codec::encode(&Command::ForcedRecovery { last_used })]
 }
 
 /// The decisions and positions in the committed log. Only the [`Machine`] changes them.
@@ -125,9 +125,9 @@ impl StateMachine for Machine {
             Command::Reserve(ceiling) => self.limits.ceiling = self.limits.ceiling.max(ceiling),
             Command::ChangeCatalog(epochs) => self.limits.catalog.0 += epochs,
             Command::Retire(issued) => self.limits.ceiling = issued,
-            Command::Salvage { .. } if base::planted!("salvage-the-oracle-as-it-was") => {}
-            Command::Salvage { last_used } => {
-                self.limits.ceiling = self.limits.ceiling.max(last_used) + SALVAGE_MARGIN;
+            Command::ForcedRecovery { .. } if base::planted!("recover-the-oracle-as-it-was") => {}
+            Command::ForcedRecovery { last_used } => {
+                self.limits.ceiling = self.limits.ceiling.max(last_used) + FORCED_RECOVERY_MARGIN;
                 self.limits.catalog.0 += self.limits.catalog.leap_at(self.limits.ceiling);
             }
             Command::Decide(records) => {
@@ -142,7 +142,7 @@ impl StateMachine for Machine {
                 (self.applied.positions.borrow_mut()).raise(draw.logged.0, draw.logged.1);
                 self.applied.draws.borrow_mut().note(sequence, draw);
             }
-            Command::Forget(mark) => pages.forget(mark),
+            Command::Forget(watermark) => pages.forget(watermark),
             Command::DeletePages(end) => pages.delete_below(end),
             Command::Receipt(_) => {}
         }
@@ -183,9 +183,9 @@ impl StateMachine for Machine {
         self.primary.replace(Some(Primary { issuer, decider }));
     }
 
-    fn bequeath(&mut self) {
+    fn log_handover_state(&mut self) {
         if let Some(primary) = self.primary.take() {
-            primary.issuer.bequeath();
+            primary.issuer.log_handover_state();
         }
     }
 

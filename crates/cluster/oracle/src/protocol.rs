@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use base::{Address, GroupId, Timestamp};
-use multiraft::{Claim, Position, Testimony, Witness};
+use multiraft::{LeadershipClaim, LeadershipConfirmation, Position, Witness};
 use rpc::{Message, Method, Request};
 use serde::{Deserialize, Serialize};
 
@@ -51,7 +51,7 @@ pub struct Grant {
 pub struct Decide {
     pub proposals: Vec<Proposal>,
     pub positions: Vec<(GroupId, Position)>,
-    pub mark: Ticket,
+    pub watermark: Ticket,
     /// How many timestamps to bring back, to serve as names and tickets.
     pub spares: u32,
     /// Drawn at random for each attempt, which the primary logs after the request's other commands.
@@ -90,7 +90,7 @@ pub struct Decided {
     /// The entry that holds the request's receipt.
     pub position: Position,
     /// Present if the primary has only synced the entry, and has not seen it committed.
-    pub claim: Option<Claim>,
+    pub claim: Option<LeadershipClaim>,
 }
 
 /// Asks the primary to say when the entry with this receipt is committed, or a standby when it has synced it.
@@ -158,7 +158,7 @@ impl Message for UnconfirmedTimestamps {
 }
 
 impl Request for UnconfirmedTimestamps {
-    type Reply = Reply<(Grant, Claim)>;
+    type Reply = Reply<(Grant, LeadershipClaim)>;
 }
 
 impl Message for Second {
@@ -166,7 +166,7 @@ impl Message for Second {
 }
 
 impl Request for Second {
-    type Reply = Option<Testimony>;
+    type Reply = Option<LeadershipConfirmation>;
 }
 
 impl Message for WallClock {

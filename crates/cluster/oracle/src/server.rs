@@ -62,7 +62,7 @@ pub fn serve(
         it.decider.latest_draw(request).await
     });
     let (standby, clock) = (replicas.clone(), host.clone());
-    server.serve(move |Second| ready(standby.testimony(GroupId::ORACLE)));
+    server.serve(move |Second| ready(standby.confirmation(GroupId::ORACLE)));
     server.on_request(move |WallClock, responder| responder.reply(&clock.wall_clock()));
     let receipts = Rc::new(Receipts::default());
     let awaited = receipts.clone();

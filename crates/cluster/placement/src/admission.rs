@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{ClusterMap, NodeInfo, Profile, Role, Standing};
 
-/// The most nodes that a map lists, or that a keeper keeps track of.
+/// The most nodes that a map lists, or that a map replica keeps track of.
 pub(crate) const MAX_NODES: usize = 4096;
 
 /// What a node's disk says about where it belongs.

@@ -7,8 +7,8 @@
 //! It settles because each step narrows the gap between two nodes by far more than noise can widen
 //! it, and because evening out the data never moves a leader, so never undoes evening out the work.
 
+mod children;
 mod draft;
-mod heirs;
 mod level;
 mod mend;
 #[cfg(test)]
@@ -52,7 +52,7 @@ pub(crate) fn plan(map: &ClusterMap, load: &Load, settings: &Settings) -> Vec<Ch
     let mut draft = Draft::new(map, load);
     let is_sound = mend::mend(&mut draft);
     if let Some(usage) = load.usage.as_ref().filter(|_| is_sound && map.is_still()) {
-        heirs::halve_the_large(&mut draft, usage, settings.max_shard_bytes);
+        children::halve_the_large(&mut draft, usage, settings.max_shard_bytes);
         level::level(&mut draft);
     }
     draft.changes()

@@ -9,7 +9,7 @@ use rpc::{CallError, Links, Server};
 
 use crate::edition::{Edition, Update};
 use crate::map::MAX_WITNESSES;
-use crate::messages::{AskMap, Heartbeat, JOIN_PATIENCE, Join, News, PATIENCE, Setback};
+use crate::messages::{AskMap, Heartbeat, JOIN_TIMEOUT, Join, News, Setback, TIMEOUT};
 use crate::{
     ClusterMap, ClusterStatus, Membership, NodeInfo, Refusal, Reporter, Role, Survey, Unavailable,
 };
@@ -145,7 +145,7 @@ impl Client {
                 continue;
             };
             let link = self.0.links.to(&witness.address);
-            if let Ok(Some(theirs)) = link.call(&AskMap { above }, PATIENCE).await
+            if let Ok(Some(theirs)) = link.call(&AskMap { above }, TIMEOUT).await
                 && theirs.cluster() == map.cluster()
             {
                 let is_restored = theirs.recovered_at() > self.map().recovered_at();
@@ -164,7 +164,7 @@ impl Client {
         let (ours, above) = (&map, map.version());
         let ask = |witness: &NodeInfo| {
             let link = self.0.links.to(&witness.address);
-            let call = link.call(&AskMap { above }, PATIENCE);
+            let call = link.call(&AskMap { above }, TIMEOUT);
             Box::pin(async move {
                 let theirs = call.await.ok().flatten();
                 let theirs = theirs.filter(|it| it.cluster() == ours.cluster());
@@ -198,7 +198,7 @@ impl Client {
                 if confirmed < generation.get() {
                     self.fetch_restored_map().await;
                 }
-                let reply = match link.call(&self.heartbeat(&reporter), PATIENCE).await {
+                let reply = match link.call(&self.heartbeat(&reporter), TIMEOUT).await {
                     Ok(Ok(reply)) => reply,
                     Err(CallError::Barred) => self.0.host.halt(Refusal::Removed),
                     _ => break,
@@ -257,7 +257,7 @@ async fn superseding(
     let is_coordinator = reporter.profile().role == Role::Coordinator;
     let witnesses = map.nodes_of(Role::Data).filter(|_| is_coordinator);
     let above = map.version();
-    let ask = |it: &NodeInfo| Box::pin(links.to(&it.address).call(&AskMap { above }, PATIENCE));
+    let ask = |it: &NodeInfo| Box::pin(links.to(&it.address).call(&AskMap { above }, TIMEOUT));
     let calls = Vec::from_iter(witnesses.take(MAX_WITNESSES).map(ask));
     let later = match calls.is_empty() {
         true => reporter.map()?,
@@ -293,7 +293,7 @@ async fn apply(
 ) -> Result<(NodeId, Rc<ClusterMap>), Option<Setback>> {
     let mut best = None;
     for oracle in oracles.clone() {
-        let reply = match links.to(&oracle).call(join, JOIN_PATIENCE).await {
+        let reply = match links.to(&oracle).call(join, JOIN_TIMEOUT).await {
             Ok(reply) => reply,
             Err(CallError::Barred) => return Err(Some(Refusal::Removed.into())),
             Err(_) => continue,

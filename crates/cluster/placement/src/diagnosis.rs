@@ -30,8 +30,8 @@ impl Survey {
         let Some(map) = &self.map else {
             return self.status_before_founding();
         };
-        let council = map.council();
-        let oracles = || council.holders();
+        let oracle_membership = map.oracle_membership();
+        let oracles = || oracle_membership.holders();
         let shards = map.shards().iter().map(|shard| self.shard(map, shard));
         let mut status = ClusterStatus {
             cluster: Some(map.cluster()),
@@ -94,9 +94,9 @@ impl Survey {
             Prognosis::Viable => shard.has_outrun_its_disks(&replicas),
             Prognosis::LastCopy(_) | Prognosis::NoCopy => true,
         };
-        // Until it knows of a commit, a replica gives the roster that the map told it.
+        // Until it knows of a commit, a replica gives the replica set that the map told it.
         let is_later = |it: &&ReplicaStatus| {
-            it.established && it.remnant.is_some() && it.roster >= shard.reached
+            it.established && it.remnant.is_some() && it.replica_set >= shard.reached
         };
         if !is_stuck || shard.reached == 0 || replicas.iter().any(is_later) {
             return Vec::new();

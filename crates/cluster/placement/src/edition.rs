@@ -119,26 +119,26 @@ mod tests {
 
     #[test]
     fn changes_that_come_late_twice_or_too_soon_do_no_harm() {
-        let (mut keeper, mut node) = (founded(), founded());
-        admit(&mut keeper, 1);
-        let late = keeper.update_for(0).unwrap();
-        admit(&mut keeper, 1);
-        admit(&mut keeper, 2);
+        let (mut map_replica, mut node) = (founded(), founded());
+        admit(&mut map_replica, 1);
+        let late = map_replica.update_for(0).unwrap();
+        admit(&mut map_replica, 1);
+        admit(&mut map_replica, 2);
 
-        node.absorb(keeper.update_for(1).unwrap()).unwrap();
+        node.absorb(map_replica.update_for(1).unwrap()).unwrap();
         assert_eq!(node.map().version(), 0);
-        node.absorb(keeper.update_for(0).unwrap()).unwrap();
+        node.absorb(map_replica.update_for(0).unwrap()).unwrap();
         node.absorb(late).unwrap();
-        assert_eq!(node.map(), keeper.map());
-        assert!(keeper.update_for(node.map().version()).is_none());
+        assert_eq!(node.map(), map_replica.map());
+        assert!(map_replica.update_for(node.map().version()).is_none());
     }
 
     #[test]
     fn only_a_holder_far_behind_is_sent_the_whole_map() {
-        let (mut keeper, mut node) = (founded(), founded());
-        (0..=MAX_RECENT_STEPS).for_each(|number| admit(&mut keeper, number));
-        assert!(matches!(keeper.update_for(1), Some(Update::Steps(_))));
-        node.absorb(keeper.update_for(0).unwrap()).unwrap();
-        assert_eq!(node.map(), keeper.map());
+        let (mut map_replica, mut node) = (founded(), founded());
+        (0..=MAX_RECENT_STEPS).for_each(|number| admit(&mut map_replica, number));
+        assert!(matches!(map_replica.update_for(1), Some(Update::Steps(_))));
+        node.absorb(map_replica.update_for(0).unwrap()).unwrap();
+        assert_eq!(node.map(), map_replica.map());
     }
 }

@@ -1,19 +1,19 @@
 //! The cluster map: which nodes there are, and which of them hold each shard.
 //!
-//! The map is a Raft group of its own on the oracle nodes, each of which runs a [`Keeper`]. Every
+//! The map is a Raft group of its own on the oracle nodes, each of which runs a [`MapReplica`]. Every
 //! other node joins through a [`Client`], whose heartbeats keep its copy fresh. How the nodes are
 //! faring is never logged: each has a [`Reporter`], and a [`Survey`] gathers what they say.
 //!
 //! The map says where shards should be, nodes work towards that and report how far they are, and
-//! the map's leader logs the next step: the `steward` sees what is done, and the `balancer` plans.
+//! the map's leader logs the next step: the `reconciler` sees what is done, and the `balancer` plans.
 //!
 //! - The map is on no transaction's path.
 //! - Applying a change is deterministic, so a copy catches up by applying the same changes.
-//! - Only committed versions leave a keeper, and a copy never goes back to an older one.
+//! - Only committed versions leave a map replica, and a copy never goes back to an older one.
 //! - A node joins with a version that was the newest after it asked. So a deposed leader cannot
 //!   tell it that a shard in use is still to be founded.
 //! - A data node or oracle keeps its id, name and address until it is removed.
-//! - A node is left out of a shard's holders, and an heir is forgotten, only on the word of the
+//! - A node is left out of a shard's holders, and a child is forgotten, only on the word of the
 //!   shard's own log. No promise depends on the load, or on who is thought to be up.
 //!
 //! This crate knows nothing of rows, transactions or SQL, nor of what a node keeps on its disk.
@@ -26,15 +26,15 @@ mod edition;
 mod feed;
 pub mod fuzz;
 mod incarnation;
-mod keeper;
 mod layout;
 mod map;
+mod map_replica;
 pub mod messages;
+mod reconciler;
 mod report;
 mod settings;
 mod shard_report;
 mod status;
-mod steward;
 mod survey;
 
 pub use admission::{Membership, Refusal};
@@ -42,9 +42,11 @@ pub use client::{Client, enrol};
 pub use diagnosis::{Finding, Prognosis, offer_old_copies};
 pub use feed::Feed;
 pub use incarnation::{Bulletin, Gap, Incarnation};
-pub use keeper::Keeper;
 pub use layout::{MAX_SHARDS, REPLICAS};
-pub use map::{ClusterMap, Council, NodeInfo, Profile, Role, ShardInfo, Split, Stage, Standing};
+pub use map::{
+    ClusterMap, NodeInfo, OracleMembership, Profile, Role, ShardInfo, Split, Stage, Standing,
+};
+pub use map_replica::MapReplica;
 pub use report::{OracleCommits, Report, Reporter};
 pub use settings::Settings;
 pub use shard_report::{ShardReport, Timeline};

@@ -1,8 +1,8 @@
 //! The durable facts about a cluster: its nodes, its shards, and the moves and splits under way.
 
 mod change;
-mod council;
 mod node;
+mod oracle_membership;
 mod relays;
 mod restore;
 mod shard;
@@ -10,13 +10,13 @@ mod shard;
 use std::ops::Range;
 
 use base::{Address, ClusterId, ClusterVersion, GroupId, Host, KeyId, NodeId, ShardId, Slot};
-use multiraft::{Founding, GroupSpec, Member, Roster};
+use multiraft::{Founding, GroupSpec, Member, ReplicaSet};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::change::Change;
-pub use self::council::Council;
-use self::council::Seating;
 pub use self::node::{NodeInfo, Profile, Role, Standing};
+pub use self::oracle_membership::OracleMembership;
+use self::oracle_membership::Seating;
 use self::restore::Lineage;
 pub use self::shard::{ShardInfo, Split, Stage};
 use crate::Refusal;
@@ -33,7 +33,7 @@ pub struct ClusterMap {
     nodes: Vec<NodeInfo>,
     /// Empty until laid out. Then in slot order, covering every slot once.
     shards: Vec<ShardInfo>,
-    /// At most one for each source.
+    /// At most one for each parent.
     splits: Vec<Split>,
     seating: Seating,
     establishment: Establishment,
@@ -41,7 +41,7 @@ pub struct ClusterMap {
     next_node: NodeId,
     next_shard: ShardId,
     /// Those below were laid out.
-    first_heir: ShardId,
+    first_child: ShardId,
     /// The versions that were skipped whenever the map went on from its last copy.
     skipped: Vec<Range<u64>>,
     lineage: Lineage,
@@ -74,7 +74,7 @@ impl ClusterMap {
             establishment: Establishment::Pending,
             next_node: NodeId(oracles.len() as u32 + 1),
             next_shard: ShardId(0),
-            first_heir: ShardId(0),
+            first_child: ShardId(0),
             skipped: Vec::new(),
             lineage: Lineage::default(),
         }
@@ -170,44 +170,45 @@ impl ClusterMap {
         &self.splits
     }
 
-    pub fn split_of(&self, source: ShardId) -> Option<&Split> {
-        self.splits.iter().find(|split| split.source == source)
+    pub fn split_of(&self, parent: ShardId) -> Option<&Split> {
+        self.splits.iter().find(|split| split.parent == parent)
     }
 
-    /// Every Raft group on the data nodes: the shards, and then the heirs.
+    /// Every Raft group on the data nodes: the shards, and then the children.
     pub fn groups(&self) -> impl Iterator<Item = &ShardInfo> {
-        let heirs = self.splits.iter().map(|split| &split.heir);
-        self.shards.iter().chain(heirs)
+        let children = self.splits.iter().map(|split| &split.child);
+        self.shards.iter().chain(children)
     }
 
-    /// The shard or heir of this id.
+    /// The shard or child of this id.
     pub fn group_of(&self, id: ShardId) -> Option<&ShardInfo> {
         self.groups().find(|shard| shard.id == id)
     }
 
-    /// Every id that a shard or heir has ever had.
+    /// Every id that a shard or child has ever had.
     pub fn shard_ids(&self) -> impl Iterator<Item = ShardId> + use<> {
         (0..self.next_shard.0).map(ShardId)
     }
 
-    /// Whether this version knows that `id` was an heir, and was given up.
+    /// Whether this version knows that `id` was a child, and was given up.
     pub fn has_abandoned(&self, id: ShardId) -> bool {
         id < self.next_shard && self.group_of(id).is_none()
     }
 
-    /// Whether the cluster began with this shard. Any other has only the slots that are ceded to it.
+    /// Whether the cluster began with this shard. Any other has only the slots that are handed to it.
     pub fn has_laid_out(&self, id: ShardId) -> bool {
-        id < self.first_heir
+        id < self.first_child
     }
 
-    /// The shards whose slots were once those of `source`, in slot order. They lie just above it, and are younger.
-    pub fn descendants_of(&self, source: ShardId) -> impl Iterator<Item = &ShardInfo> + Clone {
+    /// The shards whose slots were once those of `parent`, in slot order. They lie just above it, and
+    /// are younger.
+    pub fn descendants_of(&self, parent: ShardId) -> impl Iterator<Item = &ShardInfo> + Clone {
         let above = self
             .shards
             .iter()
-            .skip_while(move |it| it.id != source)
+            .skip_while(move |it| it.id != parent)
             .skip(1);
-        above.take_while(move |it| it.id > source && !self.has_laid_out(it.id))
+        above.take_while(move |it| it.id > parent && !self.has_laid_out(it.id))
     }
 
     /// Whether nothing is moving or splitting.
@@ -218,18 +219,18 @@ impl ClusterMap {
     /// Whether a move or split is under way in which `node` has a part.
     pub(crate) fn is_busy(&self, node: NodeId) -> bool {
         let moving = self.shards.iter().filter(|shard| shard.is_moving());
-        let sources = self.splits.iter().flat_map(|split| {
-            let source = self.shard_for(split.heir.slots.first);
-            [source, &split.heir]
+        let parents = self.splits.iter().flat_map(|split| {
+            let parent = self.shard_for(split.child.slots.first);
+            [parent, &split.child]
         });
-        moving.chain(sources).any(|shard| shard.is_held_by(node))
+        moving.chain(parents).any(|shard| shard.is_held_by(node))
     }
 
-    /// Whether the group of this shard or heir may still start afresh.
+    /// Whether the group of this shard or child may still start afresh.
     fn is_founding(&self, id: ShardId) -> bool {
         let mut splits = self.splits.iter();
         !self.is_established()
-            || splits.any(|split| split.heir.id == id && split.stage == Stage::Founding)
+            || splits.any(|split| split.child.id == id && split.stage == Stage::Founding)
     }
 
     /// Whether every Raft group that was laid out has had a leader. Nothing is served before that,
@@ -256,11 +257,11 @@ impl ClusterMap {
         }
     }
 
-    /// The Raft group of a shard or heir.
+    /// The Raft group of a shard or child.
     pub fn shard_group(&self, shard: &ShardInfo) -> GroupSpec {
         GroupSpec {
             id: shard.id.into(),
-            roster: self.roster_of(shard.reached, shard.holders()),
+            replica_set: self.replica_set_of(shard.reached, shard.holders()),
             founding: match self.is_founding(shard.id) {
                 true => Founding::Allowed,
                 false => Founding::Over,
@@ -270,8 +271,8 @@ impl ClusterMap {
         }
     }
 
-    /// The version of the latest roster that `group` is known to have reached.
-    pub fn reached_roster(&self, group: GroupId) -> u64 {
+    /// The version of the latest replica set that `group` is known to have reached.
+    pub fn reached_replica_set(&self, group: GroupId) -> u64 {
         match group.shard() {
             Some(id) => self.group_of(id).map_or(0, |shard| shard.reached),
             None => self.seating.reached,
@@ -279,9 +280,9 @@ impl ClusterMap {
     }
 
     /// What the group of `shard` should become.
-    pub fn roster(&self, shard: &ShardInfo) -> Roster {
-        self.roster_of(
-            shard.roster,
+    pub fn replica_set(&self, shard: &ShardInfo) -> ReplicaSet {
+        self.replica_set_of(
+            shard.replica_set,
             self.without_evicted(shard.replicas.iter().copied()),
         )
     }
@@ -295,12 +296,12 @@ impl ClusterMap {
         nodes.filter(move |id| are_all || !self.has_removed(*id))
     }
 
-    fn roster_of(&self, version: u64, nodes: impl Iterator<Item = NodeId>) -> Roster {
+    fn replica_set_of(&self, version: u64, nodes: impl Iterator<Item = NodeId>) -> ReplicaSet {
         let members = nodes.map(|node| Member {
             node,
             address: self.node(node).address.clone(),
         });
         let members = members.collect();
-        Roster { version, members }
+        ReplicaSet { version, members }
     }
 }

@@ -1,10 +1,10 @@
-//! What nodes and operators ask of the map's keepers and of each other. All are safe to repeat.
+//! What nodes and operators ask of the map's replicas and of each other. All are safe to repeat.
 
 use std::rc::Rc;
 use std::time::Duration;
 
 use base::{Address, BootId, Generation, GroupId, NodeId, ShardId, SlotRange, Timestamp};
-use multiraft::{Salvage, VouchError};
+use multiraft::{ForcedRecovery, VouchError};
 use rpc::{Message, Method, Request};
 use serde::{Deserialize, Serialize};
 
@@ -12,9 +12,9 @@ use crate::edition::Update;
 use crate::{ClusterMap, Incarnation, Membership, OracleCommits, Refusal, Report, Standing};
 
 /// How long a caller waits for an answer. Short, so that one lost heartbeat is soon made good.
-pub const PATIENCE: Duration = Duration::from_millis(600);
+pub const TIMEOUT: Duration = Duration::from_millis(600);
 /// Before it answers a [`Join`], the leader makes calls of its own.
-pub(crate) const JOIN_PATIENCE: Duration = Duration::from_secs(2);
+pub(crate) const JOIN_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Asks the map's leader for a place in the cluster.
 #[derive(Serialize, Deserialize)]
@@ -32,7 +32,7 @@ pub(crate) struct JoinReply {
     pub outcome: Result<(NodeId, Rc<ClusterMap>), Setback>,
 }
 
-/// Why a keeper did not do as it was asked.
+/// Why a map replica did not do as it was asked.
 #[derive(Debug, Serialize, Deserialize, thiserror::Error)]
 pub enum Setback {
     #[error("the cluster is not founded yet; run `ledgerline init`")]
@@ -68,7 +68,7 @@ pub(crate) struct Heartbeat {
 pub(crate) struct HeartbeatReply {
     pub update: Option<Update>,
     pub commits: OracleCommits,
-    /// The keeper's own. One that was given up, and still runs, stays behind.
+    /// The map replica's own. One that was given up, and still runs, stays behind.
     pub generation: Generation,
     /// The latest that it has heard of from any shard.
     pub last_commit: Timestamp,
@@ -101,11 +101,11 @@ pub struct Stand {
     pub to: Standing,
 }
 
-/// Asks the map's leader to have `source` cede its upper `slots` to a new shard on `replicas`. The
+/// Asks the map's leader to have `parent` hand its upper `slots` to a new shard on `replicas`. The
 /// reply names that shard, unless the map would not have it.
 #[derive(Serialize, Deserialize)]
 pub struct Divide {
-    pub source: ShardId,
+    pub parent: ShardId,
     pub slots: SlotRange,
     pub replicas: Vec<NodeId>,
 }
@@ -121,7 +121,7 @@ pub(crate) struct AskView;
 #[derive(Serialize, Deserialize)]
 pub(crate) struct View {
     pub oracles: Vec<Address>,
-    /// What its replica has applied, but with the latest council that it knows.
+    /// What its replica has applied, but with the latest oracle membership that it knows.
     pub map: Option<Rc<ClusterMap>>,
     /// An oracle may know this before its replica of the map has caught up.
     pub established: bool,
@@ -143,7 +143,7 @@ pub struct Vouch {
 pub struct Recover {
     pub boot: BootId,
     pub group: GroupId,
-    pub order: Salvage,
+    pub order: ForcedRecovery,
 }
 
 /// Asks a data node or coordinator for its copy of the map, if its version is above this. A data node

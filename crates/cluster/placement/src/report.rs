@@ -141,7 +141,7 @@ impl Reporter {
             let replicas = this.0.replicas.get().filter(|_| boot == this.0.boot);
             let is_taken = replicas.is_some_and(|it| match this.report().awaits_an_order(group) {
                 true => it.log_order(group, order),
-                false => it.salvage(group, order),
+                false => it.forced_recovery(group, order),
             });
             responder.reply(&is_taken);
         });

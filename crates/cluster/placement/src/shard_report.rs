@@ -12,12 +12,13 @@ pub struct ShardReport {
     pub shard: ShardId,
     /// `None` until it has first served. Afterwards they only ever shrink.
     pub slots: Option<SlotRange>,
-    /// The newest heir that it has ceded to or given up. It will cede nothing more to that one, or
+    /// The newest child that it has split off or given up. It will hand nothing more to that one, or
     /// to any older.
-    pub last_heir: Option<ShardId>,
-    /// The heirs whose rows it still keeps, and would send again.
-    pub wards: Vec<ShardId>,
-    /// It leads an heir that has lost the rows of its split, and waits for an operator's order to go back to them.
+    pub last_child: Option<ShardId>,
+    /// The children whose rows it still keeps, and would send again.
+    pub retained_for: Vec<ShardId>,
+    /// It leads a child that has lost the rows of its split, and waits for an operator's order to go
+    /// back to them.
     pub is_stranded: bool,
     /// It leads, and has gone on from a copy that missed how a transaction ended, which the oracle has
     /// forgotten since. Those rows wait for an operator's order.
@@ -51,8 +52,8 @@ impl ShardReport {
         Self {
             shard,
             slots: None,
-            last_heir: None,
-            wards: Vec::new(),
+            last_child: None,
+            retained_for: Vec::new(),
             is_stranded: false,
             lacks_outcome: false,
             bytes: 0,
@@ -64,10 +65,10 @@ impl ShardReport {
         }
     }
 
-    /// Whether it has kept the rows that it ceded to `heir`, or could still cede them, if only by way of
-    /// the earlier heirs that it has missed too.
-    pub fn has_rows_for(&self, heir: &ShardInfo) -> bool {
-        let covers = |it: SlotRange| it.first < heir.slots.first && heir.slots.last <= it.last;
-        self.wards.contains(&heir.id) || self.slots.is_some_and(covers)
+    /// Whether it has kept the rows that it handed to `child`, or could still hand them over, if only
+    /// by way of the earlier children that it has missed too.
+    pub fn has_rows_for(&self, child: &ShardInfo) -> bool {
+        let covers = |it: SlotRange| it.first < child.slots.first && child.slots.last <= it.last;
+        self.retained_for.contains(&child.id) || self.slots.is_some_and(covers)
     }
 }

@@ -12,7 +12,7 @@ use base::{Address, GroupId};
 use futures_util::future::join_all;
 use rpc::{Links, Request};
 
-use crate::messages::{AskMap, AskReport, AskView, PATIENCE};
+use crate::messages::{AskMap, AskReport, AskView, TIMEOUT};
 use crate::{ClusterMap, NodeInfo, Profile, Report};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -21,7 +21,7 @@ pub struct Unavailable;
 
 pub struct Survey {
     pub oracles: Vec<Address>,
-    /// The newest version to be found, with the latest council.
+    /// The newest version to be found, with the latest oracle membership.
     pub map: Option<Rc<ClusterMap>>,
     pub established: bool,
     /// What each node that could be heard says, whether or not it has been admitted.
@@ -95,7 +95,7 @@ impl Survey {
         let holder = self.best_informed().filter(|_| !is_led)?;
         let (map, link) = (self.map.as_ref()?, links.to(&holder.profile.address));
         let above = map.version();
-        let later = link.call(&AskMap { above }, PATIENCE).await.ok()?;
+        let later = link.call(&AskMap { above }, TIMEOUT).await.ok()?;
         later.filter(|it| it.cluster() == map.cluster())
     }
 
@@ -114,8 +114,10 @@ impl Survey {
 fn newest(maps: Vec<Rc<ClusterMap>>) -> Option<Rc<ClusterMap>> {
     let mut newest = maps.iter().max_by_key(|map| map.version())?.clone();
     for map in maps {
-        if map.cluster() == newest.cluster() && map.council_version() > newest.council_version() {
-            Rc::make_mut(&mut newest).adopt_council(&map.council());
+        if map.cluster() == newest.cluster()
+            && map.oracle_membership_version() > newest.oracle_membership_version()
+        {
+            Rc::make_mut(&mut newest).adopt_oracle_membership(&map.oracle_membership());
         }
     }
     Some(newest)
@@ -127,6 +129,6 @@ pub(crate) async fn ask_each<R: Request>(
     nodes: impl Iterator<Item = &Address>,
     request: &R,
 ) -> Vec<R::Reply> {
-    let calls = nodes.map(|node| links.to(node).call(request, PATIENCE));
+    let calls = nodes.map(|node| links.to(node).call(request, TIMEOUT));
     join_all(calls).await.into_iter().flatten().collect()
 }

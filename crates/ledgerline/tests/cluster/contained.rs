@@ -16,7 +16,7 @@ use crate::login;
 pub const COORDINATOR: &str = "coordinator-1";
 pub const MEMORY_MIB: usize = 384;
 /// Only so that a broken server fails its test instead of hanging it.
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 
 /// A cluster with a table, and a client of its first coordinator.
 async fn start(defaults: &[(&str, &str)]) -> (TestCluster, Client) {
@@ -68,7 +68,7 @@ async fn try_to_connect(cluster: &TestCluster) -> Result<Client, Error> {
     let (port, is_secure) = (cluster.sql_port(0), cluster.operator().is_some());
     let mode = if is_secure { "require" } else { "disable" };
     let settings = format!("host=127.0.0.1 port={port} user=ledgerline sslmode={mode}");
-    let opened = tokio::time::timeout(PATIENCE, login::open(&settings)).await;
+    let opened = tokio::time::timeout(TIMEOUT, login::open(&settings)).await;
     Ok(opened.expect("a newcomer hangs")?.0)
 }
 
@@ -83,7 +83,7 @@ async fn restart_data_nodes(cluster: &TestCluster) {
 /// A bare socket that has logged in.
 pub fn log_in(cluster: &TestCluster) -> TcpStream {
     let mut socket = TcpStream::connect(("127.0.0.1", cluster.sql_port(0))).unwrap();
-    socket.set_read_timeout(Some(PATIENCE)).unwrap();
+    socket.set_read_timeout(Some(TIMEOUT)).unwrap();
     socket
         .write_all(b"\0\0\0\x19\0\x03\0\0user\0ledgerline\0\0")
         .unwrap();

@@ -19,7 +19,7 @@ use crate::login::{self, PASSWORD};
 
 pub const BINARY: &str = env!("CARGO_BIN_EXE_ledgerline");
 /// Reached only by a test that is failing.
-const PATIENCE: Duration = Duration::from_secs(120);
+const TIMEOUT: Duration = Duration::from_secs(120);
 const CORES_PER_CLUSTER: usize = 4;
 const LOG_LINES_SHOWN: usize = 15;
 
@@ -186,7 +186,7 @@ pub fn ledgerline(words: &str) -> Output {
 
 /// Waits until `found` returns something.
 pub async fn eventually<T>(what: &str, mut found: impl FnMut() -> Option<T>) -> T {
-    let deadline = Instant::now() + PATIENCE;
+    let deadline = Instant::now() + TIMEOUT;
     loop {
         if let Some(value) = found() {
             return value;

@@ -13,15 +13,15 @@ fn split(cluster: &TestCluster, words: &str) -> Result<String, String> {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
-async fn a_shard_and_then_its_heir_split_and_all_of_them_outlive_a_restart() {
+async fn a_shard_and_then_its_child_split_and_all_of_them_outlive_a_restart() {
     let cluster = TestCluster::start().await;
     let bank = Bank::open(&cluster).await;
     let onto = "--onto data-3,data-1,data-2";
     let said = split(&cluster, &format!("0 {onto}")).unwrap();
     let mut words = said.split(' ').rev();
-    let heir = words.find_map(|it| it.parse::<u32>().ok()).unwrap();
+    let child = words.find_map(|it| it.parse::<u32>().ok()).unwrap();
     bank.carries_on().await;
-    split(&cluster, &heir.to_string()).unwrap();
+    split(&cluster, &child.to_string()).unwrap();
     bank.carries_on().await;
 
     for node in ["data-1", "data-2", "data-3"] {

@@ -17,7 +17,7 @@ use super::{Admin, Objection, Spread};
 
 const PAUSE: Duration = Duration::from_millis(250);
 /// How long the map or a shard may be without a leader: time enough for a failover.
-const LEADER_PATIENCE: Duration = Duration::from_secs(5);
+const LEADER_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A node that is being emptied, whether or not this is kept.
 pub struct Drain {
@@ -38,7 +38,7 @@ impl Admin {
     /// Has the cluster move everything off the data node `name`, and give it nothing more.
     pub async fn drain(&self, name: &str, spread: Spread) -> Result<Drain, Objection> {
         // A shard is seen without a leader for a moment whenever its lead changes hands.
-        let deadline = self.host.now() + LEADER_PATIENCE;
+        let deadline = self.host.now() + LEADER_TIMEOUT;
         loop {
             match self.try_drain(name, spread).await {
                 Err(Objection::Leaderless { .. }) if self.host.now() < deadline => {}
@@ -83,7 +83,7 @@ impl Admin {
         check_old_copies(&survey, &map, &node)?;
         if node.role == Role::Coordinator {
             check_dismissal(&survey, &map, &node)?;
-        } else if map.council().is_holder(node.id) {
+        } else if map.oracle_membership().is_holder(node.id) {
             if node.standing != Standing::Draining {
                 check_replacement(&survey, &map, &node)?;
                 self.stand(&survey, &node, Standing::Draining).await?;
@@ -124,7 +124,7 @@ impl Admin {
             to,
         };
         match self
-            .ask_leader(&survey.oracles, &request, LEADER_PATIENCE)
+            .ask_leader(&survey.oracles, &request, LEADER_TIMEOUT)
             .await
         {
             Some(standing) if standing == to => Ok(()),
@@ -163,7 +163,7 @@ fn count_held(map: &ClusterMap, node: NodeId) -> usize {
     let shards = map.groups().filter(|shard| shard.is_held_by(node));
     let of_oracles = [GroupId::ORACLE, GroupId::MAP].len();
     shards.count()
-        + if map.council().is_holder(node) {
+        + if map.oracle_membership().is_holder(node) {
             of_oracles
         } else {
             0

@@ -6,11 +6,11 @@ use std::iter::once;
 use std::time::Duration;
 
 use base::{Address, Instant};
-use placement::messages::{LayOut, PATIENCE, Setback};
+use placement::messages::{LayOut, Setback, TIMEOUT};
 use placement::{ClusterStatus, MAX_SHARDS, NodeState, REPLICAS, Role, Survey, Unavailable};
 
 use super::Admin;
-use crate::charter::Obstacle;
+use crate::bootstrap_record::Obstacle;
 use crate::founding::{self, AskStance, Found};
 
 /// The least pause before a step is tried again.
@@ -23,7 +23,7 @@ pub struct InitOptions {
     /// By default, one for each data node.
     pub shards: Option<usize>,
     /// How long to wait in all.
-    pub patience: Duration,
+    pub timeout: Duration,
 }
 
 impl Default for InitOptions {
@@ -31,7 +31,7 @@ impl Default for InitOptions {
         Self {
             data_nodes: None,
             shards: None,
-            patience: Duration::from_secs(60),
+            timeout: Duration::from_secs(60),
         }
     }
 }
@@ -79,7 +79,7 @@ impl Admin {
         if shards.is_some_and(|shards| !(1..=MAX_SHARDS).contains(&shards)) {
             return Err(InitError::BadShardCount);
         }
-        let deadline = self.host.now() + options.patience;
+        let deadline = self.host.now() + options.timeout;
         let (oracles, present) = self.persist(deadline, || self.muster(at_least)).await?;
         let data_nodes = options.data_nodes.unwrap_or(present);
         let request = LayOut { data_nodes, shards };
@@ -98,9 +98,9 @@ impl Admin {
         let survey = self.survey().await?;
         let stances = founding::ask(&self.links, survey.oracles.iter(), AskStance::ToKnow).await;
         let stances = stances.unwrap_or_default();
-        let mut charters = stances.iter().flat_map(|stance| &stance.charter);
+        let mut bootstrap_records = stances.iter().flat_map(|stance| &stance.bootstrap_record);
         let map = survey.map.as_ref();
-        if charters.any(|it| it.established) || survey.established {
+        if bootstrap_records.any(|it| it.established) || survey.established {
             return Err(Hitch::Fatal(InitError::AlreadyFounded));
         }
         let is_silent = |oracle: &&Address| stances.iter().all(|it| it.profile.address != **oracle);
@@ -115,11 +115,11 @@ impl Admin {
         Ok((survey.oracles, present))
     }
 
-    /// Has the charter written and the shards laid out, and returns their number.
+    /// Has the bootstrap record written and the shards laid out, and returns their number.
     async fn found(&self, oracles: &[Address], request: &LayOut) -> Result<usize, Hitch> {
         self.links.to(&oracles[0]).send(&Found);
         for oracle in oracles {
-            match self.links.to(oracle).call(request, PATIENCE).await {
+            match self.links.to(oracle).call(request, TIMEOUT).await {
                 Ok(Ok(shards)) => return Ok(shards),
                 Ok(Err(setback @ Setback::TooFewDataNodes(_))) => {
                     return Err(Hitch::not_yet(setback));

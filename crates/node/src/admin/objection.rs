@@ -196,14 +196,14 @@ pub(super) fn check_replacement(
     map: &ClusterMap,
     node: &NodeInfo,
 ) -> Result<(), Objection> {
-    let (name, council) = (node.name.clone(), map.council());
-    let mut others = council.holders().filter(|it| it.id != node.id);
+    let (name, oracle_membership) = (node.name.clone(), map.oracle_membership());
+    let mut others = oracle_membership.holders().filter(|it| it.id != node.id);
     check_not_stalled(survey, map)?;
-    if !council.may_unseat(node.id) {
+    if !oracle_membership.may_unseat(node.id) {
         check_newcomer(survey, map)?;
         return Err(Objection::OneOracleAtATime);
     }
-    if council.spares().all(|it| survey.of(it).is_none()) {
+    if oracle_membership.spares().all(|it| survey.of(it).is_none()) {
         let join = others
             .find(|it| survey.of(it).is_some())
             .unwrap_or(node)
@@ -211,12 +211,15 @@ pub(super) fn check_replacement(
             .clone();
         return Err(Objection::NoSpareOracle { name, join });
     }
-    if let Some(down) = council.spare().filter(|it| survey.of(it).is_none()) {
+    if let Some(down) = oracle_membership
+        .spare()
+        .filter(|it| survey.of(it).is_none())
+    {
         let down = down.name.clone();
         return Err(Objection::SpareDown { name, down });
     }
     // A dead newcomer has no vote that the next would wait for, so it holds up no other's replacement.
-    let is_newcomer = |node: &NodeInfo| council.newcomers().any(|it| it == node);
+    let is_newcomer = |node: &NodeInfo| oracle_membership.newcomers().any(|it| it == node);
     let mut others = others.filter(|it| !is_newcomer(it));
     match others.find(|it| it.standing == Standing::Active && survey.of(it).is_none()) {
         Some(down) => {
@@ -230,16 +233,16 @@ pub(super) fn check_replacement(
 /// A newcomer votes only once every voter has answered it. So with one of those down, no replacement
 /// of another can end, and that voter must be replaced first.
 fn check_not_stalled(survey: &Survey, map: &ClusterMap) -> Result<(), Objection> {
-    let council = map.council();
+    let oracle_membership = map.oracle_membership();
     let is_stalling = |it: &&NodeInfo| {
         it.standing == Standing::Active
             && survey.of(it).is_none()
-            && council.newcomers().all(|new| new != *it)
+            && oracle_membership.newcomers().all(|new| new != *it)
     };
     let is_leaving = |it: &&NodeInfo| it.standing == Standing::Draining && survey.of(it).is_some();
     match (
-        council.holders().find(is_leaving),
-        council.holders().find(is_stalling),
+        oracle_membership.holders().find(is_leaving),
+        oracle_membership.holders().find(is_stalling),
     ) {
         (Some(leaving), Some(down)) if !base::planted!("name-no-way-out-of-a-replacement") => {
             let (leaving, down) = (leaving.name.clone(), down.name.clone());
@@ -251,8 +254,10 @@ fn check_not_stalled(survey: &Survey, map: &ClusterMap) -> Result<(), Objection>
 
 /// Checks that every oracle that is taking a seat still runs.
 pub(super) fn check_newcomer(survey: &Survey, map: &ClusterMap) -> Result<(), Objection> {
-    let council = map.council();
-    let down = council.newcomers().find(|it| survey.of(it).is_none());
+    let oracle_membership = map.oracle_membership();
+    let down = oracle_membership
+        .newcomers()
+        .find(|it| survey.of(it).is_none());
     down.map_or(Ok(()), |it| Err(Objection::NewcomerDown(it.name.clone())))
 }
 

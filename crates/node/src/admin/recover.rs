@@ -18,9 +18,9 @@ mod moment;
 use std::collections::BTreeSet;
 
 use base::{GroupId, Instant, ShardId, Term, Timestamp};
-use multiraft::{Position, Remnant, Salvage, TERMS_LEAPT};
+use multiraft::{ForcedRecovery, Position, Remnant, TERMS_LEAPT};
 use oracle::Recorded;
-use placement::messages::{PATIENCE, Recover};
+use placement::messages::{Recover, TIMEOUT};
 use placement::{
     ClusterMap, Finding, NodeInfo, Prognosis, Role, ShardInfo, ShardReport, Standing, Survey,
     offer_old_copies,
@@ -29,7 +29,7 @@ use placement::{
 use self::fence::Fence;
 use self::moment::Judgement;
 pub use self::moment::{Archive, Later, Loss};
-use super::vouch::{PAUSE, RECOVERY_PATIENCE, Word, is_all_led, what_waits};
+use super::vouch::{PAUSE, RECOVERY_TIMEOUT, Word, is_all_led, what_waits};
 use super::{Admin, VouchError};
 
 /// What an operator must agree to.
@@ -95,7 +95,7 @@ pub enum RecoverError {
     Unwitnessed(String),
     #[error(
         "shard {0} has split, and no node that is running has a cluster map that says so\n\
-         hint: its heir's rows are in the folders of the data nodes that are down; keep those"
+         hint: its child's rows are in the folders of the data nodes that are down; keep those"
     )]
     Uncharted(ShardId),
     #[error(
@@ -144,14 +144,14 @@ impl Admin {
             word,
             agreed: RecoveryPlan::default(),
             done: BTreeSet::new(),
-            deadline: self.host.now() + RECOVERY_PATIENCE,
+            deadline: self.host.now() + RECOVERY_TIMEOUT,
         };
         let mut fence = None;
         loop {
             let began = self.host.now();
             let survey = self.survey().await.map_err(VouchError::from)?;
-            if is_sending_rows_to_an_heir(&survey) {
-                recovery.renew_patience();
+            if is_sending_rows_to_a_child(&survey) {
+                recovery.renew_timeout();
             }
             let is_late = began > recovery.deadline;
             if let Some(map) = &survey.map
@@ -171,10 +171,16 @@ impl Admin {
         }
     }
 
-    async fn order(&self, survey: &Survey, to: &NodeInfo, group: GroupId, order: Salvage) -> bool {
+    async fn order(
+        &self,
+        survey: &Survey,
+        to: &NodeInfo,
+        group: GroupId,
+        order: ForcedRecovery,
+    ) -> bool {
         let boot = survey.of(to).expect("a survivor has reported").boot;
         let request = Recover { boot, group, order };
-        let reply = self.links.to(&to.address).call(&request, PATIENCE).await;
+        let reply = self.links.to(&to.address).call(&request, TIMEOUT).await;
         reply.unwrap_or(false)
     }
 }
@@ -197,7 +203,7 @@ impl<Confirm: FnMut(&RecoveryPlan) -> bool> Recovery<'_, Confirm> {
             ..scene.plan()
         };
         if self.agreed.add(plan, &mut self.confirm)? {
-            self.renew_patience();
+            self.renew_timeout();
             return Ok(false);
         }
         match scene.outcome(&self.agreed, is_late) {
@@ -255,7 +261,7 @@ impl<Confirm: FnMut(&RecoveryPlan) -> bool> Recovery<'_, Confirm> {
                 && admin.order(survey, survivor, finding.group, order).await
             {
                 self.done.insert(finding.group);
-                self.renew_patience();
+                self.renew_timeout();
             }
         }
     }
@@ -278,10 +284,10 @@ impl<Confirm: FnMut(&RecoveryPlan) -> bool> Recovery<'_, Confirm> {
             return Ok(false);
         }
         // The operator and the export may have taken any time.
-        self.renew_patience();
+        self.renew_timeout();
         // Coordinators keep their clients, and so do not restart. This has them drop all that they
         // have concluded from the catalog, and the numbers that they have drawn ahead.
-        let now = match base::planted!("salvage-within-an-epoch") {
+        let now = match base::planted!("recover-within-an-epoch") {
             true => oracle.now().await,
             false => oracle.leap_catalog().await,
         };
@@ -301,20 +307,20 @@ impl<Confirm: FnMut(&RecoveryPlan) -> bool> Recovery<'_, Confirm> {
         oracle::Client::new(&self.admin.host, &fence.links, scene.map.oracles())
     }
 
-    fn renew_patience(&mut self) {
-        self.deadline = self.admin.host.now() + RECOVERY_PATIENCE;
+    fn renew_timeout(&mut self) {
+        self.deadline = self.admin.host.now() + RECOVERY_TIMEOUT;
     }
 }
 
-/// Whether an heir that has a leader and no slots is being sent its rows, which takes as long as a split.
-fn is_sending_rows_to_an_heir(survey: &Survey) -> bool {
+/// Whether a child that has a leader and no slots is being sent its rows, which takes as long as a split.
+fn is_sending_rows_to_a_child(survey: &Survey) -> bool {
     let Some(map) = &survey.map else {
         return false;
     };
     let leaders = Vec::from_iter(moment::leaders(survey).map(|(_, shard)| shard));
     let unborn = leaders.iter().filter(|it| it.slots.is_none());
-    let mut heirs = unborn.filter_map(|it| map.shard(it.shard));
-    heirs.any(|heir| leaders.iter().any(|it| it.has_rows_for(heir)))
+    let mut children = unborn.filter_map(|it| map.shard(it.shard));
+    children.any(|child| leaders.iter().any(|it| it.has_rows_for(child)))
 }
 
 impl RecoveryPlan {
@@ -366,7 +372,7 @@ struct Scene<'a> {
     survey: &'a Survey,
     map: &'a ClusterMap,
     findings: &'a [Finding<'a>],
-    /// The groups that could be salvaged now, each with its survivor.
+    /// The groups that could be forcibly recovered now, each with its survivor.
     last_copies: Vec<(&'a Finding<'a>, &'a NodeInfo)>,
 }
 
@@ -525,7 +531,7 @@ impl<'a> Scene<'a> {
         survivor: &NodeInfo,
         recorded: Option<&Recorded>,
         admin: &Admin,
-    ) -> Option<Salvage> {
+    ) -> Option<ForcedRecovery> {
         let (mut seen_term, lost) = (finding.term, finding.down.iter().map(|it| it.id));
         let commands = match finding.group.shard() {
             Some(shard) => {
@@ -544,16 +550,16 @@ impl<'a> Scene<'a> {
             }
             None if finding.group == GroupId::MAP => {
                 self.survey.best_informed().is_none().then_some(())?;
-                (self.map).salvage_commands(lost.clone(), admin.host.wall_clock())
+                (self.map).forced_recovery_commands(lost.clone(), admin.host.wall_clock())
             }
             None if self.has_heard_every_shard() => {
-                oracle::salvage_commands(self.last_used(|_| true))
+                oracle::forced_recovery_commands(self.last_used(|_| true))
             }
             None => return None,
         };
-        Some(Salvage {
+        Some(ForcedRecovery {
             seen_term,
-            reached: self.map.reached_roster(finding.group),
+            reached: self.map.reached_replica_set(finding.group),
             lost: lost.collect(),
             commands,
         })
@@ -562,15 +568,17 @@ impl<'a> Scene<'a> {
     /// How often the group may have gone on from a last copy since this one's time, counting now. The
     /// copy may be older than an earlier recovery, after which sequences leapt and were drawn from.
     /// That one may have given up members which the copy still names, and so left more than two gone.
-    /// Or it shows in a later term: another member's, or that of an heir which will take over this count.
+    /// Or it shows in a later term: another member's, or that of a child which will take over this count.
     /// The survivor adds those that only the oracles' note of the group's commits shows.
     fn losses(&self, finding: &Finding<'_>, survivor: &NodeInfo) -> usize {
         let remnant = self.remnant(finding, survivor);
         let leaps = |term: Term| (term.0 / TERMS_LEAPT) as usize;
         let missed = leaps(finding.term).saturating_sub(remnant.map_or(0, |it| leaps(it.last.0)));
-        let heirs = (finding.group.shard().into_iter()).flat_map(|id| self.map.descendants_of(id));
-        let unborn = heirs.filter(|it| !self.has_slots(it.id));
-        let unborn = unborn.filter_map(|heir| self.shards().find(|it| it.group == heir.id.into()));
+        let children =
+            (finding.group.shard().into_iter()).flat_map(|id| self.map.descendants_of(id));
+        let unborn = children.filter(|it| !self.has_slots(it.id));
+        let unborn =
+            unborn.filter_map(|child| self.shards().find(|it| it.group == child.id.into()));
         let by_terms = unborn.map(|it| leaps(it.term)).fold(missed + 1, usize::max);
 
         let named = (remnant.into_iter()).flat_map(|it| it.electorates.iter().flatten().copied());
@@ -580,9 +588,9 @@ impl<'a> Scene<'a> {
     }
 
     /// The copy may have missed a split. If so, it must let go of the slots that another shard now serves.
-    /// But it keeps them for an heir that has not inherited, so this is `None` until that is known.
+    /// But it keeps them for a child that has not inherited, so this is `None` until that is known.
     fn commands_for_shard(&self, id: ShardId, losses: usize) -> Option<Vec<Vec<u8>>> {
-        Some(shard::salvage_commands(
+        Some(shard::forced_recovery_commands(
             self.map,
             self.next_holder(id)?,
             losses,
@@ -621,15 +629,15 @@ impl<'a> Scene<'a> {
             .descendants_of(id)
             .filter(is_dropped)
             .map(|it| it.id);
-        dropped.find(|it| !self.has_slots(*it) && !base::planted!("relinquish-to-an-untold-heir"))
+        dropped.find(|it| !self.has_slots(*it) && !base::planted!("relinquish-to-an-untold-child"))
     }
 
-    /// Only a leader is sure to have applied its whole log, so an heir is recovered before its source.
+    /// Only a leader is sure to have applied its whole log, so a child is recovered before its parent.
     fn has_inherited(&self, shard: &ShardInfo) -> Option<bool> {
         let is_listed = self.map.shard(shard.id).is_some();
         if self.map.has_laid_out(shard.id)
             || self.has_slots(shard.id)
-            || is_listed && base::planted!("relinquish-to-an-untold-heir")
+            || is_listed && base::planted!("relinquish-to-an-untold-child")
         {
             return Some(true);
         }
@@ -666,10 +674,10 @@ impl<'a> Scene<'a> {
         if !is_all_led(self.survey, self.findings) {
             let mut overdue = self.last_copies.iter().filter(|_| is_late);
             let unclaimed = overdue.find_map(|(finding, survivor)| {
-                let source = finding.group.shard()?;
+                let parent = finding.group.shard()?;
                 Some(RecoverError::Unclaimed(
-                    source,
-                    self.unclaimed(source, survivor)?,
+                    parent,
+                    self.unclaimed(parent, survivor)?,
                 ))
             });
             return (unclaimed.or_else(|| self.obstacle(agreed))).map(Err);

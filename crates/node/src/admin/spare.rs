@@ -28,9 +28,9 @@ pub enum SpareError {
 
 impl Admin {
     /// Succeeds once the other replicas of all that `name` holds are up to date, so that stopping
-    /// it interrupts nothing. It tries at least once, and for as long as `patience`.
-    pub async fn may_stop(&self, name: &str, patience: Duration) -> Result<(), SpareError> {
-        let deadline = self.host.now() + patience;
+    /// it interrupts nothing. It tries at least once, and for as long as `timeout`.
+    pub async fn may_stop(&self, name: &str, timeout: Duration) -> Result<(), SpareError> {
+        let deadline = self.host.now() + timeout;
         loop {
             match self.check_spare(name).await {
                 Err(SpareError::Needed { .. } | SpareError::Unavailable(_))

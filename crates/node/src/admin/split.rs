@@ -31,7 +31,7 @@ pub enum SplitError {
     NoSuchNode(String),
     #[error(
         "the cluster map would not split shard {0}\n\
-         hint: it must not be splitting already, and its heir needs {REPLICAS} different active nodes"
+         hint: it must not be splitting already, and its child needs {REPLICAS} different active nodes"
     )]
     Refused(ShardId),
     #[error("the cluster map has no leader\nhint: `ledgerline status` says what it waits for")]
@@ -41,23 +41,23 @@ pub enum SplitError {
 }
 
 impl Admin {
-    /// Begins a split, and returns the heir.
+    /// Begins a split, and returns the child.
     pub async fn split(&self, order: &SplitOrder) -> Result<ShardId, SplitError> {
         let survey = self.survey().await?;
         let map = survey.map.ok_or(SplitError::NoSuchShard(order.shard))?;
         let request = resolve(order, &map)?;
         let answer = self.ask_leader(&survey.oracles, &request, Duration::ZERO);
-        let heir = answer.await.ok_or(SplitError::NoLeader)?;
-        heir.ok_or(SplitError::Refused(order.shard))
+        let child = answer.await.ok_or(SplitError::NoLeader)?;
+        child.ok_or(SplitError::Refused(order.shard))
     }
 
-    /// Waits, for as long as it takes, until `heir` holds its slots.
-    pub async fn await_heir(&self, heir: ShardId) -> Result<(), SplitError> {
+    /// Waits, for as long as it takes, until `child` holds its slots.
+    pub async fn await_child(&self, child: ShardId) -> Result<(), SplitError> {
         loop {
             let began = self.host.now();
             match self.survey().await.ok().and_then(|survey| survey.map) {
-                Some(map) if map.shard(heir).is_some() => return Ok(()),
-                Some(map) if map.has_abandoned(heir) => return Err(SplitError::CalledOff),
+                Some(map) if map.shard(child).is_some() => return Ok(()),
+                Some(map) if map.has_abandoned(child) => return Err(SplitError::CalledOff),
                 _ => self.rest(began, PAUSE).await,
             }
         }
@@ -65,13 +65,13 @@ impl Admin {
 }
 
 fn resolve(order: &SplitOrder, map: &ClusterMap) -> Result<Divide, SplitError> {
-    let source = order.shard;
-    let shard = map.shard(source).ok_or(SplitError::NoSuchShard(source))?;
+    let parent = order.shard;
+    let shard = map.shard(parent).ok_or(SplitError::NoSuchShard(parent))?;
     let SlotRange { first, last } = shard.slots;
     let middle = Slot(first.0.midpoint(last.0).saturating_add(1));
     let at = order.at.unwrap_or(middle);
     if at <= first || at > last {
-        return Err(SplitError::NothingToPart(source, shard.slots));
+        return Err(SplitError::NothingToPart(parent, shard.slots));
     }
     let find = |name: &String| {
         let mut nodes = map.nodes_of(Role::Data);
@@ -80,7 +80,7 @@ fn resolve(order: &SplitOrder, map: &ClusterMap) -> Result<Divide, SplitError> {
             .ok_or_else(|| SplitError::NoSuchNode(name.clone()))
     };
     Ok(Divide {
-        source,
+        parent,
         slots: SlotRange { first: at, last },
         replicas: match order.onto.is_empty() {
             true => shard.replicas.clone(),

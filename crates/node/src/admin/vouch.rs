@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use base::{Address, BootId};
 use futures_util::future::join_all;
-use placement::messages::{PATIENCE, Vouch};
+use placement::messages::{TIMEOUT, Vouch};
 use placement::{Finding, Prognosis, Survey, Unavailable};
 
 use super::Admin;
@@ -13,7 +13,7 @@ use super::Admin;
 /// The pause between surveys, while groups elect their leaders and nodes start.
 pub(super) const PAUSE: Duration = Duration::from_millis(250);
 /// How long they have for that, after the last thing that the command did.
-pub(super) const RECOVERY_PATIENCE: Duration = Duration::from_secs(30);
+pub(super) const RECOVERY_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long a node that is just starting has to make itself known, before it counts as down.
 const ROLL_CALL: Duration = Duration::from_secs(3);
 
@@ -83,7 +83,7 @@ impl Admin {
     /// The oracles come first, since a data node cannot start until the map has a leader.
     pub async fn vouch_for_all(&self) -> Result<Vec<String>, VouchError> {
         let mut word = self.take_word().await?;
-        let mut deadline = self.host.now() + RECOVERY_PATIENCE;
+        let mut deadline = self.host.now() + RECOVERY_TIMEOUT;
         loop {
             let (began, survey) = (self.host.now(), self.survey().await?);
             let findings = survey.map.as_ref().map(|map| survey.findings(map));
@@ -92,7 +92,7 @@ impl Admin {
                 return Ok(word.used_for);
             }
             if self.use_word(&mut word, &findings).await? {
-                deadline = self.host.now() + RECOVERY_PATIENCE;
+                deadline = self.host.now() + RECOVERY_TIMEOUT;
             }
             if is_beyond_vouching(&findings) || self.host.now() > deadline {
                 return Err(VouchError::StillWaiting(what_waits(&survey)));
@@ -161,7 +161,7 @@ impl Admin {
         address: &Address,
         boot: BootId,
     ) -> Result<usize, VouchError> {
-        let reply = self.links.to(address).call(&Vouch { boot }, PATIENCE).await;
+        let reply = self.links.to(address).call(&Vouch { boot }, TIMEOUT).await;
         let outcomes = reply.map_err(|_| VouchError::Unreachable(name.into()))?;
         let outcomes = outcomes.ok_or_else(|| VouchError::Restarted(name.into()))?;
         let freed = outcomes.iter().filter(|it| it.is_ok()).count();

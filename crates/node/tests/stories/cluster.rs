@@ -164,7 +164,7 @@ impl<'a> Cluster<'a> {
 
     pub async fn init(&self) -> Result<ClusterStatus, InitError> {
         let options = InitOptions {
-            patience: A_WHILE,
+            timeout: A_WHILE,
             ..InitOptions::default()
         };
         self.admin().init(options).await

@@ -20,7 +20,8 @@ impl Copies {
         cluster.crash(names);
         let copy = |name: &&'static str| (*name, cluster.machine(name).drive().copy());
         let copies = Self(names.iter().map(copy).collect());
-        // A simulated drive goes on hiding what a sieve has once taken, even from a copy that is put back.
+        // A simulated drive goes on hiding what a compaction filter has once taken, even from a copy
+        // that is put back.
         (names.iter()).for_each(|name| cluster.machine(name).drive().put_off_compaction());
         cluster.start(names);
         cluster.healthy().await;
@@ -92,7 +93,7 @@ pub async fn fill_one_shard(cluster: &Cluster<'_>) -> (Vec<&'static str>, Vec<&'
     cluster.sim.sleep(A_WHILE / 10).await;
     let options = InitOptions {
         shards: Some(1),
-        patience: A_WHILE,
+        timeout: A_WHILE,
         ..InitOptions::default()
     };
     let status = cluster.admin().init(options).await.unwrap();
@@ -286,7 +287,7 @@ fn it_moves_back_again_for_an_old_copy_whose_node_starts_late() {
 }
 
 #[test]
-fn a_last_copy_goes_on_though_the_heir_of_its_unfinished_split_is_empty_on_running_nodes() {
+fn a_last_copy_goes_on_though_the_child_of_its_unfinished_split_is_empty_on_running_nodes() {
     tell(async |cluster| {
         let (holders, others) = fill_one_shard(cluster).await;
         cluster.healthy().await;
@@ -310,7 +311,7 @@ fn a_last_copy_goes_on_though_the_heir_of_its_unfinished_split_is_empty_on_runni
 }
 
 #[test]
-fn no_heir_goes_on_from_an_empty_replica_while_drained_nodes_keep_its_copies() {
+fn no_child_goes_on_from_an_empty_replica_while_drained_nodes_keep_its_copies() {
     tell(async |cluster| {
         let (_, others) = fill_one_shard(cluster).await;
         split(cluster, ShardId(0), others[..].try_into().unwrap()).await;
@@ -326,23 +327,23 @@ fn no_heir_goes_on_from_an_empty_replica_while_drained_nodes_keep_its_copies() {
 }
 
 #[test]
-fn an_heir_that_went_on_empty_while_they_were_down_is_not_healthy_and_can_go_back_again() {
+fn a_child_that_went_on_empty_while_they_were_down_is_not_healthy_and_can_go_back_again() {
     tell(async |cluster| {
         let (holders, others) = fill_one_shard(cluster).await;
-        let heir = split(cluster, ShardId(0), others[..].try_into().unwrap()).await;
+        let child = split(cluster, ShardId(0), others[..].try_into().unwrap()).await;
         let copies = Copies::take(cluster, &[DATA, OTHERS].concat()).await;
         add_to_every_row(cluster).await;
         drain(cluster, &others).await;
         copies.put_back(cluster).await;
         cluster.crash(&[DATA, OTHERS].concat());
-        // The source's stores were never flushed, so nobody can tell yet that it lacks the heir's rows.
+        // The parent's stores were never flushed, so nobody can tell yet that it lacks the child's rows.
         for name in &holders {
             (cluster.machine(name).drive()).restore_store(&DiskImage::default());
         }
         cluster.start(&holders);
         cluster.settled().await;
         let failure = cluster.admin().go_back(|_| true).await;
-        assert_eq!(failure, Err(RecoverError::Unborn(heir)));
+        assert_eq!(failure, Err(RecoverError::Unborn(child)));
         cluster.start(&others);
         let status = cluster.settled().await;
         assert!(status.shards[1].group.waiting.is_some(), "{status:?}");
@@ -357,23 +358,23 @@ fn an_heir_that_went_on_empty_while_they_were_down_is_not_healthy_and_can_go_bac
 pub async fn split(cluster: &Cluster<'_>, shard: ShardId, onto: [&str; 3]) -> ShardId {
     let (at, onto) = (None, onto.map(str::to_owned).into());
     let admin = cluster.admin();
-    let heir = admin.split(&SplitOrder { shard, at, onto }).await.unwrap();
-    admin.await_heir(heir).await.unwrap();
+    let child = admin.split(&SplitOrder { shard, at, onto }).await.unwrap();
+    admin.await_child(child).await.unwrap();
     cluster.sim.sleep(A_WHILE / 10).await;
-    heir
+    child
 }
 
 #[test]
-fn a_shard_that_has_split_since_the_copies_were_made_gives_each_heir_its_rows_again() {
+fn a_shard_that_has_split_since_the_copies_were_made_gives_each_child_its_rows_again() {
     for restored in [&[DATA][..], &[DATA, ORACLES]] {
         for is_nested in [false, true] {
             tell(async |cluster| {
                 fill(cluster).await;
                 let copies = Copies::take(cluster, &restored.concat()).await;
-                let heir = split(cluster, ShardId(0), DATA).await;
+                let child = split(cluster, ShardId(0), DATA).await;
                 if is_nested {
                     split(cluster, ShardId(0), DATA).await;
-                    split(cluster, heir, DATA).await;
+                    split(cluster, child, DATA).await;
                 }
                 copies.put_back(cluster).await;
                 recover(cluster).await;
@@ -385,18 +386,18 @@ fn a_shard_that_has_split_since_the_copies_were_made_gives_each_heir_its_rows_ag
 }
 
 #[test]
-fn it_keeps_the_rows_of_an_heir_whose_nodes_are_down() {
+fn it_keeps_the_rows_of_a_child_whose_nodes_are_down() {
     tell(async |cluster| {
         fill(cluster).await;
         let copies = Copies::take(cluster, &DATA).await;
         cluster.start(&OTHERS);
         cluster.sim.sleep(A_WHILE / 10).await;
-        let heir = split(cluster, ShardId(0), OTHERS).await;
+        let child = split(cluster, ShardId(0), OTHERS).await;
         cluster.wipe(&OTHERS);
         copies.put_back(cluster).await;
         cluster.settled().await;
         let refused = cluster.admin().go_back(|_| true).await;
-        assert_eq!(refused, Err(RecoverError::Unclaimed(ShardId(0), heir)));
+        assert_eq!(refused, Err(RecoverError::Unclaimed(ShardId(0), child)));
         (DATA.iter()).for_each(|name| cluster.machine(name).drive().compact());
 
         cluster.start(&OTHERS);
@@ -465,11 +466,11 @@ fn copies_that_are_put_back_while_a_split_is_under_way_go_on() {
             lose_every(cluster, Method::Parcel);
             let (at, onto) = (None, DATA.map(str::to_owned).into());
             let order = SplitOrder { shard, at, onto };
-            let heir = cluster.admin().split(&order).await.unwrap();
+            let child = cluster.admin().split(&order).await.unwrap();
             copies.put_back(cluster).await;
             cluster.sim.network().intercept(|_| Fate::Deliver);
             recover(cluster).await;
-            cluster.admin().await_heir(heir).await.unwrap();
+            cluster.admin().await_child(child).await.unwrap();
             add_to_every_row(cluster).await;
             assert_eq!(count(cluster).await, [20, 40]);
         });
@@ -514,7 +515,7 @@ fn to_go_back_to_a_copy_again_gives_no_number_twice() {
 }
 
 #[test]
-fn nor_does_a_copy_from_before_a_split_whose_heir_has_been_recovered() {
+fn nor_does_a_copy_from_before_a_split_whose_child_has_been_recovered() {
     tell(async |cluster| {
         let (holders, others) = fill_one_shard(cluster).await;
         create_sequences(cluster).await;
@@ -531,7 +532,7 @@ fn nor_does_a_copy_from_before_a_split_whose_heir_has_been_recovered() {
 }
 
 #[test]
-fn a_copy_that_missed_its_own_recovery_and_then_an_heirs_gives_no_number_twice() {
+fn a_copy_that_missed_its_own_recovery_and_then_a_childs_gives_no_number_twice() {
     tell(async |cluster| {
         let (holders, others) = fill_one_shard(cluster).await;
         create_sequences(cluster).await;
@@ -541,9 +542,9 @@ fn a_copy_that_missed_its_own_recovery_and_then_an_heirs_gives_no_number_twice()
         oldest.put_back(cluster).await;
         recover(cluster).await;
         split(cluster, ShardId(0), others[..].try_into().unwrap()).await;
-        let heirs = Copies::take(cluster, &others).await;
+        let children = Copies::take(cluster, &others).await;
         draw_above(cluster, &mut last).await;
-        for copies in [heirs, oldest] {
+        for copies in [children, oldest] {
             copies.put_back(cluster).await;
             recover(cluster).await;
             draw_above(cluster, &mut last).await;

@@ -175,8 +175,8 @@ async fn live_a_little(cluster: &Cluster<'_>) {
         at: None,
         onto: DATA.map(str::to_owned).into(),
     };
-    let heir = cluster.admin().split(&order).await.unwrap();
-    cluster.admin().await_heir(heir).await.unwrap();
+    let child = cluster.admin().split(&order).await.unwrap();
+    cluster.admin().await_child(child).await.unwrap();
     cluster.sim.sleep(A_WHILE / 4).await;
 }
 

@@ -536,7 +536,7 @@ fn two_lost_oracles_that_come_back_together_are_turned_away() {
 
 #[test]
 fn a_stale_oracle_issues_no_timestamp_twice_and_its_map_forgets_no_node() {
-    tell_catching(&["salvage-the-oracle-as-it-was"], async |cluster| {
+    tell_catching(&["recover-the-oracle-as-it-was"], async |cluster| {
         fill(cluster).await;
         leave_behind(cluster, "oracle-1", ORACLES);
         // So that its wall clock cannot make up for what it misses.
@@ -589,8 +589,8 @@ fn copies_that_were_only_frozen_cannot_add_to_the_new_history() {
 }
 
 #[test]
-fn a_last_copy_that_missed_a_split_lets_go_of_what_the_heir_serves() {
-    tell_catching(&["salvage-with-ceded-slots"], async |cluster| {
+fn a_last_copy_that_missed_a_split_lets_go_of_what_the_child_serves() {
+    tell_catching(&["recover-with-split-off-slots"], async |cluster| {
         fill(cluster).await;
         let newcomers = ["data-4", "data-5", "data-6"];
         cluster.start(&newcomers);
@@ -601,8 +601,8 @@ fn a_last_copy_that_missed_a_split_lets_go_of_what_the_heir_serves() {
             at: None,
             onto: newcomers.map(str::to_owned).into(),
         };
-        let heir = cluster.admin().split(&order).await.unwrap();
-        cluster.admin().await_heir(heir).await.unwrap();
+        let child = cluster.admin().split(&order).await.unwrap();
+        cluster.admin().await_child(child).await.unwrap();
         cluster.crash(&["data-1", "data-3"]);
         recover(cluster).await;
         add_to_every_row(cluster).await;

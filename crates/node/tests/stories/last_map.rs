@@ -68,8 +68,8 @@ fn a_split_that_the_last_oracle_missed_strands_no_rows() {
         cluster.crash(&["oracle-3"]);
         cluster.sim.sleep(A_WHILE / 5).await;
         let (shard, at, onto) = (ShardId(1), None, Vec::new());
-        let heir = cluster.admin().split(&SplitOrder { shard, at, onto }).await;
-        cluster.admin().await_heir(heir.unwrap()).await.unwrap();
+        let child = cluster.admin().split(&SplitOrder { shard, at, onto }).await;
+        cluster.admin().await_child(child.unwrap()).await.unwrap();
         cut_power(cluster, &[&ORACLES, &DATA, &["coordinator-1"]]);
         cluster.start(&[&["oracle-3"][..], &DATA].concat());
         recover(cluster).await;

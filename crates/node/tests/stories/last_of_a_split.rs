@@ -13,16 +13,16 @@ use workload::connection::{Connection, Login};
 use crate::cluster::{A_WHILE, Cluster, DATA, Recover, integers, tell, tell_catching};
 use crate::last_copy::{add_to_every_row, count, fill, leave_behind, recover, replace};
 
-const HEIRS: [&str; 3] = ["data-4", "data-5", "data-6"];
+const CHILDREN: [&str; 3] = ["data-4", "data-5", "data-6"];
 
 async fn start(cluster: &Cluster<'_>) {
     fill(cluster).await;
-    cluster.start(&HEIRS);
+    cluster.start(&CHILDREN);
     cluster.sim.sleep(A_WHILE / 10).await;
 }
 
 async fn split(cluster: &Cluster<'_>) -> ShardId {
-    split_onto(cluster, ShardId(0), HEIRS).await
+    split_onto(cluster, ShardId(0), CHILDREN).await
 }
 
 async fn split_onto(cluster: &Cluster<'_>, shard: ShardId, onto: [&str; 3]) -> ShardId {
@@ -41,17 +41,17 @@ pub fn lose_every(cluster: &Cluster<'_>, lost: Method) {
     });
 }
 
-/// The source cedes, and the map hears of that, but the heir does not.
+/// The parent splits, and the map hears of that, but the child does not.
 async fn split_untold(cluster: &Cluster<'_>) {
     lose_every(cluster, Method::Inherit);
-    let heir = split(cluster).await;
-    (cluster.status_when(|it| it.shards.iter().any(|shard| shard.id == heir))).await;
+    let child = split(cluster).await;
+    (cluster.status_when(|it| it.shards.iter().any(|shard| shard.id == child))).await;
     cluster.sim.sleep(A_WHILE / 20).await;
 }
 
 #[test]
-fn a_source_that_missed_its_own_cession_cedes_again_to_an_heir_that_was_never_told() {
-    let bugs = &["relinquish-to-an-untold-heir", "take-a-split-for-over"];
+fn a_parent_that_missed_its_own_split_hands_its_slots_again_to_a_child_that_was_never_told() {
+    let bugs = &["relinquish-to-an-untold-child", "take-a-split-for-over"];
     tell_catching(bugs, async |cluster| {
         start(cluster).await;
         leave_behind(cluster, "data-2", DATA);
@@ -65,30 +65,30 @@ fn a_source_that_missed_its_own_cession_cedes_again_to_an_heir_that_was_never_to
 }
 
 #[test]
-fn an_heir_that_missed_only_the_news_of_its_inheritance_is_told_again() {
-    tell_catching(&["let-go-of-ceded-rows-at-once"], async |cluster| {
+fn a_child_that_missed_only_the_news_of_its_inheritance_is_told_again() {
+    tell_catching(&["let-go-of-split-off-rows-at-once"], async |cluster| {
         start(cluster).await;
         split_untold(cluster).await;
-        leave_behind(cluster, "data-6", HEIRS);
+        leave_behind(cluster, "data-6", CHILDREN);
         cluster.sim.network().release();
         assert_eq!(count(cluster).await, [20, 20]);
         cluster.sim.sleep(A_WHILE / 10).await;
-        cluster.crash(&HEIRS[..2]);
+        cluster.crash(&CHILDREN[..2]);
         recover(cluster).await;
         assert_eq!(count(cluster).await, [20, 20]);
     });
 }
 
-/// The last of `onto` dies once the heir is founded, and the split ends without it.
+/// The last of `onto` dies once the child is founded, and the split ends without it.
 async fn split_without_one(cluster: &Cluster<'_>, onto: [&str; 3]) -> ShardId {
     lose_every(cluster, Method::Parcel);
-    let heir = split_onto(cluster, ShardId(0), onto).await;
+    let child = split_onto(cluster, ShardId(0), onto).await;
     cluster.sim.sleep(A_WHILE / 10).await;
     cluster.crash(&onto[2..]);
     cluster.sim.network().release();
-    cluster.admin().await_heir(heir).await.unwrap();
+    cluster.admin().await_child(child).await.unwrap();
     cluster.sim.sleep(A_WHILE / 10).await;
-    heir
+    child
 }
 
 async fn recover_from_the_one(cluster: &Cluster<'_>, of: [&str; 3]) {
@@ -106,7 +106,7 @@ fn restart_small(cluster: &Cluster<'_>, name: &str) {
     drop(cluster.launch(name, config));
 }
 
-async fn make_sources_small(cluster: &Cluster<'_>) {
+async fn make_parents_small(cluster: &Cluster<'_>) {
     for name in DATA {
         restart_small(cluster, name);
         cluster.healthy().await;
@@ -116,16 +116,16 @@ async fn make_sources_small(cluster: &Cluster<'_>) {
 async fn is_any_row_kept(cluster: &Cluster<'_>) -> bool {
     let address = cluster.machine(DATA[0]).address();
     let report = cluster.admin().report(&address).await.unwrap();
-    report.shards.iter().any(|it| !it.wards.is_empty())
+    report.shards.iter().any(|it| !it.retained_for.is_empty())
 }
 
 #[test]
-fn an_heir_whose_last_copy_missed_all_its_rows_is_sent_them_again() {
-    let bugs = &["found-an-heir-afresh", "let-go-of-ceded-rows-at-once"];
+fn a_child_whose_last_copy_missed_all_its_rows_is_sent_them_again() {
+    let bugs = &["found-a-child-afresh", "let-go-of-split-off-rows-at-once"];
     tell_catching(bugs, async |cluster| {
         start(cluster).await;
-        split_without_one(cluster, HEIRS).await;
-        recover_from_the_one(cluster, HEIRS).await;
+        split_without_one(cluster, CHILDREN).await;
+        recover_from_the_one(cluster, CHILDREN).await;
         add_to_every_row(cluster).await;
         assert_eq!(count(cluster).await, [20, 40]);
         replace(cluster, &[]).await;
@@ -134,34 +134,34 @@ fn an_heir_whose_last_copy_missed_all_its_rows_is_sent_them_again() {
 }
 
 #[test]
-fn so_is_one_whose_last_copy_is_empty_even_by_a_source_that_missed_the_split_too() {
-    for is_source_lost in [false, true] {
+fn so_is_one_whose_last_copy_is_empty_even_by_a_parent_that_missed_the_split_too() {
+    for is_parent_lost in [false, true] {
         tell(async |cluster| {
             start(cluster).await;
             leave_behind(cluster, "data-2", DATA);
-            split_without_one(cluster, HEIRS).await;
-            cluster.wipe(&HEIRS[2..]);
-            if is_source_lost {
+            split_without_one(cluster, CHILDREN).await;
+            cluster.wipe(&CHILDREN[2..]);
+            if is_parent_lost {
                 cluster.crash(&["data-1", "data-3"]);
             }
-            recover_from_the_one(cluster, HEIRS).await;
+            recover_from_the_one(cluster, CHILDREN).await;
             add_to_every_row(cluster).await;
             assert_eq!(count(cluster).await, [20, 40]);
         });
     }
 }
 
-/// Unless the heir has split, the oracle has no record of how far it had got.
-async fn wipe_two_disks_of_an_heir(cluster: &Cluster<'_>, has_split: bool) {
+/// Unless the child has split, the oracle has no record of how far it had got.
+async fn wipe_two_disks_of_a_child(cluster: &Cluster<'_>, has_split: bool) {
     start(cluster).await;
-    let heir = split_without_one(cluster, HEIRS).await;
+    let child = split_without_one(cluster, CHILDREN).await;
     if has_split {
-        let next = split_onto(cluster, heir, DATA).await;
-        cluster.admin().await_heir(next).await.unwrap();
+        let next = split_onto(cluster, child, DATA).await;
+        cluster.admin().await_child(next).await.unwrap();
         cluster.sim.sleep(A_WHILE / 10).await;
     }
-    cluster.wipe(&HEIRS[..2]);
-    cluster.start(&HEIRS);
+    cluster.wipe(&CHILDREN[..2]);
+    cluster.start(&CHILDREN);
     cluster.settled().await;
     let refused = cluster.admin().go_back(|_| false).await;
     assert_eq!(refused, Err(RecoverError::Declined));
@@ -175,10 +175,10 @@ async fn wipe_two_disks_of_an_heir(cluster: &Cluster<'_>, has_split: bool) {
 }
 
 #[test]
-fn an_heir_whose_two_disks_are_wiped_goes_back_to_its_split_only_on_an_order() {
-    tell(async |cluster| wipe_two_disks_of_an_heir(cluster, true).await);
+fn a_child_whose_two_disks_are_wiped_goes_back_to_its_split_only_on_an_order() {
+    tell(async |cluster| wipe_two_disks_of_a_child(cluster, true).await);
     tell_catching(&["go-back-to-a-split-unasked"], async |cluster| {
-        wipe_two_disks_of_an_heir(cluster, false).await;
+        wipe_two_disks_of_a_child(cluster, false).await;
     });
 }
 
@@ -194,47 +194,47 @@ fn a_node_that_missed_a_split_of_its_own_shard_is_enough_for_both_halves() {
 }
 
 #[test]
-fn an_heir_that_is_sent_its_rows_again_gives_way_to_an_heir_of_its_own() {
+fn a_child_that_is_sent_its_rows_again_gives_way_to_a_child_of_its_own() {
     tell_catching(&["forget-an-order-as-rows-arrive"], async |cluster| {
         start(cluster).await;
-        let heir = split_without_one(cluster, HEIRS).await;
-        let next = split_onto(cluster, heir, DATA).await;
-        cluster.admin().await_heir(next).await.unwrap();
-        recover_from_the_one(cluster, HEIRS).await;
+        let child = split_without_one(cluster, CHILDREN).await;
+        let next = split_onto(cluster, child, DATA).await;
+        cluster.admin().await_child(next).await.unwrap();
+        recover_from_the_one(cluster, CHILDREN).await;
         add_to_every_row(cluster).await;
         assert_eq!(count(cluster).await, [20, 40]);
     });
 }
 
 #[test]
-fn kept_rows_outlive_their_sources_restarts_and_later_splits_and_show_no_undone_spill() {
+fn kept_rows_outlive_their_parents_restarts_and_later_splits_and_show_no_undone_spill() {
     tell(async |cluster| {
         start(cluster).await;
-        make_sources_small(cluster).await;
+        make_parents_small(cluster).await;
         let mut connection = cluster.connect().await;
         let large = "BEGIN; UPDATE t SET n = 100; \
                      INSERT INTO t SELECT id, 100 FROM generate_series(21, 200) id";
         connection.query(large).await.unwrap();
-        split_without_one(cluster, HEIRS).await;
+        split_without_one(cluster, CHILDREN).await;
         connection.query("ROLLBACK").await.unwrap();
         let next = split_onto(cluster, ShardId(0), DATA).await;
-        cluster.admin().await_heir(next).await.unwrap();
+        cluster.admin().await_child(next).await.unwrap();
         cluster.wipe(&DATA[..1]);
         (DATA.iter()).for_each(|name| cluster.machine(name).cut_power());
         cluster.start(&DATA);
         cluster.sim.sleep(A_WHILE / 4).await;
-        recover_from_the_one(cluster, HEIRS).await;
+        recover_from_the_one(cluster, CHILDREN).await;
         assert_eq!(count(cluster).await, [20, 20]);
         add_to_every_row(cluster).await;
     });
 }
 
-/// The heir never served, so its source has all that was committed or prepared.
+/// The child never served, so its parent has all that was committed or prepared.
 #[test]
 fn rows_that_are_sent_again_keep_each_transfer_whole_though_their_sender_crashes() {
     tell(async |cluster| {
         start(cluster).await;
-        make_sources_small(cluster).await;
+        make_parents_small(cluster).await;
         let (sim, name) = (cluster.sim, "coordinator-1");
         let coordinator = cluster.launch(name, cluster.config(name)).await.unwrap();
         let transfer_for_ever = async |client: usize| {
@@ -256,16 +256,16 @@ fn rows_that_are_sent_again_keep_each_transfer_whole_though_their_sender_crashes
         };
         let split_untold_without_one = async {
             lose_every(cluster, Method::Parcel);
-            let heir = split(cluster).await;
+            let child = split(cluster).await;
             sim.sleep(A_WHILE / 20).await;
-            cluster.crash(&HEIRS[2..]);
+            cluster.crash(&CHILDREN[2..]);
             lose_every(cluster, Method::Inherit);
-            cluster.admin().await_heir(heir).await.unwrap();
+            cluster.admin().await_child(child).await.unwrap();
         };
         let load = Box::pin(join_all((0..5).map(transfer_for_ever)));
         select(load, Box::pin(split_untold_without_one)).await;
 
-        cluster.crash(&HEIRS[..2]);
+        cluster.crash(&CHILDREN[..2]);
         let passed = Cell::new(sim.random().below(8));
         let is_reached = Rc::new(Cell::new(false));
         let reached = is_reached.clone();
@@ -280,7 +280,7 @@ fn rows_that_are_sent_again_keep_each_transfer_whole_though_their_sender_crashes
             sim.wait_until(|| is_reached.get()).await;
             DATA.iter().for_each(|name| restart_small(cluster, name));
         };
-        cluster.start(&HEIRS[2..]);
+        cluster.start(&CHILDREN[2..]);
         cluster.settled().await;
         let admin = cluster.admin();
         let (recovered, ()) = join(admin.go_back(|_| true), crash_the_senders).await;
@@ -288,12 +288,12 @@ fn rows_that_are_sent_again_keep_each_transfer_whole_though_their_sender_crashes
         assert_eq!(count(cluster).await, [20, 20]);
         add_to_every_row(cluster).await;
     });
-    assert!(probe::has_reached("shard: an heir is handed prepared rows"));
-    assert!(probe::has_reached("shard: an heir is sent its rows again"));
+    assert!(probe::has_reached("shard: a child is handed prepared rows"));
+    assert!(probe::has_reached("shard: a child is sent its rows again"));
 }
 
 #[test]
-fn sequences_do_not_repeat_in_an_heir_that_is_sent_its_rows_again() {
+fn sequences_do_not_repeat_in_a_child_that_is_sent_its_rows_again() {
     tell(async |cluster| {
         start(cluster).await;
         let mut connection = cluster.connect().await;
@@ -302,11 +302,11 @@ fn sequences_do_not_repeat_in_an_heir_that_is_sent_its_rows_again() {
             let create = format!("CREATE SEQUENCE s{n}");
             connection.query(&create).await.unwrap();
         }
-        split_without_one(cluster, HEIRS).await;
+        split_without_one(cluster, CHILDREN).await;
         for n in 0..8 {
             assert_eq!(integers(&mut connection, &draw(n)).await, [1]);
         }
-        recover_from_the_one(cluster, HEIRS).await;
+        recover_from_the_one(cluster, CHILDREN).await;
         for n in 0..8 {
             assert!(integers(&mut connection, &draw(n)).await > [1]);
         }
@@ -314,33 +314,33 @@ fn sequences_do_not_repeat_in_an_heir_that_is_sent_its_rows_again() {
 }
 
 #[test]
-fn a_source_lets_the_rows_go_once_the_last_copy_of_its_heir_has_them_and_recover_then_says_so() {
+fn a_parent_lets_the_rows_go_once_the_last_copy_of_its_child_has_them_and_recover_then_says_so() {
     tell(async |cluster| {
         start(cluster).await;
-        let heir = split_without_one(cluster, HEIRS).await;
+        let child = split_without_one(cluster, CHILDREN).await;
         assert!(is_any_row_kept(cluster).await);
         let old_disk = cluster.machine("data-6").drive().copy();
         cluster.start(&["data-6"]);
         cluster.sim.sleep(A_WHILE / 4).await;
         assert!(!is_any_row_kept(cluster).await);
 
-        cluster.crash(&HEIRS);
+        cluster.crash(&CHILDREN);
         cluster.machine("data-6").drive().restore(&old_disk);
         cluster.start(&["data-6"]);
         cluster.settled().await;
         let refused = cluster.admin().go_back(|_| true).await;
-        assert_eq!(refused, Err(RecoverError::Unborn(heir)));
+        assert_eq!(refused, Err(RecoverError::Unborn(child)));
         let status = cluster.settled().await;
-        let shard = status.shards.iter().find(|it| it.id == heir).unwrap();
+        let shard = status.shards.iter().find(|it| it.id == child).unwrap();
         assert!(shard.group.waiting.is_some(), "it passed for served");
     });
 }
 
 #[test]
-fn an_heir_that_is_being_founded_does_not_hold_up_a_word_for_all() {
-    tell_catching(&["await-an-heir-that-is-being-founded"], async |cluster| {
+fn a_child_that_is_being_founded_does_not_hold_up_a_word_for_all() {
+    tell_catching(&["await-a-child-that-is-being-founded"], async |cluster| {
         start(cluster).await;
-        leave_behind(cluster, "data-4", HEIRS);
+        leave_behind(cluster, "data-4", CHILDREN);
         split(cluster).await;
         cluster.crash(&["data-1", "data-2", "data-4"]);
         cluster.start(&["data-2"]);
@@ -351,18 +351,18 @@ fn an_heir_that_is_being_founded_does_not_hold_up_a_word_for_all() {
 }
 
 #[test]
-fn a_source_that_missed_nested_splits_goes_on_and_so_does_a_copy_of_it_later() {
+fn a_parent_that_missed_nested_splits_goes_on_and_so_does_a_copy_of_it_later() {
     tell(async |cluster| {
         start(cluster).await;
         leave_behind(cluster, "data-2", DATA);
         let admin = cluster.admin();
         let first = split(cluster).await;
-        admin.await_heir(first).await.unwrap();
+        admin.await_child(first).await.unwrap();
         for shard in [first, ShardId(0)] {
             cluster.settled().await;
-            let (at, onto) = (None, HEIRS.map(str::to_owned).into());
-            let heir = admin.split(&SplitOrder { shard, at, onto }).await.unwrap();
-            admin.await_heir(heir).await.unwrap();
+            let (at, onto) = (None, CHILDREN.map(str::to_owned).into());
+            let child = admin.split(&SplitOrder { shard, at, onto }).await.unwrap();
+            admin.await_child(child).await.unwrap();
         }
         cluster.crash(&["data-1", "data-3"]);
         recover(cluster).await;

@@ -13,7 +13,7 @@ use crate::cluster::{A_WHILE, Cluster, ORACLES, Recover, integers, tell, tell_ca
 use crate::last_copy::RESOLVING;
 
 const DATA: [&str; 5] = ["data-1", "data-2", "data-3", "data-4", "data-5"];
-/// Of the five. The graves are at shard 0.
+/// Of the five. The table tombstones are at shard 0.
 const CATALOG: ShardId = ShardId(3);
 const OIDS: ShardId = ShardId(1);
 const RETENTION: Duration = Duration::from_secs(10);
@@ -70,7 +70,7 @@ async fn run(connection: &mut Connection<Stream>, sql: &str) {
 
 #[test]
 fn a_coordinator_forgets_a_definition_that_was_lost() {
-    let bugs = &["salvage-within-an-epoch", "go-by-the-count-of-the-news"];
+    let bugs = &["recover-within-an-epoch", "go-by-the-count-of-the-news"];
     tell_catching(bugs, async |cluster| {
         let mut first = fill(cluster).await;
         let mut second = cluster.connect_through("coordinator-2").await;
@@ -93,7 +93,7 @@ fn a_coordinator_forgets_a_definition_that_was_lost() {
 
 #[test]
 fn a_table_whose_truncation_was_lost_keeps_its_rows_however_long_the_shard_was_down() {
-    let bugs = &["heed-a-void-grave", "purge-while-a-shard-is-down"];
+    let bugs = &["heed-a-void-table-tombstone", "purge-while-a-shard-is-down"];
     tell_catching(bugs, async |cluster| {
         let mut connection = fill(cluster).await;
         // So that history does not wait for the shard.
@@ -165,7 +165,7 @@ fn lose_every_message(cluster: &Cluster<'_>, lost: Method) {
 
 #[test]
 fn a_new_table_gets_no_oid_that_the_last_copy_of_the_counter_had_not_seen_drawn() {
-    tell_catching(&["salvage-without-counting"], async |cluster| {
+    tell_catching(&["recover-without-counting"], async |cluster| {
         fill(cluster).await;
         // Each coordinator that starts draws a block.
         lose_two_copies(cluster, OIDS, async {
@@ -192,7 +192,7 @@ fn no_sequence_repeats_a_number_that_its_last_copy_had_missed_and_new_ones_skip_
         let many = format!("SELECT max(nextval('{name}{number}')) FROM generate_series(1, 50)");
         integers::<1>(connection, &many).await[0]
     }
-    tell_catching(&["salvage-without-counting"], async |cluster| {
+    tell_catching(&["recover-without-counting"], async |cluster| {
         let mut connection = fill(cluster).await;
         for number in 0..SEQUENCES {
             run(&mut connection, &format!("CREATE SEQUENCE old{number}")).await;

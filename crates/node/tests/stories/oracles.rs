@@ -266,26 +266,29 @@ fn a_replacement_that_two_deaths_have_stalled_says_how_to_go_on() {
 
 #[test]
 fn of_oracles_that_differ_in_their_longest_snapshot_the_longest_counts() {
-    tell_catching(&["hold-by-any-reckoners-terms"], async |cluster| {
-        for name in ORACLES {
-            let mut config = cluster.config(name);
-            config.settings.history.retention = A_WHILE / 20;
-            if name == "oracle-3" {
-                config.settings.history.longest_snapshot = A_WHILE / 10;
+    tell_catching(
+        &["hold-by-any-safe-point-services-terms"],
+        async |cluster| {
+            for name in ORACLES {
+                let mut config = cluster.config(name);
+                config.settings.history.retention = A_WHILE / 20;
+                if name == "oracle-3" {
+                    config.settings.history.longest_snapshot = A_WHILE / 10;
+                }
+                drop(cluster.launch(name, config));
             }
-            drop(cluster.launch(name, config));
-        }
-        cluster.start(&DATA);
-        cluster.init().await.unwrap();
-        let mut writer = cluster.connect().await;
-        let mut reader = cluster.connect_through("coordinator-2").await;
-        let fill = "CREATE TABLE t AS SELECT 0 n";
-        writer.query(fill).await.unwrap();
-        reader.query("BEGIN; SELECT n FROM t").await.unwrap();
-        for _ in 0..10 {
-            cluster.sim.sleep(A_WHILE / 20).await;
-            writer.query("UPDATE t SET n = n + 1").await.unwrap();
-        }
-        assert_eq!(integers(&mut reader, "SELECT n FROM t").await, [0]);
-    });
+            cluster.start(&DATA);
+            cluster.init().await.unwrap();
+            let mut writer = cluster.connect().await;
+            let mut reader = cluster.connect_through("coordinator-2").await;
+            let fill = "CREATE TABLE t AS SELECT 0 n";
+            writer.query(fill).await.unwrap();
+            reader.query("BEGIN; SELECT n FROM t").await.unwrap();
+            for _ in 0..10 {
+                cluster.sim.sleep(A_WHILE / 20).await;
+                writer.query("UPDATE t SET n = n + 1").await.unwrap();
+            }
+            assert_eq!(integers(&mut reader, "SELECT n FROM t").await, [0]);
+        },
+    );
 }

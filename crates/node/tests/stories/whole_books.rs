@@ -210,7 +210,7 @@ fn two_empty_disks_do_not_refill_unnoticed_while_the_oracle_is_lost() {
 }
 
 #[test]
-fn a_source_whose_copies_have_all_missed_its_split_waits() {
+fn a_parent_whose_copies_have_all_missed_its_split_waits() {
     tell_catching(&["split-off-the-record"], async |cluster| {
         let (holders, others) = fill_one_shard(cluster).await;
         leave_the_third_behind(cluster, &holders).await;
@@ -299,11 +299,11 @@ fn a_deposed_leader_resolves_nothing_that_its_successor_has_committed() {
 #[test]
 fn a_copy_that_has_what_an_earlier_recovery_discarded_goes_back_to_the_same_moment() {
     tell_catching(&["go-back-into-a-gap"], async |cluster| {
-        let [source, heir] = fill_two_shards(cluster).await;
-        let early = Copies::take(cluster, &heir).await;
+        let [parent, child] = fill_two_shards(cluster).await;
+        let early = Copies::take(cluster, &child).await;
         add_to_every_row(cluster).await;
         cluster.sim.sleep(RESOLVING).await;
-        let late = Copies::take(cluster, &source).await;
+        let late = Copies::take(cluster, &parent).await;
         early.put_back(cluster).await;
         let first = recover(cluster).await.loss;
         add_to_every_row(cluster).await;

@@ -109,14 +109,14 @@ impl Host {
         self.0.sleep_until(deadline)
     }
 
-    /// Drops `work` unless it ends within `patience`.
+    /// Drops `work` unless it ends within `timeout`.
     pub async fn timeout<F: Future>(
         &self,
-        patience: Duration,
+        timeout: Duration,
         work: F,
     ) -> Result<F::Output, TimedOut> {
         let expiry = async {
-            self.sleep(patience).await;
+            self.sleep(timeout).await;
             Err(TimedOut)
         };
         future::or(async { Ok(work.await) }, expiry).await

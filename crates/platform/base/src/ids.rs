@@ -59,14 +59,14 @@ id! {
     TableId(u64)
 }
 id! {
-    /// A transaction, named by its start timestamp. A rerun is a new transaction.
+    /// A transaction, named by its start timestamp. A retry is a new transaction.
     TxnId(Timestamp)
 }
 
 /// Ledgerline's own. Those that hold a user's rows are numbered from 16384.
 impl TableId {
     pub const DEFINITIONS: Self = Self(1);
-    pub const GRAVES: Self = Self(2);
+    pub const TABLE_TOMBSTONES: Self = Self(2);
     pub const OID_COUNTER: Self = Self(3);
     pub const INDEX_BUILDS: Self = Self(4);
     pub const ADVISORY_LOCKS: Self = Self(5);

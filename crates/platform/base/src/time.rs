@@ -1,4 +1,4 @@
-//! Two kinds of time. A [`Timestamp`] orders transactions; an [`Instant`] only times patience.
+//! Two kinds of time. A [`Timestamp`] orders transactions; an [`Instant`] only measures timeouts.
 
 use std::fmt;
 use std::ops::{Add, Sub};

@@ -72,16 +72,16 @@ async fn apply(
 ) -> Result<(), String> {
     let mut reasons = Vec::new();
     let mut tries = VecDeque::from_iter(oracles.iter().map(|it| (it, TIMEOUT)));
-    while let Some((oracle, patience)) = tries.pop_front() {
+    while let Some((oracle, time_limit)) = tries.pop_front() {
         let (applicant, credentials, at) = (applicant.clone(), credentials.clone(), oracle.clone());
         let exchange = async move {
             let socket = sockets::dial(&at).await?;
             let (mut stream, _) = credentials.call(socket, Purpose::Enrol).await?;
             applicant.apply(&mut stream).await
         };
-        match handshakes::call(async move { timeout(patience, exchange).await? }).await {
+        match handshakes::call(async move { timeout(time_limit, exchange).await? }).await {
             Ok(()) => return Ok(()),
-            Err(error) if error.kind() == io::ErrorKind::TimedOut && patience == TIMEOUT => {
+            Err(error) if error.kind() == io::ErrorKind::TimedOut && time_limit == TIMEOUT => {
                 tries.push_back((oracle, QUEUEING_TIMEOUT));
             }
             Err(error) => reasons.push(format!("{oracle}: {error}")),

@@ -43,9 +43,9 @@ impl Link {
         drop(self.call(&Probe, Duration::ZERO));
     }
 
-    /// Whether the node's server answers an empty request within `patience`.
-    pub async fn answers(&self, patience: Duration) -> bool {
-        self.call(&crate::relay::Probe, patience).await.is_ok()
+    /// Whether the node's server answers an empty request within `timeout`.
+    pub async fn answers(&self, timeout: Duration) -> bool {
+        self.call(&crate::relay::Probe, timeout).await.is_ok()
     }
 
     /// Waits for the node's first answer, for as long as it may be keeping this caller in its
@@ -86,16 +86,16 @@ impl Link {
     pub fn call<R: Request>(
         &self,
         request: &R,
-        patience: Duration,
+        timeout: Duration,
     ) -> impl Future<Output = Result<R::Reply, CallError>> + use<R> {
         let reply = match self.take_detour() {
             None => self.wire.call(
                 R::METHOD,
                 request,
-                Terms::of::<R>(patience),
+                Terms::of::<R>(timeout),
                 observer_of::<R>(),
             ),
-            Some(way) => way.call(request, patience),
+            Some(way) => way.call(request, timeout),
         };
         async { codec::decode(&reply.body().await?).map_err(|_| CallError::Malformed) }
     }

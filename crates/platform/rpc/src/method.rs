@@ -6,7 +6,7 @@ use serde_repr::{Deserialize_repr, Serialize_repr};
 #[repr(u8)]
 pub enum Method {
     // Asked by nodes and operators that may not know the cluster yet.
-    Charter = 0,
+    BootstrapRecord = 0,
     Found = 1,
     LayOut = 2,
     Join = 3,
@@ -26,7 +26,7 @@ pub enum Method {
     Heartbeat = 13,
     Waits = 14,
     Hold = 15,
-    Reckon = 16,
+    GetSafePoint = 16,
 
     // From the map's leader.
     MapNews = 17,
@@ -67,7 +67,7 @@ pub enum Method {
     // From an operator to the primary oracle.
     LeapCatalog = 41,
 
-    // From a shard to its heir.
+    // From a shard to its child.
     Muster = 42,
 
     // To the directory of local locks on each oracle node.
@@ -127,7 +127,7 @@ impl Method {
     pub fn admits_strangers(self) -> bool {
         matches!(
             self,
-            Self::Charter
+            Self::BootstrapRecord
                 | Self::Found
                 | Self::LayOut
                 | Self::Join

@@ -1,6 +1,6 @@
 //! The direct way to one peer: a connection made on demand, and the calls that wait on it.
 //!
-//! Patience is counted in ticks that this node has run, not in time that has passed, so a node
+//! Timeouts are counted in ticks that this node has run, not in time that has passed, so a node
 //! that was paused itself does not wake up and blame its peers.
 
 use std::cell::Cell;

@@ -5,14 +5,14 @@
 //! whole batches, newest first. Neither ever returns damaged bytes. This crate knows nothing of
 //! what the bytes mean, nor of any real file.
 
+mod compaction_filter;
 mod log;
-mod sieve;
 mod store;
 
 use std::rc::Rc;
 
+pub use compaction_filter::CompactionFilter;
 pub use log::{Durability, Entry, Log, LogChange, Recovered};
-pub use sieve::Sieve;
 pub use store::{Batch, Change, Space, Store, Stretch, View, Visitor};
 
 /// One node's log and store.

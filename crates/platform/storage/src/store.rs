@@ -7,7 +7,7 @@ use base::{Direction, GroupId, LocalFuture};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{DiskError, Sieve};
+use crate::{CompactionFilter, DiskError};
 
 /// Keys that are used alike, kept together.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -84,10 +84,10 @@ pub trait Store: View {
         self.has_room()
     }
 
-    /// Replaces the group's sieve, until the store is closed.
-    fn sift(&self, group: GroupId, sieve: Arc<dyn Sieve>);
+    /// Replaces the group's compaction filter, until the store is closed.
+    fn sift(&self, group: GroupId, compaction_filter: Arc<dyn CompactionFilter>);
 
-    /// The store as it is now, whatever is written later. Only a [`Sieve`] can change it.
+    /// The store as it is now, whatever is written later. Only a [`CompactionFilter`] can change it.
     fn freeze(&self) -> Box<dyn View + Send + Sync>;
 
     /// Makes every batch written before this call durable.

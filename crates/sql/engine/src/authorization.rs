@@ -22,7 +22,7 @@ use coordinator::{CatalogEpoch, Isolation, Transaction};
 use types::{Provenance, SqlError, SqlState};
 
 use crate::catalog::{Admission, Catalogs, PRIVILEGE_LEASE};
-use crate::{Caller, Failure};
+use crate::{Failure, SessionState};
 
 /// What a session knows about privileges, beyond its transaction's snapshot.
 #[derive(Default)]
@@ -63,7 +63,7 @@ impl Clearance {
     }
 }
 
-impl Caller {
+impl SessionState {
     /// Fails with 42501 unless a statement may run in `txn`. Every statement passes through here.
     pub(crate) async fn authorize(
         &self,

@@ -18,8 +18,8 @@ use crate::execute::{Executor, Reading, Run};
 use crate::lift::lift;
 use crate::prepared::{StatementCache, kept_bytes, script};
 use crate::{
-    Caller, Cause, CommandTag, Description, Failure, Invocation, Loader, Memory, Origin, Prepared,
-    ResultColumn, RowSink, SimpleStatement,
+    Cause, CommandTag, Description, Failure, Invocation, Loader, Memory, Origin, Prepared,
+    ResultColumn, RowSink, SessionState, SimpleStatement,
 };
 use binder::Inference;
 use catalog::{Gate, Namespace};
@@ -170,15 +170,17 @@ impl Engine {
     /// The commit timestamp, or `None` if the transaction wrote nothing.
     pub async fn commit(
         &self,
-        caller: &Caller,
+        session_state: &SessionState,
         txn: Transaction,
     ) -> Result<Option<Timestamp>, Failure> {
         let (catalogs, draft) = (
             &self.executor.catalogs,
-            caller.draft.borrow_mut().for_commit(),
+            session_state.draft.borrow_mut().for_commit(),
         );
-        let outcome = catalogs.commit(caller.database_oid, draft, txn).await;
-        caller.draft.take();
+        let outcome = catalogs
+            .commit(session_state.database_oid, draft, txn)
+            .await;
+        session_state.draft.take();
         outcome
     }
 
@@ -187,19 +189,20 @@ impl Engine {
     pub(crate) async fn plan_to_describe(
         &self,
         prepared: &Prepared,
-        caller: &Caller,
+        session_state: &SessionState,
         (txn, draft): (&mut Transaction, &RefCell<Draft>),
     ) -> Result<Rc<Plan>, Failure> {
         let catalogs = &self.executor.catalogs;
         loop {
-            let plan = self.plan(prepared, caller, txn).await?;
+            let plan = self.plan(prepared, session_state, txn).await?;
             if plan.written.is_empty()
                 || !(meets_a_gate(&plan) || catalogs.must_look_ahead(&plan, &draft.borrow(), txn))
             {
                 return Ok(plan);
             }
-            let bound = (&*plan, caller.variables.search_path().into());
-            let admitted = catalogs.admit_description(caller.database_oid, bound, draft, txn);
+            let bound = (&*plan, session_state.variables.search_path().into());
+            let admitted =
+                catalogs.admit_description(session_state.database_oid, bound, draft, txn);
             if Box::pin(admitted).await? == Admission::Granted {
                 return Ok(plan);
             }
@@ -226,7 +229,7 @@ impl Engine {
     pub(crate) async fn open(
         &self,
         (plan, parameters): &Admitted,
-        caller: &Caller,
+        session_state: &SessionState,
         txn: &mut Transaction,
     ) -> Result<(Reading, Vec<ResultColumn>), Failure> {
         let ((Root::Query(query), Some(columns)) | (Root::Declare(query, columns), None)) =
@@ -235,7 +238,7 @@ impl Engine {
             return Err(SqlError::internal("only a query can be a cursor").into());
         };
         let reading = (self.executor)
-            .start_reading((plan, query), parameters, caller, txn)
+            .start_reading((plan, query), parameters, session_state, txn)
             .await?;
         Ok((reading, columns.clone()))
     }
@@ -248,7 +251,12 @@ impl Engine {
     ) -> Result<Admitted, Failure> {
         loop {
             let (plan, parameters) = self.plan_for(invocation, txn).await?;
-            if self.executor.admit(&plan, invocation.caller, txn).await? == Admission::Granted {
+            if self
+                .executor
+                .admit(&plan, invocation.session_state, txn)
+                .await?
+                == Admission::Granted
+            {
                 return Ok((plan, parameters));
             }
         }
@@ -260,11 +268,13 @@ impl Engine {
         invocation: Invocation<'_>,
         txn: &Transaction,
     ) -> Result<(Rc<Plan>, Arc<[Value]>), Failure> {
-        let plan = self.plan(invocation.prepared, invocation.caller, txn).await;
+        let plan = self
+            .plan(invocation.prepared, invocation.session_state, txn)
+            .await;
         if let (Ok(plan), Origin::Bound(described)) = (&plan, invocation.origin)
             && !suits_its_client(&plan.description, described)
         {
-            Box::pin(self.check_preparation(described, invocation.caller, txn)).await?;
+            Box::pin(self.check_preparation(described, invocation.session_state, txn)).await?;
         }
         let shared = match plan {
             Ok(plan) if misreads_parameters(invocation, &plan) => {
@@ -289,11 +299,15 @@ impl Engine {
     async fn check_preparation(
         &self,
         described: &Rc<Description>,
-        caller: &Caller,
+        session_state: &SessionState,
         txn: &Transaction,
     ) -> Result<(), Failure> {
-        let (catalogs, draft) = (&self.executor.catalogs, caller.draft.borrow().clone());
-        let committed = (catalogs.visible_of_others(caller.database_oid, &draft, txn)).await?;
+        let (catalogs, draft) = (
+            &self.executor.catalogs,
+            session_state.draft.borrow().clone(),
+        );
+        let committed =
+            (catalogs.visible_of_others(session_state.database_oid, &draft, txn)).await?;
         match draft.is_overtaken(described, &committed) {
             true => Err(Failure::overtaken()),
             false => Ok(()),
@@ -304,11 +318,11 @@ impl Engine {
     pub(crate) fn ready_plan(
         &self,
         prepared: &Prepared,
-        caller: &Caller,
+        session_state: &SessionState,
         epoch: CatalogEpoch,
     ) -> Option<Rc<Plan>> {
         let plans = prepared.plans.borrow();
-        let plan = plans.get(epoch, &caller.outlook())?;
+        let plan = plans.get(epoch, &session_state.outlook())?;
         (!meets_a_gate(plan)).then(|| plan.clone())
     }
 
@@ -332,37 +346,42 @@ impl Engine {
     pub async fn load<'a>(
         &'a self,
         prepared: &Prepared,
-        caller: &'a Caller,
+        session_state: &'a SessionState,
         txn: &mut Transaction,
     ) -> Result<Loader<'a>, Failure> {
-        let mut plan = self.plan(prepared, caller, txn).await?;
-        while self.executor.admit(&plan, caller, txn).await? == Admission::PlanAgain {
-            plan = self.plan(prepared, caller, txn).await?;
+        let mut plan = self.plan(prepared, session_state, txn).await?;
+        while self.executor.admit(&plan, session_state, txn).await? == Admission::PlanAgain {
+            plan = self.plan(prepared, session_state, txn).await?;
         }
         let Root::Load(load) = &plan.root else {
             return Err(SqlError::internal("only COPY FROM loads rows").into());
         };
-        let run = Run::new(&plan.annex, &Arc::default(), txn);
-        Ok(Loader::new(load.clone(), &self.executor, caller, run))
+        let run = Run::new(&plan.plan_context, &Arc::default(), txn);
+        Ok(Loader::new(
+            load.clone(),
+            &self.executor,
+            session_state,
+            run,
+        ))
     }
 
     async fn plan(
         &self,
         prepared: &Prepared,
-        caller: &Caller,
+        session_state: &SessionState,
         txn: &Transaction,
     ) -> Result<Rc<Plan>, Failure> {
-        let epoch = caller.draft.borrow().shared_epoch(txn);
+        let epoch = session_state.draft.borrow().shared_epoch(txn);
         if let Some(plan) = epoch.and_then(|epoch| {
             prepared
                 .plans
                 .borrow()
-                .get(epoch, &caller.outlook())
+                .get(epoch, &session_state.outlook())
                 .cloned()
         }) {
             return Ok(plan);
         }
-        let names = self.executor.names(caller, txn).await?;
+        let names = self.executor.names(session_state, txn).await?;
         let (plan, bytes) = growth_of(|| plan_afresh(prepared, &prepared.declared, &names, txn));
         let (plan, mut charge) = (plan?, self.memory().room_for_plans().charge());
         // A short text can have a huge plan. If there is no room for that, each run makes it anew.
@@ -371,7 +390,7 @@ impl Engine {
             if prepared.plans.borrow().is_empty() {
                 self.executor.catalogs.look_after(&prepared.plans);
             }
-            (prepared.plans.borrow_mut()).insert(epoch, &caller.outlook(), &plan, charge);
+            (prepared.plans.borrow_mut()).insert(epoch, &session_state.outlook(), &plan, charge);
         }
         Ok(plan)
     }
@@ -393,7 +412,7 @@ impl Engine {
             }
             Origin::Lifted(original) => match &*self.prepare(original, &[]).await? {
                 [plain] => Ok((
-                    self.plan(plain, invocation.caller, txn).await?,
+                    self.plan(plain, invocation.session_state, txn).await?,
                     Arc::default(),
                 )),
                 _ => Err(SqlError::internal("a query was split in the wrong place").into()),
@@ -410,7 +429,7 @@ impl Engine {
         txn: &Transaction,
     ) -> Result<Rc<Plan>, Failure> {
         let declared: Vec<_> = described.parameters.iter().copied().map(Some).collect();
-        let mut names = self.executor.names(invocation.caller, txn).await?;
+        let mut names = self.executor.names(invocation.session_state, txn).await?;
         if let Some(preparation) = &described.preparation {
             (names.zone, names.now) = (
                 Style::named(&preparation.style)?.zone,
@@ -468,7 +487,7 @@ fn plan_afresh(
 fn gates_met(plan: &Plan) -> impl Iterator<Item = Gate> {
     let written = plan.written.iter().map(|table| table.oid);
     let gates = written.chain(plan.used.iter().map(|oid| oid.of_readers_gate()));
-    gates.filter_map(|oid| plan.annex.catalog.gate(oid))
+    gates.filter_map(|oid| plan.plan_context.catalog.gate(oid))
 }
 
 fn meets_a_gate(plan: &Plan) -> bool {
@@ -487,13 +506,13 @@ fn parameters_for(plan: &Plan, invocation: Invocation<'_>) -> Option<Arc<[Value]
     match invocation.origin {
         Origin::Nowhere => types.is_empty().then_some(parameters),
         Origin::Bound(described) => {
-            let style = || invocation.caller.variables.style_name();
+            let style = || invocation.session_state.variables.style_name();
             let shared = &plan.description;
             (Rc::ptr_eq(described, shared) || described.is_met_by(shared, style))
                 .then_some(parameters)
         }
         Origin::Lifted(_) => {
-            let style = invocation.caller.input_style();
+            let style = invocation.session_state.input_style();
             for (place, (literal, &ty)) in invocation.parameters.iter().zip(types).enumerate() {
                 if let Value::Text(text) = literal
                     && ty != Type::Text
@@ -506,7 +525,7 @@ fn parameters_for(plan: &Plan, invocation: Invocation<'_>) -> Option<Arc<[Value]
                     let value = wire::read(ty, Format::Text, text.as_bytes(), &style).ok()?;
                     // A label that is not there is refused even if no row is compared with it.
                     if let Type::Enum(oid) = ty.scalar() {
-                        let labels = plan.annex.catalog.enumeration(catalog::Oid(oid))?;
+                        let labels = plan.plan_context.catalog.enumeration(catalog::Oid(oid))?;
                         let names = value.as_array().map_or(from_ref(&value), Array::elements);
                         let mut names = names.iter().filter_map(Value::as_text);
                         names.try_for_each(|name| labels.label_named(name).map(drop))?;

@@ -20,11 +20,11 @@ pub struct Failure {
 pub enum Cause {
     /// The statement or its data is at fault, and would be again.
     Refused,
-    /// Another transaction changed one of its rows first. A rerun can start at once.
+    /// Another transaction changed one of its rows first. A retry can start at once.
     Conflict,
-    /// A definition has changed its types since it was prepared. A rerun must prepare it again.
+    /// A definition has changed its types since it was prepared. A retry must prepare it again.
     Redefined,
-    /// It was chosen to break a deadlock. A rerun can start at once.
+    /// It was chosen to break a deadlock. A retry can start at once.
     Deadlock,
     /// Part of the cluster was away. The transaction is certainly aborted, and can be run again.
     Interrupted,

@@ -24,7 +24,7 @@ pub struct Invocation<'a> {
     pub prepared: &'a Prepared,
     pub origin: Origin<'a>,
     pub parameters: &'a Arc<[Value]>,
-    pub caller: &'a Caller,
+    pub session_state: &'a SessionState,
 }
 
 /// Where an invocation's parameters came from.
@@ -39,7 +39,7 @@ pub enum Origin<'a> {
 }
 
 /// The state of a session, as its statements see and change it. `session::restore` undoes it.
-pub struct Caller {
+pub struct SessionState {
     /// The role that logged in, as it then was.
     pub login: Rc<catalog::Role>,
     pub database: String,
@@ -74,7 +74,7 @@ pub struct Caller {
     pub(crate) statement_time: time::Timestamp,
 }
 
-impl Caller {
+impl SessionState {
     pub(crate) fn outlook(&self) -> Outlook {
         Outlook {
             database: self.database_oid,

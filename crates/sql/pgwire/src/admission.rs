@@ -19,20 +19,20 @@ pub type Turn<'a> = SemaphorePermit<'a>;
 /// The queue has at most one place for each connection.
 pub struct Admission {
     turns: Semaphore,
-    patience: Duration,
+    timeout: Duration,
 }
 
 impl Admission {
-    pub fn new(turns: usize, patience: Duration) -> Self {
+    pub fn new(turns: usize, timeout: Duration) -> Self {
         let turns = Semaphore::new(turns);
-        Self { turns, patience }
+        Self { turns, timeout }
     }
 
     pub async fn turn(&self, host: &Host) -> Result<Turn<'_>, SqlError> {
         if let Ok(turn) = self.turns.try_acquire() {
             return Ok(turn);
         }
-        match host.timeout(self.patience, self.turns.acquire()).await {
+        match host.timeout(self.timeout, self.turns.acquire()).await {
             Ok(Ok(turn)) => Ok(turn),
             _ => Err(SqlError::new(
                 SqlState::INSUFFICIENT_RESOURCES,

@@ -42,9 +42,9 @@ pub struct Settings {
     /// With this many of one thread's connections at work, a new transaction waits for its turn.
     pub max_running: usize,
     /// How long it waits before it is refused with 53000. Longer than a failover takes.
-    pub queue_patience: Duration,
+    pub queue_timeout: Duration,
     /// How long a transaction is run again, unseen by its client, before its failure is reported.
-    pub rerun_patience: Duration,
+    pub retry_timeout: Duration,
 }
 
 impl Default for Settings {
@@ -52,8 +52,8 @@ impl Default for Settings {
         Self {
             max_connections: 20_000,
             max_running: 1024,
-            queue_patience: Duration::from_secs(5),
-            rerun_patience: Duration::from_secs(10),
+            queue_timeout: Duration::from_secs(5),
+            retry_timeout: Duration::from_secs(10),
         }
     }
 }
@@ -74,7 +74,7 @@ impl Service {
         Self {
             host: host.clone(),
             engine,
-            admission: Admission::new(settings.max_running, settings.queue_patience).into(),
+            admission: Admission::new(settings.max_running, settings.queue_timeout).into(),
             settings,
             seats,
         }

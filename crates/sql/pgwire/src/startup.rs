@@ -22,11 +22,11 @@ const VERSION_3_0: i32 = 3 << 16;
 const MAX_NAME_BYTES: usize = 63;
 
 /// A client that has not logged in by now is dropped.
-const LOGIN_PATIENCE: Duration = Duration::from_secs(60);
+const LOGIN_TIMEOUT: Duration = Duration::from_secs(60);
 /// How long a client has to take the error that ends its connection.
-const FAREWELL_PATIENCE: Duration = Duration::from_secs(10);
+const FAREWELL_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long the end of TLS waits for room in the socket. Short, since a stranger may have filled that.
-const CLOSING_PATIENCE: Duration = Duration::from_secs(1);
+const CLOSING_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// With no `caller`, the connection is not encrypted, and its user is taken on trust.
 pub async fn serve(
@@ -39,14 +39,11 @@ pub async fn serve(
     let Err(ending) = converse(&service, caller, &mut input, &mut output).await;
     if let Error::Statement(Failure { error, .. }) | Error::Fatal(error) = ending {
         output.replies.report(Severity::Fatal, &error);
-        let _ = service
-            .host
-            .timeout(FAREWELL_PATIENCE, output.flush())
-            .await;
+        let _ = service.host.timeout(FAREWELL_TIMEOUT, output.flush()).await;
     }
     // Only by this does libpq know that its request to cancel has been heard.
     if is_encrypted {
-        let _ = service.host.timeout(CLOSING_PATIENCE, output.close()).await;
+        let _ = service.host.timeout(CLOSING_TIMEOUT, output.close()).await;
     }
 }
 
@@ -77,7 +74,7 @@ async fn log_in_promptly(
 ) -> Result<Session, Error> {
     let eviction = match &mut caller {
         Some(caller) => std::mem::replace(&mut caller.eviction, Box::pin(pending())),
-        None => service.host.sleep(LOGIN_PATIENCE),
+        None => service.host.sleep(LOGIN_TIMEOUT),
     };
     let evicted = async {
         eviction.await;

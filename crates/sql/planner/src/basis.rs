@@ -5,7 +5,7 @@
 
 use base::HashSet;
 
-use crate::{Annex, CommonBody, Given, Keys, Method, Node, Operator, Root, Write};
+use crate::{CommonBody, Given, Keys, Method, Node, Operator, PlanContext, Root, Write};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Basis {
@@ -17,13 +17,16 @@ pub enum Basis {
 }
 
 impl Basis {
-    pub(crate) fn of(root: &Root, annex: &Annex) -> Self {
-        let nested = annex.common_tables.iter().map(|table| match &table.body {
-            CommonBody::Query(node) => reads(node),
-            CommonBody::Write(write) => Self::of_write(write) == Self::Snapshot,
-        });
-        let mut nested = nested.chain(annex.subqueries.iter().map(|it| reads(&it.node)));
-        let is_alone = annex.common_tables.is_empty() && annex.subqueries.is_empty();
+    pub(crate) fn of(root: &Root, plan_context: &PlanContext) -> Self {
+        let nested = plan_context
+            .common_tables
+            .iter()
+            .map(|table| match &table.body {
+                CommonBody::Query(node) => reads(node),
+                CommonBody::Write(write) => Self::of_write(write) == Self::Snapshot,
+            });
+        let mut nested = nested.chain(plan_context.subqueries.iter().map(|it| reads(&it.node)));
+        let is_alone = plan_context.common_tables.is_empty() && plan_context.subqueries.is_empty();
         match root {
             _ if nested.any(|reads| reads) => Self::Snapshot,
             Root::Query(node) | Root::Declare(node, _) if reads(node) => Self::Snapshot,

@@ -5,11 +5,11 @@
 use catalog::Table;
 use types::{Echo, Expr, Operation, Type};
 
-use crate::{Annex, CommonBody, Given, Keys, Method, Mutate, Root, Write};
+use crate::{CommonBody, Given, Keys, Method, Mutate, PlanContext, Root, Write};
 
 /// Whether it reads no table, and what it writes need not depend on any row that it writes.
-pub(crate) fn is_blind_statement(root: &Root, annex: &Annex) -> bool {
-    let common = annex.common_tables.iter();
+pub(crate) fn is_blind_statement(root: &Root, plan_context: &PlanContext) -> bool {
+    let common = plan_context.common_tables.iter();
     let mut writes = Vec::from_iter(common.filter_map(|table| match &table.body {
         CommonBody::Write(write) => Some(&**write),
         CommonBody::Query(_) => None,
@@ -22,7 +22,8 @@ pub(crate) fn is_blind_statement(root: &Root, annex: &Annex) -> bool {
     // The usual method of such a write reads and locks its table, but will not be run.
     let spared = writes.iter().filter(|it| it.blind_method.is_some());
     let spared = Vec::from_iter(spared.map(|it| it.target.table.id));
-    let mut needed = (annex.read.iter()).chain(annex.locked.iter().map(|table| &table.id));
+    let mut needed =
+        (plan_context.read.iter()).chain(plan_context.locked.iter().map(|table| &table.id));
     !writes.is_empty()
         && needed.all(|id| spared.contains(id))
         && writes.iter().all(|write| is_blind(write, writes.len()))

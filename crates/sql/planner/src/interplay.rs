@@ -10,7 +10,7 @@ use base::HashMap;
 use binder::Deed;
 use types::{Expr, Operation, Service, Value};
 
-use crate::{Annex, CommonBody, Given, Method, Node, Operator, Root, Write};
+use crate::{CommonBody, Given, Method, Node, Operator, PlanContext, Root, Write};
 
 /// What a call does, as far as another call could tell.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -60,13 +60,13 @@ fn may_restyle(operands: &[Expr]) -> bool {
     (["TimeZone", "IntervalStyle"].iter()).any(|it| it.eq_ignore_ascii_case(name))
 }
 
-pub fn must_go_row_by_row(root: &Root, annex: &Annex) -> bool {
+pub fn must_go_row_by_row(root: &Root, plan_context: &PlanContext) -> bool {
     let mut survey = Survey {
-        annex,
+        plan_context,
         known: HashMap::default(),
         has_interplay: false,
     };
-    for table in &annex.common_tables {
+    for table in &plan_context.common_tables {
         if let CommonBody::Write(write) = &table.body {
             survey.write(write);
         }
@@ -80,7 +80,7 @@ pub fn must_go_row_by_row(root: &Root, annex: &Annex) -> bool {
 }
 
 struct Survey<'a> {
-    annex: &'a Annex,
+    plan_context: &'a PlanContext,
     /// By the identity of a node, its effects and those of all below it.
     known: HashMap<usize, Effects>,
     has_interplay: bool,
@@ -123,9 +123,9 @@ impl Survey<'_> {
         if let Some(known) = self.known.get(&node.identity()) {
             return known.clone();
         }
-        let (annex, mut inputs) = (self.annex, node.operator.inputs());
+        let (plan_context, mut inputs) = (self.plan_context, node.operator.inputs());
         if let Operator::CommonRows(rows) = &node.operator
-            && let CommonBody::Query(query) = &annex.common_tables[rows.index].body
+            && let CommonBody::Query(query) = &plan_context.common_tables[rows.index].body
         {
             inputs.push(query);
         }
@@ -137,7 +137,7 @@ impl Survey<'_> {
 
     /// Adds the effects of expressions that are evaluated together to those of the earlier steps.
     fn step<'e>(&mut self, exprs: impl IntoIterator<Item = &'e Expr>, earlier: &mut Effects) {
-        let (annex, mut own) = (self.annex, Effects::new());
+        let (plan_context, mut own) = (self.plan_context, Effects::new());
         let mut unseen = Vec::from_iter(exprs);
         while let Some(expr) = unseen.pop() {
             unseen.extend(expr.operands());
@@ -147,7 +147,7 @@ impl Survey<'_> {
                     self.has_interplay |= *service == Service::SetVariable && may_restyle(operands);
                 }
                 Expr::Apply(Operation::Subquery(index), _) => {
-                    let subquery = &annex.subqueries[*index];
+                    let subquery = &plan_context.subqueries[*index];
                     let effects = self.node(&subquery.node);
                     // One that is not correlated runs just once, however the rows come.
                     own.extend(effects.into_iter().filter(|_| !subquery.slots.is_empty()));

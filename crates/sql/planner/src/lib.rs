@@ -39,7 +39,7 @@ pub use basis::Basis;
 pub use node::*;
 pub use outline::{Outline, Outliner};
 pub use picks::Picks;
-pub use planner::{Annex, CommonBody, CommonTable, Planner, Subquery};
+pub use planner::{CommonBody, CommonTable, PlanContext, Planner, Subquery};
 pub use tag::CommandTag;
 pub use write::*;
 
@@ -48,7 +48,7 @@ type Planned<T> = Result<T, types::SqlError>;
 pub struct Plan {
     pub description: Rc<Description>,
     pub root: Root,
-    pub annex: Rc<Annex>,
+    pub plan_context: Rc<PlanContext>,
     /// The tables whose rows it may write or lock, or look into for a foreign key.
     pub written: Vec<Rc<Table>>,
     /// Those, and every other relation, schema and type on whose definition it rests.
@@ -86,11 +86,11 @@ pub fn plan(mut statement: BoundStatement, catalog: &Rc<Catalog>) -> Planned<Pla
         Work::Load(load) => Root::Load(Load::new(load, catalog).into()),
         Work::Utility => Root::Utility,
     };
-    let mut annex = planner.finish()?;
-    annex.takes_explicit_locks = takes_explicit_locks;
-    annex.goes_row_by_row = interplay::must_go_row_by_row(&root, &annex);
-    annex.basis = Basis::of(&root, &annex);
-    let written = written_by(&root, &annex);
+    let mut plan_context = planner.finish()?;
+    plan_context.takes_explicit_locks = takes_explicit_locks;
+    plan_context.goes_row_by_row = interplay::must_go_row_by_row(&root, &plan_context);
+    plan_context.basis = Basis::of(&root, &plan_context);
+    let written = written_by(&root, &plan_context);
     let named = statement.permit.needs().objects();
     let used = BTreeSet::from_iter(named.chain(written.iter().map(|table| table.oid)));
     let root = match statement.is_explained {
@@ -101,41 +101,41 @@ pub fn plan(mut statement: BoundStatement, catalog: &Rc<Catalog>) -> Planned<Pla
         description: Rc::new(statement.description),
         written,
         used: used.into_iter().collect(),
-        is_blind: blind::is_blind_statement(&root, &annex),
+        is_blind: blind::is_blind_statement(&root, &plan_context),
         picks,
         root,
-        annex: Rc::new(annex),
+        plan_context: Rc::new(plan_context),
         permit: statement.permit,
     })
 }
 
-fn written_by(root: &Root, annex: &Annex) -> Vec<Rc<Table>> {
+fn written_by(root: &Root, plan_context: &PlanContext) -> Vec<Rc<Table>> {
     let mut tables = match root {
-        Root::Write(write) => write.reach(&annex.catalog),
+        Root::Write(write) => write.reach(&plan_context.catalog),
         Root::Load(load) => load.target.with_parents(),
         Root::Query(_) | Root::Declare(..) | Root::Explain(_) | Root::Utility => Vec::new(),
     };
-    for table in &annex.common_tables {
+    for table in &plan_context.common_tables {
         if let CommonBody::Write(write) = &table.body {
-            tables.extend(write.reach(&annex.catalog));
+            tables.extend(write.reach(&plan_context.catalog));
         }
     }
-    tables.extend_from_slice(&annex.locked);
+    tables.extend_from_slice(&plan_context.locked);
     tables.sort_by_key(|table| table.oid);
     tables.dedup_by_key(|table| table.oid);
     tables
 }
 
 /// The plan of a query that has no parameters and no subqueries.
-pub fn lone_query(query: &Relation, catalog: &Rc<Catalog>) -> Planned<(Node, Annex)> {
+pub fn lone_query(query: &Relation, catalog: &Rc<Catalog>) -> Planned<(Node, PlanContext)> {
     let mut planner = Planner::new(catalog, Nested::default(), 0..0, Uses::default())?;
     Ok((planner.query(query)?, planner.finish()?))
 }
 
 /// Likewise, of a write.
-pub fn lone_write(write: binder::Write, catalog: &Rc<Catalog>) -> Planned<(Write, Annex)> {
+pub fn lone_write(write: binder::Write, catalog: &Rc<Catalog>) -> Planned<(Write, PlanContext)> {
     let mut planner = Planner::new(catalog, Nested::default(), 0..0, Uses::default())?;
-    let (write, mut annex) = (planner.write(write)?, planner.finish()?);
-    annex.basis = Basis::of_write(&write);
-    Ok((write, annex))
+    let (write, mut plan_context) = (planner.write(write)?, planner.finish()?);
+    plan_context.basis = Basis::of_write(&write);
+    Ok((write, plan_context))
 }

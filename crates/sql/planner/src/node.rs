@@ -146,7 +146,7 @@ pub struct Values {
     pub rows: Vec<Vec<Expr>>,
 }
 
-/// Some columns of one of the [common tables](crate::Annex::common_tables).
+/// Some columns of one of the [common tables](crate::PlanContext::common_tables).
 pub struct CommonRows {
     pub index: usize,
     pub arguments: Vec<Expr>,

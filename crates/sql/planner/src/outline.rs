@@ -8,7 +8,8 @@ use types::{Direction, Expr, Limit, Output, Selection};
 use crate::access::{Bound, Candidates, Way};
 use crate::expr::rewrite;
 use crate::{
-    Access, Annex, CommonBody, Given, JoinKind, Keys, Method, Node, Operator, Read, Root, Write,
+    Access, CommonBody, Given, JoinKind, Keys, Method, Node, Operator, PlanContext, Read, Root,
+    Write,
 };
 
 /// One operator, and those below it.
@@ -26,7 +27,7 @@ pub struct Outline {
 }
 
 pub struct Outliner<'a> {
-    annex: &'a Annex,
+    plan_context: &'a PlanContext,
     /// Prints an expression over a table's row.
     show: &'a dyn Fn(&Table, &Expr) -> String,
     /// A common table is shown where it is first read.
@@ -66,9 +67,13 @@ impl Outline {
 }
 
 impl<'a> Outliner<'a> {
-    pub fn new(annex: &'a Annex, show: &'a dyn Fn(&Table, &Expr) -> String) -> Self {
+    pub fn new(plan_context: &'a PlanContext, show: &'a dyn Fn(&Table, &Expr) -> String) -> Self {
         let shown = BTreeSet::new();
-        Self { annex, show, shown }
+        Self {
+            plan_context,
+            show,
+            shown,
+        }
     }
 
     /// `None` unless it is a query or a write.
@@ -78,7 +83,7 @@ impl<'a> Outliner<'a> {
             Root::Write(write) => self.write(write),
             _ => return None,
         };
-        let tables = self.annex.common_tables.iter().enumerate();
+        let tables = self.plan_context.common_tables.iter().enumerate();
         let writes = tables.filter(|(_, it)| matches!(it.body, CommonBody::Write(_)));
         Some(outline.over(writes.filter_map(|(index, _)| self.common_table(index))))
     }
@@ -99,7 +104,7 @@ impl<'a> Outliner<'a> {
     }
 
     fn subqueries(&mut self, exprs: Vec<&Expr>) -> Vec<Outline> {
-        let subqueries = self.annex.subqueries_in(exprs);
+        let subqueries = self.plan_context.subqueries_in(exprs);
         let outline = |subquery: &crate::Subquery| {
             let kind = if subquery.slots.is_empty() {
                 "Subquery"
@@ -112,7 +117,7 @@ impl<'a> Outliner<'a> {
     }
 
     fn common_table(&mut self, index: usize) -> Option<Outline> {
-        let table = &self.annex.common_tables[index];
+        let table = &self.plan_context.common_tables[index];
         let body = self.shown.insert(index).then(|| match &table.body {
             CommonBody::Query(node) => self.node(node),
             CommonBody::Write(write) => self.write(write),
@@ -135,7 +140,8 @@ impl<'a> Outliner<'a> {
             }
             Operator::System(it) => return Outline::of("System Scan", 0).on(it.relation.name()),
             Operator::CommonRows(it) => {
-                return Outline::of("CTE Scan", 0).on(&self.annex.common_tables[it.index].name);
+                return Outline::of("CTE Scan", 0)
+                    .on(&self.plan_context.common_tables[it.index].name);
             }
             Operator::Lock(lock) => {
                 let tables: Vec<_> = lock

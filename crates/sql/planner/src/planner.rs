@@ -20,7 +20,7 @@ const MAX_DEPTH: usize = 300;
 const MAX_SLOTS_SEARCHED: usize = 64;
 
 /// What a plan's nodes refer to.
-pub struct Annex {
+pub struct PlanContext {
     /// That from which it was made.
     pub catalog: Rc<Catalog>,
     pub subqueries: Vec<Subquery>,
@@ -62,7 +62,7 @@ pub enum CommonBody {
 }
 
 pub struct Planner {
-    pub(crate) annex: Annex,
+    pub(crate) plan_context: PlanContext,
     pub(crate) uses: Uses,
     /// One of the columns of each scan whose rows are locked or changed.
     pub(crate) locked_scans: BTreeSet<Id>,
@@ -91,7 +91,7 @@ impl Planner {
     ) -> Planned<Self> {
         contain_effects(&mut nested);
         let mut planner = Self {
-            annex: Annex::new(catalog),
+            plan_context: PlanContext::new(catalog),
             uses,
             locked_scans: BTreeSet::new(),
             subqueries: nested.subqueries.into(),
@@ -114,7 +114,7 @@ impl Planner {
     }
 
     pub fn catalog(&self) -> &Rc<Catalog> {
-        &self.annex.catalog
+        &self.plan_context.catalog
     }
 
     /// A node that gives the relation's rows.
@@ -132,15 +132,15 @@ impl Planner {
 
     fn node_for(&mut self, shaped: &Shaped) -> Planned<Node> {
         let node = self.whole(shaped).node;
-        self.annex.check_depth(&node)?;
+        self.plan_context.check_depth(&node)?;
         Ok(node)
     }
 
-    pub fn finish(self) -> Planned<Annex> {
-        for subquery in &self.annex.subqueries {
-            self.annex.check_depth(&subquery.node)?;
+    pub fn finish(self) -> Planned<PlanContext> {
+        for subquery in &self.plan_context.subqueries {
+            self.plan_context.check_depth(&subquery.node)?;
         }
-        Ok(self.annex)
+        Ok(self.plan_context)
     }
 
     fn plan_common_table(&mut self, table: algebra::CommonTable) -> Planned<()> {
@@ -156,7 +156,7 @@ impl Planner {
         };
         self.common_estimates.push(estimate);
         let (name, slots) = (table.name, table.slots);
-        (self.annex.common_tables).push(CommonTable { name, slots, body });
+        (self.plan_context.common_tables).push(CommonTable { name, slots, body });
         Ok(())
     }
 
@@ -170,7 +170,7 @@ impl Planner {
             SubqueryKind::Exists => self.build(&shaped.tree, one()),
             _ => self.whole(&shaped),
         };
-        self.annex.subqueries.push(Subquery {
+        self.plan_context.subqueries.push(Subquery {
             kind: subquery.kind.clone(),
             slots: subquery.slots.clone(),
             node: built.node,
@@ -308,7 +308,7 @@ fn contain_effects(nested: &mut Nested) {
     }
 }
 
-impl Annex {
+impl PlanContext {
     /// That of a statement with nothing in it yet.
     pub fn new(catalog: &Rc<Catalog>) -> Self {
         Self {

@@ -27,21 +27,21 @@ use std::time::Duration;
 use base::{SharedCell, Timestamp};
 use futures_util::future::{try_join, try_join_all};
 use oracle::{CatalogEpoch, Decision, Stamp, Ticket, Unavailable, Verdict};
-use protocol::{Footing, Outcome, Prepare, Prepared, Reads, Refusal};
+use protocol::{Outcome, Prepare, Prepared, Reads, Refusal, WriteBasis};
 
-use crate::coordinator::LOCKED_PATIENCE;
-use crate::deal::tell_all;
+use crate::coordinator::LOCKED_TIMEOUT;
 use crate::ending::Phase;
-use crate::notes::graves_of;
-use crate::refresh::ReadSet;
+use crate::read_set::table_tombstones_of;
+use crate::refresh::ReadTracker;
+use crate::scatter::tell_all;
 use crate::watches::Watches;
 use crate::{Interruption, Isolation, Transaction, TxnError};
 
 /// How often a commit is asked for, if the oracle finds its premises out of date each time.
 const MAX_ATTEMPTS: u32 = 16;
 /// How long a transaction that awaits the oracle is kept alive. With the time that shards then take
-/// to give it up and to find the primary, this comes to about [`LOCKED_PATIENCE`].
-const KEEP_ALIVE_PATIENCE: Duration = Duration::from_millis(400);
+/// to give it up and to find the primary, this comes to about [`LOCKED_TIMEOUT`].
+const KEEP_ALIVE_TIMEOUT: Duration = Duration::from_millis(400);
 
 /// What a transaction changed, which decides whether its commit starts an epoch.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -96,10 +96,11 @@ impl Transaction {
     ) -> Result<Option<Timestamp>, E> {
         self.check_settled()?;
         if !self.has_changed_rows {
-            if (self.reads_to_check()).is_some_and(|it| it.borrow().notes.has_seen_past_snapshot) {
+            if (self.reads_to_check()).is_some_and(|it| it.borrow().read_set.has_seen_past_snapshot)
+            {
                 Box::pin(self.verify_now()).await?;
             }
-            if self.has_pins && !base::planted!("commit-lost-locks") {
+            if self.has_row_locks && !base::planted!("commit-lost-locks") {
                 // Nothing need be logged, but its client must not think that it held them all along.
                 Box::pin(self.let_go()).await?;
             }
@@ -125,7 +126,7 @@ impl Transaction {
         match oracle.spare_ticket() {
             Some(ticket) => Ok(ticket),
             None => {
-                let ticket = Box::pin(host.timeout(LOCKED_PATIENCE, oracle.ticket())).await;
+                let ticket = Box::pin(host.timeout(LOCKED_TIMEOUT, oracle.ticket())).await;
                 Ok(ticket.or(Err(Unavailable))??)
             }
         }
@@ -162,9 +163,9 @@ impl Transaction {
         commit: &mut Commit,
         mut reads: Reads,
     ) -> Result<(), TxnError> {
-        // No epoch guards one that changes the catalog, so it must watch the graves too.
+        // No epoch guards one that changes the catalog, so it must watch the table tombstones too.
         if self.reach == Reach::Catalog {
-            reads.keys.extend(graves_of(&reads).keys);
+            reads.keys.extend(table_tombstones_of(&reads).keys);
         }
         let watching = Watches::set(self, commit.decision.ticket, reads);
         let ((), watches) = try_join(self.prepare(commit), watching).await?;
@@ -252,7 +253,7 @@ impl Transaction {
     /// the transaction alive, and its shards ask the oracle themselves and free its rows.
     async fn await_oracle<T>(&self, answer: impl Future<Output = T>) -> T {
         let (shared, mut answer) = (&self.shared, pin!(answer));
-        if let Ok(answer) = shared.host.timeout(KEEP_ALIVE_PATIENCE, &mut answer).await {
+        if let Ok(answer) = shared.host.timeout(KEEP_ALIVE_TIMEOUT, &mut answer).await {
             return answer;
         }
         let enlisted = shared.writers.borrow_mut().remove_entry(&self.id);
@@ -273,9 +274,9 @@ impl Transaction {
         check: &impl AsyncFn(&Transaction) -> Result<(), E>,
     ) -> Result<(), E> {
         if self.may_have_old_plans(stamp.catalog) {
-            check(&Transaction::new(&self.shared, stamp, Footing::Snapshot)).await?;
+            check(&Transaction::new(&self.shared, stamp, WriteBasis::Snapshot)).await?;
             if let Some(watches) = &commit.watches {
-                (self.verify(&graves_of(watches.reads()), stamp.timestamp)).await?;
+                (self.verify(&table_tombstones_of(watches.reads()), stamp.timestamp)).await?;
             }
         }
         commit.decision.planned = Some(stamp.catalog);
@@ -290,21 +291,21 @@ impl Transaction {
         };
         let now = self.shared.oracle.now().await?;
         if self.reach == Reach::Catalog || self.may_have_old_plans(now.catalog) {
-            reads.keys.extend(graves_of(&reads).keys);
+            reads.keys.extend(table_tombstones_of(&reads).keys);
         }
         self.verify(&reads, now.timestamp).await
     }
 
     /// The read set, if the commit depends on it.
-    pub(crate) fn reads_to_check(&self) -> Option<&SharedCell<ReadSet>> {
-        let read_set = self.snapshot.read_set.as_deref();
-        read_set.filter(|_| self.isolation == Isolation::Serializable)
+    pub(crate) fn reads_to_check(&self) -> Option<&SharedCell<ReadTracker>> {
+        let read_tracker = self.snapshot.read_tracker.as_deref();
+        read_tracker.filter(|_| self.isolation == Isolation::Serializable)
     }
 
     fn take_reads(&mut self) -> Option<Reads> {
         self.end_all_peeks();
-        let notes = mem::take(&mut self.reads_to_check()?.borrow_mut().notes);
-        notes.into_reads(self.snapshot())
+        let read_set = mem::take(&mut self.reads_to_check()?.borrow_mut().read_set);
+        read_set.into_reads(self.snapshot())
     }
 
     /// Fails unless `reads` would give the same at a later timestamp.

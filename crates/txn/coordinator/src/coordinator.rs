@@ -7,20 +7,20 @@ use std::time::Duration;
 use base::{Generation, HashMap, Host, ShardId, SharedCell, SlotRange, Timestamp, TxnId};
 use oracle::{Stamp, Unavailable};
 use protocol::Router;
-use protocol::{Footing, KEEP_ALIVE_EVERY, KeepAlive, ToShard};
+use protocol::{KEEP_ALIVE_EVERY, KeepAlive, ToShard, WriteBasis};
 use shard::BulkLane;
 use tokio::sync::oneshot;
 
 use crate::acks::Acks;
 use crate::epochs::Plans;
 use crate::holds::Holds;
-use crate::{Desk, Interruption, Transaction, TxnError};
+use crate::{CommitQueue, Interruption, Transaction, TxnError};
 
-/// How long a rerun has to take over its predecessor's locks. If it goes another way it may wait for
+/// How long a retry has to take over its predecessor's locks. If it goes another way it may wait for
 /// someone who waits for them, and no deadlock detector would see that.
 const PREDECESSOR_LIFE: Duration = Duration::from_millis(250);
 /// How long a transaction that holds locks waits for the oracle: time enough for a failover.
-pub const LOCKED_PATIENCE: Duration = Duration::from_secs(2);
+pub const LOCKED_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone)]
 pub struct Coordinator(pub(crate) Rc<Shared>);
@@ -34,7 +34,7 @@ pub struct Shared {
     pub holds: Rc<Holds>,
     pub plans: SharedCell<Option<Weak<dyn Plans>>>,
     /// Where blind transactions are committed, if not on this thread.
-    pub desk: SharedCell<Option<Desk>>,
+    pub commit_queue: SharedCell<Option<CommitQueue>>,
     /// The slots in which each running transaction may hold locks or watches.
     pub writers: SharedCell<HashMap<TxnId, Vec<SlotRange>>>,
     pub(crate) acks: SharedCell<Acks>,
@@ -49,7 +49,7 @@ impl Coordinator {
             bulk_lane: BulkLane::new(host),
             holds: Rc::default(),
             plans: SharedCell::default(),
-            desk: SharedCell::default(),
+            commit_queue: SharedCell::default(),
             writers: SharedCell::default(),
             acks: SharedCell::default(),
         });
@@ -62,7 +62,7 @@ impl Coordinator {
     /// Starts a transaction that sees all that was acknowledged before this call.
     pub async fn begin(&self) -> Result<Transaction, TxnError> {
         let start = self.0.oracle.now().await?;
-        Ok(Transaction::new(&self.0, start, Footing::Snapshot))
+        Ok(Transaction::new(&self.0, start, WriteBasis::Snapshot))
     }
 
     /// The same, for one that rests on what was read or committed in `generation`. It fails if a
@@ -81,22 +81,22 @@ impl Coordinator {
     /// Like [`begin`](Self::begin), for a caller that holds locks in another transaction, and so must not wait long.
     pub async fn begin_beside_locks(&self) -> Result<Transaction, TxnError> {
         let start = self.0.while_holding_locks(self.0.oracle.now()).await?;
-        Ok(Transaction::new(&self.0, start, Footing::Snapshot))
+        Ok(Transaction::new(&self.0, start, WriteBasis::Snapshot))
     }
 
-    /// Starts the rerun of a transaction that has lost a race. That one keeps any locks that it has
-    /// while the new snapshot is taken, so the rerun cannot lose the same race again.
+    /// Starts the retry of a transaction that has lost a race. That one keeps any locks that it has
+    /// while the new snapshot is taken, so the retry cannot lose the same race again.
     pub async fn begin_again(&self, failed: Transaction) -> Result<Transaction, TxnError> {
-        let mut rerun = self.begin_beside_locks().await?;
-        rerun.seniority = failed.seniority;
+        let mut retry = self.begin_beside_locks().await?;
+        retry.seniority = failed.seniority;
         let (line, dropped) = oneshot::channel();
-        rerun.predecessor = Some((failed.id, line));
+        retry.predecessor = Some((failed.id, line));
         let host = self.0.host.clone();
         self.0.host.spawn(async move {
             let _either_way = host.timeout(PREDECESSOR_LIFE, dropped).await;
             drop(failed);
         });
-        Ok(rerun)
+        Ok(retry)
     }
 
     pub async fn now(&self) -> Result<Timestamp, TxnError> {
@@ -111,7 +111,7 @@ impl Shared {
         &self,
         stamp: impl Future<Output = Result<Stamp, Unavailable>>,
     ) -> Result<Stamp, Unavailable> {
-        let stamp = self.host.timeout(LOCKED_PATIENCE, stamp).await;
+        let stamp = self.host.timeout(LOCKED_TIMEOUT, stamp).await;
         stamp.unwrap_or(Err(Unavailable))
     }
 

@@ -42,7 +42,7 @@ impl Transaction {
         assert!(last.may_become(next), "{:?}: {last:?} to {next:?}", self.id);
     }
 
-    /// Tells its shards that it has ended, as dropping it would. It is then good only for a rerun.
+    /// Tells its shards that it has ended, as dropping it would. It is then good only for a retry.
     pub fn release(&mut self) {
         let (txn, router) = (self.id, &self.shared.router);
         let Some(enlisted) = self.shared.writers.borrow_mut().remove(&txn) else {

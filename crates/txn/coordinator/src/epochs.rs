@@ -8,7 +8,7 @@ use std::rc::{Rc, Weak};
 use base::TxnId;
 use futures_util::future::LocalBoxFuture;
 use oracle::{CatalogEpoch, Stamp};
-use protocol::Footing;
+use protocol::WriteBasis;
 
 use crate::coordinator::Shared;
 use crate::{Coordinator, Transaction};
@@ -49,7 +49,7 @@ impl Shared {
             .suit(
                 txn,
                 epoch,
-                &Transaction::new(self, stamp, Footing::Snapshot),
+                &Transaction::new(self, stamp, WriteBasis::Snapshot),
             )
             .await
     }

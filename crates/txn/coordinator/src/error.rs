@@ -57,7 +57,7 @@ pub enum Interruption {
 impl From<Refusal> for TxnError {
     fn from(refusal: Refusal) -> Self {
         match refusal {
-            Refusal::NotLeader(_) | Refusal::AskAgain | Refusal::Ceded(_) => {
+            Refusal::NotLeader(_) | Refusal::AskAgain | Refusal::SplitOff(_) => {
                 Self::Interrupted(Interruption::ShardUnavailable)
             }
             Refusal::LocksLost => Self::Interrupted(Interruption::LocksLost),

@@ -28,12 +28,12 @@ use protocol::{Aim, Change, Reads, Refusal, Written};
 use tokio::sync::OnceCell;
 use types::{Action, ColumnSet};
 
-use crate::column_notes::ColumnNotes;
+use crate::column_read_set::ColumnReadSet;
 use crate::coordinator::Shared;
-use crate::footholds::Footholds;
-use crate::notes::{Notes, add_graves};
 use crate::pieces::Fate;
+use crate::read_set::{ReadSet, add_table_tombstones};
 use crate::refresh::ReadCounts;
+use crate::shard_progress::ShardProgress;
 use crate::snapshot::Snapshot;
 use crate::{Reader, Transaction, TxnError};
 
@@ -57,11 +57,11 @@ pub struct Fence {
 #[derive(Default)]
 pub struct Sights {
     /// What its readers have read. The rest of the read set has only what its writes have.
-    pub notes: ColumnNotes,
+    pub read_set: ColumnReadSet,
     /// Whether it has had one since its last fence was raised.
     has_new: bool,
-    /// Its locked rows are in no notes, so the snapshot may move only if it still has these locks.
-    progress: Footholds,
+    /// Its locked rows are in no read set, so the snapshot may move only if it still has these locks.
+    progress: ShardProgress,
     /// Rows that it will hold to its end, and that its snapshot therefore shows as they are.
     held: HashSet<Key>,
     /// Where the snapshot is being moved to, or last was.
@@ -74,7 +74,7 @@ pub struct Sights {
 /// that follows its last lock.
 #[derive(Default)]
 pub struct LockingReads {
-    notes: Rc<SharedCell<ColumnNotes>>,
+    read_set: Rc<SharedCell<ColumnReadSet>>,
     fence: SharedCell<Option<Rc<Fence>>>,
 }
 
@@ -101,7 +101,7 @@ impl Fence {
 impl Sights {
     /// Whether `change` is all but certain to conflict if its row is newer than the snapshot.
     pub fn has_read_what_is_changed_by(&self, key: &Key, change: &Change) -> bool {
-        let Some(read) = self.notes.columns_at(key) else {
+        let Some(read) = self.read_set.columns_at(key) else {
             return false;
         };
         match change {
@@ -135,13 +135,13 @@ impl Snapshot {
         shared: &Rc<Shared>,
         columns: ColumnSet,
         read: impl AsyncFnOnce(Timestamp) -> Result<T, TxnError>,
-        extent: impl Fn(Option<&T>, &mut Notes),
+        extent: impl Fn(Option<&T>, &mut ReadSet),
     ) -> Result<T, TxnError> {
         let outcome = match self.fence {
             None => read(self.current()).await,
             Some(_) => Box::pin(self.read_behind_fence(shared, columns, read, &extent)).await?,
         };
-        self.note_columns(columns, |notes| extent(outcome.as_ref().ok(), notes));
+        self.note_columns(columns, |read_set| extent(outcome.as_ref().ok(), read_set));
         outcome
     }
 
@@ -151,7 +151,7 @@ impl Snapshot {
         shared: &Rc<Shared>,
         columns: ColumnSet,
         read: impl AsyncFnOnce(Timestamp) -> Result<T, TxnError>,
-        extent: &impl Fn(Option<&T>, &mut Notes),
+        extent: &impl Fn(Option<&T>, &mut ReadSet),
     ) -> Result<Result<T, TxnError>, TxnError> {
         let Some((fence, stamp)) = self.fence_ahead(shared).await? else {
             return Ok(read(self.current()).await);
@@ -173,9 +173,9 @@ impl Snapshot {
         let moving = async { Ok(self.has_read_little() && move_to_fence().await?) };
         let (outcome, has_moved) = try_join(reading, moving).await?;
         if !has_moved {
-            let mut notes = ColumnNotes::default();
-            notes.add(columns, |notes| extent(outcome.as_ref().ok(), notes));
-            let reads = notes.to_reads(self.current());
+            let mut read_set = ColumnReadSet::default();
+            read_set.add(columns, |read_set| extent(outcome.as_ref().ok(), read_set));
+            let reads = read_set.to_reads(self.current());
             if let Some(key) = self.changed_among(shared, fence, stamp, reads).await?
                 && !move_to_fence().await?
                 && !base::planted!("read-past-a-fence-unchecked")
@@ -187,9 +187,11 @@ impl Snapshot {
     }
 
     fn has_read_little(&self) -> bool {
-        let read_set = self.read_set.as_ref().expect("it has a fence").borrow();
-        let by_column = read_set.sights.iter().flat_map(|it| it.notes.each());
-        let counts = by_column.chain([&read_set.notes]).map(Notes::key_count);
+        let read_tracker = self.read_tracker.as_ref().expect("it has a fence").borrow();
+        let by_column = read_tracker.sights.iter().flat_map(|it| it.read_set.each());
+        let counts = by_column
+            .chain([&read_tracker.read_set])
+            .map(ReadSet::key_count);
         (counts.sum::<Option<usize>>()).is_some_and(|keys| keys <= MAX_KEYS_TO_CHECK_FIRST)
     }
 
@@ -203,7 +205,7 @@ impl Snapshot {
     ) -> Result<Option<Key>, TxnError> {
         reads.retain(|it| it.snapshot < stamp.timestamp);
         if stamp.catalog != self.catalog {
-            add_graves(&mut reads);
+            add_table_tombstones(&mut reads);
         }
         let router = &shared.router;
         let verify = |reads| router.verify(fence.txn, reads, stamp.timestamp);
@@ -233,15 +235,15 @@ impl Snapshot {
         fence: &Fence,
         stamp: Stamp,
     ) -> Result<bool, TxnError> {
-        let (read_set, from) = (
-            self.read_set.as_ref().expect("it has a fence"),
+        let (read_tracker, from) = (
+            self.read_tracker.as_ref().expect("it has a fence"),
             self.current(),
         );
         // `None` if anything but a read behind this fence is using the snapshot.
         let other_reads_begun = || {
-            let (read_set, own) = (read_set.borrow(), fence.reads.get());
-            let is_free = !read_set.is_fixed && read_set.reads.under_way == own.under_way;
-            is_free.then_some(read_set.reads.begun - own.begun)
+            let (read_tracker, own) = (read_tracker.borrow(), fence.reads.get());
+            let is_free = !read_tracker.is_fixed && read_tracker.reads.under_way == own.under_way;
+            is_free.then_some(read_tracker.reads.begun - own.begun)
         };
         let begun = other_reads_begun();
         if begun.is_none() {
@@ -249,7 +251,7 @@ impl Snapshot {
         }
         let reads = match base::planted!("move-to-a-fence-unchecked") {
             true => Vec::new(),
-            false => read_set.borrow().to_reads(from),
+            false => read_tracker.borrow().to_reads(from),
         };
         let progress = self.with_sights(|sights| {
             sights.destination = stamp.timestamp;
@@ -266,14 +268,14 @@ impl Snapshot {
         base::rare!("txn: a snapshot moves to its fence");
         let moved_to = self.current().max(stamp.timestamp);
         let moved_into = self.epoch().max(stamp.catalog);
-        let read_set = &mut *read_set.borrow_mut();
-        (read_set.moved_to, read_set.moved_into) = (Some(moved_to), moved_into);
+        let read_tracker = &mut *read_tracker.borrow_mut();
+        (read_tracker.moved_to, read_tracker.moved_into) = (Some(moved_to), moved_into);
         Ok(true)
     }
 
     /// `None` unless its transaction is at the default level.
     pub fn with_sights<T>(&self, work: impl FnOnce(&mut Sights) -> T) -> Option<T> {
-        self.read_set
+        self.read_tracker
             .as_ref()?
             .borrow_mut()
             .sights
@@ -290,8 +292,8 @@ impl Snapshot {
 impl Transaction {
     /// Puts a REPEATABLE READ transaction that has yet to read or write at the default level.
     pub fn fence_reads(&mut self) {
-        let read_set = self.snapshot.read_set.as_ref().expect("it is isolated");
-        read_set.borrow_mut().sights = Some(Sights::default());
+        let read_tracker = self.snapshot.read_tracker.as_ref().expect("it is isolated");
+        read_tracker.borrow_mut().sights = Some(Sights::default());
     }
 
     pub fn has_fences(&self) -> bool {
@@ -324,7 +326,7 @@ impl Transaction {
     pub(crate) async fn collide_with(&self, key: &Key) -> TxnError {
         let has_looked = self
             .snapshot
-            .with_sights(|it| it.notes.columns_at(key).is_some());
+            .with_sights(|it| it.read_set.columns_at(key).is_some());
         if self.savepoints() == 0 || has_looked != Some(true) {
             return TxnError::Duplicate(key.clone());
         }
@@ -402,13 +404,14 @@ impl Transaction {
         let (snapshot, shared) = (&self.snapshot, &*self.shared);
         let _under_way = snapshot.begin_read();
         if let Some(fence) = snapshot.fence.as_deref() {
-            let mut notes = ColumnNotes::default();
+            let mut read_set = ColumnReadSet::default();
             for (key, columns) in fates.iter().filter_map(columns_judged) {
-                notes.add(columns, |notes| notes.add_key(key));
+                read_set.add(columns, |read_set| read_set.add_key(key));
             }
             let mut stamp = fence.stamp(shared).await?;
             stamp.timestamp = stamp.timestamp.max(snapshot.current());
-            let changed = snapshot.changed_among(shared, fence, stamp, notes.to_reads(judged_at));
+            let changed =
+                snapshot.changed_among(shared, fence, stamp, read_set.to_reads(judged_at));
             if changed.await?.is_some() && !base::planted!("pass-over-a-row-behind-a-fence") {
                 base::rare!("txn: a write looks again at a row that it had passed over");
                 fates.iter_mut().for_each(Fate::retry_if_unmatched);
@@ -417,7 +420,7 @@ impl Transaction {
         }
         let judged = fates.iter().filter_map(columns_judged);
         for (key, columns) in judged.filter(|_| !base::planted!("leave-a-passed-row-unnoted")) {
-            snapshot.note_columns(columns, |notes| notes.add_key(key));
+            snapshot.note_columns(columns, |read_set| read_set.add_key(key));
         }
         Ok(())
     }
@@ -448,14 +451,14 @@ impl LockingReads {
     /// What to make one of these reads with, given the statement's own reader.
     pub fn reader(&self, statement: &Reader) -> Reader {
         let mut reader = statement.clone();
-        reader.snapshot.statement_notes = Some(self.notes.clone());
+        reader.snapshot.statement_read_set = Some(self.read_set.clone());
         reader.snapshot.fence = self.fence.borrow().clone().or(reader.snapshot.fence);
         reader
     }
 
     /// Fails unless all of them hold after the statement's last lock.
     pub async fn check(&self, statement: &Reader) -> Result<(), TxnError> {
-        let has_read = self.notes.borrow().each().any(|it| !it.is_empty());
+        let has_read = self.read_set.borrow().each().any(|it| !it.is_empty());
         if !has_read || self.fence.borrow().is_none() {
             return Ok(());
         }
@@ -465,7 +468,7 @@ impl LockingReads {
         let Some((fence, stamp)) = snapshot.fence_ahead(shared).await? else {
             return Ok(());
         };
-        let reads = self.notes.borrow().to_reads(snapshot.current());
+        let reads = self.read_set.borrow().to_reads(snapshot.current());
         match snapshot.changed_among(shared, fence, stamp, reads).await? {
             Some(key) => Err(TxnError::ReadBehindLock(key)),
             None => Ok(()),

@@ -5,26 +5,27 @@ use std::time::Duration;
 use base::{Instant, Key};
 use futures_util::future::try_join_all;
 use protocol::{
-    Allot, Availability, Change, Footing, IfHeld, Mode, Search, TestLocks, ToShard, Written,
+    Allot, Availability, Change, IfHeld, Mode, Search, TestLocks, ToShard, WriteBasis, Written,
 };
 
 use types::{Value, key};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::deal::{across_splits, deal, in_order};
+use crate::scatter::{across_splits, in_order, scatter};
 use crate::statement::Asked;
 use crate::{Isolation, Reader, Transaction, TxnError};
 
 /// A search can do without an allotment, so a shard that is away is not waited for.
-const ALLOT_PATIENCE: Duration = Duration::from_millis(100);
+const ALLOT_TIMEOUT: Duration = Duration::from_millis(100);
 
 /// How a statement came by the rows of some changes.
 #[derive(Clone, Copy)]
 pub struct Found<'a> {
     /// A cursor at READ COMMITTED keeps an older snapshot than its transaction has by now.
     pub by: &'a Reader,
-    /// At READ COMMITTED: [`Footing::Snapshot`] if a stale row is a conflict, or else [`Footing::Newest`].
-    pub footing: Footing,
+    /// At READ COMMITTED: [`WriteBasis::Snapshot`] if a stale row is a conflict, or else
+    /// [`WriteBasis::Newest`].
+    pub write_basis: WriteBasis,
     pub search: Option<&'a Search>,
 }
 
@@ -101,7 +102,7 @@ impl Transaction {
             let written = self.write_as_of(found.by.snapshot(), terms, changes);
             return Ok((written.await?, None));
         }
-        let minds_stale_rows = found.footing == Footing::Snapshot;
+        let minds_stale_rows = found.write_basis == WriteBasis::Snapshot;
         let terms = Terms {
             minds_stale_rows,
             search: (found.search.filter(|_| minds_stale_rows)).map(|it| it.clone().into()),
@@ -149,7 +150,7 @@ impl Transaction {
         let _trip = reader.meter.leave_for([shared.router.route(slot).shard]);
         let answer = shared
             .host
-            .timeout(ALLOT_PATIENCE, shared.router.call_at(slot, request));
+            .timeout(ALLOT_TIMEOUT, shared.router.call_at(slot, request));
         answer.await.ok()?.ok()?
     }
 
@@ -161,13 +162,13 @@ impl Transaction {
         keys: Vec<Key>,
     ) -> impl Future<Output = Result<Vec<Availability>, TxnError>> + use<> {
         let minds_stale_rows =
-            self.isolation == Isolation::ReadCommitted && found.footing == Footing::Snapshot;
+            self.isolation == Isolation::ReadCommitted && found.write_basis == WriteBasis::Snapshot;
         let search = found.search.filter(|_| minds_stale_rows).cloned();
         let (reader, seniority) = (found.by.clone(), self.seniority);
         async move {
             let router = &reader.shared.router;
             let tested = across_splits(async || {
-                let (shares, order) = deal(router, keys.iter().cloned(), Key::slot);
+                let (shares, order) = scatter(router, keys.iter().cloned(), Key::slot);
                 let _trip = reader
                     .meter
                     .leave_for(shares.iter().map(|(route, _)| route.shard));

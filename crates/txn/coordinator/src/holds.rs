@@ -1,4 +1,4 @@
-//! Tells the reckoners of this thread's oldest snapshot, so that the shards keep what it reads.
+//! Tells the safe-point services of this thread's oldest snapshot, so that the shards keep what it reads.
 //!
 //! If they do not hear, the snapshot falls below the horizon, and its transaction is told so.
 
@@ -9,15 +9,15 @@ use std::time::Duration;
 use base::{Address, HashMap, Host, SharedCell, Signal, Timestamp};
 use shard::history::{Hold, Terms};
 
-/// The pause between holds, until a reckoner has said how often it wants to hear.
+/// The pause between holds, until a safe-point service has said how often it wants to hear.
 const FIRST_PAUSE: Duration = Duration::from_millis(200);
-const PATIENCE: Duration = Duration::from_secs(1);
+const TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Holds {
     /// How often each is held.
     snapshots: SharedCell<HashMap<Timestamp, usize>>,
-    /// Each reckoner's own, since their settings may differ.
+    /// Each safe-point service's own, since their settings may differ.
     terms: SharedCell<BTreeMap<Address, Terms>>,
     heard: Signal,
 }
@@ -52,7 +52,7 @@ impl Holds {
             let is_holding = holds.iter().any(Option::is_some);
             if is_holding || has_told || self.pause().is_none() {
                 for (link, oldest) in links.iter().zip(holds) {
-                    let answer = link.call(&Hold { holder, oldest }, PATIENCE);
+                    let answer = link.call(&Hold { holder, oldest }, TIMEOUT);
                     host.spawn(self.clone().heed(link.address().clone(), answer));
                 }
             }
@@ -67,17 +67,17 @@ impl Holds {
         }
     }
 
-    /// As short as any reckoner has asked for.
+    /// As short as any safe-point service has asked for.
     fn pause(&self) -> Option<Duration> {
         self.terms.borrow().values().map(|it| it.repeat_after).min()
     }
 
-    /// The oldest snapshot that `reckoner` still counts.
-    fn oldest_for(&self, reckoner: &Address) -> Option<Timestamp> {
+    /// The oldest snapshot that `safe_point_service` still counts.
+    fn oldest_for(&self, safe_point_service: &Address) -> Option<Timestamp> {
         let (terms, snapshots) = (self.terms.borrow(), self.snapshots.borrow());
-        let expired = match base::planted!("hold-by-any-reckoners-terms") {
+        let expired = match base::planted!("hold-by-any-safe-point-services-terms") {
             true => terms.values().map(|it| it.expired).max(),
-            false => terms.get(reckoner).map(|it| it.expired),
+            false => terms.get(safe_point_service).map(|it| it.expired),
         };
         let held = snapshots.keys().filter(|it| Some(**it) >= expired);
         held.min().copied()

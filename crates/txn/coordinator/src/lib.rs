@@ -1,8 +1,8 @@
 //! The coordinator's half of a transaction: reads at a snapshot, and two-phase commit over shards.
 //!
-//! That is REPEATABLE READ, which keeps `notes` of what it read so that it can `refresh` its snapshot.
+//! That is REPEATABLE READ, which keeps a `read_set` so that it can `refresh` its snapshot.
 //! At the default level a `fence` also keeps its reads from being older than its locks.
-//! READ COMMITTED takes a snapshot for each statement, and SERIALIZABLE checks its notes at its commit.
+//! READ COMMITTED takes a snapshot for each statement, and SERIALIZABLE checks its read set at its commit.
 //!
 //! Invariants:
 //! - A statement has its snapshot before it reads or locks anything, and only a shard answers for a row.
@@ -14,34 +14,34 @@
 //! - Whatever a session commits while it has advisory locks was guarded by them without a break.
 //! - A read settles each prepared row that it meets with the oracle, and waits for no coordinator.
 //!
-//! Nothing here is durable. This crate knows nothing of SQL or tables, and never reruns anything.
+//! Nothing here is durable. This crate knows nothing of SQL or tables, and never retries anything.
 
 mod acks;
 mod blind;
 mod cancel;
-mod column_notes;
+mod column_read_set;
 mod commit;
+mod commit_queue;
 mod coordinator;
-mod deal;
-mod desk;
-mod doubts;
 mod ending;
 mod epochs;
 mod error;
 mod fence;
-mod footholds;
 mod found;
 mod holds;
+mod in_doubt;
 mod local_locks;
-mod notes;
 mod outwait;
 mod pieces;
+mod read_set;
 mod reader;
 mod refresh;
 mod savepoints;
 mod scan;
+mod scatter;
 mod sequence;
 mod session_locks;
+mod shard_progress;
 mod snapshot;
 mod statement;
 mod traffic;
@@ -49,10 +49,10 @@ mod transaction;
 mod views;
 mod watches;
 
-pub use blind::{Blind, BlindCommit, BlindError, Patience, Upserts};
+pub use blind::{Blind, BlindCommit, BlindError, Timeouts, Upserts};
 pub use cancel::CancelFlag;
+pub use commit_queue::CommitQueue;
 pub use coordinator::Coordinator;
-pub use desk::Desk;
 pub use epochs::Plans;
 pub use error::{Interruption, TxnError};
 pub use fence::LockingReads;
@@ -60,13 +60,14 @@ pub use found::Found;
 pub use local_locks::{Attend, Attendance, Inquiry, LocalLocks, Users, serve_lock_directory};
 pub use oracle::CatalogEpoch;
 pub use protocol::{
-    Aim, Availability, Change, Footing, IfHeld, Lock, Mode, RowFilter, Search, Written, move_marker,
+    Aim, Availability, Change, IfHeld, Lock, Mode, RowFilter, Search, WriteBasis, Written,
+    move_marker,
 };
 pub use reader::Reader;
 pub use scan::{Order, OwnWrites, Pages, Scan};
 pub use sequence::Counter;
 pub use session_locks::SessionLocks;
-pub use shard::history::grave;
+pub use shard::history::table_tombstone;
 pub use snapshot::Isolation;
 pub use statement::Statement;
 pub use traffic::Traffic;

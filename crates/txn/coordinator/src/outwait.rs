@@ -10,7 +10,7 @@ use futures_util::future::{join, join_all};
 use protocol::{Holders, IfHeld};
 use shard::deadlock::{Reporter, Wait, Waits, consult};
 
-use crate::deal::tell_all;
+use crate::scatter::tell_all;
 use crate::{Inquiry, Transaction, TxnError, Users};
 
 const FIRST_PAUSE: Duration = Duration::from_millis(2);
@@ -19,7 +19,7 @@ const LONGEST_PAUSE: Duration = Duration::from_millis(20);
 /// Those who are about to end have done so by then. Only a longer wait fails `NOWAIT`, or is announced.
 const MOMENT: Duration = Duration::from_millis(60);
 /// A commit that takes longer is stuck, most likely with its coordinator, and is not waited for.
-const COMMIT_PATIENCE: Duration = Duration::from_secs(1);
+const COMMIT_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Transaction {
     /// Returns once no other that has already begun is found to hold any, twice running: the pause
@@ -93,7 +93,7 @@ impl Transaction {
             if !holders.is_empty() {
                 last_writing = host.now();
             }
-            let awaits_commit = users.has_brief && host.now() - last_writing < COMMIT_PATIENCE;
+            let awaits_commit = users.has_brief && host.now() - last_writing < COMMIT_TIMEOUT;
             let are_none = holders.is_empty() && !awaits_commit;
             if std::mem::replace(&mut were_none, are_none) && were_none {
                 return Ok(());

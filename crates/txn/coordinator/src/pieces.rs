@@ -29,7 +29,7 @@ pub(crate) enum Fate {
     Left((Key, Change)),
     /// Its row is newer than the snapshot.
     Stale((Key, Change)),
-    /// A shard has split, so it is to be dealt again before the piece is over.
+    /// A shard has split, so it is to be scattered again before the piece is over.
     Unanswered((Key, Change)),
 }
 
@@ -102,7 +102,7 @@ impl Transaction {
                 }
             }
             if let Some(key) = stale {
-                (refreshes, self.has_pins) = (refreshes + 1, true);
+                (refreshes, self.has_row_locks) = (refreshes + 1, true);
                 if refreshes > MAX_REFRESHES {
                     return Err(TxnError::Conflict(key));
                 }

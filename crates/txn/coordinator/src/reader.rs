@@ -10,11 +10,11 @@ use smallvec::SmallVec;
 use types::ColumnSet;
 
 use crate::coordinator::Shared;
-use crate::deal::{across_splits, deal, in_order};
-use crate::doubts::{Verdicts, rereading};
-use crate::footholds::Footholds;
-use crate::notes::Notes;
+use crate::in_doubt::{Verdicts, rereading};
 use crate::pieces::piece_length;
+use crate::read_set::ReadSet;
+use crate::scatter::{across_splits, in_order, scatter};
+use crate::shard_progress::ShardProgress;
 use crate::snapshot::Snapshot;
 use crate::traffic::Meter;
 use crate::{OwnWrites, Pages, Scan, TxnError};
@@ -34,7 +34,7 @@ pub struct Reader {
     pub(crate) txn: TxnId,
     pub(crate) snapshot: Snapshot,
     pub(crate) meter: Meter,
-    pub(crate) progress: Footholds,
+    pub(crate) progress: ShardProgress,
     pub(crate) written_tables: SmallVec<[TableId; 4]>,
 }
 
@@ -56,7 +56,7 @@ impl Reader {
     #[must_use]
     pub fn detached(mut self) -> Self {
         self.snapshot.timestamp = self.snapshot();
-        (self.snapshot.read_set, self.snapshot.fence) = (None, None);
+        (self.snapshot.read_tracker, self.snapshot.fence) = (None, None);
         self.written_tables.clear();
         self
     }
@@ -76,8 +76,9 @@ impl Reader {
         let (_under_way, mut rows) = (self.snapshot.begin_read(), Vec::with_capacity(keys.len()));
         for keys in keys.chunks(MAX_READ_KEYS) {
             let read = async |at| rereading(|| self.get_some(keys, at)).await;
-            let extent =
-                |_: Option<&_>, notes: &mut Notes| keys.iter().for_each(|it| notes.add_key(it));
+            let extent = |_: Option<&_>, read_set: &mut ReadSet| {
+                keys.iter().for_each(|it| read_set.add_key(it))
+            };
             let found = match self.snapshot.fence.is_some() && self.snapshot.holds_all(keys) {
                 true => read(self.snapshot()).await,
                 false => {
@@ -95,12 +96,12 @@ impl Reader {
 
     async fn get_some(&self, keys: &[Key], at: Timestamp) -> Result<Vec<Option<Bytes>>, TxnError> {
         let found = across_splits(|| self.read_all(keys, at)).await?;
-        let doubts = found.iter().filter_map(|found| match found {
+        let in_doubt = found.iter().filter_map(|found| match found {
             Found::Certain(_) => None,
             Found::InDoubt(doubt) => Some(doubt),
         });
         let (known, oracle) = (Verdicts::default(), &self.shared.oracle);
-        let verdicts = known.on(doubts, oracle, at).await?;
+        let verdicts = known.on(in_doubt, oracle, at).await?;
         let settle = |found| match found {
             Found::Certain(row) => Ok(row),
             Found::InDoubt(doubt) => verdicts.settle(doubt),
@@ -109,7 +110,7 @@ impl Reader {
     }
 
     async fn read_all(&self, keys: &[Key], at: Timestamp) -> Result<Vec<Found>, Refusal> {
-        let (shares, order) = deal(&self.shared.router, keys.iter().cloned(), Key::slot);
+        let (shares, order) = scatter(&self.shared.router, keys.iter().cloned(), Key::slot);
         let reads = shares
             .iter()
             .map(|(route, keys)| self.read(*route, keys, at));

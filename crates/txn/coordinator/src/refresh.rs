@@ -14,20 +14,20 @@ use std::rc::Rc;
 use base::{Key, KeySpan, SharedCell, SlotRange, TableId, Timestamp};
 use futures_util::future::{try_join_all, try_join3};
 use oracle::{CatalogEpoch, Stamp};
-use protocol::{Change, Footing, OnConflict, Reads};
+use protocol::{Change, OnConflict, Reads, WriteBasis};
 use types::ColumnSet;
 use types::sequence::Run;
 
 use crate::commit::Reach;
 use crate::fence::{Fence, Sights};
-use crate::notes::{Notes, add_graves};
+use crate::read_set::{ReadSet, add_table_tombstones};
 use crate::snapshot::Snapshot;
 use crate::{Coordinator, Counter, Reader, Transaction, TxnError};
 
 /// What a transaction above READ COMMITTED shares with all of its readers.
 #[derive(Default)]
-pub struct ReadSet {
-    pub notes: Notes,
+pub struct ReadTracker {
+    pub read_set: ReadSet,
     /// The snapshot, if it has been refreshed.
     pub moved_to: Option<Timestamp>,
     /// The epoch of the last fence to which a read has moved it.
@@ -63,27 +63,27 @@ impl ReadCounts {
     }
 }
 
-impl ReadSet {
+impl ReadTracker {
     /// All that must be unchanged for the snapshot to move.
     pub fn to_reads(&self, snapshot: Timestamp) -> Vec<Reads> {
         let by_column = self
             .sights
             .iter()
-            .flat_map(|it| it.notes.to_reads(snapshot));
+            .flat_map(|it| it.read_set.to_reads(snapshot));
         by_column
-            .chain(self.notes.clone().into_reads(snapshot))
+            .chain(self.read_set.clone().into_reads(snapshot))
             .collect()
     }
 
     /// If so, a newer row at `key` is taken for a conflict without a try at moving the snapshot.
     pub fn has_read_what_is_changed_by(&self, key: &Key, change: &Change) -> bool {
-        self.notes.covers(key)
+        self.read_set.covers(key)
             || (self.sights.as_ref()).is_some_and(|it| it.has_read_what_is_changed_by(key, change))
     }
 }
 
 /// Keeps the snapshot where it is, or at the read's fence, for as long as one read or scan is using it.
-pub struct ReadUnderWay(Rc<SharedCell<ReadSet>>, Option<Rc<Fence>>);
+pub struct ReadUnderWay(Rc<SharedCell<ReadTracker>>, Option<Rc<Fence>>);
 
 impl ReadUnderWay {
     fn count(&self, count: fn(ReadCounts) -> ReadCounts) {
@@ -101,7 +101,7 @@ impl Drop for ReadUnderWay {
 
 impl Snapshot {
     pub fn begin_read(&self) -> Option<ReadUnderWay> {
-        let read = ReadUnderWay(self.read_set.clone()?, self.fence.clone());
+        let read = ReadUnderWay(self.read_tracker.clone()?, self.fence.clone());
         read.count(ReadCounts::begin);
         Some(read)
     }
@@ -118,21 +118,21 @@ impl Reader {
 
     /// From now on the snapshot moves only while nobody else has drawn from this sequence.
     pub fn note_draw(&self, counter: Counter, run: Run) {
-        let Some(read_set) = &self.snapshot.read_set else {
+        let Some(read_tracker) = &self.snapshot.read_tracker else {
             return;
         };
-        let read_set = &mut *read_set.borrow_mut();
-        read_set.reads.begun += 1;
-        match (read_set.draws.iter_mut()).find(|(it, _)| it.key == counter.key) {
-            Some((_, last)) => read_set.is_fixed |= !run.follows(mem::replace(last, run)),
-            None => read_set.draws.push((counter, run)),
+        let read_tracker = &mut *read_tracker.borrow_mut();
+        read_tracker.reads.begun += 1;
+        match (read_tracker.draws.iter_mut()).find(|(it, _)| it.key == counter.key) {
+            Some((_, last)) => read_tracker.is_fixed |= !run.follows(mem::replace(last, run)),
+            None => read_tracker.draws.push((counter, run)),
         }
     }
 
     /// From now on a write that meets a newer row is a conflict.
     pub fn fix_snapshot(&self) {
-        if let Some(read_set) = &self.snapshot.read_set {
-            read_set.borrow_mut().is_fixed = true;
+        if let Some(read_tracker) = &self.snapshot.read_tracker {
+            read_tracker.borrow_mut().is_fixed = true;
         }
     }
 }
@@ -140,16 +140,21 @@ impl Reader {
 impl Transaction {
     /// What the shards are to do if any of these rows is newer than the snapshot.
     pub(crate) fn on_conflict_with(&self, changes: &[(Key, Change)]) -> OnConflict {
-        let may_move = |read_set: &ReadSet| {
-            let is_unread =
-                |(key, change): &(Key, Change)| !read_set.has_read_what_is_changed_by(key, change);
-            !read_set.is_fixed && read_set.reads.under_way == 0 && changes.iter().any(is_unread)
+        let may_move = |read_tracker: &ReadTracker| {
+            let is_unread = |(key, change): &(Key, Change)| {
+                !read_tracker.has_read_what_is_changed_by(key, change)
+            };
+            !read_tracker.is_fixed
+                && read_tracker.reads.under_way == 0
+                && changes.iter().any(is_unread)
         };
-        let is_plain = self.footing == Footing::Snapshot
+        let is_plain = self.write_basis == WriteBasis::Snapshot
             && self.reach == Reach::Rows
             && !self.snapshot.is_imported;
-        match &self.snapshot.read_set {
-            Some(read_set) if is_plain && may_move(&read_set.borrow()) => OnConflict::Refresh,
+        match &self.snapshot.read_tracker {
+            Some(read_tracker) if is_plain && may_move(&read_tracker.borrow()) => {
+                OnConflict::Refresh
+            }
             _ => self.on_conflict,
         }
     }
@@ -187,7 +192,7 @@ impl Transaction {
     ) -> Result<(), E> {
         let now = self.shared.while_holding_locks(self.shared.oracle.now());
         let now = now.await.map_err(TxnError::from)?;
-        if suits(&Transaction::new(&self.shared, now, Footing::Snapshot)).await? {
+        if suits(&Transaction::new(&self.shared, now, WriteBasis::Snapshot)).await? {
             self.refresh_to(now).await?;
         }
         Ok(())
@@ -195,17 +200,18 @@ impl Transaction {
 
     /// Whether it could.
     async fn refresh_to(&mut self, now: Stamp) -> Result<bool, TxnError> {
-        let is_free = |it: &&Rc<SharedCell<ReadSet>>| it.borrow().reads.under_way == 0;
-        let Some(read_set) = self.snapshot.read_set.as_ref().filter(is_free).cloned() else {
+        let is_free = |it: &&Rc<SharedCell<ReadTracker>>| it.borrow().reads.under_way == 0;
+        let Some(read_tracker) = self.snapshot.read_tracker.as_ref().filter(is_free).cloned()
+        else {
             return Ok(false);
         };
         let (mut reads, draws, reads_begun) = {
-            let read_set = read_set.borrow();
-            let reads = read_set.to_reads(self.snapshot());
-            (reads, read_set.draws.clone(), read_set.reads.begun)
+            let read_tracker = read_tracker.borrow();
+            let reads = read_tracker.to_reads(self.snapshot());
+            (reads, read_tracker.draws.clone(), read_tracker.reads.begun)
         };
         if now.catalog != self.snapshot.catalog {
-            add_graves(&mut reads);
+            add_table_tombstones(&mut reads);
         }
         reads.retain(|_| !base::planted!("refresh-without-checking"));
         let check_reads = try_join_all(reads.iter().map(|it| self.verify(it, now.timestamp)));
@@ -224,15 +230,15 @@ impl Transaction {
             Err(TxnError::StaleRead(_)) => return Ok(false),
             verdict => verdict?.2,
         };
-        let mut read_set = read_set.borrow_mut();
-        if read_set.reads.begun != reads_begun
-            || read_set.is_fixed
+        let mut read_tracker = read_tracker.borrow_mut();
+        if read_tracker.reads.begun != reads_begun
+            || read_tracker.is_fixed
             || are_last_draws.contains(&false)
         {
             return Ok(false);
         }
         base::rare!("txn: a snapshot is refreshed");
-        read_set.moved_to = Some(now.timestamp);
+        read_tracker.moved_to = Some(now.timestamp);
         self.snapshot.move_to(&self.shared, now);
         Ok(true)
     }

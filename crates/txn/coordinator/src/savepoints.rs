@@ -1,5 +1,5 @@
 //! Savepoints. Setting and releasing one sends nothing: each write says which are in force, and the
-//! shards keep the notes. A rollback goes to those that were written to since.
+//! shards keep the undo logs. A rollback goes to those that were written to since.
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -9,11 +9,11 @@ use futures_util::future::try_join_all;
 use protocol::{self, Refusal, Rewind, Route, Savepoint, ToShard};
 
 use crate::commit::Reach;
-use crate::deal::across_splits;
-use crate::notes::Notes;
+use crate::read_set::ReadSet;
+use crate::scatter::across_splits;
 use crate::{Interruption, Transaction, TxnError};
 
-const RELEASE_PATIENCE: Duration = Duration::from_millis(100);
+const RELEASE_TIMEOUT: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub struct Savepoints {
@@ -40,9 +40,9 @@ struct Level {
     touched: Vec<SlotRange>,
     has_changed_rows: bool,
     reach: Reach,
-    has_pins: bool,
+    has_row_locks: bool,
     /// The rows that it has read and kept locked since. A rollback leaves them merely read.
-    guarded_reads: Rc<SharedCell<Notes>>,
+    guarded_reads: Rc<SharedCell<ReadSet>>,
 }
 
 impl Savepoints {
@@ -62,7 +62,7 @@ impl Savepoints {
     }
 
     /// Where to note a row that is read and kept locked, if a rollback could release it.
-    pub fn guarded_reads(&self) -> Option<&Rc<SharedCell<Notes>>> {
+    pub fn guarded_reads(&self) -> Option<&Rc<SharedCell<ReadSet>>> {
         Some(&self.levels.last()?.guarded_reads)
     }
 
@@ -70,8 +70,8 @@ impl Savepoints {
         let released = self.levels.split_off(count);
         self.touch(released.iter().flat_map(|it| &it.touched).copied());
         if let Some(guarded_reads) = self.guarded_reads() {
-            let mut notes = guarded_reads.borrow_mut();
-            (released.iter()).for_each(|level| notes.absorb(level.guarded_reads.take()));
+            let mut read_set = guarded_reads.borrow_mut();
+            (released.iter()).for_each(|level| read_set.absorb(level.guarded_reads.take()));
         }
     }
 }
@@ -89,7 +89,7 @@ impl Transaction {
             touched: Vec::new(),
             has_changed_rows: self.has_changed_rows,
             reach: self.reach,
-            has_pins: self.has_pins,
+            has_row_locks: self.has_row_locks,
             guarded_reads: Rc::default(),
         });
     }
@@ -106,10 +106,10 @@ impl Transaction {
         self.end_all_peeks();
         self.savepoints.keep(depth + 1);
         let level = &mut self.savepoints.levels[depth];
-        (self.reach, self.has_pins) = (level.reach, level.has_pins);
+        (self.reach, self.has_row_locks) = (level.reach, level.has_row_locks);
         self.has_changed_rows = level.has_changed_rows;
-        if let Some(read_set) = &self.snapshot.read_set {
-            (read_set.borrow_mut().notes).absorb(level.guarded_reads.take());
+        if let Some(read_tracker) = &self.snapshot.read_tracker {
+            (read_tracker.borrow_mut().read_set).absorb(level.guarded_reads.take());
         }
         let (touched, to) = (std::mem::take(&mut level.touched), level.savepoint);
         self.rewind(&touched, to).await
@@ -118,9 +118,9 @@ impl Transaction {
     /// The same as dropping it. But if it has taken locks on purpose it waits a moment for their
     /// release, since its client may go on to have another session try them without waiting.
     pub async fn roll_back(mut self) {
-        if self.has_pins {
+        if self.has_row_locks {
             let host = self.shared.host.clone();
-            let _dropped_anyway = host.timeout(RELEASE_PATIENCE, self.let_go()).await;
+            let _dropped_anyway = host.timeout(RELEASE_TIMEOUT, self.let_go()).await;
         }
     }
 

@@ -28,7 +28,10 @@ impl Coordinator {
     }
 
     pub async fn position_of(&self, counter: Counter) -> Result<Position, TxnError> {
-        Ok(self.advance(&counter, Motion::Stay, None).await?.position)
+        Ok(self
+            .advance(&counter, Motion::LockIncarnation, None)
+            .await?
+            .position)
     }
 
     pub async fn set_position(&self, counter: Counter, to: Position) -> Result<(), TxnError> {
@@ -56,7 +59,7 @@ impl Coordinator {
         }
         // A lease may lapse under a sound leader, and to draw again would then leave a gap.
         base::rare!("txn: a draw is confirmed after its lease");
-        let later = self.advance(counter, Motion::Stay, None).await?;
+        let later = self.advance(counter, Motion::LockIncarnation, None).await?;
         Ok((later.leader == drawn.leader).then_some(drawn))
     }
 

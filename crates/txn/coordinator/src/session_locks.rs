@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use base::{Key, SharedCell, Signal, TxnId};
 use futures_util::future::try_join_all;
-use protocol::{Aim, Attest, Change, Footing, IfHeld, Lock, Mode, Written};
+use protocol::{Aim, Attest, Change, IfHeld, Lock, Mode, WriteBasis, Written};
 use types::{SqlError, SqlState};
 
 use crate::coordinator::Shared;
@@ -90,7 +90,7 @@ impl SessionLocks {
         let (shared, aim) = (&within.shared, Aim::Key);
         let change = Change::Lock(Lock { mode, aim, if_held });
         let start = shared.while_holding_locks(shared.oracle.now()).await?;
-        let mut holder = Transaction::new(shared, start, Footing::Standing);
+        let mut holder = Transaction::new(shared, start, WriteBasis::Standing);
         (holder.seniority, holder.lock_timeout) = (within.seniority, within.lock_timeout);
         holder.company = Company::Of(self.holders().into_iter().chain([within.id]).collect());
         if holder.write(vec![(key, change)]).await? == [Written::Skipped] {

@@ -14,12 +14,12 @@ use base::{Generation, Key, SharedCell, Timestamp};
 use oracle::{CatalogEpoch, Stamp};
 use types::ColumnSet;
 
-use crate::column_notes::ColumnNotes;
+use crate::column_read_set::ColumnReadSet;
 use crate::coordinator::Shared;
 use crate::fence::Fence;
 use crate::holds::Held;
-use crate::notes::Notes;
-use crate::refresh::ReadSet;
+use crate::read_set::ReadSet;
+use crate::refresh::ReadTracker;
 use crate::{Interruption, Transaction, TxnError};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,14 +37,14 @@ pub struct Snapshot {
     generation: Generation,
     pub is_imported: bool,
     held: Option<Rc<Held>>,
-    pub read_set: Option<Rc<SharedCell<ReadSet>>>,
+    pub read_tracker: Option<Rc<SharedCell<ReadTracker>>>,
     /// Where reads are noted that are in no read set: those of a peek, if a rollback to a savepoint
     /// could release their locks.
-    pub guarded_reads: Option<Rc<SharedCell<Notes>>>,
+    pub guarded_reads: Option<Rc<SharedCell<ReadSet>>>,
     /// What its reads must not be older than. Only one with a read set has any.
     pub fence: Option<Rc<Fence>>,
     /// Where its reads are noted a second time, for [`LockingReads`](crate::LockingReads).
-    pub statement_notes: Option<Rc<SharedCell<ColumnNotes>>>,
+    pub statement_read_set: Option<Rc<SharedCell<ColumnReadSet>>>,
     /// A speculative transaction has no timestamp to read at.
     pub is_readable: bool,
 }
@@ -58,10 +58,10 @@ impl Snapshot {
             generation: stamp.generation,
             is_imported: false,
             held: None,
-            read_set: None,
+            read_tracker: None,
             guarded_reads: None,
             fence: None,
-            statement_notes: None,
+            statement_read_set: None,
             is_readable: true,
         }
     }
@@ -76,20 +76,23 @@ impl Snapshot {
 
     /// Becomes a later snapshot, with the same read set.
     pub fn move_to(&mut self, shared: &Shared, stamp: Stamp) {
-        let read_set = self.read_set.take();
+        let read_tracker = self.read_tracker.take();
         *self = Self::held(shared, stamp);
-        self.read_set = read_set;
+        self.read_tracker = read_tracker;
     }
 
     /// Its timestamp, or the one that it has since moved to.
     pub fn current(&self) -> Timestamp {
-        let moved_to = self.read_set.as_ref().and_then(|it| it.borrow().moved_to);
+        let moved_to = self
+            .read_tracker
+            .as_ref()
+            .and_then(|it| it.borrow().moved_to);
         moved_to.unwrap_or(self.timestamp)
     }
 
     /// That of its [`current`](Self::current) timestamp.
     pub fn epoch(&self) -> CatalogEpoch {
-        let moved_into = self.read_set.as_ref().map(|it| it.borrow().moved_into);
+        let moved_into = self.read_tracker.as_ref().map(|it| it.borrow().moved_into);
         moved_into.map_or(self.catalog, |it| it.max(self.catalog))
     }
 
@@ -107,25 +110,29 @@ impl Snapshot {
     }
 
     pub fn note_keys<'a>(&self, keys: impl IntoIterator<Item = &'a Key> + Clone) {
-        let add = |notes: &mut Notes| keys.clone().into_iter().for_each(|key| notes.add_key(key));
+        let add = |read_set: &mut ReadSet| {
+            keys.clone()
+                .into_iter()
+                .for_each(|key| read_set.add_key(key))
+        };
         self.note_columns(ColumnSet::ALL, add);
     }
 
     /// Only the default level goes by `columns`. At the others, any change to a row that was read counts.
-    pub fn note_columns(&self, columns: ColumnSet, add: impl Fn(&mut Notes)) {
-        if let Some(statement_notes) = &self.statement_notes {
-            statement_notes.borrow_mut().add(columns, &add);
+    pub fn note_columns(&self, columns: ColumnSet, add: impl Fn(&mut ReadSet)) {
+        if let Some(statement_read_set) = &self.statement_read_set {
+            statement_read_set.borrow_mut().add(columns, &add);
         }
-        if let Some(read_set) = &self.read_set {
-            let read_set = &mut *read_set.borrow_mut();
-            match &mut read_set.sights {
-                Some(sights) => sights.notes.add(columns, add),
-                None => add(&mut read_set.notes),
+        if let Some(read_tracker) = &self.read_tracker {
+            let read_tracker = &mut *read_tracker.borrow_mut();
+            match &mut read_tracker.sights {
+                Some(sights) => sights.read_set.add(columns, add),
+                None => add(&mut read_tracker.read_set),
             }
         } else if let Some(guarded_reads) = &self.guarded_reads {
-            let mut notes = guarded_reads.borrow_mut();
-            notes.has_seen_past_snapshot = true;
-            add(&mut notes);
+            let mut read_set = guarded_reads.borrow_mut();
+            read_set.has_seen_past_snapshot = true;
+            add(&mut read_set);
         }
     }
 }
@@ -153,7 +160,7 @@ impl Transaction {
         self.isolation = isolation;
         match isolation {
             Isolation::ReadCommitted => self.work_on_newest(),
-            _ => self.snapshot.read_set = Some(Rc::default()),
+            _ => self.snapshot.read_tracker = Some(Rc::default()),
         }
     }
 
@@ -163,7 +170,7 @@ impl Transaction {
         self.snapshot.timestamp = timestamp;
         self.snapshot.is_imported = true;
         // Its client has asked for the past, which is as good as naming a level.
-        (self.snapshot.read_set.iter()).for_each(|it| it.borrow_mut().sights = None);
+        (self.snapshot.read_tracker.iter()).for_each(|it| it.borrow_mut().sights = None);
         self.snapshot.held = Some(self.shared.holds.hold(timestamp));
     }
 
@@ -175,7 +182,7 @@ impl Transaction {
     /// From now on it sees all that was acknowledged before this call. Its readers do not.
     pub async fn refresh(&mut self) -> Result<(), TxnError> {
         assert!(
-            self.snapshot.read_set.is_none(),
+            self.snapshot.read_tracker.is_none(),
             "reads are of one snapshot"
         );
         self.snapshot = self.fresh_snapshot().await?;
@@ -185,9 +192,12 @@ impl Transaction {
     /// The same at any level, for one that has read nothing yet.
     pub async fn move_snapshot(&mut self) -> Result<(), TxnError> {
         let fresh = self.fresh_snapshot().await?;
-        let read_set = self.snapshot.read_set.take();
-        (read_set.iter()).for_each(|it| it.borrow_mut().moved_to = None);
-        self.snapshot = Snapshot { read_set, ..fresh };
+        let read_tracker = self.snapshot.read_tracker.take();
+        (read_tracker.iter()).for_each(|it| it.borrow_mut().moved_to = None);
+        self.snapshot = Snapshot {
+            read_tracker,
+            ..fresh
+        };
         Ok(())
     }
 

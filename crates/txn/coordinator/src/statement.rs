@@ -28,7 +28,7 @@ use futures_util::future::try_join_all;
 use protocol::{Aim, Change, IfHeld, Mode, PRECEDENCE_LIFE, Precede, Search, ToShard, Written};
 
 use crate::coordinator::Shared;
-use crate::deal::across_splits;
+use crate::scatter::across_splits;
 use crate::{Transaction, TxnError};
 
 /// The most that a statement lists of the rows that it has locked.
@@ -42,7 +42,7 @@ const WORK_BEFORE_INSISTING: Duration = Duration::from_secs(1);
 const MAX_LOSSES: u32 = 16;
 const MAX_DISCARDED_WORK: Duration = Duration::from_secs(10);
 /// No answer depends on a precedence, so a shard that is away is not waited for.
-const POST_PATIENCE: Duration = Duration::from_millis(200);
+const POST_TIMEOUT: Duration = Duration::from_millis(200);
 
 /// Dropping it withdraws its precedence.
 pub struct Statement {
@@ -260,7 +260,7 @@ impl Statement {
         }
         drop(run);
         let is_ignored = asked.kind == Kind::InsertOrIgnore && answer.row().is_some();
-        if (answer.has_changed_row() || answer.has_pinned_row()) && !is_ignored {
+        if (answer.has_changed_row() || answer.has_row_lock()) && !is_ignored {
             self.keep(asked);
         }
     }
@@ -446,7 +446,7 @@ impl Statement {
                     async move { router.call(&ToShard { route, verb }).await }
                 }))
             });
-            let _repeated_or_lapses = shared.host.timeout(POST_PATIENCE, told).await;
+            let _repeated_or_lapses = shared.host.timeout(POST_TIMEOUT, told).await;
         }
     }
 }

@@ -12,8 +12,8 @@ use bytes::Bytes;
 use futures_util::future::try_join_all;
 use oracle::{CatalogEpoch, Stamp};
 use protocol::{
-    Aim, Caller, Change, Footing, KeepAlive, OnConflict, Principals, Refusal, Route, ToShard, Verb,
-    Write, Written, Wrote,
+    Aim, Caller, Change, KeepAlive, OnConflict, Principals, Refusal, Route, ToShard, Verb, Write,
+    WriteBasis, Written, Wrote,
 };
 
 use smallvec::SmallVec;
@@ -22,13 +22,13 @@ use types::{ColumnSet, SqlError, SqlState};
 
 use crate::commit::Reach;
 use crate::coordinator::Shared;
-use crate::deal::{deal, in_order};
 use crate::ending::Phase;
-use crate::footholds::Footholds;
 use crate::found::Terms;
 use crate::pieces::Fate;
 use crate::savepoints::{Activity, Savepoints};
+use crate::scatter::{in_order, scatter};
 use crate::session_locks::Company;
+use crate::shard_progress::ShardProgress;
 use crate::snapshot::Snapshot;
 use crate::traffic::{Meter, Traffic};
 use crate::views::OpenViews;
@@ -58,27 +58,27 @@ pub struct Transaction {
     pub(crate) views: OpenViews,
     pub(crate) company: Company,
     /// Whether it has locked anything that it has not changed.
-    pub(crate) has_pins: bool,
-    pub(crate) footing: Footing,
+    pub(crate) has_row_locks: bool,
+    pub(crate) write_basis: WriteBasis,
     pub(crate) statement: Weak<Statement>,
     pub(crate) terms: Terms,
-    pub(crate) progress: Footholds,
+    pub(crate) progress: ShardProgress,
     /// While it is speculative, its changes are only gathered here.
     pub(crate) gathered: Option<Blind>,
     meter: Meter,
     pub(crate) has_changed_rows: bool,
     pub(crate) reach: Reach,
     written_tables: SmallVec<[TableId; 4]>,
-    /// The transaction of which this is a rerun, and a line whose dropping ends that one.
+    /// The transaction of which this is a retry, and a line whose dropping ends that one.
     pub(crate) predecessor: Option<(TxnId, oneshot::Sender<()>)>,
     pub(crate) phase: Phase,
 }
 
 impl Transaction {
-    pub(crate) fn new(shared: &Rc<Shared>, start: Stamp, footing: Footing) -> Self {
+    pub(crate) fn new(shared: &Rc<Shared>, start: Stamp, write_basis: WriteBasis) -> Self {
         let id = TxnId(start.timestamp);
-        let snapshot = match footing {
-            Footing::Blind | Footing::Standing => Snapshot::unheld(start),
+        let snapshot = match write_basis {
+            WriteBasis::Blind | WriteBasis::Standing => Snapshot::unheld(start),
             _ => Snapshot::held(shared, start),
         };
         Self {
@@ -89,18 +89,18 @@ impl Transaction {
             snapshot,
             set_aside: Vec::new(),
             seniority: id,
-            on_conflict: OnConflict::Rerun,
+            on_conflict: OnConflict::RetryTransaction,
             lock_timeout: None,
             principals: Principals::default(),
             evictable: None,
             savepoints: Savepoints::default(),
             views: OpenViews::default(),
             company: Company::Alone,
-            has_pins: false,
-            footing,
+            has_row_locks: false,
+            write_basis,
             statement: Weak::new(),
             terms: Terms::default(),
-            progress: Footholds::default(),
+            progress: ShardProgress::default(),
             gathered: None,
             meter: Meter::default(),
             has_changed_rows: false,
@@ -115,12 +115,12 @@ impl Transaction {
         self.id
     }
 
-    /// Its own id, unless it is a rerun.
+    /// Its own id, unless it is a retry.
     pub fn first_run(&self) -> TxnId {
         self.seniority
     }
 
-    /// Makes it a rerun, which takes no lock that an earlier run has left for a rival's.
+    /// Makes it a retry, which takes no lock that an earlier run has left for a rival's.
     pub fn set_first_run(&mut self, first_run: TxnId) {
         self.seniority = first_run;
     }
@@ -140,7 +140,7 @@ impl Transaction {
     }
 
     /// Notes that it will not be run again, whatever it meets.
-    pub fn forgo_rerun(&mut self) {
+    pub fn forgo_retry(&mut self) {
         self.on_conflict = OnConflict::Fail;
         // Only one that may yet be run again needs its rows to itself.
         self.predecessor = None;
@@ -148,7 +148,7 @@ impl Transaction {
 
     /// Has its changes wait for each row and then work on the newest version, unless they are [`Found`](crate::Found) by a snapshot.
     pub fn work_on_newest(&mut self) {
-        self.footing = Footing::Newest;
+        self.write_basis = WriteBasis::Newest;
     }
 
     pub fn set_lock_timeout(&mut self, timeout: Option<Duration>) {
@@ -180,7 +180,7 @@ impl Transaction {
 
     /// Whether it holds locks and has changed nothing, so that its commit takes no timestamp.
     pub fn has_only_locked(&self) -> bool {
-        self.has_pins && !self.has_changed_rows
+        self.has_row_locks && !self.has_changed_rows
     }
 
     pub fn has_locked_nothing(&self) -> bool {
@@ -255,7 +255,7 @@ impl Transaction {
         for (key, _) in &changes {
             self.note_table(key.table())?;
         }
-        let read = (self.snapshot.read_set.as_ref()).map(|_| keys_read_by(&changes));
+        let read = (self.snapshot.read_tracker.as_ref()).map(|_| keys_read_by(&changes));
         let read = read.unwrap_or_default();
         if !self.set_aside.is_empty() {
             self.snapshot.note_keys(changes.iter().map(|(key, _)| key));
@@ -271,7 +271,7 @@ impl Transaction {
         if let Some(statement) = self.statement() {
             statement.note_write(asked, &written, self.shared.host.now() - sent);
         }
-        self.has_pins |= written.iter().any(Written::has_pinned_row);
+        self.has_row_locks |= written.iter().any(Written::has_row_lock);
         self.has_changed_rows |= written.iter().any(Written::has_changed_row);
         Ok(written)
     }
@@ -279,12 +279,14 @@ impl Transaction {
     /// An addition to a row that has been read may depend on what was seen. So above READ COMMITTED
     /// it is an ordinary update, and conflicts with others, even if its columns are reservable.
     fn reserve_only_the_unread(&self, changes: &mut [(Key, Change)]) {
-        let Some(read_set) = &self.snapshot.read_set else {
+        let Some(read_tracker) = &self.snapshot.read_tracker else {
             return;
         };
         for (key, change) in changes {
             if matches!(change, Change::Mutate(mutation, _) if mutation.is_reservable())
-                && read_set.borrow().has_read_what_is_changed_by(key, change)
+                && read_tracker
+                    .borrow()
+                    .has_read_what_is_changed_by(key, change)
                 && let Change::Mutate(mutation, _) = change
                 && !base::planted!("reserve-what-was-read")
             {
@@ -296,8 +298,8 @@ impl Transaction {
     /// A serializable transaction may have chosen a key because its snapshot lacks it. If so it
     /// has lost a race, which is worth a retry, and has made no mistake.
     async fn check_duplicate(&self, key: &Key) -> Result<(), TxnError> {
-        let notes = self.reads_to_check().map(|it| it.borrow().notes.clone());
-        let Some(reads) = notes.and_then(|notes| notes.into_reads(self.snapshot())) else {
+        let read_set = self.reads_to_check().map(|it| it.borrow().read_set.clone());
+        let Some(reads) = read_set.and_then(|read_set| read_set.into_reads(self.snapshot())) else {
             return Ok(());
         };
         if self.reader().detached().get(from_ref(key)).await? != [None] {
@@ -317,7 +319,7 @@ impl Transaction {
             if *aim == Aim::Row && !is_kept && !base::planted!("leave-a-passed-row-unnoted") {
                 // At the default level, the columns of a filter that it failed have been noted.
                 let columns = written.row().map_or(ColumnSet::NONE, |_| ColumnSet::ALL);
-                (self.snapshot).note_columns(columns, |notes| notes.add_key(key));
+                (self.snapshot).note_columns(columns, |read_set| read_set.add_key(key));
             } else if *aim == Aim::NewestRow && self.has_fences() {
                 // The key of a parent tells it nothing of the snapshot.
             } else if let Some(guarded) = self.savepoints.guarded_reads() {
@@ -339,8 +341,8 @@ impl Transaction {
         };
         self.snapshot
             .note_keys(read.iter().flatten().map(|(key, _)| key));
-        if let Some(read_set) = &self.snapshot.read_set {
-            read_set.borrow_mut().notes.has_seen_past_snapshot = true;
+        if let Some(read_tracker) = &self.snapshot.read_tracker {
+            read_tracker.borrow_mut().read_set.has_seen_past_snapshot = true;
         }
         stale.unwrap_or(error)
     }
@@ -365,7 +367,7 @@ impl Transaction {
         changes: Vec<(Key, Change)>,
     ) -> Result<Vec<Fate>, Refusal> {
         let slot = |(key, _): &(Key, Change)| key.slot();
-        let (shares, order) = deal(&self.shared.router, changes, slot);
+        let (shares, order) = scatter(&self.shared.router, changes, slot);
         self.enlist(shares.iter().map(|(route, _)| route.slots));
         (self.savepoints).touch(shares.iter().map(|(route, _)| route.slots));
         let mut fates = in_order(self.write_shares(snapshot, shares).await?, &order);
@@ -377,7 +379,7 @@ impl Transaction {
                     _ => None,
                 })
                 .unzip();
-            let (shares, order) = deal(&self.shared.router, changes, slot);
+            let (shares, order) = scatter(&self.shared.router, changes, slot);
             // Both halves must be sent their whole shares, but must not go on side by side.
             self.terms.only_reports =
                 self.terms.is_in_order && !base::planted!("lock-both-halves-at-once");
@@ -410,7 +412,7 @@ impl Transaction {
         });
         let waited = match try_join_all(sends).await {
             Ok(_) => Duration::ZERO,
-            Err(Refusal::Ceded(_)) => self.shared.host.now() - sent,
+            Err(Refusal::SplitOff(_)) => self.shared.host.now() - sent,
             Err(refusal) => return Err(refusal),
         };
         for (write, answer) in &writes {
@@ -453,18 +455,18 @@ impl Transaction {
         snapshot: Timestamp,
         (route, changes): (Route, Vec<(Key, Change)>),
     ) -> ToShard<Write> {
-        let (mut caller, mut footing) = (self.caller(route.slots), self.footing);
+        let (mut caller, mut write_basis) = (self.caller(route.slots), self.write_basis);
         caller.snapshot = snapshot;
         let mut on_conflict = self.on_conflict_with(&changes);
         if self.terms.minds_stale_rows {
-            (footing, on_conflict) = (Footing::Snapshot, OnConflict::Retry);
+            (write_basis, on_conflict) = (WriteBasis::Snapshot, OnConflict::RetryStatement);
         }
-        if let (Footing::Snapshot, Some(own)) = (footing, self.set_aside.first()) {
-            (caller.snapshot, footing) = (own.current(), Footing::Peek);
+        if let (WriteBasis::Snapshot, Some(own)) = (write_basis, self.set_aside.first()) {
+            (caller.snapshot, write_basis) = (own.current(), WriteBasis::Peek);
         }
         let verb = Write {
             caller,
-            footing,
+            write_basis,
             predecessor: self.predecessor.as_ref().map(|(txn, _)| *txn),
             seniority: self.seniority,
             retry_age: self.statement().and_then(|it| it.retry_age()),

@@ -9,7 +9,7 @@ use std::rc::{Rc, Weak};
 use base::{SlotRange, TableId};
 use protocol::ReadViews;
 
-use crate::footholds::Footholds;
+use crate::shard_progress::ShardProgress;
 use crate::{OwnWrites, Reader, Transaction};
 
 /// Dropping it closes the view. It must be dropped by any rollback to a savepoint set before it.
@@ -18,7 +18,7 @@ pub struct ReadView {
 }
 
 struct View {
-    progress: Footholds,
+    progress: ShardProgress,
     tables: Vec<TableId>,
 }
 

@@ -9,10 +9,10 @@ use std::time::Duration;
 use base::Timestamp;
 use futures_util::future::try_join_all;
 use oracle::Ticket;
-use protocol::{Reads, Refusal, RenewWatch, Route, Rows, Stay, ToShard, Watch, Watched};
+use protocol::{LockIncarnation, Reads, Refusal, RenewWatch, Route, Rows, ToShard, Watch, Watched};
 
 use crate::commit::stale_read;
-use crate::deal::across_splits;
+use crate::scatter::across_splits;
 use crate::{Transaction, TxnError};
 
 /// How far the first deadline is from the ticket, which may be as old as a spare. A shard that hands
@@ -28,7 +28,7 @@ pub(crate) struct Watches {
     deadline: Timestamp,
     rivals: Vec<Ticket>,
     /// Where they are kept.
-    stays: Vec<(Route, Stay)>,
+    lock_incarnations: Vec<(Route, LockIncarnation)>,
 }
 
 impl Watches {
@@ -39,7 +39,7 @@ impl Watches {
             deadline: ticket.0.max(reads.snapshot) + FIRST_SPAN,
             reads,
             rivals: Vec::new(),
-            stays: Vec::new(),
+            lock_incarnations: Vec::new(),
         };
         watches.watch_all(txn).await?;
         Ok(watches)
@@ -64,17 +64,17 @@ impl Watches {
         self.span = MAX_SPAN.min(2 * self.span);
         self.deadline = txn.now().await?.timestamp + self.span;
         let (router, txn_id, deadline) = (&txn.shared.router, txn.id, self.deadline);
-        let renew = async |&(route, stay): &(Route, Stay)| {
+        let renew = async |&(route, lock_incarnation): &(Route, LockIncarnation)| {
             let verb = RenewWatch {
                 txn: txn_id,
-                stay,
+                lock_incarnation,
                 deadline,
             };
             router.call(&ToShard { route, verb }).await
         };
-        match try_join_all(self.stays.iter().map(renew)).await {
+        match try_join_all(self.lock_incarnations.iter().map(renew)).await {
             Ok(_) if !base::planted!("check-again-to-renew-a-watch") => Ok(()),
-            Ok(_) | Err(Refusal::LocksLost | Refusal::Ceded(_)) => {
+            Ok(_) | Err(Refusal::LocksLost | Refusal::SplitOff(_)) => {
                 base::rare!("txn: lost watches are set again");
                 self.watch_all(txn).await
             }
@@ -89,15 +89,24 @@ impl Watches {
             try_join_all(shares.into_iter().map(|share| self.watch(txn, share)))
         });
         let answers = answers.await.map_err(stale_read)?;
-        (self.rivals, self.stays) = Default::default();
-        for (route, Watched { stay, rivals, .. }) in answers.into_iter().flatten() {
+        (self.rivals, self.lock_incarnations) = Default::default();
+        for (
+            route,
+            Watched {
+                lock_incarnation,
+                rivals,
+                ..
+            },
+        ) in answers.into_iter().flatten()
+        {
             self.rivals.extend(rivals);
-            self.stays.push((route, stay));
+            self.lock_incarnations.push((route, lock_incarnation));
         }
         self.rivals.sort_unstable();
         self.rivals.dedup();
-        (self.stays).sort_unstable_by_key(|(route, stay)| (route.shard, stay.0));
-        self.stays.dedup();
+        (self.lock_incarnations)
+            .sort_unstable_by_key(|(route, lock_incarnation)| (route.shard, lock_incarnation.0));
+        self.lock_incarnations.dedup();
         Ok(())
     }
 

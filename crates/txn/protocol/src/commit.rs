@@ -7,7 +7,7 @@ use oracle::{Position, Ticket};
 use rpc::Method;
 use serde::{Deserialize, Serialize};
 
-use crate::{Change, HEAVY_BYTES, Progress, Rows, Scan, Stay, Verb, Written, write};
+use crate::{Change, HEAVY_BYTES, LockIncarnation, Progress, Rows, Scan, Verb, Written, write};
 
 /// Logs a transaction's writes, so that it can commit whatever happens to this leader. Any
 /// timestamp that is issued after the answer is above every snapshot that passed over those rows.
@@ -74,7 +74,7 @@ pub struct Watch {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Watched {
     /// Names one unbroken keeping of the transaction's watch at this shard.
-    pub stay: Stay,
+    pub lock_incarnation: LockIncarnation,
     /// Those who have already prepared changes to the rows.
     pub rivals: Vec<Ticket>,
     /// The key of a span from which it has yet to look.
@@ -84,14 +84,14 @@ pub struct Watched {
 impl Verb for Watch {
     type Answer = Watched;
     const METHOD: Method = Method::Watch;
-    const PATIENCE: Duration = Scan::PATIENCE;
+    const TIMEOUT: Duration = Scan::TIMEOUT;
 }
 
 /// Gives a [`Watch`] a later deadline without another look at its rows. Fails if it has been dropped.
 #[derive(Serialize, Deserialize)]
 pub struct RenewWatch {
     pub txn: TxnId,
-    pub stay: Stay,
+    pub lock_incarnation: LockIncarnation,
     pub deadline: Timestamp,
 }
 

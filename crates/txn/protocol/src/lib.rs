@@ -26,8 +26,8 @@ pub use self::precedence::{
 pub use self::router::Router;
 pub use self::sequence::{Advance, Advanced, Motion};
 pub use self::write::{
-    Aim, Attest, Change, Footing, IfHeld, Lock, Mode, OnConflict, Principals, ReadViews, Rewind,
-    Savepoint, Savepoints, Write, Written, Wrote, move_marker, replacement_marker,
+    Aim, Attest, Change, IfHeld, Lock, Mode, OnConflict, Principals, ReadViews, Rewind, Savepoint,
+    Savepoints, Write, WriteBasis, Written, Wrote, move_marker, replacement_marker,
 };
 
 /// How often a coordinator says which of its transactions are still running.
@@ -38,7 +38,7 @@ pub trait Verb: Serialize + DeserializeOwned + 'static {
     type Answer: Serialize + DeserializeOwned;
     const METHOD: Method;
     /// After this long with no answer, the request is sent again.
-    const PATIENCE: Duration = Duration::from_secs(2);
+    const TIMEOUT: Duration = Duration::from_secs(2);
     /// Whether a healthy leader may take any time over it.
     const WAITS_FOR_LOCKS: bool = false;
     /// Whether it carries expressions that a client wrote.
@@ -87,9 +87,9 @@ pub struct Route {
     pub slots: SlotRange,
 }
 
-/// A shard that another has ceded slots to, as it was then.
+/// A shard that another has handed slots to, as it was then.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Heir {
+pub struct Child {
     pub route: Route,
     pub replicas: Vec<Address>,
 }
@@ -119,10 +119,10 @@ pub enum Refusal {
     AskAgain,
     /// Some of the route's slots have gone to these. If an earlier copy of the request took effect,
     /// each of them knows.
-    Ceded(Vec<Heir>),
+    SplitOff(Vec<Child>),
     /// The transaction's locks went with an earlier leader, or it was taken for abandoned.
     LocksLost,
-    /// A version newer than the snapshot has committed. The locks are kept, for a rerun.
+    /// A version newer than the snapshot has committed. The locks are kept, for a retry.
     Conflict(Key),
     Duplicate(Key),
     Deadlock,
@@ -162,15 +162,15 @@ impl From<SqlError> for Refusal {
 /// request shows this to prove that none has been lost.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Progress {
-    pub stay: Stay,
+    pub lock_incarnation: LockIncarnation,
     pub writes: u32,
 }
 
 /// Names one unbroken holding of a transaction's locks at a shard. If they are lost or released, and
-/// a late copy of its first write takes some again, that is another stay. Each leader counts from a
-/// random start.
+/// a late copy of its first write takes some again, that is another lock incarnation. Each leader
+/// counts from a random start.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Stay(pub u64);
+pub struct LockIncarnation(pub u64);
 
 /// A transaction, with its progress if it has written at this shard.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -183,7 +183,7 @@ pub struct Caller {
 
 /// A row that others have prepared changes to, which only the oracle can settle.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Doubt {
+pub struct InDoubtRow {
     pub before: Option<Bytes>,
     pub edits: Vec<Edit>,
 }
@@ -200,7 +200,7 @@ pub enum Effect {
     Add(Increment),
 }
 
-impl Doubt {
+impl InDoubtRow {
     /// The row, given which of its writers the snapshot sees.
     pub fn settle(self, sees: impl Fn(Ticket) -> bool) -> Result<Option<Bytes>, SqlError> {
         let mut seen = self.edits.into_iter().filter(|edit| sees(edit.ticket));
@@ -230,7 +230,7 @@ pub struct Read {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Found {
     Certain(Option<Bytes>),
-    InDoubt(Doubt),
+    InDoubt(InDoubtRow),
 }
 
 impl Verb for Read {
@@ -253,7 +253,7 @@ pub struct Scan {
 pub struct Page {
     pub selected: Selected,
     /// Rows of this page that have not been through the selection.
-    pub doubts: Vec<Doubt>,
+    pub in_doubt: Vec<InDoubtRow>,
     pub end: PageEnd,
 }
 
@@ -272,7 +272,7 @@ impl Verb for Scan {
     const METHOD: Method = Method::Scan;
     const EVALUATES: bool = true;
     const IS_CANCELLABLE: bool = true;
-    const PATIENCE: Duration = Duration::from_secs(8);
+    const TIMEOUT: Duration = Duration::from_secs(8);
     const HAS_RECEIPTS: bool = true;
 
     fn is_heavy(&self) -> bool {
@@ -316,7 +316,7 @@ impl Verb for Verify {
     /// The key of a span from which it has yet to look.
     type Answer = Option<Vec<u8>>;
     const METHOD: Method = Method::Verify;
-    const PATIENCE: Duration = Scan::PATIENCE;
+    const TIMEOUT: Duration = Scan::TIMEOUT;
 }
 
 /// Asks which other transactions that began before some time hold locks in these tables.

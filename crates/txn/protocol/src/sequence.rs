@@ -32,7 +32,7 @@ pub struct Advanced {
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub enum Motion {
-    Stay,
+    LockIncarnation,
     /// Over as many as this of its next numbers. If this arrives twice, some are never used.
     Draw(u64),
     /// With a fresh timestamp, so that a late copy does not take the sequence back again.

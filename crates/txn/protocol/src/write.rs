@@ -16,8 +16,8 @@ use super::{Caller, HEAVY_BYTES, Progress, Search, Verb};
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Write {
     pub caller: Caller,
-    pub footing: Footing,
-    /// The transaction of which this is a rerun, whose locks it may take over.
+    pub write_basis: WriteBasis,
+    /// The transaction of which this is a retry, whose locks it may take over.
     pub predecessor: Option<TxnId>,
     /// The first of its runs, by whose age it is judged in a deadlock.
     pub seniority: TxnId,
@@ -33,7 +33,7 @@ pub struct Write {
     /// While there are any, a failure costs it none of its locks. It must [`Rewind`].
     pub savepoints: Option<Savepoints>,
     pub views: Option<Box<ReadViews>>,
-    /// What else holds locks for its session. Their pins do not keep it out, and whoever waits for
+    /// What else holds locks for its session. Their row locks do not keep it out, and whoever waits for
     /// them waits for it.
     pub companions: Option<Arc<[TxnId]>>,
     pub principals: Principals,
@@ -86,20 +86,20 @@ pub struct Attest {
 /// What becomes of a transaction that meets a version newer than its snapshot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum OnConflict {
-    /// It may be run again, so it waits its turn even so, and keeps its locks for the rerun.
-    Rerun,
+    /// It may be run again, so it waits its turn even so, and keeps its locks for the retry.
+    RetryTransaction,
     /// Its client has seen its snapshot. It fails as soon as that is certain, and holds up nobody.
     Fail,
     /// Its snapshot may yet move forward. It waits its turn, and is answered [`Written::Stale`].
     Refresh,
     /// Its statement will be retried, as at READ COMMITTED. It waits its turn, is answered
     /// [`Written::Outdated`] or [`Written::Departed`], and goes on to its other rows.
-    Retry,
+    RetryStatement,
 }
 
 /// Which version of a row a write starts from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Footing {
+pub enum WriteBasis {
     /// That of the transaction's snapshot. A newer one is a conflict.
     Snapshot,
     /// The newest, which is a conflict if it is to be changed and the snapshot does not show it. For
@@ -116,7 +116,7 @@ pub enum Footing {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Change {
-    /// Fails if the newest version is a row, whatever the footing. Otherwise that may conflict.
+    /// Fails if the newest version is a row, whatever the write basis. Otherwise that may conflict.
     Insert(Bytes),
     /// The same, but answers [`Written::Existing`] instead, and locks that row if a mode is given.
     InsertOrFind(Bytes, Option<Mode>),
@@ -149,9 +149,9 @@ pub enum Mode {
 /// What a [`Lock`] is taken on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Aim {
-    /// The row, on the transaction's footing. If there is none, no lock is kept.
+    /// The row, on the transaction's write basis. If there is none, no lock is kept.
     Row,
-    /// The same, but the newest version whatever the footing. On a snapshot's footing, that is a
+    /// The same, but the newest version whatever the write basis. On a snapshot's write basis, that is a
     /// conflict if the snapshot has no row at the key.
     NewestRow,
     /// The key, whether or not it has a row.
@@ -213,8 +213,9 @@ pub enum Written {
     Locked(Option<Bytes>),
     /// A [`Mode::KeyShare`] with [`Aim::Row`] has met this row, which committed after the snapshot.
     LockedNewer(Bytes),
-    /// For [`OnConflict::Retry`]: the row is newer than the snapshot, and the change has not been made.
-    /// The next run may well want the row, so it is kept locked if it was to be changed or locked.
+    /// For [`OnConflict::RetryStatement`]: the row is newer than the snapshot, and the change has not
+    /// been made. The next run may well want the row, so it is kept locked if it was to be changed or
+    /// locked.
     Outdated,
     /// The row is newer than the snapshot, so neither this change nor any after it has been made. A
     /// row that was to be changed or locked is kept locked, so that it cannot change again.
@@ -381,7 +382,7 @@ impl Written {
     }
 
     /// Whether the transaction may now hold a lock that guards no change.
-    pub fn has_pinned_row(&self) -> bool {
+    pub fn has_row_lock(&self) -> bool {
         matches!(
             self,
             Self::Locked(_) | Self::LockedNewer(_) | Self::Existing(_) | Self::Outdated

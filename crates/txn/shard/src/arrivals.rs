@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 /// How many arrivals a leader passes on. A transaction on its way to the successor is younger than
 /// nearly all of them.
-const MAX_BEQUEATHED: usize = 4096;
+const MAX_HANDED_OVER: usize = 4096;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Arrivals {
@@ -39,7 +39,7 @@ impl Arrivals {
     pub fn latest(&self) -> Self {
         let mut listed: Vec<_> = self.young.iter().chain(&self.old).copied().collect();
         listed.sort_unstable();
-        let (dropped, kept) = listed.split_at(listed.len().saturating_sub(MAX_BEQUEATHED));
+        let (dropped, kept) = listed.split_at(listed.len().saturating_sub(MAX_HANDED_OVER));
         Self {
             forgotten: dropped.iter().copied().fold(self.forgotten, Ord::max),
             young: kept.iter().copied().collect(),
@@ -75,10 +75,10 @@ mod tests {
     fn a_successor_refuses_all_that_have_arrived_and_admits_a_straggler() {
         let mut arrivals = Arrivals::above(Timestamp::ZERO);
         let txn = |number: usize| TxnId(Timestamp(number as u64));
-        let mut even = (1..=2 * MAX_BEQUEATHED).map(|number| txn(2 * number));
+        let mut even = (1..=2 * MAX_HANDED_OVER).map(|number| txn(2 * number));
         assert!(even.clone().all(|txn| arrivals.is_first(txn)));
         let mut successor = arrivals.latest();
         assert!(!even.any(|txn| successor.is_first(txn)));
-        assert!(successor.is_first(txn(3 * MAX_BEQUEATHED + 1)));
+        assert!(successor.is_first(txn(3 * MAX_HANDED_OVER + 1)));
     }
 }

@@ -1,5 +1,5 @@
 //! Finds cycles among the waits that shards report, and picks the youngest of each to fail. A
-//! rerun counts as old as its first run, or else it could be picked for ever.
+//! retry counts as old as its first run, or else it could be picked for ever.
 //!
 //! Reports from different shards are of different moments, so a cycle among them may be a *phantom*
 //! (Gligor and Shattuck, 1980). Such a cycle is only suspected, until each of its reporters has heard
@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 
 /// How long a shard's report stands, unless a newer one replaces it.
 const REPORT_LIFE: Duration = Duration::from_millis(300);
-const DETECTOR_PATIENCE: Duration = Duration::from_millis(200);
+const DETECTOR_TIMEOUT: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Wait {
@@ -106,7 +106,7 @@ pub fn consult<F: FnOnce() -> Vec<Wait>>(
     report: &Waits,
     look_again: F,
 ) -> impl Future<Output = Verdict> + use<F> {
-    let (reporter, first) = (report.reporter, detector.call(report, DETECTOR_PATIENCE));
+    let (reporter, first) = (report.reporter, detector.call(report, DETECTOR_TIMEOUT));
     async move {
         let mut verdict = first.await.unwrap_or_default();
         // A victim is told at once. The challenge will be made again.
@@ -116,7 +116,7 @@ pub fn consult<F: FnOnce() -> Vec<Wait>>(
                 waits: look_again(),
                 answers: verdict.challenge,
             };
-            verdict = (detector.call(&report, DETECTOR_PATIENCE).await).unwrap_or(verdict);
+            verdict = (detector.call(&report, DETECTOR_TIMEOUT).await).unwrap_or(verdict);
         }
         verdict
     }
@@ -311,9 +311,9 @@ mod tests {
     }
 
     #[test]
-    fn a_rerun_is_spared_if_its_first_run_was_the_older() {
-        let [first_run, rival, rerun] = [1, 2, 3].map(|start| TxnId(Timestamp(start)));
-        let waits = [(rerun, first_run, rival), (rival, rival, rerun)];
+    fn a_retry_is_spared_if_its_first_run_was_the_older() {
+        let [first_run, rival, retry] = [1, 2, 3].map(|start| TxnId(Timestamp(start)));
+        let waits = [(retry, first_run, rival), (rival, rival, retry)];
         let waits = waits.map(|(waiter, seniority, holder)| Wait {
             waiter,
             seniority,
@@ -332,7 +332,7 @@ mod tests {
                 .victims,
             [Victim {
                 waiter: rival,
-                holder: rerun,
+                holder: retry,
                 is_deferring: false,
             }]
         );

@@ -12,11 +12,11 @@ use protocol::{Finish, Refusal, Route, ToShard, Verb};
 use rpc::{Method, Server};
 
 use crate::leader::Leader;
-use crate::seat::{Seat, Tenure};
+use crate::replica::{LeaderTerm, Replica};
 use crate::{Shards, migration, split, verbs};
 
 /// How long a request is held by a replica that is elected and, because of a split, not serving.
-const HOLD_PATIENCE: Duration = Duration::from_secs(1);
+const HOLD_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Shards {
     pub(crate) fn listen(&self, server: &Server) {
@@ -38,9 +38,9 @@ impl Shards {
         self.serve(server, verbs::holders);
         self.serve(server, verbs::advance);
         self.heed_finishes(server);
-        self.serve_heirs(server, split::receive);
-        self.serve_heirs(server, split::inherit);
-        self.serve_heirs(server, split::muster);
+        self.serve_children(server, split::receive);
+        self.serve_children(server, split::inherit);
+        self.serve_children(server, split::muster);
     }
 
     fn serve<V: Verb + Send, Work>(&self, server: &Server, work: fn(Rc<Leader>, V) -> Work)
@@ -87,7 +87,7 @@ impl Shards {
             let migrated = self
                 .node
                 .host
-                .timeout(HOLD_PATIENCE, leader.migration.await_end());
+                .timeout(HOLD_TIMEOUT, leader.migration.await_end());
             Box::pin(migrated).await.or(Err(Refusal::AskAgain))?;
         }
         leader.meter.count();
@@ -108,7 +108,7 @@ impl Shards {
             host.start(async move {
                 match shards.find_leader(finish.route.shard).await {
                     Ok(leader) => {
-                        leader.pass_to_heirs(&finish);
+                        leader.pass_to_children(&finish);
                         let work = verbs::finish(leader.clone(), finish.verb);
                         let _deposed = leader.within_term(work).await;
                     }
@@ -119,9 +119,12 @@ impl Shards {
         });
     }
 
-    /// Like `serve`, for what a source sends to an heir, which has no leader of its own yet.
-    fn serve_heirs<V: Verb, Work>(&self, server: &Server, work: fn(Rc<Seat>, Rc<Tenure>, V) -> Work)
-    where
+    /// Like `serve`, for what a parent sends to a child, which has no leader of its own yet.
+    fn serve_children<V: Verb, Work>(
+        &self,
+        server: &Server,
+        work: fn(Rc<Replica>, Rc<LeaderTerm>, V) -> Work,
+    ) where
         Work: Future<Output = Result<V::Answer, Refusal>> + 'static,
     {
         let shards = self.clone();
@@ -129,12 +132,14 @@ impl Shards {
             let (host, shards) = (&shards.node.host, shards.clone());
             host.spawn(async move {
                 let hint = shards.node.replicas.await_leader(route.shard.into()).await;
-                let seat = shards.seat(route.shard);
-                let Some((tenure, seat)) = seat.and_then(|it| Some((it.tenure()?, it))) else {
+                let replica = shards.replica(route.shard);
+                let Some((leader_term, replica)) =
+                    replica.and_then(|it| Some((it.leader_term()?, it)))
+                else {
                     return responder.reply(&Err(Refusal::NotLeader(hint.map(|it| it.address))));
                 };
-                let work = work(seat.clone(), tenure.clone(), verb);
-                let answer = seat.within(&tenure, work).await;
+                let work = work(replica.clone(), leader_term.clone(), verb);
+                let answer = replica.within(&leader_term, work).await;
                 responder.reply(&answer.unwrap_or_else(|deposed| Err(deposed.into())));
             });
         });
@@ -142,7 +147,7 @@ impl Shards {
 
     /// The leader here, even if it is only about to serve; or else where it most likely is.
     async fn find_leader(&self, shard: ShardId) -> Result<Rc<Leader>, Option<Address>> {
-        let leader = || self.seat(shard)?.leader();
+        let leader = || self.replica(shard)?.leader();
         if let Some(leader) = leader() {
             return Ok(leader);
         }
@@ -155,8 +160,11 @@ impl Shards {
         Box::pin(async move {
             let node = &self.node;
             let hint = node.replicas.await_leader(shard.into()).await;
-            if let Some(seat) = self.seat(shard) {
-                let _either_way = node.host.timeout(HOLD_PATIENCE, seat.await_service()).await;
+            if let Some(replica) = self.replica(shard) {
+                let _either_way = node
+                    .host
+                    .timeout(HOLD_TIMEOUT, replica.await_service())
+                    .await;
             }
             hint.map(|member| member.address)
         })
@@ -168,19 +176,19 @@ impl Leader {
     fn check_route(&self, Route { slots, .. }: Route) -> Result<(), Refusal> {
         match slots.last.cmp(&self.slots.last) {
             Ordering::Equal => Ok(()),
-            Ordering::Greater if base::planted!("serve-ceded-slots") => Ok(()),
-            Ordering::Greater => Err(Refusal::Ceded(self.heirs.clone())),
+            Ordering::Greater if base::planted!("serve-split-off-slots") => Ok(()),
+            Ordering::Greater => Err(Refusal::SplitOff(self.children.clone())),
             // The caller knows of a split that this leader does not, which a successor has made.
             Ordering::Less => Err(Refusal::NotLeader(None)),
         }
     }
 
-    fn pass_to_heirs(&self, &ToShard { route, verb }: &ToShard<Finish>) {
+    fn pass_to_children(&self, &ToShard { route, verb }: &ToShard<Finish>) {
         if route.slots.last > self.slots.last {
-            base::rare!("shard: a finish is passed on to an heir");
+            base::rare!("shard: a finish is passed on to a child");
             let (first, last) = (Slot(self.slots.last.0 + 1), route.slots.last);
             let router = &self.node.router;
-            router.learn(&self.heirs);
+            router.learn(&self.children);
             for route in router.routes(SlotRange { first, last }) {
                 router.send(route, verb);
             }

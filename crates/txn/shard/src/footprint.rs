@@ -28,8 +28,8 @@ pub fn row_cost(key: &Key, write: &RowWrite) -> usize {
     LOCK_BYTES + key.as_bytes().len() + write.size_bytes()
 }
 
-/// About how much memory some pins take. Each key is held by its lock, and in its holder's list.
-pub fn pins_cost(count: usize, key_bytes: usize) -> usize {
+/// About how much memory some row locks take. Each key is held by its lock, and in its holder's list.
+pub fn row_locks_cost(count: usize, key_bytes: usize) -> usize {
     2 * (LOCK_BYTES * count + key_bytes)
 }
 

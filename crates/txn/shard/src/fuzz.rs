@@ -3,12 +3,12 @@
 use protocol::ToShard;
 use rpc::fuzz::{Bodies, round_trip};
 
-use crate::history::Reckon;
+use crate::history::GetSafePoint;
 use crate::machine::Command;
 use crate::migration::Recall;
 use crate::split::{Inherit, Muster, Parcel};
 
-pub const RECKON: Bodies = Bodies::request::<Reckon>();
+pub const GET_SAFE_POINT: Bodies = Bodies::request::<GetSafePoint>();
 pub const RECALL: Bodies = Bodies::request::<ToShard<Recall>>();
 pub const PARCEL: Bodies = Bodies::request::<ToShard<Parcel>>();
 pub const INHERIT: Bodies = Bodies::request::<ToShard<Inherit>>();

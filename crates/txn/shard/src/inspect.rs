@@ -7,25 +7,25 @@ use bytes::Bytes;
 use oracle::Position;
 use storage::{DiskError, Space, View};
 
-use crate::journal;
 use crate::locks;
 use crate::machine::{self, Replicated};
 use crate::migration;
 use crate::spill;
+use crate::undo_log;
 use crate::versions::{self, Version};
 
 /// A key and its value, as a store holds them or once did.
 pub type Record = (Space, Bytes, Bytes);
 
-/// All that is replicated of a group, in order, but for what it has ceded.
+/// All that is replicated of a group, in order, but for what it has split off.
 pub fn records(store: &dyn View, group: GroupId) -> Result<Vec<Record>, DiskError> {
     let held = group.shard().map(|_| slots(store, group)).transpose()?;
-    let is_ceded = |slot| held.flatten().is_some_and(|held| !held.contains(slot));
+    let is_split_off = |slot| held.flatten().is_some_and(|held| !held.contains(slot));
     let mut records = Vec::new();
     for space in Space::REPLICATED {
         store.scan(group, space, &[], None, &mut |key, value| {
             let is_kept = space == Space::State && machine::item_kept_for(key).is_some();
-            if !is_kept && !versions::slot_of(space, key).is_some_and(is_ceded) {
+            if !is_kept && !versions::slot_of(space, key).is_some_and(is_split_off) {
                 let [key, value] = [key, value].map(Bytes::copy_from_slice);
                 records.push((space, key, value));
             }
@@ -62,7 +62,7 @@ pub fn versions_among(records: &[Record]) -> Result<Vec<(Key, Version)>, DiskErr
     Ok(found)
 }
 
-/// Whether a record is of the past: an old version, a tombstone, a decision or a pin's fingerprint.
+/// Whether a record is of the past: an old version, a tombstone, a decision or a row lock's fingerprint.
 pub fn is_history((space, key, value): &Record) -> bool {
     match space {
         Space::Latest => {
@@ -72,17 +72,19 @@ pub fn is_history((space, key, value): &Record) -> bool {
         Space::State => {
             migration::decision_of(key).is_some()
                 || locks::fingerprint_of(key).is_some()
-                || journal::notes_of(key).is_some()
+                || undo_log::owner_of_records(key).is_some()
                 || spill::commit_in(key, value).is_some()
         }
         Space::Local => false,
     }
 }
 
-/// Whether a record is a dropped table's grave, or a replica's note that it has its rows to purge.
+/// Whether a record is a dropped table's tombstone, or a replica's note that it has its rows to purge.
 pub fn is_of_a_dropped_table(record @ (space, key, _): &Record) -> bool {
     match space {
-        Space::Latest => KeySpan::table(TableId::GRAVES).contains(key) && !is_history(record),
+        Space::Latest => {
+            KeySpan::table(TableId::TABLE_TOMBSTONES).contains(key) && !is_history(record)
+        }
         Space::State => machine::is_purge_marker(key),
         Space::History | Space::Local => false,
     }

@@ -7,16 +7,16 @@ use base::{GroupId, HashMap, Key, ShardId, SlotRange, Term, Timestamp, TxnId, co
 use futures_lite::future::or;
 use multiraft::{Deposed, Leadership};
 use oracle::Position;
-use protocol::{Caller, Heir, Progress, Refusal};
+use protocol::{Caller, Child, Progress, Refusal};
 use tokio::sync::Notify;
 
 use crate::allotments::Allotments;
 use crate::arrivals::Arrivals;
-use crate::bequest::Bequest;
 use crate::ended::Ended;
+use crate::handover_state::HandoverState;
 use crate::history::{Bounds, TicketCutoff};
 use crate::lease::Lease;
-use crate::locks::{Adder, Locks, Tally, Want};
+use crate::locks::{Adder, Escrow, Locks, Want};
 use crate::machine::{Changes, Command, Part, PartId};
 use crate::meter::Meter;
 use crate::migration::Migration;
@@ -24,8 +24,8 @@ use crate::owners::Owners;
 use crate::participant::{Participant, Stage};
 use crate::precedence::Precedences;
 use crate::refusals::Refusals;
+use crate::replica::Replica;
 use crate::resolved::LostOutcome;
-use crate::seat::Seat;
 use crate::shards::DataNode;
 use crate::spill::{Spills, UnderWay};
 use crate::verbs::OpenSequence;
@@ -36,8 +36,8 @@ pub struct Leader {
     pub node: Rc<DataNode>,
     pub shard: ShardId,
     pub slots: SlotRange,
-    pub heirs: Vec<Heir>,
-    pub salvages: u32,
+    pub children: Vec<Child>,
+    pub forced_recoveries: u32,
     pub leadership: Leadership,
     pub lease: Lease,
     /// No version of any of its rows is later than this.
@@ -68,20 +68,20 @@ pub struct Leader {
 }
 
 impl Leader {
-    /// Takes over from earlier leaders, all of whose commands the seat has applied.
+    /// Takes over from earlier leaders, all of whose commands the replica has applied.
     pub fn start(
-        seat: &Seat,
+        replica: &Replica,
         leadership: Leadership,
         slots: SlotRange,
-        bequest: Option<Bequest>,
+        handover_state: Option<HandoverState>,
     ) -> Rc<Self> {
-        let (node, state) = (&seat.node, seat.state.borrow());
+        let (node, state) = (&replica.node, replica.state.borrow());
         let leader = Rc::new(Self {
             node: node.clone(),
-            shard: seat.shard,
+            shard: replica.shard,
             slots,
-            heirs: state.holding.heirs.clone(),
-            salvages: state.salvages,
+            children: state.holding.children.clone(),
+            forced_recoveries: state.forced_recoveries,
             leadership,
             lease: Lease::inherit(state.lease),
             last_commit: state.last_commit.into(),
@@ -111,8 +111,8 @@ impl Leader {
             let (id, part) = node.host.or_halt(part);
             leader.inherit(id, part);
         }
-        if let Some(bequest) = bequest {
-            leader.honour(bequest);
+        if let Some(handover_state) = handover_state {
+            leader.restore(handover_state);
         }
         leader.spawn(leader.clone().watch_inherited_lease());
         leader.spawn(leader.clone().sweep());
@@ -128,15 +128,15 @@ impl Leader {
         Part {
             ticket,
             changes,
-            pins,
+            row_locks,
         }: Part,
     ) {
         base::rare!("shard: a new leader inherits prepared rows");
         let mut locks = self.locks.borrow_mut();
         let participant = locks.enlist(txn);
         participant.inherit(Stage::Prepared { ticket });
-        if let Some(pins) = pins {
-            locks.inherit_pins(&participant, *pins);
+        if let Some(row_locks) = row_locks {
+            locks.inherit_row_locks(&participant, *row_locks);
         }
         match changes {
             Changes::Writes(writes) => {
@@ -151,22 +151,22 @@ impl Leader {
                 participant.note_part(number);
             }
             Changes::Addition(key, increment) => {
-                let open = |key: &Key| self.reopen_tally(key);
+                let open = |key: &Key| self.reopen_escrow(key);
                 locks.inherit_addition(&participant, (key, increment, Adder::Committing), open);
                 participant.holdings.log_additions(|_| number);
             }
         }
     }
 
-    /// An empty tally on the newest version of a row, if the row exists.
-    pub fn open_tally(&self, key: &Key) -> Option<Tally> {
-        Tally::on(self.latest(key)?)
+    /// An empty escrow on the newest version of a row, if the row exists.
+    pub fn open_escrow(&self, key: &Key) -> Option<Escrow> {
+        Escrow::on(self.latest(key)?)
     }
 
     /// The same for an inherited addition, whose row is gone only if its table has been dropped.
-    pub fn reopen_tally(&self, key: &Key) -> Tally {
-        let tally = self.latest_stored(key).and_then(Tally::reopen);
-        tally.unwrap_or_default()
+    pub fn reopen_escrow(&self, key: &Key) -> Escrow {
+        let escrow = self.latest_stored(key).and_then(Escrow::reopen);
+        escrow.unwrap_or_default()
     }
 
     pub fn end(&self) {
@@ -240,7 +240,8 @@ impl Leader {
     pub fn resume(&self, txn: TxnId, progress: Progress) -> Result<Rc<Participant>, Refusal> {
         let locks = self.locks.borrow();
         let participant = locks.participant(txn).filter(|participant| {
-            progress.stay == participant.state().stay && participant.has_completed(progress.writes)
+            progress.lock_incarnation == participant.state().lock_incarnation
+                && participant.has_completed(progress.writes)
         });
         let Some(participant) = participant else {
             self.check_cutoff(txn)?;

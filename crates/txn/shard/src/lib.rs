@@ -12,7 +12,7 @@
 //!   accounts for. What one transaction holds of a node's memory is bounded.
 //! - Nothing is answered at a snapshot above the leader's lease, no watch is promised beyond it,
 //!   and no prepare is acknowledged until the oracle has passed every earlier leader's lease.
-//! - Only the very next leader to serve takes up what a leader bequeaths.
+//! - Only the very next leader to serve takes up what a leader hands over.
 //! - A prepared row is finished only on the oracle's word, or on that of a coordinator which has not
 //!   asked the oracle for a commit and never will.
 //! - Nothing is answered at a snapshot below the horizon, and nothing is prepared below the cutoffs.
@@ -26,16 +26,15 @@
 
 mod allotments;
 mod arrivals;
-mod bequest;
 pub mod deadlock;
 mod dispatch;
 mod ended;
-mod folder;
+mod escrow_applier;
 mod footprint;
 pub mod fuzz;
+mod handover_state;
 pub mod history;
 pub mod inspect;
-mod journal;
 mod leader;
 mod lease;
 mod locks;
@@ -49,14 +48,15 @@ mod participant;
 mod precedence;
 mod preview;
 mod refusals;
+mod replica;
 mod resolved;
-mod seat;
 mod settle;
 mod shards;
 mod spill;
 mod split;
 mod sweeper;
 mod uncommitted;
+mod undo_log;
 mod verbs;
 mod versions;
 mod waits;
@@ -67,7 +67,7 @@ use std::time::Duration;
 
 pub use deadlock::serve_deadlock_detector;
 pub use resolved::{AskDiscards, Bookmark, Discard, DiscardPage, Fate};
-pub use shards::{Shards, salvage_commands};
+pub use shards::{Shards, forced_recovery_commands};
 pub use spill::BulkLane;
 pub use versions::{Version, Versions};
 
@@ -78,32 +78,33 @@ pub struct Settings {
     pub lease: Duration,
     /// The pause between a shard's resolved timestamps, while anything commits.
     pub resolve_every: Duration,
-    /// A transaction spills its rows or its journal at a shard whenever they take this much memory,
+    /// A transaction spills its rows or its undo log at a shard whenever they take this much memory,
     pub spill_bytes: usize,
     /// or sooner, unless it is small, while all of a node's locked rows take more than this,
     pub max_locked_bytes: usize,
     /// or its changed rows more than this. A node that is stopping must log those within seconds.
-    /// So journals spill too while all that is locked takes more, and small transactions do if they alone do.
+    /// So undo logs spill too while all that is locked takes more, and small transactions do if they
+    /// alone do.
     pub max_unspilled_bytes: usize,
     /// A large write is refused if, with it, those that wait for locks would take more than this.
     pub max_waiting_bytes: usize,
-    /// Beyond this much a transaction's pins are blanketed.
+    /// Beyond this much a transaction's row locks give way to range locks.
     pub max_note_bytes: usize,
     /// A row takes no more additions while those that are not yet stored take this much memory.
-    pub max_tally_bytes: usize,
+    pub max_escrow_bytes: usize,
     /// A write of this many rows, in order, reads them in one pass.
     pub preview_rows: usize,
     /// While more than this many wait for a row,
     pub max_crowd: usize,
     /// whoever has seen others served for this long is refused.
-    pub crowd_patience: Duration,
+    pub crowd_timeout: Duration,
     /// A page of a scan ends when it has examined this many rows,
     pub page_rows: usize,
     /// or passed this many locks,
     pub page_locks: usize,
     /// or gathered this much. A write also ends once it has this much to send back.
     pub page_bytes: usize,
-    /// A shard that splits sends its heir lots of about this size,
+    /// A shard that splits sends its child lots of about this size,
     pub lot_bytes: usize,
     /// and starts afresh if this much is waiting.
     pub max_backlog_bytes: usize,
@@ -119,10 +120,10 @@ impl Default for Settings {
             max_unspilled_bytes: 64 << 20,
             max_waiting_bytes: 1 << 30,
             max_note_bytes: 32 << 20,
-            max_tally_bytes: 1 << 20,
+            max_escrow_bytes: 1 << 20,
             preview_rows: 64,
             max_crowd: 64,
-            crowd_patience: Duration::from_secs(2),
+            crowd_timeout: Duration::from_secs(2),
             page_rows: 256 << 10,
             page_locks: 4096,
             page_bytes: 512 << 10,

@@ -1,7 +1,7 @@
 //! What a shard's replicas agree on, and the log commands that change it.
 
-mod custody;
-mod estate;
+mod retained_rows;
+mod split_state;
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -19,34 +19,34 @@ use smallvec::SmallVec;
 use storage::{Batch, DiskError, Space, View};
 use types::Increment;
 
-pub use self::custody::{Custody, item_kept_for};
-pub use self::estate::Estate;
-use crate::bequest::Bequest;
+pub use self::retained_rows::{RetainedRows, item_kept_for};
+pub use self::split_state::SplitState;
+use crate::handover_state::HandoverState;
 use crate::history::Bounds;
-use crate::locks::{Lot, Pins};
+use crate::locks::{Lot, RowLocks};
 use crate::migration::{home_of, store_decision};
 use crate::resolved::{self, Rollback};
 use crate::spill::{Spills, Undo};
 use crate::split::{Holding, Step};
 use crate::versions::RowWrite;
-use crate::{journal, own_history};
+use crate::{own_history, undo_log};
 
 // The first byte of each key in `Space::State`.
 const BOUNDS: u8 = b'b';
-const CUSTODY: u8 = b'k';
+const RETAINED_ROWS: u8 = b'k';
 pub const DECISION: u8 = b'd';
 pub const FINGERPRINT: u8 = b'f';
 const HOLDING: u8 = b's';
 const KEPT_ITEM: u8 = b'i';
 const LAST_COMMIT: u8 = b'c';
 const LEASE: u8 = b'l';
-pub const NOTES: u8 = b'n';
+pub const UNDO_RECORDS: u8 = b'n';
 const ORACLE_POSITION: u8 = b'h';
 const PART: u8 = b'p';
 const PIECE: u8 = b'w';
 const PURGE: u8 = b'g';
 const RESOLVED: u8 = b'r';
-const SALVAGES: u8 = b'v';
+const FORCED_RECOVERIES: u8 = b'v';
 pub const SPILL: u8 = b'x';
 const TICKET_CUTOFF: u8 = b't';
 
@@ -61,30 +61,30 @@ pub enum Command {
     Finish(PartId, Outcome),
     /// Followed by the [`Fold`].
     Fold,
-    /// A sequence's new position or a grave's deletion, and the timestamp that it bears.
+    /// A sequence's new position or a table tombstone's deletion, and the timestamp that it bears.
     Overwrite(Box<(Key, RowWrite, Timestamp)>),
     Advance(Bounds),
     /// A dropped table no longer counts towards the shard's size.
     Bury(TableId),
-    /// A table was dropped by this time, and its versions up to then are leftovers.
+    /// A table was dropped by this time, and its versions up to then are garbage.
     Purge(TableId, Timestamp),
     /// Followed by the rows.
     Spill(TxnId),
     Undo(Undo),
     Split(Step),
-    /// A piece of a bequest of format 2 or 3, which is not taken up. It holds only what had yet to be
-    /// logged, of transactions whose coordinators were stopped for the upgrade.
-    Bequeath {
+    /// A piece of a handover state of format 2 or 3, which is not taken up. It holds only what had yet
+    /// to be logged, of transactions whose coordinators were stopped for the upgrade.
+    HandoverState {
         offset: usize,
     },
     /// The last command of a term whose leader hands over. It lowers the lease to `served`.
     Retire {
         term: Term,
         served: Timestamp,
-        bequest_bytes: usize,
+        handover_state_bytes: usize,
     },
     /// The shard goes on from its last copy.
-    Salvage,
+    ForcedRecovery,
     /// Followed by the [`Lot`].
     Fingerprints,
     /// Followed by the next bytes of a very wide command.
@@ -94,9 +94,9 @@ pub enum Command {
         bytes: usize,
     },
     ForgetPieces,
-    /// Followed by the notes of the [`journal::Lot`] that has this name.
+    /// Followed by the undo records of the [`undo_log::Lot`] that has this name.
     Notes(TxnId, u64),
-    /// Followed by the bytes of a [`Bequest`] that start at this offset.
+    /// Followed by the bytes of a [`HandoverState`] that start at this offset.
     HandOver {
         offset: usize,
     },
@@ -133,7 +133,7 @@ pub struct Part<Write = (Key, RowWrite)> {
     pub ticket: Ticket,
     pub changes: Changes<Write>,
     /// These go with its writes, even if there are none.
-    pub pins: Option<Box<Pins>>,
+    pub row_locks: Option<Box<RowLocks>>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -161,23 +161,23 @@ pub struct Replicated {
     /// How far the oracle's log must reach, to hold every decision on which this shard has acted.
     pub oracle_position: Option<Position>,
     /// How often its slots have gone on from a last copy, in which a sequence may have gone back.
-    pub salvages: u32,
+    pub forced_recoveries: u32,
     /// The dropped tables of which this replica may still store rows. Each replica removes its own.
     pub purging: BTreeMap<TableId, Timestamp>,
     /// The last key that this replica has deleted of a table that it has yet to finish purging.
     /// Starting over in each round would step over all of those deletions again.
     pub last_purged: Option<(TableId, Vec<u8>)>,
-    /// Whether more has become a leftover since the store was last given a sieve.
-    pub is_sieve_stale: bool,
+    /// Whether more has become garbage since the store was last given a compaction filter.
+    pub is_compaction_filter_stale: bool,
     /// Whether anything may have been left to reclaim since the node last looked.
     pub has_changed: bool,
-    custody: BTreeMap<ShardId, Custody>,
+    retained_rows: BTreeMap<ShardId, RetainedRows>,
     parts: HashMap<PartId, KeptPart>,
     /// Parts that are finished, and that the store still has.
     stale: Vec<PartId>,
-    /// The latest bequest, and the term that it ended once it is whole. It is never saved: without
+    /// The latest handover state, and the term that it ended once it is whole. It is never saved: without
     /// it transactions lose their locks, and no more.
-    bequest: (Vec<u8>, Option<Term>),
+    handover_state: (Vec<u8>, Option<Term>),
     /// What has come of a very wide command. Saves are put off while there is any.
     pieces: Vec<Vec<u8>>,
     /// How many pieces the store has.
@@ -223,15 +223,15 @@ impl Replicated {
             bounds: Bounds::default(),
             ticket_cutoff: Timestamp::ZERO,
             oracle_position: None,
-            salvages: 0,
+            forced_recoveries: 0,
             purging: BTreeMap::new(),
             last_purged: None,
-            is_sieve_stale: false,
+            is_compaction_filter_stale: false,
             has_changed: true,
-            custody: BTreeMap::new(),
+            retained_rows: BTreeMap::new(),
             parts: HashMap::default(),
             stale: Vec::new(),
-            bequest: Default::default(),
+            handover_state: Default::default(),
             pieces: Vec::new(),
             saved_pieces: 0,
             spills: Rc::default(),
@@ -261,8 +261,10 @@ impl Replicated {
         if let Some(position) = store.get(self.group, Space::State, &[ORACLE_POSITION])? {
             self.oracle_position = codec::decode(&position)?;
         }
-        if let Some(salvages) = store.get(self.group, Space::State, &[SALVAGES])? {
-            self.salvages = codec::decode(&salvages)?;
+        if let Some(forced_recoveries) =
+            store.get(self.group, Space::State, &[FORCED_RECOVERIES])?
+        {
+            self.forced_recoveries = codec::decode(&forced_recoveries)?;
         }
         self.spills.replace(Spills::load(store, self.group)?);
         self.spills.borrow_mut().forget(self.bounds.horizon);
@@ -273,8 +275,9 @@ impl Replicated {
         for (table, dropped_by) in self.records(store, PURGE)? {
             self.purging.insert(table?, codec::decode(&dropped_by)?);
         }
-        for (heir, custody) in self.records(store, CUSTODY)? {
-            self.custody.insert(heir?, codec::decode(&custody)?);
+        for (child, retained_rows) in self.records(store, RETAINED_ROWS)? {
+            self.retained_rows
+                .insert(child?, codec::decode(&retained_rows)?);
         }
         for (_, piece) in self.records::<[u8; 4]>(store, PIECE)? {
             self.pieces.push(piece.into_vec());
@@ -319,9 +322,14 @@ impl Replicated {
         batch.put(group, Space::State, &[&[TICKET_CUTOFF]], &[&cutoff]);
         let position = codec::encode(&self.oracle_position);
         batch.put(group, Space::State, &[&[ORACLE_POSITION]], &[&position]);
-        if self.salvages > 0 {
-            let salvages = codec::encode(&self.salvages);
-            batch.put(group, Space::State, &[&[SALVAGES]], &[&salvages]);
+        if self.forced_recoveries > 0 {
+            let forced_recoveries = codec::encode(&self.forced_recoveries);
+            batch.put(
+                group,
+                Space::State,
+                &[&[FORCED_RECOVERIES]],
+                &[&forced_recoveries],
+            );
         }
         for id in self.stale.drain(..) {
             batch.delete(group, Space::State, &[&[PART], &codec::encode(&id)]);
@@ -353,26 +361,27 @@ impl Replicated {
             Command::Lease(until) => {
                 self.lease = self.lease.max(until);
                 // Someone is serving, so this is only in the way.
-                if !base::planted!("honour-an-old-bequest") {
-                    self.bequest = Default::default();
+                if !base::planted!("restore-an-old-handover-state") {
+                    self.handover_state = Default::default();
                 }
             }
-            Command::Bequeath { .. } => self.bequest = Default::default(),
-            Command::HandOver { offset } => self.add_to_bequest(offset, command),
+            Command::HandoverState { .. } => self.handover_state = Default::default(),
+            Command::HandOver { offset } => self.add_to_handover_state(offset, command),
             Command::Retire {
                 term,
                 served,
-                bequest_bytes,
+                handover_state_bytes,
             } => {
                 self.lease = served;
-                // A replica that started in the middle of a bequest has only its end.
-                self.bequest.1 = (self.bequest.0.len() == bequest_bytes).then_some(term);
+                // A replica that started in the middle of a handover state has only its end.
+                self.handover_state.1 =
+                    (self.handover_state.0.len() == handover_state_bytes).then_some(term);
             }
             Command::Piece => self.pieces.push(command.to_vec()),
             Command::JoinPieces { bytes } => self.join_pieces(bytes, batch)?,
             Command::ForgetPieces => self.pieces = Vec::new(),
-            Command::Salvage if base::planted!("salvage-without-counting") => {}
-            Command::Salvage => self.salvages += 1,
+            Command::ForcedRecovery if base::planted!("recover-without-counting") => {}
+            Command::ForcedRecovery => self.forced_recoveries += 1,
             Command::Advance(to) => self.advance(to),
             Command::Bury(table) => self.holding.sizes.forget(table),
             Command::Purge(table, dropped_by) => self.begin_purge(table, dropped_by, batch),
@@ -395,7 +404,7 @@ impl Replicated {
             Command::Spill(txn) => self.spill(txn, &codec::decode::<Vec<_>>(command)?, batch),
             Command::Fingerprints => codec::decode::<Lot>(command)?.apply(group, batch),
             Command::Notes(txn, name) => {
-                let key = journal::lot_key(txn, name);
+                let key = undo_log::lot_key(txn, name);
                 batch.put(group, Space::State, &[&key], &[command]);
             }
             Command::OwnVersions(txn) => own_history::store(group, txn, command, batch)?,
@@ -407,11 +416,11 @@ impl Replicated {
         Ok(())
     }
 
-    fn add_to_bequest(&mut self, offset: usize, bytes: &[u8]) {
+    fn add_to_handover_state(&mut self, offset: usize, bytes: &[u8]) {
         if offset == 0 {
-            self.bequest = Default::default();
+            self.handover_state = Default::default();
         }
-        self.bequest.0.extend_from_slice(bytes);
+        self.handover_state.0.extend_from_slice(bytes);
     }
 
     fn join_pieces(&mut self, bytes: usize, batch: &mut Batch) -> Result<(), Misfit> {
@@ -486,17 +495,17 @@ impl Replicated {
     }
 
     /// What the leader of `term` left, if it handed over.
-    pub fn bequest_of(&self, term: Term) -> Result<Option<Bequest>, Malformed> {
-        let (bytes, retired) = &self.bequest;
+    pub fn handover_state_of(&self, term: Term) -> Result<Option<HandoverState>, Malformed> {
+        let (bytes, retired) = &self.handover_state;
         let is_due =
-            retired.is_some_and(|it| it == term || base::planted!("honour-an-old-bequest"));
+            retired.is_some_and(|it| it == term || base::planted!("restore-an-old-handover-state"));
         is_due.then(|| codec::decode(bytes)).transpose()
     }
 
     fn advance(&mut self, to: Bounds) {
         self.bounds = self.bounds.raised_to(to);
         self.spills.borrow_mut().forget(self.bounds.horizon);
-        self.is_sieve_stale = true;
+        self.is_compaction_filter_stale = true;
     }
 
     /// The horizon, or the start of a spill that some snapshot may not show, if that is earlier.
@@ -509,7 +518,7 @@ impl Replicated {
         batch.put(self.group, Space::State, &[&[PURGE], &id], &[&time]);
         self.purging.insert(table, dropped_by);
         self.last_purged.take_if(|(of, _)| *of == table);
-        self.is_sieve_stale = true;
+        self.is_compaction_filter_stale = true;
     }
 
     /// This replica's store has none of the table's rows, once `batch` is written.
@@ -568,22 +577,22 @@ mod tests {
     #[test]
     fn a_handover_of_an_earlier_format_leaves_the_lease_and_the_prepared_parts() {
         let (txn, number, term) = (TxnId(Timestamp(7)), 0, Term(3));
-        let (served, bequest) = (Timestamp(9), [0xff; 40]);
-        let bequest_bytes = bequest.len();
+        let (served, handover_state) = (Timestamp(9), [0xff; 40]);
+        let handover_state_bytes = handover_state.len();
         let log = [
             codec::encode(&Command::Prepare(PartId { txn, number })),
-            codec::encode(&(Command::Bequeath { offset: 0 }, &bequest[1..])),
+            codec::encode(&(Command::HandoverState { offset: 0 }, &handover_state[1..])),
             codec::encode(&Command::Retire {
                 term,
                 served,
-                bequest_bytes,
+                handover_state_bytes,
             }),
         ];
         let mut state = Replicated::new(GroupId(16));
         for command in log {
             state.apply(&command, &mut Batch::default()).unwrap();
         }
-        assert!(state.bequest_of(term).unwrap().is_none());
+        assert!(state.handover_state_of(term).unwrap().is_none());
         assert_eq!((state.lease, state.parts.len()), (served, 1));
     }
 

@@ -46,7 +46,7 @@ pub async fn recall(leader: Rc<Leader>, Recall(txn): Recall) -> Result<Option<Ou
     Ok(stored.map(|bytes| host.or_halt(codec::decode(&bytes))))
 }
 
-/// Applies a decision that is still in a home's log. It is kept, and copied to heirs, until no
+/// Applies a decision that is still in a home's log. It is kept, and copied to children, until no
 /// transaction that began so early is prepared anywhere.
 pub fn store_decision(group: GroupId, txn: TxnId, outcome: Outcome, batch: &mut Batch) {
     let (key, outcome) = (decision_key(txn), codec::encode(&outcome));

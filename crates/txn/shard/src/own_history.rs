@@ -30,8 +30,8 @@ use protocol::ReadViews;
 use serde::{Deserialize, Serialize};
 use storage::{Batch, DiskError, Space};
 
-use crate::journal;
 use crate::uncommitted::{OwnVersion, Uncommitted};
+use crate::undo_log;
 use crate::versions::{self, Versions};
 
 /// A row, and the number of the write that came after the version.
@@ -189,7 +189,7 @@ pub fn store(group: GroupId, txn: TxnId, lot: &[u8], batch: &mut Batch) -> Resul
 
 /// The key of `Space::State` that holds an entry. Those of one row lie together, in order.
 fn stored_key(txn: TxnId, key: &Key, write: u32) -> Vec<u8> {
-    let (prefix, key) = (journal::key_prefix(txn), key.as_bytes());
+    let (prefix, key) = (undo_log::key_prefix(txn), key.as_bytes());
     let length = (key.len() as u64).to_be_bytes();
     [&prefix[..], &length, key, &write.to_be_bytes()].concat()
 }

@@ -13,23 +13,24 @@ use std::sync::Arc;
 
 use base::{Signal, Slot, TableId, Timestamp, TxnId};
 use protocol::{
-    Caller, Edit, Effect, Footing, Principals, Progress, Refusal, Stay, Write, Written,
+    Caller, Edit, Effect, LockIncarnation, Principals, Progress, Refusal, Write, WriteBasis,
+    Written,
 };
 
-pub use self::last_write::{Course, LastWrite};
+pub use self::last_write::{LastWrite, WriteStatus};
 pub use self::stage::Stage;
 pub use self::state::TxnState;
 use crate::footprint::Footprint;
-use crate::journal::Journal;
 use crate::locks::{Holdings, Waiting};
 use crate::own_history::OwnHistory;
+use crate::undo_log::UndoLog;
 
 pub struct Participant {
     pub txn: TxnId,
     state: RefCell<TxnState>,
     pub holdings: Holdings,
     pub waiting: Waiting,
-    /// The number of the part that holds its writes and pins, once that is on its way to the log.
+    /// The number of the part that holds its writes and row locks, once that is on its way to the log.
     part: Cell<Option<u32>>,
     /// What else holds locks for its session, as its latest request said.
     companions: RefCell<Option<Arc<[TxnId]>>>,
@@ -44,17 +45,17 @@ pub struct Participant {
     is_known_to_live: Cell<bool>,
     /// Bytes used by its unspilled rows.
     pub footprint: Footprint,
-    /// Bytes used by its pins, its journal and its history.
+    /// Bytes used by its row locks, its undo log and its history.
     pub notes_footprint: Footprint,
     pub fingerprints_footprint: Footprint,
     pub changed: Signal,
 }
 
 impl Participant {
-    pub fn new(txn: TxnId, stay: Stay) -> Self {
+    pub fn new(txn: TxnId, lock_incarnation: LockIncarnation) -> Self {
         Self {
             txn,
-            state: TxnState::new(txn, stay).into(),
+            state: TxnState::new(txn, lock_incarnation).into(),
             holdings: Holdings::default(),
             waiting: Waiting::default(),
             part: Cell::default(),
@@ -72,7 +73,7 @@ impl Participant {
 
     /// Stands for a transaction that only asks whether it could have a lock.
     pub fn onlooker(txn: TxnId, seniority: TxnId) -> Self {
-        let mut onlooker = Self::new(txn, Stay::default());
+        let mut onlooker = Self::new(txn, LockIncarnation::default());
         onlooker.state.get_mut().seniority = seniority;
         onlooker
     }
@@ -105,7 +106,7 @@ impl Participant {
         } = self;
         let state = state.borrow();
         let stage = match state.stage.clone() {
-            // One that was inherited with no bequest may have parts missing.
+            // One that was inherited with no handover state may have parts missing.
             _ if state.writes == 0 => return None,
             Stage::Preparing { ticket } | Stage::Prepared { ticket } => Stage::Preparing { ticket },
             Stage::Finishing { .. } | Stage::Gone(_) => return None,
@@ -199,7 +200,7 @@ impl Participant {
         self.part.get()
     }
 
-    /// Its writes and pins are on their way to the log, in this part. They go only once.
+    /// Its writes and row locks are on their way to the log, in this part. They go only once.
     pub fn note_part(&self, number: u32) {
         assert!(!self.is_running() && self.part.replace(Some(number)).is_none());
     }
@@ -225,15 +226,15 @@ impl Participant {
         let mut state = self.state.borrow_mut();
         state.seniority = request.seniority;
         state.principals = request.principals;
-        state.is_standing = request.footing == Footing::Standing;
+        state.is_standing = request.write_basis == WriteBasis::Standing;
         state.history.open(request.views.as_deref());
         self.companions.replace(request.companions.take());
         self.evictable.replace(request.evictable.take());
     }
 
-    pub fn is_earlier_run_of(&self, rerun: &Self) -> bool {
+    pub fn is_earlier_run_of(&self, retry: &Self) -> bool {
         let state = self.state();
-        self.txn < rerun.txn && state.seniority == rerun.state().seniority && !state.is_standing
+        self.txn < retry.txn && state.seniority == retry.state().seniority && !state.is_standing
     }
 
     pub fn may_evict(&self, holder: &Self) -> bool {
@@ -254,18 +255,18 @@ impl Participant {
         self.state.borrow_mut().owned_tables.insert(table);
     }
 
-    pub fn journal_mut(&self) -> RefMut<'_, Journal> {
-        RefMut::map(self.state.borrow_mut(), |it| &mut it.journal)
+    pub fn undo_log_mut(&self) -> RefMut<'_, UndoLog> {
+        RefMut::map(self.state.borrow_mut(), |it| &mut it.undo_log)
     }
 
     pub fn history_mut(&self) -> RefMut<'_, OwnHistory> {
         RefMut::map(self.state.borrow_mut(), |it| &mut it.history)
     }
 
-    /// The memory that its journal and its history take.
+    /// The memory that its undo log and its history take.
     pub fn undo_bytes(&self) -> usize {
         let state = self.state();
-        state.journal.bytes() + state.history.bytes()
+        state.undo_log.bytes() + state.history.bytes()
     }
 
     /// How many write requests it has begun.
@@ -277,7 +278,7 @@ impl Participant {
     pub fn progress_after(&self, caller: Caller, requests: u32) -> Progress {
         let earlier = caller.progress.map_or(0, |progress| progress.writes);
         Progress {
-            stay: self.state().stay,
+            lock_incarnation: self.state().lock_incarnation,
             writes: earlier.saturating_add(requests),
         }
     }
@@ -286,7 +287,10 @@ impl Participant {
     /// after a dismissal, a late copy of the first may be starting the transaction afresh.
     pub fn has_completed(&self, writes: u32) -> bool {
         let state = self.state();
-        let is_midway = !matches!(state.last_write.course, Course::Done | Course::Forgotten);
+        let is_midway = !matches!(
+            state.last_write.status,
+            WriteStatus::Done | WriteStatus::Forgotten
+        );
         writes <= state.writes.saturating_sub(is_midway.into())
     }
 
@@ -295,7 +299,7 @@ impl Participant {
         let TxnState {
             writes, last_write, ..
         } = &mut *self.state.borrow_mut();
-        if *writes == progress.writes && matches!(last_write.course, Course::Interrupted) {
+        if *writes == progress.writes && matches!(last_write.status, WriteStatus::Interrupted) {
             base::rare!("shard: a write goes on where an earlier leader left it");
             if base::planted!("restart-an-interrupted-write") {
                 last_write.rows.clear();
@@ -307,7 +311,7 @@ impl Participant {
             *writes = progress.writes;
             last_write.rows.clear();
         }
-        last_write.course = Course::Running;
+        last_write.status = WriteStatus::Running;
         true
     }
 
@@ -321,13 +325,13 @@ impl Participant {
     }
 
     /// Says how its latest request has ended.
-    pub fn conclude(&self, course: Course) {
+    pub fn conclude(&self, status: WriteStatus) {
         let mut state = self.state.borrow_mut();
-        if state.is_standing && matches!(course, Course::Done) {
+        if state.is_standing && matches!(status, WriteStatus::Done) {
             // It will never wait again, and each of a session's locks names all the earlier ones.
             self.companions.take();
         }
-        state.last_write.course = course;
+        state.last_write.status = status;
         self.changed.notify();
     }
 
@@ -347,12 +351,21 @@ impl Participant {
     }
 
     /// Its coordinator has the answer to the write that led to `progress`.
-    pub fn drop_answer(&self, Progress { stay, writes }: Progress) {
+    pub fn drop_answer(
+        &self,
+        Progress {
+            lock_incarnation,
+            writes,
+        }: Progress,
+    ) {
         let mut state = self.state.borrow_mut();
         let is_last = writes == state.writes || base::planted!("drop-a-later-answer");
-        if stay == state.stay && is_last && matches!(state.last_write.course, Course::Done) {
-            let (rows, course) = (Vec::new(), Course::Forgotten);
-            state.last_write = LastWrite { rows, course };
+        if lock_incarnation == state.lock_incarnation
+            && is_last
+            && matches!(state.last_write.status, WriteStatus::Done)
+        {
+            let (rows, status) = (Vec::new(), WriteStatus::Forgotten);
+            state.last_write = LastWrite { rows, status };
         }
     }
 
@@ -384,7 +397,10 @@ mod tests {
     const TXN: TxnId = TxnId(Timestamp(1));
 
     fn prepared() -> Participant {
-        let (participant, ticket) = (Participant::new(TXN, Stay(1)), Ticket(Timestamp(2)));
+        let (participant, ticket) = (
+            Participant::new(TXN, LockIncarnation(1)),
+            Ticket(Timestamp(2)),
+        );
         participant.inherit(Stage::Prepared { ticket });
         participant
     }
@@ -398,6 +414,6 @@ mod tests {
     #[test]
     #[should_panic(expected = "Writing is handed over to Prepared")]
     fn nor_is_it_taken_for_one_that_is_still_writing() {
-        prepared().take_up(TxnState::new(TXN, Stay(2)));
+        prepared().take_up(TxnState::new(TXN, LockIncarnation(2)));
     }
 }

@@ -29,8 +29,9 @@ impl Refusals {
     pub fn recall(&self, caller: Caller, step: u32) -> Option<Refusal> {
         let (refusals, before) = (self.0.borrow(), caller.progress?);
         let (request, why, _) = refusals.get(&caller.txn)?;
-        (request.stay == before.stay && request.writes == before.writes.saturating_add(step))
-            .then(|| why.clone())
+        (request.lock_incarnation == before.lock_incarnation
+            && request.writes == before.writes.saturating_add(step))
+        .then(|| why.clone())
     }
 
     pub fn forget(&self, txn: TxnId) {

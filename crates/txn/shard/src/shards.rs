@@ -7,15 +7,15 @@ use base::{HashMap, Host, ShardId, Slot, SlotRange, codec};
 use multiraft::{GroupSpec, Replicas};
 use placement::{Bulletin, ClusterMap, ShardInfo, ShardReport};
 use protocol::Router;
-use protocol::{Heir, Route};
+use protocol::{Child, Route};
 use rpc::Server;
 use storage::Store;
 use tokio::sync::Semaphore;
 
-use crate::history::{self, Graves};
+use crate::history::{self, TableTombstones};
 use crate::machine::Command;
 use crate::page_turns::PageTurns;
-use crate::seat::{Machine, Seat};
+use crate::replica::{Machine, Replica};
 use crate::spill::BulkLane;
 use crate::split::Step;
 use crate::verbs::MAX_WIDE_PAGES;
@@ -24,18 +24,22 @@ use crate::{Settings, resolved};
 
 /// What the last copy of a shard must apply, given any shard that holds the slots just above its own.
 /// Its sequences leap once for each of `losses`.
-pub fn salvage_commands(map: &ClusterMap, next: Option<&ShardInfo>, losses: usize) -> Vec<Vec<u8>> {
+pub fn forced_recovery_commands(
+    map: &ClusterMap,
+    next: Option<&ShardInfo>,
+    losses: usize,
+) -> Vec<Vec<u8>> {
     let relinquish = next.map(|next| {
         let (shard, slots) = (next.id, next.slots);
         let replicas = next.holders().map(|id| map.node(id).address.clone());
-        Command::Split(Step::Relinquish(Heir {
+        Command::Split(Step::Relinquish(Child {
             route: Route { shard, slots },
             replicas: replicas.collect(),
         }))
     });
     let commands = relinquish
         .into_iter()
-        .chain((0..losses).map(|_| Command::Salvage));
+        .chain((0..losses).map(|_| Command::ForcedRecovery));
     commands.map(|command| codec::encode(&command)).collect()
 }
 
@@ -48,7 +52,7 @@ pub struct DataNode {
     pub router: Router,
     pub bulletin: Bulletin,
     pub settings: Settings,
-    pub graves: Graves,
+    pub table_tombstones: TableTombstones,
     /// The sum of all the participants' footprints.
     pub locked_bytes: Rc<Cell<usize>>,
     /// The part of that sum which is changed rows.
@@ -71,7 +75,7 @@ pub struct DataNode {
 #[derive(Clone)]
 pub struct Shards {
     pub(crate) node: Rc<DataNode>,
-    seats: Rc<RefCell<HashMap<ShardId, Rc<Seat>>>>,
+    replicas: Rc<RefCell<HashMap<ShardId, Rc<Replica>>>>,
 }
 
 impl Shards {
@@ -91,7 +95,7 @@ impl Shards {
             router,
             bulletin,
             settings,
-            graves: Graves::default(),
+            table_tombstones: TableTombstones::default(),
             locked_bytes: Rc::default(),
             unspilled_bytes: Rc::default(),
             small_bytes: Rc::default(),
@@ -105,66 +109,76 @@ impl Shards {
         };
         let shards = Self {
             node: node.into(),
-            seats: Rc::default(),
+            replicas: Rc::default(),
         };
         shards.listen(server);
         shards.serve_discards(server);
         let this = shards.clone();
-        host.spawn(resolved::publish(shards.node.clone(), move || this.seats()));
+        host.spawn(resolved::publish(shards.node.clone(), move || {
+            this.replicas()
+        }));
         let this = shards.clone();
-        host.spawn(history::go_round(shards.node.clone(), move || this.seats()));
+        host.spawn(history::go_round(shards.node.clone(), move || {
+            this.replicas()
+        }));
         shards
     }
 
     /// Starts this node's replica of a shard, unless it is open. `slots` are those that the map gives
-    /// it, which count only if its log is empty. An heir is given none.
+    /// it, which count only if its log is empty. A child is given none.
     pub fn open(&self, group: GroupSpec, slots: Option<SlotRange>) {
         let shard = group.id.shard().expect("the group is a shard's");
-        if self.seat(shard).is_none() {
-            let seat = Rc::new(Seat::new(&self.node, shard, slots));
-            self.seats.borrow_mut().insert(shard, seat.clone());
-            self.node.replicas.open(group, Box::new(Machine(seat)));
+        if self.replica(shard).is_none() {
+            let replica = Rc::new(Replica::new(&self.node, shard, slots));
+            self.replicas.borrow_mut().insert(shard, replica.clone());
+            self.node.replicas.open(group, Box::new(Machine(replica)));
         }
     }
 
-    /// Has `source` hand the upper part of its slots to `heir`, whose group must be established.
+    /// Has `parent` hand the upper part of its slots to `child`, whose group must be established.
     /// Only a leader acts, so this is to be repeated until a report shows how it ended.
-    pub fn cede(&self, source: ShardId, heir: &ShardInfo) {
-        if let Some(seat) = self.seat(source) {
-            seat.cede(self.node.router.introduce(heir));
+    pub fn split_off(&self, parent: ShardId, child: &ShardInfo) {
+        if let Some(replica) = self.replica(parent) {
+            replica.split_off(self.node.router.introduce(child));
         }
     }
 
-    /// Has `source` log that it will cede nothing to `heir`, unless it already has ceded. To be
+    /// Has `parent` log that it will hand nothing to `child`, unless it already has split. To be
     /// repeated likewise.
-    pub fn call_off(&self, source: ShardId, heir: ShardId) {
-        if let Some(seat) = self.seat(source) {
-            seat.call_off(heir);
+    pub fn call_off(&self, parent: ShardId, child: ShardId) {
+        if let Some(replica) = self.replica(parent) {
+            replica.call_off(child);
         }
     }
 
     /// Whether this node's replica of `shard` holds `slot`, or has yet to learn what it holds.
     pub fn may_hold(&self, shard: ShardId, slot: Slot) -> bool {
-        let slots = self.seat(shard).map(|it| it.state.borrow().holding.slots());
+        let slots = self
+            .replica(shard)
+            .map(|it| it.state.borrow().holding.slots());
         slots.is_some_and(|slots| slots.is_none_or(|it| it.contains(slot)))
     }
 
     /// One for each open replica, in order of shard.
     pub fn reports(&self) -> Vec<ShardReport> {
-        let mut reports: Vec<_> = self.seats().iter().map(|seat| seat.report()).collect();
+        let mut reports: Vec<_> = self
+            .replicas()
+            .iter()
+            .map(|replica| replica.report())
+            .collect();
         reports.sort_unstable_by_key(|report| report.shard);
         reports
     }
 
-    fn seats(&self) -> Vec<Rc<Seat>> {
-        let mut seats = self.seats.borrow_mut();
-        seats.retain(|_, seat| !seat.is_discarded.get());
-        seats.values().cloned().collect()
+    fn replicas(&self) -> Vec<Rc<Replica>> {
+        let mut replicas = self.replicas.borrow_mut();
+        replicas.retain(|_, replica| !replica.is_discarded.get());
+        replicas.values().cloned().collect()
     }
 
-    pub(crate) fn seat(&self, shard: ShardId) -> Option<Rc<Seat>> {
-        let seats = self.seats.borrow();
-        seats
+    pub(crate) fn replica(&self, shard: ShardId) -> Option<Rc<Replica>> {
+        let replicas = self.replicas.borrow();
+        replicas
             .get(&shard)
             .filter(|it| !it.is_discarded.get())
             .cloned()

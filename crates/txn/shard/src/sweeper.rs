@@ -118,7 +118,7 @@ impl Leader {
         let (passed, settings) = (SWEEP_EVERY * queue.watch(participant), &self.node.settings);
         if participant.waiting.minds_crowds()
             && queue.len() > settings.max_crowd
-            && passed >= settings.crowd_patience
+            && passed >= settings.crowd_timeout
         {
             base::rare!("shard: a waiter in a crowd is refused");
             let message = "more transactions want this row than can be served";

@@ -2,7 +2,7 @@
 
 use base::Timestamp;
 use bytes::Bytes;
-use protocol::{Doubt, Edit, Found};
+use protocol::{Edit, Found, InDoubtRow};
 use serde::{Deserialize, Serialize};
 use types::{Increment, SqlError};
 
@@ -98,7 +98,7 @@ impl Uncommitted {
         let before = stored.map(catch_up).transpose()?;
         Ok(match edits.is_empty() {
             true => Found::Certain(before),
-            false => Found::InDoubt(Doubt { before, edits }),
+            false => Found::InDoubt(InDoubtRow { before, edits }),
         })
     }
 }

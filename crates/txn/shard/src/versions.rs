@@ -19,7 +19,7 @@ use protocol::Mode;
 use serde::{Deserialize, Serialize};
 use storage::{Batch, DiskError, Space, View};
 
-use crate::spill::Sight;
+use crate::spill::Visibility;
 
 const TIMESTAMP_BYTES: usize = size_of::<u64>();
 
@@ -158,15 +158,15 @@ impl Versions<'_> {
     }
 
     /// The row as it was at the snapshot, and since when.
-    pub(crate) fn row_in_sight(
+    pub(crate) fn visible_row(
         self,
         key: &Key,
         latest: Option<Version>,
-        sight: &Sight,
+        visibility: &Visibility,
     ) -> Result<Option<(Timestamp, Bytes)>, DiskError> {
         match latest {
-            Some(latest) if sight.shows(latest.committed) => Ok(latest.into_row()),
-            Some(latest) => self.earlier_row(key.as_bytes(), latest.committed, sight),
+            Some(latest) if visibility.shows(latest.committed) => Ok(latest.into_row()),
+            Some(latest) => self.earlier_row(key.as_bytes(), latest.committed, visibility),
             None => Ok(None),
         }
     }
@@ -180,12 +180,12 @@ impl Versions<'_> {
         self,
         key: &[u8],
         latest: Timestamp,
-        sight: &Sight,
+        visibility: &Visibility,
     ) -> Result<Option<(Timestamp, Bytes)>, DiskError> {
-        let (mut hidden, mut passed) = (latest, sight.snapshot);
+        let (mut hidden, mut passed) = (latest, visibility.snapshot);
         let mut followed = BTreeSet::new();
         loop {
-            let earlier = if hidden <= sight.snapshot {
+            let earlier = if hidden <= visibility.snapshot {
                 let is_new = followed.insert((hidden, passed));
                 assert!(is_new, "no version replaces one that has replaced it");
                 self.replaced_at(key, hidden)?
@@ -197,11 +197,13 @@ impl Versions<'_> {
                 Some(replaced)
             };
             hidden = match earlier {
-                Some(version) if sight.shows(version.committed) => return Ok(version.into_row()),
+                Some(version) if visibility.shows(version.committed) => {
+                    return Ok(version.into_row());
+                }
                 Some(version) => version.committed,
                 None => return Ok(None),
             };
-            if hidden > sight.snapshot {
+            if hidden > visibility.snapshot {
                 if self.replaced_at(key, hidden)?.is_none() || base::planted!("trust-stamp-order") {
                     return Ok(None);
                 }

@@ -113,8 +113,8 @@ impl Leader {
         if spiller.is_none() && !is_held_in_memory() {
             return blockers.chain(self.keepers(waiter, &key, mode)).collect();
         }
-        let blanketers = locks.blanketers(waiter, &key, mode, self);
-        blockers.chain(spiller).chain(blanketers).collect()
+        let range_lock_holders = locks.range_lock_holders(waiter, &key, mode, self);
+        blockers.chain(spiller).chain(range_lock_holders).collect()
     }
 
     /// Every oracle node runs a detector. They choose the same victims, so any one will do.

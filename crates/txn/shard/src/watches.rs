@@ -17,7 +17,7 @@ use std::collections::hash_map::Entry;
 
 use base::{HashMap, Key, KeySpan, SlotRange, Timestamp, TxnId};
 use oracle::Ticket;
-use protocol::{Rows, Stay};
+use protocol::{LockIncarnation, Rows};
 use smallvec::SmallVec;
 
 /// Each transaction's is as large as its read set, which its coordinator bounds.
@@ -31,7 +31,7 @@ pub struct Watches {
 
 struct Watch {
     ticket: Ticket,
-    stay: Stay,
+    lock_incarnation: LockIncarnation,
     deadline: Timestamp,
     keys: Vec<Key>,
     /// Sweeps since its coordinator was last heard from.
@@ -43,17 +43,18 @@ impl Watches {
         self.watches.is_empty()
     }
 
-    /// Adds `rows` to the transaction's watch, and returns its stay, which is `fresh` for a new one.
+    /// Adds `rows` to the transaction's watch, and returns its lock incarnation, which is `fresh` for a
+    /// new one.
     pub fn add(
         &mut self,
         (txn, ticket): (TxnId, Ticket),
         rows: &Rows,
         deadline: Timestamp,
-        fresh: Stay,
-    ) -> Stay {
+        fresh: LockIncarnation,
+    ) -> LockIncarnation {
         let watch = self.watches.entry(txn).or_insert_with(|| Watch {
             ticket,
-            stay: fresh,
+            lock_incarnation: fresh,
             deadline,
             keys: Vec::new(),
             silent_sweeps: 0,
@@ -79,12 +80,20 @@ impl Watches {
                 }
             }
         }
-        watch.stay
+        watch.lock_incarnation
     }
 
     /// Whether the watch has been kept without a break, and so now lasts until `deadline`.
-    pub fn renew(&mut self, txn: TxnId, stay: Stay, deadline: Timestamp) -> bool {
-        let watch = self.watches.get_mut(&txn).filter(|it| it.stay == stay);
+    pub fn renew(
+        &mut self,
+        txn: TxnId,
+        lock_incarnation: LockIncarnation,
+        deadline: Timestamp,
+    ) -> bool {
+        let watch = self
+            .watches
+            .get_mut(&txn)
+            .filter(|it| it.lock_incarnation == lock_incarnation);
         let renew = |watch: &mut Watch| watch.deadline = watch.deadline.max(deadline);
         watch.map(renew).is_some()
     }
@@ -176,7 +185,7 @@ mod tests {
 
     fn watch(watches: &mut Watches, number: u64, rows: &Rows) {
         let (txn, ticket) = (TxnId(Timestamp(number)), Ticket(Timestamp(number)));
-        watches.add((txn, ticket), rows, Timestamp(100), Stay(number));
+        watches.add((txn, ticket), rows, Timestamp(100), LockIncarnation(number));
     }
 
     #[test]

@@ -6,7 +6,7 @@ use workload::connection::Error;
 use workload::{Histogram, Session, TcpConnection, quillpay};
 
 use super::tables::{BALANCE, LISTS, Layout, STATEMENTS};
-use super::{PATIENCE, Scene, lists};
+use super::{Scene, TIMEOUT, lists};
 use crate::record::{Closing, Wear};
 
 const WEAR_READS: usize = 200;
@@ -14,11 +14,11 @@ const WEAR_READS: usize = 200;
 pub async fn take(scene: &Scene, postings: &[quillpay::Record]) -> anyhow::Result<Closing> {
     let mut session = Session::new(&scene.target, 0, STATEMENTS);
     let began = scene.clock.now();
-    let lists = session.persist(PATIENCE, read_lists).await?;
+    let lists = session.persist(TIMEOUT, read_lists).await?;
     let span = scene.clock.since(began);
     let progress = quillpay::progress_bar("Reconciling the ledger");
     let ledger = quillpay::verify(&scene.target, postings, &progress).await?;
-    let wear = session.persist(PATIENCE, async |connection| {
+    let wear = session.persist(TIMEOUT, async |connection| {
         measure_wear(connection, &scene.layout).await
     });
     Ok(Closing {

@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, ensure};
 use workload::TcpConnection;
 
-use super::{PATIENCE, Recording};
+use super::{Recording, TIMEOUT};
 
 /// Enough to hold locks on both sides of any split.
 const ROWS: i64 = 500;
@@ -58,6 +58,6 @@ impl Recording {
 
     fn patiently<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
         self.runtime
-            .block_on(async { tokio::time::timeout(PATIENCE, work).await? })
+            .block_on(async { tokio::time::timeout(TIMEOUT, work).await? })
     }
 }

@@ -6,7 +6,7 @@ use types::Value;
 use workload::connection::{Error, Statement};
 use workload::{Session, Target};
 
-use super::PATIENCE;
+use super::TIMEOUT;
 
 pub const LISTS: i64 = 4096;
 
@@ -68,7 +68,7 @@ pub async fn create(target: &Target) -> Result<Layout, Error> {
     ];
     for (table, column, initial, ids) in tables {
         let rows: String = ids.iter().map(|id| format!("{id}\t{initial}\n")).collect();
-        let created = session.persist(PATIENCE, async |connection| {
+        let created = session.persist(TIMEOUT, async |connection| {
             let drop = format!("DROP TABLE IF EXISTS {table}");
             let create = format!("CREATE TABLE {table} (id bigint PRIMARY KEY, {column} NOT NULL)");
             let copy = format!("COPY {table} FROM STDIN");
@@ -83,7 +83,7 @@ pub async fn create(target: &Target) -> Result<Layout, Error> {
 
 async fn shards(session: &mut Session) -> Result<Vec<Placed>, Error> {
     let view = "SELECT id, first_slot, last_slot FROM ledgerline.shards";
-    let reply = session.persist(PATIENCE, async |connection| connection.query(view).await);
+    let reply = session.persist(TIMEOUT, async |connection| connection.query(view).await);
     let rows = reply.await?.rows;
     let parse = |row: &Vec<Option<String>>| {
         let number = |column: usize| row.get(column)?.as_ref()?.parse::<u32>().ok();

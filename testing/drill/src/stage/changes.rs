@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use placement::{ClusterStatus, Role, ShardStatus};
 
 use super::errand::Errand;
-use super::{PATIENCE, POLL_PAUSE, Stage, is_changing};
+use super::{POLL_PAUSE, Stage, TIMEOUT, is_changing};
 use crate::record::Fault;
 
 /// A node can leave only if this many are left to hold each shard.
@@ -20,7 +20,7 @@ impl Stage<'_> {
         for node in &fault.nodes {
             self.operate(&format!(
                 "node may-stop {node} --wait {}",
-                PATIENCE.as_secs()
+                TIMEOUT.as_secs()
             ))?;
             self.cluster.terminate(node)?;
             self.cluster.launch(node)?;
@@ -159,8 +159,8 @@ impl Stage<'_> {
         let began = Instant::now();
         while !errand.has_ended() {
             ensure!(
-                began.elapsed() < PATIENCE,
-                "after {PATIENCE:?}, {errand} has not ended"
+                began.elapsed() < TIMEOUT,
+                "after {TIMEOUT:?}, {errand} has not ended"
             );
             self.stop.sleep(POLL_PAUSE)?;
         }

@@ -191,9 +191,9 @@ mod tests {
         (TcpStream::connect(front).unwrap(), back.accept().unwrap().0)
     }
 
-    fn receive(stream: &mut TcpStream, patience: Option<Duration>) -> Option<u8> {
+    fn receive(stream: &mut TcpStream, timeout: Option<Duration>) -> Option<u8> {
         let mut byte = [0];
-        stream.set_read_timeout(patience).unwrap();
+        stream.set_read_timeout(timeout).unwrap();
         stream.read_exact(&mut byte).ok().map(|()| byte[0])
     }
 

@@ -23,7 +23,7 @@ impl<F: FnMut(Step, State)> Stepper<'_, F> {
         if me.has_given_up || round == program.len() {
             return;
         }
-        for shard in (0..SHARDS).filter(|&s| me.doubts[s].writer != 0) {
+        for shard in (0..SHARDS).filter(|&s| me.in_doubt[s].writer != 0) {
             is_waiting = true;
             self.ask(client, shard);
         }

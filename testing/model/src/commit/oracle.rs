@@ -97,7 +97,7 @@ impl<F: FnMut(Step, State)> Stepper<'_, F> {
                     it.primary.append(writer, ABORTED)
                 });
             }
-            // This forgets sooner than the mark would, which also waits for undecided prepares.
+            // This forgets sooner than the watermark would, which also waits for undecided prepares.
             let is_finished = |it: &Shard| match scenario.fault {
                 Fault::ForgetBeforeTheFinishIsLogged => it.leader.row.prepared_by != bit(writer),
                 _ => it.durable.prepared_by != bit(writer),

@@ -53,10 +53,10 @@ impl<F: FnMut(Step, State)> Stepper<'_, F> {
 
     pub(super) fn read(&mut self, client: usize, request: Request, shard: usize, reply: u8) {
         let Client {
-            snapshot, doubts, ..
+            snapshot, in_doubt, ..
         } = self.state.clients[client];
         // Reads change nothing, so it is enough to follow one doubt at a time.
-        if doubts.iter().any(|it| it.writer != 0) {
+        if in_doubt.iter().any(|it| it.writer != 0) {
             return;
         }
         for (at, Leader { row, .. }, first, lease) in self.leaders(shard) {
@@ -80,7 +80,7 @@ impl<F: FnMut(Step, State)> Stepper<'_, F> {
                     match is_certain {
                         true => me.read[shard] = old,
                         false => {
-                            me.doubts[shard] = Doubt {
+                            me.in_doubt[shard] = InDoubtRow {
                                 writer: row.prepared_by,
                                 old,
                                 new: row.prepared,
@@ -95,7 +95,7 @@ impl<F: FnMut(Step, State)> Stepper<'_, F> {
     /// Any copy of the oracle's log answers from its committed records, up to its seal.
     pub(super) fn ask(&mut self, client: usize, shard: usize) {
         let (state, me) = (self.state, &self.state.clients[client]);
-        let writer = me.doubts[shard].writer.ilog2() as usize;
+        let writer = me.in_doubt[shard].writer.ilog2() as usize;
         for at in places(state.has_failed_over) {
             let primary = if at == At::Current {
                 state.primary
@@ -144,7 +144,7 @@ impl<F: FnMut(Step, State)> Stepper<'_, F> {
             .expect("it was read");
         self.step(Step::Ask { client, at }, |it| {
             let me = &mut it.clients[client];
-            let Doubt { old, new, .. } = std::mem::take(&mut me.doubts[shard]);
+            let InDoubtRow { old, new, .. } = std::mem::take(&mut me.in_doubt[shard]);
             if must_reread {
                 me.answered &= !bit(place);
             } else {
@@ -166,12 +166,13 @@ impl<F: FnMut(Step, State)> Stepper<'_, F> {
         (at, Leader { row, lock, .. }, lease): (At, Leader, Ts),
     ) -> Option<Lock> {
         let (me, holder) = (&self.state.clients[client], bit(client));
-        let footing = if matches!(request, Request::Set(_)) {
+        let write_basis = if matches!(request, Request::Set(_)) {
             me.snapshot
         } else {
             OPEN
         };
-        let has_lost = row.last_commit() > footing && !self.planted(Fault::IgnoreAWriteConflict);
+        let has_lost =
+            row.last_commit() > write_basis && !self.planted(Fault::IgnoreAWriteConflict);
         // A deposed leader's locks bind nobody, so it is taken to grant all that are not prepared.
         let is_free = if at == At::Current {
             lock.holder == 0
@@ -189,7 +190,7 @@ impl<F: FnMut(Step, State)> Stepper<'_, F> {
         } else if is_free && nth == 1 && !has_lost && me.snapshot <= lease {
             Lock {
                 holder,
-                value: row.as_of(footing) + amount(client),
+                value: row.as_of(write_basis) + amount(client),
                 writes: 1,
                 is_named: false,
             }

@@ -294,15 +294,15 @@ impl Row {
         it.reader.view.is_none().then_some(())?;
         let mut view = View {
             value: leader.as_of(snapshot),
-            doubts: [0; 2],
+            in_doubt: [0; 2],
         };
         for w in WRITERS {
             let is_passed =
                 it.writers[w].ticket > snapshot || self.planted(Fault::SkipAPreparedSpill);
             match leader.holds[w] {
                 Hold::Prepared if is_passed => {}
-                Hold::Prepared if self.kinds[w] == Kind::Add => view.doubts[w] = 1 << w,
-                Hold::Prepared => view.doubts[w] = leader.written[w],
+                Hold::Prepared if self.kinds[w] == Kind::Add => view.in_doubt[w] = 1 << w,
+                Hold::Prepared => view.in_doubt[w] = leader.written[w],
                 Hold::Unfolded { at, .. }
                     if at <= snapshot && !self.planted(Fault::ReadPastAnUnfoldedAddition) =>
                 {

@@ -80,7 +80,7 @@ impl Leader {
 #[derive(Clone, Copy, Hash)]
 pub struct View {
     pub value: Value,
-    pub doubts: [Value; 2],
+    pub in_doubt: [Value; 2],
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Hash)]
@@ -105,7 +105,7 @@ pub struct Reader {
 impl Reader {
     pub fn value(&self) -> Option<Value> {
         self.view
-            .filter(|it| it.doubts == [0; 2])
+            .filter(|it| it.in_doubt == [0; 2])
             .map(|it| it.value)
     }
 }
@@ -204,8 +204,8 @@ impl State {
 
     /// Told that a ticket is forgotten, the reader reads again.
     pub fn ask(&mut self, w: usize) -> Option<()> {
-        let view = self.reader.view.as_mut().filter(|it| it.doubts[w] != 0)?;
-        let doubt = std::mem::take(&mut view.doubts[w]);
+        let view = self.reader.view.as_mut().filter(|it| it.in_doubt[w] != 0)?;
+        let doubt = std::mem::take(&mut view.in_doubt[w]);
         match self.writers[w].record {
             _ if self.writers[w].is_forgotten => self.reader.view = None,
             Some(Outcome::Committed(at)) if at <= self.reader.snapshot => view.value |= doubt,

@@ -1,7 +1,7 @@
 //! One row changes hands in a split, over a network that loses, repeats and reorders everything.
 //!
-//! The source is written to throughout. Its leader may be replaced or give up an attempt at any
-//! point, and the map may call the split off. Once the heir serves it is just a shard with a new
+//! The parent is written to throughout. Its leader may be replaced or give up an attempt at any
+//! point, and the map may call the split off. Once the child serves it is just a shard with a new
 //! leader, which [`row`](crate::row) covers.
 
 #[cfg(test)]
@@ -11,8 +11,8 @@ use std::collections::{BTreeSet, VecDeque};
 
 use stateright::{Model, Property};
 
-pub const ONE_HOLDER: &str = "the heir serves only what is ceded, and has its last write";
-pub const NO_ORPHAN: &str = "what is ceded has an heir that can take it up";
+pub const ONE_HOLDER: &str = "the child serves only what is split off, and has its last write";
+pub const NO_ORPHAN: &str = "what is split off has a child that can take it up";
 
 const MAX_WRITES: u8 = 2;
 const MAX_ATTEMPTS: u8 = 2;
@@ -29,12 +29,12 @@ pub struct Split {
 pub enum Rule {
     WritesFollowTheCopy,
     APageGoesBeforeWaitingWrites,
-    TheSourceStopsForTheCut,
+    TheParentStopsForTheCut,
     ParcelsCountInOrder,
     AttemptsStartEmpty,
     OnlyLaterAttemptsReplace,
-    CallingOffBindsTheSource,
-    TheMapWaitsForTheSource,
+    CallingOffBindsTheParent,
+    TheMapWaitsForTheParent,
 }
 
 /// The number of its last write. `None` if it is deleted, and its tombstone reclaimed.
@@ -47,19 +47,19 @@ pub struct World {
     row: Row,
     writes: u8,
     attempts: u8,
-    /// In the source's log.
-    ceded: Option<Position>,
+    /// In the parent's log.
+    split_off: Option<Position>,
     is_called_off: bool,
     /// In its leader's memory.
-    cession: Option<Cession>,
+    split_attempt: Option<SplitAttempt>,
     /// Every parcel ever sent, with what it sets the row to, and every answer.
     parcels: BTreeSet<(Position, Option<Row>)>,
     answers: BTreeSet<Position>,
-    heir: Heir,
+    child: Child,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-struct Cession {
+struct SplitAttempt {
     handed: Position,
     is_awaiting_answer: bool,
     phase: Phase,
@@ -72,12 +72,12 @@ enum Phase {
     Read(Row),
     Copied,
     Stopped,
-    /// The entry that cedes is on its way to the log.
+    /// The entry that splits is on its way to the log.
     Proposed,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-enum Heir {
+enum Child {
     #[default]
     Empty,
     Receiving(Position, Row),
@@ -96,10 +96,10 @@ pub enum Step {
     SendBacklog,
     HearAnswer,
     Stop,
-    /// The heir was too slow, so the source serves again.
+    /// The child was too slow, so the parent serves again.
     Resume,
-    ProposeCede,
-    LogCede,
+    ProposeSplit,
+    LogSplit,
     Receive(Position, Option<Row>),
     Inherit,
     CallOff,
@@ -111,15 +111,15 @@ impl Split {
         self.without != Some(rule)
     }
 
-    fn leader_steps(&self, cession: &Cession, world: &World, steps: &mut Vec<Step>) {
-        let (attempt, parcels) = cession.handed;
-        let is_idle = !cession.is_awaiting_answer;
+    fn leader_steps(&self, split_attempt: &SplitAttempt, world: &World, steps: &mut Vec<Step>) {
+        let (attempt, parcels) = split_attempt.handed;
+        let is_idle = !split_attempt.is_awaiting_answer;
         let may_send = is_idle && parcels < MAX_PARCELS;
         steps.push(Step::Drop);
         if !is_idle && world.answers.contains(&(attempt, parcels + 1)) {
             steps.push(Step::HearAnswer);
         }
-        match cession.phase {
+        match split_attempt.phase {
             Phase::Begun => steps.push(Step::ReadPage),
             Phase::Read(_) if may_send => {
                 steps.push(Step::SendPage);
@@ -129,66 +129,66 @@ impl Split {
             }
             Phase::Read(_) => {}
             Phase::Copied => steps.push(Step::Stop),
-            Phase::Stopped if is_idle && cession.backlog.is_empty() => {
-                steps.extend([Step::Resume, Step::ProposeCede]);
+            Phase::Stopped if is_idle && split_attempt.backlog.is_empty() => {
+                steps.extend([Step::Resume, Step::ProposeSplit]);
             }
             Phase::Stopped => steps.push(Step::Resume),
-            Phase::Proposed => steps.push(Step::LogCede),
+            Phase::Proposed => steps.push(Step::LogSplit),
         }
-        if may_send && matches!(cession.phase, Phase::Copied | Phase::Stopped) {
+        if may_send && matches!(split_attempt.phase, Phase::Copied | Phase::Stopped) {
             steps.push(Step::SendBacklog);
         }
     }
 
-    fn receive(&self, heir: Heir, from: Position, change: Option<Row>) -> Heir {
+    fn receive(&self, child: Child, from: Position, change: Option<Row>) -> Child {
         let (attempt, parcels) = from;
-        let row = match heir {
-            Heir::Empty if parcels == 0 => None,
-            Heir::Receiving(at, row) if at == from => row,
-            Heir::Receiving(at, row)
+        let row = match child {
+            Child::Empty if parcels == 0 => None,
+            Child::Receiving(at, row) if at == from => row,
+            Child::Receiving(at, row)
                 if at.0 == attempt && !self.keeps(Rule::ParcelsCountInOrder) =>
             {
-                return Heir::Receiving(at, change.unwrap_or(row));
+                return Child::Receiving(at, change.unwrap_or(row));
             }
-            Heir::Receiving(at, row)
+            Child::Receiving(at, row)
                 if parcels == 0
                     && (attempt > at.0
                         || attempt < at.0 && !self.keeps(Rule::OnlyLaterAttemptsReplace)) =>
             {
                 row.filter(|_| !self.keeps(Rule::AttemptsStartEmpty))
             }
-            _ => return heir,
+            _ => return child,
         };
-        Heir::Receiving((attempt, parcels + 1), change.unwrap_or(row))
+        Child::Receiving((attempt, parcels + 1), change.unwrap_or(row))
     }
 
     fn take_leader_step(&self, world: &mut World, step: Step) -> Option<()> {
-        let cession = world.cession.as_mut()?;
-        let mut send = |cession: &mut Cession, change| {
-            cession.is_awaiting_answer = true;
-            world.parcels.insert((cession.handed, change));
+        let split_attempt = world.split_attempt.as_mut()?;
+        let mut send = |split_attempt: &mut SplitAttempt, change| {
+            split_attempt.is_awaiting_answer = true;
+            world.parcels.insert((split_attempt.handed, change));
         };
-        match (step, cession.phase) {
-            (Step::ReadPage, _) => cession.phase = Phase::Read(world.row),
+        match (step, split_attempt.phase) {
+            (Step::ReadPage, _) => split_attempt.phase = Phase::Read(world.row),
             (Step::SendPage, Phase::Read(row)) => {
-                send(cession, row.map(Some));
-                cession.phase = Phase::Copied;
+                send(split_attempt, row.map(Some));
+                split_attempt.phase = Phase::Copied;
             }
             (Step::SendBacklog, _) => {
-                let change = cession.backlog.pop_front();
-                send(cession, change);
+                let change = split_attempt.backlog.pop_front();
+                send(split_attempt, change);
             }
             (Step::HearAnswer, _) => {
-                cession.is_awaiting_answer = false;
-                cession.handed.1 += 1;
+                split_attempt.is_awaiting_answer = false;
+                split_attempt.handed.1 += 1;
             }
-            (Step::Stop, _) => cession.phase = Phase::Stopped,
-            (Step::Resume, _) => cession.phase = Phase::Copied,
-            (Step::ProposeCede, _) => cession.phase = Phase::Proposed,
-            (Step::LogCede, _) => {
-                let is_barred = world.is_called_off && self.keeps(Rule::CallingOffBindsTheSource);
-                world.ceded = Some(cession.handed).filter(|_| !is_barred);
-                world.cession = None;
+            (Step::Stop, _) => split_attempt.phase = Phase::Stopped,
+            (Step::Resume, _) => split_attempt.phase = Phase::Copied,
+            (Step::ProposeSplit, _) => split_attempt.phase = Phase::Proposed,
+            (Step::LogSplit, _) => {
+                let is_barred = world.is_called_off && self.keeps(Rule::CallingOffBindsTheParent);
+                world.split_off = Some(split_attempt.handed).filter(|_| !is_barred);
+                world.split_attempt = None;
             }
             _ => return None,
         }
@@ -209,22 +209,25 @@ impl Model for Split {
     }
 
     fn actions(&self, world: &World, steps: &mut Vec<Step>) {
-        let phase = world.cession.as_ref().map(|cession| cession.phase);
+        let phase = world
+            .split_attempt
+            .as_ref()
+            .map(|split_attempt| split_attempt.phase);
         let is_stopped = matches!(phase, Some(Phase::Stopped | Phase::Proposed))
-            && self.keeps(Rule::TheSourceStopsForTheCut);
-        let is_held = world.ceded.is_none();
+            && self.keeps(Rule::TheParentStopsForTheCut);
+        let is_held = world.split_off.is_none();
         if is_held && !is_stopped && world.writes < MAX_WRITES {
             steps.extend([Some(world.writes + 1), None].map(Step::Write));
         }
-        match &world.cession {
-            Some(cession) => self.leader_steps(cession, world, steps),
+        match &world.split_attempt {
+            Some(split_attempt) => self.leader_steps(split_attempt, world, steps),
             None if is_held && world.attempts < MAX_ATTEMPTS => steps.push(Step::Begin),
             None => {}
         }
         let parcels = world.parcels.iter();
         steps.extend(parcels.map(|(from, change)| Step::Receive(*from, *change)));
         steps.extend([Step::Inherit, Step::CallOff]);
-        if is_held && (world.is_called_off || !self.keeps(Rule::TheMapWaitsForTheSource)) {
+        if is_held && (world.is_called_off || !self.keeps(Rule::TheMapWaitsForTheParent)) {
             steps.push(Step::Discard);
         }
     }
@@ -235,34 +238,34 @@ impl Model for Split {
             Step::Write(row) => {
                 (world.row, world.writes) = (row, world.writes + 1);
                 let is_noted = |_: &_| self.keeps(Rule::WritesFollowTheCopy);
-                if let Some(cession) = world.cession.as_mut().filter(is_noted) {
-                    cession.backlog.push_back(row);
+                if let Some(split_attempt) = world.split_attempt.as_mut().filter(is_noted) {
+                    split_attempt.backlog.push_back(row);
                 }
             }
             Step::Begin => {
                 world.attempts += 1;
-                world.cession = Some(Cession {
+                world.split_attempt = Some(SplitAttempt {
                     handed: (world.attempts, 0),
                     is_awaiting_answer: false,
                     phase: Phase::Begun,
                     backlog: VecDeque::new(),
                 });
             }
-            Step::Drop => world.cession = None,
+            Step::Drop => world.split_attempt = None,
             Step::Receive(from, change) => {
-                world.heir = self.receive(world.heir, from, change);
-                if let Heir::Receiving(at, _) = world.heir {
+                world.child = self.receive(world.child, from, change);
+                if let Child::Receiving(at, _) = world.child {
                     world.answers.insert(at);
                 }
             }
-            Step::Inherit => match world.heir {
-                Heir::Receiving(at, row) if Some(at) == world.ceded => {
-                    world.heir = Heir::Serving(row);
+            Step::Inherit => match world.child {
+                Child::Receiving(at, row) if Some(at) == world.split_off => {
+                    world.child = Child::Serving(row);
                 }
                 _ => return None,
             },
             Step::CallOff => world.is_called_off = true,
-            Step::Discard => world.heir = Heir::Discarded,
+            Step::Discard => world.child = Child::Discarded,
             _ => self.take_leader_step(&mut world, step)?,
         }
         Some(world)
@@ -270,19 +273,20 @@ impl Model for Split {
 
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
-            Property::always(ONE_HOLDER, |_, world: &World| match world.heir {
-                Heir::Serving(row) => world.ceded.is_some() && row == world.row,
+            Property::always(ONE_HOLDER, |_, world: &World| match world.child {
+                Child::Serving(row) => world.split_off.is_some() && row == world.row,
                 _ => true,
             }),
-            Property::always(NO_ORPHAN, |_, world: &World| match world.heir {
-                Heir::Serving(_) => true,
-                Heir::Receiving(at, _) => world.ceded.is_none_or(|handed| handed == at),
-                Heir::Empty | Heir::Discarded => world.ceded.is_none(),
+            Property::always(NO_ORPHAN, |_, world: &World| match world.child {
+                Child::Serving(_) => true,
+                Child::Receiving(at, _) => world.split_off.is_none_or(|handed| handed == at),
+                Child::Empty | Child::Discarded => world.split_off.is_none(),
             }),
             Property::sometimes(
                 "a second attempt hands on the last write",
                 |_, world: &World| {
-                    world.attempts == MAX_ATTEMPTS && world.heir == Heir::Serving(Some(MAX_WRITES))
+                    world.attempts == MAX_ATTEMPTS
+                        && world.child == Child::Serving(Some(MAX_WRITES))
                 },
             ),
         ]

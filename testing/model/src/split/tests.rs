@@ -14,12 +14,12 @@ fn without_any_one_rule_a_split_goes_wrong() {
     for (rule, promise) in [
         (Rule::WritesFollowTheCopy, ONE_HOLDER),
         (Rule::APageGoesBeforeWaitingWrites, ONE_HOLDER),
-        (Rule::TheSourceStopsForTheCut, ONE_HOLDER),
+        (Rule::TheParentStopsForTheCut, ONE_HOLDER),
         (Rule::ParcelsCountInOrder, ONE_HOLDER),
         (Rule::AttemptsStartEmpty, ONE_HOLDER),
         (Rule::OnlyLaterAttemptsReplace, NO_ORPHAN),
-        (Rule::CallingOffBindsTheSource, NO_ORPHAN),
-        (Rule::TheMapWaitsForTheSource, NO_ORPHAN),
+        (Rule::CallingOffBindsTheParent, NO_ORPHAN),
+        (Rule::TheMapWaitsForTheParent, NO_ORPHAN),
     ] {
         let without = Some(rule);
         let checker = Split { without }.checker();

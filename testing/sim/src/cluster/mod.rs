@@ -1,7 +1,7 @@
 //! A cluster of production nodes on simulated machines.
 
-mod council;
 mod member;
+mod oracle_membership;
 mod stores;
 mod whereabouts;
 

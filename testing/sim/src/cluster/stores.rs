@@ -12,7 +12,7 @@ const READABLE: &str = "an inspected store can be read";
 
 impl Cluster {
     /// Says why not, unless every replica has caught up, each group's replicas hold the very same
-    /// bytes but for what sieves have taken, and no row is left prepared.
+    /// bytes but for what compaction filters have taken, and no row is left prepared.
     pub fn check_settled(&self) -> Result<(), String> {
         if self.is_replacing_oracle.get() {
             return Err("an oracle is still being replaced".into());
@@ -22,7 +22,7 @@ impl Cluster {
         }
         let sifted = self.sifted();
         self.check_slots()?;
-        self.check_only_leftovers_were_taken(&sifted)?;
+        self.check_only_garbage_was_taken(&sifted)?;
         self.check_nothing_is_left_behind()?;
         for group in self.groups() {
             self.compare_replicas(group, |it| sifted.contains(it))?;
@@ -66,13 +66,17 @@ impl Cluster {
         }
     }
 
-    /// Says why not, unless every replica's sieve drops all of its history, and no grave is left.
+    /// Says why not, unless every replica's compaction filter drops all of its history, and no table
+    /// tombstone is left.
     pub fn check_reclaimed(&self) -> Result<(), String> {
         for group in self.groups().filter(|it| it.shard().is_some()) {
             for holder in self.holders(group) {
-                let (store, sieve) = (holder.drive().inspect(), holder.drive().sieve(group));
+                let (store, compaction_filter) = (
+                    holder.drive().inspect(),
+                    holder.drive().compaction_filter(group),
+                );
                 let is_kept = |(space, key, value): &Record| {
-                    sieve
+                    compaction_filter
                         .as_ref()
                         .is_none_or(|it| !it.drops(*space, key, value))
                 };
@@ -88,38 +92,47 @@ impl Cluster {
         Ok(())
     }
 
-    /// Replicas may differ by what any sieve has taken, so that must be history, or a dropped table's.
-    fn check_only_leftovers_were_taken(&self, sifted: &BTreeSet<Record>) -> Result<(), String> {
-        let graves = self.graves_ever_dug();
+    /// Replicas may differ by what any compaction filter has taken, so that must be history, or a
+    /// dropped table's.
+    fn check_only_garbage_was_taken(&self, sifted: &BTreeSet<Record>) -> Result<(), String> {
+        let table_tombstones = self.table_tombstones_ever_written();
         let is_dropped = |(space, key, _): &Record| {
-            let grave = Key::from_bytes(key).map(|key| shard::history::grave_key(key.table()));
-            *space == Space::Latest && grave.is_some_and(|grave| graves.contains(&grave))
+            let table_tombstone =
+                Key::from_bytes(key).map(|key| shard::history::table_tombstone_key(key.table()));
+            *space == Space::Latest
+                && table_tombstone
+                    .is_some_and(|table_tombstone| table_tombstones.contains(&table_tombstone))
         };
         match (sifted.iter()).find(|it| !inspect::is_history(it) && !is_dropped(it)) {
-            Some(live) => Err(format!("a sieve took {live:?}, which is no leftover")),
+            Some(live) => Err(format!(
+                "a compaction filter took {live:?}, which is not garbage"
+            )),
             None => Ok(()),
         }
     }
 
-    fn graves_ever_dug(&self) -> BTreeSet<Key> {
+    fn table_tombstones_ever_written(&self) -> BTreeSet<Key> {
         let keys = self.versions().into_iter().map(|(key, _)| key);
-        keys.filter(|it| it.table() == TableId::GRAVES).collect()
+        keys.filter(|it| it.table() == TableId::TABLE_TOMBSTONES)
+            .collect()
     }
 
-    pub fn has_grave(&self, table: TableId) -> bool {
-        let key = shard::history::grave_key(table);
+    pub fn has_table_tombstone(&self, table: TableId) -> bool {
+        let key = shard::history::table_tombstone_key(table);
         let group = self.map().shard_for(key.slot()).id.into();
         let store = self.holders(group)[0].drive().inspect();
         let store = &*store;
-        let grave = shard::Versions { store, group }.latest(&key);
-        grave.expect(READABLE).is_some_and(|it| it.row.is_some())
+        let table_tombstone = shard::Versions { store, group }.latest(&key);
+        table_tombstone
+            .expect(READABLE)
+            .is_some_and(|it| it.row.is_some())
     }
 
     /// No split is under way, and each replica's own store gives it the slots that the map does.
     fn check_slots(&self) -> Result<(), String> {
         let map = self.map();
         if let Some(split) = map.splits().first() {
-            return Err(format!("shard {} is splitting", split.source));
+            return Err(format!("shard {} is splitting", split.parent));
         }
         for shard in map.shards() {
             for holder in self.holders(shard.id.into()) {
@@ -133,7 +146,7 @@ impl Cluster {
         Ok(())
     }
 
-    /// A node keeps nothing of a shard that has moved away, nor of an heir that was given up.
+    /// A node keeps nothing of a shard that has moved away, nor of a child that was given up.
     fn check_nothing_is_left_behind(&self) -> Result<(), String> {
         for group in self.map().shard_ids().map(GroupId::from) {
             let holders = self.holders(group);
@@ -149,7 +162,7 @@ impl Cluster {
     }
 
     /// Every committed version of every row, according to one replica of each shard and to what
-    /// sieves have taken.
+    /// compaction filters have taken.
     pub fn versions(&self) -> Vec<(Key, shard::Version)> {
         let of_shard = |group| contents(&*self.holders(group)[0].drive().inspect(), group);
         let groups = self.groups().filter(|group| group.shard().is_some());

@@ -25,7 +25,7 @@ impl Cluster {
             .max_by_key(|it| it.version())
     }
 
-    /// The oracle's group, the map's, and each shard's and heir's.
+    /// The oracle's group, the map's, and each shard's and child's.
     pub fn groups(&self) -> impl Iterator<Item = GroupId> + use<> {
         let shards: Vec<_> = self.map().groups().map(|it| it.id.into()).collect();
         [GroupId::ORACLE, GroupId::MAP].into_iter().chain(shards)
@@ -36,7 +36,7 @@ impl Cluster {
         let map = self.map();
         let ids: Vec<_> = match group.shard() {
             Some(shard) => (map.group_of(shard).iter().flat_map(|it| it.holders())).collect(),
-            None => map.council().holders().map(|it| it.id).collect(),
+            None => map.oracle_membership().holders().map(|it| it.id).collect(),
         };
         let names: Vec<_> = ids.iter().map(|&id| map.node(id).name.as_str()).collect();
         let holds = |member: &&Member| names.contains(&member.name());

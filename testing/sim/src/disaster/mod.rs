@@ -18,7 +18,7 @@ use crate::cluster::{Cluster, Layout, Member};
 use crate::run::Summary;
 
 /// How long the cluster has for each thing that is demanded of it after the disaster.
-const PATIENCE: Duration = Duration::from_secs(120);
+const TIMEOUT: Duration = Duration::from_secs(120);
 
 /// How the copy that is left falls behind.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -184,7 +184,7 @@ impl Disaster<'_> {
     /// Runs the command as an operator would, who may be interrupted. Returns what was lost.
     async fn recover(&self, discards: &mut Vec<Discard>) -> Result<Option<Loss>, Violation> {
         let (admin, host, mut loss) = (self.cluster.admin(), self.sim.host(), None);
-        let mut spans = vec![PATIENCE];
+        let mut spans = vec![TIMEOUT];
         if self.random.chance(0.3) {
             spans.insert(
                 0,
@@ -214,7 +214,7 @@ impl Disaster<'_> {
     }
 
     async fn demand<T>(&self, what: &str, work: impl Future<Output = T>) -> Result<T, Violation> {
-        let outcome = self.sim.host().timeout(PATIENCE, work).await;
+        let outcome = self.sim.host().timeout(TIMEOUT, work).await;
         outcome.map_err(|_| self.stuck(&format!("does not {what}")))
     }
 

@@ -30,7 +30,8 @@ impl Saboteur {
         leader.drive().put_off_compaction();
         self.kill(&victim);
         self.load_and_rest().await;
-        // Reads renew leases and reckoners raise bounds, so either would move the log on between shipments.
+        // Reads renew leases and safe-point services raise bounds, so either would move the log on
+        // between shipments.
         self.host.sleep(LULL).await;
         cluster.coordinators.iter().for_each(|it| it.pause());
 
@@ -44,7 +45,7 @@ impl Saboteur {
                 frame.from == name
                     && labels.any(|it| matches!(it, Label::Request(m, _) if m == method))
             };
-            if asks(Method::Reckon) {
+            if asks(Method::GetSafePoint) {
                 return Fate::Lose;
             }
             if !asks(Method::Snapshot) {
@@ -165,7 +166,7 @@ impl Saboteur {
         self.comes_about(MAX_STEP, has_recovered).await;
     }
 
-    /// The last two of `trio` leave the group. Returns once they are being taught it again.
+    /// The last two of `trio` leave the group. Returns once they are being sent it again.
     async fn begin_to_move_back(&self, group: GroupId, trio: &[Member; 3]) {
         let (cluster, movers) = (&self.cluster, &trio[1..]);
         for member in movers {

@@ -32,7 +32,7 @@ impl Saboteur {
         }
     }
 
-    /// The operator may lose patience, and then either leaves the node draining or takes it back.
+    /// The operator may give up, and then either leaves the node draining or takes it back.
     async fn drain(&self) {
         let living: Vec<_> = self.cluster.living_data_nodes().cloned().collect();
         let (victim, admin) = (self.random.pick(&living), self.cluster.admin());
@@ -42,8 +42,8 @@ impl Saboteur {
         let Ok(drain) = drain else {
             return self.join();
         };
-        let patience = Duration::from_millis(self.random.pick(&[20, 300, 3000]));
-        match self.host.timeout(patience, drain.finish(|_| {})).await {
+        let timeout = Duration::from_millis(self.random.pick(&[20, 300, 3000]));
+        match self.host.timeout(timeout, drain.finish(|_| {})).await {
             Ok(Ok(())) if self.cluster.living_data_nodes().count() > REPLICAS => {
                 tracing::info!("{} is switched off", victim.name());
                 victim.bury();

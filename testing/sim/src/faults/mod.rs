@@ -318,7 +318,7 @@ impl Saboteur {
         self.host.sleep(self.random.span(span)).await;
     }
 
-    /// Lets a fault last: for a blink, for about an election, or beyond every caller's patience.
+    /// Lets a fault last: for a blink, for about an election, or beyond every caller's timeout.
     async fn linger(&self) {
         let most_ms = [10, 300, 1000, 2000, 2000, 3000, 4000, LONGEST_MS];
         let most_ms = self.random.pick(&most_ms);

@@ -141,7 +141,7 @@ impl Saboteur {
 
     /// A coordinator stops hearing from some shards, or from the oracles, in the middle of its commits.
     /// Its clock races,
-    /// so that its patience runs out within the run. Half of the time, no detour brings it the answers.
+    /// so that its timeout runs out within the run. Half of the time, no detour brings it the answers.
     pub(super) async fn maroon(&self) {
         let victim = self.random.pick(&self.cluster.coordinators);
         self.mid_burst().await;

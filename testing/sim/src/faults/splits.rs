@@ -15,7 +15,7 @@ use crate::cluster::Member;
 /// Beyond this, a run's few rows would seldom share a shard.
 const MAX_SHARDS: usize = 9;
 
-/// Holds back a source's messages to its heir, from some step on.
+/// Holds back a parent's messages to its child, from some step on.
 #[derive(Default)]
 struct Trap {
     /// The sender and the receiver of the first that was held.
@@ -47,8 +47,8 @@ impl Saboteur {
             at: random.chance(0.3).then_some(at),
             onto: onto.collect(),
         };
-        let heir = self.cluster.admin().split(&order).await;
-        tracing::info!("{order:?}: {heir:?}");
+        let child = self.cluster.admin().split(&order).await;
+        tracing::info!("{order:?}: {child:?}");
     }
 
     pub(super) async fn harry_split(&self) {
@@ -62,13 +62,13 @@ impl Saboteur {
             let mut nodes = self.cluster.data_nodes.iter();
             nodes.find(|it| it.name() == name).cloned()
         };
-        let [source, heir] = caught.map(|name| named(name).expect("data nodes split"));
+        let [parent, child] = caught.map(|name| named(name).expect("data nodes split"));
         // So that the rest of the split meets transactions in flight.
         _ = self.host.timeout(MAX_AMBUSH / 2, self.mid_burst()).await;
-        let victim = self.random.pick(&[source.clone(), source.clone(), heir]);
+        let victim = self.random.pick(&[parent.clone(), parent.clone(), child]);
         match self.random.below(8) {
             0 => network.release(),
-            1 | 2 => self.cut_unheard(&source).await,
+            1 | 2 => self.cut_unheard(&parent).await,
             3 => {
                 network.release();
                 self.idle(10).await;
@@ -80,7 +80,7 @@ impl Saboteur {
                 network.release();
             }
             5 | 6 => self.cut_undecided(&trap).await,
-            _ => self.overtake(&source, &trap).await,
+            _ => self.overtake(&parent, &trap).await,
         }
     }
 
@@ -128,11 +128,11 @@ impl Saboteur {
         network.release();
     }
 
-    /// The source's last answers before the split are lost, so its callers ask both halves again.
-    async fn cut_unheard(&self, source: &Member) {
+    /// The parent's last answers before the split are lost, so its callers ask both halves again.
+    async fn cut_unheard(&self, parent: &Member) {
         let network = &self.cluster.network;
         for coordinator in &*self.cluster.coordinators {
-            network.cut_one_way(source, coordinator);
+            network.cut_one_way(parent, coordinator);
         }
         self.idle(20).await;
         network.release();
@@ -140,7 +140,7 @@ impl Saboteur {
         network.heal();
     }
 
-    /// Readers pass transactions that are decided only once the heir has their rows.
+    /// Readers pass transactions that are decided only once the child has their rows.
     async fn cut_undecided(&self, trap: &Trap) {
         trap.loses_decisions.set(true);
         _ = self.host.timeout(MAX_AMBUSH / 2, self.mid_burst()).await;
@@ -148,17 +148,17 @@ impl Saboteur {
         self.cluster.network.release();
     }
 
-    /// The source's leader is replaced without knowing, and what it had sent arrives late.
-    async fn overtake(&self, source: &Member, trap: &Trap) {
+    /// The parent's leader is replaced without knowing, and what it had sent arrives late.
+    async fn overtake(&self, parent: &Member, trap: &Trap) {
         let network = &self.cluster.network;
-        network.isolate(source, self.cluster.data_nodes.iter().map(|it| &**it));
-        source.set_clock_rate(0);
+        network.isolate(parent, self.cluster.data_nodes.iter().map(|it| &**it));
+        parent.set_clock_rate(0);
         trap.is_open.set(true);
         self.host.sleep(MAX_AMBUSH / 2).await;
         self.idle(1500).await;
         network.heal();
         network.release();
-        source.set_clock_rate(100);
+        parent.set_clock_rate(100);
     }
 
     fn lay_trap(&self) -> Rc<Trap> {

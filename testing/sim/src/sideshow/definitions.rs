@@ -172,7 +172,7 @@ impl Sideshow for Builds {
     async fn judge(&self, stage: &mut Stage<'_>) -> Result<(), Halt> {
         let unfinished = "SELECT count(*) FROM pg_index WHERE NOT indisvalid";
         if stage.client.integer(unfinished).await? > 0 {
-            // Asked again, until it has been adopted or the run loses patience.
+            // Asked again, until it has been adopted or the run gives up.
             return Err(Failure::Disconnected.into());
         }
         self.check(stage).await

@@ -17,11 +17,11 @@ use crate::client::{Failure, Reply};
 pub const ROW_LOCKS: Bill = Bill {
     name: "row-locks",
     catches: &[
-        "bequeath-no-pins",
+        "hand-over-no-row-locks",
         "commit-lost-locks",
-        "ignore-a-blanket",
-        "ignore-pins",
-        "prepare-without-pins",
+        "ignore-a-range-lock",
+        "ignore-row-locks",
+        "prepare-without-row-locks",
     ],
     make: |random| Holders::of(&[Kind::Row], random),
 };
@@ -31,7 +31,7 @@ pub const ADVISORY_LOCKS: Bill = Bill {
     catches: &[
         "commit-without-the-sessions-locks",
         "trust-the-sessions-locks",
-        "wait-behind-ones-own-blanket",
+        "wait-behind-ones-own-range-lock",
     ],
     make: |random| Holders::of(&[Kind::Session, Kind::Session, Kind::Transaction], random),
 };

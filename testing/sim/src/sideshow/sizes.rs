@@ -14,7 +14,7 @@ use crate::client::Failure;
 pub const SIZES: Bill = Bill {
     name: "sizes",
     catches: &[
-        "log-every-pin",
+        "log-every-row-lock",
         "rewind-without-bound",
         "skip-what-a-shard-left",
     ],

@@ -28,7 +28,7 @@ pub struct Troupe {
     host: Host,
     random: Random,
     /// After this long without an answer, a client may hang up.
-    patience: Duration,
+    timeout: Duration,
     running: Cell<usize>,
     is_stopping: Cell<bool>,
     pub is_resting: Cell<bool>,
@@ -57,7 +57,7 @@ impl Troupe {
             show: (bill.make)(&random),
             cluster: cluster.clone(),
             host: cluster.host(),
-            patience: Duration::from_millis(random.pick(&[500, 2000, 30_000])),
+            timeout: Duration::from_millis(random.pick(&[500, 2000, 30_000])),
             random,
             running: Self::CLIENTS.into(),
             is_stopping: Cell::default(),
@@ -156,7 +156,7 @@ impl Troupe {
                 life,
             })
         };
-        let wrong = match or(work, self.lose_patience(coordinator, life)).await {
+        let wrong = match or(work, self.time_out(coordinator, life)).await {
             Ok(open) => {
                 *line = Some(open);
                 return true;
@@ -182,8 +182,8 @@ impl Troupe {
         Err(Failure::Disconnected.into())
     }
 
-    async fn lose_patience(&self, coordinator: usize, life: u64) -> Result<Line, Halt> {
-        let deadline = self.host.now() + self.patience;
+    async fn time_out(&self, coordinator: usize, life: u64) -> Result<Line, Halt> {
+        let deadline = self.host.now() + self.timeout;
         loop {
             self.host.sleep(LOOK_EVERY).await;
             let is_gone = self.cluster.coordinators[coordinator].starts() != life;

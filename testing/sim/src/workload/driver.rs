@@ -27,7 +27,7 @@ pub struct Load {
     /// How many transactions each client may run in one burst.
     pub burst_length: u64,
     /// After this long without an answer, a client may hang up and try another coordinator.
-    pub patience: Duration,
+    pub timeout: Duration,
     /// The chance that a transaction is interrupted on purpose, by a hang-up, a timeout or a cancel.
     pub interruptions: f64,
     /// The chance that a transaction which tells its snapshot imports an earlier one.
@@ -41,7 +41,7 @@ impl Load {
             clients: random.pick(&[2, 3, 4, 6, 10]),
             burst_every: Duration::from_millis(random.pick(&[100, 200, 350])),
             burst_length: random.pick(&[1, 2, 3]),
-            patience: Duration::from_millis(random.pick(&[150, 500, 2000, 30_000])),
+            timeout: Duration::from_millis(random.pick(&[150, 500, 2000, 30_000])),
             interruptions: random.pick(&[0.0, 0.0, 0.05, 0.2]),
             imports: random.pick(&[0.0, 0.1, 0.5]),
         }
@@ -276,7 +276,7 @@ impl Clients {
         if let Some(Interruption::Timeout(span)) = interruption {
             let set = format!("SET statement_timeout = {}", span.as_millis() + 1);
             let set = async { open.client.execute(&set).await.or(Err(HungUp)) };
-            let give_up = async { Err(self.lose_patience(open.coordinator, open.life).await) };
+            let give_up = async { Err(self.time_out(open.coordinator, open.life).await) };
             or(set, give_up).await.ok()?;
         }
         if let Some(Interruption::Cancel(span)) = interruption {
@@ -291,7 +291,7 @@ impl Clients {
         let give_up = async {
             match interruption {
                 Some(Interruption::HangUp(span)) => self.host.sleep(span).await,
-                _ => return Err(self.lose_patience(open.coordinator, open.life).await),
+                _ => return Err(self.time_out(open.coordinator, open.life).await),
             }
             Err(HungUp)
         };
@@ -323,7 +323,7 @@ impl Clients {
     async fn dial(&self, coordinator: usize) -> Option<Line> {
         let life = self.cluster.coordinators[coordinator].starts();
         let connect = async { self.cluster.connect(coordinator).await.or(Err(HungUp)) };
-        let give_up = async { Err(self.lose_patience(coordinator, life).await) };
+        let give_up = async { Err(self.time_out(coordinator, life).await) };
         Some(Line {
             client: or(connect, give_up).await.ok()?,
             coordinator,
@@ -331,9 +331,9 @@ impl Clients {
         })
     }
 
-    async fn lose_patience(&self, coordinator: usize, life: u64) -> HungUp {
+    async fn time_out(&self, coordinator: usize, life: u64) -> HungUp {
         const LOOK_EVERY: Duration = Duration::from_millis(150);
-        let deadline = self.now() + self.load.patience;
+        let deadline = self.now() + self.load.timeout;
         loop {
             self.host.sleep(LOOK_EVERY).await;
             // A machine that lost its power never said goodbye. TCP's keep-alives would find out.

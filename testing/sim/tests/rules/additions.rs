@@ -228,7 +228,7 @@ fn a_waiting_writer_is_not_overtaken_by_later_additions() {
 }
 
 #[test]
-fn an_addition_that_outwaits_its_patience_still_shares_its_row() {
+fn an_addition_that_outwaits_its_timeout_still_shares_its_row() {
     tell(async |bank| {
         let (mut holder, mut teller) = (bank.teller().await, bank.teller().await);
         holder.run("BEGIN").await.unwrap();
@@ -364,9 +364,9 @@ fn an_addition_with_a_cast_of_its_own_takes_its_turn() {
 }
 
 #[test]
-fn additions_behind_one_that_is_undecided_fill_its_tally_and_then_wait_for_the_row() {
+fn additions_behind_one_that_is_undecided_fill_its_escrow_and_then_wait_for_the_row() {
     let mut settings = Settings::default();
-    settings.shard.max_tally_bytes = 2000;
+    settings.shard.max_escrow_bytes = 2000;
     tell_with(settings, &["add-without-bound"], async |bank| {
         bank.lose_questions_of(Bob);
         let undecided = bank.prepared_addition(0).await.unwrap();
@@ -374,7 +374,7 @@ fn additions_behind_one_that_is_undecided_fill_its_tally_and_then_wait_for_the_r
         while let Ok(addition) = bank.prepared_addition(1).await {
             addition.finish(Committed(addition.commit().await)).await;
             added += 1;
-            assert!(added < 20, "the tally has no bound");
+            assert!(added < 20, "the escrow has no bound");
         }
         assert!(added > 5);
         let mut teller = bank.teller().await;

@@ -151,14 +151,18 @@ fn a_deadlock_through_a_sessions_lock_and_a_row_is_broken_within_200_ms() {
 }
 
 #[test]
-fn a_session_does_not_wait_behind_its_own_transactions_blanket() {
+fn a_session_does_not_wait_behind_its_own_transactions_range_lock() {
     let mut settings = Settings::default();
     settings.shard.max_note_bytes = 1;
-    tell_with(settings, &["wait-behind-ones-own-blanket"], async |bank| {
-        let mut locker = bank.holder("SELECT pg_advisory_xact_lock(3)").await;
-        let again = locker.run("SELECT pg_advisory_lock(3)");
-        bank.promptly(again).await.unwrap();
-    });
+    tell_with(
+        settings,
+        &["wait-behind-ones-own-range-lock"],
+        async |bank| {
+            let mut locker = bank.holder("SELECT pg_advisory_xact_lock(3)").await;
+            let again = locker.run("SELECT pg_advisory_lock(3)");
+            bank.promptly(again).await.unwrap();
+        },
+    );
 }
 
 fn lock_shared(count: usize) -> String {

@@ -98,8 +98,8 @@ fn a_shard_that_cannot_reach_the_oracle_keeps_its_rows_prepared() {
 }
 
 #[test]
-fn a_decision_that_goes_unanswered_is_unknown_and_neither_rerun_nor_rolled_back() {
-    let bugs = ["rerun-unknown-outcome", "roll-back-unknown-outcome"];
+fn a_decision_that_goes_unanswered_is_unknown_and_neither_retried_nor_rolled_back() {
+    let bugs = ["retry-unknown-outcome", "roll-back-unknown-outcome"];
     tell_catching(&bugs, async |bank| {
         let (cluster, mut teller) = (&bank.cluster, bank.teller().await);
         teller.transfer(&[(Alice, 0), (Bob, 0)]).await.unwrap();

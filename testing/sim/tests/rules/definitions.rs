@@ -394,7 +394,7 @@ fn an_index_that_fails_or_is_cancelled_leaves_nothing_behind() {
         let stored = bank.cluster.versions().into_iter().map(|it| it.0.table());
         for table in stored.filter(|it| *it > bank.key(Alice).table()) {
             assert!(
-                bank.cluster.has_grave(table),
+                bank.cluster.has_table_tombstone(table),
                 "{table} will never be reclaimed"
             );
         }

@@ -44,7 +44,7 @@ fn tell(story: impl AsyncFnOnce(&Cluster, &mut Client)) {
 }
 
 /// Payers credit account 0 all at once. A `Write` would show that one of them ran as an ordinary
-/// transaction, or found the row locked instead of joining its tally.
+/// transaction, or found the row locked instead of joining its escrow.
 fn payments_run_blind_and_side_by_side(columns: &str, key: &str, amount: &str) {
     tell(async |cluster, db| {
         let create = format!("CREATE TABLE a ({columns})");

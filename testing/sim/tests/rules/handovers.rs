@@ -41,7 +41,7 @@ fn a_successor_carries_on_with_the_locks_and_waits_out_no_lease() {
 }
 
 #[test]
-fn a_successor_acknowledges_a_bequeathed_prepare_and_does_not_abort_it() {
+fn a_successor_acknowledges_a_handed_over_prepare_and_does_not_abort_it() {
     tell(async |bank| {
         let (transfer, addition) = (bank.prepared_transfer().await, bank.begin_blind().await);
         bank.call(Bob, addition.fused(Carol, 5)).await.unwrap();
@@ -91,7 +91,8 @@ fn a_successor_admits_a_blind_transaction_that_was_on_its_way_but_none_twice() {
 }
 
 /// A transfer has committed, and its credit waits in the log behind an undecided addition. A late copy
-/// of the credit's request tries to begin another stay, which would be bequeathed under the same name.
+/// of the credit's request tries to begin another lock incarnation, which would be handed over under
+/// the same name.
 async fn hand_over_a_late_copy<'a>(bank: &'a Bank<'a>) -> Puppet<'a> {
     bank.lose_questions_of(Bob);
     let undecided = bank.prepared_addition(1).await.unwrap();
@@ -155,8 +156,8 @@ fn a_shortened_lease_still_covers_every_answer_that_was_given() {
 }
 
 #[test]
-fn a_bequest_is_not_honoured_once_another_leader_has_served() {
-    tell_catching(&["honour-an-old-bequest"], async |bank| {
+fn a_handover_state_is_not_restored_once_another_leader_has_served() {
+    tell_catching(&["restore-an-old-handover-state"], async |bank| {
         let transfer = bank.locked_transfer().await;
         calm(bank).await;
         let first = bank.hand_over(bank.group(Bob)).await;
@@ -172,7 +173,7 @@ fn a_bequest_is_not_honoured_once_another_leader_has_served() {
 }
 
 #[test]
-fn a_leader_whose_successor_dies_takes_up_its_own_bequest() {
+fn a_leader_whose_successor_dies_takes_up_its_own_handover_state() {
     tell(async |bank| {
         let credit = bank.begin().await;
         credit.add(Bob, 10).await.unwrap();

@@ -54,7 +54,7 @@ impl Bank<'_> {
         teller.transfer(&[(Alice, -10), (Bob, 10)]).await.unwrap();
     }
 
-    /// Lets ages pass, and all leftovers go.
+    /// Lets ages pass, and all garbage goes.
     pub async fn pass_ages(&self) {
         let mut teller = self.teller().await;
         let end = self.sim.now() + AGES;
@@ -238,7 +238,7 @@ fn an_old_snapshot_keeps_no_decisions_and_no_forgotten_ticket_prepares() {
         let paid = bank.now().await;
         bank.pay_bob().await;
         bank.pass_ages().await;
-        assert!(bank.oracle.recorded().await.unwrap().mark.0 > paid);
+        assert!(bank.oracle.recorded().await.unwrap().watermark.0 > paid);
         assert!(matches!(slow.prepare(Carol).await, Err(Refusal::LocksLost)));
 
         // A transaction of any age commits, since it takes its ticket only then.
@@ -263,11 +263,11 @@ fn a_deposed_leader_does_not_take_a_forgotten_commit_for_an_abort() {
         divert(
             &bank.cluster,
             &old,
-            Passage::Sent(Method::Reckon),
+            Passage::Sent(Method::GetSafePoint),
             Fate::Lose,
         );
         bank.pass_ages().await;
-        assert!(bank.oracle.recorded().await.unwrap().mark > transfer.ticket());
+        assert!(bank.oracle.recorded().await.unwrap().watermark > transfer.ticket());
         old.set_clock_rate(100);
         bank.sim.sleep(250 * MILLISECOND).await;
         assert_eq!(reader.certain_balance(&old, Bob).await, None);
@@ -476,13 +476,14 @@ fn importers_of_one_snapshot_write_apart_and_fail_at_once_on_a_newer_version() {
 }
 
 #[test]
-fn a_grave_outlasts_a_shard_that_has_not_heard_of_it_and_then_goes_with_every_replicas_rows() {
-    tell(&["delete-a-grave-at-the-horizon"], async |bank| {
+fn a_table_tombstone_outlasts_a_shard_that_has_not_heard_of_it_and_then_goes_with_every_replicas_rows()
+ {
+    tell(&["delete-a-table-tombstone-at-the-horizon"], async |bank| {
         let (cluster, table) = (&bank.cluster, bank.key(Bob).table());
         let (group, absent) = (bank.group(Bob), bank.leader(Bob));
         // Bob's leader goes on leading, but hears of no horizon.
         tap(cluster, &absent, |passages| {
-            match passages.contains(&Passage::Sent(Method::Reckon)) {
+            match passages.contains(&Passage::Sent(Method::GetSafePoint)) {
                 true => Fate::Lose,
                 false => Fate::Deliver,
             }
@@ -494,12 +495,12 @@ fn a_grave_outlasts_a_shard_that_has_not_heard_of_it_and_then_goes_with_every_re
             .unwrap();
         // History waits for a shard that is not heard from, but not for ever.
         bank.sim.sleep(LONGEST_SNAPSHOT + AGES).await;
-        assert!(cluster.has_grave(table));
+        assert!(cluster.has_table_tombstone(table));
 
         absent.crash();
         cluster.network.release();
         bank.sim.sleep(2 * AGES).await;
-        assert!(!cluster.has_grave(table));
+        assert!(!cluster.has_table_tombstone(table));
         absent.revive();
         bank.sim.sleep(AGES).await;
         cluster.check_reclaimed().unwrap();
@@ -602,7 +603,7 @@ fn a_snapshot_that_is_sent_again_after_a_compaction_brings_the_bounds() {
         bank.sim.sleep(2 * SECOND).await;
         bank.compact();
 
-        // A compaction of the drive's own could take the leftover before it is sent.
+        // A compaction of the drive's own could take the garbage before it is sent.
         leader.drive().put_off_compaction();
         let leftover = [bank.key(Alice).as_bytes(), &[0; 8]].concat();
         let mut batch = storage::Batch::default();

@@ -82,7 +82,7 @@ fn an_addition_is_a_held_lock_to_nowait_and_outlasts_a_handover() {
 #[test]
 fn one_who_waits_to_own_its_row_is_not_refused_for_the_crowd_behind_it() {
     let mut settings = Settings::default();
-    (settings.shard.max_crowd, settings.shard.crowd_patience) = (0, MILLISECOND);
+    (settings.shard.max_crowd, settings.shard.crowd_timeout) = (0, MILLISECOND);
     tell_with(settings, &["turn-an-adder-out-of-its-row"], async |bank| {
         let declare = "ALTER TABLE accounts ALTER balance SET (reservable = true)";
         bank.teller().await.run(declare).await.unwrap();
@@ -275,7 +275,7 @@ fn a_time_among_the_arguments_of_execute_follows_the_lock_too() {
 
 /// The other's number lies between the two that the first run drew.
 #[test]
-fn a_rerun_reuses_no_number_that_is_below_anothers() {
+fn a_retry_reuses_no_number_that_is_below_anothers() {
     let draw = "nextval('events_id_seq')";
     let later = format!("CASE WHEN pg_sleep(0.4) IS NULL THEN 0 ELSE {draw} END");
     let post = format!("INSERT INTO events VALUES ({draw}, 2, alice), ({later}, 2, alice)");
@@ -309,7 +309,7 @@ fn a_transaction_that_is_run_again_unseen_draws_again_under_its_lock() {
 }
 
 #[test]
-fn a_rerun_skips_no_row_that_only_its_first_run_has_spilled() {
+fn a_retry_skips_no_row_that_only_its_first_run_has_spilled() {
     let mut settings = Settings::default();
     settings.shard.spill_bytes = 1 << 10;
     tell_with(settings, &[], async |bank| {
@@ -330,7 +330,7 @@ fn a_rerun_skips_no_row_that_only_its_first_run_has_spilled() {
 
 /// The first run loses Alice with her leader, and the news of its end does not reach Bob.
 #[test]
-fn a_rerun_skips_no_row_that_its_interrupted_run_has_yet_to_release() {
+fn a_retry_skips_no_row_that_its_interrupted_run_has_yet_to_release() {
     tell(async |bank| {
         let (cluster, mut worker) = (&bank.cluster, bank.teller().await);
         assert_ne!(bank.leader(Alice).name(), bank.leader(Bob).name());

@@ -26,7 +26,7 @@ pub async fn is_held(bank: &Bank<'_>, account: &str, mode: &str) -> bool {
 
 #[test]
 fn locks_and_writes_conflict_as_in_postgresql_and_hold_up_no_reader() {
-    tell_catching(&["ignore-pins"], async |bank| {
+    tell_catching(&["ignore-row-locks"], async |bank| {
         let modes = ["KEY SHARE", "SHARE", "NO KEY UPDATE", "UPDATE"];
         for (statement, conflicts) in [
             (lock("bob", modes[0]), [false, false, false, true]),
@@ -188,7 +188,7 @@ fn a_transaction_that_only_locked_learns_at_its_commit_that_the_lock_was_lost() 
 
 #[test]
 fn a_prepared_lock_outlives_its_leader() {
-    tell_catching(&["prepare-without-pins"], async |bank| {
+    tell_catching(&["prepare-without-row-locks"], async |bank| {
         let writer = bank.begin().await;
         writer.add(Alice, 1).await.unwrap();
         writer
@@ -207,7 +207,7 @@ fn a_prepared_lock_outlives_its_leader() {
 
 #[test]
 fn a_successor_carries_on_with_each_lock_in_its_mode() {
-    tell_catching(&["bequeath-no-pins"], async |bank| {
+    tell_catching(&["hand-over-no-row-locks"], async |bank| {
         let mut sharer = bank.holder(&lock("bob", "SHARE")).await;
         bank.sim.sleep(SECOND / 2).await;
         bank.hand_over(bank.group(Bob)).await;
@@ -221,7 +221,7 @@ fn a_successor_carries_on_with_each_lock_in_its_mode() {
 fn locks_that_outgrow_their_memory_still_keep_others_out_but_not_their_holder() {
     let mut settings = Settings::default();
     settings.shard.max_note_bytes = 1;
-    tell_with(settings, &["ignore-a-blanket"], async |bank| {
+    tell_with(settings, &["ignore-a-range-lock"], async |bank| {
         let mut sharer = bank.holder("SELECT * FROM accounts FOR SHARE").await;
         assert!(!is_held(bank, "bob", "SHARE").await);
         let mut writer = bank.holder("SELECT 1").await;

@@ -440,7 +440,7 @@ fn a_decision_waits_for_two_disks() {
 }
 
 #[test]
-fn the_store_stays_level_while_the_mark_moves() {
+fn the_store_stays_level_while_the_watermark_moves() {
     tell(async |bank| {
         let oracle = &client(bank);
         let (mut sizes, mut previous) = (Vec::new(), Vec::new());
@@ -479,7 +479,7 @@ fn a_lookup_reads_at_most_one_key_however_much_is_kept() {
 }
 
 #[test]
-fn a_full_oracle_gives_no_tickets_until_the_mark_moves() {
+fn a_full_oracle_gives_no_tickets_until_the_watermark_moves() {
     const LIMIT: u64 = 20_000;
     const SAVE: Duration = Duration::from_millis(150);
     let mut settings = with_cache(16 << 10);

@@ -679,7 +679,7 @@ fn nor_as_an_owner_by_evicting_it_with_a_revocation_of_its_own() {
             ALTER TABLE a OWNER TO clerk; ALTER TABLE b OWNER TO clerk";
         admin.run(setup).await.unwrap();
         let _holders = [bank.holder("LOCK z").await, bank.holder("LOCK b").await];
-        // Its patience is spent on `z`, and runs out while the other has `a` and waits for `b`.
+        // Its time is spent on `z`, and runs out while the other has `a` and waits for `b`.
         let own = clerk.run("BEGIN; REVOKE SELECT ON z, a FROM PUBLIC");
         let own = bank.stalled(SECOND, own).await;
         let revocation = admin.run("REASSIGN OWNED BY clerk TO ledgerline");

@@ -5,7 +5,7 @@ use node::Settings;
 
 use crate::stage::{Bob, MILLISECOND, SECOND, tell_with};
 
-/// The successor retraces notes that were acted on but not struck. By then Bob's row has been
+/// The successor retraces undo records that were acted on but not struck. By then Bob's row has been
 /// released, and another has spilled it.
 #[test]
 fn a_rewind_that_is_done_again_brings_back_no_row_that_another_has_rolled_back() {

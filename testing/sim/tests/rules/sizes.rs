@@ -75,7 +75,7 @@ fn a_rollback_of_wide_rows_takes_many_commands() {
     }
 }
 
-/// Their notes are small, but each row that is put back is logged with the one that it replaces.
+/// Their undo records are small, but each row that is put back is logged with the one that it replaces.
 #[test]
 fn so_does_a_rollback_of_rows_that_have_become_wide() {
     tell_small(&["rewind-without-bound"], async |_, teller| {
@@ -88,8 +88,8 @@ fn so_does_a_rollback_of_rows_that_have_become_wide() {
 }
 
 #[test]
-fn a_commit_with_locks_on_long_keys_logs_blankets() {
-    tell_small(&["log-every-pin"], async |_, teller| {
+fn a_commit_with_locks_on_long_keys_logs_range_locks() {
+    tell_small(&["log-every-row-lock"], async |_, teller| {
         let fill =
             "INSERT INTO urls SELECT bob, rpad(g::text, 1000, 'x') FROM generate_series(1, 60) g";
         teller.run(fill).await.unwrap();

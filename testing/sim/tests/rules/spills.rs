@@ -260,37 +260,42 @@ fn a_node_with_too_much_to_hand_over_has_spilled_its_journals_and_every_savepoin
     let mut settings = Settings::default();
     settings.shard.max_unspilled_bytes = 100_000;
     settings.shard.max_note_bytes = 500_000;
-    tell_with(settings, &["keep-every-note-in-memory"], async |bank| {
-        let table = "CREATE TABLE t (tenant bigint, id int, body text, PRIMARY KEY (tenant, id))";
-        bank.teller().await.run(table).await.unwrap();
-        let mut writers = Vec::new();
-        for first in [100, 200, 300, 400] {
-            let ids = format!("generate_series({first}, {first} + 19)");
-            let own = format!("WHERE id / 100 * 100 = {first}");
-            let thrice = format!(
-                "INSERT INTO t SELECT bob, {ids}, repeat('a', 11000); \
+    tell_with(
+        settings,
+        &["keep-every-undo-record-in-memory"],
+        async |bank| {
+            let table =
+                "CREATE TABLE t (tenant bigint, id int, body text, PRIMARY KEY (tenant, id))";
+            bank.teller().await.run(table).await.unwrap();
+            let mut writers = Vec::new();
+            for first in [100, 200, 300, 400] {
+                let ids = format!("generate_series({first}, {first} + 19)");
+                let own = format!("WHERE id / 100 * 100 = {first}");
+                let thrice = format!(
+                    "INSERT INTO t SELECT bob, {ids}, repeat('a', 11000); \
                  SAVEPOINT outer_one; UPDATE t SET body = repeat('b', 11000) {own}; \
                  SAVEPOINT inner_one; UPDATE t SET body = 'c' {own}"
+                );
+                writers.push(bank.holder(&thrice).await);
+            }
+            let sent_bytes = bytes_to_hand_over(bank).await;
+            assert!(sent_bytes < 1_500_000, "{sent_bytes}");
+            let ends = [
+                "ROLLBACK TO outer_one",
+                "ROLLBACK TO inner_one; ROLLBACK TO outer_one",
+                "ROLLBACK TO inner_one",
+                "RELEASE outer_one; SAVEPOINT s; DELETE FROM t WHERE id >= 400; ROLLBACK TO s",
+            ];
+            for (writer, end) in writers.iter_mut().zip(ends) {
+                writer.run(&format!("{end}; COMMIT")).await.unwrap();
+            }
+            let counts = "SELECT id / 100, ascii(body), count(*) FROM t GROUP BY 1, 2 ORDER BY 1";
+            assert_eq!(
+                writers[0].run(counts).await.unwrap().integers(),
+                [[1, 97, 20], [2, 97, 20], [3, 98, 20], [4, 99, 20]]
             );
-            writers.push(bank.holder(&thrice).await);
-        }
-        let sent_bytes = bytes_to_hand_over(bank).await;
-        assert!(sent_bytes < 1_500_000, "{sent_bytes}");
-        let ends = [
-            "ROLLBACK TO outer_one",
-            "ROLLBACK TO inner_one; ROLLBACK TO outer_one",
-            "ROLLBACK TO inner_one",
-            "RELEASE outer_one; SAVEPOINT s; DELETE FROM t WHERE id >= 400; ROLLBACK TO s",
-        ];
-        for (writer, end) in writers.iter_mut().zip(ends) {
-            writer.run(&format!("{end}; COMMIT")).await.unwrap();
-        }
-        let counts = "SELECT id / 100, ascii(body), count(*) FROM t GROUP BY 1, 2 ORDER BY 1";
-        assert_eq!(
-            writers[0].run(counts).await.unwrap().integers(),
-            [[1, 97, 20], [2, 97, 20], [3, 98, 20], [4, 99, 20]]
-        );
-    });
+        },
+    );
 }
 
 #[test]
@@ -338,7 +343,7 @@ fn notes_that_were_read_back_for_a_write_that_failed_spill_again() {
 
 #[test]
 fn a_rollback_undoes_any_amount_and_memory_holds_little_of_it() {
-    tell_catching(&["keep-every-note-in-memory"], async |bank| {
+    tell_catching(&["keep-every-undo-record-in-memory"], async |bank| {
         let table =
             "CREATE TABLE t (tenant bigint, id int, n int, body text, PRIMARY KEY (tenant, id))";
         bank.teller().await.run(table).await.unwrap();
@@ -578,7 +583,7 @@ fn a_spilled_update_does_not_hide_that_a_parent_is_newer_than_a_childs_snapshot(
 }
 
 #[test]
-fn a_deadlock_through_either_of_two_blankets_is_broken_in_time() {
+fn a_deadlock_through_either_of_two_range_locks_is_broken_in_time() {
     let mut settings = settings();
     settings.shard.max_note_bytes = 1;
     tell_with(settings, &["name-only-one-keeper"], async |bank| {

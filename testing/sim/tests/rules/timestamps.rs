@@ -70,7 +70,7 @@ fn a_standby_does_not_second_a_deposed_primary() {
 
 #[test]
 fn nor_does_one_whose_old_disk_has_forgotten_the_successor() {
-    tell_catching(&["testify-from-an-old-disk"], async |bank| {
+    tell_catching(&["confirm-from-an-old-disk"], async |bank| {
         bank.now().await;
         let oracles = &bank.cluster.oracles;
         let disks = Vec::from_iter(oracles.iter().map(|it| it.drive().copy()));

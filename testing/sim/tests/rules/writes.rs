@@ -153,7 +153,7 @@ fn a_writer_whose_client_has_seen_its_snapshot_fails_on_a_newer_version() {
 }
 
 #[test]
-fn a_rerun_runs_the_statements_again_and_replays_no_write() {
+fn a_retry_runs_the_statements_again_and_replays_no_write() {
     tell_catching(&["ignore-write-conflict"], async |bank| {
         let transfer = bank.prepared_transfer().await;
         let mut teller = bank.teller().await;

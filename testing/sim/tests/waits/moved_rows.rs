@@ -255,7 +255,7 @@ fn a_statement_that_has_returned_much_still_finds_a_moved_row_but_not_one_that_h
 #[test]
 fn a_first_statement_finds_the_row_though_it_is_too_late_to_run_its_transaction_again() {
     let mut settings = Settings::default();
-    settings.postgres.rerun_patience = Duration::ZERO;
+    settings.postgres.retry_timeout = Duration::ZERO;
     tell_with(settings, SCHEMA, async |pair| {
         pair.first("BEGIN; UPDATE t SET id = 3 WHERE id = 1").await;
         let credit = "UPDATE t SET n = n + 1 WHERE name = 'x' RETURNING id, n";

@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use base::{GroupId, LocalFuture};
 use bytes::Bytes;
-use storage::{Disk, DiskError, Sieve, Space, View};
+use storage::{CompactionFilter, Disk, DiskError, Space, View};
 use tokio::sync::oneshot;
 
 use self::log::LogState;
@@ -71,8 +71,8 @@ struct Device {
     operations_begun: Cell<u64>,
     store_reads: Arc<AtomicU64>,
     flushes: Cell<u64>,
-    sieves: RefCell<BTreeMap<GroupId, Arc<dyn Sieve>>>,
-    newly_sieved: RefCell<Vec<GroupId>>,
+    compaction_filters: RefCell<BTreeMap<GroupId, Arc<dyn CompactionFilter>>>,
+    newly_filtered: RefCell<Vec<GroupId>>,
     sifted: Sifted,
     compactions: Compactions,
 }
@@ -110,8 +110,8 @@ impl Drive {
             operations_begun: Cell::default(),
             store_reads: Arc::default(),
             flushes: Cell::default(),
-            sieves: RefCell::default(),
-            newly_sieved: RefCell::default(),
+            compaction_filters: RefCell::default(),
+            newly_filtered: RefCell::default(),
             sifted: Sifted::default(),
             compactions: Compactions::default(),
         }))
@@ -132,8 +132,8 @@ impl Drive {
     pub(crate) fn lose_power(&self) {
         self.0.life.update(|life| life + 1);
         self.0.operations.take();
-        self.0.sieves.take();
-        self.0.newly_sieved.take();
+        self.0.compaction_filters.take();
+        self.0.newly_filtered.take();
         if self.0.in_use.replace(false) {
             self.0.log.borrow_mut().lose_power(&self.0.world.random);
             self.0.store.borrow_mut().lose_power(&self.0.world.random);
@@ -190,24 +190,24 @@ impl Drive {
         Box::new(self.0.store.borrow().contents())
     }
 
-    pub fn sieve(&self, group: GroupId) -> Option<Arc<dyn Sieve>> {
-        self.0.sieves.borrow().get(&group).cloned()
+    pub fn compaction_filter(&self, group: GroupId) -> Option<Arc<dyn CompactionFilter>> {
+        self.0.compaction_filters.borrow().get(&group).cloned()
     }
 
-    /// Until the drive is mended, only [`Drive::compact`] takes any leftover.
+    /// Until the drive is mended, only [`Drive::compact`] takes any garbage.
     pub fn put_off_compaction(&self) {
         self.0.is_compaction_put_off.set(true);
     }
 
-    /// Takes every leftover at once.
+    /// Takes all garbage at once.
     pub fn compact(&self) {
-        for (group, sieve) in &*self.0.sieves.borrow() {
-            (self.0.store.borrow_mut()).sift(*group, &**sieve, &self.0.sifted, || true);
-            self.0.compactions.add(*group, sieve.clone());
+        for (group, compaction_filter) in &*self.0.compaction_filters.borrow() {
+            (self.0.store.borrow_mut()).sift(*group, &**compaction_filter, &self.0.sifted, || true);
+            self.0.compactions.add(*group, compaction_filter.clone());
         }
     }
 
-    /// Every key and value that a sieve has ever taken from this drive.
+    /// Every key and value that a compaction filter has ever taken from this drive.
     pub fn sifted(&self) -> Vec<(Space, Bytes, Bytes)> {
         self.0.sifted.obsolete()
     }

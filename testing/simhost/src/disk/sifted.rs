@@ -1,4 +1,4 @@
-//! The keys that sieves have taken from a drive, kept where no crash or wipe reaches them.
+//! The keys that compaction filters have taken from a drive, kept where no crash or wipe reaches them.
 //!
 //! Frozen views lose them too, as real ones may. Checks find in them what the stores once held.
 
@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use base::GroupId;
 use bytes::Bytes;
-use storage::{Sieve, Space};
+use storage::{CompactionFilter, Space};
 
 /// The values that each key has had when it was taken.
 type Taken = BTreeMap<(GroupId, Space), BTreeMap<Bytes, Vec<(Bytes, Reason)>>>;
@@ -19,19 +19,19 @@ pub(super) enum Reason {
     Moved,
 }
 
-/// Each group's latest compaction: its number on the drive, and its sieve.
-type Latest = BTreeMap<GroupId, (u64, Arc<dyn Sieve>)>;
+/// Each group's latest compaction: its number on the drive, and its compaction filter.
+type Latest = BTreeMap<GroupId, (u64, Arc<dyn CompactionFilter>)>;
 
-/// Sieves that have gone through every file. Those also hold values that have since been replaced,
-/// which only the views frozen before then can miss.
+/// Compaction filters that have gone through every file. Those also hold values that have since been
+/// replaced, which only the views frozen before then can miss.
 #[derive(Clone, Default)]
 pub(super) struct Compactions(Arc<Mutex<(u64, Latest)>>);
 
 impl Compactions {
-    pub fn add(&self, group: GroupId, sieve: Arc<dyn Sieve>) {
+    pub fn add(&self, group: GroupId, compaction_filter: Arc<dyn CompactionFilter>) {
         let (count, latest) = &mut *lock(&self.0);
         *count += 1;
-        latest.insert(group, (*count, sieve));
+        latest.insert(group, (*count, compaction_filter));
     }
 
     pub fn count(&self) -> u64 {
@@ -39,9 +39,9 @@ impl Compactions {
     }
 
     /// The group's latest, if it is not among the first `count`.
-    pub fn since(&self, count: u64, group: GroupId) -> Option<Arc<dyn Sieve>> {
-        let (number, sieve) = lock(&self.0).1.get(&group).cloned()?;
-        (number > count).then_some(sieve)
+    pub fn since(&self, count: u64, group: GroupId) -> Option<Arc<dyn CompactionFilter>> {
+        let (number, compaction_filter) = lock(&self.0).1.get(&group).cloned()?;
+        (number > count).then_some(compaction_filter)
     }
 }
 

@@ -1,6 +1,6 @@
 //! The store: a crash keeps every flushed batch, and some prefix of the rest.
 //!
-//! A new sieve takes all of its leftovers, some or none, and no crash brings them back.
+//! A new compaction filter takes all of its garbage, some or none, and no crash brings them back.
 
 use std::collections::BTreeMap;
 use std::ops::{Bound, ControlFlow};
@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use base::{GroupId, LocalFuture};
 use bytes::Bytes;
 use imbl::OrdMap;
-use storage::{Batch, Change, DiskError, Sieve, Space, Store, Stretch, View, Visitor};
+use storage::{Batch, Change, CompactionFilter, DiskError, Space, Store, Stretch, View, Visitor};
 
 use super::sifted::{Compactions, Reason, Sifted};
 use super::{DiskFault, FLUSH_LATENCY_IN_SYNCS, Handle};
@@ -62,18 +62,18 @@ impl StoreState {
         }
     }
 
-    /// Takes the leftovers that `is_taken` picks.
+    /// Takes the garbage that `is_taken` picks.
     pub fn sift(
         &mut self,
         group: GroupId,
-        sieve: &dyn Sieve,
+        compaction_filter: &dyn CompactionFilter,
         sifted: &Sifted,
         is_taken: impl Fn() -> bool,
     ) {
         for space in Space::REPLICATED {
             let rows = self.current.spaces.get(&(group, space)).cloned();
             for (key, value) in rows.iter().flatten() {
-                if !sieve.drops(space, key, value) || !is_taken() {
+                if !compaction_filter.drops(space, key, value) || !is_taken() {
                     continue;
                 }
                 for contents in [&mut self.current, &mut self.flushed, &mut self.sampled] {
@@ -82,7 +82,7 @@ impl StoreState {
                         rows.remove(key);
                     }
                 }
-                let why = match sieve.has_moved(space, key) {
+                let why = match compaction_filter.has_moved(space, key) {
                     true => Reason::Moved,
                     false => Reason::Obsolete,
                 };
@@ -99,7 +99,7 @@ impl StoreState {
                 let rows = contents.spaces.entry((group, space)).or_default();
                 for (key, value) in rows.clone() {
                     let is_replaced = current.get(&key).is_some_and(|it| *it != value);
-                    if is_replaced && sieve.drops(space, &key, &value) && is_taken() {
+                    if is_replaced && compaction_filter.drops(space, &key, &value) && is_taken() {
                         rows.remove(&key);
                     }
                 }
@@ -144,11 +144,13 @@ struct Frozen {
 impl Frozen {
     /// Tells whether a key and its value have been taken.
     fn losses(&self, group: GroupId, space: Space) -> impl Fn(&[u8], &[u8]) -> bool {
-        let sieve = self.compactions.since(self.earlier_compactions, group);
-        let sieve = sieve.filter(|_| Space::REPLICATED.contains(&space));
+        let compaction_filter = self.compactions.since(self.earlier_compactions, group);
+        let compaction_filter = compaction_filter.filter(|_| Space::REPLICATED.contains(&space));
         move |key, value| {
             self.sifted.has(group, space, key, value)
-                || sieve.as_ref().is_some_and(|it| it.drops(space, key, value))
+                || compaction_filter
+                    .as_ref()
+                    .is_some_and(|it| it.drops(space, key, value))
         }
     }
 }
@@ -197,15 +199,17 @@ impl Store for Handle {
             if self.device.is_compaction_put_off.get() {
                 return Ok(());
             }
-            for group in self.device.newly_sieved.take() {
-                let sieve = self.device.sieves.borrow()[&group].clone();
+            for group in self.device.newly_filtered.take() {
+                let compaction_filter = self.device.compaction_filters.borrow()[&group].clone();
                 let share = random.pick(&[0.0, 0.5, 1.0, 1.0]);
-                store.sift(group, &*sieve, &self.device.sifted, || random.chance(share));
+                store.sift(group, &*compaction_filter, &self.device.sifted, || {
+                    random.chance(share)
+                });
                 if share == 1.0 {
-                    self.device.compactions.add(group, sieve);
+                    self.device.compactions.add(group, compaction_filter);
                 }
             }
-            // A real sieve stays in force, and meets whatever is written later.
+            // A real compaction filter stays in force, and meets whatever is written later.
             let is_install = batch.changes().any(|(.., it)| it == Change::Clear);
             if random.chance(if is_install || batch.len() > 16 {
                 0.3
@@ -215,9 +219,11 @@ impl Store for Handle {
                 let groups: std::collections::BTreeSet<_> =
                     batch.changes().map(|it| it.0).collect();
                 for group in groups {
-                    if let Some(sieve) = self.device.sieves.borrow().get(&group) {
+                    if let Some(compaction_filter) =
+                        self.device.compaction_filters.borrow().get(&group)
+                    {
                         let share = random.pick(&[0.5, 1.0]);
-                        store.sift(group, &**sieve, &self.device.sifted, || {
+                        store.sift(group, &**compaction_filter, &self.device.sifted, || {
                             random.chance(share)
                         });
                     }
@@ -233,10 +239,13 @@ impl Store for Handle {
 
     /// It acts after the next batch, which has the commands that called for it. Before, it could
     /// take a value that they replace, which is harmless but would pass for history with the checks.
-    fn sift(&self, group: GroupId, sieve: Arc<dyn Sieve>) {
+    fn sift(&self, group: GroupId, compaction_filter: Arc<dyn CompactionFilter>) {
         if !self.is_stale() {
-            self.device.sieves.borrow_mut().insert(group, sieve);
-            self.device.newly_sieved.borrow_mut().push(group);
+            self.device
+                .compaction_filters
+                .borrow_mut()
+                .insert(group, compaction_filter);
+            self.device.newly_filtered.borrow_mut().push(group);
         }
     }
 

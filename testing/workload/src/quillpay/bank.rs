@@ -12,7 +12,7 @@ pub const OPENING_BALANCE: i64 = 1_000_000;
 /// Bounds the memory of `verify`, which holds every balance.
 pub const MAX_ACCOUNTS: i64 = 1_000_000_000;
 /// For one statement outside the measured load.
-pub const SETUP_PATIENCE: Duration = Duration::from_secs(30);
+pub const SETUP_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub const UNIQUE_VIOLATION: &str = "23505";
 pub const CHECK_VIOLATION: &str = "23514";
@@ -58,7 +58,7 @@ pub struct Bank {
 
 impl Bank {
     pub async fn read(session: &mut Session) -> anyhow::Result<Self> {
-        let reply = session.persist(SETUP_PATIENCE, async |connection| {
+        let reply = session.persist(SETUP_TIMEOUT, async |connection| {
             connection.query("SELECT id, accounts FROM bank").await
         });
         match reply.await.and_then(|reply| reply.integers()) {
@@ -77,7 +77,7 @@ fn is_unrelated_to_loading(error: &Error) -> bool {
 
 /// Takes a number that no other run has had, on any machine, to keep the runs' ids apart.
 pub async fn claim_run_number(session: &mut Session) -> Result<i64, Error> {
-    let claim = session.persist(SETUP_PATIENCE, async |connection| {
+    let claim = session.persist(SETUP_TIMEOUT, async |connection| {
         let highest = connection.query("SELECT max(id) FROM runs").await?;
         let [mut number] = highest.integers()?;
         loop {

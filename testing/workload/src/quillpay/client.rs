@@ -130,12 +130,12 @@ impl Client {
 
     async fn post(&mut self, posting: Posting) -> Ending {
         let style = self.run.traffic.style(posting);
-        let patience = self.run.options.patience();
+        let timeout = self.run.options.timeout();
         let mut stage = Stage::Fresh;
         while self.may_attempt() {
             let attempt = self
                 .session
-                .attempt(patience, async move |connection| match stage {
+                .attempt(timeout, async move |connection| match stage {
                     Stage::Fresh | Stage::InDoubt => posting.send(connection, style).await,
                     Stage::Voiding => Ok((posting.void(connection).await?, [None; 2])),
                 });
@@ -158,9 +158,9 @@ impl Client {
     }
 
     async fn read(&mut self, account: i64) -> Ending {
-        let patience = self.run.options.patience();
+        let timeout = self.run.options.timeout();
         while self.may_attempt() {
-            let attempt = self.session.attempt(patience, async move |connection| {
+            let attempt = self.session.attempt(timeout, async move |connection| {
                 read_balance(connection, account).await
             });
             match attempt.await {
@@ -173,10 +173,10 @@ impl Client {
     }
 
     async fn audit(&mut self) -> Ending {
-        let mut patience = self.run.options.patience() + 2 * self.audit_time;
+        let mut timeout = self.run.options.timeout() + 2 * self.audit_time;
         while self.may_attempt() {
             let started = Instant::now();
-            match self.session.attempt(patience, Audit::take).await {
+            match self.session.attempt(timeout, Audit::take).await {
                 Ok(audit) => {
                     self.audit_time = started.elapsed();
                     audit.check(self.run.traffic.bank)?;
@@ -184,7 +184,7 @@ impl Client {
                 }
                 Err(Failure::Refused(error)) => return Err(error.to_string()),
                 // A large bank may simply need longer.
-                Err(_) if started.elapsed() >= patience => patience *= 2,
+                Err(_) if started.elapsed() >= timeout => timeout *= 2,
                 Err(_) => {}
             }
         }

@@ -12,7 +12,7 @@ use indicatif::ProgressBar;
 use tokio::task::JoinSet;
 
 use super::bank::{
-    DUPLICATE_TABLE, INDEX, MAX_ACCOUNTS, OPENING_BALANCE, SETUP_PATIENCE, TABLES, UNDEFINED_TABLE,
+    DUPLICATE_TABLE, INDEX, MAX_ACCOUNTS, OPENING_BALANCE, SETUP_TIMEOUT, TABLES, UNDEFINED_TABLE,
     UNIQUE_VIOLATION, already_done,
 };
 use crate::Target;
@@ -79,7 +79,7 @@ pub async fn load(
 async fn expect_no_tables(session: &mut Session) -> anyhow::Result<()> {
     for (table, _) in TABLES {
         let probe = format!("SELECT 1 FROM {table} LIMIT 1");
-        let found = session.persist(SETUP_PATIENCE, async |connection| {
+        let found = session.persist(SETUP_TIMEOUT, async |connection| {
             connection.query(&probe).await
         });
         match found.await {
@@ -92,7 +92,7 @@ async fn expect_no_tables(session: &mut Session) -> anyhow::Result<()> {
 }
 
 async fn apply_once(session: &mut Session, sql: &str, code_if_done: &str) -> anyhow::Result<()> {
-    let applied = session.persist(SETUP_PATIENCE, async |connection| {
+    let applied = session.persist(SETUP_TIMEOUT, async |connection| {
         connection.query(sql).await
     });
     already_done(applied.await, code_if_done).with_context(|| sql.to_owned())
@@ -114,7 +114,7 @@ async fn copy_chunks(
         for id in first..=last {
             writeln!(rows, "{id}\t{OPENING_BALANCE}").expect("writing to a string cannot fail");
         }
-        let copied = session.persist(SETUP_PATIENCE, async move |connection| {
+        let copied = session.persist(SETUP_TIMEOUT, async move |connection| {
             let copy = "COPY accounts (id, balance) FROM STDIN";
             connection.copy_in(copy, rows.as_bytes()).await
         });

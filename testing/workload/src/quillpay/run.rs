@@ -70,7 +70,7 @@ impl Default for RunOptions {
 }
 
 impl RunOptions {
-    pub(super) fn patience(&self) -> Duration {
+    pub(super) fn timeout(&self) -> Duration {
         Duration::from_millis(self.timeout_ms.into())
     }
 

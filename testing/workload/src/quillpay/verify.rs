@@ -8,7 +8,7 @@ use anyhow::Context;
 use indicatif::ProgressBar;
 
 use super::audit::BEGIN_SNAPSHOT;
-use super::bank::{Bank, SETUP_PATIENCE};
+use super::bank::{Bank, SETUP_TIMEOUT};
 use super::reconcile::Reconciler;
 use super::{Posting, Reconciliation, Record};
 use crate::Target;
@@ -47,7 +47,7 @@ async fn unless_stalled<T>(
     let mut work = pin!(work);
     loop {
         let before = progress.position();
-        match tokio::time::timeout(SETUP_PATIENCE, &mut work).await {
+        match tokio::time::timeout(SETUP_TIMEOUT, &mut work).await {
             Ok(result) => return result,
             Err(elapsed) if progress.position() == before => Err(io::Error::from(elapsed))?,
             Err(_) => {}

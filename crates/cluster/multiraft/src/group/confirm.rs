@@ -4,7 +4,7 @@
 //! later term. An echo speaks for all earlier rounds too, so a lost one is made good by the next.
 //!
 //! A client can save the leader that round trip, by asking a follower itself at the same time. It then
-//! holds the follower's [`Testimony`] against the leader's [`Claim`].
+//! holds the follower's [`LeadershipConfirmation`] against the leader's [`LeadershipClaim`].
 
 use std::collections::VecDeque;
 
@@ -33,7 +33,7 @@ impl Rounds {
 
 /// A replica's word that it leads, which holds only once a follower has seconded it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Claim {
+pub struct LeadershipClaim {
     term: Term,
     /// The voters that each make a majority with it.
     seconders: Vec<NodeId>,
@@ -41,15 +41,15 @@ pub struct Claim {
 
 /// A replica's word that it knows of no term later than this.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Testimony {
+pub struct LeadershipConfirmation {
     node: NodeId,
     term: Term,
 }
 
-impl Claim {
+impl LeadershipClaim {
     /// If so, the leader had no successor when the earlier of the two was asked for.
-    pub fn is_seconded_by(&self, testimony: Testimony) -> bool {
-        self.seconders.contains(&testimony.node) && testimony.term <= self.term
+    pub fn is_seconded_by(&self, confirmation: LeadershipConfirmation) -> bool {
+        self.seconders.contains(&confirmation.node) && confirmation.term <= self.term
     }
 
     /// If so, and the leader had synced `entry` before it made this claim, the entry is committed.
@@ -61,29 +61,32 @@ impl Claim {
 }
 
 impl Group {
-    pub fn claim(&self) -> Option<Claim> {
-        let (term, own) = (self.office.as_ref()?.leadership.term(), self.context.node);
+    pub fn claim(&self) -> Option<LeadershipClaim> {
+        let (term, own) = (
+            self.leader_state.as_ref()?.leadership.term(),
+            self.context.node,
+        );
         let others = self.configuration.voters.iter().map(|it| it.node);
         let suffices =
             |other: &NodeId| (self.configuration).is_quorum(|it| it == own || it == *other);
         let seconders = others.filter(suffices).collect();
-        Some(Claim { term, seconders })
+        Some(LeadershipClaim { term, seconders })
     }
 
     /// A replica that has restarted may have forgotten a term, until it has asked the others.
-    pub fn testimony(&self) -> Option<Testimony> {
+    pub fn confirmation(&self) -> Option<LeadershipConfirmation> {
         let (node, term) = (self.context.node, self.term());
-        let may_testify = self.recovery.is_over() || base::planted!("testify-from-an-old-disk");
-        may_testify.then_some(Testimony { node, term })
+        let may_confirm = self.recovery.is_over() || base::planted!("confirm-from-an-old-disk");
+        may_confirm.then_some(LeadershipConfirmation { node, term })
     }
 
     pub(super) fn start_confirmation(&mut self) {
-        if let Some(office) = &mut self.office
-            && office.rounds.open.len() < MAX_ROUNDS_IN_FLIGHT
-            && let Some(outcome) = office.leadership.take_round()
+        if let Some(leader_state) = &mut self.leader_state
+            && leader_state.rounds.open.len() < MAX_ROUNDS_IN_FLIGHT
+            && let Some(outcome) = leader_state.leadership.take_round()
         {
-            office.rounds.latest += 1;
-            office.rounds.open.push_back(outcome);
+            leader_state.rounds.latest += 1;
+            leader_state.rounds.open.push_back(outcome);
             self.repeat_confirmation();
             // A group of one needs no echo.
             self.settle_confirmations();
@@ -91,10 +94,10 @@ impl Group {
     }
 
     pub(super) fn repeat_confirmation(&mut self) {
-        if let Some(office) = &self.office
-            && !office.rounds.open.is_empty()
+        if let Some(leader_state) = &self.leader_state
+            && !leader_state.rounds.open.is_empty()
         {
-            let round = office.rounds.latest;
+            let round = leader_state.rounds.latest;
             self.tell_voters(&Message::Confirm { round });
         }
     }
@@ -106,13 +109,13 @@ impl Group {
     }
 
     pub(super) fn settle_confirmations(&mut self) {
-        let Some(office) = &mut self.office else {
+        let Some(leader_state) = &mut self.leader_state else {
             return;
         };
-        let rounds = &mut office.rounds;
+        let rounds = &mut leader_state.rounds;
         while let Some(outcome) = rounds.open.front() {
             let round = rounds.latest + 1 - rounds.open.len() as u64;
-            let follower = |node| office.followers.get(&node);
+            let follower = |node| leader_state.followers.get(&node);
             let has_echoed = |node| follower(node).is_none_or(|it| it.confirmed_round >= round);
             if !self.configuration.is_quorum(has_echoed) {
                 return;
@@ -130,7 +133,7 @@ mod tests {
     #[test]
     fn only_a_seconder_that_has_the_entry_in_its_term_commits_it() {
         let (term, seconders) = (Term(2), vec![NodeId(1)]);
-        let claim = Claim { term, seconders };
+        let claim = LeadershipClaim { term, seconders };
         let commits = |entry_term, node, term, index| {
             let (node, position) = (NodeId(node), Position::new(term, index));
             claim.commits(Position::new(entry_term, 7), Witness { node, position })

@@ -1,8 +1,8 @@
 //! When a replica stands for election.
 //!
-//! Patience grows with rank, so that members seldom stand at once and the preferred one tends to
-//! win. Every candidacy begins with a pre-vote, which a member loyal to a living leader ignores, so
-//! standing too soon does no harm.
+//! The election timeout grows with rank, so that members seldom stand at once and the preferred one
+//! tends to win. Every candidacy begins with a pre-vote, which a member loyal to a living leader
+//! ignores, so standing too soon does no harm.
 
 use base::{NodeId, Term};
 use raft::{CAMPAIGN_PRE_ELECTION, CAMPAIGN_TRANSFER, INVALID_ID, StateRole};
@@ -43,9 +43,9 @@ impl Group {
         if elapsed >= LOYAL_TICKS {
             self.raft.leader_id = INVALID_ID;
         }
-        let patience = self.patience();
-        let is_time = elapsed > patience
-            || elapsed == patience && self.context.host.random().is_multiple_of(2);
+        let timeout = self.timeout();
+        let is_time =
+            elapsed > timeout || elapsed == timeout && self.context.host.random().is_multiple_of(2);
         if is_time && self.recovery.is_over() && self.is_voter() {
             if self.raft.state == StateRole::Candidate {
                 base::rare!("replica: an election came to nothing");
@@ -89,7 +89,7 @@ impl Group {
         self.configuration.rank(self.context.node)
     }
 
-    fn patience(&self) -> usize {
+    fn timeout(&self) -> usize {
         let is_vacant = self.ambition.vacant_term == Some(self.term());
         let rank = match self.context.health.is_sick() {
             true => self.rank() + SICK_RANK,

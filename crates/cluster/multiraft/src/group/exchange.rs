@@ -20,9 +20,9 @@ impl Group {
         if !(1..MAX_COUNT).contains(&term.0) || !self.is_acceptable(term, &message) {
             return;
         }
-        if let Some(office) = &mut self.office
-            && office.leadership.term() == term
-            && let Some(follower) = office.followers.get_mut(&peer)
+        if let Some(leader_state) = &mut self.leader_state
+            && leader_state.leadership.term() == term
+            && let Some(follower) = leader_state.followers.get_mut(&peer)
         {
             follower.hear(&message);
         }
@@ -46,7 +46,7 @@ impl Group {
     /// Acts on whatever `raft` has just decided. This follows every call into it, so that each
     /// message shows the ticket of the boot that it was meant for.
     pub(super) fn follow_raft(&mut self) {
-        self.match_office_to_role();
+        self.match_leader_state_to_role();
         let mut outgoing = mem::take(&mut self.raft.msgs);
         for message in outgoing.drain(..) {
             let peer = NodeId(message.to as u32);
@@ -70,15 +70,20 @@ impl Group {
             Message::Canvass(ballot, _) | Message::Vote { ballot, .. } => ballot != Ballot::PreVote,
             _ => false,
         };
-        let is_learner = self.office.is_some() && !self.configuration.is_voter(peer);
-        let is_copying = (self.office.as_ref()).is_some_and(|it| it.leadership.is_copying());
+        let is_learner = self.leader_state.is_some() && !self.configuration.is_voter(peer);
+        let is_copying = (self.leader_state.as_ref()).is_some_and(|it| it.leadership.is_copying());
         match &message {
             Message::Append { after, entries, .. } if is_learner => {
                 let (after, bytes) = (after.index, entries.iter().map(log::size).sum());
-                self.send_lesson(peer, after, bytes, Body::Lesson(ticket, term, message));
+                self.send_append(
+                    peer,
+                    after,
+                    bytes,
+                    Body::CatchUpAppend(ticket, term, message),
+                );
             }
             Message::Heartbeat { .. } if is_learner => {
-                self.send(peer, Body::Lesson(ticket, term, message));
+                self.send(peer, Body::CatchUpAppend(ticket, term, message));
             }
             Message::Append { .. } if is_copying => {
                 let link = self.context.links.bulk_to(&self.peers[&peer].address);

@@ -10,7 +10,7 @@ use base::NodeId;
 use raft::{INVALID_ID, StateRole};
 
 use super::Group;
-use super::office::Follower;
+use super::leader_state::Follower;
 use crate::Member;
 use crate::message::{Condition, Message};
 
@@ -54,10 +54,10 @@ impl Handover {
 impl Group {
     pub(super) fn tick_handover(&mut self) {
         let successor = self.find_successor();
-        let Some(office) = &mut self.office else {
+        let Some(leader_state) = &mut self.leader_state else {
             return;
         };
-        for follower in office.followers.values_mut() {
+        for follower in leader_state.followers.values_mut() {
             let is_able = matches!(follower.condition, Some(Condition::Fit | Condition::Sick));
             let longer = follower.steady_ticks.saturating_add(1);
             follower.steady_ticks = if is_able && follower.is_prompt() {
@@ -66,7 +66,7 @@ impl Group {
                 0
             };
         }
-        let (handover, committed) = (&mut office.handover, self.raft.raft_log.committed);
+        let (handover, committed) = (&mut leader_state.handover, self.raft.raft_log.committed);
         handover.last_index_at_tick = self.raft.raft_log.last_index();
         match (&mut handover.attempt, successor) {
             (None, None) => {}
@@ -84,10 +84,10 @@ impl Group {
 
     /// Asks the successor to stand, once a tick, as soon as it has the whole log.
     pub(super) fn offer_handover(&mut self) {
-        let Some(office) = &mut self.office else {
+        let Some(leader_state) = &mut self.leader_state else {
             return;
         };
-        let Some(attempt) = &mut office.handover.attempt else {
+        let Some(attempt) = &mut leader_state.handover.attempt else {
             return;
         };
         let Some(successor) = attempt.successor else {
@@ -95,7 +95,8 @@ impl Group {
         };
         let progress = self.raft.prs().get(successor.0.into());
         let has_whole_log = progress.is_some_and(|p| p.matched == self.raft.raft_log.last_index());
-        let is_all_applied = office.proposals.is_empty() && !office.leadership.has_drafts();
+        let is_all_applied =
+            leader_state.proposals.is_empty() && !leader_state.leadership.has_drafts();
         if has_whole_log && is_all_applied && !attempt.is_offered {
             base::rare!("replica: a leader handed over");
             attempt.is_offered = true;
@@ -114,13 +115,14 @@ impl Group {
     pub fn could_hand_over(&self) -> bool {
         let is_staying =
             |it: &Follower| !it.is_silent() && it.condition != Some(Condition::Leaving);
-        (self.office.as_ref()).is_some_and(|office| office.followers.values().any(is_staying))
+        (self.leader_state.as_ref())
+            .is_some_and(|leader_state| leader_state.followers.values().any(is_staying))
     }
 
     /// Whether this replica is giving up the lead or taking it, and so will soon know who serves.
     pub fn is_changing_hands(&self) -> bool {
-        match &self.office {
-            Some(office) => !office.is_serving || office.handover.is_under_way(),
+        match &self.leader_state {
+            Some(leader_state) => !leader_state.is_serving || leader_state.handover.is_under_way(),
             None => self.raft.state == StateRole::Candidate,
         }
     }
@@ -135,17 +137,20 @@ impl Group {
     }
 
     fn begin_handover(&mut self, successor: NodeId) {
-        let office = self.office.as_mut().expect("only a leader has a successor");
-        office.handover.attempt = Some(Attempt {
+        let leader_state = self
+            .leader_state
+            .as_mut()
+            .expect("only a leader has a successor");
+        leader_state.handover.attempt = Some(Attempt {
             successor: Some(successor),
             committed: self.raft.raft_log.committed,
             ticks: 0,
             is_offered: false,
         });
-        if office.is_serving {
-            self.machine.bequeath();
+        if leader_state.is_serving {
+            self.machine.log_handover_state();
         }
-        office.leadership.seal();
+        leader_state.leadership.seal();
     }
 
     fn abandon_handover(&mut self) {
@@ -164,43 +169,47 @@ impl Group {
     }
 
     fn find_successor(&self) -> Option<NodeId> {
-        let office = self.office.as_ref()?;
-        if !self.machine.is_ready_to_bequeath() {
+        let leader_state = self.leader_state.as_ref()?;
+        if !self.machine.is_ready_to_hand_over() {
             return None;
         }
         let is_ready = |peer, steady_ticks| {
-            office.followers[&peer].steady_ticks >= steady_ticks
-                && self.progress(peer).matched >= office.handover.last_index_at_tick
+            leader_state.followers[&peer].steady_ticks >= steady_ticks
+                && self.progress(peer).matched >= leader_state.handover.last_index_at_tick
         };
-        let is_well = |peer| office.followers[&peer].condition == Some(Condition::Fit);
+        let is_well = |peer| leader_state.followers[&peer].condition == Some(Condition::Fit);
         let outgoing = (self.configuration.joint_swap()).and_then(|swap| swap.outgoing);
         let voters = self.other_voters().into_iter();
         let mut staying = voters.filter(|&node| Some(node) != outgoing);
         let must_go = self.context.is_leaving.get() || outgoing == Some(self.context.node);
-        if office.is_serving && must_go {
+        if leader_state.is_serving && must_go {
             // A preferred member that is about to be ready is worth a tick: it saves a second handover.
             let first = staying.clone().next();
             let is_nearly_ready =
-                |peer| (1..HURRIED_TICKS).contains(&office.followers[&peer].steady_ticks);
+                |peer| (1..HURRIED_TICKS).contains(&leader_state.followers[&peer].steady_ticks);
             if outgoing.is_some() && first.is_some_and(is_nearly_ready) {
                 return None;
             }
             let ready = staying.filter(|&peer| is_ready(peer, HURRIED_TICKS));
             return ready.min_by_key(|&peer| !is_well(peer));
         }
-        if office.is_serving && self.context.health.is_sick() {
+        if leader_state.is_serving && self.context.health.is_sick() {
             // Seen from a slow leader, every follower is more than a tick behind.
             let is_abreast = |peer| self.progress(peer).matched >= self.raft.raft_log.committed;
-            let is_steady = |peer| office.followers[&peer].steady_ticks >= HURRIED_TICKS;
+            let is_steady = |peer| leader_state.followers[&peer].steady_ticks >= HURRIED_TICKS;
             return staying.find(|&peer| is_well(peer) && is_steady(peer) && is_abreast(peer));
         }
-        if office.followers.values().any(|f| f.shipment.is_some()) {
+        if leader_state
+            .followers
+            .values()
+            .any(|f| f.shipment.is_some())
+        {
             return None;
         }
         let preferred = self.configuration.goal.members.first()?.node;
         let is_eligible = |peer| match self.contents.applied() {
             None => true,
-            Some(_) => office.is_serving && peer == preferred && is_well(peer),
+            Some(_) => leader_state.is_serving && peer == preferred && is_well(peer),
         };
         staying.find(|&peer| is_eligible(peer) && is_ready(peer, STEADY_TICKS))
     }

@@ -12,16 +12,16 @@ use std::sync::Arc;
 
 use base::{GroupId, codec};
 use raft::{INVALID_ID, StateRole, eraftpb};
-use storage::{Batch, Sieve, Space};
+use storage::{Batch, CompactionFilter, Space};
 
 use super::apply::{Contents, Mark};
 use super::{Group, Writes};
 use crate::message::{Chunk, Digest, Label, MAX_COUNT, Position, Receipt};
 
-/// The sieve of a store that is being installed.
+/// The compaction filter of a store that is being installed.
 struct KeepAll;
 
-impl Sieve for KeepAll {
+impl CompactionFilter for KeepAll {
     fn drops(&self, _: Space, _: &[u8], _: &[u8]) -> bool {
         false
     }
@@ -69,7 +69,7 @@ impl Group {
         self.raft.raft_log.applied = position.index;
         let loaded = self.machine.load(&*self.context.disk.store);
         self.context.host.or_halt(loaded);
-        self.end_salvage();
+        self.end_forced_recovery();
     }
 
     fn is_from_leader(&self, label: &Label) -> bool {
@@ -87,7 +87,8 @@ impl Group {
         applied.index >= base.index || self.raft.raft_log.match_term(base.index, base.term.0)
     }
 
-    /// After a salvage, the old sieve may be of a history that went further than the snapshot's.
+    /// After a forced recovery, the old compaction filter may be of a history that went further than
+    /// the snapshot's.
     fn begin_install(&self, batch: &mut Batch) {
         if !base::planted!("sift-a-snapshot-as-before") {
             self.context.disk.store.sift(self.id, Arc::new(KeepAll));

@@ -11,7 +11,7 @@ use super::{Group, MAX_APPENDS_IN_FLIGHT};
 use crate::configuration::{Configuration, Health};
 use crate::message::Condition;
 use crate::peer::Peer;
-use crate::{Member, Roster};
+use crate::{Member, ReplicaSet};
 
 /// A peer that is no member is forgotten once it has said nothing for this long.
 const STRANGER_TICKS: u32 = 50;
@@ -19,16 +19,16 @@ const STRANGER_TICKS: u32 = 50;
 const MAX_PEERS: usize = 64;
 
 impl Group {
-    pub fn aim(&mut self, roster: Roster) {
-        if roster.version > self.aim.version {
-            assert!(Configuration::stand_in(&roster).is_sound());
-            (roster.members.iter()).for_each(|member| self.add_peer(member));
-            self.aim = roster;
+    pub fn aim(&mut self, replica_set: ReplicaSet) {
+        if replica_set.version > self.aim.version {
+            assert!(Configuration::stand_in(&replica_set).is_sound());
+            (replica_set.members.iter()).for_each(|member| self.add_peer(member));
+            self.aim = replica_set;
         }
     }
 
-    /// Whether a leader may have been counting on this replica under a roster after `version`.
-    pub fn has_logged_roster_after(&self, version: u64) -> bool {
+    /// Whether a leader may have been counting on this replica under a replica set after `version`.
+    pub fn has_logged_replica_set_after(&self, version: u64) -> bool {
         self.configuration.number > 0 && self.configuration.goal.version > version
     }
 
@@ -45,7 +45,7 @@ impl Group {
         let voters = self.configuration.voters.iter();
         let has_synced = |it: &&Member| self.progress(it.node).matched >= index;
         voters
-            .filter(|_| self.office.is_some())
+            .filter(|_| self.leader_state.is_some())
             .filter(has_synced)
             .count()
     }
@@ -91,13 +91,13 @@ impl Group {
             peer.quiet_ticks = peer.quiet_ticks.saturating_add(1);
             needs_reports || peer.quiet_ticks < STRANGER_TICKS || configuration.has_member(node)
         });
-        let Some(office) = &self.office else {
+        let Some(leader_state) = &self.leader_state else {
             return;
         };
-        let is_settled = office.is_serving
+        let is_settled = leader_state.is_serving
             && self.raft.commit_to_current_term()
             && *self.committed_configuration() == *self.configuration;
-        if is_settled && !office.handover.is_under_way() {
+        if is_settled && !leader_state.handover.is_under_way() {
             self.log_next_configuration();
         }
     }
@@ -141,10 +141,10 @@ impl Group {
     }
 
     pub(super) fn match_followers_to_members(&mut self) {
-        let Some(office) = &mut self.office else {
+        let Some(leader_state) = &mut self.leader_state else {
             return;
         };
-        let (configuration, followers) = (&self.configuration, &mut office.followers);
+        let (configuration, followers) = (&self.configuration, &mut leader_state.followers);
         followers.retain(|&node, _| configuration.has_member(node));
         for member in configuration.members() {
             if member.node != self.context.node {
@@ -154,7 +154,8 @@ impl Group {
     }
 
     fn health(&self, node: NodeId) -> Health {
-        let Some(follower) = (self.office.as_ref()).and_then(|it| it.followers.get(&node)) else {
+        let Some(follower) = (self.leader_state.as_ref()).and_then(|it| it.followers.get(&node))
+        else {
             let is_leader = node == self.context.node;
             return Health {
                 has_copy: is_leader,

@@ -4,22 +4,22 @@
 //! here, one concern to a module, each adding its methods to [`Group`].
 
 mod apply;
+mod catch_up;
 mod confirm;
 mod election;
 mod exchange;
+mod forced_recovery;
 mod handover;
 mod install;
+mod leader_state;
 mod members;
-mod office;
 mod persist;
 mod restart;
-mod salvage;
 mod ship;
-mod teach;
 mod truncate;
 mod witness;
 
-pub use self::confirm::{Claim, Testimony};
+pub use self::confirm::{LeadershipClaim, LeadershipConfirmation};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
@@ -29,10 +29,10 @@ use storage::{Batch, DiskError, LogChange};
 
 use self::apply::{Contents, Pace};
 use self::election::Ambition;
-use self::office::Office;
+pub use self::forced_recovery::{ForcedRecovery, Remnant, TERMS_LEAPT};
+use self::leader_state::LeaderState;
 use self::persist::Syncs;
 use self::restart::Recovery;
-pub use self::salvage::{Remnant, Salvage, TERMS_LEAPT};
 use self::truncate::Retention;
 pub use self::witness::Witness;
 use crate::configuration::Configuration;
@@ -41,7 +41,7 @@ use crate::discard;
 use crate::log::GroupLog;
 use crate::message::{Body, Envelope, Message, Position};
 use crate::peer::Peer;
-use crate::{GroupSpec, Member, ReplicaStatus, Role, Roster, StateMachine, Wait};
+use crate::{GroupSpec, Member, ReplicaSet, ReplicaStatus, Role, StateMachine, Wait};
 
 /// How many appends may be on their way to one follower. Later entries wait and share a message.
 /// It is also all that a follower that is catching up can put ahead of a heartbeat.
@@ -52,8 +52,8 @@ pub struct Group {
     id: GroupId,
     /// Drawn at each opening: a replica that was discarded has forgotten as much as any.
     boot: BootId,
-    /// The latest roster that this replica has been told of.
-    aim: Roster,
+    /// The latest replica set that this replica has been told of.
+    aim: ReplicaSet,
     raft: Raft<GroupLog>,
     machine: Box<dyn StateMachine>,
     /// The latest in the log, which is the one that `raft` goes by.
@@ -69,9 +69,9 @@ pub struct Group {
     syncs: Syncs,
     retention: Retention,
     /// Present from an order to go on alone until the leap is flushed.
-    salvage: Option<Salvage>,
+    forced_recovery: Option<ForcedRecovery>,
     /// Present exactly while `raft` leads.
-    office: Option<Office>,
+    leader_state: Option<LeaderState>,
 }
 
 /// What the groups want of the disk, gathered over a turn.
@@ -106,7 +106,7 @@ impl Group {
             context: context.clone(),
             id: spec.id,
             boot: BootId(context.host.random()),
-            aim: spec.roster.clone(),
+            aim: spec.replica_set.clone(),
             configuration: raft.store().configuration().clone(),
             raft,
             machine,
@@ -118,11 +118,11 @@ impl Group {
             ambition: Ambition::default(),
             syncs: Syncs::default(),
             retention: Retention::default(),
-            salvage: None,
-            office: None,
+            forced_recovery: None,
+            leader_state: None,
         };
         group.adopt_configuration();
-        (spec.roster.members.iter()).for_each(|member| group.add_peer(member));
+        (spec.replica_set.members.iter()).for_each(|member| group.add_peer(member));
         group.begin_recovery();
         Ok(group)
     }
@@ -130,11 +130,11 @@ impl Group {
     /// Ends any leadership, so that nothing reads the store again.
     pub fn close(mut self) {
         self.raft.become_follower(self.raft.term, INVALID_ID);
-        self.match_office_to_role();
+        self.match_leader_state_to_role();
     }
 
     pub fn receive(&mut self, envelope: Envelope) {
-        if self.salvage.is_some() {
+        if self.forced_recovery.is_some() {
             return;
         }
         let peer = envelope.from;
@@ -147,7 +147,7 @@ impl Group {
         };
         known.quiet_ticks = 0;
         if let Body::Ticketed(.., Message::Heartbeat { .. })
-        | Body::Lesson(.., Message::Heartbeat { .. }) = envelope.body
+        | Body::CatchUpAppend(.., Message::Heartbeat { .. }) = envelope.body
         {
             self.note_heartbeat();
         }
@@ -160,7 +160,7 @@ impl Group {
                     self.take_message(peer, term, message);
                 }
             }
-            Body::Lesson(ticket, term, message) => {
+            Body::CatchUpAppend(ticket, term, message) => {
                 if self.admits(peer, ticket) {
                     self.take_message(peer, term, message);
                 }
@@ -169,20 +169,20 @@ impl Group {
     }
 
     pub fn tick(&mut self) {
-        if self.salvage.is_some() {
+        if self.forced_recovery.is_some() {
             return;
         }
         self.tick_recovery();
         self.tick_pace();
         self.tick_syncs();
-        if self.office.is_some() {
+        if self.leader_state.is_some() {
             if self.id == GroupId::ORACLE {
                 self.context.health.has_led_oracle.set(true);
             }
             self.close_shipments();
             self.tick_handover();
             self.repeat_confirmation();
-            self.tick_office();
+            self.tick_leader_state();
         } else {
             self.tick_election();
         }
@@ -214,8 +214,8 @@ impl Group {
     }
 
     pub fn status(&self) -> ReplicaStatus {
-        let role = match &self.office {
-            Some(office) if office.is_serving => Role::Leader,
+        let role = match &self.leader_state {
+            Some(leader_state) if leader_state.is_serving => Role::Leader,
             _ if self.raft.state == StateRole::Follower => Role::Follower,
             _ => Role::Candidate,
         };
@@ -230,7 +230,7 @@ impl Group {
             applied: applied.map_or(0, |position| position.index),
             synced: self.raft.raft_log.persisted,
             established: committed.number > 0 || applied.is_none(),
-            roster: committed.reached,
+            replica_set: committed.reached,
             is_unproven: self.recovery.is_unproven(),
             can_vote: self.doubt_beyond_vouching().is_none(),
             misses_commits: self.misses_commits(),

@@ -17,12 +17,12 @@
 //! configuration in its log, and "all the others" are the *witnesses* of the one in the best log.
 //! Had a later one been committed, one of them would have a better log. Numbers cannot decide, since
 //! two leaders may log rivals under one number. Those who left earlier are not waited for. One that
-//! left, discarded its replica and came back has forgotten with no fault, so it says which roster it
+//! left, discarded its replica and came back has forgotten with no fault, so it says which replica set it
 //! knows to be reached, and no older configuration will do.
 //!
 //! An operator's word that a disk is not old excuses the witnesses that are silent, and no more.
 //! Those that answer still set the floor. And the word cannot speak for what was discarded: a replica
-//! that is being taught the log anew may find itself a voter of a configuration that is long past.
+//! that is being sent the log anew may find itself a voter of a configuration that is long past.
 //! Nor can it speak for what was wiped. So a replica that began empty saves its floor, and after a
 //! restart the word counts only if its own log, or that of a voter which answers, has got so far.
 //! One that finds the end of its log destroyed has no such floor until all the others have answered.
@@ -54,7 +54,7 @@ const SILENT_TICKS: u32 = 10;
 const MAX_HEARTBEATS_IGNORED: u32 = 100;
 
 pub struct Recovery {
-    /// The version of a roster that the group is known to have reached, unless it may be new.
+    /// The version of a replica set that the group is known to have reached, unless it may be new.
     reached: Option<u64>,
     /// See [`GroupSpec::committed`].
     committed: Option<Position>,
@@ -78,7 +78,7 @@ enum Stage {
 impl Recovery {
     pub fn new(spec: &GroupSpec, last_index: u64) -> Self {
         Self {
-            reached: (spec.founding == Founding::Over).then_some(spec.roster.version),
+            reached: (spec.founding == Founding::Over).then_some(spec.replica_set.version),
             committed: (spec.committed).map(|(term, index)| Position { term, index }),
             awaits_word: spec.awaits_word,
             heartbeats_ignored: 0,
@@ -127,14 +127,14 @@ impl Group {
 
     pub(super) fn tick_recovery(&mut self) {
         let is_stuck = self.recovery.is_asking() || self.leader().is_none();
-        let patience = if self.recovery.is_asking() {
+        let timeout = if self.recovery.is_asking() {
             UNANSWERED_TICKS
         } else {
             LEADERLESS_TICKS
         };
         let ticks = &mut self.recovery.stuck_ticks;
         *ticks = if is_stuck { *ticks + 1 } else { 0 };
-        if *ticks >= patience {
+        if *ticks >= timeout {
             base::rare!("replica: a restarted replica asked again");
             *ticks = 0;
             for peer in self.peers.values_mut() {
@@ -244,7 +244,7 @@ impl Group {
         tracing::warn!(group = %self.id, "an operator vouched for this replica's disk");
         self.recovery.is_vouched_for = true;
         self.weigh_reports();
-        if base::planted!("vouch-for-a-half-taught-replica") {
+        if base::planted!("vouch-for-a-half-caught-up-replica") {
             self.adopt_reported_term();
             self.finish_recovery();
         }
@@ -256,14 +256,14 @@ impl Group {
     /// One with no usable store still has its log, and votes by that. But the leader must be another,
     /// whose log is as good and who can send it a snapshot.
     pub(super) fn doubt_beyond_vouching(&self) -> Option<VouchError> {
-        let lacks_store = self.contents.applied().is_none() && self.salvage.is_none();
+        let lacks_store = self.contents.applied().is_none() && self.forced_recovery.is_none();
         if lacks_store && self.floor_on_a_word() < Some(self.last_position()) {
             Some(VouchError::Incomplete)
         } else if self.recovery.is_over() {
             None
         } else if self.recovery.began_empty {
             Some(VouchError::Empty)
-        } else if base::planted!("vouch-for-a-half-taught-replica") {
+        } else if base::planted!("vouch-for-a-half-caught-up-replica") {
             None
         } else {
             self.floor_on_a_word()

@@ -26,7 +26,7 @@ use crate::message::{Chunk, Condition, Digest, Label, Nonce, Position, Receipt, 
 /// How often one chunk is sent, a tick apart, before the whole snapshot is given up.
 const MAX_ATTEMPTS: u32 = 600;
 /// How long to wait for a receipt. It grows with each call that fails, to suit a slow link.
-const RECEIPT_PATIENCE: Duration = Duration::from_secs(1);
+const RECEIPT_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A snapshot on its way. Dropping this stops it.
 pub struct Shipment {
@@ -65,7 +65,10 @@ impl Group {
     }
 
     fn awaits_snapshot(&self, peer: NodeId) -> bool {
-        let follower = self.office.as_ref().and_then(|it| it.followers.get(&peer));
+        let follower = self
+            .leader_state
+            .as_ref()
+            .and_then(|it| it.followers.get(&peer));
         follower.is_some_and(|it| {
             let needs_cut_entries = self.progress(peer).next_idx <= self.log().base().index;
             let is_needed = needs_cut_entries || it.condition == Some(Condition::NeedsSnapshot);
@@ -75,9 +78,9 @@ impl Group {
 
     fn followers(&self) -> Vec<NodeId> {
         let followers = self
-            .office
+            .leader_state
             .iter()
-            .flat_map(|office| office.followers.keys());
+            .flat_map(|leader_state| leader_state.followers.keys());
         followers.copied().collect()
     }
 
@@ -86,14 +89,17 @@ impl Group {
             return;
         }
         let log_base = self.log().base();
-        let (Some(office), Some(position), Some(ticket)) = (
-            &mut self.office,
+        let (Some(leader_state), Some(position), Some(ticket)) = (
+            &mut self.leader_state,
             (self.contents.saved()).filter(|it| it.index >= self.shown_at_start),
             self.peers[&peer].held,
         ) else {
             return;
         };
-        let follower = office.followers.get_mut(&peer).expect("it is a follower");
+        let follower = leader_state
+            .followers
+            .get_mut(&peer)
+            .expect("it is a follower");
         let to = &self.peers[&peer];
         tracing::info!(group = %self.id, to = %peer, position.index, "sending a snapshot");
         let end = Rc::default();
@@ -110,7 +116,7 @@ impl Group {
                 from: self.context.node,
                 nonce,
                 ticket,
-                term: office.leadership.term(),
+                term: leader_state.leadership.term(),
                 position,
                 log_base,
             },
@@ -126,10 +132,13 @@ impl Group {
         // A learner is throttled, so it may yet fall back after it has once come near.
         let has_caught_up =
             lag_bytes <= self.context.settings.log_tail_bytes && self.configuration.is_voter(peer);
-        let Some(office) = &mut self.office else {
+        let Some(leader_state) = &mut self.leader_state else {
             return;
         };
-        let follower = office.followers.get_mut(&peer).expect("it is a follower");
+        let follower = leader_state
+            .followers
+            .get_mut(&peer)
+            .expect("it is a follower");
         let is_silent = follower.is_silent();
         if is_silent || has_caught_up {
             follower.grace_bytes = 0;
@@ -204,14 +213,14 @@ impl Courier {
 
     async fn deliver(&self, chunk: &Chunk) -> ControlFlow<End> {
         self.context.throttle.admit(chunk.records.len()).await;
-        let mut patience = RECEIPT_PATIENCE;
+        let mut timeout = RECEIPT_TIMEOUT;
         for _ in (0..MAX_ATTEMPTS).take_while(|_| self.end.strong_count() > 0) {
-            match self.link.call(chunk, patience).await {
+            match self.link.call(chunk, timeout).await {
                 Ok(Receipt::SendNext) => return ControlFlow::Continue(()),
                 Ok(Receipt::Done) => return ControlFlow::Break(End::Delivered),
                 Ok(Receipt::Refused) => break,
                 Ok(Receipt::AskAgain) => {}
-                Err(_) => patience += RECEIPT_PATIENCE,
+                Err(_) => timeout += RECEIPT_TIMEOUT,
             }
             self.context.host.sleep(TICK).await;
         }

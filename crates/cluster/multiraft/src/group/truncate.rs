@@ -52,9 +52,9 @@ impl Group {
     /// On a leader, how much of the log every follower has.
     pub(super) fn held_by_all(&self) -> u64 {
         let followers = self
-            .office
+            .leader_state
             .iter()
-            .flat_map(|office| office.followers.keys());
+            .flat_map(|leader_state| leader_state.followers.keys());
         let matched = followers.map(|&peer| self.progress(peer).matched);
         matched.min().unwrap_or(0)
     }
@@ -62,11 +62,11 @@ impl Group {
     /// The index up to which the log is kept for nobody.
     fn unneeded(&self) -> u64 {
         let tail_bytes = self.context.settings.log_tail_bytes;
-        let Some(office) = &self.office else {
+        let Some(leader_state) = &self.leader_state else {
             let held_by_all = self.retention.held_by_all;
             return self.log().start_of_tail(tail_bytes).max(held_by_all);
         };
-        let followers = office.followers.iter();
+        let followers = leader_state.followers.iter();
         let unneeded = followers.map(|(&peer, follower)| match &follower.shipment {
             Some(shipment) => shipment.position.index,
             None => {

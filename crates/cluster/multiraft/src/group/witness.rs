@@ -1,8 +1,9 @@
 //! Lets a client learn that an entry is committed one hop before its leader does.
 //!
 //! An entry of the leader's own term is committed once a majority has synced it in that term. The
-//! leader tells the client of its own sync, with a [`Claim`](super::Claim). A follower tells the
-//! client what it tells the leader, as a [`Witness`]. The client counts the two itself.
+//! leader tells the client of its own sync, with a [`LeadershipClaim`](super::LeadershipClaim). A
+//! follower tells the client what it tells the leader, as a [`Witness`]. The client counts the two
+//! itself.
 
 use base::{NodeId, codec};
 use serde::{Deserialize, Serialize};
@@ -22,8 +23,8 @@ impl Group {
     /// The entries after `before` have just been synced.
     pub(super) fn report_synced(&mut self, before: u64) {
         let synced = self.raft.raft_log.persisted;
-        if let Some(office) = &self.office {
-            return office.leadership.set_synced(synced);
+        if let Some(leader_state) = &self.leader_state {
+            return leader_state.leadership.set_synced(synced);
         }
         // A replica that has restarted may have forgotten a later term.
         if !self.machine.is_witness() || !self.recovery.is_over() {

@@ -63,7 +63,7 @@ fn fails(seed: u64, nodes: &[usize], is_aimed: bool) -> bool {
 fn run(seed: u64, nodes: &[usize], is_aimed: bool) -> u64 {
     let mut settings = draw_settings(&Random::new(!seed));
     if is_aimed && seed.is_multiple_of(2) {
-        // Learners are taught the log from its start, and slowly.
+        // Learners are sent the log from its start, and slowly.
         settings = Settings {
             max_entry_bytes: 200,
             copy_bytes_per_second: 4_000,

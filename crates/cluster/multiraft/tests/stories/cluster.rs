@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use base::{GroupId, NodeId};
 use multiraft::{
-    Deposed, Founding, GroupSpec, Leadership, Member, ReplicaStatus, Replicas, Role, Roster,
+    Deposed, Founding, GroupSpec, Leadership, Member, ReplicaSet, ReplicaStatus, Replicas, Role,
     Settings, Wait,
 };
 use rpc::{Links, Server};
@@ -128,7 +128,7 @@ impl Cluster {
         }
         let spec = GroupSpec {
             id: group,
-            roster: self.roster(plan.reached, &plan.holders),
+            replica_set: self.replica_set(plan.reached, &plan.holders),
             founding: self.founding.get(),
             committed: self.committed.get(),
             awaits_word: false,
@@ -140,7 +140,7 @@ impl Cluster {
             unsaved: Vec::new(),
         };
         replicas.open(spec, Box::new(toy));
-        replicas.aim(group, self.roster(plan.version, &plan.members));
+        replicas.aim(group, self.replica_set(plan.version, &plan.members));
     }
 
     pub fn follow_plans(&self) {
@@ -151,24 +151,24 @@ impl Cluster {
         }
     }
 
-    /// Whether any replica says that the group has reached its plan's latest roster.
+    /// Whether any replica says that the group has reached its plan's latest replica set.
     pub fn is_plan_reached(&self, place: usize) -> bool {
         let goal = (GROUPS[place], self.plans[place].borrow().version);
         let mut statuses = self.nodes_up().flat_map(|it| self.replicas(it).statuses());
-        statuses.any(|status| (status.group, status.roster) == goal)
+        statuses.any(|status| (status.group, status.replica_set) == goal)
     }
 
     pub fn nodes_up(&self) -> impl Iterator<Item = usize> {
         (ALL_NODES.into_iter()).filter(|&node| self.machines[node].is_up())
     }
 
-    fn roster(&self, version: u64, nodes: &[usize]) -> Roster {
+    fn replica_set(&self, version: u64, nodes: &[usize]) -> ReplicaSet {
         let members = nodes.iter().map(|&node| Member {
             node: id(node),
             address: self.machines[node].address(),
         });
         let members = members.collect();
-        Roster { version, members }
+        ReplicaSet { version, members }
     }
 
     pub fn restart_all(&self) {

@@ -145,7 +145,7 @@ fn a_leader_whose_store_never_has_room_makes_way() {
 }
 
 #[test]
-fn an_election_ends_even_if_a_sync_outlasts_the_first_patience() {
+fn an_election_ends_even_if_a_sync_outlasts_the_first_timeout() {
     tell(&Settings::default(), async |cluster| {
         cluster.slow_disk(B, Duration::from_secs(2));
         cluster.slow_disk(C, Duration::from_secs(2));

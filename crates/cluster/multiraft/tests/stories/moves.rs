@@ -50,9 +50,9 @@ fn a_follower_is_replaced_from_the_log_or_a_snapshot_with_no_election() {
     }
 }
 
-/// B and C left, discarded their copies, and are being taught the log again from its start when the
+/// B and C left, discarded their copies, and are being sent the log again from its start when the
 /// power fails. So each finds itself a voter of the first configuration, in which the two make a majority.
-fn tell_of_half_taught_replicas(story: impl AsyncFn(&Cluster)) {
+fn tell_of_half_caught_up_replicas(story: impl AsyncFn(&Cluster)) {
     let settings = Settings {
         max_entry_bytes: 200,
         copy_bytes_per_second: 4_000,
@@ -71,8 +71,8 @@ fn tell_of_half_taught_replicas(story: impl AsyncFn(&Cluster)) {
 }
 
 #[test]
-pub fn a_true_word_for_replicas_that_are_half_taught_again_loses_nothing() {
-    tell_of_half_taught_replicas(async |cluster| {
+pub fn a_true_word_for_replicas_that_are_half_caught_up_again_loses_nothing() {
+    tell_of_half_caught_up_replicas(async |cluster| {
         let back = [B, C, D, E];
         back.into_iter().for_each(|node| cluster.restart(node));
         cluster.sim.sleep(A_LONG_TIME).await;
@@ -87,8 +87,8 @@ pub fn a_true_word_for_replicas_that_are_half_taught_again_loses_nothing() {
 }
 
 #[test]
-fn a_word_for_half_taught_replicas_is_refused_while_every_whole_copy_is_silent() {
-    tell_of_half_taught_replicas(async |cluster| {
+fn a_word_for_half_caught_up_replicas_is_refused_while_every_whole_copy_is_silent() {
+    tell_of_half_caught_up_replicas(async |cluster| {
         [B, C].into_iter().for_each(|node| cluster.restart(node));
         cluster.sim.sleep(A_LONG_TIME).await;
         for node in [B, C] {
@@ -266,7 +266,7 @@ fn a_copy_keeps_to_its_rate_and_slows_no_commit() {
 }
 
 #[test]
-fn the_lessons_of_a_move_that_is_called_off_take_no_further_turns_at_the_throttle() {
+fn the_appends_of_a_move_that_is_called_off_take_no_further_turns_at_the_throttle() {
     let settings = Settings {
         max_entry_bytes: 200,
         copy_bytes_per_second: 100,

@@ -6,7 +6,7 @@ pub struct Plan {
     /// Where the group should be. The first should lead.
     pub members: Vec<usize>,
     pub reached: u64,
-    /// Everyone named since the roster that was reached, and in it.
+    /// Everyone named since the replica set that was reached, and in it.
     pub holders: Vec<usize>,
 }
 

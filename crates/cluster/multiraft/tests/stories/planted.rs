@@ -40,7 +40,7 @@ const CATCHERS: [(&str, fn()); 20] = [
         restarts::a_leader_forgets_what_an_earlier_boot_acknowledged,
     ),
     (
-        "salvage-without-a-leap",
+        "recover-without-a-leap",
         restarts::a_copy_that_is_ahead_of_a_salvaged_one_is_replaced_whole,
     ),
     (
@@ -49,7 +49,7 @@ const CATCHERS: [(&str, fn()); 20] = [
     ),
     (
         "sift-a-snapshot-as-before",
-        snapshots::a_snapshot_does_not_meet_the_sieve_of_what_it_replaces,
+        snapshots::a_snapshot_does_not_meet_the_compaction_filter_of_what_it_replaces,
     ),
     (
         "swap-for-a-learner-with-no-copy",
@@ -84,8 +84,8 @@ const CATCHERS: [(&str, fn()); 20] = [
         restarts::a_restart_does_not_make_a_half_refilled_disk_fit_to_be_vouched_for,
     ),
     (
-        "vouch-for-a-half-taught-replica",
-        moves::a_true_word_for_replicas_that_are_half_taught_again_loses_nothing,
+        "vouch-for-a-half-caught-up-replica",
+        moves::a_true_word_for_replicas_that_are_half_caught_up_again_loses_nothing,
     ),
 ];
 
@@ -106,7 +106,7 @@ fn each_planted_bug_fails_the_story_that_is_about_it() {
             "serve-behind-the-fence",
             "ship-nothing-among-pieces",
             "take-admission-on-trust",
-            "testify-from-an-old-disk",
+            "confirm-from-an-old-disk",
             "vouch-against-the-oracles",
             "vouch-the-note-away",
         ]

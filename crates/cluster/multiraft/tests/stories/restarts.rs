@@ -254,7 +254,7 @@ fn nobody_can_vouch_for_a_disk_that_began_empty_and_has_caught_up_only_in_part()
     });
 }
 
-/// B is wiped, and has been taught only some of the log again when the power fails. A stays off.
+/// B is wiped, and has been sent only some of the log again when the power fails. A stays off.
 fn tell_of_a_half_refilled_disk(is_c_behind: bool, story: impl AsyncFn(&Cluster)) {
     let settings = Settings {
         max_entry_bytes: 200,
@@ -313,13 +313,13 @@ pub fn a_copy_that_is_ahead_of_a_salvaged_one_is_replaced_whole() {
         cluster.sim.sleep(A_LONG_TIME).await;
 
         cluster.witnesses[0].borrow_mut().commands.truncate(shared);
-        let order = multiraft::Salvage {
+        let order = multiraft::ForcedRecovery {
             seen_term: cluster.status(A).term,
             reached: 0,
             lost: Vec::new(),
             commands: Vec::new(),
         };
-        assert!(cluster.replicas(C).salvage(GROUP, order));
+        assert!(cluster.replicas(C).forced_recovery(GROUP, order));
         cluster.commit_among(&[C], 3).await;
         cluster.sim.network().heal();
         cluster.sim.sleep(A_LONG_TIME).await;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use multiraft::{Settings, Wait};
 use simhost::Conditions;
-use storage::{Batch, Sieve, Space};
+use storage::{Batch, CompactionFilter, Space};
 
 use crate::cluster::{A, A_LONG_TIME, B, C, Cluster, GROUP, NODES, tell, tiny};
 use crate::toy;
@@ -122,7 +122,7 @@ pub fn the_log_outlasts_whatever_the_store_has_not_flushed() {
 
 struct EmptyValues;
 
-impl Sieve for EmptyValues {
+impl CompactionFilter for EmptyValues {
     fn drops(&self, _: Space, _: &[u8], value: &[u8]) -> bool {
         value.is_empty()
     }
@@ -132,19 +132,19 @@ impl Sieve for EmptyValues {
     }
 }
 
-/// A's store begins with leftovers. Once those have reached an empty C, it is cut off for long enough
+/// A's store begins with garbage. Once that has reached an empty C, it is cut off for long enough
 /// that the snapshot is given up. Meanwhile A compacts them away, and logs nothing.
-async fn a_compaction_comes_between_two_shipments(cluster: &Cluster, leftovers: u16) {
+async fn a_compaction_comes_between_two_shipments(cluster: &Cluster, garbage: u16) {
     cluster.commit_among(&[A], 200).await;
     cluster.sim.sleep(A_LONG_TIME).await;
     let (store, mut batch) = (cluster.machines[A].disk().store, Batch::default());
     let key = |number: u16| [&[0; 8][..], &number.to_be_bytes()].concat();
-    (1..=leftovers).for_each(|number| batch.put(GROUP, Space::Latest, &[&key(number)], &[]));
+    (1..=garbage).for_each(|number| batch.put(GROUP, Space::Latest, &[&key(number)], &[]));
     store.write(&batch).unwrap();
 
     cluster.restart_empty(C);
     let copy = || cluster.machines[C].drive().inspect();
-    let last = || copy().get(GROUP, Space::Latest, &key(leftovers)).unwrap();
+    let last = || copy().get(GROUP, Space::Latest, &key(garbage)).unwrap();
     cluster.sim.wait_for(last).await;
     cluster.isolate(C);
     cluster.sim.sleep(Duration::from_secs(2)).await;
@@ -177,15 +177,15 @@ fn a_snapshot_that_is_sent_again_in_fewer_chunks_than_had_arrived_ends() {
 
 struct Everything;
 
-impl Sieve for Everything {
+impl CompactionFilter for Everything {
     fn drops(&self, _: Space, _: &[u8], _: &[u8]) -> bool {
         true
     }
 }
 
-/// After a salvage, a replica's own history may have let go of what the group still holds.
+/// After a forced recovery, a replica's own history may have let go of what the group still holds.
 #[test]
-pub fn a_snapshot_does_not_meet_the_sieve_of_what_it_replaces() {
+pub fn a_snapshot_does_not_meet_the_compaction_filter_of_what_it_replaces() {
     tell(&tiny(), async |cluster| {
         c_falls_behind_the_log(cluster).await;
         cluster.restart_empty(C);

@@ -110,7 +110,7 @@ pub fn contents(store: &dyn View, group: GroupId) -> Result<(Vec<Vec<u8>>, usize
             ControlFlow::Continue(())
         })?;
     }
-    // A key with no value stands for a leftover.
+    // A key with no value stands for garbage.
     rows.retain(|(_, value)| !value.is_empty());
     rows.sort();
     let length = store.get(group, Space::State, b"length")?;

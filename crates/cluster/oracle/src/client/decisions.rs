@@ -14,7 +14,7 @@ use multiraft::Position;
 use rpc::{CallError, Link};
 
 use super::batches::{Batch, Gathered};
-use super::{CALL_PATIENCE, Client, State};
+use super::{CALL_TIMEOUT, Client, State};
 use crate::format::MAX_ITEM_BYTES;
 use crate::protocol::{
     Ask, AwaitReceipt, Commit, Conflicts, Decide, Decided, NotPrimary, Progress, Proposal, Reply,
@@ -29,7 +29,7 @@ pub struct Appends {
     /// How many rivals and watchers the proposals name.
     conflicts: usize,
     positions: BTreeMap<GroupId, Position>,
-    mark: Ticket,
+    watermark: Ticket,
 }
 
 impl Gathered for Appends {
@@ -136,10 +136,13 @@ impl Client {
         async move { batch.reply().await.map(drop) }
     }
 
-    /// Raises the mark. No ticket below it may be prepared at any shard, now or later.
-    pub fn forget(&self, mark: Ticket) -> impl Future<Output = Result<(), Unavailable>> + use<> {
+    /// Raises the watermark. No ticket below it may be prepared at any shard, now or later.
+    pub fn forget(
+        &self,
+        watermark: Ticket,
+    ) -> impl Future<Output = Result<(), Unavailable>> + use<> {
         let batch = self.appends();
-        batch.add(|it| it.mark = it.mark.max(mark));
+        batch.add(|it| it.watermark = it.watermark.max(watermark));
         async move { batch.reply().await.map(drop) }
     }
 
@@ -182,13 +185,13 @@ impl Client {
         news: Option<crate::Draw>,
     ) -> Result<Option<crate::Draw>, Unavailable> {
         let request = crate::protocol::LatestDraw(sequence.clone(), news);
-        let ask = async |primary: &Link| primary.call(&request, CALL_PATIENCE).await;
+        let ask = async |primary: &Link| primary.call(&request, CALL_TIMEOUT).await;
         Ok(self.0.ask_primary(ask).await?.0)
     }
 
     /// Takes in all that was acknowledged, to anyone, before this call.
     pub async fn recorded(&self) -> Result<Recorded, Unavailable> {
-        let ask = async |primary: &Link| primary.call(&Summarize, CALL_PATIENCE).await;
+        let ask = async |primary: &Link| primary.call(&Summarize, CALL_TIMEOUT).await;
         let (recorded, _) = self.0.ask_primary(ask).await?;
         self.0.note_position(recorded.oracle);
         Ok(recorded)
@@ -221,7 +224,7 @@ impl State {
         let request = RefCell::new(Decide {
             proposals: appends.proposals,
             positions: Vec::from_iter(appends.positions),
-            mark: appends.mark,
+            watermark: appends.watermark,
             spares,
             receipt: 0,
         });
@@ -250,8 +253,8 @@ impl State {
     ) -> Result<Reply<Decided>, CallError> {
         let (receipt, turn) = (self.host.random(), self.witness.get());
         request.borrow_mut().receipt = receipt;
-        let decided = primary.call(&*request.borrow(), CALL_PATIENCE);
-        let progress_at = |oracle: &Link| oracle.call(&AwaitReceipt(receipt), CALL_PATIENCE);
+        let decided = primary.call(&*request.borrow(), CALL_TIMEOUT);
+        let progress_at = |oracle: &Link| oracle.call(&AwaitReceipt(receipt), CALL_TIMEOUT);
         let committed = progress_at(primary);
         let synced = self
             .standby_beside(primary, turn)
@@ -285,7 +288,7 @@ impl State {
     }
 
     async fn ask(&self, request: Ask) -> Result<Vec<Option<Answer>>, Unavailable> {
-        let ask = async |primary: &Link| primary.call(&request, CALL_PATIENCE).await;
+        let ask = async |primary: &Link| primary.call(&request, CALL_TIMEOUT).await;
         let (reply, _) = self.ask_primary(ask).await?;
         self.note_position(reply.position);
         Ok(reply.answers)

@@ -29,14 +29,14 @@ use crate::{CatalogEpoch, Stamp};
 
 const MAX_TIMESTAMPS_IN_A_BATCH: u32 = u16::MAX as u32;
 /// How long one oracle has to answer before the next is tried.
-const CALL_PATIENCE: Duration = Duration::from_millis(500);
+const CALL_TIMEOUT: Duration = Duration::from_millis(500);
 /// How long after the primary a standby may answer, before the primary is asked to confirm itself.
 const STANDBY_GRACE: Duration = Duration::from_millis(10);
 /// Enough to find a primary that has just been handed the lead. Later retries pause first.
 const HASTY_RETRIES: usize = 2;
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 /// How long a batch looks for a primary.
-const PATIENCE: Duration = Duration::from_secs(10);
+const TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the oracle has no primary that this node can reach")]
@@ -124,7 +124,7 @@ impl Client {
 
     /// Like [`Client::now`], for the commit of a schema change: it starts a new epoch.
     pub async fn change_catalog(&self) -> Result<Stamp, Unavailable> {
-        let ask = async |primary: &Link| primary.call(&ChangeCatalog, CALL_PATIENCE).await;
+        let ask = async |primary: &Link| primary.call(&ChangeCatalog, CALL_TIMEOUT).await;
         let (stamp, generation) = self.0.ask_primary(ask).await?;
         Ok(Stamp {
             generation,
@@ -134,7 +134,7 @@ impl Client {
 
     /// Starts an epoch that [has leapt](CatalogEpoch::has_leapt_since) since all before it.
     pub async fn leap_catalog(&self) -> Result<Stamp, Unavailable> {
-        let ask = async |primary: &Link| primary.call(&LeapCatalog, CALL_PATIENCE).await;
+        let ask = async |primary: &Link| primary.call(&LeapCatalog, CALL_TIMEOUT).await;
         let (stamp, generation) = self.0.ask_primary(ask).await?;
         Ok(Stamp {
             generation,
@@ -194,14 +194,14 @@ impl State {
         let do_without = async || {
             base::rare!("oracle: a batch goes without its standby");
             self.standby.set(turn + 1);
-            primary.call(&confirmed, CALL_PATIENCE).await
+            primary.call(&confirmed, CALL_TIMEOUT).await
         };
         let Some(standby) = self.standby_beside(primary, turn) else {
             return do_without().await;
         };
-        let testimony = standby.call(&Second, CALL_PATIENCE);
+        let confirmation = standby.call(&Second, CALL_TIMEOUT);
         let request = UnconfirmedTimestamps { count };
-        let (first, claim) = match primary.call(&request, CALL_PATIENCE).await? {
+        let (first, claim) = match primary.call(&request, CALL_TIMEOUT).await? {
             Ok((first, _)) if base::planted!("trust-unconfirmed-oracle-batch") => {
                 return Ok(Ok(first));
             }
@@ -209,8 +209,8 @@ impl State {
             Err(elsewhere) => return Ok(Err(elsewhere)),
         };
         let seconded = async {
-            match testimony.await {
-                Ok(Some(testimony)) if claim.is_seconded_by(testimony) => Ok(Ok(first)),
+            match confirmation.await {
+                Ok(Some(confirmation)) if claim.is_seconded_by(confirmation) => Ok(Ok(first)),
                 _ => do_without().await,
             }
         };
@@ -255,14 +255,14 @@ impl State {
                 self.primary.replace(self.next_to_ask(&asked, hint));
             }
             let now = self.host.now();
-            if now > *deadline.get_or_insert(now + PATIENCE) {
+            if now > *deadline.get_or_insert(now + TIMEOUT) {
                 break;
             }
             if attempt >= HASTY_RETRIES {
                 self.host.sleep(RETRY_PAUSE).await;
             }
         }
-        base::rare!("oracle: no primary within a batch's patience");
+        base::rare!("oracle: no primary within a batch's timeout");
         Err(Unavailable)
     }
 

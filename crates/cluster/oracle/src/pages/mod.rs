@@ -1,7 +1,7 @@
 //! The committed decisions, in pages of consecutive tickets.
 //!
 //! ```text
-//!   first_page     mark          cached_from
+//!   first_page   watermark       cached_from
 //!       | forgotten | in the store only | in memory, and in the store as of the last save
 //!  -----+-----------+-------------------+------------------------------------------------> tickets
 //! ```
@@ -122,8 +122,8 @@ impl Pages {
         })
     }
 
-    pub fn mark(&self) -> Ticket {
-        self.retention.mark
+    pub fn watermark(&self) -> Ticket {
+        self.retention.watermark
     }
 
     /// As of the last save.
@@ -132,7 +132,7 @@ impl Pages {
     }
 
     pub fn outcome(&self, store: &dyn View, ticket: Ticket) -> Result<Option<Outcome>, DiskError> {
-        if ticket < self.retention.mark {
+        if ticket < self.retention.watermark {
             return Ok(Some(Outcome::Forgotten));
         }
         let (number, place) = PageNumber::locate(ticket);
@@ -147,7 +147,10 @@ impl Pages {
     }
 
     pub fn insert(&mut self, ticket: Ticket, record: Record) {
-        assert!(ticket >= self.retention.mark, "{ticket:?} is forgotten");
+        assert!(
+            ticket >= self.retention.watermark,
+            "{ticket:?} is forgotten"
+        );
         let (number, place) = PageNumber::locate(ticket);
         let page = self.cache.entry(number).or_insert_with(|| {
             self.cache_bytes += PAGE_OVERHEAD_BYTES;
@@ -162,13 +165,13 @@ impl Pages {
         }
     }
 
-    pub fn forget(&mut self, mark: Ticket) {
-        self.retention.mark = self.retention.mark.max(mark);
+    pub fn forget(&mut self, watermark: Ticket) {
+        self.retention.watermark = self.retention.watermark.max(watermark);
     }
 
     /// The page below which the next deletion should go, if any page is wholly forgotten.
     pub fn next_deletion(&self, store: &dyn View) -> Result<Option<PageNumber>, DiskError> {
-        let forgotten = self.retention.first_page..PageNumber::locate(self.retention.mark).0;
+        let forgotten = self.retention.first_page..PageNumber::locate(self.retention.watermark).0;
         let (mut end, mut count) = (forgotten.end, 0);
         walk(store, forgotten.clone(), Direction::Ascending, |page, _| {
             count += 1;
@@ -182,7 +185,7 @@ impl Pages {
     }
 
     pub fn delete_below(&mut self, end: PageNumber) {
-        let marked = PageNumber::locate(self.retention.mark).0;
+        let marked = PageNumber::locate(self.retention.watermark).0;
         assert!(end <= marked, "only forgotten pages are deleted");
         self.retention.first_page = self.retention.first_page.max(end);
         self.evict_while(|_, first| first < end);

@@ -65,7 +65,7 @@ fn record(number: u64) -> Record {
 }
 
 #[test]
-fn memory_is_bounded_while_the_mark_is_stuck_and_late_records_join_old_pages() {
+fn memory_is_bounded_while_the_watermark_is_stuck_and_late_records_join_old_pages() {
     let (store, mut pages) = (&mut Store::default(), Pages::empty(CACHE_BYTES));
     for round in 0..50 {
         let (fresh, late) = (
@@ -88,7 +88,7 @@ fn memory_is_bounded_while_the_mark_is_stuck_and_late_records_join_old_pages() {
 }
 
 #[test]
-fn a_backlog_is_deleted_in_bounded_steps_and_only_below_the_mark() {
+fn a_backlog_is_deleted_in_bounded_steps_and_only_below_the_watermark() {
     let (store, mut pages) = (&mut Store::default(), Pages::empty(CACHE_BYTES));
     let numbers = Vec::from_iter((1..=10_000).map(|it| it * 1000));
     (numbers.iter()).for_each(|&it| pages.insert(ticket(it), record(it)));

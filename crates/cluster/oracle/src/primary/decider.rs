@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use base::{GroupId, Host, Signal, Timestamp, codec};
 use futures_lite::future::or;
-use multiraft::{Appended, Claim, Deposed, Leadership, Position};
+use multiraft::{Appended, Deposed, Leadership, LeadershipClaim, Position};
 
 use super::Issuer;
 use super::tail::{Step, Tail};
@@ -28,7 +28,7 @@ pub struct Decider {
     receipts: Rc<Receipts>,
     tail: RefCell<Tail>,
     tail_shrank: Signal,
-    mark_rose: Signal,
+    watermark_rose: Signal,
 }
 
 impl Decider {
@@ -47,7 +47,7 @@ impl Decider {
             receipts,
             tail: RefCell::default(),
             tail_shrank: Signal::default(),
-            mark_rose: Signal::default(),
+            watermark_rose: Signal::default(),
         }
     }
 
@@ -56,12 +56,12 @@ impl Decider {
     pub async fn decide(
         self: Rc<Self>,
         request: Decide,
-        claim: impl FnOnce() -> Option<Claim>,
+        claim: impl FnOnce() -> Option<LeadershipClaim>,
     ) -> Result<Decided, Deposed> {
         let Decide {
             proposals,
             positions,
-            mark,
+            watermark,
             spares,
             receipt,
         } = request;
@@ -80,15 +80,17 @@ impl Decider {
             first: Stamp::new(Timestamp(first.0 + count), self.issuer.catalog()),
             is_full: self.applied.is_full(),
         };
-        self.log(positions, &records, mark.min(Ticket(first)));
+        self.log(positions, &records, watermark.min(Ticket(first)));
         let entry = self
             .leadership
             .submit(codec::encode(&Command::Receipt(receipt)));
-        let has_mark = mark > Ticket::default();
-        (self.host).spawn(
-            self.clone()
-                .await_commit(entry.clone(), receipt, records, has_mark),
-        );
+        let has_watermark = watermark > Ticket::default();
+        (self.host).spawn(self.clone().await_commit(
+            entry.clone(),
+            receipt,
+            records,
+            has_watermark,
+        ));
 
         let committed = async { Ok((entry.clone().committed().await?, None)) };
         let synced = async { Ok((entry.clone().synced().await, Some(claim().ok_or(Deposed)?))) };
@@ -106,7 +108,7 @@ impl Decider {
         entry: Appended,
         receipt: u64,
         records: Vec<(Ticket, Record)>,
-        has_mark: bool,
+        has_watermark: bool,
     ) {
         let Ok(position) = entry.committed().await else {
             return;
@@ -114,8 +116,8 @@ impl Decider {
         self.receipts.answer(receipt, Progress::Committed(position));
         self.tail.borrow_mut().note_committed(&records);
         self.tail_shrank.notify();
-        if has_mark {
-            self.mark_rose.notify();
+        if has_watermark {
+            self.watermark_rose.notify();
         }
     }
 
@@ -142,15 +144,15 @@ impl Decider {
         &self,
         mut positions: Vec<(GroupId, Position)>,
         records: &[(Ticket, Record)],
-        mark: Ticket,
+        watermark: Ticket,
     ) {
         let propose = |command| drop(self.leadership.propose(codec::encode(&command)));
         let most = (self.host.limits().piece_bytes / MAX_ITEM_BYTES).max(1);
         positions.retain(|&(shard, position)| self.applied.positions().is_news(shard, position));
         (positions.chunks(most)).for_each(|it| propose(Command::Report(it.to_vec())));
         (records.chunks(most)).for_each(|it| propose(Command::Decide(Records::new(it))));
-        if self.tail.borrow_mut().forget(mark) {
-            propose(Command::Forget(mark));
+        if self.tail.borrow_mut().forget(watermark) {
+            propose(Command::Forget(watermark));
         }
     }
 
@@ -196,7 +198,7 @@ impl Decider {
         let (oracle, pages) = (barrier.await?, self.applied.pages());
         Ok(Recorded {
             shards: self.applied.positions().all(),
-            mark: pages.mark(),
+            watermark: pages.watermark(),
             oracle: oracle.max(self.leadership.applied()),
             bytes: pages.stored_bytes(),
         })
@@ -206,7 +208,10 @@ impl Decider {
     pub async fn delete_forgotten_pages(self: Rc<Self>) {
         let deleting = async {
             loop {
-                let end = (self.mark_rose.wait_for(|| self.applied.next_deletion())).await;
+                let end = (self
+                    .watermark_rose
+                    .wait_for(|| self.applied.next_deletion()))
+                .await;
                 let command = codec::encode(&Command::DeletePages(end));
                 self.leadership.propose(command).await?;
                 self.host.sleep(DELETION_PAUSE).await;

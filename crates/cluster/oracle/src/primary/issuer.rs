@@ -15,7 +15,7 @@ use crate::protocol::WallClock;
 use crate::{CatalogEpoch, Stamp};
 
 /// How long the other oracles have to say what time it is.
-const CLOCK_PATIENCE: Duration = Duration::from_millis(200);
+const CLOCK_TIMEOUT: Duration = Duration::from_millis(200);
 /// An idle primary logs a ceiling this often, which is well within what a successor makes up for.
 const IDLE_RESERVATION: Duration = Duration::from_secs(20 * 60);
 
@@ -61,7 +61,7 @@ impl Issuer {
     /// one clock cannot tell whether it has been stepped, so it first asks all the others.
     pub async fn keep_time(self: Rc<Self>, replicas: Replicas, links: Links) {
         if !self.is_pace_set.get() {
-            let ask = |it: &Member| links.to(&it.address).call(&WallClock, CLOCK_PATIENCE);
+            let ask = |it: &Member| links.to(&it.address).call(&WallClock, CLOCK_TIMEOUT);
             let calls = Vec::from_iter(replicas.neighbours().iter().map(ask));
             if let Ok(others) = try_join_all(calls).await
                 && !base::planted!("ask-no-other-clock")
@@ -138,7 +138,7 @@ impl Issuer {
     }
 
     /// Gives back what is left of the window, so that the successor's timestamps do not jump.
-    pub fn bequeath(&self) {
+    pub fn log_handover_state(&self) {
         let command = codec::encode(&Command::Retire(self.issued.get()));
         drop(self.leadership.propose(command));
     }

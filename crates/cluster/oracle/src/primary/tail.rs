@@ -15,7 +15,7 @@ pub type Committed<'a> = &'a dyn Fn(Ticket) -> Option<Outcome>;
 pub struct Tail {
     /// A page stays until all of its records are committed, so look among the committed ones first.
     pages: HashMap<PageNumber, TailPage>,
-    mark: Ticket,
+    watermark: Ticket,
 }
 
 #[derive(Default)]
@@ -34,10 +34,10 @@ pub struct Step<'a> {
 }
 
 impl Tail {
-    /// Returns whether the mark rose.
-    pub fn forget(&mut self, mark: Ticket) -> bool {
-        let is_higher = mark > self.mark;
-        self.mark = self.mark.max(mark);
+    /// Returns whether the watermark rose.
+    pub fn forget(&mut self, watermark: Ticket) -> bool {
+        let is_higher = watermark > self.watermark;
+        self.watermark = self.watermark.max(watermark);
         is_higher
     }
 
@@ -157,7 +157,7 @@ impl Step<'_> {
     /// What stands once all that has been appended commits.
     fn outcome(&self, ticket: Ticket) -> Option<Outcome> {
         let appended = || self.tail.outcome(ticket);
-        let forgotten = (ticket < self.tail.mark).then_some(Outcome::Forgotten);
+        let forgotten = (ticket < self.tail.watermark).then_some(Outcome::Forgotten);
         (self.committed)(ticket).or_else(appended).or(forgotten)
     }
 

@@ -15,7 +15,7 @@ pub(super) const MAX_STEPS_PER_NODE: usize = 6;
 const LEAST_REQUESTS_PER_SECOND: f64 = 1000.0;
 const LEAST_BYTES: f64 = 16e6;
 
-/// A roster, as places in [`Draft::nodes`]. The first leads.
+/// A replica set, as places in [`Draft::nodes`]. The first leads.
 pub(super) type Seats = [usize; REPLICAS];
 
 /// What is evened out.
@@ -78,9 +78,9 @@ pub(super) enum Fate {
     /// The map is moving it already.
     UnderWay,
     Moves,
-    /// It keeps its roster and the lower part of its slots.
+    /// It keeps its replica set and the lower part of its slots.
     Splits,
-    /// The upper part. Nothing has been copied yet, so any roster costs the same.
+    /// The upper part. Nothing has been copied yet, so any replica set costs the same.
     Inherits,
 }
 
@@ -115,7 +115,7 @@ impl Piece<'_> {
 pub(super) struct Draft<'a> {
     /// The data nodes, in order of id.
     pub nodes: Vec<Node<'a>>,
-    /// The map's shards, in order, and then the heirs that are planned.
+    /// The map's shards, in order, and then the children that are planned.
     pub pieces: Vec<Piece<'a>>,
     /// How many nodes there are to share among.
     pub active: usize,
@@ -169,11 +169,11 @@ impl<'a> Draft<'a> {
             match piece.fate {
                 Fate::Moves if replicas != piece.shard.replicas => Some(Change::Move {
                     shard: piece.shard.id,
-                    roster: piece.shard.roster,
+                    replica_set: piece.shard.replica_set,
                     replicas,
                 }),
                 Fate::Inherits => Some(Change::Split {
-                    source: piece.shard.id,
+                    parent: piece.shard.id,
                     slots: piece.slots,
                     replicas,
                 }),
@@ -210,7 +210,7 @@ impl<'a> Draft<'a> {
         (seats.iter()).all(|it| working.contains(it) || self.nodes[*it].steps < MAX_STEPS_PER_NODE)
     }
 
-    /// Gives a piece another roster.
+    /// Gives a piece another replica set.
     pub fn seat(&mut self, piece: usize, seats: Seats) {
         self.alter(piece, |piece| {
             piece.seats = seats;
@@ -220,12 +220,12 @@ impl<'a> Draft<'a> {
         });
     }
 
-    /// Gives `part` of a piece, which is less than one, to an heir on `seats`.
-    pub fn cut(&mut self, source: usize, part: f64, seats: Seats) {
-        let whole = self.pieces[source];
+    /// Gives `part` of a piece, which is less than one, to a child on `seats`.
+    pub fn cut(&mut self, parent: usize, part: f64, seats: Seats) {
+        let whole = self.pieces[parent];
         let (first, last) = (whole.slots.first.0, whole.slots.last.0);
         let kept = (f64::from(last - first) * (1.0 - part)) as u32;
-        self.alter(source, |piece| {
+        self.alter(parent, |piece| {
             piece.slots.last = Slot(first + kept);
             piece.weight = whole.weight.times(1.0 - part);
             piece.fate = Fate::Splits;

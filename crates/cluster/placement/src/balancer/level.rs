@@ -6,8 +6,8 @@
 
 use std::cmp::Ordering;
 
+use super::children::seat_in_a_ring;
 use super::draft::{Draft, Fate, Measure, Piece, Seats};
-use super::heirs::seat_in_a_ring;
 use crate::{MAX_SHARDS, REPLICAS};
 
 /// How far from its share a node may be, and how far apart two must be for one to give to the other.
@@ -32,7 +32,7 @@ enum Way {
     Probe,
     Cut,
     Copy,
-    /// Changes the leader among the members, or the roster of an heir.
+    /// Changes the leader among the members, or the replica set of a child.
     Free,
 }
 
@@ -58,18 +58,18 @@ impl Step {
 pub(super) fn level(draft: &mut Draft) {
     let before = draft.pieces.len();
     even_out(draft, Measure::Work, Way::Probe);
-    let mut heirs: Vec<_> = (before..draft.pieces.len()).collect();
-    // The next wave may well split again, and heirs go anywhere for nothing.
-    let last_resort = if heirs.is_empty() {
+    let mut children: Vec<_> = (before..draft.pieces.len()).collect();
+    // The next wave may well split again, and children go anywhere for nothing.
+    let last_resort = if children.is_empty() {
         Way::Probe
     } else {
         Way::Free
     };
-    heirs.retain(|&it| {
-        let heir = &draft.pieces[it];
-        !heir.is_fat && draft.nodes[heir.seats[0]].info.id != heir.shard.replicas[0]
+    children.retain(|&it| {
+        let child = &draft.pieces[it];
+        !child.is_fat && draft.nodes[child.seats[0]].info.id != child.shard.replicas[0]
     });
-    seat_in_a_ring(draft, &heirs);
+    seat_in_a_ring(draft, &children);
     even_out(draft, Measure::Data, last_resort);
 }
 
@@ -164,11 +164,11 @@ impl Search<'_, '_> {
             }
         };
         let amount = weight * part;
-        let source = (way <= Way::Cut).then_some(&piece.seats[..1]);
+        let parent = (way <= Way::Cut).then_some(&piece.seats[..1]);
         Some(Step {
             way,
             has_time: draft.has_time(place, &seats)
-                && source.is_none_or(|it| draft.has_time(place, it)),
+                && parent.is_none_or(|it| draft.has_time(place, it)),
             merit: amount * (gap - amount) / (1.0 + draft.strangers(to, &seats) as f64),
             piece: place,
             part,
@@ -177,7 +177,7 @@ impl Search<'_, '_> {
         .filter(|step| amount > gap * LEAST_OF_A_GAP || step.way <= Way::Cut)
     }
 
-    /// The roster in which `to` bears the piece's weight and `from` does not, if there is a good one.
+    /// The replica set in which `to` bears the piece's weight and `from` does not, if there is a good one.
     fn pass(&self, piece: &Piece, from: usize, to: usize) -> Option<Seats> {
         let (draft, before) = (self.draft, piece.seats);
         let is_movable = match self.measure {

@@ -42,7 +42,7 @@ fn urgency(draft: &Draft, node: usize) -> usize {
     }
 }
 
-/// The piece's roster without the nodes that are not active, as far as there are others.
+/// The piece's replica set without the nodes that are not active, as far as there are others.
 fn vacate(draft: &Draft, piece: usize) -> Option<Seats> {
     let before = draft.pieces[piece].seats;
     let mut order: Vec<_> = (0..REPLICAS).collect();
@@ -55,7 +55,7 @@ fn vacate(draft: &Draft, piece: usize) -> Option<Seats> {
     (seats != before).then(|| choose_leader(draft, before, seats))
 }
 
-/// The piece's roster with one copy further from the rest, if there is such a roster.
+/// The piece's replica set with one copy further from the rest, if there is such a replica set.
 fn spread(draft: &Draft, piece: usize, attainable: Crowding) -> Option<Seats> {
     let before = draft.pieces[piece].seats;
     let crowding = draft.crowding(&before);
@@ -63,8 +63,8 @@ fn spread(draft: &Draft, piece: usize, attainable: Crowding) -> Option<Seats> {
     if crowding <= attainable || !is_whole || draft.pieces[piece].fate != Fate::Stays {
         return None;
     }
-    let rosters = (1..REPLICAS).filter_map(|seat| refill(draft, piece, before, seat));
-    let best = rosters.min_by_key(|seats| draft.crowding(seats))?;
+    let replica_sets = (1..REPLICAS).filter_map(|seat| refill(draft, piece, before, seat));
+    let best = replica_sets.min_by_key(|seats| draft.crowding(seats))?;
     (draft.crowding(&best) < crowding).then_some(best)
 }
 

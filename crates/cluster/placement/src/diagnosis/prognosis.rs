@@ -12,7 +12,7 @@ pub enum Prognosis {
     Unclear,
     /// A majority of whole logs is left, and a whole copy. Those that have restarted may need vouching for.
     Viable,
-    /// No majority is left, and this node has the best copy. Or it leads an heir that has lost its rows.
+    /// No majority is left, and this node has the best copy. Or it leads a child that has lost its rows.
     LastCopy(NodeId),
     /// No running node has a whole copy.
     NoCopy,
@@ -34,19 +34,24 @@ pub struct Finding<'a> {
 }
 
 impl Survey {
-    /// The map's group, the oracle's, and then those of the shards and heirs. An heir that is being
+    /// The map's group, the oracle's, and then those of the shards and children. A child that is being
     /// founded holds nothing, and nobody waits for it.
     pub fn findings<'a>(&self, map: &'a ClusterMap) -> Vec<Finding<'a>> {
-        let council = map.council();
-        let oracles = || council.holders().map(|it| map.node(it.id)).collect();
+        let oracle_membership = map.oracle_membership();
+        let oracles = || {
+            oracle_membership
+                .holders()
+                .map(|it| map.node(it.id))
+                .collect()
+        };
         let own = [GroupId::MAP, GroupId::ORACLE].map(|group| (group, oracles()));
-        let heirs = map.splits().iter().filter(|it| {
-            it.stage != Stage::Founding || base::planted!("await-an-heir-that-is-being-founded")
+        let children = map.splits().iter().filter(|it| {
+            it.stage != Stage::Founding || base::planted!("await-a-child-that-is-being-founded")
         });
         let shards = map
             .shards()
             .iter()
-            .chain(heirs.map(|it| &it.heir))
+            .chain(children.map(|it| &it.child))
             .map(|shard| {
                 let holders = shard.holders().map(|id| map.node(id));
                 (shard.id.into(), holders.collect())
@@ -55,17 +60,17 @@ impl Survey {
         (groups.map(|(group, members)| self.finding(map, group, members))).collect()
     }
 
-    /// Whether `group` is an heir whose source could send it its rows again. A source's copy that has yet
-    /// to be read counts, unless it can vote, most of its own group is up, and no member of the heir is
+    /// Whether `group` is a child whose parent could send it its rows again. A parent's copy that has yet
+    /// to be read counts, unless it can vote, most of its own group is up, and no member of the child is
     /// `down`: a leader will soon say.
     fn has_rows_for(&self, map: &ClusterMap, group: GroupId, down: &[&NodeInfo]) -> bool {
-        let Some(heir) = group.shard().and_then(|id| map.group_of(id)) else {
+        let Some(child) = group.shard().and_then(|id| map.group_of(id)) else {
             return false;
         };
-        // Until its split ends, the map lists an heir's slots as its source's.
-        let listed = map.shard_for(heir.slots.first).id;
+        // Until its split ends, the map lists a child's slots as its parent's.
+        let listed = map.shard_for(child.slots.first).id;
         let is_ancestor =
-            |id| id != heir.id && id == listed || map.descendants_of(id).any(|it| it.id == listed);
+            |id| id != child.id && id == listed || map.descendants_of(id).any(|it| it.id == listed);
         let lacks_majority = |id| {
             let holders = || map.group_of(id).into_iter().flat_map(|it| it.holders());
             let up = holders().filter(|it| self.of(map.node(*it)).is_some());
@@ -77,7 +82,7 @@ impl Survey {
                 let counts = unread.is_some_and(|copy| {
                     !copy.can_vote || !down.is_empty() || lacks_majority(it.shard)
                 });
-                it.has_rows_for(heir) || counts && is_ancestor(it.shard)
+                it.has_rows_for(child) || counts && is_ancestor(it.shard)
             })
         })
     }
@@ -131,7 +136,7 @@ impl Survey {
             // With every member's answer, the restart rule finds the best copy by itself.
             Prognosis::Viable
         } else {
-            // An heir that is sent its rows again needs nothing of its own to go on from.
+            // A child that is sent its rows again needs nothing of its own to go on from.
             let empty = replicas.iter().find(|(_, it)| !it.established);
             match (weigh(&replicas), empty) {
                 (Prognosis::NoCopy, Some((node, _))) if self.has_rows_for(map, group, &down) => {

@@ -149,18 +149,18 @@ pub fn moving(shard: &ShardInfo, map: &ClusterMap) -> String {
     format!("moving off {leaving}, to be held by {staying}")
 }
 
-pub fn splitting(Split { heir, stage, .. }: &Split, map: &ClusterMap) -> String {
-    let heir_is = format!(
+pub fn splitting(Split { child, stage, .. }: &Split, map: &ClusterMap) -> String {
+    let child_is = format!(
         "the new shard {} on {}",
-        heir.id,
-        names(&heir.replicas, map)
+        child.id,
+        names(&child.replicas, map)
     );
     let size = |slots: SlotRange| f64::from(slots.last.0 - slots.first.0) + 1.0;
-    let percent = 100.0 * size(heir.slots) / size(map.shard_for(heir.slots.first).slots);
+    let percent = 100.0 * size(child.slots) / size(map.shard_for(child.slots.first).slots);
     match stage {
-        Stage::Founding => format!("about to split: starting {heir_is}"),
-        Stage::Copying => format!("splitting: copying {percent:.0}% of its rows to {heir_is}"),
-        Stage::CallingOff => format!("calling off a split, and giving up {heir_is}"),
+        Stage::Founding => format!("about to split: starting {child_is}"),
+        Stage::Copying => format!("splitting: copying {percent:.0}% of its rows to {child_is}"),
+        Stage::CallingOff => format!("calling off a split, and giving up {child_is}"),
     }
 }
 

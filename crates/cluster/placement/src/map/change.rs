@@ -24,35 +24,35 @@ pub(crate) enum Change {
         from: Standing,
         to: Standing,
     },
-    /// Gives a shard the roster that follows the version `roster`.
+    /// Gives a shard the replica set that follows the version `replica_set`.
     Move {
         shard: ShardId,
-        roster: u64,
+        replica_set: u64,
         replicas: Vec<NodeId>,
     },
-    /// The group has reached this version of its roster, so those that were leaving have left.
+    /// The group has reached this version of its replica set, so those that were leaving have left.
     Arrive {
         shard: ShardId,
-        roster: u64,
+        replica_set: u64,
     },
-    /// Makes an heir, on `replicas`, for the upper `slots` of `source`.
+    /// Makes a child, on `replicas`, for the upper `slots` of `parent`.
     Split {
-        source: ShardId,
+        parent: ShardId,
         slots: SlotRange,
         replicas: Vec<NodeId>,
     },
-    /// This heir's group has committed an entry.
-    EstablishHeir(ShardId),
-    /// The split that would make this heir should not go on.
+    /// This child's group has committed an entry.
+    EstablishChild(ShardId),
+    /// The split that would make this child should not go on.
     CallOff(ShardId),
-    /// Gives up an heir that has been sent nothing, or whose source has logged that it is called off.
-    AbandonHeir {
-        heir: ShardId,
+    /// Gives up a child that has been sent nothing, or whose parent has logged that it is called off.
+    AbandonChild {
+        child: ShardId,
         stage: Stage,
     },
-    /// This heir's source has ceded to it.
+    /// This child's parent has split it off.
     Inherit(ShardId),
-    /// Both of the oracles' groups have reached this version of their roster.
+    /// Both of the oracles' groups have reached this version of their replica set.
     SeatOracles(u64),
     /// Gives the seat of an evicted oracle to a spare.
     ReplaceOracle {
@@ -88,20 +88,20 @@ impl ClusterMap {
             Change::Stand { node, from, to } => self.stand(node, from, to),
             Change::Move {
                 shard,
-                roster,
+                replica_set,
                 replicas,
-            } => self.aim(shard, roster, replicas),
-            Change::Arrive { shard, roster } => self.arrive(shard, roster),
+            } => self.aim(shard, replica_set, replicas),
+            Change::Arrive { shard, replica_set } => self.arrive(shard, replica_set),
             Change::Split {
-                source,
+                parent,
                 slots,
                 replicas,
-            } => self.split(source, slots, replicas),
-            Change::EstablishHeir(heir) => self.advance(heir, Stage::Founding, Stage::Copying),
-            Change::CallOff(heir) => self.advance(heir, Stage::Copying, Stage::CallingOff),
-            Change::AbandonHeir { heir, stage } => self.abandon(heir, stage),
-            Change::Inherit(heir) => self.inherit(heir),
-            Change::SeatOracles(roster) => self.seat_oracles(roster),
+            } => self.split(parent, slots, replicas),
+            Change::EstablishChild(child) => self.advance(child, Stage::Founding, Stage::Copying),
+            Change::CallOff(child) => self.advance(child, Stage::Copying, Stage::CallingOff),
+            Change::AbandonChild { child, stage } => self.abandon(child, stage),
+            Change::Inherit(child) => self.inherit(child),
+            Change::SeatOracles(replica_set) => self.seat_oracles(replica_set),
             Change::ReplaceOracle { evicted, spare } => self.replace_evicted_oracle(evicted, spare),
             Change::Restore(found) => self.restore(*found),
             Change::Identify(node, key) => self.identify(node, key),
@@ -124,7 +124,7 @@ impl ClusterMap {
         (role != Role::Coordinator && !self.has_removed(id)).then(|| {
             self.nodes[place].standing = Standing::Evicted;
             if role == Role::Oracle {
-                self.revise_council();
+                self.revise_oracle_membership();
             }
         })
     }
@@ -148,7 +148,7 @@ impl ClusterMap {
             return None;
         };
         if applicant.role == Role::Oracle {
-            self.revise_council();
+            self.revise_oracle_membership();
         }
         self.nodes.retain(|node| !displaced.contains(node));
         self.nodes.push(NodeInfo::new(self.next_node, applicant));
@@ -165,7 +165,7 @@ impl ClusterMap {
     fn lay_out(&mut self, shards: Vec<ShardInfo>) -> Option<()> {
         self.shards.is_empty().then(|| {
             self.next_shard = ShardId(shards.len() as u32);
-            (self.first_heir, self.shards) = (self.next_shard, shards);
+            (self.first_child, self.shards) = (self.next_shard, shards);
         })
     }
 
@@ -194,8 +194,8 @@ impl ClusterMap {
         (is_allowed && node.standing == from).then(|| node.standing = to)
     }
 
-    fn aim(&mut self, id: ShardId, roster: u64, replicas: Vec<NodeId>) -> Option<()> {
-        let shard = self.shard(id).filter(|it| it.roster == roster)?;
+    fn aim(&mut self, id: ShardId, replica_set: u64, replicas: Vec<NodeId>) -> Option<()> {
+        let shard = self.shard(id).filter(|it| it.replica_set == replica_set)?;
         let may_hold = |node: &NodeId| shard.is_held_by(*node) || self.is_active(*node);
         let is_sound = is_full(&replicas) && replicas.iter().all(may_hold);
         if !is_sound || replicas == shard.replicas || !self.is_established() {
@@ -205,51 +205,51 @@ impl ClusterMap {
         Some(())
     }
 
-    fn arrive(&mut self, id: ShardId, roster: u64) -> Option<()> {
+    fn arrive(&mut self, id: ShardId, replica_set: u64) -> Option<()> {
         let shard = self.shard_mut(id)?;
-        (shard.is_moving() && shard.roster == roster).then(|| {
-            shard.reached = roster;
+        (shard.is_moving() && shard.replica_set == replica_set).then(|| {
+            shard.reached = replica_set;
             shard.leaving.clear();
         })
     }
 
-    fn split(&mut self, source: ShardId, slots: SlotRange, replicas: Vec<NodeId>) -> Option<()> {
-        let whole = self.shard(source)?.slots;
+    fn split(&mut self, parent: ShardId, slots: SlotRange, replicas: Vec<NodeId>) -> Option<()> {
+        let whole = self.shard(parent)?.slots;
         let is_upper_part =
             whole.first < slots.first && whole.contains(slots.first) && whole.last == slots.last;
         let is_sound = is_full(&replicas) && replicas.iter().all(|node| self.is_active(*node));
         let has_room = self.shards.len() + self.splits.len() < MAX_SHARDS;
-        let is_free = self.is_established() && self.split_of(source).is_none();
+        let is_free = self.is_established() && self.split_of(parent).is_none();
         (is_upper_part && is_sound && has_room && is_free).then(|| {
             self.splits.push(Split {
-                source,
-                heir: ShardInfo::new(self.next_shard, slots, replicas),
+                parent,
+                child: ShardInfo::new(self.next_shard, slots, replicas),
                 stage: Stage::Founding,
             });
             self.next_shard.0 += 1;
         })
     }
 
-    fn advance(&mut self, heir: ShardId, from: Stage, to: Stage) -> Option<()> {
-        let split = self.splits.iter_mut().find(|it| it.heir.id == heir)?;
+    fn advance(&mut self, child: ShardId, from: Stage, to: Stage) -> Option<()> {
+        let split = self.splits.iter_mut().find(|it| it.child.id == child)?;
         (split.stage == from).then(|| split.stage = to)
     }
 
-    fn abandon(&mut self, heir: ShardId, stage: Stage) -> Option<()> {
+    fn abandon(&mut self, child: ShardId, stage: Stage) -> Option<()> {
         let may_end = |now| now == stage && now != Stage::Copying;
-        self.end_split(heir, may_end).map(drop)
+        self.end_split(child, may_end).map(drop)
     }
 
-    fn inherit(&mut self, heir: ShardId) -> Option<()> {
-        let Split { heir, .. } = self.end_split(heir, |stage| stage != Stage::Founding)?;
-        let source = self.place_of(heir.slots.first);
-        self.shards[source].slots.last.0 = heir.slots.first.0 - 1;
-        self.shards.insert(source + 1, heir);
+    fn inherit(&mut self, child: ShardId) -> Option<()> {
+        let Split { child, .. } = self.end_split(child, |stage| stage != Stage::Founding)?;
+        let parent = self.place_of(child.slots.first);
+        self.shards[parent].slots.last.0 = child.slots.first.0 - 1;
+        self.shards.insert(parent + 1, child);
         Some(())
     }
 
-    fn end_split(&mut self, heir: ShardId, may_end: impl Fn(Stage) -> bool) -> Option<Split> {
-        let place = self.splits.iter().position(|it| it.heir.id == heir)?;
+    fn end_split(&mut self, child: ShardId, may_end: impl Fn(Stage) -> bool) -> Option<Split> {
+        let place = self.splits.iter().position(|it| it.child.id == child)?;
         may_end(self.splits[place].stage).then(|| self.splits.remove(place))
     }
 
@@ -275,7 +275,7 @@ mod tests {
     use super::*;
 
     const SHARD: ShardId = ShardId(0);
-    const HEIR: ShardId = ShardId(1);
+    const CHILD: ShardId = ShardId(1);
 
     fn nodes(ids: [u32; 3]) -> Vec<NodeId> {
         ids.map(NodeId).into()
@@ -305,24 +305,36 @@ mod tests {
         *map != before
     }
 
-    fn aim(roster: u64, ids: [u32; 3]) -> Change {
+    fn aim(replica_set: u64, ids: [u32; 3]) -> Change {
         let (shard, replicas) = (SHARD, nodes(ids));
         Change::Move {
             shard,
-            roster,
+            replica_set,
             replicas,
         }
     }
 
     #[test]
-    fn no_node_is_let_go_until_the_latest_roster_is_reached() {
+    fn no_node_is_let_go_until_the_latest_replica_set_is_reached() {
         let (map, shard) = (&mut cluster(), SHARD);
         assert!(takes(map, aim(0, [1, 2, 4])));
         assert!(!takes(map, aim(0, [1, 2, 5])));
         assert!(takes(map, aim(1, [1, 2, 5])));
-        assert!(!takes(map, Change::Arrive { shard, roster: 1 }));
+        assert!(!takes(
+            map,
+            Change::Arrive {
+                shard,
+                replica_set: 1
+            }
+        ));
         assert_eq!(map.shards()[0].holders().count(), 5);
-        assert!(takes(map, Change::Arrive { shard, roster: 2 }));
+        assert!(takes(
+            map,
+            Change::Arrive {
+                shard,
+                replica_set: 2
+            }
+        ));
         assert_eq!(Vec::from_iter(map.shards()[0].holders()), nodes([1, 2, 5]));
     }
 
@@ -337,7 +349,7 @@ mod tests {
 
     fn split(ids: [u32; 3]) -> Change {
         Change::Split {
-            source: SHARD,
+            parent: SHARD,
             slots: SlotRange {
                 first: Slot(7),
                 ..SlotRange::ALL
@@ -347,14 +359,20 @@ mod tests {
     }
 
     #[test]
-    fn an_heir_that_may_have_been_ceded_to_is_not_abandoned_unasked() {
+    fn a_child_that_may_have_been_split_off_is_not_abandoned_unasked() {
         let map = &mut cluster();
         assert!(takes(map, split([3, 4, 5])) && !takes(map, split([1, 2, 3])));
-        assert!(takes(map, Change::EstablishHeir(HEIR)));
+        assert!(takes(map, Change::EstablishChild(CHILD)));
         for stage in [Stage::Founding, Stage::Copying, Stage::CallingOff] {
-            assert!(!takes(map, Change::AbandonHeir { heir: HEIR, stage }));
+            assert!(!takes(
+                map,
+                Change::AbandonChild {
+                    child: CHILD,
+                    stage
+                }
+            ));
         }
-        assert!(takes(map, Change::CallOff(HEIR)) && takes(map, Change::Inherit(HEIR)));
-        assert_eq!([6, 7].map(|it| map.shard_for(Slot(it)).id), [SHARD, HEIR]);
+        assert!(takes(map, Change::CallOff(CHILD)) && takes(map, Change::Inherit(CHILD)));
+        assert_eq!([6, 7].map(|it| map.shard_for(Slot(it)).id), [SHARD, CHILD]);
     }
 }

@@ -13,9 +13,9 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::{Change, ClusterMap, Standing};
 use crate::Refusal;
 
-/// Far more versions than the last copy can have missed, of the map or of one shard's roster.
+/// Far more versions than the last copy can have missed, of the map or of one shard's replica set.
 const VERSIONS_LEAPT: u64 = 1_000_000;
-/// The same for nodes that joined, and for heirs.
+/// The same for nodes that joined, and for children.
 const IDS_LEAPT: u32 = 10_000;
 /// More changes than a leader that has been deposed goes on to log.
 const MAX_LINEAGE: usize = 256;
@@ -42,7 +42,7 @@ impl ClusterMap {
     ///
     /// The version skips to the `wall_clock` in microseconds. So if another oracle has restored the map
     /// unseen, the two share no version, and every node comes to prefer the same one.
-    pub fn salvage_commands(
+    pub fn forced_recovery_commands(
         &self,
         lost: impl Iterator<Item = NodeId>,
         wall_clock: Duration,
@@ -63,24 +63,24 @@ impl ClusterMap {
         (found.cluster == self.cluster).then(|| {
             self.count_recoveries_to(found.skipped.len());
             match self.descends_from(&found) {
-                true => self.adopt_council(&found.council()),
+                true => self.adopt_oracle_membership(&found.oracle_membership()),
                 false => *self = found,
             }
-            let resumed = self.version.max(self.council_version()) + VERSIONS_LEAPT;
+            let resumed = self.version.max(self.oracle_membership_version()) + VERSIONS_LEAPT;
             self.skipped.push(self.version + 1..resumed);
             self.version = resumed;
             self.next_node.0 += IDS_LEAPT;
             self.next_shard.0 += IDS_LEAPT;
-            // A group that has logged a roster which this map never knew must come back to this one.
-            (self.shards.iter_mut()).for_each(|shard| shard.roster += VERSIONS_LEAPT);
-            self.revise_council();
+            // A group that has logged a replica set which this map never knew must come back to this one.
+            (self.shards.iter_mut()).for_each(|shard| shard.replica_set += VERSIONS_LEAPT);
+            self.revise_oracle_membership();
         })
     }
 
     pub(super) fn skip_to(&mut self, version: u64) -> Option<()> {
         let skipped = self.skipped.last_mut().filter(|_| version > self.version)?;
         (skipped.end, self.version) = (version, version);
-        self.revise_council();
+        self.revise_oracle_membership();
         Some(())
     }
 

@@ -10,13 +10,13 @@ use serde::{Deserialize, Serialize};
 pub struct ShardInfo {
     pub id: ShardId,
     pub slots: SlotRange,
-    /// Its roster: the nodes that should hold it. The first is the preferred leader.
+    /// Its replica set: the nodes that should hold it. The first is the preferred leader.
     pub replicas: Vec<NodeId>,
-    /// The roster's version, which is zero for the one that founded the group.
-    pub roster: u64,
+    /// The replica set's version, which is zero for the one that founded the group.
+    pub replica_set: u64,
     /// The newest version that the group is known to have reached.
     pub reached: u64,
-    /// The nodes of the rosters since that one which are not in the newest. They may be members.
+    /// The nodes of the replica sets since that one which are not in the newest. They may be members.
     pub leaving: Vec<NodeId>,
 }
 
@@ -26,14 +26,14 @@ impl ShardInfo {
             id,
             slots,
             replicas,
-            roster: 0,
+            replica_set: 0,
             reached: 0,
             leaving: Vec::new(),
         }
     }
 
     pub fn is_moving(&self) -> bool {
-        self.reached < self.roster
+        self.reached < self.replica_set
     }
 
     /// Every node that is or may become a member, the preferred leader first.
@@ -65,26 +65,26 @@ impl ShardInfo {
         let leaving = self.holders().filter(|node| !replicas.contains(node));
         self.leaving = leaving.collect();
         self.replicas = replicas;
-        self.roster += 1;
+        self.replica_set += 1;
     }
 }
 
 /// A shard that is handing the upper part of its slots to a new one.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Split {
-    pub source: ShardId,
-    /// With the slots that it will hold. The map lists them as the source's until the split ends.
-    /// Its roster does not change before then.
-    pub heir: ShardInfo,
+    pub parent: ShardId,
+    /// With the slots that it will hold. The map lists them as the parent's until the split ends.
+    /// Its replica set does not change before then.
+    pub child: ShardInfo,
     pub stage: Stage,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Stage {
-    /// The heir's group may start afresh, and nothing is copied to it.
+    /// The child's group may start afresh, and nothing is copied to it.
     Founding,
-    /// The source may cede at any moment, unknown to the map.
+    /// The parent may split at any moment, unknown to the map.
     Copying,
-    /// The source is asked to log that it never will, unless it already has ceded.
+    /// The parent is asked to log that it never will, unless it already has split.
     CallingOff,
 }

@@ -20,7 +20,7 @@ pub const VERSION_3_0: u32 = 3 << 16;
 pub const SSL_REQUEST: u32 = 1234 << 16 | 5679;
 const SASL_OFFER: [u8; 4] = 10_u32.to_be_bytes();
 /// Only so that a broken server fails its test instead of hanging it.
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 
 pub struct Client {
     /// Over the socket, with or without TLS.
@@ -32,7 +32,7 @@ impl Client {
     /// Opens a socket, and says nothing.
     pub fn dial(address: &str) -> Self {
         let socket = TcpStream::connect(address).unwrap();
-        socket.set_read_timeout(Some(PATIENCE)).unwrap();
+        socket.set_read_timeout(Some(TIMEOUT)).unwrap();
         socket.set_nodelay(true).unwrap();
         Self {
             connection: Connection::new(Blocking::new(socket.try_clone().unwrap())),

@@ -152,7 +152,7 @@ async fn queue_for(port: String, wait: Duration) -> (String, JoinSet<()>) {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn an_operator_keeps_its_place_in_a_queue_that_outlasts_a_links_patience() {
+async fn an_operator_keeps_its_place_in_a_queue_that_outlasts_a_links_timeout() {
     let cluster = TestCluster::start().await;
     let oracle = cluster.oracle_addresses()[0].to_string();
     let (address, _queue) = queue_for(oracle, Duration::from_secs(5)).await;

@@ -5,12 +5,12 @@ use std::collections::BTreeMap;
 use base::{Generation, GroupId, Host, Timestamp};
 use futures_util::future::join_all;
 use multiraft::Position;
-use placement::messages::{AskIncarnation, PATIENCE, Reincarnate};
+use placement::messages::{AskIncarnation, Reincarnate, TIMEOUT};
 use placement::{ClusterMap, Finding, Incarnation, Prognosis, Report, Role, Survey};
 use rpc::Links;
 
 use super::moment::{Judgement, leaders};
-use crate::admin::vouch::{PAUSE, RECOVERY_PATIENCE, Word, what_waits};
+use crate::admin::vouch::{PAUSE, RECOVERY_TIMEOUT, Word, what_waits};
 use crate::admin::{Admin, VouchError};
 
 /// The latest incarnation that a command has found or begun.
@@ -48,7 +48,7 @@ impl Fence {
         };
         if best.generation > self.incarnation.generation
             && let link = self.links.to(&best.profile.address)
-            && let Ok(Some(later)) = link.call(&AskIncarnation, PATIENCE).await
+            && let Ok(Some(later)) = link.call(&AskIncarnation, TIMEOUT).await
         {
             self.enter(later);
         }
@@ -96,7 +96,7 @@ impl Fence {
             .filter(|it| it.generation < order.0.generation && !is_evicted(it));
         let tell = async |report: &Report| {
             let link = self.links.to(&report.profile.address);
-            link.call(&order, PATIENCE).await == Ok(true) || report.starting.is_some()
+            link.call(&order, TIMEOUT).await == Ok(true) || report.starting.is_some()
         };
         join_all(behind.map(tell)).await.into_iter().all(|it| it)
     }
@@ -139,7 +139,7 @@ impl Admin {
     /// but the `lost` serves. That takes as long as the largest shard needs to roll back.
     pub(super) async fn reopen(&self, fence: &Fence, lost: &[GroupId]) -> Result<(), VouchError> {
         let incarnation = fence.incarnation();
-        let mut deadline = self.host.now() + RECOVERY_PATIENCE;
+        let mut deadline = self.host.now() + RECOVERY_TIMEOUT;
         loop {
             let began = self.host.now();
             let mut why = "no oracle answers since the nodes were told to restart".into();
@@ -159,7 +159,7 @@ impl Admin {
                 };
                 let mut served = leaders(&survey).filter(|(_, it)| it.slots.is_some());
                 if served.any(|(_, it)| incarnation.gap_ahead_of(it.timeline.resolved).is_some()) {
-                    deadline = began + RECOVERY_PATIENCE;
+                    deadline = began + RECOVERY_TIMEOUT;
                 } else if map.is_established() && findings.iter().all(is_final) {
                     return Ok(());
                 }

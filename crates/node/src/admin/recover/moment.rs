@@ -16,7 +16,7 @@ use super::fence::Fence;
 use super::{RecoverError, RecoveryPlan, Scene};
 
 /// How long a leader may take over one page of what is discarded.
-const PAGE_PATIENCE: Duration = Duration::from_secs(10);
+const PAGE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// What a recovery does with the commits that are later than what a last copy has.
 pub enum Later<'a> {
@@ -137,7 +137,7 @@ fn is_any_behind(incarnation: &Incarnation, recorded: &Recorded, shards: &[&Shar
         let lacks_a_commit = recorded.shards.get(group).is_some_and(|it| it > end);
         let is_unsettled = |it: &&ShardReport| {
             // It would abort a transaction that may have committed, and been finished by the others.
-            let is_forgotten = it.oldest_ticket.is_some_and(|it| it < recorded.mark.0);
+            let is_forgotten = it.oldest_ticket.is_some_and(|it| it < recorded.watermark.0);
             let is_forgotten = is_forgotten && !base::planted!("abort-what-a-last-copy-missed");
             *group == it.shard.into() && (is_forgotten || it.timeline.resolved == Timestamp::ZERO)
         };
@@ -191,7 +191,7 @@ async fn export(
         let mut next = Some(Bookmark::default());
         while let Some(from) = next {
             let request = AskDiscards { route, cut, from };
-            let Ok(Some(page)) = link.call(&request, PAGE_PATIENCE).await else {
+            let Ok(Some(page)) = link.call(&request, PAGE_TIMEOUT).await else {
                 return Ok(false);
             };
             archive.write(page.discards)?;

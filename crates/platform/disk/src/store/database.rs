@@ -12,10 +12,10 @@ use rocksdb::{
 };
 use storage::{DiskError, Space, Visitor};
 
+use super::compaction_filters::CompactionFilters;
 use super::key::{Prefix, Span, bare, filed};
 use super::merge::Merge;
 use super::options::Tuning;
-use super::sieves::Sieves;
 use crate::failure::failure;
 
 /// A space takes no more files while this many have yet to be compacted. A read looks in each.
@@ -42,20 +42,20 @@ pub fn family_name(space: Space) -> &'static str {
 pub struct Database {
     path: PathBuf,
     pub rocks: DB,
-    pub sieves: Sieves,
+    pub compaction_filters: CompactionFilters,
 }
 
 impl Database {
     pub fn open(path: &Path, tuning: &Tuning) -> Result<Self, DiskError> {
-        let sieves = Sieves::default();
-        let options = |space| sieves.fit(space, tuning.family(space));
+        let compaction_filters = CompactionFilters::default();
+        let options = |space| compaction_filters.fit(space, tuning.family(space));
         let families =
             Space::ALL.map(|space| ColumnFamilyDescriptor::new(family_name(space), options(space)));
         let rocks = DB::open_cf_descriptors(&tuning.database(), path, families);
         Ok(Self {
             path: path.to_owned(),
             rocks: rocks.map_err(|error| failure(path, error))?,
-            sieves,
+            compaction_filters,
         })
     }
 

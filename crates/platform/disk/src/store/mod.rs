@@ -10,6 +10,7 @@
 //! leaves rows here whose commands are not there.
 
 mod backlog;
+mod compaction_filters;
 mod database;
 mod frozen;
 mod intake;
@@ -17,7 +18,6 @@ mod key;
 mod merge;
 mod options;
 mod run;
-mod sieves;
 mod sifter;
 
 use std::cell::RefCell;
@@ -29,7 +29,7 @@ use std::thread::{self, JoinHandle};
 use base::{GroupId, LocalFuture};
 use bytes::Bytes;
 use rocksdb::ReadOptions;
-use storage::{Batch, Change, DiskError, Sieve, Space, Store, Stretch, View, Visitor};
+use storage::{Batch, Change, CompactionFilter, DiskError, Space, Store, Stretch, View, Visitor};
 
 use self::backlog::Backlog;
 use self::database::Database;
@@ -150,8 +150,10 @@ impl Store for RocksStore {
         self.backlog.has_room_to_spare()
     }
 
-    fn sift(&self, group: GroupId, sieve: Arc<dyn Sieve>) {
-        self.database.sieves.set(group, sieve);
+    fn sift(&self, group: GroupId, compaction_filter: Arc<dyn CompactionFilter>) {
+        self.database
+            .compaction_filters
+            .set(group, compaction_filter);
     }
 
     fn freeze(&self) -> Box<dyn View + Send + Sync> {

@@ -1,4 +1,4 @@
-//! A thread that has RocksDB compact the stretches of keys that are largely waste: leftovers, and
+//! A thread that has RocksDB compact the stretches of keys that are largely waste: garbage, and
 //! values that newer files have replaced.
 //!
 //! RocksDB compacts only where writes push it to, so a quiet node or a dropped table would keep its
@@ -15,8 +15,8 @@ use rocksdb::perf::{self, PerfContext, PerfMetric, PerfStatsLevel};
 use rocksdb::{ColumnFamily, CompactOptions, DB, Range, ReadOptions};
 use storage::Space;
 
+use super::compaction_filters::Filter;
 use super::database::Database;
-use super::sieves::Filter;
 
 const ROUND_EVERY: Duration = Duration::from_secs(5);
 /// A store is quiet when it has not been flushed for this long.
@@ -82,7 +82,7 @@ fn go_round(database: &Database, is_open_after: impl Fn(Duration) -> bool) {
             let survey = Survey {
                 rocks: &database.rocks,
                 family: database.family(space),
-                filter: database.sieves.filter(space),
+                filter: database.compaction_filters.filter(space),
                 tolerance: match (space, is_quiet) {
                     (Space::Latest, true) => AUDITS_TOLERANCE,
                     _ => TOLERANCE,

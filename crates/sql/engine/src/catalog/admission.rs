@@ -33,7 +33,7 @@ enum Fitness {
 
 impl Draft {
     fn admit(&mut self, plan: &Plan, path: &SearchPath, basis: Option<&Basis>) {
-        let (catalog, path) = (plan.annex.catalog.clone(), path.clone());
+        let (catalog, path) = (plan.plan_context.catalog.clone(), path.clone());
         self.has_read = true;
         self.premises.note(plan, &Basis { catalog, path }, basis);
     }
@@ -127,7 +127,7 @@ impl Catalogs {
         let is_admitted = !draft.sees_its_own()
             && !self.must_look_ahead(plan, draft, txn)
             && self
-                .awaited(plan, draft, &plan.annex.catalog, txn)
+                .awaited(plan, draft, &plan.plan_context.catalog, txn)
                 .is_empty()
             && draft.check_own_writes(plan, txn).is_ok();
         if is_admitted {
@@ -197,7 +197,7 @@ impl Catalogs {
         let sees_its_own = draft.borrow().sees_its_own();
         let catalog = match sees_its_own {
             true => self.committed(database, txn).await?,
-            false => plan.annex.catalog.clone(),
+            false => plan.plan_context.catalog.clone(),
         };
         Ok(Basis { catalog, path })
     }
@@ -213,7 +213,7 @@ impl Catalogs {
         let must_look_ahead = self.must_look_ahead(plan, &draft.borrow(), txn);
         let mut known = match must_look_ahead {
             true => self.last_heard_of(database).await?,
-            false => plan.annex.catalog.clone(),
+            false => plan.plan_context.catalog.clone(),
         };
         let mut has_waited = false;
         loop {

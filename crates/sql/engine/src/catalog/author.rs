@@ -27,7 +27,7 @@ const MAX_ROUNDS: usize = 32;
 /// The most definitions in one request, so that it fits in a frame.
 const MAX_BATCH: usize = 16;
 /// How long a revocation waits, for all of its locks together, before it evicts their holders.
-const REVOCATION_PATIENCE: Duration = Duration::from_secs(5);
+const REVOCATION_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A step, and who takes it.
 pub struct Request<'a> {
@@ -106,7 +106,7 @@ impl<'a> Author<'a> {
     /// Afterwards, a fresh timestamp shows every row that the alteration's work must see.
     pub async fn settle(&mut self, request: &Request<'_>) -> Result<Settled, Failure> {
         let (catalogs, salt) = (self.catalogs, self.catalogs.salt());
-        let deadline = self.end_of_patience();
+        let deadline = self.timeout_at();
         for _ in 0..MAX_ROUNDS {
             let (committed, epoch) = self.catalogs.latest(self.database).await?;
             let draft = self.draft.borrow().clone();
@@ -167,12 +167,12 @@ impl<'a> Author<'a> {
         Err(Failure::concurrent_definition(None))
     }
 
-    /// When a revocation that begins now starts to evict. A rerun has only what patience is left, or
+    /// When a revocation that begins now starts to evict. A retry has only what is left of the timeout, or
     /// whoever could fail each run could put it off for ever.
-    fn end_of_patience(&self) -> Instant {
+    fn timeout_at(&self) -> Instant {
         let [first, this] = [self.txn.first_run(), self.txn.id()].map(|it| it.start().0);
         let spent = Duration::from_nanos(this.saturating_sub(first));
-        self.catalogs.now() + REVOCATION_PATIENCE.saturating_sub(spent)
+        self.catalogs.now() + REVOCATION_TIMEOUT.saturating_sub(spent)
     }
 
     /// Returns once nobody whom `alteration` would fail can commit.
@@ -208,12 +208,12 @@ impl<'a> Author<'a> {
         }
         // Only now, for the writers that were waited for may have had to draw.
         (self.shut_out(committed, Barred::writers(&alteration.restarted), if_held())).await?;
-        self.seize_graves(alteration, deadline).await
+        self.seize_table_tombstones(alteration, deadline).await
     }
 
     /// A transaction that a revocation has evicted keeps its locks at other shards until its client
     /// ends it. If it was discarding the same storage, those include that storage's tombstone.
-    async fn seize_graves(
+    async fn seize_table_tombstones(
         &mut self,
         alteration: &Alteration,
         deadline: Instant,
@@ -224,8 +224,10 @@ impl<'a> Author<'a> {
         for batch in alteration.discarded.chunks(MAX_BATCH) {
             let (mode, aim, if_held) =
                 (Mode::Update, Aim::Key, self.catalogs.evicting_at(deadline));
-            let graves = (batch.iter()).map(|id| stored::grave(*id, self.txn.catalog_epoch()).0);
-            let locks = graves.map(|key| (key, Change::Lock(Lock { mode, aim, if_held })));
+            let table_tombstones =
+                (batch.iter()).map(|id| stored::table_tombstone(*id, self.txn.catalog_epoch()).0);
+            let locks =
+                table_tombstones.map(|key| (key, Change::Lock(Lock { mode, aim, if_held })));
             self.txn.write(locks.collect()).await?;
         }
         Ok(())
@@ -277,7 +279,7 @@ impl<'a> Author<'a> {
                 Change::Lock(Lock { mode, aim, if_held }),
             )
         };
-        // Each wait before an eviction must know how much patience the earlier ones have left.
+        // Each wait before an eviction must know how much of the timeout the earlier ones have left.
         let evicts = (lacking.iter()).any(|(claim, _)| if_held(claim).0.evicts_after().is_some());
         for batch in lacking.chunks(if evicts { 1 } else { MAX_BATCH }) {
             self.txn.set_evictable(if_held(&batch[0].0).1);
@@ -374,7 +376,7 @@ impl<'a> Author<'a> {
             .discarded
             .iter()
             .copied()
-            .map(|id| stored::grave(id, self.txn.catalog_epoch()))
+            .map(|id| stored::table_tombstone(id, self.txn.catalog_epoch()))
             .collect();
         let mut draft = self.draft.borrow().clone();
         draft.note_definition(*actor, settled.connected_to, committed, before, alteration);

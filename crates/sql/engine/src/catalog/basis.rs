@@ -61,7 +61,7 @@ impl Draft {
             basis.check_plan(plan, &view.committed)?;
         }
         match plan.used.iter().find(|oid| own.newer_rows.contains(*oid)) {
-            Some(oid) => Err(Failure::unseen_rows(plan.annex.catalog.table(*oid))),
+            Some(oid) => Err(Failure::unseen_rows(plan.plan_context.catalog.table(*oid))),
             None => Ok(()),
         }
     }

@@ -80,8 +80,9 @@ impl Drop for Leftover {
             let _left_if_not = match kind {
                 Kind::Gate(entry, gate) => catalogs.remove_gate(entry, gate).await,
                 Kind::Counter(storage) => {
-                    let grave = stored::grave(storage, catalogs.coordinator.likely_catalog());
-                    catalogs.commit_apart(vec![grave], &[]).await
+                    let table_tombstone =
+                        stored::table_tombstone(storage, catalogs.coordinator.likely_catalog());
+                    catalogs.commit_apart(vec![table_tombstone], &[]).await
                 }
                 Kind::Index { database, index } => catalogs.abandon(database, index).await,
             };

@@ -126,8 +126,8 @@ pub fn key_of(catalog: &Catalog, claim: &Claim) -> Key {
 }
 
 /// Has the shards reclaim whatever is stored under `id`, which was found to be unused in `epoch`.
-pub fn grave(id: TableId, epoch: CatalogEpoch) -> (Key, Change) {
-    let (key, row) = coordinator::grave(id, epoch);
+pub fn table_tombstone(id: TableId, epoch: CatalogEpoch) -> (Key, Change) {
+    let (key, row) = coordinator::table_tombstone(id, epoch);
     (key, Change::Put(Some(row)))
 }
 

@@ -8,11 +8,11 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use base::Key;
-use coordinator::{Footing, Found, Isolation, Mode, Search, Statement, Transaction, TxnError};
-use planner::{Annex, Basis, Node, Operator, Plan};
+use coordinator::{Found, Isolation, Mode, Search, Statement, Transaction, TxnError, WriteBasis};
+use planner::{Basis, Node, Operator, Plan, PlanContext};
 
 use super::{Context, Executor, Parameters, Run, Stream};
-use crate::{Caller, Failure};
+use crate::{Failure, SessionState};
 
 /// One run of a statement that may be retried.
 #[derive(Default)]
@@ -28,24 +28,27 @@ impl Attempt {
         self.is_final.get()
     }
 
-    pub async fn release_session_locks(&self, caller: &Caller) -> Result<(), TxnError> {
+    pub async fn release_session_locks(
+        &self,
+        session_state: &SessionState,
+    ) -> Result<(), TxnError> {
         for ((key, mode), count) in self.session_locks.take() {
             for _ in 0..count {
-                caller.locks.unlock(key.clone(), mode).await?;
+                session_state.locks.unlock(key.clone(), mode).await?;
             }
         }
-        caller.count_locks();
+        session_state.count_locks();
         Ok(())
     }
 }
 
 /// Which versions the writes of a run start from, if its transaction is at READ COMMITTED.
-pub(super) fn footing_for(annex: &Annex, txn: &Transaction) -> Footing {
-    let keeps_to_snapshot =
-        annex.basis == Basis::Snapshot || txn.statement().is_some_and(|it| it.keeps_to_snapshot());
+pub(super) fn write_basis_for(plan_context: &PlanContext, txn: &Transaction) -> WriteBasis {
+    let keeps_to_snapshot = plan_context.basis == Basis::Snapshot
+        || txn.statement().is_some_and(|it| it.keeps_to_snapshot());
     match keeps_to_snapshot && !base::planted!("show-part-of-a-commit") {
-        true => Footing::Snapshot,
-        false => Footing::Newest,
+        true => WriteBasis::Snapshot,
+        false => WriteBasis::Newest,
     }
 }
 
@@ -56,18 +59,18 @@ impl Executor {
         &self,
         (plan, mut query): (&Plan, &Node),
         parameters: &Parameters,
-        caller: &Caller,
+        session_state: &SessionState,
         txn: &mut Transaction,
     ) -> Result<bool, Failure> {
-        let annex = &plan.annex;
-        let is_exempt = annex.basis == Basis::OneKey || !annex.waits_for_rows;
-        if annex.has_writes() || is_exempt || txn.isolation() != Isolation::ReadCommitted {
-            return Ok(annex.has_writes());
+        let plan_context = &plan.plan_context;
+        let is_exempt = plan_context.basis == Basis::OneKey || !plan_context.waits_for_rows;
+        if plan_context.has_writes() || is_exempt || txn.isolation() != Isolation::ReadCommitted {
+            return Ok(plan_context.has_writes());
         }
         txn.statement().inspect(|it| it.keep_to_snapshot());
         // What is computed from the rows is computed once, when they are fetched.
         while let Operator::Project(project) = &query.operator
-            && annex
+            && plan_context
                 .subqueries_in(query.operator.exprs())
                 .iter()
                 .all(|it| !it.node.has_effects)
@@ -76,12 +79,12 @@ impl Executor {
         }
         // A second pass might stop at other rows, and would call volatile functions again.
         let is_limited = matches!(&query.operator, Operator::Limit(it) if it.count.is_some());
-        if is_limited || annex.calls_volatile(query) {
+        if is_limited || plan_context.calls_volatile(query) {
             return Ok(true);
         }
-        let run = Run::new(annex, parameters, txn);
+        let run = Run::new(plan_context, parameters, txn);
         let (cx, mut rows) = (
-            Context::new(self, caller, &run, txn),
+            Context::new(self, session_state, &run, txn),
             Stream::open(query, parameters),
         );
         while !base::planted!("lock-a-cursors-rows-late") && rows.next(&cx).await?.is_some() {}
@@ -93,21 +96,21 @@ impl Context<'_> {
     pub(super) fn found<'f>(&'f self, search: Option<&'f Search>) -> Found<'f> {
         Found {
             by: &self.run.reader,
-            footing: self.run.footing,
+            write_basis: self.run.write_basis,
             search,
         }
     }
 
     /// Tells whoever holds its rows back, if there can be no second run to give them.
     pub(super) fn note_if_final(&self) {
-        if !self.caller.effects.allow_statement_retry() {
-            (self.caller.attempt.upgrade()).inspect(|attempt| attempt.is_final.set(true));
+        if !self.session_state.effects.allow_statement_retry() {
+            (self.session_state.attempt.upgrade()).inspect(|attempt| attempt.is_final.set(true));
         }
     }
 
     /// For an advisory lock that it has just taken for its session.
     pub(super) fn note_session_lock(&self, key: Key, mode: Mode) {
-        if let Some(attempt) = self.caller.attempt.upgrade() {
+        if let Some(attempt) = self.session_state.attempt.upgrade() {
             let mut counts = attempt.session_locks.borrow_mut();
             *counts.entry((key.clone(), mode)).or_default() += 1;
         }

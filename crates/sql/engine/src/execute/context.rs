@@ -6,20 +6,20 @@ use std::sync::Arc;
 
 use base::effort;
 use catalog::{Catalog, Oid};
-use coordinator::{Footing, Reader, Statement, Transaction};
-use planner::Annex;
+use coordinator::{Reader, Statement, Transaction, WriteBasis};
+use planner::PlanContext;
 use tokio::sync::{Mutex, MutexGuard};
 use types::{Selected, Selector, SqlError, Value};
 
 use super::Executor;
-use super::attempt::footing_for;
+use super::attempt::write_basis_for;
 use super::gather::Gatherer;
 use super::kept::Kept;
 use super::locking::Locking;
 use super::memory::Share;
 use super::services::Services;
-use super::write::Aftermath;
-use crate::{Caller, Failure, RowSink};
+use super::write::AfterStatementQueue;
+use crate::{Failure, RowSink, SessionState};
 
 pub type Row = Vec<Value>;
 /// The client's, and then as many slots as have been filled.
@@ -33,7 +33,7 @@ const CLAIM_EVERY_BYTES: usize = 1 << 20;
 /// One statement's surroundings. A cursor makes a new one for each fetch, around the same [`Run`].
 pub struct Context<'a> {
     pub executor: &'a Executor,
-    pub caller: &'a Caller,
+    pub session_state: &'a SessionState,
     pub run: &'a Run,
     /// Lookups run side by side, and may each need it. A guard is held only for one call of the
     /// transaction, and never while rows are pulled or expressions evaluated.
@@ -44,12 +44,12 @@ pub struct Context<'a> {
 /// What a statement keeps from its start to its end.
 pub struct Run {
     pub catalog: Rc<Catalog>,
-    pub annex: Rc<Annex>,
+    pub plan_context: Rc<PlanContext>,
     /// As it began with them.
     pub parameters: Parameters,
     /// Shows its snapshot, and what its transaction had written before it began.
     pub reader: Reader,
-    pub(super) footing: Footing,
+    pub(super) write_basis: WriteBasis,
     pub(super) statement: Weak<Statement>,
     /// The role whose rights its expressions have in place of the session's: that of a table's
     /// owner, in a foreign key's action.
@@ -57,28 +57,28 @@ pub struct Run {
     /// Present at the default level, if it takes explicit locks.
     pub(super) locking: Option<Box<Locking>>,
     pub(super) kept: Kept,
-    pub(super) aftermath: RefCell<Aftermath>,
+    pub(super) after_statement: RefCell<AfterStatementQueue>,
     /// For the client, once the statement ends.
     pub notices: RefCell<Vec<String>>,
 }
 
 impl Run {
-    pub fn new(annex: &Rc<Annex>, parameters: &Parameters, txn: &Transaction) -> Self {
+    pub fn new(plan_context: &Rc<PlanContext>, parameters: &Parameters, txn: &Transaction) -> Self {
         Self {
-            footing: footing_for(annex, txn),
+            write_basis: write_basis_for(plan_context, txn),
             statement: txn
                 .statement()
                 .as_ref()
                 .map(Rc::downgrade)
                 .unwrap_or_default(),
-            catalog: annex.catalog.clone(),
+            catalog: plan_context.catalog.clone(),
             reader: txn.reader(),
-            annex: annex.clone(),
+            plan_context: plan_context.clone(),
             parameters: parameters.clone(),
             definer: None,
-            locking: Locking::of(annex, txn),
+            locking: Locking::of(plan_context, txn),
             kept: Kept::default(),
-            aftermath: RefCell::default(),
+            after_statement: RefCell::default(),
             notices: RefCell::default(),
         }
     }
@@ -91,13 +91,13 @@ impl Run {
 impl<'a> Context<'a> {
     pub fn new(
         executor: &'a Executor,
-        caller: &'a Caller,
+        session_state: &'a SessionState,
         run: &'a Run,
         txn: &'a mut Transaction,
     ) -> Self {
         Self {
             executor,
-            caller,
+            session_state,
             run,
             txn: Mutex::new(txn),
             gatherer: Gatherer::default(),
@@ -111,7 +111,7 @@ impl<'a> Context<'a> {
 
     /// Does what is left once the statement's own rows have all been given.
     pub async fn finish(&self) -> Result<(), Failure> {
-        if !self.run.annex.common_tables.is_empty() {
+        if !self.run.plan_context.common_tables.is_empty() {
             Box::pin(self.finish_common_writes()).await?;
         }
         self.settle().await
@@ -120,7 +120,7 @@ impl<'a> Context<'a> {
     pub fn services(&self) -> Services<'_> {
         Services {
             executor: self.executor,
-            caller: self.caller,
+            session_state: self.session_state,
             catalog: &self.run.catalog,
             definer: self.run.definer,
             reader: Some(&self.run.reader),
@@ -130,7 +130,7 @@ impl<'a> Context<'a> {
     /// Sends results, to be shown by the settings as they now stand.
     pub async fn give(&self, sink: &mut impl RowSink, rows: Vec<Row>) -> Result<(), SqlError> {
         self.note_if_final();
-        sink.restyle(self.caller.variables.style());
+        sink.restyle(self.session_state.variables.style());
         sink.rows(rows).await
     }
 
@@ -141,7 +141,7 @@ impl<'a> Context<'a> {
 
     /// The same, for a step that may have effects.
     pub fn step_rows(&self) -> usize {
-        match self.run.annex.goes_row_by_row {
+        match self.run.plan_context.goes_row_by_row {
             true => 1,
             false => self.batch_rows(),
         }

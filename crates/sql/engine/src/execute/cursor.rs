@@ -16,7 +16,7 @@ use types::row;
 use super::memory::Share;
 use super::{Context, Executor, Parameters, Row, Run, Stream};
 use crate::authorization::Planned;
-use crate::{Caller, Failure, RowSink};
+use crate::{Failure, RowSink, SessionState};
 
 pub struct Reading {
     run: Run,
@@ -57,25 +57,25 @@ impl Executor {
         &self,
         (plan, query): (&Plan, &Node),
         parameters: &Parameters,
-        caller: &Caller,
+        session_state: &SessionState,
         txn: &mut Transaction,
     ) -> Result<Reading, Failure> {
         let is_read_whole = self
-            .lock_when_opened((plan, query), parameters, caller, txn)
+            .lock_when_opened((plan, query), parameters, session_state, txn)
             .await?;
-        let mut run = Run::new(&plan.annex, parameters, txn);
-        if !plan.annex.locked.is_empty() {
-            let tables = plan.annex.locked.iter().map(|it| it.id).collect();
-            run.kept.watch = Some(caller.watches.borrow_mut().start(tables));
+        let mut run = Run::new(&plan.plan_context, parameters, txn);
+        if !plan.plan_context.locked.is_empty() {
+            let tables = plan.plan_context.locked.iter().map(|it| it.id).collect();
+            run.kept.watch = Some(session_state.watches.borrow_mut().start(tables));
         }
         let mut reading = Reading {
-            view: txn.keep_view(&run.reader, &plan.annex.read),
+            view: txn.keep_view(&run.reader, &plan.plan_context.read),
             rows: Rows::new(query, &mut run),
             permit: plan.permit.clone(),
             run,
         };
         if is_read_whole {
-            self.read_to_end(&mut reading, caller, txn).await?;
+            self.read_to_end(&mut reading, session_state, txn).await?;
         }
         Ok(reading)
     }
@@ -90,11 +90,11 @@ impl Executor {
             view,
         }: &mut Reading,
         wanted: u64,
-        (caller, txn): (&Caller, &mut Transaction),
+        (session_state, txn): (&SessionState, &mut Transaction),
         sink: &mut impl RowSink,
     ) -> Result<u64, Failure> {
-        (caller.authorize(permit, Planned::Earlier, &self.catalogs, txn)).await?;
-        let cx = Context::new(self, caller, run, txn);
+        (session_state.authorize(permit, Planned::Earlier, &self.catalogs, txn)).await?;
+        let cx = Context::new(self, session_state, run, txn);
         let mut sent = 0;
         while sent < wanted
             && let Some(taken) = rows.take(&cx, wanted - sent).await?
@@ -112,10 +112,10 @@ impl Executor {
     pub async fn read_whole(
         &self,
         mut reading: Reading,
-        caller: &Caller,
+        session_state: &SessionState,
         txn: &mut Transaction,
     ) -> Result<Held, Failure> {
-        self.read_to_end(&mut reading, caller, txn).await?;
+        self.read_to_end(&mut reading, session_state, txn).await?;
         Ok(Held {
             rows: reading.rows.ahead,
             _share: reading.rows.share,
@@ -127,10 +127,10 @@ impl Executor {
         Reading {
             run, rows, view, ..
         }: &mut Reading,
-        caller: &Caller,
+        session_state: &SessionState,
         txn: &mut Transaction,
     ) -> Result<(), Failure> {
-        let cx = Context::new(self, caller, run, txn);
+        let cx = Context::new(self, session_state, run, txn);
         while let Some(more) = rows.stream.next(&cx).await? {
             rows.ahead_bytes += size_bytes(&more);
             rows.ahead.extend(more);

@@ -12,7 +12,7 @@ use base::HashSet;
 use planner::Binding;
 use types::{Columns, Expr, Held, Operation, Service, SqlError, Value, Volatility};
 
-use super::memory::Hoard;
+use super::memory::MemoryReservation;
 use super::services::oid_named;
 use super::{Context, Parameters, Row};
 use crate::Failure;
@@ -26,9 +26,9 @@ struct Progress {
 }
 
 impl Progress {
-    fn hoard_in(&mut self, hoard: &mut Hoard) {
-        hoard.add(&self.values);
-        hoard.add(&self.calls.get_mut().answers);
+    fn reserve_in(&mut self, reservation: &mut MemoryReservation) {
+        reservation.add(&self.values);
+        reservation.add(&self.calls.get_mut().answers);
     }
 }
 
@@ -88,12 +88,13 @@ impl Context<'_> {
         parameters: &[Value],
     ) -> Result<Vec<Row>, Failure> {
         if exprs.iter().all(Expr::is_pure) {
-            let (mut all, mut hoard) = (Vec::with_capacity(rows.len()), Hoard::default());
+            let (mut all, mut reservation) =
+                (Vec::with_capacity(rows.len()), MemoryReservation::default());
             for row in rows {
                 let mut values = Row::new();
                 Expr::evaluate_each(exprs, row, parameters, &mut values)?;
                 all.push(values);
-                hoard.keep(self, &all[all.len() - 1..])?;
+                reservation.keep(self, &all[all.len() - 1..])?;
                 self.breathe(1);
             }
             return Ok(all);
@@ -102,10 +103,11 @@ impl Context<'_> {
             true => rows.len().max(1),
             false => 1,
         };
-        let (mut values, mut hoard) = (Vec::with_capacity(rows.len()), Hoard::default());
+        let (mut values, mut reservation) =
+            (Vec::with_capacity(rows.len()), MemoryReservation::default());
         for rows in rows.chunks(together) {
             let more = Box::pin(self.evaluate_together(exprs, rows, parameters)).await?;
-            hoard.keep(self, &more)?;
+            reservation.keep(self, &more)?;
             values.extend(more);
         }
         Ok(values)
@@ -181,13 +183,14 @@ impl Context<'_> {
         let mut progress: Vec<_> = rows.iter().map(|_| Progress::default()).collect();
         loop {
             // For each thing that is called, the rows that wait for it and their operands.
-            let mut hoard = Hoard::default();
+            let mut reservation = MemoryReservation::default();
             let mut waiting: Vec<(Operation, Vec<usize>, Vec<Row>)> = Vec::new();
             for (place, (row, progress)) in rows.iter().zip(&mut progress).enumerate() {
                 let call = self.advance(exprs, row, parameters, progress)?;
-                call.iter().for_each(|(_, operands)| hoard.add(operands));
-                progress.hoard_in(&mut hoard);
-                hoard.check(self)?;
+                call.iter()
+                    .for_each(|(_, operands)| reservation.add(operands));
+                progress.reserve_in(&mut reservation);
+                reservation.check(self)?;
                 self.breathe(1);
                 let Some((operation, operands)) = call else {
                     continue;
@@ -253,7 +256,7 @@ impl Context<'_> {
     }
 
     fn has_effects_each_time(&self, subquery: usize) -> bool {
-        let subquery = &self.run.annex.subqueries[subquery];
+        let subquery = &self.run.plan_context.subqueries[subquery];
         subquery.node.has_effects && !subquery.slots.is_empty()
     }
 

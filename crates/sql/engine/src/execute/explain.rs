@@ -56,9 +56,13 @@ impl Executor {
         txn: &mut Transaction,
         sink: &mut impl RowSink,
     ) -> Result<CommandTag, Failure> {
-        let mirror = (self.mirrors).get(&invocation.caller.names_in(plan.annex.catalog.clone()));
-        let outline =
-            Outliner::new(&plan.annex, &|table, expr| mirror.show(table, expr)).outline(subject);
+        let mirror = (self.mirrors).get(
+            &invocation
+                .session_state
+                .names_in(plan.plan_context.catalog.clone()),
+        );
+        let outline = Outliner::new(&plan.plan_context, &|table, expr| mirror.show(table, expr))
+            .outline(subject);
         let outline = outline.ok_or_else(|| SqlError::internal("that has no plan to explain"))?;
         let analysis = match options.analyze {
             true => Some(self.analyze((plan, subject), invocation, txn).await?),
@@ -98,10 +102,10 @@ impl Executor {
         txn.start_counting();
         let (start, mut run) = (
             self.host.now(),
-            Run::new(&plan.annex, invocation.parameters, txn),
+            Run::new(&plan.plan_context, invocation.parameters, txn),
         );
         run.kept.activities = Some(Box::default());
-        let outcome = Context::new(self, invocation.caller, &run, txn)
+        let outcome = Context::new(self, invocation.session_state, &run, txn)
             .run_to_end(subject, &mut Nowhere)
             .await;
         let traffic = txn.stop_counting();

@@ -9,7 +9,7 @@ use std::cell::RefCell;
 
 use base::Key;
 use coordinator::{LockingReads, Mode, Reader, Transaction};
-use planner::{Annex, Purpose};
+use planner::{PlanContext, Purpose};
 
 use super::Context;
 use crate::effects::Effect;
@@ -23,8 +23,8 @@ pub struct Locking {
 }
 
 impl Locking {
-    pub fn of(annex: &Annex, txn: &Transaction) -> Option<Box<Self>> {
-        (annex.takes_explicit_locks && txn.has_fences()).then(Box::default)
+    pub fn of(plan_context: &PlanContext, txn: &Transaction) -> Option<Box<Self>> {
+        (plan_context.takes_explicit_locks && txn.has_fences()).then(Box::default)
     }
 }
 
@@ -73,10 +73,10 @@ impl Context<'_> {
         // A conflict leaves no trace. Its client would take these again, and release them only once.
         if (outcome.as_ref()).is_err_and(|it| it.cause == Cause::Conflict) {
             for (key, mode) in session_locks {
-                self.caller.locks.unlock(key, mode).await?;
-                self.caller.effects.note(Effect::GaveBackSessionLock);
+                self.session_state.locks.unlock(key, mode).await?;
+                self.session_state.effects.note(Effect::GaveBackSessionLock);
             }
-            self.caller.count_locks();
+            self.session_state.count_locks();
         }
         outcome
     }

@@ -60,13 +60,13 @@ impl Share {
 
 /// Counts rows as they are kept. It is a [`Share`] that only grows.
 #[derive(Default)]
-pub struct Hoard {
+pub struct MemoryReservation {
     bytes: usize,
     share: Share,
 }
 
-impl Hoard {
-    /// Counts a row. It is only [`Hoard::check`] that can fail.
+impl MemoryReservation {
+    /// Counts a row. It is only [`MemoryReservation::check`] that can fail.
     pub fn add(&mut self, row: &Row) {
         let spare = row.capacity() - row.len();
         self.bytes += row::held_bytes(row) + spare * size_of::<Value>();

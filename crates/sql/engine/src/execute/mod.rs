@@ -33,7 +33,7 @@ pub use write::{Deferred, LateRows, Loader};
 
 use crate::authorization::Planned;
 use crate::catalog::{Admission, Catalogs, Occupancy};
-use crate::{Caller, CommandTag, Failure, Invocation, RowSink, Settings};
+use crate::{CommandTag, Failure, Invocation, RowSink, SessionState, Settings};
 use catalog::Namespace;
 use parser::ast::Statement;
 use planner::{Picks, Plan, Root};
@@ -60,13 +60,13 @@ impl Executor {
         sink: &mut impl RowSink,
     ) -> Result<CommandTag, Failure> {
         let statement = invocation.prepared.statement();
-        let (parameters, caller) = (invocation.parameters, invocation.caller);
+        let (parameters, session_state) = (invocation.parameters, invocation.session_state);
         if let Some(columns) = &plan.description.columns {
             sink.columns(columns);
         }
         // What is rare is boxed, so that its size is not paid by every other statement's future.
         match (&plan.root, statement) {
-            (Root::Utility, _) => Box::pin(self.utility(statement, caller, txn, sink)).await,
+            (Root::Utility, _) => Box::pin(self.utility(statement, session_state, txn, sink)).await,
             (Root::Explain(subject), Statement::Explain(options)) => {
                 Box::pin(self.explain((plan, subject), options, invocation, txn, sink)).await
             }
@@ -74,12 +74,12 @@ impl Executor {
                 if txn.is_speculative()
                     && let Some(picks) = &plan.picks =>
             {
-                let run = Run::new(&plan.annex, parameters, txn);
-                Box::pin(Context::new(self, caller, &run, txn).run_picks(picks, sink)).await
+                let run = Run::new(&plan.plan_context, parameters, txn);
+                Box::pin(Context::new(self, session_state, &run, txn).run_picks(picks, sink)).await
             }
             (root, _) => {
-                let run = Run::new(&plan.annex, parameters, txn);
-                let cx = Context::new(self, caller, &run, txn);
+                let run = Run::new(&plan.plan_context, parameters, txn);
+                let cx = Context::new(self, session_state, &run, txn);
                 Ok(match (cx.run_to_end(root, sink).await?, statement) {
                     (CommandTag::Select(count), Statement::CopyOut(_)) => CommandTag::Copy(count),
                     (tag, _) => tag,
@@ -88,39 +88,46 @@ impl Executor {
         }
     }
 
-    /// What names mean to `caller` in `txn`.
-    pub async fn names(&self, caller: &Caller, txn: &Transaction) -> Result<Namespace, Failure> {
-        let draft = caller.draft.borrow().clone();
-        Ok(caller.names_in(
+    /// What names mean to `session_state` in `txn`.
+    pub async fn names(
+        &self,
+        session_state: &SessionState,
+        txn: &Transaction,
+    ) -> Result<Namespace, Failure> {
+        let draft = session_state.draft.borrow().clone();
+        Ok(session_state.names_in(
             self.catalogs
-                .visible(caller.database_oid, &draft, txn)
+                .visible(session_state.database_oid, &draft, txn)
                 .await?,
         ))
     }
 
-    /// Sees to it that `caller` may run `plan`, and that `txn` may write what that writes, waiting
+    /// Sees to it that `session_state` may run `plan`, and that `txn` may write what that writes, waiting
     /// for the tables if need be. No plan is run without this.
     pub async fn admit(
         &self,
         plan: &Plan,
-        caller: &Caller,
+        session_state: &SessionState,
         txn: &mut Transaction,
     ) -> Result<Admission, Failure> {
-        caller
+        session_state
             .authorize(&plan.permit, Planned::JustNow, &self.catalogs, txn)
             .await?;
-        if caller
+        if session_state
             .authorize_snapshot(&plan.permit, &self.catalogs, txn)
             .await?
             == Admission::PlanAgain
         {
             return Ok(Admission::PlanAgain);
         }
-        let (draft, path) = (&caller.draft, caller.variables.search_path().into());
+        let (draft, path) = (
+            &session_state.draft,
+            session_state.variables.search_path().into(),
+        );
         if !plan.written.is_empty() {
             draft.borrow_mut().rely_on(&plan.permit);
         }
-        let intent = caller.intent(caller.is_in_block, txn);
+        let intent = session_state.intent(session_state.is_in_block, txn);
         self.catalogs.note_holder(draft, txn, intent);
         if matches!(plan.root, Root::Utility)
             || self
@@ -131,7 +138,7 @@ impl Executor {
         }
         Box::pin(
             self.catalogs
-                .admit(caller.database_oid, (plan, path), draft, txn),
+                .admit(session_state.database_oid, (plan, path), draft, txn),
         )
         .await
     }

@@ -13,7 +13,7 @@ use types::{Columns, SqlError, SqlState, Value};
 
 use super::evaluate::with_slots;
 use super::gather::Repeats;
-use super::memory::Hoard;
+use super::memory::MemoryReservation;
 use super::stream::Pair;
 use super::{Context, Row, Stream};
 use crate::Failure;
@@ -24,7 +24,7 @@ pub enum Answer {
     Members(Members),
     Rows(
         Vec<Row>,
-        #[expect(dead_code, reason = "held until dropped")] Hoard,
+        #[expect(dead_code, reason = "held until dropped")] MemoryReservation,
     ),
 }
 
@@ -33,7 +33,7 @@ pub enum Answer {
 pub struct Members {
     whole: HashSet<Row>,
     with_nulls: HashSet<Row>,
-    hoard: Hoard,
+    reservation: MemoryReservation,
 }
 
 impl Context<'_> {
@@ -56,7 +56,7 @@ impl Context<'_> {
         index: usize,
         mut calls: Vec<Row>,
     ) -> Result<Vec<Value>, Failure> {
-        let subquery = &self.run.annex.subqueries[index];
+        let subquery = &self.run.plan_context.subqueries[index];
         let subject_of = |operands: &mut Row| operands.split_off(subquery.slots.len());
         let subjects: Vec<Row> = calls.iter_mut().map(subject_of).collect();
         let answer = |arguments| Box::pin(self.answer(subquery, arguments));
@@ -64,12 +64,12 @@ impl Context<'_> {
             let kept = self.run.kept.answer(index);
             vec![kept.get_or_try_init(|| answer(Row::new())).await?.clone(); calls.len()]
         } else {
-            let hoard = RefCell::new(Hoard::default());
+            let reservation = RefCell::new(MemoryReservation::default());
             let counted = |arguments| async {
                 let answer = answer(arguments).await?;
                 if let Answer::Value(value) = &*answer {
-                    hoard.borrow_mut().add_value(value);
-                    hoard.borrow_mut().check(self)?;
+                    reservation.borrow_mut().add_value(value);
+                    reservation.borrow_mut().check(self)?;
                 }
                 Ok(answer)
             };
@@ -91,8 +91,8 @@ impl Context<'_> {
             SubqueryKind::Scalar => Answer::Value(only_value(self, stream).await?),
             SubqueryKind::In => Answer::Members(Members::of(self, stream).await?),
             SubqueryKind::Any(_) => {
-                let (rows, hoard) = stream.collect(self).await?;
-                Answer::Rows(rows, hoard)
+                let (rows, reservation) = stream.collect(self).await?;
+                Answer::Rows(rows, reservation)
             }
         }))
     }
@@ -152,11 +152,11 @@ impl Members {
                     false => &mut members.whole,
                 };
                 if !set.contains(&row) {
-                    members.hoard.add_key(&row);
+                    members.reservation.add_key(&row);
                     set.insert(row);
                 }
             }
-            members.hoard.check(cx)?;
+            members.reservation.check(cx)?;
         }
         Ok(members)
     }

@@ -5,21 +5,23 @@ use parser::ast::{Statement, Upkeep};
 use types::SqlError;
 
 use super::Executor;
-use crate::{Caller, CommandTag, Failure, RowSink};
+use crate::{CommandTag, Failure, RowSink, SessionState};
 
 impl Executor {
     pub(super) async fn utility(
         &self,
         statement: &Statement,
-        caller: &Caller,
+        session_state: &SessionState,
         txn: &mut Transaction,
         sink: &mut impl RowSink,
     ) -> Result<CommandTag, Failure> {
         match statement {
-            Statement::Definition(definition) => self.define(definition, caller, txn, sink).await,
-            Statement::SetConstraints(set) => self.set_constraints(set, caller, txn).await,
-            Statement::Vacuum(named) => self.upkeep("VACUUM", named, caller, txn).await,
-            Statement::Analyze(named) => self.upkeep("ANALYZE", named, caller, txn).await,
+            Statement::Definition(definition) => {
+                self.define(definition, session_state, txn, sink).await
+            }
+            Statement::SetConstraints(set) => self.set_constraints(set, session_state, txn).await,
+            Statement::Vacuum(named) => self.upkeep("VACUUM", named, session_state, txn).await,
+            Statement::Analyze(named) => self.upkeep("ANALYZE", named, session_state, txn).await,
             _ => {
                 let message = "the engine was given a statement that is the session's to run";
                 Err(SqlError::internal(message).into())
@@ -32,10 +34,10 @@ impl Executor {
         &self,
         command: &'static str,
         named: &[Upkeep],
-        caller: &Caller,
+        session_state: &SessionState,
         txn: &Transaction,
     ) -> Result<CommandTag, Failure> {
-        let names = self.names(caller, txn).await?;
+        let names = self.names(session_state, txn).await?;
         (named.iter()).try_for_each(|table| binder::upkeep(table, &names))?;
         Ok(CommandTag::Plain(command))
     }

@@ -121,7 +121,7 @@ impl Session {
 
     /// Opens a block with the modes of the one that has just ended.
     pub fn chain(&mut self) -> Result<(), SqlError> {
-        let variables = &self.caller.variables;
+        let variables = &self.session_state.variables;
         let (level, access) = (variables.isolation(), variables.access());
         let is_named = variables.named_isolation().is_some();
         let deferrable = variables.deferrable().map(|it| match it {
@@ -131,7 +131,7 @@ impl Session {
         self.open_implicit_block();
         let mut modes = vec![TransactionMode::Access(access)];
         modes.extend(deferrable);
-        if is_named || level != self.caller.variables.isolation() {
+        if is_named || level != self.session_state.variables.isolation() {
             modes.push(TransactionMode::Isolation(level));
         }
         self.begin(&modes)
@@ -159,7 +159,7 @@ impl Session {
                 Ok("RESET")
             }
             ResetAll => {
-                self.caller.variables.reset_all_but_identity()?;
+                self.session_state.variables.reset_all_but_identity()?;
                 Ok("RESET")
             }
             Deallocate(name) => {
@@ -174,7 +174,7 @@ impl Session {
             // A session has no plans or temporary tables of its own.
             Discard(self::Discard::Plans) => Ok("DISCARD PLANS"),
             Discard(self::Discard::Sequences) => {
-                self.caller.sequences.take();
+                self.session_state.sequences.take();
                 Ok("DISCARD SEQUENCES")
             }
             Discard(self::Discard::Temp) => Ok("DISCARD TEMP"),
@@ -234,7 +234,7 @@ impl Session {
             true => Moment::AfterQuery,
             false => Moment::BeforeQuery,
         };
-        self.caller.variables.set(name, text, scope, moment)
+        self.session_state.variables.set(name, text, scope, moment)
     }
 
     async fn show(
@@ -242,7 +242,7 @@ impl Session {
         statement: &SessionStatement,
         sink: &mut impl RowSink,
     ) -> Result<(), SqlError> {
-        let variables = &self.caller.variables;
+        let variables = &self.session_state.variables;
         let rows = match statement {
             SessionStatement::Show(name) => vec![vec![variables.show(name)?.into()]],
             _ => (variables.settings().into_iter())
@@ -256,12 +256,12 @@ impl Session {
     async fn discard_all(&mut self) -> Result<&'static str, Failure> {
         self.refuse_if_failed()?;
         self.refuse_inside_block("DISCARD ALL")?;
-        self.caller.unlock_all().await?;
+        self.session_state.unlock_all().await?;
         self.state.statements.close_named();
-        self.caller.variables.reset_all();
-        self.caller.variables.commit();
-        self.caller.last_commit = None;
-        self.caller.sequences.take();
+        self.session_state.variables.reset_all();
+        self.session_state.variables.commit();
+        self.session_state.last_commit = None;
+        self.session_state.sequences.take();
         Ok("DISCARD ALL")
     }
 }

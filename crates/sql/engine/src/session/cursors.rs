@@ -150,7 +150,7 @@ impl Session {
         }
         if is_held {
             // It may be a transaction by itself, after which it is too late to refuse it.
-            let open = (self.caller.declared.iter()).filter(|it| it.strong_count() > 0);
+            let open = (self.session_state.declared.iter()).filter(|it| it.strong_count() > 0);
             let bytes = Cursor::UNCOUNTED_BYTES;
             self.engine.memory().check(bytes, open.count() * bytes)?;
         }
@@ -160,7 +160,7 @@ impl Session {
 
     pub(super) async fn ready_to_open(&mut self, prepared: &Prepared) -> Result<(), Failure> {
         self.start(prepared.statement())?;
-        self.course.turn_ordinary()?;
+        self.speculation_state.turn_ordinary()?;
         self.take_snapshot().await
     }
 
@@ -174,7 +174,7 @@ impl Session {
             prepared,
             origin,
             parameters,
-            caller: &self.caller,
+            session_state: &self.session_state,
         };
         self.engine.admitted_plan_for(invocation, transaction).await
     }
@@ -185,23 +185,29 @@ impl Session {
         declare: Option<&Declare>,
     ) -> Result<Rc<Cursor>, Failure> {
         let transaction = self.transaction.as_mut().expect("it has a snapshot");
-        let (reading, columns) = self.engine.open(&plan, &self.caller, transaction).await?;
+        let (reading, columns) = self
+            .engine
+            .open(&plan, &self.session_state, transaction)
+            .await?;
         let executor = self.engine.executor();
         let rows = match declare.is_some_and(|declare| declare.is_held) {
             true => Rows::Held(
                 executor
-                    .read_whole(reading, &self.caller, transaction)
+                    .read_whole(reading, &self.session_state, transaction)
                     .await?,
             ),
             false => Rows::Streaming(Box::new(reading)),
         };
         let definitions = matches!(rows, Rows::Streaming(_)).then(|| {
-            (self.cursors).next_definitions(&plan.0.annex.catalog, &self.caller.draft.borrow())
+            (self.cursors).next_definitions(
+                &plan.0.plan_context.catalog,
+                &self.session_state.draft.borrow(),
+            )
         });
         let cursor = Rc::new(Cursor {
             definitions,
-            stores: (plan.0.annex.locked.iter().map(|it| it.id))
-                .chain(plan.0.annex.read.iter().copied())
+            stores: (plan.0.plan_context.locked.iter().map(|it| it.id))
+                .chain(plan.0.plan_context.read.iter().copied())
                 .collect(),
             columns,
             rows: Some(rows).into(),
@@ -220,10 +226,10 @@ impl Session {
         let listing = Rc::new(OpenCursor {
             name: declare.name.clone(),
             is_held: declare.is_held,
-            declared: self.caller.statement_time,
+            declared: self.session_state.statement_time,
         });
-        (self.caller.declared).retain(|other| other.strong_count() > 0);
-        self.caller.declared.push(Rc::downgrade(&listing));
+        (self.session_state.declared).retain(|other| other.strong_count() > 0);
+        self.session_state.declared.push(Rc::downgrade(&listing));
         listing
     }
 
@@ -241,7 +247,7 @@ impl Session {
                 return Err(Failure::needs_snapshot());
             }
             if self.has_transaction() {
-                self.caller.effects.note(Effect::MovedHeldCursor);
+                self.session_state.effects.note(Effect::MovedHeldCursor);
             }
         }
         let mut rows = cursor.take_rows()?;
@@ -277,7 +283,7 @@ impl Session {
                 (self
                     .engine
                     .executor()
-                    .fetch(reading, wanted, (&self.caller, txn), sink))
+                    .fetch(reading, wanted, (&self.session_state, txn), sink))
                 .await
             }
         }

@@ -116,12 +116,15 @@ impl<'a> IdentityChange<'a> {
 impl Session {
     /// The role that logged in, as it then was.
     pub fn login_role(&self) -> &Role {
-        &self.caller.login
+        &self.session_state.login
     }
 
     /// `None` for `ledgerline`, which cannot be locked out.
     pub fn revocable_login(&self) -> Option<Login> {
-        let (role, database) = (self.caller.login.oid, self.caller.database_oid);
+        let (role, database) = (
+            self.session_state.login.oid,
+            self.session_state.database_oid,
+        );
         (role != Role::LEDGERLINE).then_some(Login { role, database })
     }
 
@@ -130,12 +133,15 @@ impl Session {
         &mut self,
         change: IdentityChange<'_>,
     ) -> Result<&'static str, Failure> {
-        let (variables, catalogs) = (&self.caller.variables, &self.engine.executor().catalogs);
+        let (variables, catalogs) = (
+            &self.session_state.variables,
+            &self.engine.executor().catalogs,
+        );
         match change.name {
             None => variables.reset_identity(change.identity, change.scope)?,
             Some(name) => {
-                let (latest, _) = catalogs.latest(self.caller.database_oid).await?;
-                let catalog = self.caller.draft.borrow().over(&latest);
+                let (latest, _) = catalogs.latest(self.session_state.database_oid).await?;
+                let catalog = self.session_state.draft.borrow().over(&latest);
                 variables.assume(change.identity, &name.join(", "), change.scope, &catalog)?;
             }
         }
@@ -144,6 +150,6 @@ impl Session {
 
     /// Readies an error for the client, before the session [`fail`](Self::fail)s.
     pub fn review(&self, error: &mut SqlError) {
-        self.caller.review(error);
+        self.session_state.review(error);
     }
 }

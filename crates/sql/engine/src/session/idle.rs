@@ -15,7 +15,10 @@ impl Session {
     /// Resolves to its last words, once it has been idle for too long or has lost an advisory lock.
     /// Most sessions can suffer neither, and pay nothing. No timeout ends it once `is_idle` is false.
     pub fn expiry<'a>(&'a self, is_idle: &'a Cell<bool>) -> Option<LocalFuture<'a, SqlError>> {
-        let (timeouts, locks) = (self.caller.variables.timeouts(), &self.caller.locks);
+        let (timeouts, locks) = (
+            self.session_state.variables.timeouts(),
+            &self.session_state.locks,
+        );
         let (timeout, state, kind) = match self.state.block {
             Block::Idle => (
                 timeouts.idle_session,

@@ -5,7 +5,6 @@
 //! that transaction may be run afresh. Nothing here knows how the client speaks.
 
 mod control;
-mod course;
 mod cursors;
 mod guess;
 mod identity;
@@ -15,6 +14,7 @@ mod restart;
 mod restore;
 mod savepoints;
 mod snapshot;
+mod speculation;
 mod statements;
 
 use std::rc::Rc;
@@ -23,7 +23,7 @@ use std::time::Duration;
 
 use base::TxnId;
 use bytes::Bytes;
-use coordinator::{CancelFlag, Isolation, Patience, Transaction};
+use coordinator::{CancelFlag, Isolation, Timeouts, Transaction};
 use types::time::Style;
 use types::{SqlError, SqlState, Value};
 
@@ -38,16 +38,16 @@ pub use statements::Described;
 
 use crate::variables::{Reported, Severity};
 use crate::{
-    Caller, Cause, CommandTag, Engine, Failure, Invocation, Loader, Origin, Prepared, RowSink,
-    SimpleStatement,
+    Cause, CommandTag, Engine, Failure, Invocation, Loader, Origin, Prepared, RowSink,
+    SessionState, SimpleStatement,
 };
-use course::Course;
 use cursors::Cursors;
 use guess::Guess;
 use parser::ast::definition::{Command, Definition};
 use parser::ast::{SessionStatement, Statement};
 use restore::Undo;
 use savepoints::{Recovery, Savepoints};
+use speculation::SpeculationState;
 use statements::Statements;
 
 /// Where a session stands in its transaction block.
@@ -63,18 +63,18 @@ pub enum Block {
 
 pub struct Session {
     engine: Engine,
-    caller: Caller,
+    session_state: SessionState,
     state: State,
     /// Present from the block's first statement that touches data. Dropping it rolls it back.
     transaction: Option<Transaction>,
     /// Or it is here, after an error under a savepoint.
     recovery: Option<Recovery>,
     cursors: Cursors,
-    course: Course,
+    speculation_state: SpeculationState,
     /// The rows that a blind commit has brought back, until the connection takes them.
     echoes: Option<Vec<Bytes>>,
     guess: Guess,
-    /// A transaction that has met a conflict or a deadlock, until its rerun begins.
+    /// A transaction that has met a conflict or a deadlock, until its retry begins.
     predecessor: Option<Transaction>,
     /// The first run of a transaction that is about to be run again, for whatever cause.
     first_run: Option<TxnId>,
@@ -102,7 +102,7 @@ impl Session {
         let shared = engine.executor().catalogs.for_login().await?;
         let (login, database, variables) = identity::admit(&shared, user, database, parameters)?;
         let occupant = engine.executor().occupancy.enter(database.oid).await;
-        let caller = Caller {
+        let session_state = SessionState {
             login,
             database: database.name,
             database_oid: database.oid,
@@ -134,12 +134,12 @@ impl Session {
         };
         Ok(Self {
             engine,
-            caller,
+            session_state,
             state,
             transaction: None,
             recovery: None,
             cursors: Cursors::default(),
-            course: Course::Open,
+            speculation_state: SpeculationState::Open,
             echoes: None,
             guess: Guess::Allowed,
             predecessor: None,
@@ -151,8 +151,10 @@ impl Session {
 
     /// Tells a new session which connection it is, and of how many at most.
     pub fn set_connection(&mut self, id: i32, max_connections: usize) -> Result<(), SqlError> {
-        self.caller.connection_id = id;
-        self.caller.variables.state_max_connections(max_connections)
+        self.session_state.connection_id = id;
+        self.session_state
+            .variables
+            .state_max_connections(max_connections)
     }
 
     /// Gives it the flag by which a blind commit learns of a cancel, since that must not be dropped.
@@ -161,7 +163,7 @@ impl Session {
     }
 
     pub fn set_encrypted(&mut self) -> Result<(), SqlError> {
-        self.caller.variables.state_encrypted()
+        self.session_state.variables.state_encrypted()
     }
 
     pub fn block(&self) -> Block {
@@ -169,28 +171,28 @@ impl Session {
     }
 
     pub fn statement_timeout(&self) -> Option<Duration> {
-        self.caller.variables.timeouts().statement
+        self.session_state.variables.timeouts().statement
     }
 
     /// What a cancel or a timeout of the next statement must wait for.
     pub fn shield(&self) -> crate::Shield {
-        self.caller.shield.reset();
-        self.caller.shield.clone()
+        self.session_state.shield.reset();
+        self.session_state.shield.clone()
     }
 
     /// The mildest kind of message that the client wants to hear.
     pub fn least_severity(&self) -> Severity {
-        self.caller.variables.least_severity()
+        self.session_state.variables.least_severity()
     }
 
     /// How dates and times are to be shown to the client.
     pub fn output_style(&self) -> Rc<Style> {
-        self.caller.variables.style()
+        self.session_state.variables.style()
     }
 
     /// How those that it sends are to be read.
     pub fn input_style(&self) -> Style {
-        let mut style = self.caller.input_style();
+        let mut style = self.session_state.input_style();
         if self.state.block == Block::Idle {
             style.now = Some(self.engine.wall_time());
         }
@@ -199,20 +201,20 @@ impl Session {
 
     /// Calls `report` for each variable that the client must know, and `reported` does not have.
     pub fn report_variables(&self, reported: &mut Reported, report: impl FnMut(&str, &str)) {
-        self.caller.variables.report(reported, report);
+        self.session_state.variables.report(reported, report);
     }
 
     /// Whether statements have been answered, or described, on a bet. The client must see nothing
     /// of those answers, and after any error the session must [`rewind`](Self::rewind).
     pub fn is_provisional(&self) -> bool {
-        self.course.is_provisional() || self.guess.is_provisional()
+        self.speculation_state.is_provisional() || self.guess.is_provisional()
     }
 
     /// Whether it is between transactions and has no advisory locks, so that nobody waits for it.
     pub fn holds_nothing(&self) -> bool {
         !self.has_transaction()
-            && !self.course.is_provisional()
-            && !self.caller.locks.guard_commits()
+            && !self.speculation_state.is_provisional()
+            && !self.session_state.locks.guard_commits()
     }
 
     fn has_transaction(&self) -> bool {
@@ -220,23 +222,23 @@ impl Session {
     }
 
     /// Whether running the transaction again could help, and would do nothing twice.
-    pub fn may_rerun(&self, cause: Cause) -> bool {
+    pub fn may_retry(&self, cause: Cause) -> bool {
         // The session's locks may be part of a deadlock, and would be again.
-        let is_hopeless = cause == Cause::Deadlock && self.caller.locks.guard_commits();
-        !is_hopeless && self.caller.effects.allow_transaction_retry(cause)
+        let is_hopeless = cause == Cause::Deadlock && self.session_state.locks.guard_commits();
+        !is_hopeless && self.session_state.effects.allow_transaction_retry(cause)
     }
 
     /// Has the transaction run in the ordinary way, in which a wait can be cancelled.
     pub fn forgo_blindness(&mut self) {
-        let _already_gathering = self.course.turn_ordinary();
+        let _already_gathering = self.speculation_state.turn_ordinary();
     }
 
     /// The client is being answered, so there is no going back to any checkpoint.
     pub fn note_answered(&mut self) {
-        self.caller.draws.take();
+        self.session_state.draws.take();
         self.transaction
             .iter_mut()
-            .for_each(Transaction::forgo_rerun);
+            .for_each(Transaction::forgo_retry);
     }
 
     /// Undoes all since the checkpoint. Nothing may have committed since.
@@ -278,24 +280,29 @@ impl Session {
         {
             return Box::pin(self.define_apart(definition, sink)).await;
         }
-        if self.caller.locks.guard_commits() {
-            self.course.turn_ordinary()?;
+        if self.session_state.locks.guard_commits() {
+            self.speculation_state.turn_ordinary()?;
         }
         if self.may_arrive_whole(lookahead)
             && !matches!(prepared.statement(), Statement::CopyOut(_))
         {
-            self.course.consider(&self.engine, prepared, &self.caller);
+            self.speculation_state
+                .consider(&self.engine, prepared, &self.session_state);
         }
         let invocation = Invocation {
             prepared,
             origin,
             parameters,
-            caller: &self.caller,
+            session_state: &self.session_state,
         };
-        if let Some(tag) = self.course.answer(&self.engine, invocation, sink).await? {
+        if let Some(tag) = self
+            .speculation_state
+            .answer(&self.engine, invocation, sink)
+            .await?
+        {
             return Ok(tag);
         }
-        self.caller.draws.get_mut().keep();
+        self.session_state.draws.get_mut().keep();
         self.take_snapshot().await?;
         if self.isolation() == Isolation::ReadCommitted {
             let statement = (prepared, origin);
@@ -306,7 +313,7 @@ impl Session {
             prepared,
             origin,
             parameters,
-            caller: &self.caller,
+            session_state: &self.session_state,
         };
         self.engine.execute(invocation, transaction, sink).await
     }
@@ -317,7 +324,7 @@ impl Session {
         self.echoes.take()
     }
 
-    /// Leaves the session between transactions, so that no rerun can take it in.
+    /// Leaves the session between transactions, so that no retry can take it in.
     async fn define_apart(
         &mut self,
         definition: &Definition,
@@ -326,8 +333,8 @@ impl Session {
         self.guess.check(None)?;
         (self.transaction, self.predecessor) = (None, None);
         let executor = self.engine.executor();
-        let committed = (executor.define_apart(definition, &self.caller, sink)).await?;
-        self.caller.last_commit = committed.or(self.caller.last_commit);
+        let committed = (executor.define_apart(definition, &self.session_state, sink)).await?;
+        self.session_state.last_commit = committed.or(self.session_state.last_commit);
         Ok(CommandTag::Plain(definition.tag))
     }
 
@@ -337,12 +344,12 @@ impl Session {
         prepared: &Prepared,
     ) -> Result<(Loader<'_>, &mut Transaction), Failure> {
         self.start(prepared.statement())?;
-        self.course.turn_ordinary()?;
+        self.speculation_state.turn_ordinary()?;
         self.take_snapshot().await?;
         let transaction = self.transaction.as_mut().expect("it has a snapshot");
         let loader = self
             .engine
-            .load(prepared, &self.caller, transaction)
+            .load(prepared, &self.session_state, transaction)
             .await?;
         Ok((loader, transaction))
     }
@@ -351,9 +358,9 @@ impl Session {
     pub fn open_implicit_block(&mut self) {
         if self.state.block == Block::Idle {
             self.state.block = Block::Implicit;
-            self.caller.variables.open_block();
-            self.caller.effects.begin_block();
-            self.caller.block_time = self.engine.wall_time();
+            self.session_state.variables.open_block();
+            self.session_state.effects.begin_block();
+            self.session_state.block_time = self.engine.wall_time();
         }
     }
 
@@ -361,7 +368,7 @@ impl Session {
     pub async fn commit_implicit_block(&mut self) -> Result<(), Failure> {
         if self.state.block == Block::Idle {
             // The batch has only prepared statements, and its transaction is over.
-            self.caller.draft.take();
+            self.session_state.draft.take();
         }
         match self.state.block {
             Block::Implicit => self.commit().await,
@@ -385,7 +392,7 @@ impl Session {
     fn start(&mut self, statement: &Statement) -> Result<(), SqlError> {
         self.refuse_if_failed()?;
         if matches!(statement, Statement::Definition(_)) {
-            self.caller.stores_in_use = self.cursors.stores();
+            self.session_state.stores_in_use = self.cursors.stores();
         }
         match statement {
             Statement::Vacuum(_) => self.refuse_inside_block("VACUUM")?,
@@ -400,21 +407,21 @@ impl Session {
             _ => {}
         }
         self.note_statement_time();
-        (statement.writes()).map_or(Ok(()), |name| self.caller.refuse_if_read_only(name))
+        (statement.writes()).map_or(Ok(()), |name| self.session_state.refuse_if_read_only(name))
     }
 
     /// Also opens a block, if the statement is in none.
     fn note_statement_time(&mut self) {
         let is_first = self.state.block == Block::Idle;
         self.open_implicit_block();
-        self.caller.statement_time = match is_first {
-            true => self.caller.block_time,
+        self.session_state.statement_time = match is_first {
+            true => self.session_state.block_time,
             false => self.engine.wall_time(),
         };
     }
 
     pub fn has_deferred_checks(&self) -> bool {
-        self.state.block != Block::Failed && self.caller.deferred.borrow().has_checks()
+        self.state.block != Block::Failed && self.session_state.deferred.borrow().has_checks()
     }
 
     /// The part of a commit that can wait for locks. Whoever wants to interrupt it runs it first.
@@ -424,9 +431,11 @@ impl Session {
         self.state.savepoints.clear();
         async move {
             if let Some(transaction) = &mut self.transaction {
-                transaction.set_lock_timeout(self.caller.variables.timeouts().lock);
+                transaction.set_lock_timeout(self.session_state.variables.timeouts().lock);
                 let executor = self.engine.executor();
-                executor.check_deferred(&self.caller, transaction).await?;
+                executor
+                    .check_deferred(&self.session_state, transaction)
+                    .await?;
             }
             self.state.block = block;
             Ok(())
@@ -435,38 +444,39 @@ impl Session {
 
     /// Ends the block, even if the commit fails.
     async fn commit(&mut self) -> Result<(), Failure> {
-        // A blind transaction commits only in its own epoch. If it does not, its course is lost.
-        self.guess.check(self.course.catalog_epoch())?;
+        // A blind transaction commits only in its own epoch. If it does not, its speculation fails.
+        self.guess.check(self.speculation_state.catalog_epoch())?;
         self.state.block = Block::Idle;
         self.state.savepoints.clear();
         if self.has_deferred_checks() {
             Box::pin(self.check_deferred()).await?;
         }
-        self.caller.deferred.take();
-        let patience = self.blind_patience();
-        let (engine, caller) = (&self.engine, &self.caller);
-        let mut timestamp = (self
-            .course
-            .commit(engine, caller, patience, &mut self.echoes))
-        .await?;
+        self.session_state.deferred.take();
+        let timeout = self.blind_timeouts();
+        let (engine, session_state) = (&self.engine, &self.session_state);
+        let mut timestamp =
+            (self
+                .speculation_state
+                .commit(engine, session_state, timeout, &mut self.echoes))
+            .await?;
         if let Some(transaction) = self.transaction.take() {
             self.cursors.stop_streaming();
-            timestamp = self.engine.commit(&self.caller, transaction).await?;
+            timestamp = self.engine.commit(&self.session_state, transaction).await?;
             self.cursors.keep_held();
         }
         self.first_run = None;
-        self.caller.draws.take();
-        self.caller.draft.take();
-        self.caller.last_commit = timestamp.or(self.caller.last_commit);
-        self.caller.variables.commit();
+        self.session_state.draws.take();
+        self.session_state.draft.take();
+        self.session_state.last_commit = timestamp.or(self.session_state.last_commit);
+        self.session_state.variables.commit();
         Ok(())
     }
 
     /// A blind commit that waits this long is run again, and only then does a timeout start.
-    fn blind_patience(&self) -> Patience {
-        let timeouts = self.caller.variables.timeouts();
+    fn blind_timeouts(&self) -> Timeouts {
+        let timeouts = self.session_state.variables.timeouts();
         let shortest = timeouts.statement.into_iter().chain(timeouts.lock).min();
-        Patience {
+        Timeouts {
             at_most: shortest.map(|timeout| timeout / 4),
             cancel: self.cancel.clone(),
         }

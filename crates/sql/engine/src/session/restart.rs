@@ -101,7 +101,7 @@ impl Session {
                 prepared,
                 origin,
                 parameters: &plan.1,
-                caller: &session.caller,
+                session_state: &session.session_state,
             };
             let txn = session.transaction.as_mut().expect("it has a snapshot");
             (session
@@ -161,7 +161,7 @@ impl Session {
         let (mut is_repeat, mut other_conflicts) = (false, 0);
         let outcome = loop {
             let attempt = Rc::new(Attempt::default());
-            self.caller.attempt = Rc::downgrade(&attempt);
+            self.session_state.attempt = Rc::downgrade(&attempt);
             sink.held = (!is_repeat).then(|| self.hold_results(&plan.0, &attempt));
             let outcome = statement.supervise(pin!(run(self, plan, &mut sink))).await;
             let outcome = match outcome {
@@ -173,7 +173,7 @@ impl Session {
             };
             let is_conflict = (outcome.as_ref()).is_err_and(|it| it.cause == Cause::Conflict);
             other_conflicts += usize::from(is_conflict && !statement.is_stale());
-            let may_retry = self.caller.effects.allow_statement_retry();
+            let may_retry = self.session_state.effects.allow_statement_retry();
             let next = match &sink.held {
                 None => break outcome,
                 Some(_) if statement.is_hopeless() && is_conflict => break outcome,
@@ -234,7 +234,7 @@ impl Session {
             self.running().forget_tables_after(start.tables_written);
         }
         self.restore(Undo::RetryStatement(&start.session));
-        attempt.release_session_locks(&self.caller).await?;
+        attempt.release_session_locks(&self.session_state).await?;
         if next == Next::Retry {
             base::rare!("sql: a statement is run again at a later snapshot");
             self.take_snapshot().await?;
@@ -248,24 +248,24 @@ impl Session {
         let txn = self.transaction.as_mut().expect("it has a snapshot");
         // Dropped midway, this would lose the transaction, which a savepoint is to keep.
         if depth > 0 && !base::planted!("cancel-a-rewind-midway") {
-            self.caller.shield.raise();
+            self.session_state.shield.raise();
         }
         let give_up = async {
             self.engine.host().sleep(MAX_SHIELDED).await;
-            self.caller.shield.lower();
+            self.session_state.shield.lower();
             pending().await
         };
         let outcome = or(txn.roll_back_to(depth), give_up).await;
-        self.caller.shield.lower();
+        self.session_state.shield.lower();
         outcome
     }
 
     fn hold_results(&self, plan: &Plan, attempt: &Rc<Attempt>) -> Results {
-        let (annex, memory) = (&plan.annex, &self.engine.executor().memory);
-        let only_locks = matches!(plan.root, Root::Query(_)) && !annex.has_writes();
+        let (plan_context, memory) = (&plan.plan_context, &self.engine.executor().memory);
+        let only_locks = matches!(plan.root, Root::Query(_)) && !plan_context.has_writes();
         Results {
             attempt: attempt.clone(),
-            names_its_rows: annex.basis != Basis::Snapshot,
+            names_its_rows: plan_context.basis != Basis::Snapshot,
             columns: None,
             batches: Vec::new(),
             style: None,
@@ -273,8 +273,10 @@ impl Session {
             share: memory.share_for_holdings().charge(),
             max_bytes: memory.limit_bytes() / HOLDINGS_IN_MEMORY,
             if_too_large: match only_locks {
-                _ if annex.basis == Basis::OneKey || !annex.takes_rows => IfTooLarge::Send,
-                true if annex.waits_for_rows => IfTooLarge::ReadAgain,
+                _ if plan_context.basis == Basis::OneKey || !plan_context.takes_rows => {
+                    IfTooLarge::Send
+                }
+                true if plan_context.waits_for_rows => IfTooLarge::ReadAgain,
                 true => IfTooLarge::Send,
                 false => IfTooLarge::UndoAndRepeat,
             },
@@ -284,7 +286,8 @@ impl Session {
 }
 
 fn may_meet_stale_rows(plan: &Plan) -> bool {
-    plan.annex.takes_rows || plan.annex.basis == Basis::Snapshot && !plan.written.is_empty()
+    plan.plan_context.takes_rows
+        || plan.plan_context.basis == Basis::Snapshot && !plan.written.is_empty()
 }
 
 /// Whether it may have come of the values that the statement met. The classes are those of

@@ -1,6 +1,6 @@
 //! The one place where a session is taken back: for a retry, to a savepoint, or by a rollback.
 //!
-//! [`Session::restore`] takes the session and its [`Caller`] apart with no `..`, so a new field
+//! [`Session::restore`] takes the session and its [`SessionState`] apart with no `..`, so a new field
 //! does not compile until its fate in each kind of [`Undo`] has been decided.
 //!
 //! A *retry* is unseen, so it undoes all that it can. A rollback is one that the client knows of,
@@ -10,15 +10,15 @@ use std::rc::Rc;
 
 use coordinator::Transaction;
 
-use super::course::Course;
 use super::guess::Guess;
 use super::savepoints::Savepoints;
+use super::speculation::SpeculationState;
 use super::statements::Statements;
 use super::{Block, Session};
 use crate::catalog::{Draft, Preparations};
 use crate::execute::{Deferred, SavepointNumber, Sequences};
 use crate::variables::Variables;
-use crate::{Caller, Cause};
+use crate::{Cause, SessionState};
 
 /// How far back to go, and why.
 #[derive(Clone, Copy)]
@@ -72,9 +72,9 @@ impl Session {
             block: self.state.block,
             statements: self.state.statements.clone(),
             savepoints: self.state.savepoints.clone(),
-            variables: self.caller.variables.clone(),
-            sequences: self.caller.sequences.borrow().clone(),
-            preparations: self.caller.draft.borrow().preparations().clone(),
+            variables: self.session_state.variables.clone(),
+            sequences: self.session_state.sequences.borrow().clone(),
+            preparations: self.session_state.draft.borrow().preparations().clone(),
         })
     }
 
@@ -84,8 +84,8 @@ impl Session {
     }
 
     pub(super) fn save_for_statement(&mut self) -> StatementStart {
-        self.caller.effects.begin_statement();
-        let sequences = self.caller.sequences.borrow().clone();
+        self.session_state.effects.begin_statement();
+        let sequences = self.session_state.sequences.borrow().clone();
         let saved = self.save(self.state.savepoints.len());
         StatementStart { saved, sequences }
     }
@@ -94,9 +94,9 @@ impl Session {
         Saved {
             number: self.next_savepoint_number(),
             savepoints,
-            variables: self.caller.variables.clone(),
-            deferred: self.caller.deferred.get_mut().clone(),
-            draft: self.caller.draft.borrow_mut().clone(),
+            variables: self.session_state.variables.clone(),
+            deferred: self.session_state.deferred.get_mut().clone(),
+            draft: self.session_state.draft.borrow_mut().clone(),
         }
     }
 
@@ -104,7 +104,7 @@ impl Session {
     /// has the shards undo their part, which must be waited for.
     pub(super) fn restore(&mut self, undo: Undo<'_>) {
         let Self {
-            caller,
+            session_state,
             state:
                 super::State {
                     block,
@@ -114,7 +114,7 @@ impl Session {
             transaction,
             recovery,
             cursors,
-            course,
+            speculation_state,
             guess,
             predecessor,
             first_run,
@@ -140,8 +140,8 @@ impl Session {
                 }
                 *predecessor =
                     failed.filter(|_| matches!(cause, Cause::Conflict | Cause::Deadlock));
-                guess.rewind(course.is_provisional());
-                course.rewind();
+                guess.rewind(speculation_state.is_provisional());
+                speculation_state.rewind();
                 *block = checkpoint.block;
                 *statements = checkpoint.statements.clone();
                 *savepoints = checkpoint.savepoints.clone();
@@ -150,16 +150,16 @@ impl Session {
                 cursors.close_all();
                 (*recovery, *transaction) = (None, None);
                 (*predecessor, *first_run) = (None, None);
-                (*guess, *course) = (Guess::Allowed, Course::Open);
+                (*guess, *speculation_state) = (Guess::Allowed, SpeculationState::Open);
                 *block = Block::Idle;
                 savepoints.clear();
             }
         }
-        caller.restore(undo);
+        session_state.restore(undo);
     }
 }
 
-impl Caller {
+impl SessionState {
     fn restore(&mut self, undo: Undo<'_>) {
         let Self {
             variables,

@@ -100,9 +100,9 @@ impl Session {
     /// About how much memory its variables, savepoints and old definitions take. Its connection
     /// is charged for that.
     pub fn held_bytes(&self) -> usize {
-        self.caller.variables.bytes_apart_from(None)
+        self.session_state.variables.bytes_apart_from(None)
             + self.state.savepoints.held_bytes()
-            + self.caller.draft.borrow().kept_bytes()
+            + self.session_state.draft.borrow().kept_bytes()
             + self.cursors.definition_bytes()
     }
 
@@ -136,14 +136,14 @@ impl Session {
     pub(super) fn next_savepoint_number(&mut self) -> SavepointNumber {
         let last_set = &mut self.state.savepoints.last_set;
         last_set.0 += 1;
-        self.caller.watches.get_mut().last_savepoint = *last_set;
+        self.session_state.watches.get_mut().last_savepoint = *last_set;
         *last_set
     }
 
     pub(super) fn set_savepoint(&mut self, name: &str) -> Result<&'static str, Failure> {
         self.refuse_if_failed()?;
         self.refuse_outside_block("SAVEPOINT")?;
-        self.course.turn_ordinary()?;
+        self.speculation_state.turn_ordinary()?;
         let savepoints = &self.state.savepoints;
         if savepoints.len() >= MAX_SAVEPOINTS {
             let message =
@@ -152,13 +152,16 @@ impl Session {
             let error = error.with_hint("Release those that are done with.");
             return Err(self.state.savepoints.refuse(name, error).into());
         }
-        let (variables, deferred) = (&self.caller.variables, self.caller.deferred.get_mut());
+        let (variables, deferred) = (
+            &self.session_state.variables,
+            self.session_state.deferred.get_mut(),
+        );
         let last = savepoints.stack.last().map(|it| &it.saved);
         let bytes = 2 * size_of::<Savepoint>()
             + name.len()
             + variables.bytes_apart_from(last.map(|it| &it.variables))
             + deferred.bytes_apart_from(last.map(|it| &it.deferred))
-            + (self.caller.draft.borrow_mut()).bytes_apart_from(last.map(|it| &it.draft));
+            + (self.session_state.draft.borrow_mut()).bytes_apart_from(last.map(|it| &it.draft));
         let total_bytes = savepoints.held_bytes() + bytes;
         let room = self.engine.memory().check(bytes, total_bytes);
         room.map_err(|error| self.state.savepoints.refuse(name, error))?;
@@ -177,7 +180,7 @@ impl Session {
         self.refuse_outside_block("RELEASE SAVEPOINT")?;
         let depth = self.state.savepoints.depth_of(name)?;
         let stack = Rc::make_mut(&mut self.state.savepoints.stack);
-        (self.caller.variables).restore_access(&stack[depth].saved.variables);
+        (self.session_state.variables).restore_access(&stack[depth].saved.variables);
         stack.truncate(depth);
         if let Some(transaction) = &mut self.transaction {
             transaction.release_savepoint(depth);
@@ -213,7 +216,7 @@ impl Session {
         let Some(mut transaction) = self.transaction.take() else {
             return;
         };
-        transaction.forgo_rerun();
+        transaction.forgo_retry();
         let (mut back, recovery) = oneshot::channel();
         self.recovery = Some(Recovery::UnderWay(recovery));
         self.engine.host().spawn(async move {

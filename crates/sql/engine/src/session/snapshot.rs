@@ -12,7 +12,7 @@ use types::{SqlError, SqlState};
 use super::{Block, Session};
 use crate::catalog::{Catalogs, Occasion};
 use crate::effects::Effect;
-use crate::{Caller, Failure};
+use crate::{Failure, SessionState};
 
 impl Session {
     /// Readies the block's transaction for a statement. It begins now, if this is its first.
@@ -22,7 +22,7 @@ impl Session {
             self.refresh_snapshot().await?;
             self.raise_fence().await?;
         } else {
-            (self.caller.clearance.get_mut()).start(self.engine.host().now());
+            (self.session_state.clearance.get_mut()).start(self.engine.host().now());
             let mut transaction = match self.predecessor.take() {
                 Some(failed) => self.engine.coordinator().begin_again(failed).await?,
                 None => self.engine.begin().await?,
@@ -32,10 +32,10 @@ impl Session {
             }
             self.adopt(transaction);
         }
-        self.caller.is_in_block = self.state.block == Block::Explicit;
+        self.session_state.is_in_block = self.state.block == Block::Explicit;
         let transaction = self.transaction.as_mut().expect("it has begun");
-        transaction.set_lock_timeout(self.caller.variables.timeouts().lock);
-        let actor = self.caller.variables.actor();
+        transaction.set_lock_timeout(self.session_state.variables.timeouts().lock);
+        let actor = self.session_state.variables.actor();
         transaction.act_for([actor.session.0, actor.current.0]);
         self.guess.check_snapshot(transaction)
     }
@@ -51,15 +51,19 @@ impl Session {
             return Ok(());
         }
         let catalogs = &self.engine.executor().catalogs;
-        Box::pin(self.caller.refresh_across_epochs(catalogs, transaction)).await
+        Box::pin(
+            self.session_state
+                .refresh_across_epochs(catalogs, transaction),
+        )
+        .await
     }
 
     fn adopt(&mut self, mut transaction: Transaction) -> &mut Transaction {
         transaction.isolate(self.isolation());
-        if self.caller.variables.named_isolation().is_none() {
+        if self.session_state.variables.named_isolation().is_none() {
             transaction.fence_reads();
         }
-        transaction.join(&self.caller.locks);
+        transaction.join(&self.session_state.locks);
         (0..self.state.savepoints.len()).for_each(|_| transaction.set_savepoint());
         self.transaction.insert(transaction)
     }
@@ -76,7 +80,7 @@ impl Session {
     }
 
     pub(super) fn isolation(&self) -> Isolation {
-        match self.caller.variables.isolation() {
+        match self.session_state.variables.isolation() {
             IsolationLevel::ReadUncommitted | IsolationLevel::ReadCommitted => {
                 Isolation::ReadCommitted
             }
@@ -94,7 +98,7 @@ impl Session {
             let message = "a snapshot-importing transaction must have isolation level SERIALIZABLE or REPEATABLE READ";
             return Err(SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, message).into());
         }
-        self.course.turn_ordinary()?;
+        self.speculation_state.turn_ordinary()?;
         let transaction = self.engine.begin().await?;
         let now = transaction.snapshot();
         let snapshot = moment(name, now).ok_or_else(|| {
@@ -106,14 +110,14 @@ impl Session {
         if snapshot > now {
             return Err(invalid(name).with_detail("It is in the future.").into());
         }
-        self.caller.clearance.get_mut().expire();
+        self.session_state.clearance.get_mut().expire();
         self.adopt(transaction).import_snapshot(snapshot);
-        self.caller.effects.note(Effect::ImportedSnapshot);
+        self.session_state.effects.note(Effect::ImportedSnapshot);
         Ok(())
     }
 }
 
-impl Caller {
+impl SessionState {
     /// Moves `txn`'s snapshot to the present, if all that it has read and relied on still holds.
     pub(crate) async fn refresh_across_epochs(
         &self,

@@ -8,8 +8,8 @@ use base::HashMap;
 use coordinator::{Isolation, Transaction};
 use types::{Operation, Service, SqlError, SqlState, Type, Value};
 
-use super::course::Course;
 use super::guess::Guess;
+use super::speculation::SpeculationState;
 use super::{Block, Session, control};
 use crate::execute::Services;
 use crate::{Charge, Description, Failure, Prepared, ResultColumn};
@@ -112,8 +112,8 @@ impl Session {
         if !name.is_empty() && description.time_literals != TimeLiterals::Absolute {
             self.open_implicit_block();
             Rc::make_mut(&mut description).preparation = Some(Preparation {
-                style: self.caller.variables.style_name(),
-                now: self.caller.block_time,
+                style: self.session_state.variables.style_name(),
+                now: self.session_state.block_time,
             });
         }
         let infers = description.parameters.len() > declared.iter().flatten().count();
@@ -140,7 +140,7 @@ impl Session {
         if let Some(plan) = plan
             && (!description.parameters.is_empty() || description.columns.is_some())
         {
-            (self.caller.draft.borrow_mut()).note_preparation(description, &plan);
+            (self.session_state.draft.borrow_mut()).note_preparation(description, &plan);
         }
         let statement = Rc::new(statement);
         let outcome = self.state.statements.insert(name, statement.clone());
@@ -173,7 +173,7 @@ impl Session {
         let statement = self.statement(&execute.name)?.clone();
         self.note_statement_time();
         let names = self.names().await?;
-        self.caller.clearance.get_mut().forget_judge();
+        self.session_state.clearance.get_mut().forget_judge();
         let arguments = binder::arguments(execute, &statement.description.parameters, &names)?;
         let is_clock = |it| {
             matches!(
@@ -183,7 +183,7 @@ impl Session {
         };
         if arguments.iter().any(|it| it.contains(&is_clock)) {
             // As in any statement, the time must follow the locks that come before it.
-            self.course.turn_ordinary()?;
+            self.speculation_state.turn_ordinary()?;
             if self.isolation() == Isolation::Serializable {
                 self.take_snapshot().await?;
             }
@@ -191,7 +191,7 @@ impl Session {
         let reader = self.transaction.as_ref().map(Transaction::reader);
         let services = Services {
             executor: self.engine.executor(),
-            caller: &self.caller,
+            session_state: &self.session_state,
             catalog: &names.catalog,
             definer: None,
             reader: reader.as_ref(),
@@ -211,10 +211,14 @@ impl Session {
     /// What names mean now, without taking the snapshot of a transaction that has none.
     async fn names(&mut self) -> Result<Namespace, Failure> {
         self.refresh_snapshot().await?;
-        let (executor, caller) = (self.engine.executor(), &self.caller);
+        let (executor, session_state) = (self.engine.executor(), &self.session_state);
         match &self.transaction {
-            Some(transaction) => executor.names(caller, transaction).await,
-            None => executor.names(caller, &self.begin_aside().await?).await,
+            Some(transaction) => executor.names(session_state, transaction).await,
+            None => {
+                executor
+                    .names(session_state, &self.begin_aside().await?)
+                    .await
+            }
         }
     }
 
@@ -292,30 +296,32 @@ impl Session {
             Some(_) => None,
             None => Some((self.begin_aside().await?, RefCell::default())),
         };
-        let (engine, caller) = (&self.engine, &self.caller);
+        let (engine, session_state) = (&self.engine, &self.session_state);
         let (txn, draft) = match &mut aside {
             Some((transaction, draft)) => {
-                transaction.join(&caller.locks);
+                transaction.join(&session_state.locks);
                 (transaction, &*draft)
             }
             None => (
                 self.transaction.as_mut().expect("it has begun"),
-                &*caller.draft,
+                &*session_state.draft,
             ),
         };
         if self.state.block == Block::Explicit {
             let catalogs = &engine.executor().catalogs;
-            catalogs.note_holder(&caller.draft, txn, caller.intent(true, txn));
+            catalogs.note_holder(&session_state.draft, txn, session_state.intent(true, txn));
         }
-        txn.set_lock_timeout(caller.variables.timeouts().lock);
+        txn.set_lock_timeout(session_state.variables.timeouts().lock);
         engine
-            .plan_to_describe(prepared, caller, (txn, draft))
+            .plan_to_describe(prepared, session_state, (txn, draft))
             .await
     }
 
     fn guess_plan(&mut self, prepared: &Prepared) -> Option<Rc<Plan>> {
         // A replay could not be rewound: each of its answers is given only once.
-        if self.transaction.is_some() || matches!(self.course, Course::Replaying(_)) {
+        if self.transaction.is_some()
+            || matches!(self.speculation_state, SpeculationState::Replaying(_))
+        {
             return None;
         }
         let epoch = match self.guess {
@@ -323,7 +329,9 @@ impl Session {
             Guess::Made(epoch) => epoch,
             Guess::Forbidden => return None,
         };
-        let plan = self.engine.ready_plan(prepared, &self.caller, epoch)?;
+        let plan = self
+            .engine
+            .ready_plan(prepared, &self.session_state, epoch)?;
         self.guess = Guess::Made(epoch);
         Some(plan)
     }

@@ -1,13 +1,13 @@
 //! The loop of one connection: read a batch, run it step by step, answer with one write.
 //!
 //! A step is one message, or one statement of a simple query. When a step fails, its transaction is
-//! either run again unseen (`rerun`), or reported, and all is skipped up to the next Sync.
+//! either run again unseen (`retry`), or reported, and all is skipped up to the next Sync.
 
 mod answer;
 mod cursor;
 mod extended;
 mod portal;
-mod rerun;
+mod retry;
 mod simple;
 mod statement;
 
@@ -28,7 +28,7 @@ use crate::service::{Seat, Service};
 use crate::socket::{Input, Output, chargeable};
 use crate::wire::{Batch, Frame, Request};
 use portal::Portals;
-use rerun::{Attempt, Place};
+use retry::{Attempt, Place};
 use simple::Query;
 
 const EFFORT_FOR_A_STEP: usize = 2048;
@@ -183,7 +183,7 @@ impl<'a> Connection<'a> {
                 }
                 Ok(()) => {}
                 Err(Error::Statement(failure)) => {
-                    if !self.rerun(&mut attempt, failure.cause).await {
+                    if !self.retry(&mut attempt, failure.cause).await {
                         self.fail(failure.error);
                     }
                 }

@@ -20,12 +20,17 @@ impl Planner {
     pub(super) fn lock(&mut self, lock: &tree::Lock, mut demand: Demand) -> Built {
         for (target, columns) in &lock.targets {
             self.locked_scans.insert(columns[0]);
-            self.annex.waits_for_rows |= target.wait != LockWait::SkipLocked;
-            if self.annex.locked.iter().all(|it| it.id != target.table.id) {
-                self.annex.locked.push(target.table.clone());
+            self.plan_context.waits_for_rows |= target.wait != LockWait::SkipLocked;
+            if self
+                .plan_context
+                .locked
+                .iter()
+                .all(|it| it.id != target.table.id)
+            {
+                self.plan_context.locked.push(target.table.clone());
             }
         }
-        self.annex.takes_rows = true;
+        self.plan_context.takes_rows = true;
         let conditions = std::mem::take(&mut demand.conditions);
         let all_conditions = [&lock.conditions[..], &conditions].concat();
         let mut below = Demand {

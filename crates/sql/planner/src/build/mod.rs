@@ -199,7 +199,7 @@ impl Planner {
 
     fn has_effects(&self, common_table: usize) -> bool {
         let body = self
-            .annex
+            .plan_context
             .common_tables
             .get(common_table)
             .map(|it| &it.body);

@@ -174,8 +174,8 @@ impl Planner {
     }
 
     fn note_read(&mut self, store: base::TableId) {
-        if !self.annex.read.contains(&store) {
-            self.annex.read.push(store);
+        if !self.plan_context.read.contains(&store) {
+            self.plan_context.read.push(store);
         }
     }
 

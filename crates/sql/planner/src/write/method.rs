@@ -19,7 +19,7 @@ impl Planner {
             kind,
             returning,
         } = write;
-        self.annex.takes_rows |=
+        self.plan_context.takes_rows |=
             !matches!(&kind, WriteKind::Insert(it) if it.on_conflict.is_none());
         let draws_keys = matches!(&kind, WriteKind::Insert(it) if it.draws_keys);
         let target = Target::new(&table, self.catalog(), draws_keys);
@@ -34,7 +34,7 @@ impl Planner {
         let (method, tag): (_, fn(_) -> _) = match kind {
             WriteKind::Insert(insertion) => {
                 let insert = self.insert(*insertion, &table)?;
-                self.annex.upserts |= insert.upsert.is_some();
+                self.plan_context.upserts |= insert.upsert.is_some();
                 if let Some(upsert) = &insert.upsert
                     && let ([None], Some(resolution)) = (&upsert.arbiters[..], &upsert.resolution)
                     && resolution.view.is_none()

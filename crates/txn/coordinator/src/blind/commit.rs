@@ -7,15 +7,15 @@ use bytes::Bytes;
 use futures_lite::future::or;
 use futures_util::future::try_join_all;
 use oracle::Stamp;
-use protocol::{Footing, Fused, Refusal, ToShard, Written};
+use protocol::{Fused, Refusal, ToShard, WriteBasis, Written};
 
-use super::{Blind, BlindCommit, BlindError, NEEDS_SNAPSHOT, Patience};
+use super::{Blind, BlindCommit, BlindError, NEEDS_SNAPSHOT, Timeouts};
 use crate::commit::Commit;
-use crate::deal::{across_splits, deal, in_order};
+use crate::scatter::{across_splits, in_order, scatter};
 use crate::{CancelFlag, Coordinator, Transaction, TxnError};
 
 /// How long it may take to prepare. No timeout interrupts it, and shards forget its name.
-const PATIENCE: Duration = Duration::from_secs(1);
+const TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy)]
 struct Deadline<'a> {
@@ -27,11 +27,11 @@ impl Coordinator {
     pub(crate) async fn commit_blind_here(
         &self,
         blind: Blind,
-        patience: Patience,
+        timeouts: Timeouts,
     ) -> Result<BlindCommit, BlindError> {
         let deadline = Deadline {
-            at: self.0.host.now() + patience.at_most.map_or(PATIENCE, |it| it.min(PATIENCE)),
-            cancel: &patience.cancel,
+            at: self.0.host.now() + timeouts.at_most.map_or(TIMEOUT, |it| it.min(TIMEOUT)),
+            cancel: &timeouts.cancel,
         };
         match self.commit_at_once(&blind, deadline).await? {
             Some(commit) => Ok(commit),
@@ -49,7 +49,7 @@ impl Coordinator {
         let ticket = self.before(deadline, self.0.oracle.ticket()).await?;
         let ticket = ticket.or(Err(BlindError::NeedsSnapshot))?;
         let start = Stamp::new(ticket.0, blind.catalog);
-        let mut transaction = Transaction::new(&self.0, start, Footing::Blind);
+        let mut transaction = Transaction::new(&self.0, start, WriteBasis::Blind);
         let mut commit = transaction.begin_commit(ticket);
         let echoes = match self
             .before(deadline, transaction.fuse(blind, &mut commit))
@@ -84,7 +84,7 @@ impl Coordinator {
         let start = self.0.oracle.now().await.ok();
         let start = start.filter(|start| start.catalog == blind.catalog);
         let start = start.ok_or(BlindError::NeedsSnapshot)?;
-        let mut transaction = Transaction::new(&self.0, start, Footing::Blind);
+        let mut transaction = Transaction::new(&self.0, start, WriteBasis::Blind);
         let mut written = Vec::new();
         for (place, changes) in blind.rounds.into_iter().enumerate() {
             match transaction.write(changes).await {
@@ -106,7 +106,7 @@ impl Coordinator {
         let expiry = async {
             let timer = self.0.host.sleep_until(deadline.at);
             or(timer, deadline.cancel.raised()).await;
-            Err(BlindError::OutOfPatience)
+            Err(BlindError::TimedOut)
         };
         or(async { Ok(work.await) }, expiry).await
     }
@@ -122,7 +122,7 @@ impl Transaction {
         };
         let (answers, order) = across_splits(|| async {
             let changes = blind.rounds.iter().flatten().cloned();
-            let (shares, order) = deal(router, changes, |(key, _)| key.slot());
+            let (shares, order) = scatter(router, changes, |(key, _)| key.slot());
             self.enlist(shares.iter().map(|(route, _)| route.slots));
             Ok((try_join_all(shares.into_iter().map(&send)).await?, order))
         })

@@ -21,7 +21,7 @@ use std::time::Duration;
 use base::{Key, Timestamp};
 use bytes::Bytes;
 use oracle::{CatalogEpoch, Stamp};
-use protocol::{Change, Footing, Written};
+use protocol::{Change, WriteBasis, Written};
 use types::Echo;
 
 use crate::{CancelFlag, Coordinator, Interruption, Transaction, TxnError};
@@ -53,7 +53,7 @@ pub enum Upserts {
 }
 
 /// How long a blind transaction may wait to prepare. Nothing interrupts its decision.
-pub struct Patience {
+pub struct Timeouts {
     pub at_most: Option<Duration>,
     pub cancel: Arc<CancelFlag>,
 }
@@ -74,7 +74,7 @@ pub enum BlindError {
     /// It must be run so for some other reason.
     NeedsSnapshot,
     /// It waited too long, most likely for a lock, or was cancelled. It can be run again either way.
-    OutOfPatience,
+    TimedOut,
     /// With the [echoes](BlindCommit::echoes) that hold if it has committed.
     OutcomeUnknown(Vec<Bytes>),
 }
@@ -167,7 +167,7 @@ impl Coordinator {
     pub fn speculate(&self, upserts: Upserts) -> Transaction {
         let (timestamp, catalog) = (Timestamp::ZERO, self.likely_catalog());
         let mut transaction =
-            Transaction::new(&self.0, Stamp::new(timestamp, catalog), Footing::Blind);
+            Transaction::new(&self.0, Stamp::new(timestamp, catalog), WriteBasis::Blind);
         transaction.snapshot.is_readable = false;
         transaction.gathered = Some(Blind {
             catalog,
@@ -183,13 +183,13 @@ impl Coordinator {
     pub async fn commit_blind(
         &self,
         blind: Blind,
-        patience: Patience,
+        timeouts: Timeouts,
     ) -> Result<BlindCommit, BlindError> {
-        let desk = self.0.desk.borrow().clone();
-        match desk {
-            Some(desk) => desk.commit(blind, patience).await,
+        let commit_queue = self.0.commit_queue.borrow().clone();
+        match commit_queue {
+            Some(commit_queue) => commit_queue.commit(blind, timeouts).await,
             // Boxed, so that it does not swell the future of every connection.
-            None => Box::pin(self.commit_blind_here(blind, patience)).await,
+            None => Box::pin(self.commit_blind_here(blind, timeouts)).await,
         }
     }
 }

@@ -7,7 +7,7 @@ use std::rc::Rc;
 use base::{Host, Instant};
 use rpc::{Responder, Server};
 
-use super::{ANSWER_PATIENCE, ATTEND_FOR, Attend, Inquiry, Users};
+use super::{ANSWER_TIMEOUT, ATTEND_FOR, Attend, Inquiry, Users};
 
 /// Far more than a cluster's coordinators have threads.
 const MAX_THREADS: usize = 1 << 16;
@@ -57,7 +57,7 @@ pub fn serve_lock_directory(host: &Host, server: &Server) {
         };
         let (directory, clock) = (directory.clone(), host.clone());
         host.spawn(async move {
-            clock.sleep(ANSWER_PATIENCE).await;
+            clock.sleep(ANSWER_TIMEOUT).await;
             directory.borrow_mut().give_up(number);
         });
     });

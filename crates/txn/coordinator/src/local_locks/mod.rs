@@ -31,7 +31,7 @@ pub use attendance::{Attendance, LocalLocks};
 pub use directory::serve_lock_directory;
 
 /// How long a directory waits for a thread's answer, before it strikes that thread off.
-const ANSWER_PATIENCE: Duration = Duration::from_secs(1);
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
 /// A directory answers a waiting [`Attend`] within twice this time, even if it has no inquiry.
 const ATTEND_FOR: Duration = Duration::from_secs(2);
 /// Enough that a deadlock through any of them is soon found: as they end, others are named.
@@ -108,7 +108,7 @@ impl Shared {
     /// Goes by a majority of the directories, since one that has just started knows no thread yet.
     pub(crate) async fn local_users(&self, inquiry: &Inquiry) -> Users {
         let links = self.oracle.links();
-        let calls = links.iter().map(|it| it.call(inquiry, 2 * ANSWER_PATIENCE));
+        let calls = links.iter().map(|it| it.call(inquiry, 2 * ANSWER_TIMEOUT));
         let answers = FuturesUnordered::from_iter(calls).filter_map(async |it| it.ok());
         let mut all = Users::default();
         (answers.take(links.len() / 2 + 1))

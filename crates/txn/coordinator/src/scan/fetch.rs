@@ -16,8 +16,8 @@ use types::{ColumnSet, Selected, SqlError};
 use super::sender::Sender;
 use super::size_bytes;
 use crate::coordinator::Shared;
-use crate::doubts::{Verdicts, rereading};
-use crate::notes::Notes;
+use crate::in_doubt::{Verdicts, rereading};
+use crate::read_set::ReadSet;
 use crate::snapshot::Snapshot;
 use crate::traffic::Meter;
 use crate::{Reader, TxnError};
@@ -209,23 +209,23 @@ async fn fetch(
     let read = async |at| {
         request.verb.caller.snapshot = at;
         match sender.call(&shared, &mut request).await {
-            Err(Refusal::Ceded(_)) => Ok(None),
+            Err(Refusal::SplitOff(_)) => Ok(None),
             answer => Ok(Some(answer?)),
         }
     };
-    let extent = |page: Option<&Option<Page>>, notes: &mut Notes| match page
+    let extent = |page: Option<&Option<Page>>, read_set: &mut ReadSet| match page
         .map(|it| it.as_ref().map(|it| &it.end))
     {
         Some(None) => {}
         // An error may tell of any row that the page could have reached.
-        None | Some(Some(PageEnd::Finished)) => notes.add_span(slots, span.clone()),
+        None | Some(Some(PageEnd::Finished)) => read_set.add_span(slots, span.clone()),
         Some(Some(PageEnd::SatisfiedBefore(key) | PageEnd::FullBefore(key))) => {
-            notes.add_span(slots, span.cut_before(key, direction).0)
+            read_set.add_span(slots, span.cut_before(key, direction).0)
         }
     };
     let Some(Page {
         selected,
-        doubts,
+        in_doubt,
         end,
     }) = snapshot.read_fenced(&shared, columns, read, extent).await?
     else {
@@ -235,14 +235,14 @@ async fn fetch(
     };
     let scan = &request.verb;
     let mut selected = vec![selected];
-    if !doubts.is_empty() {
+    if !in_doubt.is_empty() {
         base::rare!("txn: a scan meets prepared rows");
         let (known, snapshot) = (latest.borrow().clone(), scan.caller.snapshot);
-        let verdicts = Rc::new(known.on(doubts.iter(), &shared.oracle, snapshot).await?);
+        let verdicts = Rc::new(known.on(in_doubt.iter(), &shared.oracle, snapshot).await?);
         latest.replace(verdicts.clone());
         let mut selector = sender.selector();
         let feeding = async {
-            for doubt in doubts {
+            for doubt in in_doubt {
                 if let Some(row) = verdicts.settle(doubt)?
                     && !selector.is_satisfied()
                 {

@@ -94,7 +94,7 @@ impl Merge {
         if let wide_bytes @ 1.. = fetched.room_bytes() {
             memory::afford(self.size_bytes() + wide_bytes as usize)?;
         }
-        let (lane, has_doubts) = (&mut self.lanes[lane], fetched.selected.len() > 1);
+        let (lane, has_in_doubt_rows) = (&mut self.lanes[lane], fetched.selected.len() > 1);
         lane.rest = fetched.rest.map_or(Rest::Nothing, Rest::NotAskedFor);
         for selected in fetched.selected {
             let Selected::Rows(rows) = selected else {
@@ -103,7 +103,7 @@ impl Merge {
             lane.waiting_bytes += size_bytes(&rows);
             lane.waiting.extend(rows);
         }
-        if has_doubts {
+        if has_in_doubt_rows {
             (lane.waiting).sort_by(|left, right| compare_rows(&self.order, left, right));
         }
         Ok(())

@@ -1,9 +1,9 @@
 //! Finds the shard that holds a slot, and its leader, and asks it for as long as that is worth it.
 //!
 //! The map is only a first guess. A replica that does not lead says who does, and a shard that has
-//! split says who its heirs are.
+//! split says who its children are.
 
-mod atlas;
+mod route_cache;
 mod verify;
 
 use std::iter;
@@ -14,13 +14,13 @@ use base::{Address, HashMap, Host, ShardId, SharedCell, Slot, SlotRange};
 use rpc::{CallError, Link, Links};
 use types::{SqlError, SqlState};
 
-use self::atlas::Atlas;
-use crate::{Heir, Refusal, Route, ToShard, Verb, too_large};
+use self::route_cache::RouteCache;
+use crate::{Child, Refusal, Route, ToShard, Verb, too_large};
 
 /// How long a shard may go without a leader before its callers give up.
-const PATIENCE: Duration = Duration::from_secs(10);
+const TIMEOUT: Duration = Duration::from_secs(10);
 /// Less than a node that has died needs to start again and lead.
-const PROBE_PATIENCE: Duration = Duration::from_millis(200);
+const PROBE_TIMEOUT: Duration = Duration::from_millis(200);
 const RETRY_PAUSE: Duration = Duration::from_millis(30);
 
 #[derive(Clone)]
@@ -31,7 +31,7 @@ struct State {
     links: Links,
     lane: fn(&Links, &Address) -> Link,
     placement: placement::Client,
-    atlas: SharedCell<Atlas>,
+    route_cache: SharedCell<RouteCache>,
     /// The replica of each shard that is asked first.
     guesses: SharedCell<HashMap<ShardId, Link>>,
 }
@@ -41,11 +41,11 @@ impl Router {
         Self::on(Links::paced_to, host, links, placement)
     }
 
-    /// A router to `heir` alone, whose links carry no transactions.
-    pub fn for_copying_to(&self, heir: &Heir) -> Self {
+    /// A router to `child` alone, whose links carry no transactions.
+    pub fn for_copying_to(&self, child: &Child) -> Self {
         let own = &self.0;
         let router = Self::on(Links::bulk_to, &own.host, &own.links, own.placement.clone());
-        router.0.atlas.borrow_mut().locate(heir);
+        router.0.route_cache.borrow_mut().locate(child);
         router
     }
 
@@ -60,15 +60,15 @@ impl Router {
             links: links.clone(),
             lane,
             placement,
-            atlas: SharedCell::default(),
+            route_cache: SharedCell::default(),
             guesses: SharedCell::default(),
         }))
     }
 
     pub fn route(&self, slot: Slot) -> Route {
-        let mut atlas = self.0.atlas.borrow_mut();
-        atlas.read(&self.0.placement.map());
-        atlas.route(slot)
+        let mut route_cache = self.0.route_cache.borrow_mut();
+        route_cache.read(&self.0.placement.map());
+        route_cache.route(slot)
     }
 
     /// The routes that cover `slots`, in order.
@@ -79,18 +79,18 @@ impl Router {
         })
     }
 
-    /// Takes a shard's word for whom it has ceded slots to.
-    pub fn learn(&self, heirs: &[Heir]) {
-        let mut atlas = self.0.atlas.borrow_mut();
-        heirs.iter().for_each(|heir| atlas.learn(heir));
+    /// Takes a shard's word for whom it has handed slots to.
+    pub fn learn(&self, children: &[Child]) {
+        let mut route_cache = self.0.route_cache.borrow_mut();
+        children.iter().for_each(|child| route_cache.learn(child));
     }
 
     /// How to name a shard of the map to routers that may not have that map.
-    pub fn introduce(&self, heir: &placement::ShardInfo) -> Heir {
-        let (shard, slots) = (heir.id, heir.slots);
+    pub fn introduce(&self, child: &placement::ShardInfo) -> Child {
+        let (shard, slots) = (child.id, child.slots);
         let map = self.0.placement.map();
-        let nodes = heir.holders().filter_map(|id| map.find_node(id));
-        Heir {
+        let nodes = child.holders().filter_map(|id| map.find_node(id));
+        Child {
             route: Route { shard, slots },
             replicas: nodes.map(|node| node.address.clone()).collect(),
         }
@@ -114,14 +114,14 @@ impl Router {
         let mut request = ToShard { route, verb };
         loop {
             match self.call(&request).await {
-                Err(Refusal::Ceded(_)) => request.route = self.route(slot),
+                Err(Refusal::SplitOff(_)) => request.route = self.route(slot),
                 answer => return answer,
             }
         }
     }
 
     /// Repeats `request` until a leader answers. [`Refusal::NotLeader`] means that none was found.
-    /// After [`Refusal::Ceded`] this router has narrower routes for the request's slots.
+    /// After [`Refusal::SplitOff`] this router has narrower routes for the request's slots.
     pub async fn call<V: Verb>(&self, request: &ToShard<V>) -> Result<V::Answer, Refusal> {
         let (host, route) = (&self.0.host, request.route);
         let (began, mut deadline, mut lost, mut revised) = (host.now(), None, None, None);
@@ -133,12 +133,12 @@ impl Router {
                 Box::pin(way.await_room()).await;
             }
             let copy = revised.as_deref().unwrap_or(request);
-            match way.call(copy, V::PATIENCE).await {
+            match way.call(copy, V::TIMEOUT).await {
                 Ok(Err(Refusal::NotLeader(hint))) => self.redirect(route.shard, &link, hint),
-                Ok(Err(Refusal::Ceded(heirs))) => {
-                    self.learn(&heirs);
+                Ok(Err(Refusal::SplitOff(children))) => {
+                    self.learn(&children);
                     if self.route(route.slots.first) != route {
-                        return Err(Refusal::Ceded(heirs));
+                        return Err(Refusal::SplitOff(children));
                     }
                 }
                 Ok(Err(Refusal::AskAgain)) => {}
@@ -171,7 +171,7 @@ impl Router {
                 Err(_) => self.redirect(route.shard, &link, None),
             }
             match deadline {
-                None => deadline = Some(host.now() + PATIENCE),
+                None => deadline = Some(host.now() + TIMEOUT),
                 Some(deadline) if host.now() < deadline => {
                     host.sleep(host.jitter(RETRY_PAUSE)).await;
                 }
@@ -180,7 +180,7 @@ impl Router {
             let verb = request.verb.after_waiting(host.now() - began);
             revised = verb.map(|verb| Box::new(ToShard { route, verb }));
         }
-        base::rare!("shard: no leader within a caller's patience");
+        base::rare!("shard: no leader within a caller's timeout");
         Err(Refusal::NotLeader(None))
     }
 
@@ -198,9 +198,9 @@ impl Router {
     /// A broken connection may only be an old one, to a process that lost its power long ago.
     async fn has_died(&self, link: &Link) -> bool {
         let host = &self.0.host;
-        let deadline = host.now() + PROBE_PATIENCE;
+        let deadline = host.now() + PROBE_TIMEOUT;
         while host.now() < deadline && !base::planted!("take-a-stale-link-for-a-death") {
-            if link.answers(PROBE_PATIENCE).await {
+            if link.answers(PROBE_TIMEOUT).await {
                 return false;
             }
             host.sleep(RETRY_PAUSE).await;
@@ -240,7 +240,7 @@ impl Router {
     }
 
     fn replicas(&self, shard: ShardId) -> Vec<Address> {
-        (self.0.atlas.borrow()).replicas(&self.0.placement.map(), shard)
+        (self.0.route_cache.borrow()).replicas(&self.0.placement.map(), shard)
     }
 }
 

@@ -32,7 +32,7 @@ impl Router {
                 self.verify_pages(ToShard { route, verb })
             });
             match try_join_all(checks).await {
-                Err(Refusal::Ceded(_)) => {}
+                Err(Refusal::SplitOff(_)) => {}
                 verdict => return verdict.map(drop),
             }
         }

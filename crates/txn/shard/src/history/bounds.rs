@@ -18,7 +18,7 @@ pub struct Bounds {
     pub cutoff: Timestamp,
     /// No transaction that began below this is prepared anywhere, or ever will be, so what shards
     /// have stored of its locks may go.
-    pub mark: Timestamp,
+    pub watermark: Timestamp,
 }
 
 impl Bounds {
@@ -27,7 +27,7 @@ impl Bounds {
         Self {
             horizon: self.horizon.max(other.horizon),
             cutoff: self.cutoff.max(other.cutoff),
-            mark: self.mark.max(other.mark),
+            watermark: self.watermark.max(other.watermark),
         }
     }
 }

@@ -1,8 +1,8 @@
 //! Tells how far timestamps have leapt, so that a leap does not pass for time gone by.
 //!
 //! An oracle that takes over unbidden starts above all that its predecessor had reserved, or at its
-//! own wall clock. Every snapshot then looks seconds older than it is. A reckoner that started after
-//! the leap can still tell it, by how far the timestamps are ahead of its own wall clock.
+//! own wall clock. Every snapshot then looks seconds older than it is. A safe-point service that
+//! started after the leap can still tell it, by how far the timestamps are ahead of its own wall clock.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -33,7 +33,7 @@ impl Leaps {
         };
         let gain = Duration::from_nanos(timestamp.0 - before.0).saturating_sub(now - heard_at);
         if gain > jitter && !base::planted!("take-a-leap-for-time-gone-by") {
-            base::rare!("shard: a reckoner sees timestamps leap");
+            base::rare!("shard: a safe-point service sees timestamps leap");
             if self.leaps.len() == MAX_LEAPS {
                 self.leaps.pop_front();
             }

@@ -1,32 +1,33 @@
 //! What a shard may let go of: old versions, tombstones and dropped tables' rows.
 //!
 //! Almost nothing is deleted. A shard logs its [`Bounds`], refuses whoever falls below them, and gives its
-//! store a sieve for all that only those could have needed. In rounds, each data node learns how far
-//! the bounds may rise from the reckoners on the oracle nodes, to which coordinators tell their
-//! oldest snapshots. The same rounds work out which decisions the oracle may forget.
+//! store a compaction filter for all that only those could have needed. In rounds, each data node
+//! learns how far the bounds may rise from the safe-point services on the oracle nodes, to which
+//! coordinators tell their oldest snapshots. The same rounds work out which decisions the oracle may
+//! forget.
 //!
-//! A horizon or a cutoff that rises too soon costs someone a 72000, never a promise. Only the marks
+//! A horizon or a cutoff that rises too soon costs someone a 72000, never a promise. Only the watermarks
 //! must be true, and they are worked out from facts that stay true for ever.
 
 mod bounds;
-mod graves;
+mod compaction_filter;
 mod leaps;
-mod mark;
 mod purge;
-mod reckoner;
 mod rounds;
-mod sieve;
+mod safe_point;
+mod table_tombstones;
 mod tickets;
+mod watermark;
 
 use std::time::Duration;
 
 pub(crate) use bounds::Bounds;
-pub(crate) use graves::Graves;
-pub use graves::{grave, grave_key};
-pub(crate) use reckoner::Reckon;
-pub use reckoner::{Hold, Terms, serve_reckoner};
+pub(crate) use compaction_filter::Garbage;
 pub(crate) use rounds::go_round;
-pub(crate) use sieve::Leftovers;
+pub(crate) use safe_point::GetSafePoint;
+pub use safe_point::{Hold, Terms, serve_safe_point_service};
+pub(crate) use table_tombstones::TableTombstones;
+pub use table_tombstones::{table_tombstone, table_tombstone_key};
 pub(crate) use tickets::TicketCutoff;
 
 const ROUNDS_IN_RETENTION: u32 = 30;

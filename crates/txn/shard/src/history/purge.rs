@@ -1,12 +1,13 @@
-//! How a shard gets rid of a dropped table's rows, and of the need for its grave.
+//! How a shard gets rid of a dropped table's rows, and of the need for its tombstone.
 //!
 //! 1. Once the horizon has passed the drop, a leader that has rows of the table logs a *purge*. That
-//!    puts a marker in the shard's own state, which goes wherever the rows go: into snapshots, and to heirs.
-//! 2. Each replica's sieve drops the rows of marked tables. The replica deletes what compaction
+//!    puts a marker in the shard's own state, which goes wherever the rows go: into snapshots, and to
+//!    children.
+//! 2. Each replica's compaction filter drops the rows of marked tables. The replica deletes what compaction
 //!    leaves, a little at a time, and with the last rows its own copy of the marker.
 //! 3. Leaders report the time through which their slots are *cleared*: every table dropped by then
 //!    has a marker or no rows, and nothing that could write to it is still prepared.
-//! 4. A grave is deleted once all slots are cleared through its time.
+//! 4. A table tombstone is deleted once all slots are cleared through its time.
 //!
 //! So a replica that is away for any length of time still learns what to purge, from its log or a snapshot.
 //!
@@ -22,12 +23,13 @@ use std::rc::Rc;
 use base::{GroupId, KeySpan, SlotRange, TableId, Timestamp};
 use storage::{Batch, DiskError, Space, View, Visitor};
 
-use super::graves::{self, grave_key};
+use super::table_tombstones::{self, table_tombstone_key};
 use crate::machine::Command;
-use crate::seat::Seat;
+use crate::replica::Replica;
 use crate::versions::{self, RowWrite};
 
-/// The most keys that one replica deletes by itself in one round, and the most graves that a leader does.
+/// The most keys that one replica deletes by itself in one round, and the most table tombstones that a
+/// leader does.
 const MAX_DELETIONS: usize = 2048;
 /// Finding a key reads its row. So a round also ends after this much.
 const MAX_READ_BYTES: usize = 4 << 20;
@@ -35,19 +37,22 @@ const MAX_READ_BYTES: usize = 4 << 20;
 /// Tables, each with the time by which it was dropped.
 type Drops = BTreeMap<TableId, Timestamp>;
 
-impl Seat {
+impl Replica {
     /// Logs whatever is due about dropped tables. Returns how far this shard's slots are cleared.
     pub(super) async fn clear_dropped_tables(
         &self,
         outlived: Timestamp,
     ) -> Option<(SlotRange, Timestamp)> {
         let (leader, (slots, settled)) = (self.leader()?, self.settled()?);
-        let (graves, mut unmarked) = (&self.node.graves, Vec::new());
+        let (table_tombstones, mut unmarked) = (&self.node.table_tombstones, Vec::new());
         let mut cleared = {
-            let (state, dropped) = (self.state.borrow(), graves.dropped());
+            let (state, dropped) = (self.state.borrow(), table_tombstones.dropped());
             let sized = state.holding.sizes.tables();
-            let is_dropped =
-                |table: &TableId| dropped.get(table).is_some_and(|it| !graves.is_void(it));
+            let is_dropped = |table: &TableId| {
+                dropped
+                    .get(table)
+                    .is_some_and(|it| !table_tombstones.is_void(it))
+            };
             for table in sized.filter(is_dropped) {
                 drop(leader.log(&Command::Bury(table)));
             }
@@ -56,10 +61,10 @@ impl Seat {
                 false => state.row_horizon().min(outlived),
             };
             let final_below = horizon.min(settled);
-            let mut cleared = graves.known_through().min(final_below);
+            let mut cleared = table_tombstones.known_through().min(final_below);
             for (&table, dropped) in dropped.iter().filter(|it| it.1.by > self.cleared.get()) {
                 let is_marked = state.purging.get(&table) >= Some(&dropped.by);
-                if dropped.by < horizon && !is_marked && !graves.is_void(dropped) {
+                if dropped.by < horizon && !is_marked && !table_tombstones.is_void(dropped) {
                     unmarked.push((table, dropped.after, dropped.by));
                 }
                 if dropped.by >= final_below {
@@ -71,7 +76,7 @@ impl Seat {
         let inhabited = self
             .with_rows(unmarked.iter().map(|it| (it.0, it.2)).collect())
             .await;
-        // After a split, the sieve may have taken the ceded rows from under the search.
+        // After a split, the compaction filter may have taken the split-off rows from under the search.
         self.leader().filter(|it| Rc::ptr_eq(it, &leader))?;
         for (table, after, by) in unmarked
             .into_iter()
@@ -84,7 +89,7 @@ impl Seat {
         Some((slots, self.cleared.get()))
     }
 
-    /// Deletes, from this replica's store alone, some of what its sieve would drop anyway.
+    /// Deletes, from this replica's store alone, some of what its compaction filter would drop anyway.
     pub(super) async fn finish_purges(&self) {
         let (due, loads) = (self.due_purges(), self.loads.get());
         if due.is_empty() || !self.may_purge() {
@@ -122,22 +127,28 @@ impl Seat {
         due.map(|(table, by)| (*table, *by)).collect()
     }
 
-    /// A replica that waits may be taking in a snapshot. During a split, the heir may have been
+    /// A replica that waits may be taking in a snapshot. During a split, the child may have been
     /// sent the rows already, and gets the markers only at the cut.
     fn may_purge(&self) -> bool {
         let mut statuses = self.node.replicas.statuses().into_iter();
         let is_waiting = statuses.any(|it| it.group == self.shard.into() && it.waiting.is_some());
-        let is_ceding = self.tenure().is_some_and(|it| it.ceding.is_busy());
-        !(is_waiting || is_ceding || self.is_discarded.get())
+        let is_splitting = self.leader_term().is_some_and(|it| it.splitter.is_busy());
+        !(is_waiting || is_splitting || self.is_discarded.get())
     }
 
-    /// Deletes the graves of the tables that are `cleared` everywhere, if this shard holds the graves.
-    pub(super) fn delete_graves(&self, cleared: Timestamp) {
-        let Some(leader) = self.leader().filter(|it| it.slots.contains(graves::SLOT)) else {
+    /// Deletes the tombstones of the tables that are `cleared` everywhere, if this shard holds them.
+    pub(super) fn delete_table_tombstones(&self, cleared: Timestamp) {
+        let Some(leader) = self
+            .leader()
+            .filter(|it| it.slots.contains(table_tombstones::SLOT))
+        else {
             return;
         };
-        let (dropped, now) = (self.node.graves.dropped(), self.node.graves.known_through());
-        let is_hasty = base::planted!("delete-a-grave-at-the-horizon");
+        let (dropped, now) = (
+            self.node.table_tombstones.dropped(),
+            self.node.table_tombstones.known_through(),
+        );
+        let is_hasty = base::planted!("delete-a-table-tombstone-at-the-horizon");
         let cleared = if is_hasty {
             leader.bounds.get().horizon
         } else {
@@ -145,15 +156,15 @@ impl Seat {
         };
         let spent = dropped.iter().filter(|(_, it)| it.by <= cleared);
         for key in spent
-            .map(|(table, _)| grave_key(*table))
+            .map(|(table, _)| table_tombstone_key(*table))
             .take(MAX_DELETIONS)
         {
-            // One that is being dug a second time is left for a later round.
+            // One that is being written a second time is left for a later round.
             let old = leader
                 .latest(&key)
                 .filter(|it| it.row.is_some() && it.committed < cleared);
             if old.is_some() && leader.locks.borrow().get(&key).is_none() {
-                base::rare!("shard: a grave is deleted");
+                base::rare!("shard: a table tombstone is deleted");
                 let write = RowWrite {
                     row: None,
                     replaces: old,

@@ -1,5 +1,5 @@
-//! A data node's rounds: it tells the reckoners what has settled, and has its leaders raise their
-//! bounds as far as every reckoner that answers allows. It tells the oracle what to forget.
+//! A data node's rounds: it tells the safe-point services what has settled, and has its leaders raise their
+//! bounds as far as every safe-point service that answers allows. It tells the oracle what to forget.
 
 use std::mem;
 use std::rc::Rc;
@@ -9,24 +9,25 @@ use base::{SlotRange, Timestamp};
 use oracle::Ticket;
 
 use super::Bounds;
-use super::reckoner::{Reckon, Reckoning};
+use super::safe_point::{GetSafePoint, SafePoint};
 use super::tickets::TicketBounds;
-use crate::seat::Seat;
+use crate::replica::Replica;
 use crate::shards::DataNode;
 
-/// How long a reckoner has to answer, and the pause after a round in which none did.
-const PATIENCE: Duration = Duration::from_secs(1);
+/// How long a safe-point service has to answer, and the pause after a round in which none did.
+const TIMEOUT: Duration = Duration::from_secs(1);
 
-pub async fn go_round(node: Rc<DataNode>, seats: impl Fn() -> Vec<Rc<Seat>>) {
-    let (mut news, mut reached, mut has_changed) = (Reckon::default(), Bounds::default(), true);
+pub async fn go_round(node: Rc<DataNode>, replicas: impl Fn() -> Vec<Rc<Replica>>) {
+    let (mut news, mut reached, mut has_changed) =
+        (GetSafePoint::default(), Bounds::default(), true);
     let mut forgotten = Timestamp::ZERO;
     // A recovery picks its moment by the history that is there. The node restarts afterwards.
     while !node.bulletin.is_fenced() {
         // Looked at first, so that the timestamp is above all that has changed.
-        for seat in seats() {
-            has_changed |= mem::take(&mut seat.state.borrow_mut().has_changed);
+        for replica in replicas() {
+            has_changed |= mem::take(&mut replica.state.borrow_mut().has_changed);
         }
-        if has_changed || reached.horizon.min(reached.mark).min(forgotten) < news.goal {
+        if has_changed || reached.horizon.min(reached.watermark).min(forgotten) < news.goal {
             let Ok(now) = node.oracle.now().await else {
                 continue;
             };
@@ -35,25 +36,22 @@ pub async fn go_round(node: Rc<DataNode>, seats: impl Fn() -> Vec<Rc<Seat>>) {
         if mem::take(&mut has_changed) {
             news.goal = news.now.timestamp;
         }
-        news.settled = seats().iter().filter_map(|seat| seat.settled()).collect();
-        news.finished_tickets = (seats().iter())
-            .filter_map(|seat| seat.finished_tickets())
-            .collect();
-        news.resolved = (seats().iter().filter_map(|seat| seat.resolved_everywhere())).collect();
-        news.cutoffs = seats().iter().filter_map(|seat| seat.cutoff()).collect();
+        note_progress(&mut news, &replicas());
 
-        let answers = ask_reckoners(&node, &news).await;
+        let answers = ask_safe_point_services(&node, &news).await;
         (answers.iter()).for_each(|answer| node.bulletin.want(answer.goal));
         if let Some(bounds) = (answers.iter().filter_map(|it| it.bounds)).reduce(cautious) {
             reached = bounds;
-            seats().iter().for_each(|seat| seat.raise(bounds));
+            replicas().iter().for_each(|replica| replica.raise(bounds));
         }
         let tickets = answers.iter().filter_map(|it| it.tickets);
-        if let Some(TicketBounds { cutoff, mark }) = tickets.reduce(TicketBounds::cautious) {
-            let leaders = seats().into_iter().filter_map(|seat| seat.leader());
+        if let Some(TicketBounds { cutoff, watermark }) = tickets.reduce(TicketBounds::cautious) {
+            let leaders = replicas()
+                .into_iter()
+                .filter_map(|replica| replica.leader());
             leaders.for_each(|leader| leader.cut_off_tickets(cutoff));
-            if mark > forgotten && has_forgotten(&node, mark).await {
-                forgotten = mark;
+            if watermark > forgotten && has_forgotten(&node, watermark).await {
+                forgotten = watermark;
             }
         }
         if let Some(now) = answers
@@ -66,38 +64,50 @@ pub async fn go_round(node: Rc<DataNode>, seats: impl Fn() -> Vec<Rc<Seat>>) {
                 .map(|it| it.cleared)
                 .max()
                 .unwrap_or_default();
-            has_changed = node.graves.refresh(&node.router, now, cleared).await;
+            has_changed = node
+                .table_tombstones
+                .refresh(&node.router, now, cleared)
+                .await;
             let outlived = answers.iter().map(|it| it.outlived).max();
-            news.cleared = tend_graves(&seats(), cleared, outlived.unwrap_or_default()).await;
+            news.cleared =
+                tend_table_tombstones(&replicas(), cleared, outlived.unwrap_or_default()).await;
         }
         let pause = answers.iter().map(|answer| answer.repeat_after).min();
-        node.host.sleep(pause.unwrap_or(PATIENCE)).await;
+        node.host.sleep(pause.unwrap_or(TIMEOUT)).await;
     }
 }
 
-async fn has_forgotten(node: &DataNode, mark: Timestamp) -> bool {
-    let forgetting = node.oracle.forget(Ticket(mark));
-    matches!(node.host.timeout(PATIENCE, forgetting).await, Ok(Ok(())))
+fn note_progress(news: &mut GetSafePoint, replicas: &[Rc<Replica>]) {
+    let each = || replicas.iter();
+    news.settled = each().filter_map(|it| it.settled()).collect();
+    news.finished_tickets = each().filter_map(|it| it.finished_tickets()).collect();
+    news.resolved = each().filter_map(|it| it.resolved_everywhere()).collect();
+    news.cutoffs = each().filter_map(|it| it.cutoff()).collect();
+}
+
+async fn has_forgotten(node: &DataNode, watermark: Timestamp) -> bool {
+    let forgetting = node.oracle.forget(Ticket(watermark));
+    matches!(node.host.timeout(TIMEOUT, forgetting).await, Ok(Ok(())))
 }
 
 /// Returns how far the slots of this node's leaders are cleared.
-async fn tend_graves(
-    seats: &[Rc<Seat>],
+async fn tend_table_tombstones(
+    replicas: &[Rc<Replica>],
     cleared: Timestamp,
     outlived: Timestamp,
 ) -> Vec<(SlotRange, Timestamp)> {
     let mut reached = Vec::new();
-    for seat in seats {
-        seat.delete_graves(cleared);
-        seat.finish_purges().await;
-        reached.extend(seat.clear_dropped_tables(outlived).await);
+    for replica in replicas {
+        replica.delete_table_tombstones(cleared);
+        replica.finish_purges().await;
+        reached.extend(replica.clear_dropped_tables(outlived).await);
     }
     reached
 }
 
-async fn ask_reckoners(node: &DataNode, news: &Reckon) -> Vec<Reckoning> {
+async fn ask_safe_point_services(node: &DataNode, news: &GetSafePoint) -> Vec<SafePoint> {
     let links = node.oracle.links();
-    let calls: Vec<_> = links.iter().map(|link| link.call(news, PATIENCE)).collect();
+    let calls: Vec<_> = links.iter().map(|link| link.call(news, TIMEOUT)).collect();
     let mut answers = Vec::new();
     for call in calls {
         answers.extend(call.await);
@@ -105,16 +115,16 @@ async fn ask_reckoners(node: &DataNode, news: &Reckon) -> Vec<Reckoning> {
     answers
 }
 
-/// Either reckoner may have heard of a snapshot that the other has not. Both marks are true.
+/// Either safe-point service may have heard of a snapshot that the other has not. Both watermarks are true.
 fn cautious(one: Bounds, other: Bounds) -> Bounds {
     Bounds {
         horizon: one.horizon.min(other.horizon),
         cutoff: one.cutoff.min(other.cutoff),
-        mark: one.mark.max(other.mark),
+        watermark: one.watermark.max(other.watermark),
     }
 }
 
-impl Seat {
+impl Replica {
     fn raise(&self, to: Bounds) {
         if let Some(leader) = self.leader()
             && leader.bounds.get().raised_to(to) != leader.bounds.get()

@@ -2,7 +2,7 @@
 //!
 //! Each shard logs a cutoff, below which no ticket may prepare there. A replica can then say below what
 //! ticket nothing is prepared in its slots, or ever will be. It goes by committed entries, so a finish
-//! that is only proposed does not count. The least of that over all slots is the *ticket mark*.
+//! that is only proposed does not count. The least of that over all slots is the *ticket watermark*.
 //!
 //! A ticket is taken as its transaction commits. So this cutoff trails only the present, and a long
 //! transaction or dump keeps no decisions.
@@ -17,22 +17,22 @@ use serde::{Deserialize, Serialize};
 use crate::leader::Leader;
 use crate::machine::Command;
 use crate::migration::home_of;
-use crate::seat::Seat;
+use crate::replica::Replica;
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct TicketBounds {
     /// How far the shards' cutoffs may rise.
     pub cutoff: Timestamp,
     /// No ticket below this is prepared anywhere, or ever will be.
-    pub mark: Timestamp,
+    pub watermark: Timestamp,
 }
 
 impl TicketBounds {
-    /// What follows from two reckoners' answers. Both marks are true.
+    /// What follows from two safe-point services' answers. Both watermarks are true.
     pub fn cautious(self, other: Self) -> Self {
         Self {
             cutoff: self.cutoff.min(other.cutoff),
-            mark: self.mark.max(other.mark),
+            watermark: self.watermark.max(other.watermark),
         }
     }
 }
@@ -67,7 +67,7 @@ impl Leader {
     }
 }
 
-impl Seat {
+impl Replica {
     /// Its slots, and the ticket below which nothing is prepared in them, or ever will be.
     pub(super) fn finished_tickets(&self) -> Option<(SlotRange, Timestamp)> {
         let state = self.state.borrow();

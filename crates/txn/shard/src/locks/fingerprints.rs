@@ -1,13 +1,14 @@
-//! Which keys under a transaction's blankets were really pinned, at a few bytes for each.
+//! Which keys under a transaction's range locks were really locked, at a few bytes for each.
 //!
-//! A prepare logs only a blanket's spans. While the transaction runs, its leader also keeps a hash of
+//! A prepare logs only a range lock's spans. While the transaction runs, its leader also keeps a hash of
 //! each key, and hands those over, so that the rows in between are not barred. Two keys are taken
 //! for each other once in 2^64 pairs.
 //!
 //! When the hashes in turn take too much memory they spill: they go through the log into the store,
 //! a [`Lot`] at a time, under a name that is drawn at random. Memory keeps that name, and what has
 //! changed since. A stored hash means nothing to a leader that lacks the name, so forgetting the name
-//! releases them all, and the store's sieve drops them once their transaction is below the mark.
+//! releases them all, and the store's compaction filter drops them once their transaction is below the
+//! watermark.
 
 use std::collections::BTreeSet;
 

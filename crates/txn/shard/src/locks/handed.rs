@@ -2,7 +2,8 @@
 //!
 //! A lock keeps its mode in every form. A write's follows from the row and the version that it
 //! replaces, so it is the same in memory, in a spill and in a prepared part. Whatever is held beyond
-//! that is a pin, and a pin's mode goes with it into a blanket, a fingerprint, a part and a bequest.
+//! that is a row lock, and a row lock's mode goes with it into a range lock, a fingerprint, a part and
+//! a handover state.
 
 use std::rc::Rc;
 
@@ -11,15 +12,15 @@ use protocol::Mode;
 use serde::{Deserialize, Serialize};
 use types::Increment;
 
-use super::{Adder, Fingerprints, Holdings, Locks, Pins, Tally, Want};
+use super::{Adder, Escrow, Fingerprints, Holdings, Locks, RowLocks, Want};
 use crate::participant::{Participant, Stage};
 use crate::versions::RowWrite;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct HandedLocks {
-    /// A lock with no write is one that a failed transaction keeps for its rerun.
+    /// A lock with no write is one that a failed transaction keeps for its retry.
     writes: Vec<(Key, Mode, Option<RowWrite>)>,
-    pins: Pins,
+    row_locks: RowLocks,
     fingerprints: Option<Fingerprints>,
     additions: Vec<(Key, Increment, Adder)>,
 }
@@ -29,24 +30,24 @@ impl HandedLocks {
     pub fn split_at(self, last: Slot) -> [Self; 2] {
         let Self {
             writes,
-            pins,
+            row_locks,
             fingerprints,
             additions,
         } = self;
-        let half = |writes, pins, additions| Self {
+        let half = |writes, row_locks, additions| Self {
             writes,
-            pins,
+            row_locks,
             fingerprints: fingerprints.clone(),
             additions,
         };
         let writes = writes.into_iter().partition(|it| it.0.slot() <= last);
         let additions = additions.into_iter().partition(|it| it.0.slot() <= last);
-        let (mut lower_pins, mut upper_pins) = (pins.clone(), pins);
-        lower_pins.retain(|slot| slot <= last);
-        upper_pins.retain(|slot| slot > last);
+        let (mut lower_row_locks, mut upper_row_locks) = (row_locks.clone(), row_locks);
+        lower_row_locks.retain(|slot| slot <= last);
+        upper_row_locks.retain(|slot| slot > last);
         [
-            half(writes.0, lower_pins, additions.0),
-            half(writes.1, upper_pins, additions.1),
+            half(writes.0, lower_row_locks, additions.0),
+            half(writes.1, upper_row_locks, additions.1),
         ]
     }
 
@@ -61,7 +62,7 @@ impl Locks {
             txn,
             Holdings {
                 keys,
-                pinned: _,
+                row_locked: _,
                 additions,
             },
         ) = (participant.txn, &participant.holdings);
@@ -81,27 +82,27 @@ impl Locks {
             (write.is_some() || has_failed).then(|| (key.clone(), mode, write))
         };
         handed.writes = keys.borrow().iter().filter_map(describe).collect();
-        if !base::planted!("bequeath-no-pins") {
-            handed.pins = self.pins(participant);
+        if !base::planted!("hand-over-no-row-locks") {
+            handed.row_locks = self.row_locks(participant);
             handed.fingerprints = self.fingerprints.get(&txn).cloned();
         }
         handed
     }
 
-    /// `open` makes the tally of a row that has none yet.
+    /// `open` makes the escrow of a row that has none yet.
     pub fn take_up(
         &mut self,
         participant: &Rc<Participant>,
         handed: HandedLocks,
-        open: impl Fn(&Key) -> Tally,
+        open: impl Fn(&Key) -> Escrow,
     ) {
         let HandedLocks {
             writes,
-            pins,
+            row_locks,
             fingerprints,
             additions,
         } = handed;
-        self.inherit_pins(participant, pins);
+        self.inherit_row_locks(participant, row_locks);
         (self.fingerprints).extend(fingerprints.map(|it| (participant.txn, it)));
         for (key, mode, write) in writes {
             self.seize(participant, &key, Want::Write(mode));

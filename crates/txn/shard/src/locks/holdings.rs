@@ -5,14 +5,14 @@ use std::cell::{Ref, RefCell};
 use base::Key;
 use smallvec::SmallVec;
 
-use super::{Adder, PinnedKeys, Place};
+use super::{Adder, Place, RowLockKeys};
 
 #[derive(Default)]
 pub struct Holdings {
     /// The rows that it is the writer of and has not spilled, oldest first.
     pub(super) keys: RefCell<SmallVec<[Key; 1]>>,
-    pub(super) pinned: RefCell<PinnedKeys>,
-    /// The tallies that it has added to.
+    pub(super) row_locked: RefCell<RowLockKeys>,
+    /// The escrows that it has added to.
     pub(super) additions: RefCell<SmallVec<[Addition; 1]>>,
 }
 
@@ -34,8 +34,8 @@ impl Holdings {
         self.keys.take().into_vec()
     }
 
-    pub fn pinned(&self) -> Ref<'_, PinnedKeys> {
-        self.pinned.borrow()
+    pub fn row_locked(&self) -> Ref<'_, RowLockKeys> {
+        self.row_locked.borrow()
     }
 
     pub fn additions(&self) -> Ref<'_, [Addition]> {

@@ -1,8 +1,8 @@
 //! Who holds one row, and whom that keeps out.
 //!
-//! A row has at most one writer, or else a [`Tally`]. Beside either it may have *pins*: locks that
-//! guard no change, as `SELECT FOR UPDATE`, foreign keys and advisory locks take. A writer and a
-//! tally count as a [`Mode`] too, so one table of conflicts serves for all three.
+//! A row has at most one writer, or else an [`Escrow`]. Beside either it may have *row locks*, which
+//! guard no change, as `SELECT FOR UPDATE`, foreign keys and advisory locks take. A writer and an
+//! escrow count as a [`Mode`] too, so one table of conflicts serves for all three.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -12,7 +12,7 @@ use base::{Key, TxnId};
 use protocol::{Caller, Effect, Mode};
 use serde::{Deserialize, Serialize};
 
-use super::{Queue, Tally};
+use super::{Escrow, Queue};
 use crate::participant::Participant;
 use crate::uncommitted::Uncommitted;
 use crate::versions::{RowWrite, Version};
@@ -29,7 +29,7 @@ pub struct Lock {
 pub(super) struct Holders {
     pub hold: Hold,
     /// Strongest first, so that those which conflict with any one mode come before all others.
-    pins: BTreeMap<(Reverse<Mode>, TxnId), Rc<Participant>>,
+    row_locks: BTreeMap<(Reverse<Mode>, TxnId), Rc<Participant>>,
 }
 
 #[derive(Default)]
@@ -38,28 +38,28 @@ pub(super) enum Hold {
     Free,
     /// The write is `None` until the holder has looked at the row.
     Exclusive(Rc<Participant>, Mode, Option<RowWrite>),
-    Shared(Box<Tally>),
+    Shared(Box<Escrow>),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Want {
-    Pin(Mode),
+    RowLock(Mode),
     Write(Mode),
-    /// To join the row's tally, or else to be its writer, and so be able to open one.
+    /// To join the row's escrow, or else to be its writer, and so be able to open one.
     Add,
 }
 
 /// What one transaction has of a row.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Held {
-    pub pin: Option<Mode>,
+    pub row_lock: Option<Mode>,
     pub write: Option<Mode>,
 }
 
 impl Want {
     pub fn mode(self) -> Mode {
         match self {
-            Self::Pin(mode) | Self::Write(mode) => mode,
+            Self::RowLock(mode) | Self::Write(mode) => mode,
             Self::Add => Mode::NoKeyUpdate,
         }
     }
@@ -78,7 +78,7 @@ impl Lock {
                 return Some(Uncommitted::Own(write.row.clone(), unstored));
             }
             Hold::Free | Hold::Exclusive(..) => Default::default(),
-            Hold::Shared(tally) => (tally.certain_for(reader), tally.in_doubt_for(reader)),
+            Hold::Shared(escrow) => (escrow.certain_for(reader), escrow.in_doubt_for(reader)),
         };
         let unstored = self.unstored_by(snapshot);
         let is_plain = unstored.is_none() && committed.is_empty() && prepared.is_empty();
@@ -97,27 +97,27 @@ impl Lock {
             next.changed.notify();
         }
         if self.shared().is_some() {
-            // One of its adders may be waiting for a pin to go.
+            // One of its adders may be waiting for a row lock to go.
             self.queue.nudge();
         }
     }
 
     pub(super) fn is_unused(&self) -> bool {
-        let Holders { hold, pins } = &self.holders;
-        let is_free = matches!(hold, Hold::Free) && pins.is_empty();
+        let Holders { hold, row_locks } = &self.holders;
+        let is_free = matches!(hold, Hold::Free) && row_locks.is_empty();
         is_free && self.queue.len() == 0 && self.unstored.is_empty()
     }
 }
 
 impl Holders {
     pub fn held_by(&self, txn: TxnId) -> Held {
-        let has = |mode: &Mode| self.pins.contains_key(&(Reverse(*mode), txn));
+        let has = |mode: &Mode| self.row_locks.contains_key(&(Reverse(*mode), txn));
         let write = match &self.hold {
             Hold::Exclusive(holder, mode, _) if holder.txn == txn => Some(*mode),
             _ => None,
         };
-        let pin = Mode::ALL.into_iter().find(has);
-        Held { pin, write }
+        let row_lock = Mode::ALL.into_iter().find(has);
+        Held { row_lock, write }
     }
 
     /// Whether `asker` or its session holds any of the row.
@@ -128,9 +128,9 @@ impl Holders {
     }
 
     pub fn admit(&self, asker: &Participant, mode: Mode) -> bool {
-        // A tally that is only waiting to be stored has nobody to blame.
-        let is_tallied = matches!(self.hold, Hold::Shared(_)) && mode > Mode::KeyShare;
-        !is_tallied && self.blockers(asker, mode).next().is_none()
+        // An escrow that is only waiting to be stored has nobody to blame.
+        let is_in_escrow = matches!(self.hold, Hold::Shared(_)) && mode > Mode::KeyShare;
+        !is_in_escrow && self.blockers(asker, mode).next().is_none()
     }
 
     /// Those who keep `asker` from `mode`.
@@ -139,16 +139,17 @@ impl Holders {
         asker: &Participant,
         mode: Mode,
     ) -> impl Iterator<Item = &Rc<Participant>> {
-        let (writer, tally) = match &self.hold {
+        let (writer, escrow) = match &self.hold {
             Hold::Free => (None, None),
             Hold::Exclusive(holder, held, _) => (held.conflicts_with(mode).then_some(holder), None),
-            Hold::Shared(tally) => (None, (mode > Mode::KeyShare).then_some(&**tally)),
+            Hold::Shared(escrow) => (None, (mode > Mode::KeyShare).then_some(&**escrow)),
         };
-        let writers = (writer.into_iter()).chain(tally.into_iter().flat_map(Tally::holders));
-        let pins = self.pins.iter();
-        let pins = pins.take_while(move |((Reverse(held), _), _)| held.conflicts_with(mode));
-        let pins = pins.filter(|_| !base::planted!("ignore-pins"));
-        let rivals = pins.map(|(_, holder)| holder);
+        let writers = (writer.into_iter()).chain(escrow.into_iter().flat_map(Escrow::holders));
+        let row_locks = self.row_locks.iter();
+        let row_locks =
+            row_locks.take_while(move |((Reverse(held), _), _)| held.conflicts_with(mode));
+        let row_locks = row_locks.filter(|_| !base::planted!("ignore-row-locks"));
+        let rivals = row_locks.map(|(_, holder)| holder);
         let rivals = rivals.filter(|holder| !asker.is_companion(holder.txn));
         writers
             .chain(rivals)
@@ -162,11 +163,19 @@ impl Holders {
             participant.note_owned(key.table());
         }
         match (want, &mut self.hold) {
-            (Want::Pin(mode), _) => {
-                if before.pin.is_none() {
-                    participant.holdings.pinned.borrow_mut().push(key.clone());
+            (Want::RowLock(mode), _) => {
+                if before.row_lock.is_none() {
+                    participant
+                        .holdings
+                        .row_locked
+                        .borrow_mut()
+                        .push(key.clone());
                 }
-                self.repin(participant, before.pin, before.pin.max(Some(mode)));
+                self.change_row_lock(
+                    participant,
+                    before.row_lock,
+                    before.row_lock.max(Some(mode)),
+                );
             }
             (_, Hold::Exclusive(_, mode, _)) if before.write.is_some() => {
                 *mode = want.mode().max(*mode);
@@ -183,7 +192,7 @@ impl Holders {
     /// Leaves `participant` with no more than `most`. Its lists are the caller's business.
     pub fn lower(&mut self, participant: &Rc<Participant>, most: Held) {
         let held = self.held_by(participant.txn);
-        self.repin(participant, held.pin, held.pin.min(most.pin));
+        self.change_row_lock(participant, held.row_lock, held.row_lock.min(most.row_lock));
         match (&mut self.hold, held.write.min(most.write)) {
             _ if held.write.is_none() => {}
             (Hold::Exclusive(_, mode, _), Some(lower)) => *mode = lower,
@@ -191,13 +200,18 @@ impl Holders {
         }
     }
 
-    fn repin(&mut self, participant: &Rc<Participant>, from: Option<Mode>, to: Option<Mode>) {
+    fn change_row_lock(
+        &mut self,
+        participant: &Rc<Participant>,
+        from: Option<Mode>,
+        to: Option<Mode>,
+    ) {
         let place = |mode| (Reverse(mode), participant.txn);
         if let Some(mode) = from {
-            self.pins.remove(&place(mode));
+            self.row_locks.remove(&place(mode));
         }
         if let Some(mode) = to {
-            self.pins.insert(place(mode), participant.clone());
+            self.row_locks.insert(place(mode), participant.clone());
         }
     }
 }

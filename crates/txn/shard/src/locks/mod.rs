@@ -4,15 +4,15 @@
 //! turns in its [`Queue`]. Nobody who could be served is ever left waiting: whatever frees anything
 //! goes through [`Locks::amend`].
 
+mod escrow;
 mod fingerprints;
 mod handed;
 mod holdings;
 mod lock;
 mod open;
-mod pins;
 mod queue;
+mod row_locks;
 mod shared;
-mod tally;
 mod unstored;
 mod waiting;
 
@@ -23,19 +23,19 @@ use std::ops::Bound::{Excluded, Included};
 use std::rc::{Rc, Weak};
 
 use base::{HashMap, Key, KeySpan, Signal, Timestamp, TxnId};
-use protocol::{Mode, Refusal, Stay};
+use protocol::{LockIncarnation, Mode, Refusal};
 
+pub use self::escrow::{Adder, Escrow, Place};
 pub use self::fingerprints::{Fingerprints, Lot, Shelf, Shelves, fingerprint_of};
 pub use self::handed::HandedLocks;
 pub use self::holdings::{Addition, Holdings};
 use self::lock::Hold;
 pub use self::lock::{Held, Lock, Want};
-use self::pins::Blanket;
-pub use self::pins::{PinnedKeys, Pins};
 use self::queue::Vigil;
 pub use self::queue::{DEFERRING_SWEEPS, Queue, Temper};
+use self::row_locks::RangeLock;
+pub use self::row_locks::{RowLockKeys, RowLocks};
 pub use self::shared::Adding;
-pub use self::tally::{Adder, Place, Tally};
 pub use self::waiting::Waiting;
 use crate::participant::{Participant, Stage};
 use crate::versions::{RowWrite, Version};
@@ -51,16 +51,16 @@ pub trait ReleaseWatcher {
 #[derive(Default)]
 pub struct Locks {
     rows: BTreeMap<Key, Lock>,
-    blankets: Vec<(TxnId, Blanket)>,
+    range_locks: Vec<(TxnId, RangeLock)>,
     pub fingerprints: HashMap<TxnId, Fingerprints>,
     participants: HashMap<TxnId, Rc<Participant>>,
-    last_stay: Stay,
+    last_lock_incarnation: LockIncarnation,
     /// How many additions each committed transaction has that are not yet in the store.
     folding: HashMap<TxnId, usize>,
-    /// Tallies that may have something to fold.
+    /// Escrows that may have something to fold.
     ripe: VecDeque<Key>,
     pub ripened: Rc<Signal>,
-    /// Tallies in which a committed addition has been found waiting for an undecided one.
+    /// Escrows in which a committed addition has been found waiting for an undecided one.
     held_up: BTreeSet<Key>,
     /// No addition that is still undecided here commits at or below this.
     settled_through: Timestamp,
@@ -71,7 +71,7 @@ impl Locks {
     /// Numbers its participants' stays from a random start.
     pub fn new(random: u64) -> Self {
         Self {
-            last_stay: Stay(random),
+            last_lock_incarnation: LockIncarnation(random),
             ..Self::default()
         }
     }
@@ -86,10 +86,10 @@ impl Locks {
 
     pub fn enlist(&mut self, txn: TxnId) -> Rc<Participant> {
         if !base::planted!("reuse-a-stay") {
-            self.last_stay.0 = self.last_stay.0.wrapping_add(1);
+            self.last_lock_incarnation.0 = self.last_lock_incarnation.0.wrapping_add(1);
         }
         let participant = self.participants.entry(txn);
-        let new = || Participant::new(txn, self.last_stay).into();
+        let new = || Participant::new(txn, self.last_lock_incarnation).into();
         participant.or_insert_with(new).clone()
     }
 
@@ -172,7 +172,7 @@ impl Locks {
     /// Says what the row's writer has made of it.
     ///
     /// A spill and a prepared part keep only the write. A row that takes a deleted one's place looks
-    /// like an update there, so its writer also gets a pin, which keeps the stronger mode.
+    /// like an update there, so its writer also gets a row lock, which keeps the stronger mode.
     pub fn set_write(&mut self, key: &Key, write: RowWrite) {
         let holders = &mut self.lock(key).holders;
         let Hold::Exclusive(writer, mode, slot) = &mut holders.hold else {
@@ -186,7 +186,7 @@ impl Locks {
         *mode = write.mode().max(*mode);
         *slot = Some(write);
         if would_lose_mode && !base::planted!("let-a-write-lose-its-mode") {
-            let (writer, want) = (writer.clone(), Want::Pin(*mode));
+            let (writer, want) = (writer.clone(), Want::RowLock(*mode));
             holders.grant(key, &writer, want);
         }
     }
@@ -214,23 +214,23 @@ impl Locks {
         lock.holders.grant(key, participant, want);
     }
 
-    /// Takes the row from a transaction that has failed before it prepared, and gives its rerun what
+    /// Takes the row from a transaction that has failed before it prepared, and gives its retry what
     /// it wants, ahead of the queue. If that queued afresh it could fail the same way for ever.
     pub fn take_over(
         &mut self,
         key: &Key,
         earlier: &Rc<Participant>,
-        (rerun, want): (&Rc<Participant>, Want),
+        (retry, want): (&Rc<Participant>, Want),
     ) -> Option<Held> {
-        base::rare!("shard: a rerun takes over a lock");
+        base::rare!("shard: a retry takes over a lock");
         earlier.enter(Stage::Failed(Refusal::LocksLost));
         if earlier.holdings.adds_to(key) {
             self.keep_additions(earlier, key, 0);
-            return self.try_take(rerun, key, want, Temper::Patient);
+            return self.try_take(retry, key, want, Temper::Patient);
         }
         self.amend(key.clone(), |Lock { holders, .. }| {
             holders.lower(earlier, Held::default());
-            (holders.admit(rerun, want.mode())).then(|| holders.grant(key, rerun, want))
+            (holders.admit(retry, want.mode())).then(|| holders.grant(key, retry, want))
         })
     }
 
@@ -269,7 +269,7 @@ impl Locks {
     /// Leaves `participant` with no more of the row than `most`.
     pub fn lower(&mut self, participant: &Rc<Participant>, key: &Key, most: Held) {
         if matches!(participant.stage(), Stage::Gone(_)) {
-            // Whatever is held in its name is another stay's.
+            // Whatever is held in its name is another lock incarnation's.
             return;
         }
         let held = self.held(participant.txn, key);
@@ -280,21 +280,23 @@ impl Locks {
             let place = place(&keys);
             keys.remove(place);
         }
-        if held.pin.is_some() && most.pin.is_none() {
-            let mut pinned = participant.holdings.pinned.borrow_mut();
-            let place = place(pinned.keys());
-            pinned.remove(place);
+        if held.row_lock.is_some() && most.row_lock.is_none() {
+            let mut row_locked = participant.holdings.row_locked.borrow_mut();
+            let place = place(row_locked.keys());
+            row_locked.remove(place);
         }
-        if held.pin > most.pin || held.write > most.write {
+        if held.row_lock > most.row_lock || held.write > most.write {
             self.amend(key.clone(), |lock| lock.holders.lower(participant, most));
         }
     }
 
     /// Ends its being the writer of rows that have been taken from its list.
     fn release_writes(&mut self, writer: &Rc<Participant>, keys: impl Iterator<Item = Key>) {
-        let (pin, write) = (Some(Mode::Update), None);
+        let (row_lock, write) = (Some(Mode::Update), None);
         for key in keys {
-            self.amend(key, |lock| lock.holders.lower(writer, Held { pin, write }));
+            self.amend(key, |lock| {
+                lock.holders.lower(writer, Held { row_lock, write })
+            });
         }
     }
 
@@ -311,8 +313,8 @@ impl Locks {
     pub fn release_all(&mut self, participant: &Rc<Participant>) {
         self.withdraw(participant);
         self.release_writes(participant, participant.holdings.keys.take().into_iter());
-        self.release_pins(participant);
-        self.lift_blankets(participant.txn);
+        self.release_row_locks(participant);
+        self.lift_range_locks(participant.txn);
         for addition in participant.holdings.additions.take() {
             assert!(addition.part.is_none());
             self.cancel(addition);
@@ -330,8 +332,8 @@ impl Locks {
         participant.enter(Stage::Gone(why));
     }
 
-    /// Lets those who wait for rows that `keeper` has spilled or blanketed look at them again. They
-    /// have no queue, so the longest waiting must look first, or a rerun could starve them.
+    /// Lets those who wait for rows that `keeper` has spilled or range-locked look at them again. They
+    /// have no queue, so the longest waiting must look first, or a retry could starve them.
     pub fn wake_behind(&self, keeper: TxnId) {
         let is_behind = |it: &&Rc<Participant>| it.waiting.row_awaited_from(keeper).is_some();
         let mut waiters = Vec::from_iter(self.participants().filter(is_behind));
@@ -350,7 +352,7 @@ impl Locks {
         let tell = |watch: Rc<dyn ReleaseWatcher>| watch.note_release(&key);
         (self.watches).retain(|watch| watch.upgrade().map(tell).is_some());
         let Entry::Occupied(mut entry) = self.rows.entry(key) else {
-            // A rerun has taken the row over, and finished with it.
+            // A retry has taken the row over, and finished with it.
             return change(&mut Lock::default());
         };
         let outcome = change(entry.get_mut());

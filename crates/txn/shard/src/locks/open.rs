@@ -6,17 +6,17 @@ use base::Key;
 use protocol::Mode;
 use types::Reservation;
 
-use super::{Adder, Adding, Hold, Lock, Locks, Tally, Temper, Want};
+use super::{Adder, Adding, Escrow, Hold, Lock, Locks, Temper, Want};
 use crate::participant::Participant;
 use crate::versions::RowWrite;
 
 impl Locks {
-    /// Whether a tally would take an addition now, if it fitted and nobody were waiting.
+    /// Whether an escrow would take an addition now, if it fitted and nobody were waiting.
     pub fn is_open_to(&self, key: &Key) -> bool {
-        (self.get(key).and_then(Lock::shared)).is_some_and(Tally::admits_more)
+        (self.get(key).and_then(Lock::shared)).is_some_and(Escrow::admits_more)
     }
 
-    /// Adds to a tally that `holder` is in already. Those who wait for it cannot go first.
+    /// Adds to an escrow that `holder` is in already. Those who wait for it cannot go first.
     pub fn add_again(
         &mut self,
         holder: &Rc<Participant>,
@@ -24,11 +24,11 @@ impl Locks {
         adding: Adding<'_>,
         max_bytes: usize,
     ) -> bool {
-        let tally = self.tally(key);
-        let has_room = tally.admits_more() && tally.bytes() < max_bytes;
-        match tally.judge(adding.mutation, adding.parameters) {
+        let escrow = self.escrow(key);
+        let has_room = escrow.admits_more() && escrow.bytes() < max_bytes;
+        match escrow.judge(adding.mutation, adding.parameters) {
             Reservation::Granted(increment) if has_room => {
-                let place = tally.reserve(holder, increment, adding.adder);
+                let place = escrow.reserve(holder, increment, adding.adder);
                 holder
                     .holdings
                     .note_addition(key.clone(), place, adding.adder);
@@ -50,7 +50,7 @@ impl Locks {
     }
 
     /// Whether its own additions are all that keeps `holder` from having the row in `mode`.
-    pub fn has_tally_alone(&self, holder: &Participant, key: &Key, mode: Mode) -> bool {
+    pub fn has_escrow_alone(&self, holder: &Participant, key: &Key, mode: Mode) -> bool {
         self.get(key).is_some_and(|lock| {
             lock.shared().is_some_and(|it| it.holds_only(holder.txn))
                 && lock.holders.blockers(holder, mode).next().is_none()
@@ -68,12 +68,12 @@ impl Locks {
             .replace(Some((key.clone(), want.mode())));
     }
 
-    /// Keeps newcomers out of a tally, for as long as it has open additions.
-    pub fn close_tally(&mut self, key: &Key) {
-        self.tally(key).close();
+    /// Keeps newcomers out of an escrow, for as long as it has open additions.
+    pub fn close_escrow(&mut self, key: &Key) {
+        self.escrow(key).close();
     }
 
-    /// Replaces a tally that holds only `holder`'s additions with the write that they come to.
+    /// Replaces an escrow that holds only `holder`'s additions with the write that they come to.
     pub fn unshare(&mut self, holder: &Rc<Participant>, key: &Key, write: RowWrite) {
         holder
             .holdings
@@ -99,7 +99,7 @@ impl Locks {
             let additions = holder.holdings.additions.take().into_iter();
             let (here, elsewhere): (Vec<_>, _) = additions.partition(|it| it.key == key);
             holder.holdings.additions.replace(elsewhere.into());
-            let place = (self.tally(&key)).prepare(holder, here.iter().map(|it| it.place));
+            let place = (self.escrow(&key)).prepare(holder, here.iter().map(|it| it.place));
             let queue = &mut self.lock(&key).queue;
             queue.note_turn();
             queue.nudge();

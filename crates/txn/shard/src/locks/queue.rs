@@ -1,7 +1,7 @@
 //! Who waits for one row, and whose turn is next.
 //!
 //! Those who only add to the row can all go at once, so they wait as one party. Were they served in
-//! the order they came, each other writer would split them, and wait for the tally before it to
+//! the order they came, each other writer would split them, and wait for the escrow before it to
 //! drain. Within each kind the order is that of arrival, and neither kind can starve the other.
 //!
 //! Whoever could share the row with its holders *defers* to a waiter who cannot, or a stream of
@@ -41,7 +41,7 @@ pub(super) struct Waiter {
     pub participant: Rc<Participant>,
     want: Want,
     temper: Temper,
-    /// Set if it needs not the lock but only news of the tally's additions, since this place. Such
+    /// Set if it needs not the lock but only news of the escrow's additions, since this place. Such
     /// a watcher holds up nobody: on a hot row, that would start a convoy.
     pub watching_since: Option<Place>,
 }
@@ -132,7 +132,7 @@ impl Queue {
         self.nudge();
     }
 
-    /// Lets the watchers, and the first waiter behind them, see whether they can join the tally.
+    /// Lets the watchers, and the first waiter behind them, see whether they can join the escrow.
     pub(super) fn nudge(&self) {
         for waiter in &self.waiters {
             waiter.participant.changed.notify();

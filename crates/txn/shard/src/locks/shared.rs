@@ -1,4 +1,4 @@
-//! The life of a lock that is a [`Tally`]: opened by one addition, and passed on when the last is in
+//! The life of a lock that is an [`Escrow`]: opened by one addition, and passed on when the last is in
 //! the store.
 
 use std::rc::Rc;
@@ -7,7 +7,7 @@ use base::{Key, Timestamp, TxnId};
 use types::{Increment, Mutation, Reservation, SqlError, Value};
 
 use super::queue::Waiter;
-use super::{Adder, Addition, Hold, Lock, Locks, Tally, Want};
+use super::{Adder, Addition, Escrow, Hold, Lock, Locks, Want};
 use crate::machine::{Fold, PartId};
 use crate::participant::Participant;
 
@@ -20,18 +20,18 @@ pub struct Adding<'a> {
 }
 
 impl Locks {
-    /// Turns the lock that `participant` has just taken into a tally, with its addition.
+    /// Turns the lock that `participant` has just taken into an escrow, with its addition.
     pub fn share(
         &mut self,
         participant: &Rc<Participant>,
-        mut tally: Tally,
+        mut escrow: Escrow,
         (increment, adder): (Increment, Adder),
     ) {
         let key = participant.holdings.keys.borrow_mut().pop();
         let key = key.expect("it holds a lock");
-        let place = tally.reserve(participant, increment, adder);
+        let place = escrow.reserve(participant, increment, adder);
         let lock = self.lock(&key);
-        lock.holders.hold = Hold::Shared(tally.into());
+        lock.holders.hold = Hold::Shared(escrow.into());
         for waiter in &mut lock.queue.waiters {
             waiter.watching_since = None;
         }
@@ -39,16 +39,16 @@ impl Locks {
         participant.holdings.note_addition(key, place, adder);
     }
 
-    /// Whether the row's tally has room within its bounds for this addition.
+    /// Whether the row's escrow has room within its bounds for this addition.
     pub fn would_grant(&self, key: &Key, adding: Adding<'_>) -> bool {
-        let judge = |tally: &Tally| tally.judge(adding.mutation, adding.parameters);
+        let judge = |escrow: &Escrow| escrow.judge(adding.mutation, adding.parameters);
         let verdict = self.get(key).and_then(Lock::shared).map(judge);
         matches!(verdict, Some(Reservation::Granted(_)))
     }
 
-    /// Adds to a tally that [is open to it](Self::is_open_to), or learns that the mutation must fail. `None` if there is no tally,
-    /// or another waits for the lock first, or it cannot be told yet, or the tally already
-    /// takes `max_bytes`.
+    /// Adds to an escrow that [is open to it](Self::is_open_to), or learns that the mutation must fail.
+    /// `None` if there is no escrow, or another waits for the lock first, or it cannot be told yet, or
+    /// the escrow already takes `max_bytes`.
     pub fn try_add(
         &mut self,
         participant: &Rc<Participant>,
@@ -64,31 +64,31 @@ impl Locks {
         let is_ours = |waiter: &&mut Waiter| Rc::ptr_eq(&waiter.participant, participant);
         let mut waiters = lock.queue.waiters.iter_mut();
         let first = waiters.find(|waiter| is_ours(waiter) || waiter.watching_since.is_none());
-        let (Hold::Shared(tally), true) =
+        let (Hold::Shared(escrow), true) =
             (&mut lock.holders.hold, first.as_ref().is_none_or(is_ours))
         else {
             return None;
         };
-        let place = match tally.judge(mutation, parameters) {
+        let place = match escrow.judge(mutation, parameters) {
             Reservation::Granted(_)
-                if tally.bytes() >= max_bytes && !base::planted!("add-without-bound") =>
+                if escrow.bytes() >= max_bytes && !base::planted!("add-without-bound") =>
             {
-                base::rare!("shard: an addition waits for room in a tally");
+                base::rare!("shard: an addition waits for room in an escrow");
                 return None;
             }
-            Reservation::Granted(increment) => tally.reserve(participant, increment, adder),
+            Reservation::Granted(increment) => escrow.reserve(participant, increment, adder),
             Reservation::Doomed(error) => return Some(Err(error)),
             Reservation::Irregular => return None,
             Reservation::Uncertain(error) => {
                 base::rare!("shard: an addition must wait for its row to settle");
                 let watching_since = &mut first?.watching_since;
                 let Some(since) = *watching_since else {
-                    *watching_since = Some(tally.next_place());
+                    *watching_since = Some(escrow.next_place());
                     lock.queue.nudge();
                     return None;
                 };
                 // Those that came later are its contemporaries, and it may fail before them all.
-                let is_due = tally.is_settled_before(since) || base::planted!("decline-too-soon");
+                let is_due = escrow.is_settled_before(since) || base::planted!("decline-too-soon");
                 return error.filter(|_| is_due).map(Err);
             }
         };
@@ -105,35 +105,35 @@ impl Locks {
         Some(Ok(()))
     }
 
-    /// Puts back an addition that an earlier leader held, on a tally that `open` makes if need be.
+    /// Puts back an addition that an earlier leader held, on an escrow that `open` makes if need be.
     pub fn inherit_addition(
         &mut self,
         participant: &Rc<Participant>,
         (key, increment, adder): (Key, Increment, Adder),
-        open: impl FnOnce(&Key) -> Tally,
+        open: impl FnOnce(&Key) -> Escrow,
     ) {
         if !self.has_writer(&key) {
             self.seize(participant, &key, Want::Add);
             return self.share(participant, open(&key), (increment, adder));
         }
-        let place = self.tally(&key).reserve(participant, increment, adder);
+        let place = self.escrow(&key).reserve(participant, increment, adder);
         participant.holdings.note_addition(key, place, adder);
     }
 
     pub fn increment(&self, addition: &Addition) -> &Increment {
         match self.rows.get(&addition.key).map(|lock| &lock.holders.hold) {
-            Some(Hold::Shared(tally)) => tally.increment(addition.place),
-            _ => unreachable!("an addition has a tally"),
+            Some(Hold::Shared(escrow)) => escrow.increment(addition.place),
+            _ => unreachable!("an addition has an escrow"),
         }
     }
 
-    /// See [`Tally::has_shown`].
+    /// See [`Escrow::has_shown`].
     pub fn has_shown(&mut self, addition: &Addition, at: Timestamp) -> bool {
-        self.tally(&addition.key).has_shown(at)
+        self.escrow(&addition.key).has_shown(at)
     }
 
     pub fn commit(&mut self, Addition { key, place, .. }: Addition, part: PartId, at: Timestamp) {
-        self.tally(&key).commit(place, part, at);
+        self.escrow(&key).commit(place, part, at);
         *self.folding.entry(part.txn).or_default() += 1;
         self.ripen(key);
     }
@@ -144,7 +144,7 @@ impl Locks {
     }
 
     pub fn cancel(&mut self, Addition { key, place, .. }: Addition) {
-        self.tally(&key).cancel(place);
+        self.escrow(&key).cancel(place);
         self.ripen(key.clone());
         self.review(key);
     }
@@ -154,11 +154,11 @@ impl Locks {
     pub fn fold(&mut self, max_bytes: usize) -> Vec<Fold> {
         let (mut folds, mut bytes) = (Vec::with_capacity(self.ripe.len()), 0);
         while let Some(key) = self.ripe.pop_front() {
-            let Some(tally) = self.rows.get_mut(&key).and_then(Lock::tally) else {
+            let Some(escrow) = self.rows.get_mut(&key).and_then(Lock::escrow) else {
                 self.held_up.remove(&key);
                 continue;
             };
-            while let Some((part, at, write)) = tally.fold(self.settled_through) {
+            while let Some((part, at, write)) = escrow.fold(self.settled_through) {
                 bytes += key.as_bytes().len() + write.size_bytes();
                 folds.push(Fold {
                     part,
@@ -172,7 +172,7 @@ impl Locks {
                     return folds;
                 }
             }
-            match tally.next_to_fold() {
+            match escrow.next_to_fold() {
                 Some(_) => self.held_up.insert(key),
                 None => self.held_up.remove(&key),
             };
@@ -201,7 +201,7 @@ impl Locks {
     }
 
     pub fn retire(&mut self, key: Key) {
-        let txn = self.tally(&key).retire();
+        let txn = self.escrow(&key).retire();
         match self.folding.get_mut(&txn) {
             Some(count @ 2..) => *count -= 1,
             _ => drop(self.folding.remove(&txn)),
@@ -218,32 +218,32 @@ impl Locks {
         self.ripened.notify();
     }
 
-    /// The tally has shrunk, so a waiter may fit now.
+    /// The escrow has shrunk, so a waiter may fit now.
     fn review(&mut self, key: Key) {
         let lock = self.lock(&key);
         lock.queue.nudge();
-        if lock.tally().is_some_and(|tally| tally.is_empty()) {
+        if lock.escrow().is_some_and(|escrow| escrow.is_empty()) {
             self.amend(key, |lock| lock.holders.hold = Hold::Free);
         }
     }
 
-    pub(super) fn tally(&mut self, key: &Key) -> &mut Tally {
-        self.lock(key).tally().expect("an addition has a tally")
+    pub(super) fn escrow(&mut self, key: &Key) -> &mut Escrow {
+        self.lock(key).escrow().expect("an addition has an escrow")
     }
 }
 
 impl Lock {
-    pub(super) fn shared(&self) -> Option<&Tally> {
+    pub(super) fn shared(&self) -> Option<&Escrow> {
         match &self.holders.hold {
             Hold::Free | Hold::Exclusive(..) => None,
-            Hold::Shared(tally) => Some(tally),
+            Hold::Shared(escrow) => Some(escrow),
         }
     }
 
-    fn tally(&mut self) -> Option<&mut Tally> {
+    fn escrow(&mut self) -> Option<&mut Escrow> {
         match &mut self.holders.hold {
             Hold::Free | Hold::Exclusive(..) => None,
-            Hold::Shared(tally) => Some(tally),
+            Hold::Shared(escrow) => Some(escrow),
         }
     }
 }

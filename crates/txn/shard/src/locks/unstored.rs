@@ -46,11 +46,11 @@ impl Locks {
 
     /// Releases rows that have been spilled. The store has those, and so all that they replace.
     pub fn release_spilled(&mut self, writer: &Rc<Participant>, keys: Vec<Key>) {
-        let (pin, write) = (Some(Mode::Update), None);
+        let (row_lock, write) = (Some(Mode::Update), None);
         for key in keys {
             self.amend(key, |lock| {
                 lock.unstored.clear();
-                lock.holders.lower(writer, Held { pin, write });
+                lock.holders.lower(writer, Held { row_lock, write });
             });
         }
     }

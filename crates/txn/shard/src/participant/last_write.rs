@@ -8,11 +8,11 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct LastWrite {
     pub rows: Vec<(Slot, Written)>,
-    pub course: Course,
+    pub status: WriteStatus,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub enum Course {
+pub enum WriteStatus {
     #[default]
     Running,
     /// It stopped with an earlier leader, and its next copy goes on from there.
@@ -32,40 +32,40 @@ impl LastWrite {
     }
 
     pub fn written(&self) -> Result<Vec<Written>, Refusal> {
-        match self.course {
-            Course::Forgotten => Err(Refusal::LocksLost),
+        match self.status {
+            WriteStatus::Forgotten => Err(Refusal::LocksLost),
             _ => Ok(self.rows.iter().map(|(_, it)| it.clone()).collect()),
         }
     }
 
     pub fn answer(&self) -> Option<Result<Vec<Written>, Refusal>> {
-        match &self.course {
-            Course::Running | Course::Interrupted => None,
-            Course::Done | Course::Forgotten => Some(self.written()),
-            Course::Refused(why) => Some(Err(Refusal::clone(why))),
+        match &self.status {
+            WriteStatus::Running | WriteStatus::Interrupted => None,
+            WriteStatus::Done | WriteStatus::Forgotten => Some(self.written()),
+            WriteStatus::Refused(why) => Some(Err(Refusal::clone(why))),
         }
     }
 
     /// The rows of the slots up to `last`, and those above.
     pub fn split_at(self, last: Slot) -> [Self; 2] {
-        let Self { rows, course } = self;
+        let Self { rows, status } = self;
         let (lower, upper) = rows.into_iter().partition(|(slot, _)| *slot <= last);
         [lower, upper].map(|rows| {
-            let course = course.clone();
-            Self { rows, course }
+            let status = status.clone();
+            Self { rows, status }
         })
     }
 
     /// As another leader should find it.
     pub fn interrupted(&self) -> Self {
-        let course = match &self.course {
-            Course::Running => Course::Interrupted,
-            course => course.clone(),
+        let status = match &self.status {
+            WriteStatus::Running => WriteStatus::Interrupted,
+            status => status.clone(),
         };
-        let rows = match course {
-            Course::Refused(_) => Vec::new(),
+        let rows = match status {
+            WriteStatus::Refused(_) => Vec::new(),
             _ => self.rows.clone(),
         };
-        Self { rows, course }
+        Self { rows, status }
     }
 }

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 pub enum Stage {
     /// Its writes are only in memory. It has no commit timestamp yet, so readers ignore them.
     Writing,
-    /// It will never prepare, and keeps its locks only for its rerun. Its requests get this refusal.
+    /// It will never prepare, and keeps its locks only for its retry. Its requests get this refusal.
     Failed(Refusal),
     /// From here on only the oracle can say how it ends. Its writes are being logged.
     Preparing { ticket: Ticket },

@@ -3,18 +3,18 @@
 use std::collections::BTreeSet;
 
 use base::{Slot, TableId, TxnId};
-use protocol::{Principals, Stay};
+use protocol::{LockIncarnation, Principals};
 use serde::{Deserialize, Serialize};
 
 use super::{LastWrite, Stage};
-use crate::journal::Journal;
 use crate::own_history::OwnHistory;
+use crate::undo_log::UndoLog;
 
 /// It is handed over as it is. Whatever a leader can do without belongs in the
 /// [`Participant`](super::Participant).
 #[derive(Clone, Serialize, Deserialize)]
 pub struct TxnState {
-    pub stay: Stay,
+    pub lock_incarnation: LockIncarnation,
     pub stage: Stage,
     /// The first of its runs.
     pub seniority: TxnId,
@@ -26,14 +26,14 @@ pub struct TxnState {
     pub last_write: LastWrite,
     /// The tables in which it has taken the strongest lock on any row. See [`crate::owners`].
     pub owned_tables: BTreeSet<TableId>,
-    pub journal: Journal,
+    pub undo_log: UndoLog,
     pub history: OwnHistory,
 }
 
 impl TxnState {
-    pub fn new(txn: TxnId, stay: Stay) -> Self {
+    pub fn new(txn: TxnId, lock_incarnation: LockIncarnation) -> Self {
         Self {
-            stay,
+            lock_incarnation,
             stage: Stage::Writing,
             seniority: txn,
             is_standing: false,
@@ -41,7 +41,7 @@ impl TxnState {
             writes: 0,
             last_write: LastWrite::default(),
             owned_tables: BTreeSet::new(),
-            journal: Journal::default(),
+            undo_log: UndoLog::default(),
             history: OwnHistory::default(),
         }
     }
@@ -50,7 +50,7 @@ impl TxnState {
     /// transaction, at the same progress, even if it has none of its rows.
     pub fn split_at(self, last: Slot) -> [Self; 2] {
         let Self {
-            stay,
+            lock_incarnation,
             stage,
             seniority,
             is_standing,
@@ -58,11 +58,11 @@ impl TxnState {
             writes,
             last_write,
             owned_tables,
-            journal,
+            undo_log,
             history,
         } = self;
-        let half = |last_write, journal, history| Self {
-            stay,
+        let half = |last_write, undo_log, history| Self {
+            lock_incarnation,
             stage: stage.clone(),
             seniority,
             is_standing,
@@ -70,15 +70,15 @@ impl TxnState {
             writes,
             last_write,
             owned_tables: owned_tables.clone(),
-            journal,
+            undo_log,
             history,
         };
         let [lower_write, upper_write] = last_write.split_at(last);
-        let [lower_journal, upper_journal] = journal.split_at(last);
+        let [lower_undo_log, upper_undo_log] = undo_log.split_at(last);
         let [lower_history, upper_history] = history.split_at(last);
         [
-            half(lower_write, lower_journal, lower_history),
-            half(upper_write, upper_journal, upper_history),
+            half(lower_write, lower_undo_log, lower_history),
+            half(upper_write, upper_undo_log, upper_history),
         ]
     }
 }

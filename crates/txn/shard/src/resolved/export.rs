@@ -12,7 +12,7 @@ use types::Increment;
 use super::walk::{Cursor, Late};
 use crate::Shards;
 use crate::machine::{Changes, PartId};
-use crate::seat::Seat;
+use crate::replica::Replica;
 
 /// One change to one row.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -78,20 +78,20 @@ impl Shards {
     pub(crate) fn serve_discards(&self, server: &Server) {
         let shards = self.clone();
         server.serve(move |AskDiscards { route, cut, from }| {
-            let seat = shards.fenced_leader(route.shard, route.slots);
-            async move { Some(seat?.discards(route.slots, cut, from).await) }
+            let replica = shards.fenced_leader(route.shard, route.slots);
+            async move { Some(replica?.discards(route.slots, cut, from).await) }
         });
     }
 
-    fn fenced_leader(&self, shard: ShardId, slots: SlotRange) -> Option<Rc<Seat>> {
-        let seat = self
-            .seat(shard)
+    fn fenced_leader(&self, shard: ShardId, slots: SlotRange) -> Option<Rc<Replica>> {
+        let replica = self
+            .replica(shard)
             .filter(|_| self.node.bulletin.is_fenced())?;
-        (seat.leader()?.slots == slots).then_some(seat)
+        (replica.leader()?.slots == slots).then_some(replica)
     }
 }
 
-impl Seat {
+impl Replica {
     async fn discards(&self, slots: SlotRange, cut: Timestamp, from: Bookmark) -> DiscardPage {
         let from = match from.0 {
             Stage::Prepared(listed) => return self.prepared_discards(listed),

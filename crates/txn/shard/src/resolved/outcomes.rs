@@ -10,7 +10,7 @@ use base::{Timestamp, TxnId};
 use oracle::Ticket;
 
 use crate::leader::Leader;
-use crate::seat::Seat;
+use crate::replica::Replica;
 
 #[derive(Default)]
 pub struct LostOutcome(Cell<bool>);
@@ -33,7 +33,7 @@ impl Leader {
     }
 }
 
-impl Seat {
+impl Replica {
     /// A recovery that has noted it needs to be told no more.
     pub fn lacks_outcome(&self) -> bool {
         let incarnation = self.node.bulletin.incarnation();

@@ -8,7 +8,7 @@ use base::{SlotRange, Timestamp};
 
 use crate::leader::Leader;
 use crate::machine::Command;
-use crate::seat::Seat;
+use crate::replica::Replica;
 use crate::shards::DataNode;
 
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
@@ -25,19 +25,21 @@ pub struct Spreading {
     everywhere: Cell<Option<(SlotRange, Timestamp)>>,
 }
 
-pub async fn publish(node: Rc<DataNode>, seats: impl Fn() -> Vec<Rc<Seat>>) {
+pub async fn publish(node: Rc<DataNode>, replicas: impl Fn() -> Vec<Rc<Replica>>) {
     loop {
         node.host.sleep(node.settings.resolve_every).await;
-        if node.bulletin.is_fenced() || !seats().iter().any(|seat| seat.is_due_to_resolve()) {
+        if node.bulletin.is_fenced()
+            || !replicas().iter().any(|replica| replica.is_due_to_resolve())
+        {
             continue;
         }
         if let Ok(now) = node.oracle.now().await {
-            (seats().iter()).for_each(|seat| seat.begin_to_resolve(now.timestamp));
+            (replicas().iter()).for_each(|replica| replica.begin_to_resolve(now.timestamp));
         }
     }
 }
 
-impl Seat {
+impl Replica {
     fn is_due_to_resolve(&self) -> bool {
         let state = self.state.borrow();
         self.node.bulletin.want(state.last_commit);
@@ -46,14 +48,14 @@ impl Seat {
 
     /// `now` must have been issued.
     fn begin_to_resolve(self: &Rc<Self>, now: Timestamp) {
-        let (Some(leader), Some(tenure)) = (self.leader(), self.tenure()) else {
+        let (Some(leader), Some(leader_term)) = (self.leader(), self.leader_term()) else {
             return;
         };
-        if self.is_due_to_resolve() && !tenure.spreading.is_resolving.replace(true) {
-            let seat = self.clone();
+        if self.is_due_to_resolve() && !leader_term.spreading.is_resolving.replace(true) {
+            let replica = self.clone();
             self.node.host.spawn(async move {
-                let _next_time = leader.within_term(seat.resolve(&leader, now)).await;
-                tenure.spreading.is_resolving.set(false);
+                let _next_time = leader.within_term(replica.resolve(&leader, now)).await;
+                leader_term.spreading.is_resolving.set(false);
             });
         }
     }
@@ -86,8 +88,8 @@ impl Seat {
     /// If this replica leads: some slots, and what each of their voters has resolved on its own disk.
     /// It lags by one call.
     pub fn resolved_everywhere(&self) -> Option<(SlotRange, Timestamp)> {
-        let (tenure, state) = (self.tenure()?, self.state.borrow());
-        let (spreading, replicas) = (&tenure.spreading, &self.node.replicas);
+        let (leader_term, state) = (self.leader_term()?, self.state.borrow());
+        let (spreading, replicas) = (&leader_term.spreading, &self.node.replicas);
         if let Some((index, slots, resolved)) = spreading.awaited.get() {
             if !replicas.is_on_every_voter(self.shard.into(), index)
                 && !base::planted!("forget-history-that-a-voter-needs")

@@ -14,7 +14,7 @@ use storage::{Batch, Space};
 
 use super::walk::{Cursor, Late};
 use crate::machine::{Command, Replicated};
-use crate::seat::{Seat, Tenure};
+use crate::replica::{LeaderTerm, Replica};
 use crate::versions::{self, RowWrite, Version};
 
 #[derive(Serialize, Deserialize)]
@@ -75,7 +75,7 @@ impl Replicated {
     }
 }
 
-impl Seat {
+impl Replica {
     /// The gap that this replica must roll back before it serves. Behind a fence it may lack commits from
     /// before that gap, and so must not claim to have resolved it.
     pub fn gap_ahead(&self) -> Option<Gap> {
@@ -85,15 +85,20 @@ impl Seat {
     }
 
     /// Rolls back, and then serves.
-    pub async fn roll_back(self: Rc<Self>, tenure: Rc<Tenure>, slots: SlotRange, gap: Gap) {
-        if self.log_rollback(&tenure, slots, gap).await.is_ok() {
-            self.serve(&tenure, slots, None);
+    pub async fn roll_back(
+        self: Rc<Self>,
+        leader_term: Rc<LeaderTerm>,
+        slots: SlotRange,
+        gap: Gap,
+    ) {
+        if self.log_rollback(&leader_term, slots, gap).await.is_ok() {
+            self.serve(&leader_term, slots, None);
         }
     }
 
     async fn log_rollback(
         &self,
-        tenure: &Tenure,
+        leader_term: &LeaderTerm,
         slots: SlotRange,
         gap: Gap,
     ) -> Result<(), Deposed> {
@@ -105,10 +110,12 @@ impl Seat {
                 base::rare!("shard: a recovery discards versions");
                 count += page.versions.len();
                 let retractions = Vec::from_iter(page.versions.into_iter().map(Retraction::from));
-                (tenure.log(&Command::RollBack(Rollback::Versions(retractions)))).await?;
+                (leader_term.log(&Command::RollBack(Rollback::Versions(retractions)))).await?;
             }
         }
-        tenure.log(&Command::RollBack(Rollback::End(gap))).await?;
+        leader_term
+            .log(&Command::RollBack(Rollback::End(gap)))
+            .await?;
         let (shard, cut) = (self.shard.0, gap.cut.0);
         tracing::warn!(shard, cut, versions = count, "rolled back for a recovery");
         Ok(())

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use storage::{DiskError, Space, View};
 
-use crate::seat::Seat;
+use crate::replica::Replica;
 use crate::spill::Spills;
 use crate::versions::{self, Version, Versions};
 
@@ -53,7 +53,7 @@ pub struct Page {
     bytes: usize,
 }
 
-impl Seat {
+impl Replica {
     /// Reads off this thread the next of the versions in `slots` that had not committed by `cut`.
     pub(super) async fn later_than(&self, cut: Timestamp, slots: SlotRange, from: Cursor) -> Page {
         let (node, group) = (&self.node, self.shard.into());

@@ -12,11 +12,11 @@
 //! At READ COMMITTED the version that a spill replaces may be newer than the spill's stamp.
 
 mod lane;
-mod notes;
 mod pieces;
-mod pins;
-mod sight;
+mod row_locks;
 mod undo;
+mod undo_records;
+mod visibility;
 mod writers;
 
 use std::collections::BTreeMap;
@@ -29,8 +29,8 @@ use serde::{Deserialize, Serialize};
 use storage::{Batch, DiskError, Space, View};
 
 pub use self::lane::BulkLane;
-pub use self::sight::Sight;
 pub use self::undo::Undo;
+pub use self::visibility::Visibility;
 pub use self::writers::UnderWay;
 use crate::machine::SPILL;
 
@@ -100,7 +100,7 @@ impl Spills {
         self.committed.get(&TxnId(stamp)).copied().unwrap_or(stamp)
     }
 
-    /// Forgets commits that every snapshot shows. The store's sieve drops their records.
+    /// Forgets commits that every snapshot shows. The store's compaction filter drops their records.
     pub fn forget(&mut self, horizon: Timestamp) {
         while (self.committed.first_key_value()).is_some_and(|(_, at)| *at < horizon) {
             base::rare!("shard: a spill's commit is forgotten");

@@ -101,7 +101,7 @@ impl Leader {
     }
 
     /// Whether a view that was frozen while `spiller` was open may have lost rows since. Once it is
-    /// undone, a sieve takes its stamps at their word, and the view still has them.
+    /// undone, a compaction filter takes its stamps at their word, and the view still has them.
     pub fn may_have_sifted(&self, spiller: TxnId) -> bool {
         spiller.start() < self.spills.borrow().hold_back(self.bounds.get().horizon)
     }
@@ -202,7 +202,7 @@ impl<'a> Page<'a> {
         self.bytes < self.settings.spill_bytes
     }
 
-    /// Adds a row, if its stored version is the transaction's and it has not been ceded.
+    /// Adds a row, if its stored version is the transaction's and it has not been split off.
     fn take(&mut self, key: &[u8], stored: &[u8]) -> Result<(), DiskError> {
         let (stamp, row) = versions::split(stored)?;
         let is_held = || Key::slot_in(key).is_some_and(|slot| self.slots.contains(slot));

@@ -4,10 +4,10 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use base::{HashSet, Key, TxnId, codec};
-use protocol::{Footing, Mode, Refusal};
+use protocol::{Mode, Refusal, WriteBasis};
 
 use super::lane::Room;
-use crate::footprint::{SMALL_BYTES, TINY_BYTES, pins_cost};
+use crate::footprint::{SMALL_BYTES, TINY_BYTES, row_locks_cost};
 use crate::leader::Leader;
 use crate::machine::Command;
 use crate::participant::Participant;
@@ -34,19 +34,19 @@ impl Leader {
     pub async fn make_room(
         self: &Rc<Self>,
         participant: &Rc<Participant>,
-        footing: Footing,
+        write_basis: WriteBasis,
     ) -> Result<(), Refusal> {
         let (footprint, limit_bytes) = (&participant.footprint, self.node.settings.spill_bytes);
-        match footing {
+        match write_basis {
             // It has no hold on history, which a spill needs.
-            Footing::Blind if footprint.is_too_large(&self.node, limit_bytes) => {
+            WriteBasis::Blind if footprint.is_too_large(&self.node, limit_bytes) => {
                 footprint.is_small().then_some(()).ok_or(Refusal::Busy)
             }
-            Footing::Blind | Footing::Standing => Ok(()),
-            Footing::Snapshot | Footing::Peek | Footing::Newest => {
+            WriteBasis::Blind | WriteBasis::Standing => Ok(()),
+            WriteBasis::Snapshot | WriteBasis::Peek | WriteBasis::Newest => {
                 footprint.check_room(&self.node)?;
-                self.bound_pins(participant);
-                self.spill_notes(participant, SMALL_BYTES).await?;
+                self.bound_row_locks(participant);
+                self.spill_undo_records(participant, SMALL_BYTES).await?;
                 if self.must_spill_fingerprints(participant) {
                     Box::pin(self.spill_fingerprints(participant)).await?;
                 }
@@ -56,9 +56,9 @@ impl Leader {
     }
 
     /// Whether the participant is one of so many small ones that a handover could not log them all.
-    pub fn must_leave_little(&self, participant: &Participant, footing: Footing) -> bool {
+    pub fn must_leave_little(&self, participant: &Participant, write_basis: WriteBasis) -> bool {
         self.node.small_bytes.get() > self.node.settings.max_unspilled_bytes
-            && !matches!(footing, Footing::Blind | Footing::Standing)
+            && !matches!(write_basis, WriteBasis::Blind | WriteBasis::Standing)
             && (participant.footprint.bytes()).max(participant.undo_bytes()) > TINY_BYTES
             && !base::planted!("spill-nothing-small")
     }
@@ -68,28 +68,32 @@ impl Leader {
         self: &Rc<Self>,
         participant: &Rc<Participant>,
     ) -> Result<(), Refusal> {
-        self.spill_notes(participant, TINY_BYTES).await?;
+        self.spill_undo_records(participant, TINY_BYTES).await?;
         match participant.footprint.bytes() > TINY_BYTES {
             true => self.spill_in_turn(participant).await,
             false => Ok(()),
         }
     }
 
-    /// Returns what its pins take.
+    /// Returns what its row locks take.
     pub fn count_notes(&self, participant: &Participant) -> usize {
-        let (pinned, footprint) = (participant.holdings.pinned(), &participant.notes_footprint);
-        let pin_bytes = pins_cost(pinned.keys().len(), pinned.key_bytes());
+        let (row_locked, footprint) = (
+            participant.holdings.row_locked(),
+            &participant.notes_footprint,
+        );
+        let row_lock_bytes = row_locks_cost(row_locked.keys().len(), row_locked.key_bytes());
         footprint.clear();
-        footprint.grow(&self.node, pin_bytes + participant.undo_bytes());
-        pin_bytes
+        footprint.grow(&self.node, row_lock_bytes + participant.undo_bytes());
+        row_lock_bytes
     }
 
-    /// Blankets its pins, if they take too much.
-    pub fn bound_pins(&self, participant: &Rc<Participant>) {
-        let (pin_bytes, settings) = (self.count_notes(participant), &self.node.settings);
+    /// Escalates its row locks to range locks, if they take too much.
+    pub fn bound_row_locks(&self, participant: &Rc<Participant>) {
+        let (row_lock_bytes, settings) = (self.count_notes(participant), &self.node.settings);
         let is_crowded = || self.node.locked_bytes.get() > settings.max_locked_bytes;
-        if pin_bytes >= settings.max_note_bytes || pin_bytes > SMALL_BYTES && is_crowded() {
-            self.locks.borrow_mut().blanket_pins(participant);
+        if row_lock_bytes >= settings.max_note_bytes || row_lock_bytes > SMALL_BYTES && is_crowded()
+        {
+            self.locks.borrow_mut().escalate_row_locks(participant);
             self.count_notes(participant);
             self.count_fingerprints(participant);
         }
@@ -119,7 +123,7 @@ impl Leader {
         if self.goes_in_pieces(&room, participant.footprint.bytes()) {
             return Box::pin(self.spill_in_pieces(participant, room)).await;
         }
-        // Once it is open it holds the sieve back, but not before.
+        // Once it is open it holds the compaction filter back, but not before.
         self.check_horizon(participant.txn.start())?;
         self.spill(participant, Some(room));
         Ok(())
@@ -227,8 +231,11 @@ impl Leader {
     pub fn keepers(&self, asker: &Participant, key: &Key, mode: Mode) -> Vec<TxnId> {
         let spiller = self.spiller(key, asker.txn);
         let spiller = spiller.filter(|it| mode > Mode::KeyShare || self.has_spilled_key(*it, key));
-        let blanketers = self.locks.borrow().blanketers(asker, key, mode, self);
-        spiller.into_iter().chain(blanketers).collect()
+        let range_lock_holders = self
+            .locks
+            .borrow()
+            .range_lock_holders(asker, key, mode, self);
+        spiller.into_iter().chain(range_lock_holders).collect()
     }
 
     /// The row's newest version, if `txn` has spilled it and not committed.

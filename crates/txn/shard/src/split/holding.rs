@@ -1,7 +1,7 @@
 //! Which slots a shard holds, as its own log says.
 
 use base::{ShardId, Slot, SlotRange, Timestamp};
-use protocol::Heir;
+use protocol::Child;
 use serde::{Deserialize, Serialize};
 
 use super::Sizes;
@@ -10,12 +10,12 @@ use super::parcel::{Parcel, Position};
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Holding {
     title: Title,
-    /// Those that it has ceded slots to, oldest first. With no slots, those that it must give way to.
-    pub heirs: Vec<Heir>,
+    /// Those that it has handed slots to, oldest first. With no slots, those that it must give way to.
+    pub children: Vec<Child>,
     /// How much the newest of them had received.
     handed: Option<Position>,
-    /// It cedes nothing more to this heir, or to an older one.
-    pub last_heir: Option<ShardId>,
+    /// It hands nothing more to this child, or to an older one.
+    pub last_child: Option<ShardId>,
     pub sizes: Sizes,
 }
 
@@ -32,29 +32,29 @@ enum Title {
 pub enum Step {
     /// The first command of a shard that the cluster was laid out with.
     Found(SlotRange),
-    /// A source's leader has stopped, having promised nothing above this.
+    /// A parent's leader has stopped, having promised nothing above this.
     Pause(Timestamp),
-    /// Like `Cede`, but the rows are not kept. It is found only in the logs of earlier versions.
-    CedeOutright(Cut),
-    /// Nothing will be ceded to this heir.
+    /// Like `SplitOff`, but the rows are not kept. It is found only in the logs of earlier versions.
+    SplitOffOutright(Cut),
+    /// Nothing will be handed to this child.
     CallOff(ShardId),
-    /// An heir takes in a parcel, if it is the next.
+    /// A child takes in a parcel, if it is the next.
     Receive(Parcel),
-    /// An heir takes up its slots, if it has received exactly what was handed.
+    /// A child takes up its slots, if it has received exactly what was handed.
     Inherit(SlotRange, Position),
-    /// A last copy gives up whatever it holds from this shard's first slot on. It had ceded those
+    /// A last copy gives up whatever it holds from this shard's first slot on. It had split off those
     /// slots, in entries that were lost.
-    Relinquish(Heir),
-    /// A source gives up the heir's slots, unless that was called off, and keeps their rows for it.
-    Cede(Cut),
-    /// Every copy of this heir has its rows, so the source may drop them.
+    Relinquish(Child),
+    /// A parent gives up the child's slots, unless that was called off, and keeps their rows for it.
+    SplitOff(Cut),
+    /// Every copy of this child has its rows, so the parent may drop them.
     Release(ShardId),
 }
 
 #[derive(Serialize, Deserialize)]
 pub struct Cut {
-    pub heir: Heir,
-    /// How much the heir has received.
+    pub child: Child,
+    /// How much the child has received.
     pub handed: Position,
     /// How much its rows take.
     pub bytes: u64,
@@ -80,58 +80,59 @@ impl Holding {
     }
 }
 
-/// As a source.
+/// As a parent.
 impl Holding {
-    /// What would be left if it ceded to `heir`, provided that it may.
-    pub fn without(&self, heir: &Heir) -> Option<SlotRange> {
-        let (SlotRange { first, last }, ceded) = (self.slots()?, heir.route.slots);
-        let is_upper_part = first < ceded.first && ceded.first <= last && ceded.last == last;
-        let is_open = self.last_heir < Some(heir.route.shard);
-        let last = Slot(ceded.first.0.saturating_sub(1));
+    /// What would be left if it split off `child`, provided that it may.
+    pub fn without(&self, child: &Child) -> Option<SlotRange> {
+        let (SlotRange { first, last }, child_slots) = (self.slots()?, child.route.slots);
+        let is_upper_part =
+            first < child_slots.first && child_slots.first <= last && child_slots.last == last;
+        let is_open = self.last_child < Some(child.route.shard);
+        let last = Slot(child_slots.first.0.saturating_sub(1));
         (is_upper_part && is_open).then_some(SlotRange { first, last })
     }
 
-    /// Returns the slots that are left, if it cedes.
-    pub fn cede(&mut self, heir: Heir, handed: Position, bytes: u64) -> Option<SlotRange> {
-        let kept = self.without(&heir)?;
+    /// Returns the slots that are left, if it splits.
+    pub fn split_off(&mut self, child: Child, handed: Position, bytes: u64) -> Option<SlotRange> {
+        let kept = self.without(&child)?;
         self.title = Title::Holds(kept);
-        self.close(heir.route.shard);
-        self.heirs.push(heir);
+        self.close(child.route.shard);
+        self.children.push(child);
         self.handed = Some(handed);
         self.sizes = (self.sizes).scaled_to(self.sizes.total_bytes().saturating_sub(bytes));
         Some(kept)
     }
 
-    /// Returns the slots that are left, if it held any of the heir's. One that has no slots yet gives
+    /// Returns the slots that are left, if it held any of the child's. One that has no slots yet gives
     /// them up as it inherits.
-    pub fn relinquish(&mut self, mut heir: Heir) -> Option<SlotRange> {
+    pub fn relinquish(&mut self, mut child: Child) -> Option<SlotRange> {
         let Some(SlotRange { first, last }) = self.slots() else {
-            self.heirs.push(heir);
+            self.children.push(child);
             return None;
         };
-        let cut = heir.route.slots.first;
-        if cut <= first || last < cut || base::planted!("salvage-with-ceded-slots") {
+        let cut = child.route.slots.first;
+        if cut <= first || last < cut || base::planted!("recover-with-split-off-slots") {
             return None;
         }
-        heir.route.slots.last = last;
+        child.route.slots.last = last;
         let last = Slot(cut.0 - 1);
         self.title = Title::Holds(SlotRange { first, last });
-        self.heirs.push(heir);
+        self.children.push(child);
         self.handed = None;
         self.slots()
     }
 
-    pub fn close(&mut self, heir: ShardId) {
-        self.last_heir = self.last_heir.max(Some(heir));
+    pub fn close(&mut self, child: ShardId) {
+        self.last_child = self.last_child.max(Some(child));
     }
 
-    /// The one heir that may not know yet that it has inherited.
-    pub fn newest_heir(&self) -> Option<(Heir, Position)> {
-        self.heirs.last().cloned().zip(self.handed)
+    /// The one child that may not know yet that it has inherited.
+    pub fn newest_child(&self) -> Option<(Child, Position)> {
+        self.children.last().cloned().zip(self.handed)
     }
 }
 
-/// As an heir.
+/// As a child.
 impl Holding {
     pub fn received(&self) -> Option<Position> {
         match self.title {
@@ -141,7 +142,7 @@ impl Holding {
     }
 
     /// Whether a parcel that starts at `from` comes next. A later attempt replaces an earlier, and
-    /// a source begins none once it has proposed to cede, unless the heir has lost what was ceded.
+    /// a parent begins none once it has proposed to split, unless the child has lost what was split off.
     pub fn awaits(&self, from: Position) -> bool {
         match self.title {
             Title::Empty => from.is_start(),
@@ -163,8 +164,8 @@ impl Holding {
             return None;
         }
         self.title = Title::Holds(slots);
-        for heir in std::mem::take(&mut self.heirs) {
-            self.relinquish(heir);
+        for child in std::mem::take(&mut self.children) {
+            self.relinquish(child);
         }
         self.slots()
     }
@@ -178,24 +179,26 @@ mod tests {
     use super::*;
     use protocol::Route;
 
-    fn cedes(source: &mut Holding, heir: u32, first: u32, last: u32) -> bool {
-        let (shard, first, last) = (ShardId(heir), Slot(first), Slot(last));
+    fn splits_off(parent: &mut Holding, child: u32, first: u32, last: u32) -> bool {
+        let (shard, first, last) = (ShardId(child), Slot(first), Slot(last));
         let (slots, replicas) = (SlotRange { first, last }, Vec::new());
         let (route, term) = (Route { shard, slots }, Term(1));
         let handed = Position::start(Attempt { term, number: 1 });
-        source.cede(Heir { route, replicas }, handed, 0).is_some()
+        parent
+            .split_off(Child { route, replicas }, handed, 0)
+            .is_some()
     }
 
     #[test]
-    fn a_source_cedes_only_its_upper_part_and_nothing_once_it_has_called_that_off() {
-        let source = &mut Holding::default();
-        source.found(SlotRange::ALL);
-        assert!(!cedes(source, 1, 0, u32::MAX));
-        assert!(!cedes(source, 1, 100, 200));
-        source.close(ShardId(1));
-        assert!(!cedes(source, 1, 100, u32::MAX));
-        assert!(cedes(source, 2, 100, u32::MAX));
-        assert!(!cedes(source, 3, 100, u32::MAX));
-        assert!(cedes(source, 3, 50, 99));
+    fn a_parent_splits_off_only_its_upper_part_and_nothing_once_it_has_called_that_off() {
+        let parent = &mut Holding::default();
+        parent.found(SlotRange::ALL);
+        assert!(!splits_off(parent, 1, 0, u32::MAX));
+        assert!(!splits_off(parent, 1, 100, 200));
+        parent.close(ShardId(1));
+        assert!(!splits_off(parent, 1, 100, u32::MAX));
+        assert!(splits_off(parent, 2, 100, u32::MAX));
+        assert!(!splits_off(parent, 3, 100, u32::MAX));
+        assert!(splits_off(parent, 3, 50, 99));
     }
 }

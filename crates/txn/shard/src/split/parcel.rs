@@ -1,4 +1,4 @@
-//! What a source sends its heir: numbered parcels, which go through the heir's log as they came.
+//! What a parent sends its child: numbered parcels, which go through the child's log as they came.
 
 use std::time::Duration;
 
@@ -9,7 +9,7 @@ use rpc::Method;
 use serde::{Deserialize, Serialize, Serializer};
 use storage::Space;
 
-use crate::machine::{Estate, PartId};
+use crate::machine::{PartId, SplitState};
 
 /// One try at copying, by one leader. Later ones compare higher.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -50,10 +50,10 @@ pub struct Parcel {
 }
 
 impl Verb for Parcel {
-    /// Whether the heir has now received just as far as this. If not, the attempt is over.
+    /// Whether the child has now received just as far as this. If not, the attempt is over.
     type Answer = bool;
     const METHOD: Method = Method::Parcel;
-    const PATIENCE: Duration = Duration::from_secs(1);
+    const TIMEOUT: Duration = Duration::from_secs(1);
 }
 
 #[derive(Serialize, Deserialize)]
@@ -65,14 +65,14 @@ pub enum Item<'a> {
     ),
     Delete(Space, #[serde(serialize_with = "whole")] &'a [u8]),
     /// Replaces that of any earlier cut, and its parts.
-    Estate(Estate),
+    SplitState(SplitState),
     Part(PartId, #[serde(serialize_with = "whole")] &'a [u8]),
-    /// Ends each parcel that is sent again, and overrules the estate: the heir's slots may have gone on
-    /// from a last copy so often.
-    Salvaged(u32),
-    /// Follows an estate: the ticket cutoff, and how far into the oracle's log its finishes reach.
+    /// Ends each parcel that is sent again, and overrules the split state: the child's slots may have
+    /// gone on from a last copy so often.
+    ForciblyRecovered(u32),
+    /// Follows the split state: the ticket cutoff, and how far into the oracle's log its finishes reach.
     Tickets(Timestamp, Option<oracle::Position>),
-    /// Follows an estate: the source's resolved timestamp.
+    /// Follows the split state: the parent's resolved timestamp.
     Resolved(Timestamp),
 }
 

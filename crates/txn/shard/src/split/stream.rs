@@ -1,7 +1,7 @@
-//! The stored keys that an heir is owed: pages of the store, and a backlog of what is written since.
+//! The stored keys that a child is owed: pages of the store, and a backlog of what is written since.
 //!
 //! Each page is read as of its own instant, so no old view of the store is pinned. It is sent before
-//! every change that is still waiting, older or newer. So the last that the heir hears of a key is
+//! every change that is still waiting, older or newer. So the last that the child hears of a key is
 //! its last change, or else a page that nothing has overtaken.
 
 use std::collections::VecDeque;
@@ -12,20 +12,20 @@ use protocol::Route;
 use storage::{Change, DiskError, Space, View};
 
 use super::parcel::Item;
-use crate::{Settings, journal, locks, machine, migration, spill, versions};
+use crate::{Settings, locks, machine, migration, spill, undo_log, versions};
 
 /// One parcel is on its way at a time, so this bounds the rate of writes that a copy keeps up with.
 const MAX_LOTS_IN_PARCEL: usize = 8;
 
-/// Whether the heir of `slots` needs a key. Fingerprints, lots of notes, the records of spills and the
-/// decisions of homes name no slot, so both halves keep them all. The rest of `Space::State` is
+/// Whether the child of `slots` needs a key. Fingerprints, lots of undo records, the records of spills
+/// and the decisions of homes name no slot, so both halves keep them all. The rest of `Space::State` is
 /// handed on from memory, at the cut.
 fn is_owed(slots: SlotRange, space: Space, key: &[u8]) -> bool {
     match versions::slot_of(space, key) {
         Some(slot) => slots.contains(slot),
         None if spill::record_of(key).is_some() => true,
         None if locks::fingerprint_of(key).is_some() => true,
-        None if journal::notes_of(key).is_some() => true,
+        None if undo_log::owner_of_records(key).is_some() => true,
         None => migration::decision_of(key).is_some(),
     }
 }
@@ -40,7 +40,7 @@ pub struct Backlog {
     has_overflowed: bool,
 }
 
-/// The heir took in writes more slowly than the source made them, for too long.
+/// The child took in writes more slowly than the parent made them, for too long.
 pub struct Overflowed;
 
 impl Backlog {
@@ -55,7 +55,7 @@ impl Backlog {
         }
     }
 
-    /// Notes a change that the source has made to its store.
+    /// Notes a change that the parent has made to its store.
     pub fn note(&mut self, space: Space, change: Change<'_>) {
         let (key, item) = match change {
             Change::Put { key, value } => (key, Item::Put(space, key, value)),
@@ -101,43 +101,48 @@ impl Backlog {
     }
 }
 
-/// A walk through a source's store.
+/// A walk through a parent's store.
 pub struct Pages {
     group: GroupId,
     held: SlotRange,
-    ceded: SlotRange,
-    /// The heir that the rows have been kept for, if they were ceded earlier.
-    ward: Option<ShardId>,
+    child_slots: SlotRange,
+    /// The child that the rows have been kept for, if they were split off earlier.
+    retained_for: Option<ShardId>,
     page_bytes: usize,
     /// Those that it has yet to finish, and its next key in the first.
     spaces: &'static [Space],
     next: Vec<u8>,
     /// Of the newest versions that it has passed.
     held_bytes: u64,
-    ceded_bytes: u64,
+    child_bytes: u64,
 }
 
 impl Pages {
-    pub fn new(group: GroupId, held: SlotRange, ceded: SlotRange, settings: &Settings) -> Self {
+    pub fn new(
+        group: GroupId,
+        held: SlotRange,
+        child_slots: SlotRange,
+        settings: &Settings,
+    ) -> Self {
         Self {
             group,
             held,
-            ceded,
-            ward: None,
+            child_slots,
+            retained_for: None,
             // About half of what is read is sent.
             page_bytes: 2 * settings.lot_bytes,
             spaces: &Space::REPLICATED,
             next: Vec::new(),
             held_bytes: 0,
-            ceded_bytes: 0,
+            child_bytes: 0,
         }
     }
 
-    /// A walk through what has been kept of `heir`'s since the cut.
-    pub fn kept_for(heir: Route, group: GroupId, settings: &Settings) -> Self {
+    /// A walk through what has been kept of `child`'s since the cut.
+    pub fn kept_for(child: Route, group: GroupId, settings: &Settings) -> Self {
         Self {
-            ward: Some(heir.shard),
-            ..Self::new(group, heir.slots, heir.slots, settings)
+            retained_for: Some(child.shard),
+            ..Self::new(group, child.slots, child.slots, settings)
         }
     }
 
@@ -156,12 +161,14 @@ impl Pages {
             }
             read_bytes += key.len() + value.len();
             self.weigh(space, key, value);
-            let ward = self.ward.filter(|_| space == Space::State);
-            match ward {
-                Some(_) if machine::item_kept_for(key) == ward => items.extend_from_slice(value),
+            let retained_for = self.retained_for.filter(|_| space == Space::State);
+            match retained_for {
+                Some(_) if machine::item_kept_for(key) == retained_for => {
+                    items.extend_from_slice(value)
+                }
                 // These have changed since the cut.
                 Some(_) if spill::record_of(key).is_some() => {}
-                _ if !is_owed(self.ceded, space, key) => {}
+                _ if !is_owed(self.child_slots, space, key) => {}
                 _ => Item::Put(space, key, value).append_to(&mut items),
             }
             ControlFlow::Continue(())
@@ -172,16 +179,16 @@ impl Pages {
         Ok(items)
     }
 
-    /// The heir's share of a shard of `bytes`, going by what was passed.
+    /// The child's share of a shard of `bytes`, going by what was passed.
     pub fn share_of(&self, bytes: u64) -> u64 {
-        (bytes as f64 * self.ceded_bytes as f64 / self.held_bytes.max(1) as f64) as u64
+        (bytes as f64 * self.child_bytes as f64 / self.held_bytes.max(1) as f64) as u64
     }
 
     fn weigh(&mut self, space: Space, key: &[u8], value: &[u8]) {
         if let (Space::Latest, Some(slot)) = (space, versions::slot_of(space, key)) {
             let bytes = (key.len() + value.len()) as u64;
             self.held_bytes += bytes * u64::from(self.held.contains(slot));
-            self.ceded_bytes += bytes * u64::from(self.ceded.contains(slot));
+            self.child_bytes += bytes * u64::from(self.child_slots.contains(slot));
         }
     }
 }

@@ -69,7 +69,7 @@ pub async fn advance(leader: Rc<Leader>, request: Advance) -> Result<Advanced, R
     let recorded = leader.recorded_draw(&request.key).await?;
     let sequence = leader.open_sequence(&request.key, request.progression, recorded)?;
     let run = match request.motion {
-        Motion::Stay => None,
+        Motion::LockIncarnation => None,
         Motion::Draw(wanted) => sequence.draw(&leader, request.progression, wanted),
         Motion::Jump(to, at) => {
             sequence.jump(&leader, to, at);
@@ -108,7 +108,7 @@ impl Leader {
 
     /// What the oracle has of a sequence, if this shard may have missed some of it.
     async fn recorded_draw(&self, key: &Key) -> Result<Option<Draw>, Refusal> {
-        if self.salvages == 0
+        if self.forced_recoveries == 0
             || self.sequences.borrow().contains_key(key)
             || base::planted!("leap-from-a-stale-row")
         {
@@ -116,7 +116,7 @@ impl Leader {
         }
         let row = self.latest_stored(key).and_then(|version| version.row);
         let leaps = row.map(|row| Position::decode(&row)).transpose()?;
-        if leaps.is_some_and(|(_, leaps)| leaps >= self.salvages) {
+        if leaps.is_some_and(|(_, leaps)| leaps >= self.forced_recoveries) {
             return Ok(None);
         }
         loop {
@@ -147,8 +147,11 @@ impl Leader {
         let row = stored.as_ref().and_then(|version| version.row.as_deref());
         let (position, leaps) = row.map_or(Ok((progression.origin, 0)), Position::decode)?;
         let mut jumped = stored.as_ref().map_or(Timestamp::ZERO, |it| it.committed);
-        let mut position = (leaps..self.salvages).fold(position, |it, _| progression.leap(it));
-        if let Some(draw) = recorded.filter(|it| leaps < self.salvages && it.jumped >= jumped) {
+        let mut position =
+            (leaps..self.forced_recoveries).fold(position, |it, _| progression.leap(it));
+        if let Some(draw) =
+            recorded.filter(|it| leaps < self.forced_recoveries && it.jumped >= jumped)
+        {
             base::rare!("shard: a sequence goes on from what the oracle has");
             let theirs = progression.leap(Position::decode(&draw.row)?.0);
             position = match draw.jumped > jumped {
@@ -159,7 +162,7 @@ impl Leader {
         }
         let state = State {
             position,
-            leaps: self.salvages,
+            leaps: self.forced_recoveries,
             progression,
             jumped,
             proposed_row: stored,
@@ -174,7 +177,7 @@ impl Leader {
             became_logged: Signal::default(),
         });
         (self.sequences.borrow_mut()).insert(key.clone(), sequence.clone());
-        if leaps < self.salvages {
+        if leaps < self.forced_recoveries {
             sequence.propose(self, &sequence.give_back_reserve());
         }
         self.spawn(self.clone().close_when_idle(sequence.clone()));

@@ -1,4 +1,4 @@
-//! Keeps what a change is about to overwrite: in the [journal](crate::journal) for a rollback, and in
+//! Keeps what a change is about to overwrite: in the [undo log](crate::undo_log) for a rollback, and in
 //! the [history](crate::own_history) for a cursor.
 
 use base::Key;
@@ -6,13 +6,13 @@ use protocol::{Change, Mode, ReadViews, Savepoint};
 use types::Increment;
 
 use super::write::Writer;
-use crate::journal::Note;
 use crate::uncommitted::OwnVersion;
+use crate::undo_log::UndoRecord;
 
 impl Writer<'_> {
     pub(super) fn note_before(&self, key: &Key, change: &Change) {
         if let Some(under) = self.noted_under {
-            self.note_in_journal(key, under);
+            self.note_in_undo_log(key, under);
         }
         // A lock turns open additions into a write, which may be of a newer version.
         if let Some(views) = &self.views
@@ -23,15 +23,17 @@ impl Writer<'_> {
         }
     }
 
-    fn note_in_journal(&self, key: &Key, under: Savepoint) {
+    fn note_in_undo_log(&self, key: &Key, under: Savepoint) {
         let (leader, txn) = (self.leader, self.participant.txn);
         let (version, locks) = (self.own_version(key), leader.locks.borrow());
         let mut held = locks.held(txn, key);
-        held.pin = held.pin.max(locks.blanketed_pin(txn, key, &**leader));
+        held.row_lock = held
+            .row_lock
+            .max(locks.row_lock_in_range(txn, key, &**leader));
         if let OwnVersion::Written(_) = version {
             held.write = held.write.max(Some(Mode::NoKeyUpdate));
         }
-        self.participant.journal_mut().note(Note {
+        self.participant.undo_log_mut().note(UndoRecord {
             under,
             key: key.clone(),
             held,

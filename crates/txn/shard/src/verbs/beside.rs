@@ -5,14 +5,14 @@
 
 use base::Key;
 use base::effort::{self, SLICE};
-use protocol::{Doubt, Edit, Effect, Footing, Found};
+use protocol::{Edit, Effect, Found, InDoubtRow, WriteBasis};
 use types::{Bounds, Reservation};
 
 use super::write::Writer;
 use crate::locks::{Adder, Adding};
 
 impl Writer<'_> {
-    /// Whether the newest version is of the row that the statement means. On a snapshot's footing,
+    /// Whether the newest version is of the row that the statement means. On a snapshot's write basis,
     /// only reservable columns may have changed since, and none if a stale row has the statement retried.
     pub(super) fn is_meant(&self, key: &Key, adding: Adding<'_>) -> bool {
         if adding.adder == Adder::Committing {
@@ -28,7 +28,7 @@ impl Writer<'_> {
         {
             return true;
         }
-        if self.footing == Footing::Newest {
+        if self.write_basis == WriteBasis::Newest {
             self.has_met_newer.set(true);
             return latest.is_some_and(|it| it.row.is_some());
         }
@@ -46,7 +46,7 @@ impl Writer<'_> {
 
     /// Whether a row that is not [meant](Self::is_meant) is a conflict at once, rather than waited for.
     pub(super) fn is_outdated(&self, key: &Key) -> bool {
-        self.footing == Footing::Snapshot
+        self.write_basis == WriteBasis::Snapshot
             && !self.will_retry()
             && self.leader.check_horizon(self.caller.snapshot).is_ok()
             && self.row_in_snapshot(key).is_some()
@@ -55,13 +55,13 @@ impl Writer<'_> {
     /// Whether the addition also succeeds on the row as its transaction reads that, however the
     /// additions that are in doubt turn out.
     pub(super) fn fits_snapshot(&self, key: &Key, adding: Adding<'_>) -> bool {
-        if self.footing != Footing::Snapshot {
+        if self.write_basis != WriteBasis::Snapshot {
             return true;
         }
         let (leader, caller) = (self.leader, self.caller);
-        let (row, edits) = match leader.find(caller, &leader.sight(caller), key) {
+        let (row, edits) = match leader.find(caller, &leader.visibility(caller), key) {
             Ok(Found::Certain(Some(row))) => (row, Vec::new()),
-            Ok(Found::InDoubt(Doubt {
+            Ok(Found::InDoubt(InDoubtRow {
                 before: Some(row),
                 edits,
             })) => (row, edits),

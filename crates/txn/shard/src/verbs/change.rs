@@ -3,7 +3,7 @@
 use base::{Key, Timestamp, TxnId};
 use bytes::Bytes;
 use protocol::{
-    Aim, Caller, Change, Footing, Found, IfHeld, Lock, Mode, OnConflict, Refusal, Written,
+    Aim, Caller, Change, Found, IfHeld, Lock, Mode, OnConflict, Refusal, WriteBasis, Written,
     too_large,
 };
 use types::Echo;
@@ -23,14 +23,14 @@ struct Target<'a> {
     row: Option<&'a Bytes>,
     /// The newest version, if it is another's and the snapshot does not show it.
     unseen: Option<&'a Version>,
-    /// Whether the transaction had a pin on it in memory, before this change.
-    was_pinned: bool,
+    /// Whether the transaction had a row lock on it in memory, before this change.
+    had_row_lock: bool,
 }
 
 /// What a change leaves behind.
 enum Mark {
     Nothing,
-    Pin(Mode),
+    RowLock(Mode),
     Row(Option<Bytes>),
 }
 
@@ -75,7 +75,7 @@ impl Writer<'_> {
                 Box::pin(self.mark_replacement(key)).await?;
             }
         }
-        let pin_if_stale = names_a_row(&change).then(|| self.want(&change).mode());
+        let row_lock_if_stale = names_a_row(&change).then(|| self.want(&change).mode());
         let kept_change = self.will_retry().then(|| change.clone());
         let outcome = match self.change_held_row(key, change, before, previewed, &[]) {
             Ok(written) => Ok(written),
@@ -84,7 +84,7 @@ impl Writer<'_> {
         };
         if matches!(outcome, Err(Refusal::Conflict(_))) && self.may_refresh() {
             base::rare!("shard: a writer is told to refresh its snapshot");
-            self.keep_only(key, before, pin_if_stale);
+            self.keep_only(key, before, row_lock_if_stale);
             return Ok(Written::Stale);
         }
         match (outcome, kept_change) {
@@ -104,7 +104,7 @@ impl Writer<'_> {
             }
             _ => !matches!(matches_cheaply(change, &row), Ok(Some(false))),
         };
-        let (written, pin) = match change {
+        let (written, row_lock) = match change {
             Change::Insert(_) | Change::InsertOrFind(_, None) => (Written::Outdated, None),
             Change::InsertOrFind(_, mode) => (Written::Outdated, *mode),
             _ if (self.leader.latest(key).and_then(|it| it.row)).is_some_and(is_wanted) => {
@@ -112,17 +112,17 @@ impl Writer<'_> {
             }
             _ => (Written::Departed, None),
         };
-        self.keep_only(key, before, pin);
+        self.keep_only(key, before, row_lock);
         written
     }
 
     pub(super) fn will_retry(&self) -> bool {
-        self.if_locked == IfLocked::Wait(OnConflict::Retry)
+        self.if_locked == IfLocked::Wait(OnConflict::RetryStatement)
     }
 
     /// For a version that a change works on.
     pub(super) fn note_version(&self, version: &Version) {
-        if self.footing == Footing::Newest && self.is_after_snapshot(version) {
+        if self.write_basis == WriteBasis::Newest && self.is_after_snapshot(version) {
             self.has_met_newer.set(true);
         }
     }
@@ -137,14 +137,14 @@ impl Writer<'_> {
         self.if_locked == IfLocked::Wait(OnConflict::Refresh)
     }
 
-    /// Leaves the transaction with what it had of the row `before`, and with `pin`.
-    fn keep_only(&self, key: &Key, before: Held, pin: Option<Mode>) {
+    /// Leaves the transaction with what it had of the row `before`, and with `row_lock`.
+    fn keep_only(&self, key: &Key, before: Held, row_lock: Option<Mode>) {
         let mut locks = self.leader.locks.borrow_mut();
-        if let Some(mode) = pin {
-            locks.seize(self.participant, key, Want::Pin(mode));
+        if let Some(mode) = row_lock {
+            locks.seize(self.participant, key, Want::RowLock(mode));
         }
-        let pin = before.pin.max(pin);
-        locks.lower(self.participant, key, Held { pin, ..before });
+        let row_lock = before.row_lock.max(row_lock);
+        locks.lower(self.participant, key, Held { row_lock, ..before });
     }
 
     /// The row is held meanwhile, so the second judgement finds the row that the first one did.
@@ -177,7 +177,7 @@ impl Writer<'_> {
         computed: &[Computed],
     ) -> Result<Written, Unjudged> {
         let (leader, participant) = (self.leader, self.participant);
-        if self.footing != Footing::Standing {
+        if self.write_basis != WriteBasis::Standing {
             // For each row, since it may have waited long for this one.
             leader.check_horizon(self.caller.snapshot)?;
         }
@@ -206,7 +206,7 @@ impl Writer<'_> {
             key,
             row: row.as_ref(),
             unseen: replaces.as_ref().filter(is_unseen),
-            was_pinned: before.pin.is_some(),
+            had_row_lock: before.row_lock.is_some(),
         };
         if let (Some(latest), None) = (&replaces, held_bytes) {
             self.note_version(latest);
@@ -215,7 +215,7 @@ impl Writer<'_> {
         let max_row_bytes = leader.node.host.limits().oversize_row_bytes();
         match mark {
             Mark::Nothing => self.keep_only(key, before, None),
-            Mark::Pin(mode) => self.keep_only(key, before, Some(mode)),
+            Mark::RowLock(mode) => self.keep_only(key, before, Some(mode)),
             Mark::Row(Some(row)) if row.len() > max_row_bytes => {
                 return Err(Refusal::Sql(too_large("a row", max_row_bytes)).into());
             }
@@ -251,9 +251,9 @@ impl Writer<'_> {
             Change::Lock(lock) if lock.aim == Aim::Row && lock.mode == Mode::KeyShare => {
                 let (leader, txn) = (self.leader, self.participant.txn);
                 will_retry
-                    && !target.was_pinned
+                    && !target.had_row_lock
                     && leader.owners.may_have_changed(key, self.caller.snapshot)
-                    && (leader.locks.borrow().blanketed_pin(txn, key, &**leader)).is_none()
+                    && (leader.locks.borrow().row_lock_in_range(txn, key, &**leader)).is_none()
                     && was_there()
             }
             // These lock no row that is in their way, and make nothing of its values.
@@ -281,7 +281,7 @@ impl Writer<'_> {
         Ok(match (change, target.row) {
             // Only the coordinator can tell whether a unique column has changed.
             (Change::Lock(lock), Some(row)) if is_news(lock) && !self.will_retry() => {
-                (Mark::Pin(lock.mode), Written::LockedNewer(row.clone()))
+                (Mark::RowLock(lock.mode), Written::LockedNewer(row.clone()))
             }
             (Change::Insert(_), Some(_)) => {
                 return Err(Refusal::Duplicate(target.key.clone()).into());
@@ -290,12 +290,13 @@ impl Writer<'_> {
                 (Mark::Row(Some(new)), Written::Inserted)
             }
             (Change::InsertOrFind(..), Some(_))
-                if self.footing == Footing::Blind && !base::planted!("take-a-repeat-for-new") =>
+                if self.write_basis == WriteBasis::Blind
+                    && !base::planted!("take-a-repeat-for-new") =>
             {
                 return Err(Refusal::Unmatched.into());
             }
             (Change::InsertOrFind(_, mode), Some(row)) => {
-                let mark = mode.map_or(Mark::Nothing, Mark::Pin);
+                let mark = mode.map_or(Mark::Nothing, Mark::RowLock);
                 (mark, Written::Existing(row.clone()))
             }
             (Change::Put(new), _) => (Mark::Row(new), Written::Mutated),
@@ -303,12 +304,12 @@ impl Writer<'_> {
             (Change::Remove(_), _) if base::planted!("remove-what-is-absent-unlocked") => {
                 (Mark::Nothing, Written::Unmatched)
             }
-            (Change::Remove(_), _) => (Mark::Pin(Mode::Update), Written::Unmatched),
+            (Change::Remove(_), _) => (Mark::RowLock(Mode::Update), Written::Unmatched),
             (Change::Lock(Lock { mode, aim, .. }), row)
                 if aim == Aim::Key || row.is_some() && mode == Mode::KeyShare =>
             {
                 let row = row.filter(|_| mode > Mode::KeyShare);
-                (Mark::Pin(mode), Written::Locked(row.cloned()))
+                (Mark::RowLock(mode), Written::Locked(row.cloned()))
             }
             (ref change @ Change::Mutate(ref mutation, ref parameters), _) => {
                 let evaluation = Evaluation {
@@ -320,7 +321,7 @@ impl Writer<'_> {
             }
             (ref change @ Change::Lock(Lock { mode, .. }), _) => {
                 match self.matching_row(target, change, |_| Ok(true))? {
-                    Some(row) => (Mark::Pin(mode), Written::Locked(Some(row))),
+                    Some(row) => (Mark::RowLock(mode), Written::Locked(Some(row))),
                     None => self.unmatched()?,
                 }
             }
@@ -347,8 +348,8 @@ impl Writer<'_> {
     }
 
     fn unmatched(&self) -> Result<(Mark, Written), Refusal> {
-        match self.footing {
-            Footing::Blind => Err(Refusal::Unmatched),
+        match self.write_basis {
+            WriteBasis::Blind => Err(Refusal::Unmatched),
             _ => Ok((Mark::Nothing, Written::Unmatched)),
         }
     }
@@ -365,7 +366,8 @@ impl Writer<'_> {
             Some(_) => self.row_in_snapshot(target.key),
             None => target.row.cloned(),
         };
-        let is_lost = unseen.is_some() || self.footing == Footing::Peek && target.unseen.is_some();
+        let is_lost =
+            unseen.is_some() || self.write_basis == WriteBasis::Peek && target.unseen.is_some();
         match seen {
             Some(row) if !matches(&row)? => Ok(None),
             Some(_) if is_lost && !base::planted!("ignore-write-conflict") => {
@@ -382,7 +384,7 @@ impl Writer<'_> {
     pub(super) fn foregone(&self, key: &Key, change: &Change) -> Result<Option<Written>, Refusal> {
         let leader = self.leader;
         match change {
-            _ if self.footing == Footing::Blind => Ok(None),
+            _ if self.write_basis == WriteBasis::Blind => Ok(None),
             Change::Put(_) | Change::Remove(_) | Change::Lock(Lock { aim: Aim::Key, .. }) => {
                 Ok(None)
             }
@@ -399,7 +401,7 @@ impl Writer<'_> {
                     key,
                     row: latest.row.as_ref(),
                     unseen: Some(&latest).filter(|latest| self.is_unseen(latest)),
-                    was_pinned: false,
+                    had_row_lock: false,
                 };
                 match self.judge(&target, change.clone(), &[]) {
                     Ok((_, written)) => Ok(Some(written)),
@@ -417,7 +419,7 @@ impl Writer<'_> {
                     }
                     caller.snapshot = Timestamp(u64::MAX - 1);
                 }
-                let is_unmatched = match leader.find(caller, &leader.sight(caller), key)? {
+                let is_unmatched = match leader.find(caller, &leader.visibility(caller), key)? {
                     Found::Certain(Some(row)) => matches_cheaply(change, &row)? == Some(false),
                     Found::Certain(None) => true,
                     Found::InDoubt(_) => false,
@@ -447,11 +449,11 @@ impl Writer<'_> {
     }
 
     fn starts_from_snapshot(&self, change: &Change) -> bool {
-        self.footing == Footing::Snapshot && names_a_row(change)
+        self.write_basis == WriteBasis::Snapshot && names_a_row(change)
     }
 
     fn starts_from_newest(&self, change: &Change) -> bool {
-        self.footing == Footing::Newest && names_a_row(change)
+        self.write_basis == WriteBasis::Newest && names_a_row(change)
     }
 
     /// Whether another transaction committed `version` after the snapshot.
@@ -460,7 +462,7 @@ impl Writer<'_> {
     }
 
     pub(super) fn is_unseen(&self, version: &Version) -> bool {
-        matches!(self.footing, Footing::Snapshot | Footing::Peek)
+        matches!(self.write_basis, WriteBasis::Snapshot | WriteBasis::Peek)
             && version.committed != self.caller.txn.start()
             && self.leader.spills.borrow().commit_of(version.committed) > self.caller.snapshot
     }
@@ -470,11 +472,11 @@ impl Writer<'_> {
         if let Some(version) = leader.locks.borrow().unstored(key, self.caller.snapshot) {
             return version.row;
         }
-        let sight = leader.sight(Caller {
+        let visibility = leader.visibility(Caller {
             progress,
             ..self.caller
         });
-        let row = (leader.versions()).row_in_sight(key, leader.latest_stored(key), &sight);
+        let row = (leader.versions()).visible_row(key, leader.latest_stored(key), &visibility);
         leader.node.host.or_halt(row).map(|(_, row)| row)
     }
 }

@@ -1,6 +1,6 @@
-//! How a change comes by its row: at once, by joining a tally, or when its turn comes.
+//! How a change comes by its row: at once, by joining an escrow, or when its turn comes.
 //!
-//! A row that is spilled, or under a blanket, has no lock to queue at. Whoever wants it waits
+//! A row that is spilled, or under a range lock, has no lock to queue at. Whoever wants it waits
 //! *behind* its keeper, holding nothing, so the keeper can always come back to it. So does one that
 //! defers to a statement's [precedence](crate::precedence).
 
@@ -13,7 +13,7 @@ use types::Reservation;
 
 use super::write::{IfLocked, Writer};
 use crate::footprint::WaitingWrite;
-use crate::locks::{Adding, Held, Tally, Temper, Want};
+use crate::locks::{Adding, Escrow, Held, Temper, Want};
 use crate::participant::{Participant, Stage};
 use crate::precedence::{Asking, BRIEF_DEFERRAL, Deferral};
 
@@ -123,7 +123,7 @@ impl Writer<'_> {
             };
             match participant.changed.wait_for(turn).await? {
                 Claim::Granted(_) if self.obstacle(key, change, || before).is_some() => {
-                    base::rare!("shard: a row is spilled or blanketed while it is waited for");
+                    base::rare!("shard: a row is spilled or range-locked while it is waited for");
                     locks.borrow_mut().lower(participant, key, before);
                 }
                 Claim::Granted(_) => return Ok(self.granted(key, change, before)),
@@ -173,12 +173,12 @@ impl Writer<'_> {
             return None;
         }
         let (now, ends) = (self.leader.node.host.now(), &self.brief_deferral_ends);
-        let Held { pin, write } = held();
+        let Held { row_lock, write } = held();
         let deferral = self.leader.deferral(&Asking {
             asker: self.participant,
             key,
             mode: change.mode(),
-            held: pin.max(write),
+            held: row_lock.max(write),
             age: self.age,
             is_retry: self.is_retry,
             defers_briefly: self.will_retry() && ends.get().is_none_or(|it| now < it),
@@ -190,9 +190,9 @@ impl Writer<'_> {
         Some(deferral)
     }
 
-    /// Keeps a rerun from waiting for its own earlier runs, which no deadlock detector would see.
+    /// Keeps a retry from waiting for its own earlier runs, which no deadlock detector would see.
     fn succeed(&self, key: &Key, want: Want) -> Option<Held> {
-        let (rerun, predecessor) = (self.participant, self.predecessor?);
+        let (retry, predecessor) = (self.participant, self.predecessor?);
         let mut locks = self.leader.locks.borrow_mut();
         if let Some(waiter) = locks.participant(predecessor)
             && waiter.waiting.is_queued()
@@ -201,26 +201,27 @@ impl Writer<'_> {
             waiter.enter(Stage::Failed(Refusal::LocksLost));
         }
         let is_earlier_run = |holder: &Rc<Participant>| {
-            (holder.txn == predecessor || holder.is_earlier_run_of(rerun))
+            (holder.txn == predecessor || holder.is_earlier_run_of(retry))
                 && matches!(holder.stage(), Stage::Writing | Stage::Failed(_))
                 && !self.leader.has_spilled(holder.txn)
         };
-        let blockers = locks.blockers(rerun, key, want.mode());
+        let blockers = locks.blockers(retry, key, want.mode());
         let mut earlier_runs = blockers.into_iter().filter(is_earlier_run);
-        earlier_runs.find_map(|earlier| locks.take_over(key, &earlier, (rerun, want)))
+        earlier_runs.find_map(|earlier| locks.take_over(key, &earlier, (retry, want)))
     }
 
-    /// Turns the lock that has just been granted into a tally, if the change is an addition.
+    /// Turns the lock that has just been granted into an escrow, if the change is an addition.
     fn granted(&self, key: &Key, change: &Change, before: Held) -> Claim {
         let locks = &self.leader.locks;
-        let has_locked = before.write.is_some() || before.pin > Some(Mode::KeyShare);
+        let has_locked = before.write.is_some() || before.row_lock > Some(Mode::KeyShare);
         if let Some(adding @ Adding { adder, .. }) = self.adding(change).filter(|_| !has_locked)
             && self.is_meant(key, adding)
             && self.fits_snapshot(key, adding)
-            && let Some(tally) = self.leader.open_tally(key).filter(Tally::is_narrow)
-            && let Reservation::Granted(increment) = tally.judge(adding.mutation, adding.parameters)
+            && let Some(escrow) = self.leader.open_escrow(key).filter(Escrow::is_narrow)
+            && let Reservation::Granted(increment) =
+                escrow.judge(adding.mutation, adding.parameters)
         {
-            (locks.borrow_mut()).share(self.participant, tally, (increment, adder));
+            (locks.borrow_mut()).share(self.participant, escrow, (increment, adder));
             return Claim::Settled(Written::Mutated);
         }
         Claim::Granted(before)
@@ -231,7 +232,7 @@ impl Writer<'_> {
         if !locks.borrow().is_open_to(key) {
             return None;
         }
-        // To wait for the tally to drain would only put the conflict off.
+        // To wait for the escrow to drain would only put the conflict off.
         let conflict = || Err(Refusal::Conflict(key.clone()));
         if !self.is_meant(key, adding) {
             return self.is_outdated(key).then(conflict);
@@ -239,7 +240,7 @@ impl Writer<'_> {
         if !self.fits_snapshot(key, adding) && locks.borrow().would_grant(key, adding) {
             return Some(conflict());
         }
-        let max_bytes = self.leader.node.settings.max_tally_bytes;
+        let max_bytes = self.leader.node.settings.max_escrow_bytes;
         let added = (locks.borrow_mut()).try_add(self.participant, key, adding, max_bytes)?;
         Some((added.map(|()| Claim::Settled(Written::Mutated))).map_err(Refusal::from))
     }
@@ -247,7 +248,7 @@ impl Writer<'_> {
     pub(super) fn want(&self, change: &Change) -> Want {
         match change {
             _ if self.adding(change).is_some() => Want::Add,
-            Change::Lock(lock) => Want::Pin(lock.mode),
+            Change::Lock(lock) => Want::RowLock(lock.mode),
             _ => Want::Write(change.mode()),
         }
     }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use base::effort::{self, BUDGET, Fault, SLICE};
 use bytes::Bytes;
 use futures_lite::future::or;
-use protocol::{Change, Footing, Refusal};
+use protocol::{Change, Refusal, WriteBasis};
 use types::{Mutation, SqlError, Value};
 
 use super::write::Writer;
@@ -134,7 +134,7 @@ impl Job {
 impl Writer<'_> {
     /// Runs `job` off the thread, and stops it as soon as the transaction ends.
     pub(super) async fn compute(&self, job: Job) -> Result<Computed, Refusal> {
-        if self.footing == Footing::Blind {
+        if self.write_basis == WriteBasis::Blind {
             // A client cannot cancel a blind commit, so the statement must be run the ordinary way.
             return Err(Refusal::Unmatched);
         }

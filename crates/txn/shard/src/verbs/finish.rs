@@ -65,7 +65,7 @@ pub async fn finish(leader: Rc<Leader>, request: Finish) {
 
 fn note_owned_rows(leader: &Leader, participant: &Participant, at: Timestamp) {
     let (locks, txn) = (leader.locks.borrow(), participant.txn);
-    // The log, a spill and a blanket do not say how each written row was locked.
+    // The log, a spill and a range lock do not say how each written row was locked.
     if txn.start() <= leader.lease.inherited {
         leader.owners.note_unknown(at);
     } else if leader.has_spilled(txn) || locks.fingerprints.contains_key(&txn) {
@@ -75,7 +75,7 @@ fn note_owned_rows(leader: &Leader, participant: &Participant, at: Timestamp) {
     }
     for key in participant.holdings.keys().iter() {
         let held = locks.held(txn, key);
-        if held.pin.max(held.write) == Some(Mode::Update) && locks.write(txn, key).is_some() {
+        if held.row_lock.max(held.write) == Some(Mode::Update) && locks.write(txn, key).is_some() {
             leader.owners.note(key, at);
         }
     }

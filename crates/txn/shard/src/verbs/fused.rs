@@ -4,7 +4,7 @@ use std::rc::Rc;
 
 use oracle::Ticket;
 use protocol::{
-    Caller, Footing, Fused, OnConflict, Prepare, Prepared, Principals, Progress, Refusal, Write,
+    Caller, Fused, OnConflict, Prepare, Prepared, Principals, Progress, Refusal, Write, WriteBasis,
     Written,
 };
 
@@ -22,7 +22,7 @@ pub async fn fused(
             snapshot: txn.start(),
             progress: None,
         },
-        footing: Footing::Blind,
+        write_basis: WriteBasis::Blind,
         predecessor: None,
         seniority: txn,
         retry_age: None,
@@ -41,9 +41,15 @@ pub async fn fused(
     let (progress, written) = match earlier.filter(|earlier| earlier.has_completed(1)) {
         // An earlier copy has made the changes, perhaps at the leader that handed over to this one.
         Some(earlier) => {
-            let (stay, writes) = (earlier.state().stay, 1);
+            let (lock_incarnation, writes) = (earlier.state().lock_incarnation, 1);
             let written = earlier.state().last_write.written()?;
-            (Progress { stay, writes }, written)
+            (
+                Progress {
+                    lock_incarnation,
+                    writes,
+                },
+                written,
+            )
         }
         None => {
             let wrote = write_rows(&leader, write, IfLocked::Refuse).await?;

@@ -22,13 +22,13 @@ pub async fn holders(leader: Rc<Leader>, request: Holders) -> Result<(Vec<TxnId>
     };
     let holds = |it: &&Rc<Participant>| {
         it.holdings.keys().iter().any(is_within)
-            || it.holdings.pinned().keys().iter().any(is_within)
+            || it.holdings.row_locked().keys().iter().any(is_within)
             || it
                 .holdings
                 .additions()
                 .iter()
                 .any(|addition| is_within(&addition.key))
-            || locks.blanketed_by(it.txn).any(overlaps)
+            || locks.range_locked_by(it.txn).any(overlaps)
             || spills.spans_of(it.txn).iter().any(overlaps)
     };
     let participants = locks.participants();

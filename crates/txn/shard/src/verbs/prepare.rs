@@ -1,6 +1,6 @@
 //! A shard logs a transaction's writes, and gives up its own say in how it ends.
 //!
-//! Only the leader that took the locks acknowledges, or one that they were bequeathed to. One that
+//! Only the leader that took the locks acknowledges, or one that they were handed over to. One that
 //! finds only a prepare in its log refuses, and the coordinator, which has told its client nothing,
 //! aborts.
 
@@ -87,7 +87,7 @@ fn large_footprint(leader: &Leader, txn: TxnId) -> Option<usize> {
     is_large.then(|| participant.footprint.bytes())
 }
 
-/// Logs what is not yet logged of its additions, its writes and its pins.
+/// Logs what is not yet logged of its additions, its writes and its row locks.
 pub async fn log_changes(
     leader: &Rc<Leader>,
     participant: &Rc<Participant>,
@@ -97,34 +97,36 @@ pub async fn log_changes(
     leader.locks.borrow_mut().prepare_additions(participant);
     let (txn, mut numbers) = (participant.txn, participant.next_part()..);
     let mut last = None;
-    let mut log_part = |changes: Changes<(&Key, &RowWrite)>, pins| {
+    let mut log_part = |changes: Changes<(&Key, &RowWrite)>, row_locks| {
         let number = numbers.next().expect("parts are fewer than their numbers");
         let mut command = codec::encode(&Command::Prepare(PartId { txn, number }));
         let part = Part {
             ticket,
             changes,
-            pins,
+            row_locks,
         };
         codec::encode_into(&part, &mut command);
         last = Some(leader.leadership.propose(command));
         number
     };
     let is_unlogged = participant.part().is_none();
-    let pins = is_unlogged.then(|| leader.locks.borrow().pins(participant));
-    let pins = pins.filter(|it| !it.is_empty() && !base::planted!("prepare-without-pins"));
-    let pins = pins.map(|it| it.within(leader.node.settings.spill_bytes).into());
-    let has_writes = is_unlogged && (pins.is_some() || !participant.holdings.keys().is_empty());
+    let row_locks = is_unlogged.then(|| leader.locks.borrow().row_locks(participant));
+    let row_locks =
+        row_locks.filter(|it| !it.is_empty() && !base::planted!("prepare-without-row-locks"));
+    let row_locks = row_locks.map(|it| it.within(leader.node.settings.spill_bytes).into());
+    let has_writes =
+        is_unlogged && (row_locks.is_some() || !participant.holdings.keys().is_empty());
     participant.holdings.log_additions(|addition| {
         let increment = leader.locks.borrow().increment(addition).clone();
         log_part(Changes::Addition(addition.key.clone(), increment), None)
     });
     if is_unlogged && leader.has_spilled(txn) {
         leader.spill(participant, None);
-        participant.note_part(log_part(Changes::Spilled, pins));
+        participant.note_part(log_part(Changes::Spilled, row_locks));
     } else if has_writes {
         let (locks, keys) = (leader.locks.borrow(), participant.holdings.keys());
         let changes = Changes::Writes(locks.writes(txn, &keys));
-        participant.note_part(log_part(changes, pins));
+        participant.note_part(log_part(changes, row_locks));
     }
     if let Some(logged) = last {
         logged.await?;

@@ -8,17 +8,17 @@ use protocol::{Caller, Found, Read, Refusal};
 use types::SqlError;
 
 use crate::leader::Leader;
-use crate::spill::Sight;
+use crate::spill::Visibility;
 use crate::versions::Version;
 
 pub async fn read(leader: Rc<Leader>, Read { caller, keys }: Read) -> Result<Vec<Found>, Refusal> {
     let wide_rows = &leader.node.wide_rows;
     wide_rows.await_turn(&leader.node.host, &keys).await;
     leader.admit(caller).await?;
-    let sight = leader.sight(caller);
+    let visibility = leader.visibility(caller);
     let (mut page, mut bytes) = (Vec::with_capacity(keys.len()), 0);
     for key in &keys {
-        let found = leader.find(caller, &sight, key)?;
+        let found = leader.find(caller, &visibility, key)?;
         let row_bytes = match &found {
             Found::Certain(row) => row.as_ref().map_or(0, |row| row.len()),
             Found::InDoubt(doubt) => doubt.size_bytes(),
@@ -36,17 +36,23 @@ pub async fn read(leader: Rc<Leader>, Read { caller, keys }: Read) -> Result<Vec
 }
 
 impl Leader {
-    pub fn find(&self, reader: Caller, sight: &Sight, key: &Key) -> Result<Found, Refusal> {
+    pub fn find(
+        &self,
+        reader: Caller,
+        visibility: &Visibility,
+        key: &Key,
+    ) -> Result<Found, Refusal> {
         let (latest, locks) = (self.latest_stored(key), self.locks.borrow());
         let locked = locks.get(key).and_then(|lock| lock.as_seen_by(reader));
-        let spilled = |latest: &Version| sight.uncommitted(latest.committed, latest.row.as_deref());
+        let spilled =
+            |latest: &Version| visibility.uncommitted(latest.committed, latest.row.as_deref());
         let mut uncommitted = locked.or_else(|| spilled(latest.as_ref()?));
         if let Some(view) = uncommitted.as_ref().and_then(|_| self.read_view(reader)) {
             self.check_cutoff(reader.txn)?;
             let earlier = uncommitted.map(|now| view.of(self.versions(), key.as_bytes(), now));
             uncommitted = self.node.host.or_halt(earlier.transpose());
         }
-        let stored = self.versions().row_in_sight(key, latest, sight);
+        let stored = self.versions().visible_row(key, latest, visibility);
         let stored = self.node.host.or_halt(stored);
         Ok(match uncommitted {
             Some(uncommitted) => uncommitted.over(stored)?,

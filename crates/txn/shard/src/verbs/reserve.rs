@@ -1,14 +1,14 @@
 //! Additions by transactions whose clients are still at work, and what they do to the row next.
 //!
-//! Such an addition is an *open* reservation in the row's tally, until its transaction prepares. It
+//! Such an addition is an *open* reservation in the row's escrow, until its transaction prepares. It
 //! goes beside any others, which is escrow (O'Neil, 1986). Only one to reservable columns may: any
 //! other could be meant as a lock, so it is an ordinary write and holds its row until its outcome.
 //!
-//! A transaction that wants any more of the row waits until the tally holds only its own additions,
+//! A transaction that wants any more of the row waits until the escrow holds only its own additions,
 //! and those then become an ordinary write.
 
 use base::Key;
-use protocol::{Change, Footing, OnConflict, Refusal, Written};
+use protocol::{Change, OnConflict, Refusal, WriteBasis, Written};
 use types::Echo;
 
 use super::claim::Claim;
@@ -21,16 +21,18 @@ use crate::versions::RowWrite;
 const MAX_OPEN_ADDITIONS: usize = 64;
 
 impl Writer<'_> {
-    /// How `change` would join a tally, if it could.
+    /// How `change` would join an escrow, if it could.
     pub(super) fn adding<'a>(&self, change: &'a Change) -> Option<Adding<'a>> {
         let Change::Mutate(mutation, parameters) = change else {
             return None;
         };
         let is_reservable = mutation.is_reservable() || base::planted!("reserve-any-column");
-        let adder = match self.footing {
-            Footing::Blind => Adder::Committing,
-            Footing::Newest | Footing::Snapshot if is_reservable => Adder::Beside,
-            Footing::Newest | Footing::Snapshot | Footing::Peek | Footing::Standing => return None,
+        let adder = match self.write_basis {
+            WriteBasis::Blind => Adder::Committing,
+            WriteBasis::Newest | WriteBasis::Snapshot if is_reservable => Adder::Beside,
+            WriteBasis::Newest | WriteBasis::Snapshot | WriteBasis::Peek | WriteBasis::Standing => {
+                return None;
+            }
         };
         let is_possible = mutation.echo == Echo::Nothing
             && mutation.is_additive()
@@ -42,10 +44,10 @@ impl Writer<'_> {
         })
     }
 
-    /// A rerun that has lost a race must keep its rows to itself, or it could lose for ever.
+    /// A retry that has lost a race must keep its rows to itself, or it could lose for ever.
     fn may_reserve_more(&self) -> bool {
-        let is_rerun = self.predecessor.is_some() && self.footing == Footing::Snapshot;
-        !(is_rerun && self.if_locked != IfLocked::Wait(OnConflict::Fail))
+        let is_retry = self.predecessor.is_some() && self.write_basis == WriteBasis::Snapshot;
+        !(is_retry && self.if_locked != IfLocked::Wait(OnConflict::Fail))
             && self.participant.holdings.additions().len() < MAX_OPEN_ADDITIONS
             && !self.leader.has_spilled(self.participant.txn)
     }
@@ -66,7 +68,7 @@ impl Writer<'_> {
         let is_alone = || {
             locks
                 .borrow()
-                .has_tally_alone(participant, key, want.mode())
+                .has_escrow_alone(participant, key, want.mode())
         };
         if !is_alone() {
             base::rare!("shard: an adder waits to have its row to itself");
@@ -93,21 +95,21 @@ impl Writer<'_> {
     }
 
     fn add_again(&self, key: &Key, change: &Change) -> bool {
-        let max_bytes = self.leader.node.settings.max_tally_bytes;
+        let max_bytes = self.leader.node.settings.max_escrow_bytes;
         let adding = self.adding(change).filter(|it| it.adder == Adder::Beside);
         let adding = adding.filter(|it| self.fits_snapshot(key, *it));
         let mut locks = self.leader.locks.borrow_mut();
         adding.is_some_and(|adding| locks.add_again(self.participant, key, adding, max_bytes))
     }
 
-    /// Turns its additions, which are all that the tally holds, into a write.
+    /// Turns its additions, which are all that the escrow holds, into a write.
     fn take_added_row(&self, key: &Key) -> Result<(), Refusal> {
         let (leader, participant) = (self.leader, self.participant);
         // The row is gone only if its table has been dropped.
         let latest = leader.latest(key).ok_or(Refusal::LocksLost)?;
         if self.is_unseen(&latest) && !base::planted!("overwrite-what-was-added-unseen") {
             // If it can move its snapshot and try again, the row must not change meanwhile.
-            leader.locks.borrow_mut().close_tally(key);
+            leader.locks.borrow_mut().close_escrow(key);
             return Err(Refusal::Conflict(key.clone()));
         }
         let mut row = latest.row.clone().ok_or(Refusal::LocksLost)?;

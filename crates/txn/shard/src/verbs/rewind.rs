@@ -1,6 +1,6 @@
 //! Takes back what a transaction has done here since a savepoint, and releases the locks.
 //!
-//! Each step bears repeating, and is struck from the journal only once it is done, so another
+//! Each step bears repeating, and is struck from the undo log only once it is done, so another
 //! leader can carry on from any point.
 
 use std::collections::BTreeSet;
@@ -8,15 +8,15 @@ use std::rc::Rc;
 
 use base::{Key, Phase};
 use bytes::Bytes;
-use protocol::{Footing, Mode, Progress, Refusal, Rewind, Savepoint};
+use protocol::{Mode, Progress, Refusal, Rewind, Savepoint, WriteBasis};
 
 use super::write::{ROWS_IN_A_TURN, find_or_enlist};
 use crate::footprint::{SMALL_BYTES, row_cost};
-use crate::journal::{Note, Way};
 use crate::leader::Leader;
 use crate::locks::{Held, Temper, Want};
-use crate::participant::{Course, Participant};
+use crate::participant::{Participant, WriteStatus};
 use crate::uncommitted::OwnVersion;
+use crate::undo_log::{UndoRecord, Way};
 use crate::versions::{RowWrite, Version};
 
 pub async fn rewind(
@@ -32,7 +32,7 @@ pub async fn rewind(
     } else {
         2
     };
-    let participant = find_or_enlist(&leader, caller, Footing::Newest)
+    let participant = find_or_enlist(&leader, caller, WriteBasis::Newest)
         .map_err(|lost| leader.refusals.recall(caller, step).unwrap_or(lost))?;
     let progress = participant.progress_after(caller, step);
     if !participant.begin(progress) {
@@ -49,7 +49,7 @@ pub async fn rewind(
     leader.count_fingerprints(&participant);
     leader.locks.borrow().wake_behind(participant.txn);
     leader.retract_waits();
-    participant.conclude(Course::Done);
+    participant.conclude(WriteStatus::Done);
     Ok(progress)
 }
 
@@ -58,7 +58,7 @@ async fn go_back(
     participant: &Rc<Participant>,
     to: Savepoint,
 ) -> Result<(), Refusal> {
-    let way = participant.state().journal.way_to(to);
+    let way = participant.state().undo_log.way_to(to);
     match way {
         Way::LetGo => let_go(leader, participant).await,
         Way::Retrace => retrace(leader, participant, to).await,
@@ -73,7 +73,7 @@ async fn let_go(leader: &Rc<Leader>, participant: &Rc<Participant>) -> Result<()
         leader.await_spill(participant).await?;
         leader.unspill_all(participant).await?;
     }
-    std::mem::take(&mut *participant.journal_mut());
+    std::mem::take(&mut *participant.undo_log_mut());
     leader.count_notes(participant);
     Ok(())
 }
@@ -83,15 +83,15 @@ async fn retrace(
     participant: &Rc<Participant>,
     to: Savepoint,
 ) -> Result<(), Refusal> {
-    // A spill may come before the notes on those rows are reached, and needs a write for each.
+    // A spill may come before the undo records on those rows are reached, and needs a write for each.
     leader.locks.borrow_mut().release_unwritten(participant);
     loop {
-        leader.bound_pins(participant);
+        leader.bound_row_locks(participant);
         leader.spill_fingerprints(participant).await?;
         leader.spill_if_large(participant).await?;
-        let notes = participant.state().journal.since(to, ROWS_IN_A_TURN);
-        if notes.is_empty() {
-            if !leader.recall_notes(participant, to)? {
+        let records = participant.state().undo_log.since(to, ROWS_IN_A_TURN);
+        if records.is_empty() {
+            if !leader.recall_undo_records(participant, to)? {
                 break;
             }
             leader.node.host.give_way().await;
@@ -100,12 +100,13 @@ async fn retrace(
         }
         leader.await_spill(participant).await?;
         let (mut count, mut unwritten) = (0, BTreeSet::new());
-        for note in notes {
-            if matches!(note.version, OwnVersion::Unwritten) && leader.has_spilled(participant.txn)
+        for record in records {
+            if matches!(record.version, OwnVersion::Unwritten)
+                && leader.has_spilled(participant.txn)
             {
-                unwritten.insert(note.key.clone());
+                unwritten.insert(record.key.clone());
             }
-            restore(leader, participant, note).await?;
+            restore(leader, participant, record).await?;
             count += 1;
             if leader.must_spill(participant) && !base::planted!("rewind-without-bound") {
                 base::rare!("shard: a rewind stops to spill");
@@ -113,16 +114,16 @@ async fn retrace(
             }
         }
         leader.unspill(participant, unwritten).await?;
-        participant.journal_mut().strike(count);
+        participant.undo_log_mut().strike(count);
         if count == ROWS_IN_A_TURN {
             leader.node.host.end_of_turn(Phase::Send).await;
         }
     }
-    // Older notes may have been read back with these, or by a write that then failed.
+    // Older records may have been read back with these, or by a write that then failed.
     leader.count_notes(participant);
-    leader.spill_notes(participant, SMALL_BYTES).await?;
+    leader.spill_undo_records(participant, SMALL_BYTES).await?;
     // The rows that it has put back are in memory again.
-    if leader.must_leave_little(participant, Footing::Newest) {
+    if leader.must_leave_little(participant, WriteBasis::Newest) {
         Box::pin(leader.leave_little(participant)).await?;
     }
     Ok(())
@@ -132,16 +133,16 @@ async fn retrace(
 async fn restore(
     leader: &Leader,
     participant: &Rc<Participant>,
-    Note {
+    UndoRecord {
         key, held, version, ..
-    }: Note,
+    }: UndoRecord,
 ) -> Result<(), Refusal> {
     if !base::planted!("rewind-no-addition") {
         (leader.locks.borrow_mut()).keep_additions(participant, &key, version.additions());
     }
-    (leader.locks.borrow_mut()).uncover(participant, &key, held.pin, leader);
+    (leader.locks.borrow_mut()).uncover(participant, &key, held.row_lock, leader);
     let own = leader.locks.borrow().write(participant.txn, &key).cloned();
-    // An earlier leader may have acted on this note and on an older one, and so released the row.
+    // An earlier leader may have acted on this record and on an older one, and so released the row.
     let is_still_held = own.is_some() || leader.spilled_by(participant.txn, &key).is_some();
     let was_written = !matches!(version, OwnVersion::Unwritten);
     if was_written && is_still_held && !base::planted!("keep-a-write-over-ones-own") {

@@ -14,7 +14,7 @@ use base::effort::{self, BUDGET, Effort, Fault, SLICE};
 use base::host::Pool;
 use base::{Direction, GroupId, Host, Key, SlotRange, Timestamp, codec};
 use bytes::Bytes;
-use protocol::{Doubt, Found, Page, PageEnd, Refusal, Scan, too_large};
+use protocol::{Found, InDoubtRow, Page, PageEnd, Refusal, Scan, too_large};
 use storage::{DiskError, Space, Stretch, View};
 use tokio::sync::Semaphore;
 use types::{Selector, SqlError};
@@ -23,12 +23,12 @@ use crate::Settings;
 use crate::leader::Leader;
 use crate::own_history::ReadView;
 use crate::shards::DataNode;
-use crate::spill::Sight;
+use crate::spill::Visibility;
 use crate::uncommitted::Uncommitted;
 use crate::versions::{self, Versions};
 
 /// Finding an earlier version costs as much as passing this many rows, and counts so towards a page.
-/// Otherwise a page at an old snapshot could outlast its caller's patience, every time.
+/// Otherwise a page at an old snapshot could outlast its caller's timeout, every time.
 const ROWS_IN_A_LOOKUP: usize = 64;
 
 /// A page ends after so much effort, so that costly scans take turns.
@@ -51,16 +51,19 @@ pub async fn scan(leader: Rc<Leader>, mut request: Scan) -> Result<Page, Refusal
         base::rare!("shard: locks cut a page short");
         (request.span, _) = request.span.cut_before(cut, request.direction);
     }
-    let (sight, mut settings) = (leader.sight(request.caller), leader.node.settings.clone());
+    let (visibility, mut settings) = (
+        leader.visibility(request.caller),
+        leader.node.settings.clone(),
+    );
     settings.page_bytes = settings.page_bytes.min(request.page_bytes);
-    let (snapshot, oldest_spiller) = (sight.snapshot, leader.spills.borrow().open().next());
+    let (snapshot, oldest_spiller) = (visibility.snapshot, leader.spills.borrow().open().next());
     let (txn, view) = (request.caller.txn, leader.read_view(request.caller));
     let has_view = view.is_some();
     let capture = Capture {
         store: leader.node.store.freeze(),
         group: leader.group(),
         slots: leader.slots,
-        sight,
+        visibility,
         view,
         uncommitted,
         cut,
@@ -71,7 +74,7 @@ pub async fn scan(leader: Rc<Leader>, mut request: Scan) -> Result<Page, Refusal
     let reading = read_in_turn(&leader.node, capture.into());
     let page = leader.node.page_turns.take(txn, reading).await;
     let page = leader.node.host.or_halt(page.map_err(SqlError::from)?);
-    // The sieve has gone on meanwhile, in the frozen view too.
+    // The compaction filter has gone on meanwhile, in the frozen view too.
     leader.check_horizon(snapshot)?;
     if has_view {
         leader.check_cutoff(txn)?;
@@ -87,7 +90,7 @@ struct Capture {
     store: Box<dyn View + Send + Sync>,
     group: GroupId,
     slots: SlotRange,
-    sight: Sight,
+    visibility: Visibility,
     view: Option<ReadView>,
     uncommitted: Vec<(Key, Uncommitted)>,
     cut: Option<Vec<u8>>,
@@ -152,12 +155,12 @@ impl Capture {
             versions: Versions { store, group },
             slots: self.slots,
             direction: self.request.direction,
-            sight: &self.sight,
+            visibility: &self.visibility,
             view: self.view.as_ref(),
             uncommitted: self.uncommitted.iter().peekable(),
             selector: Selector::new(&selection, &parameters),
-            doubts: Vec::new(),
-            doubt_bytes: 0,
+            in_doubt: Vec::new(),
+            in_doubt_bytes: 0,
             rows: 0,
             effort: Effort::from_now(),
             settings: &self.settings,
@@ -187,12 +190,12 @@ struct Walk<'a> {
     versions: Versions<'a>,
     slots: SlotRange,
     direction: Direction,
-    sight: &'a Sight,
+    visibility: &'a Visibility,
     view: Option<&'a ReadView>,
     uncommitted: Peekable<slice::Iter<'a, (Key, Uncommitted)>>,
     selector: Selector<'a>,
-    doubts: Vec<Doubt>,
-    doubt_bytes: usize,
+    in_doubt: Vec<InDoubtRow>,
+    in_doubt_bytes: usize,
     rows: usize,
     effort: Effort,
     settings: &'a Settings,
@@ -218,7 +221,7 @@ impl Walk<'_> {
             Err(Stop::Disk(error)) => return Some(Err(error)),
         };
         let held_bytes = self.selector.size_bytes();
-        if held_bytes + self.doubt_bytes > self.max_bytes {
+        if held_bytes + self.in_doubt_bytes > self.max_bytes {
             return None;
         }
         // An array or a `jsonb` takes far less room in a reply than in memory.
@@ -231,7 +234,7 @@ impl Walk<'_> {
         }
         Some(Ok(Ok(Page {
             selected,
-            doubts: self.doubts,
+            in_doubt: self.in_doubt,
             end,
         })))
     }
@@ -270,19 +273,19 @@ impl Walk<'_> {
         } else if stored.len() >= COSTLY_ROW_BYTES {
             effort::spend(stored.len());
         }
-        // Ceded rows linger until the store's sieve comes to them.
-        let is_ceded = Key::slot_in(key).is_some_and(|slot| !self.slots.contains(slot));
-        if is_ceded && !base::planted!("scan-ceded-rows") {
+        // Split-off rows linger until the store's compaction filter comes to them.
+        let is_split_off = Key::slot_in(key).is_some_and(|slot| !self.slots.contains(slot));
+        if is_split_off && !base::planted!("scan-split-off-rows") {
             return Ok(());
         }
         let (committed, row) = versions::split(stored).map_err(Stop::Disk)?;
         let mut stored = row.map(|row| (committed, row));
         let earlier;
         let mut spilled = None;
-        if !self.sight.shows(committed) {
+        if !self.visibility.shows(committed) {
             self.rows += ROWS_IN_A_LOOKUP;
-            spilled = self.sight.uncommitted(committed, row);
-            let row = self.versions.earlier_row(key, committed, self.sight);
+            spilled = self.visibility.uncommitted(committed, row);
+            let row = self.versions.earlier_row(key, committed, self.visibility);
             earlier = row.map_err(Stop::Disk)?;
             stored = earlier.as_ref().map(|(at, row)| (*at, &row[..]));
         }
@@ -313,7 +316,7 @@ impl Walk<'_> {
     fn make_room(&mut self, key: &[u8]) -> Result<(), Stop> {
         let is_full = self.rows >= self.settings.page_rows
             || self.effort.spent() >= PAGE_EFFORT
-            || self.selector.size_bytes() + self.doubt_bytes >= self.settings.page_bytes;
+            || self.selector.size_bytes() + self.in_doubt_bytes >= self.settings.page_bytes;
         if self.selector.is_satisfied() || is_full && self.rows > 0 {
             return Err(Stop::Page(self.end_before(key.to_vec())));
         }
@@ -342,8 +345,8 @@ impl Walk<'_> {
         match uncommitted.over(stored).map_err(Stop::Sql)? {
             Found::Certain(row) => self.feed(row.as_deref()),
             Found::InDoubt(doubt) => {
-                self.doubt_bytes += doubt.size_bytes();
-                self.doubts.push(doubt);
+                self.in_doubt_bytes += doubt.size_bytes();
+                self.in_doubt.push(doubt);
                 Ok(())
             }
         }

@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use base::Timestamp;
-use protocol::{Refusal, RenewWatch, Stay, Watch, Watched};
+use protocol::{LockIncarnation, Refusal, RenewWatch, Watch, Watched};
 use types::ColumnSet;
 
 use super::verify::check_rows;
@@ -19,17 +19,25 @@ pub async fn watch(leader: Rc<Leader>, request: Watch) -> Result<Watched, Refusa
     } = request;
     leader.lease_through(deadline).await;
     // The check looks at the locks and the store in this same instant, so no prepare falls between.
-    let fresh = Stay(leader.node.host.random());
-    let stay = (leader.watches.borrow_mut()).add((txn, ticket), &rows, deadline, fresh);
+    let fresh = LockIncarnation(leader.node.host.random());
+    let lock_incarnation = (leader.watches.borrow_mut()).add((txn, ticket), &rows, deadline, fresh);
     let ever_since = [snapshot, Timestamp(u64::MAX)];
     let (rivals, rest) = check_rows(&leader, txn, ever_since, (rows, ColumnSet::ALL)).await?;
     let rivals = rivals.into_keys().collect();
-    Ok(Watched { stay, rivals, rest })
+    Ok(Watched {
+        lock_incarnation,
+        rivals,
+        rest,
+    })
 }
 
 pub async fn renew_watch(leader: Rc<Leader>, request: RenewWatch) -> Result<(), Refusal> {
     leader.lease_through(request.deadline).await;
-    let is_kept = (leader.watches.borrow_mut()).renew(request.txn, request.stay, request.deadline);
+    let is_kept = (leader.watches.borrow_mut()).renew(
+        request.txn,
+        request.lock_incarnation,
+        request.deadline,
+    );
     match is_kept || base::planted!("renew-a-lost-watch") {
         true => Ok(()),
         false => Err(Refusal::LocksLost),

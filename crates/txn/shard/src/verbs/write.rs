@@ -2,7 +2,7 @@
 //! there is too much to hold.
 //!
 //! A late copy of a request cannot commit a finished transaction twice. It may take locks for a
-//! while, but in a new [stay](protocol::Stay), which no prepare names. A blind transaction's
+//! while, but in a new [lock incarnation](protocol::Stay), which no prepare names. A blind transaction's
 //! one message names no stay, so that may arrive only once.
 
 use std::cell::Cell;
@@ -12,12 +12,12 @@ use std::time::Duration;
 use base::{Instant, Key, Phase, Timestamp, TxnId, effort};
 use futures_lite::future::or;
 use protocol::{
-    Caller, Change, Footing, OnConflict, Progress, ReadViews, Refusal, Savepoint, Search, Write,
+    Caller, Change, OnConflict, Progress, ReadViews, Refusal, Savepoint, Search, Write, WriteBasis,
     Written, Wrote,
 };
 
 use crate::leader::Leader;
-use crate::participant::{Course, Participant, Stage};
+use crate::participant::{Participant, Stage, WriteStatus};
 
 /// A large request lets the node's other work go on after this many rows, or fewer costly ones.
 pub(super) const ROWS_IN_A_TURN: usize = 256;
@@ -34,11 +34,11 @@ pub(super) struct Writer<'a> {
     pub participant: &'a Rc<Participant>,
     /// With its progress, so that it sees its own changes.
     pub caller: Caller,
-    pub footing: Footing,
+    pub write_basis: WriteBasis,
     pub if_locked: IfLocked,
     pub lock_timeout: Option<Duration>,
     pub predecessor: Option<TxnId>,
-    /// The savepoint under which its changes are noted in the journal.
+    /// The savepoint under which its changes are noted in the undo log.
     pub noted_under: Option<Savepoint>,
     /// The cursors for which it keeps what it overwrites.
     pub views: Option<Box<ReadViews>>,
@@ -63,7 +63,7 @@ pub async fn write_rows(
     mut request: Write,
     if_locked: IfLocked,
 ) -> Result<Wrote, Refusal> {
-    let participant = find_or_enlist(leader, request.caller, request.footing)
+    let participant = find_or_enlist(leader, request.caller, request.write_basis)
         .map_err(|lost| leader.refusals.recall(request.caller, 1).unwrap_or(lost))?;
     let progress = participant.progress_after(request.caller, 1);
     let wrote = |written, has_met_newer| Wrote {
@@ -84,7 +84,7 @@ pub async fn write_rows(
     };
     match outcome {
         Ok(()) => {
-            participant.conclude(Course::Done);
+            participant.conclude(WriteStatus::Done);
             let written = participant.state().last_write.written()?;
             Ok(wrote(written, writer.has_met_newer.get()))
         }
@@ -99,7 +99,7 @@ pub async fn write_rows(
             Err(refusal)
         }
         Err(conflict @ Refusal::Conflict(_))
-            if if_locked == IfLocked::Wait(OnConflict::Rerun)
+            if if_locked == IfLocked::Wait(OnConflict::RetryTransaction)
                 && participant.is_running()
                 && !leader.has_spilled(participant.txn) =>
         {
@@ -117,7 +117,7 @@ pub async fn write_rows(
 pub(super) fn find_or_enlist(
     leader: &Leader,
     Caller { txn, progress, .. }: Caller,
-    footing: Footing,
+    write_basis: WriteBasis,
 ) -> Result<Rc<Participant>, Refusal> {
     let known = match progress {
         Some(progress) => Some(leader.resume(txn, progress)?),
@@ -138,7 +138,7 @@ pub(super) fn find_or_enlist(
     if leader.locks.borrow().is_folding(txn) && !base::planted!("come-back-while-folding") {
         return Err(Refusal::LocksLost);
     }
-    if footing == Footing::Blind
+    if write_basis == WriteBasis::Blind
         && !leader.arrivals.borrow_mut().is_first(txn)
         && !base::planted!("admit-a-blind-write-twice")
     {
@@ -160,7 +160,7 @@ impl<'a> Writer<'a> {
         request: &mut Write,
         if_locked: IfLocked,
     ) -> Self {
-        let noted_under = participant.journal_mut().open(request.savepoints);
+        let noted_under = participant.undo_log_mut().open(request.savepoints);
         Self {
             leader,
             participant,
@@ -168,7 +168,7 @@ impl<'a> Writer<'a> {
                 progress: Some(progress),
                 ..request.caller
             },
-            footing: request.footing,
+            write_basis: request.write_basis,
             if_locked,
             lock_timeout: request.lock_timeout,
             predecessor: request.predecessor,
@@ -200,7 +200,8 @@ impl<'a> Writer<'a> {
         };
         let changing = async {
             let outcome = self.change_rows(changes).await;
-            outcome.inspect_err(|why| participant.conclude(Course::Refused(why.clone().into())))
+            outcome
+                .inspect_err(|why| participant.conclude(WriteStatus::Refused(why.clone().into())))
         };
         or(overtaken, changing).await
     }
@@ -215,7 +216,7 @@ impl<'a> Writer<'a> {
         let done = participant.state().last_write.rows.len();
         if done > 0 {
             // An earlier leader may have stopped between a change and the spill that it called for.
-            leader.make_room(participant, self.footing).await?;
+            leader.make_room(participant, self.write_basis).await?;
         }
         let changes = if self.only_reports {
             Vec::new()
@@ -240,7 +241,7 @@ impl<'a> Writer<'a> {
                 return Ok(());
             }
             afford(echoed_bytes)?;
-            leader.make_room(participant, self.footing).await?;
+            leader.make_room(participant, self.write_basis).await?;
             if effort::is_slice_spent() && place + 1 < count {
                 Box::pin(leader.node.host.give_way()).await;
                 participant.check_writing()?;
@@ -249,7 +250,7 @@ impl<'a> Writer<'a> {
                 participant.check_writing()?;
             }
         }
-        if leader.must_leave_little(participant, self.footing) {
+        if leader.must_leave_little(participant, self.write_basis) {
             Box::pin(leader.leave_little(participant)).await?;
         }
         Ok(())

@@ -55,7 +55,14 @@ fn nodes_that_join_one_after_another_take_their_shares_together() {
             sim.sleep(SECOND / 2).await;
         }
         assert_each_node_leads_one_shard_and_holds_three(&trial.cluster).await;
-        assert!(trial.cluster.map().shards().iter().all(|it| it.roster == 0));
+        assert!(
+            trial
+                .cluster
+                .map()
+                .shards()
+                .iter()
+                .all(|it| it.replica_set == 0)
+        );
     });
 }
 
@@ -115,15 +122,15 @@ fn nothing_moves_because_the_oracles_were_cut_off_or_the_map_changed_leaders() {
 }
 
 #[test]
-fn a_split_whose_heir_loses_a_node_is_made_again_elsewhere() {
+fn a_split_whose_child_loses_a_node_is_made_again_elsewhere() {
     among(3, 3, async |sim, Trial { cluster, .. }| {
         cluster.data_nodes[3..].iter().for_each(Member::enlist);
         let doomed = &cluster.data_nodes[5];
         sim.wait_until(|| !cluster.map().splits().is_empty()).await;
-        let heir = cluster.map().splits()[0].heir.id;
+        let child = cluster.map().splits()[0].child.id;
         doomed.bury();
         cluster.at_rest().await;
-        assert!(cluster.map().has_abandoned(heir));
+        assert!(cluster.map().has_abandoned(child));
         assert!(cluster.living_data_nodes().all(|it| cluster.is_holder(it)));
     });
 }

@@ -50,7 +50,7 @@ pub fn steady_load(skew: Skew) -> Load {
         clients: 6,
         burst_every: 100 * MILLISECOND,
         burst_length: 3,
-        patience: SECOND / 2,
+        timeout: SECOND / 2,
         interruptions: 0.0,
         imports: 0.0,
     }

@@ -70,7 +70,7 @@ fn one_command_does_though_a_copy_was_half_installed() {
 }
 
 #[test]
-fn one_command_does_though_an_heir_was_being_founded() {
+fn one_command_does_though_a_child_was_being_founded() {
     tell(async |bank| {
         let [gone, _] = bank.followers();
         let onto = bank.cluster.data_nodes.iter();

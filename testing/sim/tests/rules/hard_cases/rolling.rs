@@ -21,13 +21,13 @@ fn a_rolling_restart_fails_no_transaction() {
             clients: 4,
             burst_every: 10 * MILLISECOND,
             burst_length: 3,
-            patience: 30 * SECOND,
+            timeout: 30 * SECOND,
             interruptions: 0.0,
             imports: 0.0,
         };
         let mut layout = Layout::default();
-        // So that no failure is hidden by a rerun.
-        layout.settings.postgres.rerun_patience = Duration::ZERO;
+        // So that no failure is hidden by a retry.
+        layout.settings.postgres.retry_timeout = Duration::ZERO;
         sim.run(async {
             let trial = Trial::begin(&sim, &layout, load).await;
             let mut long = trial.cluster.connect(1).await.unwrap();

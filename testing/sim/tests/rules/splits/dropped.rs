@@ -43,7 +43,7 @@ fn a_new_leader_inherits_an_addition_whose_row_has_been_purged() {
 }
 
 #[test]
-fn so_does_an_heir() {
+fn so_does_a_child() {
     tell(&[], async |bank| {
         let addition = purge_under_an_addition(bank).await;
         bank.split_off(Bob).await;

@@ -18,13 +18,13 @@ use crate::stage::{
 const BEFORE_THE_CUT: usize = 4;
 
 #[test]
-fn what_commits_behind_the_copy_reaches_the_heir() {
+fn what_commits_behind_the_copy_reaches_the_child() {
     tell_catching(&["miss-writes-during-a-copy"], async |bank| {
-        let (_, heir) = bank.split_until(Bob, (Parcel, 0), Fate::Hold).await;
+        let (_, child) = bank.split_until(Bob, (Parcel, 0), Fate::Hold).await;
         bank.teller().await.add(Bob, 7).await.unwrap();
         bank.sim.sleep(20 * MILLISECOND).await;
         bank.cluster.network.release();
-        bank.await_heir(heir).await;
+        bank.await_child(child).await;
         assert_eq!(bank.balance(Bob).await, 107);
     });
 }
@@ -33,18 +33,18 @@ fn what_commits_behind_the_copy_reaches_the_heir() {
 fn either_leader_may_die_at_any_step() {
     let parcels = (0..=BEFORE_THE_CUT).map(|passed| (Parcel, passed));
     for step in parcels.chain([(Inherit, 0)]) {
-        for (fate, is_source) in [Fate::Lose, Fate::Deliver].into_iter().flat_map(both) {
-            println!("at {step:?}, with the fate {fate:?}; the source dies: {is_source}");
+        for (fate, is_parent) in [Fate::Lose, Fate::Deliver].into_iter().flat_map(both) {
+            println!("at {step:?}, with the fate {fate:?}; the parent dies: {is_parent}");
             tell(async |bank| {
                 let transfer = bank.prepared_transfer().await;
                 transfer.commit().await;
                 transfer.fall_silent();
-                let (source, heir) = bank.split_until(Bob, step, fate).await;
-                let heirs_leader = bank.cluster.leader(heir.into()).unwrap();
-                let victim = if is_source { source } else { heirs_leader };
+                let (parent, child) = bank.split_until(Bob, step, fate).await;
+                let childs_leader = bank.cluster.leader(child.into()).unwrap();
+                let victim = if is_parent { parent } else { childs_leader };
                 victim.crash();
                 bank.cluster.network.release();
-                bank.await_heir(heir).await;
+                bank.await_child(child).await;
                 assert_eq!(bank.balances().await, [90, 110]);
                 victim.revive();
                 bank.settled().await;
@@ -58,28 +58,28 @@ fn both(fate: Fate) -> [(Fate, bool); 2] {
 }
 
 #[test]
-fn the_next_leader_tells_the_heir_what_the_last_had_no_time_to() {
-    tell_catching(&["leave-an-heir-waiting"], async |bank| {
-        let (source, heir) = bank.split_until(Bob, (Inherit, 0), Fate::Lose).await;
-        source.crash();
-        bank.await_heir(heir).await;
+fn the_next_leader_tells_the_child_what_the_last_had_no_time_to() {
+    tell_catching(&["leave-a-child-waiting"], async |bank| {
+        let (parent, child) = bank.split_until(Bob, (Inherit, 0), Fate::Lose).await;
+        parent.crash();
+        bank.await_child(child).await;
         assert_eq!(bank.balance(Bob).await, 100);
     });
 }
 
 #[test]
-fn a_source_whose_heir_falls_silent_at_the_cut_soon_serves_again_with_its_locks() {
+fn a_parent_whose_child_falls_silent_at_the_cut_soon_serves_again_with_its_locks() {
     tell(async |bank| {
         let mut teller = bank.teller().await;
         teller.run("BEGIN").await.unwrap();
         teller.add(Bob, 7).await.unwrap();
-        let (_, heir) = (bank.split_until(Bob, (Parcel, BEFORE_THE_CUT), Fate::Hold)).await;
+        let (_, child) = (bank.split_until(Bob, (Parcel, BEFORE_THE_CUT), Fate::Hold)).await;
         let began = bank.sim.now();
         teller.run("COMMIT").await.unwrap();
         assert!((100 * MILLISECOND..SECOND / 2).contains(&(bank.sim.now() - began)));
 
         bank.cluster.network.release();
-        bank.await_heir(heir).await;
+        bank.await_child(child).await;
         assert_eq!(bank.balance(Bob).await, 107);
     });
 }
@@ -130,23 +130,27 @@ fn a_handover_during_the_cut_shows_a_first_statement_no_half_of_a_transfer() {
     });
 }
 
-/// A source has no leader during its cut, and the heir's share of the locks is only in its memory.
+/// A parent has no leader during its cut, and the child's share of the locks is only in its memory.
 #[test]
 fn a_handover_that_begins_during_the_cut_fails_no_transaction() {
-    for (is_of_the_heir, delay) in (0..24).map(|it| (it % 2 == 1, it / 2 * 2 * MILLISECOND)) {
+    for (is_of_the_child, delay) in (0..24).map(|it| (it % 2 == 1, it / 2 * 2 * MILLISECOND)) {
         tell(async |bank| {
-            let (mut teller, source) = (bank.teller().await, bank.group(Bob));
+            let (mut teller, parent) = (bank.teller().await, bank.group(Bob));
             teller.run("BEGIN").await.unwrap();
             teller.add(Bob, 7).await.unwrap();
             teller.add(Carol, 7).await.unwrap();
             bank.sim.sleep(SECOND / 2).await;
             let cut = bank.split_until(Bob, (Parcel, BEFORE_THE_CUT), Fate::Deliver);
-            let (_, heir) = cut.await;
+            let (_, child) = cut.await;
             bank.sim.sleep(delay).await;
-            bank.hand_over(if is_of_the_heir { heir.into() } else { source })
-                .await;
+            bank.hand_over(if is_of_the_child {
+                child.into()
+            } else {
+                parent
+            })
+            .await;
             teller.run("COMMIT").await.unwrap();
-            bank.await_heir(heir).await;
+            bank.await_child(child).await;
             assert_eq!(bank.balance(Bob).await, 107);
         });
     }
@@ -157,12 +161,12 @@ fn an_attempt_that_starts_afresh_leaves_no_row_of_the_last() {
     let mut settings = Settings::default();
     settings.history.retention = Duration::ZERO;
     tell_with(settings, &["keep-an-earlier-attempt"], async |bank| {
-        let (source, heir) = bank.split_until(Bob, (Parcel, 1), Fate::Lose).await;
+        let (parent, child) = bank.split_until(Bob, (Parcel, 1), Fate::Lose).await;
         let delete = format!("DELETE FROM accounts WHERE id = {}", name(Bob));
         bank.teller().await.run(&delete).await.unwrap();
         forget_bob(bank).await;
-        source.crash();
-        bank.await_heir(heir).await;
+        parent.crash();
+        bank.await_child(child).await;
         let mut teller = bank.teller().await;
         let count = teller.run("SELECT count(*) FROM accounts").await.unwrap();
         assert_eq!(count.integers(), [[2]]);
@@ -176,7 +180,7 @@ async fn forget_bob(bank: &Bank<'_>) {
         let stored = || shard::inspect::versions(&*holder.drive().inspect(), group).unwrap();
         while stored().iter().any(|(it, _)| *it == key) {
             bank.sim.sleep(100 * MILLISECOND).await;
-            // A store looks for leftovers only when there may be new ones.
+            // A store looks for garbage only when there may be more.
             bank.teller().await.add(Alice, 0).await.unwrap();
         }
     }
@@ -185,7 +189,7 @@ async fn forget_bob(bank: &Bank<'_>) {
 #[test]
 fn a_deposed_leaders_late_parcel_does_not_undo_its_successors_split() {
     tell_catching(&["heed-an-earlier-attempt"], async |bank| {
-        let (old, heir) = bank.split_until(Bob, (Parcel, 0), Fate::Hold).await;
+        let (old, child) = bank.split_until(Bob, (Parcel, 0), Fate::Hold).await;
         let (cluster, group) = (&bank.cluster, bank.group(Bob));
         cluster.network.intercept(|frame| {
             let is_news = |label| matches!(label, rpc::Label::Request(Inherit, _));
@@ -195,20 +199,20 @@ fn a_deposed_leaders_late_parcel_does_not_undo_its_successors_split() {
             }
         });
         assert_eq!(bank.depose(group).await.name(), old.name());
-        bank.await_heir(heir).await;
+        bank.await_child(child).await;
 
         cluster.network.heal();
         cluster.network.release();
         old.set_clock_rate(100);
         assert_eq!(bank.balance(Bob).await, 100);
         assert!(!base::probe::has_reached(
-            "shard: an heir is sent its rows again"
+            "shard: a child is sent its rows again"
         ));
     });
 }
 
 #[test]
-fn a_split_whose_heir_dies_for_good_is_called_off_and_the_source_may_split_again() {
+fn a_split_whose_child_dies_for_good_is_called_off_and_the_parent_may_split_again() {
     let settings = placement::Settings {
         replace_after: SECOND,
         ..Default::default()
@@ -229,18 +233,18 @@ fn a_split_whose_heir_dies_for_good_is_called_off_and_the_source_may_split_again
         let (admin, spares) = (cluster.admin(), &cluster.data_nodes[3..]);
         spares.iter().for_each(sim::Member::enlist);
         cluster.caught_up().await;
-        let source = cluster.leader(shard.into()).unwrap();
-        divert(cluster, &source, Passage::Answered(Parcel), Fate::Hold);
+        let parent = cluster.leader(shard.into()).unwrap();
+        divert(cluster, &parent, Passage::Answered(Parcel), Fate::Hold);
         let (at, onto) = (None, spares.iter().map(|it| it.name().into()).collect());
-        let heir = admin.split(&SplitOrder { shard, at, onto }).await.unwrap();
+        let child = admin.split(&SplitOrder { shard, at, onto }).await.unwrap();
         sim.wait_until(|| cluster.network.frames_held() > 0).await;
 
         spares.iter().for_each(sim::Member::bury);
-        assert_eq!(admin.await_heir(heir).await, Err(SplitError::CalledOff));
+        assert_eq!(admin.await_child(child).await, Err(SplitError::CalledOff));
         cluster.network.release();
         let onto = Vec::new();
-        let heir = admin.split(&SplitOrder { shard, at, onto }).await.unwrap();
-        admin.await_heir(heir).await.unwrap();
+        let child = admin.split(&SplitOrder { shard, at, onto }).await.unwrap();
+        admin.await_child(child).await.unwrap();
         trial.await_commits(20).await;
         if let Err(violation) = trial.conclude().await {
             panic!("{violation}");
@@ -249,8 +253,8 @@ fn a_split_whose_heir_dies_for_good_is_called_off_and_the_source_may_split_again
 }
 
 #[test]
-fn a_split_ends_though_its_heir_takes_longer_to_answer_than_the_first_cut_waits() {
-    tell_catching(&["never-wait-longer-for-an-heir"], async |bank| {
+fn a_split_ends_though_its_child_takes_longer_to_answer_than_the_first_cut_waits() {
+    tell_catching(&["never-wait-longer-for-a-child"], async |bank| {
         bank.slow_down_disks(400 * MILLISECOND);
         bank.split_off(Bob).await;
         assert_eq!(bank.balance(Bob).await, 100);

@@ -6,7 +6,7 @@ use crate::history::tell;
 use crate::stage::{Alice, Bob};
 
 #[test]
-fn an_heir_has_its_sources_horizon_and_every_version_above_it() {
+fn a_child_has_its_parents_horizon_and_every_version_above_it() {
     tell(&["read-below-the-horizon"], async |bank| {
         let reader = bank.begin().await;
         bank.pay_bob().await;
@@ -16,7 +16,7 @@ fn an_heir_has_its_sources_horizon_and_every_version_above_it() {
         let _holder = bank.reader_at(reader.snapshot()).await;
         bank.pay_bob().await;
 
-        // The first snapshot is held now, so the heir's horizon cannot come from a reckoner.
+        // The first snapshot is held now, so the child's horizon cannot come from a safe-point service.
         bank.split_off(Alice).await;
         bank.pass_ages().await;
         assert_eq!(auditor.balances().await, [90, 110]);
@@ -26,7 +26,7 @@ fn an_heir_has_its_sources_horizon_and_every_version_above_it() {
 }
 
 #[test]
-fn a_prepared_row_that_goes_to_an_heir_still_keeps_its_decision_at_the_home() {
+fn a_prepared_row_that_goes_to_a_child_still_keeps_its_decision_at_the_home() {
     crate::history::tell_unresolved(&["forget-what-is-still-prepared"], async |bank| {
         let transfer = bank.prepared_transfer().await;
         let committed = Outcome::Committed(transfer.commit().await);

@@ -15,23 +15,26 @@ const TOTAL: &str = "SELECT sum(balance)::bigint, count(*) FROM accounts";
 
 #[test]
 fn a_transaction_with_locks_in_both_halves_reads_them_writes_again_and_commits() {
-    tell_catching(&["serve-ceded-slots", "scan-ceded-rows"], async |bank| {
-        let ([lower, upper], mut teller) = (bank.halves(), bank.teller().await);
-        let mut old_reader = bank.reader().await;
-        teller.run("BEGIN").await.unwrap();
-        teller.add(lower, -10).await.unwrap();
-        teller.add(upper, 10).await.unwrap();
-        let (_, heir) = (bank.split_until(upper, (Method::Inherit, 0), Fate::Deliver)).await;
+    tell_catching(
+        &["serve-split-off-slots", "scan-split-off-rows"],
+        async |bank| {
+            let ([lower, upper], mut teller) = (bank.halves(), bank.teller().await);
+            let mut old_reader = bank.reader().await;
+            teller.run("BEGIN").await.unwrap();
+            teller.add(lower, -10).await.unwrap();
+            teller.add(upper, 10).await.unwrap();
+            let (_, child) = (bank.split_until(upper, (Method::Inherit, 0), Fate::Deliver)).await;
 
-        // The map has yet to hear of it.
-        teller.add(upper, 5).await.unwrap();
-        assert!(bank.cluster.map().shard(heir).is_none());
-        assert_eq!(teller.run(TOTAL).await.unwrap().integers(), [[305, 3]]);
-        teller.run("COMMIT").await.unwrap();
-        assert_eq!(bank.balance(lower).await, 90);
-        assert_eq!(bank.balance(upper).await, 115);
-        assert_eq!(old_reader.run(TOTAL).await.unwrap().integers(), [[300, 3]]);
-    });
+            // The map has yet to hear of it.
+            teller.add(upper, 5).await.unwrap();
+            assert!(bank.cluster.map().shard(child).is_none());
+            assert_eq!(teller.run(TOTAL).await.unwrap().integers(), [[305, 3]]);
+            teller.run("COMMIT").await.unwrap();
+            assert_eq!(bank.balance(lower).await, 90);
+            assert_eq!(bank.balance(upper).await, 115);
+            assert_eq!(old_reader.run(TOTAL).await.unwrap().integers(), [[300, 3]]);
+        },
+    );
 }
 
 #[test]
@@ -148,7 +151,7 @@ fn a_prepared_part_that_straddles_the_cut_commits_in_both_halves() {
 
         let at = transfer.commit().await;
         assert_eq!(bank.balance(upper).await, 110);
-        // Its coordinator knows nothing of the heir, and is not waited for.
+        // Its coordinator knows nothing of the child, and is not waited for.
         transfer.finish_by(whole, Outcome::Committed(at)).await;
         assert_eq!(bank.history(lower).last(), Some(&(at, 90)));
         assert_eq!(bank.history(upper).last(), Some(&(at, 110)));
@@ -156,7 +159,7 @@ fn a_prepared_part_that_straddles_the_cut_commits_in_both_halves() {
 }
 
 #[test]
-fn an_heir_folds_the_additions_that_it_inherits_in_order() {
+fn a_child_folds_the_additions_that_it_inherits_in_order() {
     tell(async |bank| {
         let first = bank.prepared_addition(1).await.unwrap();
         let second = bank.prepared_addition(20).await.unwrap();
@@ -172,7 +175,7 @@ fn an_heir_folds_the_additions_that_it_inherits_in_order() {
 }
 
 #[test]
-fn a_blind_write_that_arrived_at_the_source_is_not_let_in_again_at_the_heir() {
+fn a_blind_write_that_arrived_at_the_parent_is_not_let_in_again_at_the_child() {
     tell_catching(&["admit-a-blind-write-twice"], async |bank| {
         let addition = bank.prepared_addition(1).await.unwrap();
         addition
@@ -196,7 +199,7 @@ fn a_commit_that_neither_half_was_told_of_is_seen_whole() {
 }
 
 #[test]
-fn what_the_source_told_a_reader_binds_the_heir() {
+fn what_the_parent_told_a_reader_binds_the_child() {
     tell_catching(&["split-without-the-lease"], async |bank| {
         // As a reader would whose oracle is ahead of the writer's.
         let mut read = bank.begin().await.read(Alice);
@@ -308,9 +311,9 @@ fn a_transaction_that_has_spilled_commits_or_is_undone_in_both_halves() {
 fn writers_pause_for_a_few_rounds_and_not_for_a_lease() {
     tell(async |bank| {
         let ([lower, upper], mut teller) = (bank.halves(), bank.teller().await);
-        let heir = bank.order_split(upper).await;
+        let child = bank.order_split(upper).await;
         let (mut longest, mut transfers) = (MILLISECOND, 0);
-        while bank.cluster.map().shard(heir).is_none() {
+        while bank.cluster.map().shard(child).is_none() {
             let (began, amount) = (bank.sim.now(), 1 - transfers % 2 * 2);
             let additions = [(lower, -amount), (upper, amount)];
             teller.transfer(&additions).await.unwrap();

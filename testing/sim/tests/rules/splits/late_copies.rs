@@ -194,8 +194,8 @@ async fn upset(bank: &Bank<'_>, weather: Weather) {
             at: Some(Slot(first + (last - first) / 2)),
             onto: holders.iter().map(|it| it.name().to_owned()).collect(),
         };
-        if let Ok(heir) = cluster.admin().split(&order).await {
-            bank.await_heir(heir).await;
+        if let Ok(child) = cluster.admin().split(&order).await {
+            bank.await_child(child).await;
         }
     };
     let restart = async {

@@ -20,14 +20,14 @@ use simhost::Fate;
 use crate::stage::{Account, Bank, Bob, Carol, Passage, SECOND, tap};
 
 impl Bank<'_> {
-    /// Of Bob and Carol, the one that stays with the source and the one that goes to the heir.
+    /// Of Bob and Carol, the one that stays with the parent and the one that goes to the child.
     pub(crate) fn halves(&self) -> [Account; 2] {
         let mut halves = [Bob, Carol];
         halves.sort_by_key(|account| self.key(*account).slot());
         halves
     }
 
-    /// Begins to cede the account's slot, and those above it, to an heir that another node leads.
+    /// Begins to hand the account's slot, and those above it, to a child that another node leads.
     async fn order_split(&self, account: Account) -> ShardId {
         let mut onto = self.cluster.holders(self.group(account));
         onto.sort_by_key(|node| node.name() == self.leader(account).name());
@@ -39,28 +39,28 @@ impl Bank<'_> {
         self.cluster.admin().split(&order).await.unwrap()
     }
 
-    async fn await_heir(&self, heir: ShardId) {
-        let is_listed = || self.cluster.map().shard(heir).is_some();
+    async fn await_child(&self, child: ShardId) {
+        let is_listed = || self.cluster.map().shard(child).is_some();
         let listed = self.sim.wait_until(is_listed);
         let listed = self.sim.host().timeout(20 * SECOND, listed).await;
         listed.expect("the split ends");
     }
 
     pub(crate) async fn split_off(&self, account: Account) {
-        self.await_heir(self.order_split(account).await).await;
+        self.await_child(self.order_split(account).await).await;
     }
 
-    /// Begins a split, and waits until its source has sent `passed` of `step` and one more, which
-    /// meets `fate` as do all after it. Returns the source's leader, and the heir.
+    /// Begins a split, and waits until its parent has sent `passed` of `step` and one more, which
+    /// meets `fate` as do all after it. Returns the parent's leader, and the child.
     async fn split_until(
         &self,
         account: Account,
         (step, mut passed): (Method, usize),
         fate: Fate,
     ) -> (Member, ShardId) {
-        let (source, is_reached) = (self.leader(account), Rc::new(Cell::new(false)));
+        let (parent, is_reached) = (self.leader(account), Rc::new(Cell::new(false)));
         let reached = is_reached.clone();
-        tap(&self.cluster, &source, move |passages| {
+        tap(&self.cluster, &parent, move |passages| {
             if !passages.contains(&Passage::Sent(step)) {
                 return Fate::Deliver;
             }
@@ -71,9 +71,9 @@ impl Bank<'_> {
             reached.set(true);
             fate
         });
-        let heir = self.order_split(account).await;
+        let child = self.order_split(account).await;
         self.sim.wait_until(|| is_reached.get()).await;
-        (source, heir)
+        (parent, child)
     }
 
     /// By key and by a scan, which must agree, at a new snapshot.

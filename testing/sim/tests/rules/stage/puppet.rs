@@ -8,9 +8,9 @@ use std::time::Duration;
 use base::{KeySpan, Timestamp, TxnId};
 use oracle::{Answer, Decision, Ticket, Verdict};
 use protocol::{
-    Aim, Caller, Change, Finish, Footing, Found, Fused, KEEP_ALIVE_EVERY, KeepAlive, Mode,
-    OnConflict, Outcome, PackedSelection, Prepare, Principals, Progress, Read, Refusal, Route,
-    Rows, Scan, ToShard, Watch, Watched, Write,
+    Aim, Caller, Change, Finish, Found, Fused, KEEP_ALIVE_EVERY, KeepAlive, Mode, OnConflict,
+    Outcome, PackedSelection, Prepare, Principals, Progress, Read, Refusal, Route, Rows, Scan,
+    ToShard, Watch, Watched, Write, WriteBasis,
 };
 use sim::Member;
 use types::{
@@ -24,7 +24,7 @@ use super::{Alice, Bank, Bob, Carol, MILLISECOND};
 pub struct Puppet<'a> {
     bank: &'a Bank<'a>,
     id: TxnId,
-    footing: Footing,
+    write_basis: WriteBasis,
     /// By the first account of each shard.
     progress: RefCell<BTreeMap<Account, Progress>>,
     /// What it has gathered for the oracle. Its ticket is its start.
@@ -35,15 +35,15 @@ pub struct Puppet<'a> {
 
 impl Bank<'_> {
     pub async fn begin(&self) -> Puppet<'_> {
-        Puppet::begin(self, Footing::Snapshot).await
+        Puppet::begin(self, WriteBasis::Snapshot).await
     }
 
     pub async fn begin_on_newest(&self) -> Puppet<'_> {
-        Puppet::begin(self, Footing::Newest).await
+        Puppet::begin(self, WriteBasis::Newest).await
     }
 
     pub async fn begin_blind(&self) -> Puppet<'_> {
-        Puppet::begin(self, Footing::Blind).await
+        Puppet::begin(self, WriteBasis::Blind).await
     }
 
     /// A transfer of 10 from Alice to Bob that holds its locks.
@@ -72,7 +72,7 @@ impl Bank<'_> {
 }
 
 impl<'a> Puppet<'a> {
-    async fn begin(bank: &'a Bank<'a>, footing: Footing) -> Self {
+    async fn begin(bank: &'a Bank<'a>, write_basis: WriteBasis) -> Self {
         let (id, life) = (TxnId(bank.now().await), Rc::new(()));
         let (host, links, cluster) = (
             bank.cluster.host(),
@@ -95,7 +95,7 @@ impl<'a> Puppet<'a> {
         Self {
             bank,
             id,
-            footing,
+            write_basis,
             progress: RefCell::default(),
             decision: Decision::new(Ticket(id.start())).into(),
             life: Some(life).into(),
@@ -120,13 +120,13 @@ impl<'a> Puppet<'a> {
         let changes = additions.iter().map(|&(to, sum)| self.change(to, sum));
         Write {
             caller: self.caller(additions[0].0),
-            footing: self.footing,
+            write_basis: self.write_basis,
             predecessor: None,
             seniority: self.id,
             retry_age: None,
             only_reports: false,
             search: None,
-            on_conflict: OnConflict::Rerun,
+            on_conflict: OnConflict::RetryTransaction,
             lock_timeout: None,
             views: None,
             savepoints: None,

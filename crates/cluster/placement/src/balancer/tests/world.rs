@@ -115,13 +115,13 @@ impl World {
         for change in &changes {
             let (replicas, slots, copies) = match change {
                 Change::Split {
-                    source,
+                    parent,
                     slots,
                     replicas,
                 } => {
                     cost.splits += 1;
-                    let source = self.map.shard(*source).unwrap();
-                    cost.splits_in_place += usize::from(source.replicas == *replicas);
+                    let parent = self.map.shard(*parent).unwrap();
+                    cost.splits_in_place += usize::from(parent.replicas == *replicas);
                     (replicas, *slots, replicas.len())
                 }
                 Change::Move {
@@ -147,8 +147,8 @@ impl World {
 
     pub fn finish(&mut self) {
         for split in self.map.splits().to_vec() {
-            self.make(Change::EstablishHeir(split.heir.id));
-            self.make(Change::Inherit(split.heir.id));
+            self.make(Change::EstablishChild(split.child.id));
+            self.make(Change::Inherit(split.child.id));
         }
         for shard in self
             .map
@@ -157,8 +157,8 @@ impl World {
             .iter()
             .filter(|it| it.is_moving())
         {
-            let (shard, roster) = (shard.id, shard.roster);
-            self.make(Change::Arrive { shard, roster });
+            let (shard, replica_set) = (shard.id, shard.replica_set);
+            self.make(Change::Arrive { shard, replica_set });
         }
     }
 

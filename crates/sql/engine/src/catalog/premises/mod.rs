@@ -263,7 +263,7 @@ impl Premises {
     /// The part that `plan` needs, if it is to find the transaction's own writes.
     pub(super) fn check_written_for(&self, plan: &Plan) -> Result<(), Failure> {
         let used = (self.written.iter()).filter(|(oid, _)| plan.used.contains(oid));
-        check_written(used, &plan.annex.catalog)
+        check_written(used, &plan.plan_context.catalog)
     }
 }
 

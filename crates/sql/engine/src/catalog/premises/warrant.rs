@@ -47,7 +47,7 @@ impl Warrant {
             (latest.object(then.oid()))
                 .is_some_and(|now| (owns(then) && !owns(&now)) || !held(&now).contains(held(then)))
         };
-        // Which of its rights the definition needed is not recorded, so a rerun must find out.
+        // Which of its rights the definition needed is not recorded, so a retry must find out.
         match self.roles.iter().any(is_demoted) || self.places.iter().any(is_lost) {
             true => Err(Failure::demoted_author()),
             false => Ok(()),

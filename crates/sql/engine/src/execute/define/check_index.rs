@@ -29,7 +29,7 @@ impl Context<'_> {
             return Ok(Value::Null);
         };
         let oid = Oid(u32::try_from(named.number).unwrap_or_default());
-        (self.caller.draft.borrow()).check_snapshot_suits_index(oid)?;
+        (self.session_state.draft.borrow()).check_snapshot_suits_index(oid)?;
         let (table, index) = match self.run.catalog.relation(oid) {
             Some(Relation::Index(table, index)) => (table, index),
             None if oid >= Oid::FIRST_FREE => {

@@ -4,18 +4,18 @@ use catalog::Table;
 use parser::ast::definition::{Action, ColumnAction, Command, Definition, Kind};
 use types::{SqlError, SqlState};
 
-use crate::Caller;
+use crate::SessionState;
 use crate::catalog::Settled;
 
 pub fn refuse_if_under_a_cursor(
     definition: &Definition,
     settled: &Settled,
-    caller: &Caller,
+    session_state: &SessionState,
 ) -> Result<(), SqlError> {
     let (before, after) = (&settled.before, &settled.alteration.catalog);
     for old in (settled.alteration.changed.iter()).filter_map(|oid| before.table(*oid)) {
         let mut stores = old.indexes.iter().map(|it| it.id).chain([old.id]);
-        if stores.any(|it| caller.stores_in_use.contains(&it))
+        if stores.any(|it| session_state.stores_in_use.contains(&it))
             && (after.table(old.oid)).is_none_or(|new| disturbs(&definition.command, old, new))
         {
             let message = format!(

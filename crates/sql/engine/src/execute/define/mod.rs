@@ -17,23 +17,29 @@ use types::{SqlError, SqlState};
 
 use super::Executor;
 use crate::catalog::{Author, Built, Request, Settled, Sponsor};
-use crate::{Caller, CommandTag, Failure, RowSink, variables};
+use crate::{CommandTag, Failure, RowSink, SessionState, variables};
 
 impl Executor {
     pub(super) async fn define(
         &self,
         definition: &Definition,
-        caller: &Caller,
+        session_state: &SessionState,
         txn: &mut Transaction,
         sink: &mut impl RowSink,
     ) -> Result<CommandTag, Failure> {
-        let narrowed = (self.without_bygone_tables(&definition.command, caller, txn)).await?;
+        let narrowed =
+            (self.without_bygone_tables(&definition.command, session_state, txn)).await?;
         let command = narrowed.as_ref().unwrap_or(&definition.command);
-        let mut author = Author::new(&self.catalogs, caller.database_oid, &caller.draft, txn);
-        let request = request(Step::Run(command), caller);
+        let mut author = Author::new(
+            &self.catalogs,
+            session_state.database_oid,
+            &session_state.draft,
+            txn,
+        );
+        let request = request(Step::Run(command), session_state);
         let mut settled = author.settle(&request).await?;
-        refuse_if_checks_are_pending(definition, &settled, caller)?;
-        in_use::refuse_if_under_a_cursor(definition, &settled, caller)?;
+        refuse_if_checks_are_pending(definition, &settled, session_state)?;
+        in_use::refuse_if_under_a_cursor(definition, &settled, session_state)?;
         if let Some(index) = settled.alteration.awaited_index {
             // The build may be waiting for this transaction.
             let name = settled.before.relation(index).map_or("", |it| it.name());
@@ -42,7 +48,8 @@ impl Executor {
         // First, since the work may draw from a new sequence.
         self.store_origins(&settled, author.txn).await?;
         let alteration = &mut settled.alteration;
-        self.work_on_rows(alteration, caller, author.txn).await?;
+        self.work_on_rows(alteration, session_state, author.txn)
+            .await?;
         alteration.notices.drain(..).for_each(|it| sink.notice(it));
         alteration
             .warnings
@@ -53,7 +60,7 @@ impl Executor {
             && let Some(query) = &create.source
             && let Some(table) = settled.new_table()
         {
-            let count = self.fill(table, query, caller, txn).await?;
+            let count = self.fill(table, query, session_state, txn).await?;
             return Ok(CommandTag::Select(count));
         }
         Ok(CommandTag::Plain(definition.tag))
@@ -64,17 +71,17 @@ impl Executor {
     async fn without_bygone_tables(
         &self,
         command: &Command,
-        caller: &Caller,
+        session_state: &SessionState,
         txn: &Transaction,
     ) -> Result<Option<Command>, Failure> {
         let reads_the_past =
-            txn.has_imported_snapshot() && caller.variables.access() == Access::ReadOnly;
+            txn.has_imported_snapshot() && session_state.variables.access() == Access::ReadOnly;
         let mut lock = match command {
             Command::Lock(it) if it.mode == TableLock::AccessShare && reads_the_past => it.clone(),
             _ => return Ok(None),
         };
-        let then = self.names(caller, txn).await?;
-        let now = caller.names_in(self.catalogs.latest(caller.database_oid).await?.0);
+        let then = self.names(session_state, txn).await?;
+        let now = session_state.names_in(self.catalogs.latest(session_state.database_oid).await?.0);
         lock.tables.retain(|it| {
             let [then, now] =
                 [&then, &now].map(|names| names.relation(it.schema.as_deref(), &it.name));
@@ -105,12 +112,12 @@ impl Executor {
     pub async fn define_apart(
         &self,
         definition: &Definition,
-        caller: &Caller,
+        session_state: &SessionState,
         sink: &mut impl RowSink,
     ) -> Result<Option<Timestamp>, Failure> {
-        let (mut database, mut _vacancy) = (caller.database_oid, None);
+        let (mut database, mut _vacancy) = (session_state.database_oid, None);
         let (catalog, _) = self.catalogs.latest(database).await?;
-        caller.variables.actor().check(&catalog)?;
+        session_state.variables.actor().check(&catalog)?;
         if let Command::Drop(drop) = &definition.command
             && drop.kind == Kind::Database
         {
@@ -121,7 +128,7 @@ impl Executor {
                 }
                 Some(doomed) => {
                     // Anyone but its owner is refused below, and should keep no session waiting.
-                    let rights = catalog.rights(caller.variables.actor().current);
+                    let rights = catalog.rights(session_state.variables.actor().current);
                     if drop.behavior == Behavior::Restrict && rights.acts_as(doomed.owner) {
                         _vacancy = Some(self.occupancy.await_vacancy(doomed).await?);
                     }
@@ -130,11 +137,11 @@ impl Executor {
                 None => {}
             }
         }
-        let request = request(Step::Begin(&definition.command), caller);
+        let request = request(Step::Begin(&definition.command), session_state);
         let sponsor = Sponsor {
-            lock_timeout: caller.variables.timeouts().lock,
-            locks: caller.locks.clone(),
-            shield: caller.shield.clone(),
+            lock_timeout: session_state.variables.timeouts().lock,
+            locks: session_state.locks.clone(),
+            shield: session_state.shield.clone(),
             last_commit: Rc::default(),
             generation: None,
         };
@@ -155,7 +162,7 @@ fn refuse_if_checks_are_pending(
     Settled {
         before, alteration, ..
     }: &Settled,
-    caller: &Caller,
+    session_state: &SessionState,
 ) -> Result<(), SqlError> {
     for old in alteration
         .changed
@@ -165,7 +172,10 @@ fn refuse_if_checks_are_pending(
         let is_kept = |new: &Rc<Table>| {
             new.id == old.id && new.foreign_keys().count() >= old.foreign_keys().count()
         };
-        let (new, deferred) = (alteration.catalog.table(old.oid), caller.deferred.borrow());
+        let (new, deferred) = (
+            alteration.catalog.table(old.oid),
+            session_state.deferred.borrow(),
+        );
         if (!new.is_some_and(is_kept) && deferred.awaits(old.oid))
             || new.is_some_and(|new| new.id != old.id && deferred.is_outdated_by(new))
         {
@@ -178,15 +188,15 @@ fn refuse_if_checks_are_pending(
     Ok(())
 }
 
-fn request<'a>(step: Step<'a>, caller: &'a Caller) -> Request<'a> {
+fn request<'a>(step: Step<'a>, session_state: &'a SessionState) -> Request<'a> {
     let is_nowait = matches!(step, Step::Run(Command::Lock(lock)) if lock.is_nowait);
     Request {
         step,
-        actor: caller.variables.actor(),
-        connected_to: caller.database_oid,
-        path: caller.variables.search_path().into(),
-        zone: caller.variables.style().zone.clone(),
-        now: Some(caller.block_time),
+        actor: session_state.variables.actor(),
+        connected_to: session_state.database_oid,
+        path: session_state.variables.search_path().into(),
+        zone: session_state.variables.style().zone.clone(),
+        now: Some(session_state.block_time),
         accept_setting: &variables::accept_stored,
         if_held: if is_nowait {
             IfHeld::Fail

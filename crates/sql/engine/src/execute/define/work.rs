@@ -9,12 +9,12 @@ use binder::definition::{Alteration, Work};
 use catalog::{Catalog, Index, Object, Oid, Relation, Sequence, Source, Table};
 use coordinator::{Change, Reader, Transaction, TxnError};
 use parser::ast::{Query, Statement};
-use planner::{Annex, Root, Target};
+use planner::{PlanContext, Root, Target};
 use types::{Expr, SqlError, key};
 
 use crate::catalog::{Admission, TableRows, duplicate_in};
 use crate::execute::{Context, Executor, Row, Run, Stream};
-use crate::{Caller, Failure};
+use crate::{Failure, SessionState};
 
 /// A request is closed once it is this large, so that it fits in a frame.
 const MAX_BATCH_BYTES: usize = 1 << 20;
@@ -23,19 +23,19 @@ impl Executor {
     pub(super) async fn work_on_rows(
         &self,
         alteration: &mut Alteration,
-        caller: &Caller,
+        session_state: &SessionState,
         txn: &mut Transaction,
     ) -> Result<(), Failure> {
         for work in std::mem::take(&mut alteration.work) {
             // Whatever the snapshot, it must see what every writer before the gate has left.
             txn.peek().await?;
             let run = Run::new(
-                &Annex::new(&alteration.catalog).into(),
+                &PlanContext::new(&alteration.catalog).into(),
                 &Arc::default(),
                 txn,
             );
             txn.end_peek();
-            let cx = Context::new(self, caller, &run, txn);
+            let cx = Context::new(self, session_state, &run, txn);
             if let Some(padded) = cx.work(work).await? {
                 if let Object::Sequence(carried) = &padded {
                     self.store_origin(carried, txn).await?;
@@ -51,21 +51,22 @@ impl Executor {
         &self,
         table: &Rc<Table>,
         query: &Query,
-        caller: &Caller,
+        session_state: &SessionState,
         txn: &mut Transaction,
     ) -> Result<u64, Failure> {
         let statement = Statement::Select(query.clone().into());
         let plan = loop {
             // The query is bound as any other would be now, but cannot name the table that it fills.
-            let mut names = self.names(caller, txn).await?;
-            names.catalog = (caller.draft.borrow_mut()).for_filling(table.oid, &names.catalog);
+            let mut names = self.names(session_state, txn).await?;
+            names.catalog =
+                (session_state.draft.borrow_mut()).for_filling(table.oid, &names.catalog);
             let bound = binder::bind(&statement, &names, &[], Inference::FirstUse)?;
             let plan = planner::plan(bound, &names.catalog)?;
-            if self.admit(&plan, caller, txn).await? == Admission::Granted {
+            if self.admit(&plan, session_state, txn).await? == Admission::Granted {
                 break plan;
             }
         };
-        caller.draft.borrow_mut().rely_on(&plan.permit);
+        session_state.draft.borrow_mut().rely_on(&plan.permit);
         let given = plan.description.columns.iter().flatten();
         let made = table.visible_columns().map(|(_, it)| (it.ty, it.modifier));
         if !given.map(|it| (it.ty, it.modifier)).eq(made) {
@@ -74,8 +75,8 @@ impl Executor {
         let Root::Query(root) = &plan.root else {
             return Err(SqlError::internal("a table is filled from a query").into());
         };
-        let run = Run::new(&plan.annex, &Arc::default(), txn);
-        let cx = Context::new(self, caller, &run, txn);
+        let run = Run::new(&plan.plan_context, &Arc::default(), txn);
+        let cx = Context::new(self, session_state, &run, txn);
         let given = table
             .visible_columns()
             .map(|(position, _)| Expr::Column(position));

@@ -6,12 +6,12 @@ use types::{Advice, Advisory, Sharing, Value, key};
 
 use crate::effects::Effect;
 use crate::execute::Context;
-use crate::{Caller, Failure};
+use crate::{Failure, SessionState};
 
 /// About what one lock of a session takes at its coordinator.
 const LOCK_BYTES: usize = 2 << 10;
 
-impl Caller {
+impl SessionState {
     pub(crate) async fn unlock_all(&self) -> Result<(), Failure> {
         self.locks_charge.borrow_mut().set(0);
         Ok(self.locks.unlock_all().await?)
@@ -27,7 +27,7 @@ impl Context<'_> {
         if name.contains(&Value::Null) {
             return Ok(Value::Null);
         }
-        let database = Value::Integer(self.caller.database_oid.0.into());
+        let database = Value::Integer(self.session_state.database_oid.0.into());
         let parts = Value::Integer(name.len() as i64);
         let key = key::encode(
             TableId::ADVISORY_LOCKS,
@@ -41,7 +41,7 @@ impl Context<'_> {
             Advice::Lock | Advice::LockForTransaction => IfHeld::Wait,
             Advice::Try | Advice::TryForTransaction | Advice::Unlock => IfHeld::Skip,
         };
-        let (locks, mut txn) = (&self.caller.locks, self.txn().await);
+        let (locks, mut txn) = (&self.session_state.locks, self.txn().await);
         let is_done = match call.advice {
             Advice::LockForTransaction | Advice::TryForTransaction => {
                 let aim = Aim::Key;
@@ -53,12 +53,12 @@ impl Context<'_> {
             Advice::Unlock => {
                 let was_held = locks.unlock(key, mode).await?;
                 if was_held {
-                    self.caller.effects.note(Effect::ReleasedSessionLock);
+                    self.session_state.effects.note(Effect::ReleasedSessionLock);
                 }
                 was_held
             }
         };
-        self.caller.count_locks();
+        self.session_state.count_locks();
         if call.advice != Advice::Unlock {
             self.note_explicit_lock();
         }
@@ -80,11 +80,14 @@ impl Context<'_> {
         mode: Mode,
         if_held: IfHeld,
     ) -> Result<bool, Failure> {
-        let (locks, room) = (&self.caller.locks, self.executor.memory.room_for_locks());
+        let (locks, room) = (
+            &self.session_state.locks,
+            self.executor.memory.room_for_locks(),
+        );
         room.check(LOCK_BYTES, (locks.count() + 1) * LOCK_BYTES)?;
         let is_taken = locks.lock(txn, key.clone(), mode, if_held).await?;
         if is_taken {
-            self.caller.effects.note(Effect::TookSessionLock);
+            self.session_state.effects.note(Effect::TookSessionLock);
             self.note_untold_session_lock(&key, mode);
             self.note_session_lock(key, mode);
         }
@@ -92,8 +95,8 @@ impl Context<'_> {
     }
 
     pub(super) async fn unlock_all(&self) -> Result<Value, Failure> {
-        self.caller.unlock_all().await?;
-        self.caller.effects.note(Effect::ReleasedSessionLock);
+        self.session_state.unlock_all().await?;
+        self.session_state.effects.note(Effect::ReleasedSessionLock);
         Ok(void())
     }
 }

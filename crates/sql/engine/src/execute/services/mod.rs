@@ -20,7 +20,7 @@ pub use draws::Draws;
 pub use sequence::{Sequences, oid_named};
 
 use super::{Context, Executor, Row};
-use crate::{Caller, Failure};
+use crate::{Failure, SessionState};
 
 /// A year, which no clock overflows on.
 const MAX_SLEEP_SECONDS: f64 = 365.0 * 24.0 * 3600.0;
@@ -29,7 +29,7 @@ const MAX_SLEEP_SECONDS: f64 = 365.0 * 24.0 * 3600.0;
 #[derive(Clone, Copy)]
 pub struct Services<'a> {
     pub executor: &'a Executor,
-    pub caller: &'a Caller,
+    pub session_state: &'a SessionState,
     pub catalog: &'a Rc<Catalog>,
     /// The role whose rights count, if not the session's current one.
     pub definer: Option<Oid>,
@@ -39,11 +39,11 @@ pub struct Services<'a> {
 
 impl Services<'_> {
     fn current_role(&self) -> Oid {
-        (self.definer).unwrap_or_else(|| self.caller.variables.actor().current)
+        (self.definer).unwrap_or_else(|| self.session_state.variables.actor().current)
     }
 
     fn is_serializable(&self) -> bool {
-        self.caller.variables.isolation() == IsolationLevel::Serializable
+        self.session_state.variables.isolation() == IsolationLevel::Serializable
     }
 
     /// With a later snapshot it could follow a commit that has a higher number, or a later time.
@@ -55,7 +55,7 @@ impl Services<'_> {
 
     /// Requires one of `any_of` on an object that an expression has come to name.
     pub(super) fn require(&self, any_of: Privileges, object: Oid) -> Result<(), SqlError> {
-        (self.caller).require(self.current_role(), any_of, object, self.catalog)
+        (self.session_state).require(self.current_role(), any_of, object, self.catalog)
     }
 
     /// `None` if the answer must be waited for.
@@ -67,21 +67,21 @@ impl Services<'_> {
         let host = &self.executor.host;
         operands.iter().for_each(Value::charge_if_wide);
         if matches!(service, Service::StatementTime | Service::ClockTime) {
-            self.caller.has_read_clock.set(true);
+            self.session_state.has_read_clock.set(true);
             self.fix_serializable_snapshot();
         }
         Ok(Some(match service {
-            Service::TimeZone => Value::Text(self.caller.variables.style_name()),
-            Service::Now => Value::TimestampTz(self.caller.block_time),
-            Service::StatementTime => Value::TimestampTz(self.caller.statement_time),
+            Service::TimeZone => Value::Text(self.session_state.variables.style_name()),
+            Service::Now => Value::TimestampTz(self.session_state.block_time),
+            Service::StatementTime => Value::TimestampTz(self.session_state.statement_time),
             Service::ClockTime => Value::TimestampTz(time::Timestamp::from_unix(host.wall_clock())),
 
             Service::User => self.role_name(self.current_role()),
-            Service::SessionUser => self.role_name(self.caller.variables.actor().session),
-            Service::Database => self.caller.database.as_str().into(),
-            Service::LastCommit => self.caller.last_commit.map(bigint).into(),
+            Service::SessionUser => self.role_name(self.session_state.variables.actor().session),
+            Service::Database => self.session_state.database.as_str().into(),
+            Service::LastCommit => self.session_state.last_commit.map(bigint).into(),
 
-            Service::ConnectionId => i64::from(self.caller.connection_id).into(),
+            Service::ConnectionId => i64::from(self.session_state.connection_id).into(),
             Service::Variable | Service::ChangingVariable => self.variable(operands)?,
             Service::SetVariable => self.set_variable(operands)?,
             Service::Catalog(inquiry @ Inquiry::Privilege(_)) => {
@@ -107,7 +107,7 @@ impl Services<'_> {
     fn role_name(&self, role: Oid) -> Value {
         let known = self.catalog.cluster().role(role).map(|it| it.name.clone());
         known
-            .unwrap_or_else(|| self.caller.variables.name_of(role))
+            .unwrap_or_else(|| self.session_state.variables.name_of(role))
             .into()
     }
 

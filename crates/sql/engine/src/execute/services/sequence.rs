@@ -17,7 +17,7 @@ use crate::catalog::{Author, with_sequences};
 use crate::effects::Effect;
 use crate::execute::{Context, Executor, Row};
 
-/// What a session remembers of them. No rollback touches this, but a rerun starts from it as it was.
+/// What a session remembers of them. No rollback touches this, but a retry starts from it as it was.
 #[derive(Clone, Default)]
 pub struct Sequences {
     current: HashMap<Oid, i64>,
@@ -65,7 +65,7 @@ impl Context<'_> {
 
     /// Waits for any other transaction that is changing a sequence that `calls` name.
     async fn newest_catalog(&self, calls: &[Row]) -> Result<Rc<Catalog>, Failure> {
-        let (known, draft) = (&self.run.catalog, &self.caller.draft);
+        let (known, draft) = (&self.run.catalog, &self.session_state.draft);
         let named = BTreeSet::from_iter(calls.iter().filter_map(|it| oid_named(&it[0])));
         let others = Vec::from_iter(
             named
@@ -76,7 +76,7 @@ impl Context<'_> {
         // One that changes the catalog locks what it relies on, so that a restart waits for it.
         let must_lock = |oid: &Oid| {
             let draft = draft.borrow();
-            let is_unseen = self.caller.is_in_block && draft.is_unseen_drawer(*oid);
+            let is_unseen = self.session_state.is_in_block && draft.is_unseen_drawer(*oid);
             (is_author || is_unseen) && !draft.has_locked(*oid) && known.sequence(*oid).is_some()
         };
         let mut latest = match others.iter().any(must_lock) {
@@ -84,7 +84,7 @@ impl Context<'_> {
             false => {
                 self.executor
                     .catalogs
-                    .latest(self.caller.database_oid)
+                    .latest(self.session_state.database_oid)
                     .await?
                     .0
             }
@@ -101,9 +101,9 @@ impl Context<'_> {
 
     /// Returns the latest catalog, in which `sequences` can no longer change.
     async fn lock_sequences(&self, sequences: &[Oid]) -> Result<Rc<Catalog>, Failure> {
-        let (catalogs, database) = (&self.executor.catalogs, self.caller.database_oid);
+        let (catalogs, database) = (&self.executor.catalogs, self.session_state.database_oid);
         let mut txn = self.txn().await;
-        let mut author = Author::new(catalogs, database, &self.caller.draft, &mut txn);
+        let mut author = Author::new(catalogs, database, &self.session_state.draft, &mut txn);
         let holds = sequences.iter().map(|oid| (*oid, Hold::Write)).collect();
         Box::pin(author.pass_gates(&self.run.catalog, &holds)).await
     }
@@ -140,7 +140,10 @@ impl Services<'_> {
     fn require_right_to_draw(&self, sequence: Oid) -> Result<(), SqlError> {
         let any_of = Privileges::USAGE | Privileges::UPDATE;
         self.require(any_of, sequence)?;
-        let (actor, draft) = (self.caller.variables.actor(), &self.caller.draft);
+        let (actor, draft) = (
+            self.session_state.variables.actor(),
+            &self.session_state.draft,
+        );
         let is_blind = self.reader.is_some_and(|it| it.is_speculative());
         if self.definer.is_none() && !is_blind && !draft.borrow().is_changing(sequence) {
             let what = Use::Object(sequence, any_of, Extent::Whole);
@@ -148,7 +151,7 @@ impl Services<'_> {
                 uses: [Need { via: None, what }].into(),
                 ..Needs::default()
             };
-            let permit = Permit::new(actor, needs, self.caller.judge_or(self.catalog));
+            let permit = Permit::new(actor, needs, self.session_state.judge_or(self.catalog));
             draft.borrow_mut().rely_on(&permit.into());
         }
         Ok(())
@@ -160,7 +163,7 @@ impl Services<'_> {
         count: usize,
         values: &mut Vec<Value>,
     ) -> Result<(), Failure> {
-        self.caller.refuse_if_read_only("nextval()")?;
+        self.session_state.refuse_if_read_only("nextval()")?;
         let end = values.len() + count;
         let cached = self.remembered().cached.remove(&sequence.oid);
         let epoch = self.executor.coordinator.likely_catalog();
@@ -181,17 +184,21 @@ impl Services<'_> {
                 return Ok(());
             }
             let wanted = lacking.next_multiple_of(sequence.cache.unsigned_abs());
-            let repeated = self.caller.draws.borrow_mut().repeat(sequence, wanted);
+            let repeated = self
+                .session_state
+                .draws
+                .borrow_mut()
+                .repeat(sequence, wanted);
             let drawn = match repeated {
                 // If nobody else has drawn since, they are as good as drawn now.
                 Some((drawn, end)) if self.executor.position_of(sequence).await? == end => drawn,
                 _ => self.advance(sequence, wanted).await?,
             };
-            (self.caller.draws.borrow_mut()).note(sequence, wanted, drawn);
+            (self.session_state.draws.borrow_mut()).note(sequence, wanted, drawn);
             // The numbers of a sequence that sessions cache are in no order anyway. Nor does
             // PostgreSQL keep them in the order of commits for a client that names no level.
             let is_in_order =
-                sequence.cache == 1 && self.caller.variables.named_isolation().is_some();
+                sequence.cache == 1 && self.session_state.variables.named_isolation().is_some();
             if let Some(reader) = self.reader.filter(|_| is_in_order) {
                 reader.note_draw(counter(sequence), drawn);
             }
@@ -209,7 +216,7 @@ impl Services<'_> {
             return Ok(Value::Null);
         };
         self.require(Privileges::UPDATE, sequence.oid)?;
-        self.caller.refuse_if_read_only("setval()")?;
+        self.session_state.refuse_if_read_only("setval()")?;
         let (number, position) = match operands[1..] {
             [Value::Integer(next), Value::Boolean(false)] => (next, Position::Before(next)),
             [Value::Integer(last), ..] => (last, Position::After(last)),
@@ -222,7 +229,7 @@ impl Services<'_> {
             );
             return Err(SqlError::new(SqlState::NUMERIC_VALUE_OUT_OF_RANGE, message).into());
         }
-        self.caller.effects.note(Effect::SetSequence);
+        self.session_state.effects.note(Effect::SetSequence);
         (self
             .executor
             .coordinator
@@ -241,13 +248,19 @@ impl Services<'_> {
             return Ok(Value::Null);
         };
         self.require(Privileges::SELECT | Privileges::USAGE, sequence.oid)?;
-        let current = (self.caller.sequences.borrow().current.get(&sequence.oid)).copied();
+        let current = (self
+            .session_state
+            .sequences
+            .borrow()
+            .current
+            .get(&sequence.oid))
+        .copied();
         let undefined = || not_yet_defined(&format!("currval of sequence \"{}\"", sequence.name));
         current.map(Value::from).ok_or_else(undefined)
     }
 
     pub(super) fn last_value(&self) -> Result<Value, SqlError> {
-        let remembered = self.caller.sequences.borrow();
+        let remembered = self.session_state.sequences.borrow();
         let last = (remembered.last).filter(|oid| self.catalog.sequence(*oid).is_some());
         last.map(|oid| self.require(Privileges::SELECT | Privileges::USAGE, oid))
             .transpose()?;
@@ -266,7 +279,7 @@ impl Services<'_> {
     }
 
     fn remembered(&self) -> RefMut<'_, Sequences> {
-        RefMut::map(self.caller.sequences.borrow_mut(), Rc::make_mut)
+        RefMut::map(self.session_state.sequences.borrow_mut(), Rc::make_mut)
     }
 
     /// The one that the first operand names, unless any operand is null.

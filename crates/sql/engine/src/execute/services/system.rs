@@ -23,7 +23,7 @@ impl Services<'_> {
     }
 
     fn mirror_of(&self, catalog: Rc<Catalog>) -> Rc<Mirror> {
-        let mut names = self.caller.names_in(catalog);
+        let mut names = self.session_state.names_in(catalog);
         names.actor.current = self.current_role();
         self.executor.mirrors.get(&names)
     }
@@ -31,8 +31,8 @@ impl Services<'_> {
     /// That of the catalog by which the statement was judged, and that of its snapshot if a right
     /// must be in both. A view may pick its rows by what a role is allowed.
     fn mirrors_of_rights(&self) -> (Rc<Mirror>, Option<Rc<Mirror>>) {
-        let then = self.caller.past_for(self.current_role());
-        let now = self.mirror_of(self.caller.judge_or(self.catalog));
+        let then = self.session_state.past_for(self.current_role());
+        let now = self.mirror_of(self.session_state.judge_or(self.catalog));
         (now, then.map(|it| self.mirror_of(it)))
     }
 
@@ -70,10 +70,10 @@ impl Services<'_> {
     pub(super) fn variable(&self, operands: &[Value]) -> Result<Value, SqlError> {
         match operands {
             [Value::Text(name), Value::Boolean(true)] => {
-                Ok(self.caller.variables.show(name).ok().into())
+                Ok(self.session_state.variables.show(name).ok().into())
             }
             [Value::Text(name)] | [Value::Text(name), Value::Boolean(false)] => {
-                self.caller.variables.show(name).map(Value::from)
+                self.session_state.variables.show(name).map(Value::from)
             }
             _ => Ok(Value::Null),
         }
@@ -95,11 +95,14 @@ impl Services<'_> {
             Value::Boolean(true) => SetScope::Local,
             _ => SetScope::Session,
         };
-        let variables = &self.caller.variables;
+        let variables = &self.session_state.variables;
         match (Identity::set_by(name), text.as_text()) {
-            (Some(identity), Some(role)) => {
-                variables.assume(identity, role, scope, &self.caller.judge_or(self.catalog))?
-            }
+            (Some(identity), Some(role)) => variables.assume(
+                identity,
+                role,
+                scope,
+                &self.session_state.judge_or(self.catalog),
+            )?,
             (Some(identity), None) => variables.reset_identity(identity, scope)?,
             (None, text) => variables.set(name, text, scope, Moment::AfterQuery)?,
         }
@@ -114,7 +117,11 @@ impl Context<'_> {
     ) -> Result<Rc<Rows>, Failure> {
         let rows = match relation.source() {
             Source::Catalog(compute) => {
-                let catalog = &self.caller.draft.borrow().listed(&self.run.catalog)?;
+                let catalog = &self
+                    .session_state
+                    .draft
+                    .borrow()
+                    .listed(&self.run.catalog)?;
                 let listed = Services {
                     catalog,
                     ..self.services()
@@ -127,9 +134,9 @@ impl Context<'_> {
             Source::Sequences(compute) => {
                 compute((&self.services().mirror(), &self.positions().await?))
             }
-            Source::Settings(compute) => compute(&self.caller.variables.settings()),
+            Source::Settings(compute) => compute(&self.session_state.variables.settings()),
             Source::Cursors(compute) => {
-                let open = self.caller.declared.iter().filter_map(Weak::upgrade);
+                let open = self.session_state.declared.iter().filter_map(Weak::upgrade);
                 compute(&open.collect::<Vec<_>>())
             }
             Source::Cluster(compute) => compute(&self.executor.placement.status().await?),
@@ -138,7 +145,11 @@ impl Context<'_> {
     }
 
     async fn positions(&self) -> Result<Positions, Failure> {
-        let (latest, _) = (self.executor.catalogs.latest(self.caller.database_oid)).await?;
+        let (latest, _) = (self
+            .executor
+            .catalogs
+            .latest(self.session_state.database_oid))
+        .await?;
         let ask = async |it: &Rc<Sequence>| Ok((it.oid, self.position_now(it, &latest).await?));
         let (catalog, any_of) = (&self.run.catalog, Privileges::SELECT | Privileges::USAGE);
         let is_readable = |it: &&Rc<Sequence>| self.services().require(any_of, it.oid).is_ok();
@@ -159,7 +170,7 @@ impl Context<'_> {
         known: &Rc<Sequence>,
         latest: &Catalog,
     ) -> Result<Position, Failure> {
-        let is_own = self.caller.draft.borrow().is_changing(known.oid);
+        let is_own = self.session_state.draft.borrow().is_changing(known.oid);
         let newest = (latest.sequence(known.oid)).filter(|_| !is_own);
         let newest = newest.unwrap_or(known);
         let position = self.position_of(newest).await?;
@@ -174,12 +185,16 @@ impl Context<'_> {
     /// since an application may put a sequence's numbers wherever it likes.
     fn sees_lost_rows(&self, latest: &Catalog) -> bool {
         let has_moved = |then: &Rc<Table>| latest.table(then.oid).is_none_or(|it| it.id != then.id);
-        self.caller.variables.access() == Access::ReadOnly
+        self.session_state.variables.access() == Access::ReadOnly
             && self.run.catalog.tables().any(has_moved)
     }
 
     pub(super) async fn sequence_rows(&self, calls: &[Row]) -> Result<Vec<Value>, Failure> {
-        let (latest, _) = (self.executor.catalogs.latest(self.caller.database_oid)).await?;
+        let (latest, _) = (self
+            .executor
+            .catalogs
+            .latest(self.session_state.database_oid))
+        .await?;
         let mut rows = Vec::new();
         for call in calls {
             let oid = call.first().and_then(Value::as_integer);

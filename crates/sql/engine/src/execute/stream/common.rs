@@ -11,7 +11,7 @@ use types::{Duplicates, SqlError, Value};
 use super::sets::Seen;
 use super::{Pulled, Source, Stream, pick};
 use crate::execute::evaluate::with_slots;
-use crate::execute::memory::Hoard;
+use crate::execute::memory::MemoryReservation;
 use crate::execute::write::{Field, LateRows};
 use crate::execute::{Context, Parameters, Row};
 use crate::{Failure, ResultColumn, RowSink};
@@ -24,7 +24,7 @@ pub struct Spool {
     rows: Vec<Row>,
     /// In a blind transaction, the rows that are yet to come. `rows` has nulls for what is not known.
     late: LateRows,
-    hoard: Hoard,
+    reservation: MemoryReservation,
 }
 
 impl Spool {
@@ -38,7 +38,7 @@ impl Spool {
         if std::mem::replace(&mut self.has_started, true) {
             return Ok(());
         }
-        let table = &cx.run.annex.common_tables[index];
+        let table = &cx.run.plan_context.common_tables[index];
         let parameters = with_slots(&cx.run.parameters, table.slots.iter().copied(), arguments);
         match &table.body {
             CommonBody::Query(node) => self.rest = Some(Stream::open(node, &parameters)),
@@ -50,7 +50,7 @@ impl Spool {
     }
 
     fn add(&mut self, cx: &Context<'_>, rows: Vec<Row>) -> Result<(), SqlError> {
-        self.hoard.keep(cx, &rows)?;
+        self.reservation.keep(cx, &rows)?;
         self.rows.extend(rows);
         Ok(())
     }
@@ -99,7 +99,7 @@ impl Context<'_> {
 
     /// Runs the writes of WITH that nothing has read, the last first, as PostgreSQL does.
     pub(in crate::execute) async fn finish_common_writes(&self) -> Result<(), Failure> {
-        for (index, table) in self.run.annex.common_tables.iter().enumerate().rev() {
+        for (index, table) in self.run.plan_context.common_tables.iter().enumerate().rev() {
             if let CommonBody::Write(_) = table.body {
                 let spool = self.run.kept.spool(index, &[]);
                 (spool.lock().await.start(self, index, Row::new())).await?;
@@ -135,7 +135,7 @@ impl Source for Sharing {
             Some(spool) => spool,
             None => {
                 let arguments = (cx.evaluate_alone(&common.arguments, &self.parameters)).await?;
-                let body = &cx.run.annex.common_tables[common.index].body;
+                let body = &cx.run.plan_context.common_tables[common.index].body;
                 if matches!(body, CommonBody::Query(node) if !node.has_effects) {
                     cx.run.kept.forget_old_spools(common.index);
                 }
@@ -171,9 +171,9 @@ pub struct Recursing {
     parameters: Parameters,
     round: Stream,
     /// What this round reads.
-    last: (Rc<Vec<Row>>, Hoard),
+    last: (Rc<Vec<Row>>, MemoryReservation),
     /// What it has given so far.
-    latest: (Vec<Row>, Hoard),
+    latest: (Vec<Row>, MemoryReservation),
     seen: Seen,
 }
 
@@ -201,11 +201,11 @@ impl Source for Recursing {
             self.latest.0.extend_from_slice(&rows);
             return Ok(Some(rows));
         }
-        let (rows, hoard) = std::mem::take(&mut self.latest);
+        let (rows, reservation) = std::mem::take(&mut self.latest);
         if rows.is_empty() {
             return Ok(None);
         }
-        self.last = (Rc::new(rows), hoard);
+        self.last = (Rc::new(rows), reservation);
         let name = cx.run.kept.name_round(&self.last.0);
         let slot = std::iter::once(self.recursive.slot);
         let parameters = with_slots(&self.parameters, slot, vec![name]);

@@ -10,7 +10,7 @@ use types::{Columns, Expr, SqlError, Value};
 
 use super::{Pulled, Source, Stream};
 use crate::Failure;
-use crate::execute::memory::Hoard;
+use crate::execute::memory::MemoryReservation;
 use crate::execute::{Context, Parameters, Row};
 
 /// The most that is hashed only to save time.
@@ -69,7 +69,7 @@ pub struct Hashed {
     is_matched: Vec<bool>,
     buckets: Vec<Vec<usize>>,
     bucket_of: HashMap<Row, usize>,
-    hoard: Hoard,
+    reservation: MemoryReservation,
 }
 
 impl Hashed {
@@ -81,7 +81,7 @@ impl Hashed {
         let (mut hashed, mut input) = (Self::default(), Stream::open(&join.right, parameters));
         while let Some(rows) = input.next(cx).await? {
             hashed.extend(cx, &join.right_key, rows, parameters).await?;
-            hashed.hoard.check(cx)?;
+            hashed.reservation.check(cx)?;
         }
         Ok(hashed)
     }
@@ -100,7 +100,7 @@ impl Hashed {
 
     /// Whether it is worth holding, by one who has another way.
     pub fn is_affordable(&mut self, cx: &Context<'_>) -> bool {
-        self.hoard.bytes() <= MAX_OPTIONAL_BYTES && self.hoard.check(cx).is_ok()
+        self.reservation.bytes() <= MAX_OPTIONAL_BYTES && self.reservation.check(cx).is_ok()
     }
 
     pub fn having(&self, key: &[Value]) -> impl Iterator<Item = &Row> {
@@ -111,13 +111,13 @@ impl Hashed {
     fn add(&mut self, row: Row, key: Row) {
         if !key.iter().any(Value::is_null) {
             let bucket = self.bucket_of.entry(key).or_insert_with_key(|key| {
-                self.hoard.add_key(key);
+                self.reservation.add_key(key);
                 self.buckets.push(Vec::with_capacity(1));
                 self.buckets.len() - 1
             });
             self.buckets[*bucket].push(self.rows.len());
         }
-        self.hoard.add(&row);
+        self.reservation.add(&row);
         self.rows.push(row);
         self.is_matched.push(false);
     }

@@ -32,7 +32,7 @@ const MAX_ROWS_IN_TURN: usize = 32;
 const FIRST_WINDOW: usize = 16;
 const MAX_WINDOW_BYTES: usize = 1 << 20;
 /// A search that rivals have kept beating to free rows for this long, and this often, goes first.
-const RACE_PATIENCE: Duration = Duration::from_millis(100);
+const RACE_TIMEOUT: Duration = Duration::from_millis(100);
 const MAX_LOST_RACES: usize = 4;
 
 pub struct Locking {
@@ -129,7 +129,7 @@ impl Locking {
             window = window.max(FIRST_WINDOW * wanted);
             if lost_races >= MAX_LOST_RACES
                 && locked.len() < wanted
-                && host.now() - began >= RACE_PATIENCE
+                && host.now() - began >= RACE_TIMEOUT
                 && let Some(statement) = cx.statement().filter(|it| !it.has_precedence())
             {
                 base::rare!("sql: a search that skips goes ahead of its rivals");
@@ -250,7 +250,7 @@ pub async fn lock_rows(
 }
 
 fn refuse_if_read_only(cx: &Context<'_>) -> Result<(), SqlError> {
-    (cx.caller).refuse_if_read_only("SELECT FOR UPDATE or FOR SHARE")
+    (cx.session_state).refuse_if_read_only("SELECT FOR UPDATE or FOR SHARE")
 }
 
 /// Locks the rows that the statement has found at `keys`. As in PostgreSQL, a cursor passes over the

@@ -16,13 +16,13 @@ use super::{Pace, Pulled, Source, Stream};
 use crate::Failure;
 use crate::execute::evaluate::with_slots;
 use crate::execute::gather::Repeats;
-use crate::execute::memory::{Hoard, Share};
+use crate::execute::memory::{MemoryReservation, Share};
 use crate::execute::{Context, Parameters, Row};
 
 /// For so many lookups, and rows that they find, a page of the right side is read at each shard.
 const WORK_FOR_A_PAGE: usize = 4096;
 
-type Partners = Rc<(Vec<Row>, Hoard)>;
+type Partners = Rc<(Vec<Row>, MemoryReservation)>;
 
 pub struct LookingUp {
     join: Rc<LookupJoin>,
@@ -111,7 +111,7 @@ impl LookingUp {
                 true => right.collect(cx).await?,
                 false => (
                     right.take(cx, 1).await?.unwrap_or_default(),
-                    Hoard::default(),
+                    MemoryReservation::default(),
                 ),
             }))
         };
@@ -128,7 +128,7 @@ impl LookingUp {
         rows: &[Row],
         found: &[Partners],
     ) -> Result<(), Failure> {
-        let total = |size: fn(&(Vec<Row>, Hoard)) -> usize| -> usize {
+        let total = |size: fn(&(Vec<Row>, MemoryReservation)) -> usize| -> usize {
             found
                 .iter()
                 .map(|it| size(it).div_ceil(Rc::strong_count(it)))

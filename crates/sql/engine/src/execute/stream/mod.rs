@@ -26,7 +26,7 @@ pub use common::Spool;
 pub use join::Pair;
 pub use probe::Probed;
 
-use super::memory::{Gauge, Hoard};
+use super::memory::{Gauge, MemoryReservation};
 use super::{Context, Parameters, Row};
 use crate::Failure;
 
@@ -116,13 +116,16 @@ impl Stream {
     }
 
     /// All the rest of its rows, and their claim on memory.
-    pub async fn collect(mut self, cx: &Context<'_>) -> Result<(Vec<Row>, Hoard), Failure> {
-        let (mut all, mut hoard) = (Vec::new(), Hoard::default());
+    pub async fn collect(
+        mut self,
+        cx: &Context<'_>,
+    ) -> Result<(Vec<Row>, MemoryReservation), Failure> {
+        let (mut all, mut reservation) = (Vec::new(), MemoryReservation::default());
         while let Some(rows) = self.next(cx).await? {
-            hoard.keep(cx, &rows)?;
+            reservation.keep(cx, &rows)?;
             all.extend(rows);
         }
-        Ok((all, hoard))
+        Ok((all, reservation))
     }
 
     async fn pull(&mut self, cx: &Context<'_>, wanted: usize) -> Pulled {

@@ -10,14 +10,14 @@ use types::Duplicates;
 
 use super::{Pulled, Source, Stream, pick};
 use crate::Failure;
-use crate::execute::memory::Hoard;
+use crate::execute::memory::MemoryReservation;
 use crate::execute::{Context, Parameters, Row};
 
 /// The rows that have been met so far.
 #[derive(Default)]
 pub struct Seen {
     rows: HashSet<Row>,
-    hoard: Hoard,
+    reservation: MemoryReservation,
 }
 
 impl Seen {
@@ -32,12 +32,12 @@ impl Seen {
             let key = key(row);
             let is_new = !self.rows.contains(&key);
             if is_new {
-                self.hoard.add_key(&key);
+                self.reservation.add_key(&key);
                 self.rows.insert(key);
             }
             is_new
         });
-        Ok(self.hoard.check(cx)?)
+        Ok(self.reservation.check(cx)?)
     }
 }
 
@@ -101,7 +101,7 @@ pub struct Tallying {
     right: Stream,
     /// How many of each row the right side has that no left row has been held against.
     counts: HashMap<Row, u64>,
-    hoard: Hoard,
+    reservation: MemoryReservation,
     given: Seen,
 }
 
@@ -112,7 +112,7 @@ impl Tallying {
             left: Stream::open(&tally.left, parameters),
             right: Stream::open(&tally.right, parameters),
             counts: HashMap::default(),
-            hoard: Hoard::default(),
+            reservation: MemoryReservation::default(),
             given: Seen::default(),
         }
     }
@@ -124,11 +124,11 @@ impl Source for Tallying {
         while let Some(rows) = self.right.next(cx).await? {
             for row in rows {
                 if !self.counts.contains_key(&row) {
-                    self.hoard.add_key(&row);
+                    self.reservation.add_key(&row);
                 }
                 *self.counts.entry(row).or_default() += 1;
             }
-            self.hoard.check(cx)?;
+            self.reservation.check(cx)?;
         }
         let Some(mut rows) = self.left.take(cx, wanted).await? else {
             return Ok(None);

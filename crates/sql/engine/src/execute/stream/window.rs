@@ -11,7 +11,7 @@ use types::{Accumulator, Aggregate, Expr, SqlError, SqlState, Value};
 use super::frame::Partition;
 use super::{Pulled, Source, Stream};
 use crate::Failure;
-use crate::execute::memory::{Hoard, Share};
+use crate::execute::memory::{MemoryReservation, Share};
 use crate::execute::{Context, Parameters, Row};
 
 pub struct Windowing {
@@ -20,9 +20,9 @@ pub struct Windowing {
     input: Stream,
     /// The partition that may not yet be whole.
     open: Vec<Row>,
-    hoard: Hoard,
+    reservation: MemoryReservation,
     /// That of the rows last given, which are held until they have all been taken.
-    given: Hoard,
+    given: MemoryReservation,
 }
 
 impl Windowing {
@@ -32,27 +32,27 @@ impl Windowing {
             parameters: parameters.clone(),
             input: Stream::open(&window.input, parameters),
             open: Vec::new(),
-            hoard: Hoard::default(),
-            given: Hoard::default(),
+            reservation: MemoryReservation::default(),
+            given: MemoryReservation::default(),
         }
     }
 
     /// One or more whole partitions, or none at the end.
     async fn partitions(&mut self, cx: &Context<'_>) -> Result<Vec<Row>, Failure> {
         while let Some(rows) = self.input.next(cx).await? {
-            self.hoard.keep(cx, &rows)?;
+            self.reservation.keep(cx, &rows)?;
             let known = self.open.len().max(1);
             self.open.extend(rows);
             let is_start =
                 |&it: &usize| !self.window.are_together(&self.open[it - 1], &self.open[it]);
             if let Some(start) = (known..self.open.len()).rfind(is_start) {
                 let last = self.open.split_off(start);
-                self.given = std::mem::take(&mut self.hoard);
-                self.hoard.keep(cx, &last)?;
+                self.given = std::mem::take(&mut self.reservation);
+                self.reservation.keep(cx, &last)?;
                 return Ok(std::mem::replace(&mut self.open, last));
             }
         }
-        self.given = std::mem::take(&mut self.hoard);
+        self.given = std::mem::take(&mut self.reservation);
         Ok(std::mem::take(&mut self.open))
     }
 }

@@ -9,12 +9,12 @@ use base::HashMap;
 use catalog::{Deferral, Oid, Table};
 use coordinator::Transaction;
 use parser::ast::{SetConstraints, Timing};
-use planner::{Annex, Link, Reference};
+use planner::{Link, PlanContext, Reference};
 use types::SqlError;
 
 use crate::execute::memory::Share;
 use crate::execute::{Context, Executor, Parameters, Run};
-use crate::{Caller, Charge, CommandTag, Failure};
+use crate::{Charge, CommandTag, Failure, SessionState};
 
 /// Cheap to clone, for a savepoint.
 #[derive(Clone, Default)]
@@ -89,30 +89,32 @@ impl Executor {
     /// Makes the checks that have been put off until the commit.
     pub async fn check_deferred(
         &self,
-        caller: &Caller,
+        session_state: &SessionState,
         txn: &mut Transaction,
     ) -> Result<(), Failure> {
         let all = SetConstraints {
             names: Vec::new(),
             timing: Timing::Immediate,
         };
-        self.set_constraints(&all, caller, txn).await.map(drop)
+        self.set_constraints(&all, session_state, txn)
+            .await
+            .map(drop)
     }
 
     pub(in crate::execute) async fn set_constraints(
         &self,
         set: &SetConstraints,
-        caller: &Caller,
+        session_state: &SessionState,
         txn: &mut Transaction,
     ) -> Result<CommandTag, Failure> {
-        let names = self.names(caller, txn).await?;
+        let names = self.names(session_state, txn).await?;
         let constraints = binder::constraints_to_set(set, &names)?;
         let run = Run::new(
-            &Annex::new(&names.catalog).into(),
+            &PlanContext::new(&names.catalog).into(),
             &Parameters::default(),
             txn,
         );
-        let cx = Context::new(self, caller, &run, txn);
+        let cx = Context::new(self, session_state, &run, txn);
         cx.retime(constraints.as_deref(), set.timing).await?;
         Ok(CommandTag::Plain("SET CONSTRAINTS"))
     }
@@ -121,7 +123,7 @@ impl Executor {
 impl Context<'_> {
     /// Keeps those of `links` whose checks are put off, and returns the others.
     pub(super) fn defer(&self, links: Vec<Link>) -> Result<Vec<Link>, SqlError> {
-        let mut deferred = self.caller.deferred.borrow_mut();
+        let mut deferred = self.session_state.deferred.borrow_mut();
         let puts_off = |link: &Link| deferred.puts_off(&link.reference);
         let (mut later, now): (Vec<_>, Vec<_>) = links.into_iter().partition(puts_off);
         if !later.is_empty() {
@@ -143,7 +145,7 @@ impl Context<'_> {
     /// Sets the timing of these, or else of all, and makes the checks that are no longer put off.
     async fn retime(&self, constraints: Option<&[Oid]>, timing: Timing) -> Result<(), Failure> {
         let lots = {
-            let mut deferred = self.caller.deferred.borrow_mut();
+            let mut deferred = self.session_state.deferred.borrow_mut();
             let state = deferred.state();
             match constraints {
                 Some(oids) => state.named.extend(oids.iter().map(|&oid| (oid, timing))),

@@ -9,7 +9,7 @@ use types::{SqlError, row};
 
 use crate::execute::services::Services;
 use crate::execute::{Context, Executor, Row, Run};
-use crate::{Caller, CommandTag, Failure, ResultColumn};
+use crate::{CommandTag, Failure, ResultColumn, SessionState};
 
 /// The most that may be waiting for defaults.
 const MAX_WAITING_BYTES: usize = 1 << 20;
@@ -27,7 +27,7 @@ pub struct Loader<'a> {
 /// What a flush needs, which goes on while more rows are pushed.
 struct Shared<'a> {
     executor: &'a Executor,
-    caller: &'a Caller,
+    session_state: &'a SessionState,
     run: Run,
     load: Rc<Load>,
 }
@@ -36,12 +36,12 @@ impl<'a> Loader<'a> {
     pub(crate) fn new(
         load: Rc<Load>,
         executor: &'a Executor,
-        caller: &'a Caller,
+        session_state: &'a SessionState,
         run: Run,
     ) -> Self {
         let shared = Shared {
             executor,
-            caller,
+            session_state,
             run,
             load,
         };
@@ -120,7 +120,7 @@ impl Shared<'_> {
     fn services(&self) -> Services<'_> {
         Services {
             executor: self.executor,
-            caller: self.caller,
+            session_state: self.session_state,
             catalog: &self.run.catalog,
             definer: None,
             reader: Some(&self.run.reader),
@@ -128,7 +128,7 @@ impl Shared<'_> {
     }
 
     fn context<'c>(&'c self, txn: &'c mut Transaction) -> Context<'c> {
-        Context::new(self.executor, self.caller, &self.run, txn)
+        Context::new(self.executor, self.session_state, &self.run, txn)
     }
 
     fn add(&self, values: Row, line: u64, batch: &mut Batch) -> Result<(), SqlError> {

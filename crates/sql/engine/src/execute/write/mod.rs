@@ -5,7 +5,7 @@
 //! changes are *held back* until it has read everything. A large write that would hold back only for
 //! the sake of its locks sends its changes after all, and notes which rows it has *overwritten*.
 
-mod aftermath;
+mod after_statement;
 mod change;
 mod deferred;
 mod insert;
@@ -21,11 +21,11 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use catalog::Table;
-use coordinator::{Aim, Change, Footing, Isolation, Mode, OwnWrites, TxnError, Written};
+use coordinator::{Aim, Change, Isolation, Mode, OwnWrites, TxnError, WriteBasis, Written};
 use planner::{Batch, Effects, Method, Write};
 use types::row;
 
-pub use aftermath::Aftermath;
+pub use after_statement::AfterStatementQueue;
 pub use deferred::Deferred;
 pub(super) use late::Field;
 pub use late::LateRows;
@@ -104,12 +104,12 @@ impl Context<'_> {
         table: &Rc<Table>,
         changes: planner::Changes,
     ) -> Result<Vec<Written>, Failure> {
-        let watched = self.caller.watches.borrow().keys_among(&changes);
+        let watched = self.session_state.watches.borrow().keys_among(&changes);
         let noted = self.keys_to_note(table, &changes);
         let written = self.make(changes).await;
         let written = written.map_err(|error| self.failure_in(table, error))?;
         self.note_overwritten(noted, &written)?;
-        (self.caller.watches.borrow()).note_changes(self, watched, &written)?;
+        (self.session_state.watches.borrow()).note_changes(self, watched, &written)?;
         Ok(written)
     }
 
@@ -147,9 +147,9 @@ impl Context<'_> {
     /// An addition that goes beside others lands on their sum, which the snapshot does not show. So if
     /// its amount may come of the snapshot it is an ordinary update.
     fn lock_for_amounts_that_were_read(&self, changes: &mut planner::Changes) {
-        let annex = &self.run.annex;
-        let is_plain = annex.subqueries.is_empty() && annex.common_tables.is_empty();
-        if self.run.footing == Footing::Newest || is_plain {
+        let plan_context = &self.run.plan_context;
+        let is_plain = plan_context.subqueries.is_empty() && plan_context.common_tables.is_empty();
+        if self.run.write_basis == WriteBasis::Newest || is_plain {
             return;
         }
         for (_, change) in changes {

@@ -11,7 +11,7 @@ use std::slice::from_ref;
 use base::{HashMap, HashSet, Key};
 use catalog::ReferentialAction;
 use coordinator::{Change, Isolation, Written};
-use planner::{Annex, Batch, Departure, End, Link, Node};
+use planner::{Batch, Departure, End, Link, Node, PlanContext};
 use types::{SqlError, SqlState, Value, key};
 
 use crate::Failure;
@@ -29,10 +29,10 @@ impl Context<'_> {
     pub(super) async fn keep_references(&self) -> Result<(), Failure> {
         let mut turns = Turns::default();
         loop {
-            let departures = mem::take(&mut self.run.aftermath.borrow_mut().departures);
+            let departures = mem::take(&mut self.run.after_statement.borrow_mut().departures);
             if departures.iter().all(is_passive) {
                 let links = departures.into_iter().map(|departure| departure.link);
-                self.run.aftermath.borrow_mut().doubtful.extend(links);
+                self.run.after_statement.borrow_mut().doubtful.extend(links);
                 break;
             }
             turns.note(&departures)?;
@@ -45,7 +45,7 @@ impl Context<'_> {
                 }
             }
         }
-        let doubtful = mem::take(&mut self.run.aftermath.borrow_mut().doubtful);
+        let doubtful = mem::take(&mut self.run.after_statement.borrow_mut().doubtful);
         self.check(self.defer(doubtful)?).await
     }
 
@@ -62,7 +62,7 @@ impl Context<'_> {
         Ok(outcome)
     }
 
-    /// What these actions lead to is left in the aftermath, for the next turn.
+    /// What these actions lead to is left in the after-statement queue, for the next turn.
     async fn act_on(&self, mut departures: Vec<Departure>) -> Result<(), Failure> {
         let kind = |it: &Departure| {
             let acts = it.action() != ReferentialAction::Restrict;
@@ -96,17 +96,18 @@ impl Context<'_> {
 
     /// The child's defaults and checks are its owner's code, and so run with its owner's rights.
     async fn carry_out(&self, departures: &[Departure]) -> Result<(), Failure> {
-        let (write, annex) = planner::lone_write(planner::action(departures), &self.run.catalog)?;
+        let (write, plan_context) =
+            planner::lone_write(planner::action(departures), &self.run.catalog)?;
         let child = &departures[0].link.reference.child;
-        let today = self.caller.judge_or(&self.run.catalog);
-        let mut run = self.run_inside(annex).await;
+        let today = self.session_state.judge_or(&self.run.catalog);
+        let mut run = self.run_inside(plan_context).await;
         run.definer = Some(today.table(child.oid).unwrap_or(child).owner);
         let mut txn = self.txn().await;
-        let inner = Context::new(self.executor, self.caller, &run, &mut txn);
+        let inner = Context::new(self.executor, self.session_state, &run, &mut txn);
         inner.write(&write, &run.parameters, &mut Nowhere).await?;
-        let aftermath = run.aftermath.take();
-        self.note_departures(aftermath.departures)?;
-        Ok(self.doubt(aftermath.doubtful)?)
+        let after_statement = run.after_statement.take();
+        self.note_departures(after_statement.departures)?;
+        Ok(self.doubt(after_statement.doubtful)?)
     }
 
     /// Fails if a child has the values of one of `links` and no parent does.
@@ -203,9 +204,9 @@ impl Context<'_> {
     /// One of `links`, which are of one foreign key, that a child refers to, and that child's key.
     async fn with_child<'l>(&self, links: &'l [Link]) -> Result<Option<(&'l Link, Key)>, Failure> {
         for links in links.chunks(MAX_PARENTS) {
-            let (query, annex) =
+            let (query, plan_context) =
                 planner::lone_query(&planner::any_child(links), &self.run.catalog)?;
-            let row = self.first_row(&query, annex).await?;
+            let row = self.first_row(&query, plan_context).await?;
             if let Some([Value::Integer(place), child @ ..]) = row.as_deref() {
                 let child = key::encode(links[0].reference.child.id, child);
                 return Ok(links.get(*place as usize).map(|link| (link, child)));
@@ -214,17 +215,25 @@ impl Context<'_> {
         Ok(None)
     }
 
-    async fn first_row(&self, query: &Node, annex: Annex) -> Result<Option<Row>, Failure> {
-        let run = self.run_inside(annex).await;
+    async fn first_row(
+        &self,
+        query: &Node,
+        plan_context: PlanContext,
+    ) -> Result<Option<Row>, Failure> {
+        let run = self.run_inside(plan_context).await;
         let mut txn = self.txn().await;
-        let inner = Context::new(self.executor, self.caller, &run, &mut txn);
+        let inner = Context::new(self.executor, self.session_state, &run, &mut txn);
         let rows = Stream::open(query, &run.parameters).take(&inner, 1).await?;
         Ok(rows.and_then(|mut rows| rows.pop()))
     }
 
     /// For a statement that sees all that this one has written.
-    async fn run_inside(&self, annex: Annex) -> Run {
-        Run::new(&Rc::new(annex), &Parameters::default(), *self.txn().await)
+    async fn run_inside(&self, plan_context: PlanContext) -> Run {
+        Run::new(
+            &Rc::new(plan_context),
+            &Parameters::default(),
+            *self.txn().await,
+        )
     }
 }
 

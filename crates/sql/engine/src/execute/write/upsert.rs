@@ -16,7 +16,7 @@ use planner::{Batch, NewRow, Upsert};
 use types::{SqlError, SqlState, row};
 
 use super::Writer;
-use super::aftermath::HeldChange;
+use super::after_statement::HeldChange;
 use crate::execute::Row;
 use crate::{Failure, RowSink};
 

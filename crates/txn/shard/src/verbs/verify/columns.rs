@@ -1,7 +1,7 @@
 //! Passes over a row whose changes, committed or prepared, are all to columns that were not read.
 
 use base::Key;
-use protocol::{Caller, Doubt, Effect, Found};
+use protocol::{Caller, Effect, Found, InDoubtRow};
 use types::ColumnSet;
 
 use crate::leader::Leader;
@@ -11,7 +11,7 @@ pub fn is_alike(leader: &Leader, columns: ColumnSet, readers: [Caller; 2], key: 
     if columns == ColumnSet::ALL {
         return false;
     }
-    let settled_row = |reader| match leader.find(reader, &leader.sight(reader), key).ok()? {
+    let settled_row = |reader| match leader.find(reader, &leader.visibility(reader), key).ok()? {
         Found::Certain(row) => Some(row),
         Found::InDoubt(doubt) => spares(&doubt, columns).then_some(doubt.before),
     };
@@ -21,7 +21,7 @@ pub fn is_alike(leader: &Leader, columns: ColumnSet, readers: [Caller; 2], key: 
     }
 }
 
-fn spares(Doubt { before, edits }: &Doubt, columns: ColumnSet) -> bool {
+fn spares(InDoubtRow { before, edits }: &InDoubtRow, columns: ColumnSet) -> bool {
     let before = before.as_deref();
     edits.iter().all(|edit| match &edit.effect {
         Effect::Replace(after) => columns.are_alike(before, after.as_deref()),

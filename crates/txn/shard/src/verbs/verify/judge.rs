@@ -12,7 +12,7 @@ use types::ColumnSet;
 use super::columns::is_alike;
 use crate::leader::Leader;
 use crate::locks::Lock;
-use crate::spill::Sight;
+use crate::spill::Visibility;
 use crate::uncommitted::Uncommitted;
 use crate::versions::{self, Versions};
 
@@ -22,8 +22,8 @@ pub type Rivals = BTreeMap<Ticket, Key>;
 pub struct Judge {
     /// The transaction whose reads are checked, at the later timestamp.
     pub reader: Caller,
-    pub earlier: Sight,
-    later: Sight,
+    pub earlier: Visibility,
+    later: Visibility,
     pub columns: ColumnSet,
     pub rivals: Rivals,
 }
@@ -35,7 +35,7 @@ pub enum Finding {
 }
 
 impl Judge {
-    pub fn new(reader: Caller, earlier: Sight, later: Sight, columns: ColumnSet) -> Self {
+    pub fn new(reader: Caller, earlier: Visibility, later: Visibility, columns: ColumnSet) -> Self {
         Self {
             reader,
             earlier,
@@ -61,15 +61,15 @@ impl Judge {
         if let Some(Uncommitted::Others { prepared, .. }) = self.later.uncommitted(stamp, None) {
             self.note_rivals(&versions::key(key)?, prepared);
         }
-        let beneath = |sight| versions.earlier_row(key, stamp, sight);
+        let beneath = |visibility| versions.earlier_row(key, stamp, visibility);
         Ok(beneath(&self.earlier)? != beneath(&self.later)?)
     }
 
     fn has_other_columns(&self, versions: Versions<'_>, key: &[u8]) -> Result<bool, DiskError> {
         let key = versions::key(key)?;
         let latest = versions.latest(&key)?;
-        let earlier = versions.row_in_sight(&key, latest.clone(), &self.earlier)?;
-        let later = versions.row_in_sight(&key, latest, &self.later)?;
+        let earlier = versions.visible_row(&key, latest.clone(), &self.earlier)?;
+        let later = versions.visible_row(&key, latest, &self.later)?;
         let [earlier, later] = [&earlier, &later].map(|it| it.as_ref().map(|(_, row)| &row[..]));
         Ok(!self.columns.are_alike(earlier, later))
     }

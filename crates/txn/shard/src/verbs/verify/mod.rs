@@ -53,8 +53,8 @@ pub(super) async fn check_rows(
     let reader = at(later);
     let judge = Judge::new(
         reader,
-        leader.sight(at(earlier)),
-        leader.sight(reader),
+        leader.visibility(at(earlier)),
+        leader.visibility(reader),
         columns,
     );
     let (mut rivals, rest) = match rows {

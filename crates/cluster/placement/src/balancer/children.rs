@@ -1,0 +1,58 @@
+//! Splits shards that are too large, and finds followers for the children of a wave.
+
+use std::collections::BTreeSet;
+
+use super::Usage;
+use super::draft::{Draft, Fate, Seats};
+use crate::MAX_SHARDS;
+use crate::layout::{replica_set, ring};
+
+/// Rows with one first column share a slot, so no split can part them. A shard whose slots would on
+/// average hold less than this part of the limit is large for that reason, and is left alone.
+const NARROWEST_LARGE_SHARD: f64 = 1.0 / 8.0;
+
+/// Both halves stay where they are, so no node gains or loses.
+pub(super) fn halve_the_large(draft: &mut Draft, usage: &[Usage], max_bytes: u64) {
+    let (total, max_bytes) = (
+        usage.iter().map(|it| it.bytes).sum::<f64>(),
+        max_bytes as f64,
+    );
+    for (place, usage) in usage.iter().enumerate() {
+        let piece = draft.pieces[place];
+        let is_wide = piece.width() * total > max_bytes * NARROWEST_LARGE_SHARD
+            && piece.slots.first < piece.slots.last;
+        let is_free = piece.fate == Fate::Stays
+            && piece.seats.iter().all(|&it| draft.nodes[it].is_available())
+            && draft.has_time(place, &piece.seats);
+        if usage.bytes > max_bytes && is_wide && is_free && draft.pieces.len() < MAX_SHARDS {
+            draft.cut(place, 0.5, piece.seats);
+        }
+    }
+}
+
+/// Stands the leaders of `children` in a ring, as in a new cluster, so that they follow one another.
+///
+/// Nodes that are short of work are as a rule short of data, in the same measure. So when the
+/// cluster doubles, this leaves nothing more to move.
+pub(super) fn seat_in_a_ring(draft: &mut Draft, children: &[usize]) {
+    let leaders: BTreeSet<_> = children
+        .iter()
+        .map(|&it| draft.pieces[it].seats[0])
+        .collect();
+    if leaders.len() < crate::REPLICAS {
+        return;
+    }
+    let infos: Vec<_> = leaders.iter().map(|&it| draft.nodes[it].info).collect();
+    let ring = ring(&infos);
+    for &child in children {
+        let before = draft.pieces[child].seats;
+        let leader = ring
+            .iter()
+            .position(|it| draft.place_of(it.id) == before[0]);
+        let chosen = replica_set(&ring, leader.expect("every leader is in the ring"));
+        let seats: Seats = std::array::from_fn(|seat| draft.place_of(chosen[seat].id));
+        if draft.crowding(&seats) <= draft.crowding(&before) && draft.has_time(child, &seats) {
+            draft.seat(child, seats);
+        }
+    }
+}

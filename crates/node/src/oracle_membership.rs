@@ -1,0 +1,118 @@
+//! Keeps an oracle node as the [`OracleMembership`] would have it, and everyone else in touch with the
+//! oracles as they are replaced.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use base::{GroupId, Host};
+use futures_util::future::join_all;
+use multiraft::Replicas;
+use placement::messages::{AskReport, TIMEOUT};
+use placement::{ClusterMap, OracleCommits, OracleMembership, Report, Role, Survey};
+use rpc::Links;
+
+use crate::bootstrap_record::BootstrapRecord;
+use crate::founding::Notary;
+
+/// How long an empty oracle waits for another, which may only be starting, to say who the nodes are.
+const RECALL_TIMEOUT: Duration = Duration::from_secs(3);
+const RECALL_PAUSE: Duration = Duration::from_millis(200);
+
+/// Asks the other nodes how far the oracles had got, for one that has lost its disk.
+pub(crate) async fn recall_commits(
+    host: &Host,
+    links: &Links,
+    bootstrap_record: &BootstrapRecord,
+) -> OracleCommits {
+    recall(RECALL_TIMEOUT, host, links, bootstrap_record).await
+}
+
+/// The same for one whose disk may be old. Its replicas are open, so its own map says who the nodes are.
+/// If that was never flushed, those that run make themselves known by their heartbeats.
+pub(crate) async fn tell_commits(
+    host: Host,
+    links: Links,
+    bootstrap_record: BootstrapRecord,
+    replicas: Replicas,
+) {
+    let commits = recall(RECALL_PAUSE * 2, &host, &links, &bootstrap_record).await;
+    replicas.tell_committed(GroupId::ORACLE, commits.oracle);
+    replicas.tell_committed(GroupId::MAP, commits.map);
+}
+
+/// Waits for as long as it takes to hear from a data node, since nothing is served without one, and only
+/// those save how far the oracles had got. Oracles that have a leader need no such word. It then waits
+/// for a map, which names the other data nodes, but no longer than `timeout`.
+async fn recall(
+    timeout: Duration,
+    host: &Host,
+    links: &Links,
+    bootstrap_record: &BootstrapRecord,
+) -> OracleCommits {
+    let (mut commits, began) = (OracleCommits::default(), host.now());
+    loop {
+        let survey = Survey::take(links, &bootstrap_record.oracle_membership.addresses())
+            .await
+            .ok();
+        let reports = survey.iter().flat_map(|it| it.reports.values());
+        let ours = reports.filter(|it| it.cluster.is_none_or(|it| it == bootstrap_record.cluster));
+        let is_led = |group| {
+            let mut replicas = ours.clone().filter_map(|it| it.replica(group));
+            replicas.any(|it| it.role == multiraft::Role::Leader)
+        };
+        let is_led = is_led(GroupId::ORACLE) && is_led(GroupId::MAP);
+        // Another oracle passes on reports that are up to a second old.
+        let witnesses = ours
+            .clone()
+            .filter(|it| it.profile.role == Role::Data && !is_led);
+        let ask = |it: &Report| links.to(&it.profile.address).call(&AskReport, TIMEOUT);
+        let fresh = Vec::from_iter(join_all(witnesses.map(ask)).await.into_iter().flatten());
+        let has_heard = is_led || !fresh.is_empty() || base::planted!("recall-in-haste");
+        let known = ours
+            .chain(&fresh)
+            .filter(|it| it.cluster == Some(bootstrap_record.cluster));
+        commits = known.fold(commits, |all, it| all.raised_to(it.oracle_commits));
+        let has_map = (survey.and_then(|it| it.map)).is_some_and(|it| it.is_established());
+        if has_heard && (has_map || host.now() - began > timeout) {
+            return commits;
+        }
+        host.sleep(RECALL_PAUSE).await;
+    }
+}
+
+/// Aims this oracle's replicas at each new replica set.
+pub(crate) async fn follow(notary: Rc<Notary>, replicas: Replicas) {
+    let mut known = None;
+    loop {
+        let is_news =
+            |oracle_membership: &OracleMembership| Some(oracle_membership.version()) > known;
+        let oracle_membership = notary
+            .bootstrap_record_when(is_news)
+            .await
+            .oracle_membership;
+        for group in [GroupId::ORACLE, GroupId::MAP] {
+            replicas.aim(group, oracle_membership.replica_set(group));
+        }
+        known = Some(oracle_membership.version());
+    }
+}
+
+/// A client of whichever oracles the map names, now and later.
+pub(crate) fn oracle_client(
+    host: &Host,
+    links: &Links,
+    placement: &placement::Client,
+) -> oracle::Client {
+    let mut map = placement.map();
+    let client = oracle::Client::new(host, links, map.oracles());
+    let (follower, placement) = (client.clone(), placement.clone());
+    host.spawn(async move {
+        loop {
+            let is_news =
+                |it: &ClusterMap| it.oracle_membership_version() > map.oracle_membership_version();
+            map = placement.map_when(is_news).await;
+            follower.follow(map.oracles());
+        }
+    });
+    client
+}

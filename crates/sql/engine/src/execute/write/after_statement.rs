@@ -1,0 +1,183 @@
+//! What the writes of one statement must remember, and what they leave to be done at its end.
+
+use std::mem;
+use std::rc::Rc;
+
+use base::{HashMap, HashSet, Key, TableId};
+use catalog::Table;
+use coordinator::{Change, Written};
+use planner::{Batch, Changes, Departure, Link};
+use types::SqlError;
+
+use crate::Failure;
+use crate::execute::Context;
+use crate::execute::memory::Share;
+
+#[derive(Default)]
+pub struct AfterStatementQueue {
+    /// The rows that it has written, of those that it could meet again.
+    touched: HashSet<Key>,
+    held_back: Vec<(Rc<Table>, Batch)>,
+    /// What the last of those does to each key. It is kept only if the statement has an upsert.
+    held_changes: HashMap<Key, HeldChange>,
+    /// For each table that it locks and no longer holds back from, the rows that it has changed.
+    overwritten: HashMap<TableId, HashSet<Key>>,
+    pub(super) departures: Vec<Departure>,
+    /// Those whose parents may be missing.
+    pub(super) doubtful: Vec<Link>,
+    bytes: usize,
+    share: Share,
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum HeldChange {
+    Fills,
+    Vacates,
+}
+
+impl Context<'_> {
+    /// Ends a statement that may have written: sees to its foreign keys, unless they are deferred.
+    pub(in crate::execute) async fn settle(&self) -> Result<(), Failure> {
+        let is_settled = |it: &AfterStatementQueue| {
+            it.held_back.is_empty() && it.departures.is_empty() && it.doubtful.is_empty()
+        };
+        if is_settled(&self.run.after_statement.borrow()) {
+            return Ok(());
+        }
+        Box::pin(async {
+            self.send_held_back().await?;
+            self.keep_references().await
+        })
+        .await
+    }
+
+    async fn send_held_back(&self) -> Result<(), Failure> {
+        let held_back = mem::take(&mut self.run.after_statement.borrow_mut().held_back);
+        for (table, batch) in held_back {
+            self.send(&table, batch).await?;
+        }
+        Ok(())
+    }
+
+    /// Sends the changes to `table` that are held back. Later ones can go at once.
+    pub(super) async fn stop_holding_back(&self, table: &Table) -> Result<(), Failure> {
+        let due = {
+            let after_statement = &mut *self.run.after_statement.borrow_mut();
+            after_statement.overwritten.entry(table.id).or_default();
+            let due = (after_statement.held_back).extract_if(.., |(of, _)| of.id == table.id);
+            let due = Vec::from_iter(due);
+            for (key, _) in due.iter().flat_map(|(_, batch)| batch.changes()) {
+                after_statement.held_changes.remove(key);
+            }
+            due
+        };
+        for (table, batch) in due {
+            self.send(&table, batch).await?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn notes_overwritten(&self, table: &Table) -> bool {
+        (self.run.after_statement.borrow().overwritten).contains_key(&table.id)
+    }
+
+    /// The keys of `changes`, or none if it does not matter which rows they overwrite.
+    pub(super) fn keys_to_note(&self, table: &Table, changes: &Changes) -> Vec<Key> {
+        match self.notes_overwritten(table) {
+            true => changes.iter().map(|(key, _)| key.clone()).collect(),
+            false => Vec::new(),
+        }
+    }
+
+    pub(super) fn note_overwritten(
+        &self,
+        keys: Vec<Key>,
+        written: &[Written],
+    ) -> Result<(), SqlError> {
+        let changed = (keys.into_iter().zip(written)).filter(|(_, it)| it.has_changed_row());
+        for (key, _) in changed {
+            let (table, bytes) = (key.table(), size_of::<Key>() + key.as_bytes().len());
+            let is_new = (self
+                .run
+                .after_statement
+                .borrow_mut()
+                .overwritten
+                .get_mut(&table))
+            .is_some_and(|rows| rows.insert(key));
+            if is_new {
+                self.retain(bytes)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether a lock on `key` would be shown a change that this statement has made.
+    pub(in crate::execute) fn has_overwritten(&self, key: &Key) -> bool {
+        let overwritten = &self.run.after_statement.borrow().overwritten;
+        (overwritten.get(&key.table())).is_some_and(|rows| rows.contains(key))
+    }
+
+    pub(super) fn retains_much(&self) -> bool {
+        self.run.after_statement.borrow().bytes > self.executor.settings.max_held_bytes / 16
+    }
+
+    /// Counts memory that is kept until the statement ends.
+    pub(in crate::execute) fn retain(&self, bytes: usize) -> Result<(), SqlError> {
+        let after_statement = &mut *self.run.after_statement.borrow_mut();
+        after_statement.bytes += bytes;
+        self.hold(&mut after_statement.share, after_statement.bytes)
+    }
+
+    /// Notes that the statement writes at `key`, and says whether that is for the first time.
+    pub(super) fn touch(&self, key: &Key) -> Result<bool, SqlError> {
+        self.retain(size_of::<Key>() + key.as_bytes().len())?;
+        Ok(self
+            .run
+            .after_statement
+            .borrow_mut()
+            .touched
+            .insert(key.clone()))
+    }
+
+    pub(super) fn has_touched(&self, key: &Key) -> bool {
+        self.run.after_statement.borrow().touched.contains(key)
+    }
+
+    pub(super) fn held_change_to(&self, key: &Key) -> Option<HeldChange> {
+        self.run
+            .after_statement
+            .borrow()
+            .held_changes
+            .get(key)
+            .copied()
+    }
+
+    pub(super) fn hold_back(&self, table: &Rc<Table>, batch: Batch) -> Result<(), SqlError> {
+        self.retain(batch.size_bytes())?;
+        for (key, change) in batch.changes().filter(|_| self.run.plan_context.upserts) {
+            let change = match change {
+                Change::Insert(_) | Change::Put(Some(_)) => HeldChange::Fills,
+                Change::Remove(_) | Change::Put(None) => HeldChange::Vacates,
+                Change::InsertOrFind(..) | Change::Mutate(..) | Change::Lock(_) => continue,
+            };
+            self.retain(size_of::<(Key, HeldChange)>() + key.as_bytes().len())?;
+            (self.run.after_statement.borrow_mut().held_changes).insert(key.clone(), change);
+        }
+        (self.run.after_statement.borrow_mut().held_back).push((table.clone(), batch));
+        Ok(())
+    }
+
+    pub(super) fn note_departures(&self, departures: Vec<Departure>) -> Result<(), SqlError> {
+        self.retain(departures.iter().map(|it| it.link.size_bytes()).sum())?;
+        (self.run.after_statement.borrow_mut().departures).extend(departures);
+        Ok(())
+    }
+
+    pub(super) fn doubt(&self, links: impl IntoIterator<Item = Link>) -> Result<(), SqlError> {
+        links.into_iter().try_for_each(|link| {
+            self.retain(link.size_bytes())?;
+            self.run.after_statement.borrow_mut().doubtful.push(link);
+            Ok(())
+        })
+    }
+}

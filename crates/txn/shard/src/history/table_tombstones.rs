@@ -1,0 +1,150 @@
+//! The tables that have been dropped, as far as one data node knows.
+//!
+//! A transaction that drops a table inserts its *table tombstone*: an ordinary row, and so committed
+//! with the drop or not at all. Table tombstones all lie in one slot, and a data node reads them when
+//! the catalog has changed. A table tombstone is deleted once every shard has taken over the work of
+//! [purging](super::purge).
+//!
+//! A shard that goes on from its last copy may lose a drop whose table tombstone another shard has
+//! kept, and the table is then in use again. So a table tombstone bears its epoch, and is *void* once
+//! the epoch has leapt.
+
+use std::cell::{Cell, Ref, RefCell};
+use std::collections::BTreeMap;
+
+use base::{Key, KeySpan, Slot, TableId, Timestamp, TxnId};
+use bytes::Bytes;
+use oracle::{CatalogEpoch, Stamp};
+use protocol::Router;
+use protocol::{Caller, PackedSelection, PageEnd, Scan};
+use types::{Expr, Output, Selected, Selection, Value, row};
+
+pub const SLOT: Slot = Slot(0);
+
+pub fn table_tombstone_key(table: TableId) -> Key {
+    Key::new(TableId::TABLE_TOMBSTONES, &table.0.to_be_bytes(), SLOT)
+}
+
+/// The key and the row that say that `table` is dropped, by a transaction that began in `epoch`.
+pub fn table_tombstone(table: TableId, epoch: CatalogEpoch) -> (Key, Bytes) {
+    let values = [table.0, epoch.0].map(|it| it.cast_signed().into());
+    (table_tombstone_key(table), row::encode(&values))
+}
+
+/// Two snapshots, between which a table was dropped.
+#[derive(Clone, Copy)]
+pub struct Dropped {
+    pub after: Timestamp,
+    pub by: Timestamp,
+    epoch: CatalogEpoch,
+}
+
+#[derive(Default)]
+pub struct TableTombstones {
+    dropped: RefCell<BTreeMap<TableId, Dropped>>,
+    /// Every table tombstone that this snapshot shows is known.
+    known: Cell<Stamp>,
+    /// The latest that this node has heard of, whether or not it could then read the table tombstones.
+    epoch: Cell<CatalogEpoch>,
+}
+
+impl TableTombstones {
+    pub fn dropped(&self) -> Ref<'_, BTreeMap<TableId, Dropped>> {
+        self.dropped.borrow()
+    }
+
+    /// Whether the table may be in use after all. Its rows stay, and its table tombstone goes like any
+    /// other.
+    pub fn is_void(&self, dropped: &Dropped) -> bool {
+        self.epoch.get().has_leapt_since(dropped.epoch)
+            && !base::planted!("heed-a-void-table-tombstone")
+    }
+
+    pub fn known_through(&self) -> Timestamp {
+        self.known.get().timestamp
+    }
+
+    /// Reads the table tombstones if there may be new ones, or if some that are `cleared` everywhere
+    /// may have gone. Returns whether there were new ones.
+    pub async fn refresh(&self, router: &Router, now: Stamp, cleared: Timestamp) -> bool {
+        self.epoch.update(|epoch| epoch.max(now.catalog));
+        let known = self.known.get();
+        if now.timestamp < known.timestamp {
+            return false;
+        }
+        if now.catalog == known.catalog && self.dropped().values().all(|it| it.by > cleared) {
+            self.known.set(now);
+            return false;
+        }
+        let mut found = BTreeMap::new();
+        let is_whole = read(router, now.timestamp, &mut found).await.is_some();
+        let (mut dropped, mut has_news) = (self.dropped.borrow_mut(), false);
+        for (&table, &epoch) in &found {
+            if dropped.get(&table).is_none_or(|it| it.epoch != epoch) {
+                let (after, by) = (known.timestamp, now.timestamp);
+                dropped.insert(table, Dropped { after, by, epoch });
+                has_news = true;
+            }
+        }
+        if is_whole {
+            dropped.retain(|table, _| found.contains_key(table));
+            self.known.set(now);
+        }
+        has_news
+    }
+}
+
+/// Lists the table tombstones. `None` if it may have missed one.
+async fn read(
+    router: &Router,
+    snapshot: Timestamp,
+    found: &mut BTreeMap<TableId, CatalogEpoch>,
+) -> Option<()> {
+    let mut scan = every_table_tombstone(snapshot);
+    loop {
+        let page = router.call_at(SLOT, scan.clone()).await.ok()?;
+        let Selected::Rows(rows) = page.selected else {
+            return None;
+        };
+        found.extend(rows.iter().filter_map(|row| match row[..] {
+            [Value::Integer(id), Value::Integer(epoch)] => Some((
+                TableId(id.cast_unsigned()),
+                CatalogEpoch(epoch.cast_unsigned()),
+            )),
+            _ => None,
+        }));
+        page.in_doubt.is_empty().then_some(())?;
+        match page.end {
+            PageEnd::FullBefore(start) => scan.span.start = start,
+            _ => return Some(()),
+        }
+    }
+}
+
+fn every_table_tombstone(snapshot: Timestamp) -> Scan {
+    let (filter, txn, progress) = (None, TxnId(snapshot), None);
+    let output = Output::Rows {
+        columns: vec![Expr::Column(0), Expr::Column(1)],
+        order: Vec::new(),
+        limit: None,
+    };
+    Scan {
+        caller: Caller {
+            txn,
+            snapshot,
+            progress,
+        },
+        direction: base::Direction::Ascending,
+        span: KeySpan::table(TableId::TABLE_TOMBSTONES),
+        page_bytes: usize::MAX,
+        selection: PackedSelection::new(
+            &Selection {
+                padding: types::Padding::default(),
+                filter,
+                output,
+            },
+            &[],
+        )
+        .expect("it is short"),
+    }
+}

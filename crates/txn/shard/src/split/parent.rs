@@ -1,0 +1,347 @@
+//! The parent's side of a split, for one term of leading.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::time::Duration;
+
+use base::{SlotRange, codec};
+use futures_lite::future::zip;
+use multiraft::Deposed;
+use protocol::Router;
+use protocol::{Child, ToShard};
+use storage::Batch;
+
+use super::child::Inherit;
+use super::parcel::{Attempt, Parcel, Position};
+use super::stream::{Backlog, Overflowed, Pages};
+use super::{Cut, Step};
+use crate::handover_state::HandoverState;
+use crate::machine::Command;
+use crate::replica::{LeaderTerm, Replica};
+use crate::shards::DataNode;
+
+/// How long a parent that has stopped serving first waits for its child, before it serves again. Each
+/// cut that runs out of time doubles the wait of the next, so that one succeeds over any link.
+const FIRST_CUT_TIMEOUT: Duration = Duration::from_millis(300);
+/// The pause before a cut, or the news of one, is tried again.
+pub(super) const RETRY_PAUSE: Duration = Duration::from_millis(500);
+
+/// A parent does one thing at a time: it copies to a child, or tells one that it has inherited.
+#[derive(Default)]
+pub struct Splitter {
+    is_busy: Cell<bool>,
+    attempts: Cell<u32>,
+    backlog: RefCell<Option<Backlog>>,
+}
+
+impl Splitter {
+    pub fn is_busy(&self) -> bool {
+        self.is_busy.get()
+    }
+
+    /// Notes what a command has added to `batch`, which had `before` changes.
+    pub fn note(&self, batch: &Batch, before: usize) {
+        if let Some(backlog) = &mut *self.backlog.borrow_mut() {
+            for (_, space, change) in batch.changes_after(before) {
+                backlog.note(space, change);
+            }
+        }
+    }
+}
+
+impl LeaderTerm {
+    /// The start of an attempt that is later than any before it.
+    pub(super) fn begin_attempt(&self) -> Position {
+        self.splitter.attempts.update(|attempts| attempts + 1);
+        let (term, number) = (self.leadership.term(), self.splitter.attempts.get());
+        Position::start(Attempt { term, number })
+    }
+}
+
+impl Replica {
+    /// Begins an attempt to split off `child`, unless there is no call for one.
+    pub fn split_off(self: &Rc<Self>, child: Child) {
+        let (Some(leader_term), holding) = (self.leader_term(), &self.state.borrow().holding)
+        else {
+            return;
+        };
+        let (Some(held), Some(_)) = (holding.slots(), holding.without(&child)) else {
+            return;
+        };
+        if !leader_term.splitter.is_busy.get() {
+            let split_attempt = SplitAttempt::new(self, &leader_term, child);
+            self.occupy(&leader_term, async move {
+                if split_attempt.run(held).await.is_err() {
+                    base::rare!("shard: an attempt to split is dropped");
+                }
+            });
+        }
+    }
+
+    /// An earlier leader may have split, and died before it could say so.
+    pub fn remind_children(self: &Rc<Self>, leader_term: &Rc<LeaderTerm>) {
+        if base::planted!("leave-a-child-waiting") {
+            return;
+        }
+        let state = self.state.borrow();
+        (state.retained_for())
+            .for_each(|retained_rows| self.look_after(leader_term, retained_rows));
+        if let Some((child, handed)) = state.holding.newest_child() {
+            let (replica, courier) = (self.clone(), self.node.router.for_copying_to(&child));
+            self.occupy(leader_term, async move {
+                replica.tell_child(&courier, &child, handed, None).await;
+            });
+        }
+    }
+
+    fn occupy(
+        self: &Rc<Self>,
+        leader_term: &Rc<LeaderTerm>,
+        task: impl Future<Output = ()> + 'static,
+    ) {
+        leader_term.splitter.is_busy.set(true);
+        let own = leader_term.clone();
+        self.spawn(leader_term, async move {
+            task.await;
+            own.allow_handover();
+            own.splitter.backlog.take();
+            own.splitter.is_busy.set(false);
+        });
+    }
+
+    /// Returns whether the child holds its slots. If not, it lacks what was `handed`.
+    pub(super) async fn tell_child(
+        &self,
+        courier: &Router,
+        &Child { route, .. }: &Child,
+        handed: Position,
+        handover_state: Option<HandoverState>,
+    ) -> bool {
+        let verb = Inherit {
+            slots: route.slots,
+            handed,
+            handover_state,
+        };
+        let news = ToShard { route, verb };
+        // A copy of the parent that lacked the split would serve the child's slots too.
+        if let Some(leader_term) = self
+            .leader_term()
+            .filter(|_| !base::planted!("split-off-the-record"))
+        {
+            let position = leader_term.leadership.applied();
+            self.node.report_position(self.shard.into(), position).await;
+        }
+        loop {
+            match courier.call(&news).await {
+                Ok(has_inherited) => return has_inherited,
+                Err(_) => self.node.host.sleep(RETRY_PAUSE).await,
+            }
+        }
+    }
+}
+
+/// One attempt.
+struct SplitAttempt {
+    replica: Rc<Replica>,
+    leader_term: Rc<LeaderTerm>,
+    child: Child,
+    courier: Router,
+    /// How far the child has acknowledged.
+    handed: Position,
+    /// The parcel on its way. It outlives a cut that times out.
+    parcel: Option<ToShard<Parcel>>,
+    cut_timeout: Duration,
+}
+
+/// The attempt is over, and nothing was split off by this leader's own word.
+struct Dropped;
+
+impl From<Deposed> for Dropped {
+    fn from(_: Deposed) -> Self {
+        Self
+    }
+}
+
+impl From<Overflowed> for Dropped {
+    fn from(_: Overflowed) -> Self {
+        Self
+    }
+}
+
+impl SplitAttempt {
+    fn new(replica: &Rc<Replica>, leader_term: &Rc<LeaderTerm>, child: Child) -> Self {
+        let backlog = Backlog::new(child.route.slots, &replica.node.settings);
+        leader_term.splitter.backlog.replace(Some(backlog));
+        Self {
+            replica: replica.clone(),
+            leader_term: leader_term.clone(),
+            courier: replica.node.router.for_copying_to(&child),
+            child,
+            handed: leader_term.begin_attempt(),
+            parcel: None,
+            cut_timeout: FIRST_CUT_TIMEOUT,
+        }
+    }
+
+    async fn run(mut self, held: SlotRange) -> Result<(), Dropped> {
+        let pages = self.copy(held).await?;
+        let handover_state = loop {
+            // So that the cut is left with about one lot, to a child that has just answered.
+            self.deliver().await?;
+            self.send(Vec::new()).await?;
+            self.send_backlog(1).await?;
+            if let Some(handover_state) = self.cut(&pages).await? {
+                break handover_state;
+            }
+            base::rare!("shard: a cut is put off");
+            self.leader_term.allow_handover();
+            self.replica.node.host.sleep(RETRY_PAUSE).await;
+        };
+        self.leader_term.splitter.backlog.take();
+        let (replica, child) = (&self.replica, &self.child);
+        (replica.tell_child(&self.courier, child, self.handed, Some(handover_state))).await;
+        let state = replica.state.borrow();
+        let retained_rows = state
+            .retained_for()
+            .find(|it| it.child.route == child.route);
+        replica.look_after(&self.leader_term, retained_rows.expect("it has just split"));
+        Ok(())
+    }
+
+    async fn copy(&mut self, held: SlotRange) -> Result<Pages, Dropped> {
+        let (replica, child_slots) = (self.replica.clone(), self.child.route.slots);
+        let pages = Pages::new(
+            replica.shard.into(),
+            held,
+            child_slots,
+            &replica.node.settings,
+        );
+        let (mut items, mut pages) = read_page(&replica.node, pages).await;
+        while !pages.is_over() {
+            // The parcel is packed before the next page is read, so nothing in it is newer than that.
+            self.pack(items)?;
+            let sent;
+            (sent, (items, pages)) = zip(self.deliver(), read_page(&replica.node, pages)).await;
+            sent?;
+        }
+        self.send(items).await?;
+        Ok(pages)
+    }
+
+    /// Stops serving, hands over the rest, splits, and serves again. Returns the child's share of the
+    /// locks, or `None` if nothing was split off this time.
+    async fn cut(&mut self, pages: &Pages) -> Result<Option<HandoverState>, Dropped> {
+        let replica = self.replica.clone();
+        let leader = replica.leader().ok_or(Dropped)?;
+        // Unprepared locks go in one message, so the cut is put off while they are too many.
+        let frame_bytes = replica.node.host.limits().frame_bytes;
+        let handover_state = match leader.handover_state_bytes() {
+            bytes if bytes <= frame_bytes => leader.handover_state(),
+            _ if base::planted!("split-without-a-large-transaction") => {
+                let [_, none] = leader.handover_state().split_at(SlotRange::ALL.last);
+                none
+            }
+            _ => return Ok(None),
+        };
+        if codec::encode(&handover_state).len() > frame_bytes / 2 {
+            return Ok(None);
+        }
+        self.leader_term.put_off_handover(&replica.node.host);
+        let stopped_at = replica.node.host.now();
+        leader.give_back_reserves();
+        replica.pause();
+        // Once this is applied, so is all that the leader proposed.
+        self.log(Step::Pause(leader.promised())).await?;
+        let (child_slots, state) = (self.child.route.slots, &replica.state);
+        let bytes = pages.share_of(state.borrow().holding.sizes.total_bytes());
+        let split_state = |backlog: &mut Backlog| {
+            (state.borrow()).split_state_for(child_slots, bytes, |item| backlog.push(item))
+        };
+        replica.node.host.or_halt(self.backlog(split_state));
+
+        let rest = replica
+            .node
+            .host
+            .timeout(self.cut_timeout, self.send_backlog(0));
+        let sent = rest.await;
+        if sent.is_err() && !base::planted!("never-wait-longer-for-a-child") {
+            self.cut_timeout = self.cut_timeout.saturating_mul(2);
+        }
+        if let Ok(Ok(())) = sent {
+            let (child, handed) = (self.child.clone(), self.handed);
+            let cut = Cut {
+                child,
+                handed,
+                bytes,
+            };
+            self.log(Step::SplitOff(cut)).await?;
+        }
+
+        let held = state.borrow().holding.slots().expect("a parent has slots");
+        let [kept, given] = handover_state.split_at(held.last);
+        replica.serve(&self.leader_term, held, Some(kept));
+        let (pause, has_split_off) = (
+            replica.node.host.now() - stopped_at,
+            !held.contains(child_slots.first),
+        );
+        let (parent, child) = (replica.shard.0, self.child.route.shard.0);
+        tracing::info!(parent, child, has_split_off, ?pause, "paused to split");
+        sent.unwrap_or(Ok(()))?;
+        Ok(has_split_off.then_some(given))
+    }
+
+    /// Sends parcels until at most `lots` are waiting.
+    async fn send_backlog(&mut self, lots: usize) -> Result<(), Dropped> {
+        while self.backlog(|backlog| backlog.lots()) > lots {
+            self.send(Vec::new()).await?;
+        }
+        Ok(())
+    }
+
+    async fn send(&mut self, page: Vec<u8>) -> Result<(), Dropped> {
+        self.pack(page)?;
+        self.deliver().await
+    }
+
+    /// Makes the next parcel, of the `items` of a page and then some of the backlog.
+    fn pack(&mut self, mut items: Vec<u8>) -> Result<(), Overflowed> {
+        self.backlog(|backlog| backlog.pack(&mut items))?;
+        let (route, from, items) = (self.child.route, self.handed, items.into());
+        let verb = Parcel { from, items };
+        assert!(self.parcel.replace(ToShard { route, verb }).is_none());
+        Ok(())
+    }
+
+    /// Repeats the parcel on its way, if there is one, for as long as the child is wanted.
+    async fn deliver(&mut self) -> Result<(), Dropped> {
+        while let Some(parcel) = &self.parcel {
+            let is_wanted = self.replica.state.borrow().holding.without(&self.child);
+            is_wanted.ok_or(Dropped)?;
+            match self.courier.call(parcel).await {
+                Ok(true) => (self.handed, self.parcel) = (self.handed.next(), None),
+                Ok(false) => return Err(Dropped),
+                Err(_) => self.replica.node.host.sleep(RETRY_PAUSE).await,
+            }
+        }
+        Ok(())
+    }
+
+    fn backlog<T>(&self, act: impl FnOnce(&mut Backlog) -> T) -> T {
+        let mut backlog = self.leader_term.splitter.backlog.borrow_mut();
+        act(backlog.as_mut().expect("an attempt has a backlog"))
+    }
+
+    async fn log(&self, step: Step) -> Result<(), Deposed> {
+        self.leader_term.log(&Command::Split(step)).await
+    }
+}
+
+/// Reads the next page off this thread, and waits for the turn to send it.
+pub(super) async fn read_page(node: &DataNode, mut pages: Pages) -> (Vec<u8>, Pages) {
+    let frozen = node.store.freeze();
+    let read = node.host.offload(move || (pages.read(&*frozen), pages));
+    let (items, pages) = read.await;
+    let items = node.host.or_halt(items);
+    node.replicas.throttle(items.len()).await;
+    (items, pages)
+}

@@ -397,6 +397,15 @@ fn a_coordinator_that_starts_while_the_evicted_still_run_waits_for_the_last_orac
 /// Generations would hide the want of the guard that `bug` removes, so it must also hold without them.
 fn tell_of_a_second_guard(bug: &'static str, story: impl AsyncFn(&Cluster) + Copy + UnwindSafe) {
     tell_catching(&[bug], story);
+    tell_without_generations(story);
+}
+
+fn tell_with_and_without_generations(story: impl AsyncFn(&Cluster) + Copy + UnwindSafe) {
+    tell(story);
+    tell_without_generations(story);
+}
+
+fn tell_without_generations(story: impl AsyncFn(&Cluster) + Copy + UnwindSafe) {
     base::probe::plant(Some("serve-any-generation"));
     tell(story);
     base::probe::plant(None);
@@ -427,7 +436,7 @@ fn a_coordinator_that_only_the_evicted_know_learns_of_the_recovery_from_a_data_n
 
 #[test]
 fn a_timestamp_from_evicted_oracles_commits_nothing_below_a_later_version() {
-    tell(async |cluster| {
+    tell_with_and_without_generations(async |cluster| {
         fill(cluster).await;
         let mut astray = cluster.connect_through("coordinator-2").await;
         let add = "UPDATE t SET n = n + 1 WHERE id = 1";
@@ -447,7 +456,7 @@ fn a_timestamp_from_evicted_oracles_commits_nothing_below_a_later_version() {
 
 #[test]
 fn nor_does_it_commit_below_a_snapshot_that_has_read_the_row() {
-    tell(async |cluster| {
+    tell_with_and_without_generations(async |cluster| {
         fill(cluster).await;
         let mut astray = cluster.connect_through("coordinator-2").await;
         let add = "UPDATE t SET n = n + 1 WHERE id = 1";

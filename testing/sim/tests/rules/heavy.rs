@@ -212,7 +212,7 @@ fn an_error_prints_only_the_beginning_of_a_value_whose_text_is_huge() {
         for write in ["INSERT INTO t SELECT 2, 0, a FROM t", "UPDATE t SET n = 0"] {
             let effort = Effort::from_now();
             assert_eq!(state(teller.run(write).await), "23514");
-            assert!(effort.spent() < 100 * SLICE);
+            assert!(effort.spent() < 40 * SLICE);
         }
     });
 }

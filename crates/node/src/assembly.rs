@@ -213,7 +213,7 @@ impl Assembly {
         );
         shard::serve_deadlock_detector(host, server);
         coordinator::serve_lock_directory(host, server);
-        shard::history::serve_safe_point_service(host, server, settings.history);
+        shard::gc::serve_safe_point_service(host, server, settings.history);
         map_replica.open(
             replicas,
             group(GroupId::MAP, commits.map),

@@ -32,7 +32,7 @@ pub struct Settings {
     pub oracle: oracle::Settings,
     pub placement: placement::Settings,
     pub shard: shard::Settings,
-    pub history: shard::history::Settings,
+    pub history: shard::gc::Settings,
     pub sql: engine::Settings,
     pub postgres: pgwire::Settings,
 }

@@ -58,7 +58,7 @@ fn bodies_of(method: Method) -> Bodies {
         Method::WallClock => oracle::fuzz::WALL_CLOCK,
         Method::Heartbeat => placement::fuzz::HEARTBEAT,
         Method::Waits => Bodies::request::<shard::deadlock::Waits>(),
-        Method::Hold => Bodies::request::<shard::history::Hold>(),
+        Method::Hold => Bodies::request::<shard::gc::Hold>(),
         Method::LockInquiry => Bodies::request::<coordinator::Inquiry>(),
         Method::Attend => Bodies::request::<coordinator::Attend>(),
         Method::GetSafePoint => shard::fuzz::GET_SAFE_POINT,

@@ -67,7 +67,7 @@ pub use reader::Reader;
 pub use scan::{Order, OwnWrites, Pages, Scan};
 pub use sequence::Counter;
 pub use session_locks::SessionLocks;
-pub use shard::history::table_tombstone;
+pub use shard::gc::table_tombstone;
 pub use snapshot::Isolation;
 pub use statement::Statement;
 pub use traffic::Traffic;

@@ -11,9 +11,9 @@ use multiraft::Deposed;
 use protocol::{Finish, Refusal, Route, ToShard, Verb};
 use rpc::{Method, Server};
 
-use crate::leader::Leader;
+use crate::leader::{Leader, migration};
 use crate::replica::{LeaderTerm, Replica};
-use crate::{Shards, migration, split, verbs};
+use crate::{Shards, split, verbs};
 
 /// How long a request is held by a replica that is elected and, because of a split, not serving.
 const HOLD_TIMEOUT: Duration = Duration::from_secs(1);
@@ -25,8 +25,8 @@ impl Shards {
         self.serve(server, migration::recall);
         self.serve(server, verbs::write);
         self.serve(server, verbs::test_locks);
-        self.serve(server, crate::allotments::allot);
-        self.serve(server, crate::precedence::precede);
+        self.serve(server, crate::leader::allotments::allot);
+        self.serve(server, crate::leader::precedence::precede);
         self.serve(server, verbs::rewind);
         self.serve(server, verbs::attest);
         self.serve(server, verbs::prepare);

@@ -3,10 +3,11 @@
 use protocol::ToShard;
 use rpc::fuzz::{Bodies, round_trip};
 
-use crate::history::GetSafePoint;
+use crate::gc::GetSafePoint;
+use crate::leader::migration::Recall;
 use crate::machine::Command;
-use crate::migration::Recall;
-use crate::split::{Inherit, Muster, Parcel};
+use crate::machine::parcel::Parcel;
+use crate::split::{Inherit, Muster};
 
 pub const GET_SAFE_POINT: Bodies = Bodies::request::<GetSafePoint>();
 pub const RECALL: Bodies = Bodies::request::<ToShard<Recall>>();

@@ -7,12 +7,10 @@ use bytes::Bytes;
 use oracle::Position;
 use storage::{DiskError, Space, View};
 
-use crate::locks;
-use crate::machine::{self, Replicated};
-use crate::migration;
-use crate::spill;
-use crate::undo_log;
-use crate::versions::{self, Version};
+use crate::locks::{self, undo_log};
+use crate::machine::{self, Replicated, decisions};
+use crate::mvcc::spills;
+use crate::mvcc::versions::{self, Version};
 
 /// A key and its value, as a store holds them or once did.
 pub type Record = (Space, Bytes, Bytes);
@@ -43,7 +41,7 @@ pub fn versions(store: &dyn View, group: GroupId) -> Result<Vec<(Key, Version)>,
 /// The same, of any shards' records.
 pub fn versions_among(records: &[Record]) -> Result<Vec<(Key, Version)>, DiskError> {
     let states = records.iter().filter(|(space, ..)| *space == Space::State);
-    let spills = states.filter_map(|(_, key, value)| spill::commit_in(key, value));
+    let spills = states.filter_map(|(_, key, value)| spills::commit_in(key, value));
     let commits: HashMap<_, _> = spills.map(|(txn, at)| (txn.start(), at)).collect();
     let mut found = Vec::new();
     for (space, key, stored) in records {
@@ -70,10 +68,10 @@ pub fn is_history((space, key, value): &Record) -> bool {
         }
         Space::History => true,
         Space::State => {
-            migration::decision_of(key).is_some()
+            decisions::decision_of(key).is_some()
                 || locks::fingerprint_of(key).is_some()
                 || undo_log::owner_of_records(key).is_some()
-                || spill::commit_in(key, value).is_some()
+                || spills::commit_in(key, value).is_some()
         }
         Space::Local => false,
     }

@@ -4,11 +4,14 @@
 //! only the conclusion. Replicas apply the log blindly. The `protocol` crate lists what can be asked, and
 //! `verbs` has a file for each request.
 //!
+//! The lower layers are `mvcc`, `locks` and `machine`, in that order. Each knows only those before it.
+//! Above them are `leader`, `verbs`, `split`, `gc` and `resolved`, which the data node puts together.
+//!
 //! Invariants:
 //! - A row has one uncommitted write, its lock holder's, or else any number of additions that
 //!   succeed in any order. Its versions are written in the order of their timestamps.
 //! - No two transactions hold a row in modes that conflict, unless they are of one session.
-//! - A version bears its commit timestamp, or else the start of a large transaction that `spill`
+//! - A version bears its commit timestamp, or else the start of a large transaction that `mvcc::spills`
 //!   accounts for. What one transaction holds of a node's memory is bounded.
 //! - Nothing is answered at a snapshot above the leader's lease, no watch is promised beyond it,
 //!   and no prepare is acknowledged until the oracle has passed every earlier leader's lease.
@@ -24,52 +27,32 @@
 //!
 //! This crate knows nothing of tables, SQL or clients.
 
-mod allotments;
-mod arrivals;
 pub mod deadlock;
 mod dispatch;
-mod ended;
-mod escrow_applier;
-mod footprint;
 pub mod fuzz;
-mod handover_state;
-pub mod history;
+pub mod gc;
 pub mod inspect;
+#[cfg(test)]
+mod layering;
 mod leader;
-mod lease;
 mod locks;
 mod machine;
-mod meter;
-mod migration;
-mod own_history;
-mod owners;
+mod mvcc;
 mod page_turns;
-mod participant;
-mod precedence;
-mod preview;
-mod refusals;
 mod replica;
 mod resolved;
-mod settle;
 mod shards;
-mod spill;
 mod split;
-mod sweeper;
-mod uncommitted;
-mod undo_log;
 mod verbs;
-mod versions;
-mod waits;
-mod watches;
 mod wide_rows;
 
 use std::time::Duration;
 
 pub use deadlock::serve_deadlock_detector;
+pub use leader::spill::BulkLane;
+pub use mvcc::versions::{Version, Versions};
 pub use resolved::{AskDiscards, Bookmark, Discard, DiscardPage, Fate};
 pub use shards::{Shards, forced_recovery_commands};
-pub use spill::BulkLane;
-pub use versions::{Version, Versions};
 
 #[derive(Clone, Debug)]
 pub struct Settings {

@@ -14,13 +14,14 @@ use multiraft::{Deposed, Leadership, StateMachine};
 use placement::{ShardReport, Timeline};
 use storage::{Batch, DiskError, View};
 
-use crate::handover_state::HandoverState;
-use crate::history::Garbage;
+use crate::gc::Garbage;
 use crate::leader::Leader;
+use crate::machine::handover_state::HandoverState;
+use crate::machine::holding::Step;
 use crate::machine::{Command, Replicated};
 use crate::resolved::Spreading;
 use crate::shards::DataNode;
-use crate::split::{Splitter, Step};
+use crate::split::Splitter;
 
 /// The longest that a split puts off a handover. A node that is stopping has 5 s for all of its own.
 const HANDOVER_DELAY: Duration = Duration::from_secs(2);

@@ -1,6 +1,6 @@
 //! The shards of one data node: opens their replicas, and tells them what the map wants.
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::rc::Rc;
 
 use base::{HashMap, Host, ShardId, Slot, SlotRange, codec};
@@ -12,12 +12,13 @@ use rpc::Server;
 use storage::Store;
 use tokio::sync::Semaphore;
 
-use crate::history::{self, TableTombstones};
+use crate::gc::{self, TableTombstones};
+use crate::leader::spill::BulkLane;
+use crate::locks::footprint::NodeFootprint;
 use crate::machine::Command;
+use crate::machine::holding::Step;
 use crate::page_turns::PageTurns;
 use crate::replica::{Machine, Replica};
-use crate::spill::BulkLane;
-use crate::split::Step;
 use crate::verbs::MAX_WIDE_PAGES;
 use crate::wide_rows::WideRows;
 use crate::{Settings, resolved};
@@ -53,14 +54,7 @@ pub struct DataNode {
     pub bulletin: Bulletin,
     pub settings: Settings,
     pub table_tombstones: TableTombstones,
-    /// The sum of all the participants' footprints.
-    pub locked_bytes: Rc<Cell<usize>>,
-    /// The part of that sum which is changed rows.
-    pub unspilled_bytes: Rc<Cell<usize>>,
-    /// And the part that small transactions hold.
-    pub small_bytes: Rc<Cell<usize>>,
-    /// The size of all the writes that are waiting for a lock.
-    pub waiting_bytes: Cell<usize>,
+    pub footprint: NodeFootprint,
     pub bulk_lane: BulkLane,
     /// For transactions that are not small, but too small to have spilled. No wide row delays them here.
     pub prepare_lane: BulkLane,
@@ -87,6 +81,7 @@ impl Shards {
         (router, oracle, bulletin): (Router, oracle::Client, Bulletin),
         settings: Settings,
     ) -> Self {
+        let footprint = NodeFootprint::new(settings.max_locked_bytes, settings.max_waiting_bytes);
         let node = DataNode {
             host: host.clone(),
             store,
@@ -96,10 +91,7 @@ impl Shards {
             bulletin,
             settings,
             table_tombstones: TableTombstones::default(),
-            locked_bytes: Rc::default(),
-            unspilled_bytes: Rc::default(),
-            small_bytes: Rc::default(),
-            waiting_bytes: Cell::default(),
+            footprint,
             bulk_lane: BulkLane::new(host),
             prepare_lane: BulkLane::new(host),
             wide_rows: WideRows::default(),
@@ -118,9 +110,7 @@ impl Shards {
             this.replicas()
         }));
         let this = shards.clone();
-        host.spawn(history::go_round(shards.node.clone(), move || {
-            this.replicas()
-        }));
+        host.spawn(gc::go_round(shards.node.clone(), move || this.replicas()));
         shards
     }
 

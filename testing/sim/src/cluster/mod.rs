@@ -81,7 +81,7 @@ pub struct Cluster {
     pub coordinators: Rc<[Member]>,
     /// As they were laid out. Ask [`Cluster::map`] and [`Cluster::leader`] how they are now.
     pub shards: Rc<[ShardStatus]>,
-    pub history: shard::history::Settings,
+    pub history: shard::gc::Settings,
     pub network: Network,
     /// Where clients and the operator sit.
     pub outside: Machine,

@@ -24,10 +24,10 @@ use protocol::{Caller, Edit, Effect};
 use serde::{Deserialize, Serialize};
 use types::{Bounds, Increment, Mutation, Reservation, Value};
 
-use crate::machine::PartId;
-use crate::participant::Participant;
-use crate::uncommitted::OWN_ADDITION;
-use crate::versions::{RowWrite, Version};
+use super::participant::Participant;
+use crate::mvcc::part::PartId;
+use crate::mvcc::uncommitted::OWN_ADDITION;
+use crate::mvcc::versions::{RowWrite, Version};
 
 const DECIDED_ONCE: &str = "an addition is decided once";
 const WITHIN_BOUNDS: &str = "a granted increment fits its row";

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use storage::{Batch, Space};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::machine::FINGERPRINT;
+use crate::mvcc::prefixes::FINGERPRINT;
 
 /// About how much memory one takes, with its share of a tree.
 const FINGERPRINT_BYTES: usize = 16;

@@ -12,9 +12,9 @@ use protocol::Mode;
 use serde::{Deserialize, Serialize};
 use types::Increment;
 
+use super::participant::{Participant, Stage};
 use super::{Adder, Escrow, Fingerprints, Holdings, Locks, RowLocks, Want};
-use crate::participant::{Participant, Stage};
-use crate::versions::RowWrite;
+use crate::mvcc::versions::RowWrite;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct HandedLocks {

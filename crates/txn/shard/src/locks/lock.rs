@@ -12,10 +12,10 @@ use base::{Key, TxnId};
 use protocol::{Caller, Effect, Mode};
 use serde::{Deserialize, Serialize};
 
+use super::participant::Participant;
 use super::{Escrow, Queue};
-use crate::participant::Participant;
-use crate::uncommitted::Uncommitted;
-use crate::versions::{RowWrite, Version};
+use crate::mvcc::uncommitted::Uncommitted;
+use crate::mvcc::versions::{RowWrite, Version};
 
 #[derive(Default)]
 pub struct Lock {

@@ -3,16 +3,24 @@
 //! Readers take no locks, and heed only changes. A [`Lock`] says who holds a row, and waiters take
 //! turns in its [`Queue`]. Nobody who could be served is ever left waiting: whatever frees anything
 //! goes through [`Locks::amend`].
+//!
+//! Each holder is a [`Participant`], which also keeps its undo log and its rows' earlier versions.
+//!
+//! It builds on `mvcc`. It must not know the log's commands, the leader or the data node.
 
 mod escrow;
 mod fingerprints;
+pub mod footprint;
 mod handed;
 mod holdings;
 mod lock;
 mod open;
+pub mod own_history;
+pub mod participant;
 mod queue;
 mod row_locks;
 mod shared;
+pub mod undo_log;
 mod unstored;
 mod waiting;
 
@@ -31,14 +39,14 @@ pub use self::handed::HandedLocks;
 pub use self::holdings::{Addition, Holdings};
 use self::lock::Hold;
 pub use self::lock::{Held, Lock, Want};
+use self::participant::{Participant, Stage};
 use self::queue::Vigil;
 pub use self::queue::{DEFERRING_SWEEPS, Queue, Temper};
 use self::row_locks::RangeLock;
 pub use self::row_locks::{RowLockKeys, RowLocks};
 pub use self::shared::Adding;
 pub use self::waiting::Waiting;
-use crate::participant::{Participant, Stage};
-use crate::versions::{RowWrite, Version};
+use crate::mvcc::versions::{RowWrite, Version};
 
 /// A waiter names no more of those that it waits for. The others are named as these end.
 const MAX_BLOCKERS: usize = 256;

@@ -6,9 +6,9 @@ use base::Key;
 use protocol::Mode;
 use types::Reservation;
 
+use super::participant::Participant;
 use super::{Adder, Adding, Escrow, Hold, Lock, Locks, Temper, Want};
-use crate::participant::Participant;
-use crate::versions::RowWrite;
+use crate::mvcc::versions::RowWrite;
 
 impl Locks {
     /// Whether an escrow would take an addition now, if it fitted and nobody were waiting.

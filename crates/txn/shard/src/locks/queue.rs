@@ -18,8 +18,8 @@ use base::TxnId;
 use protocol::Mode;
 
 use super::lock::Holders;
+use super::participant::Participant;
 use super::{Place, Want};
-use crate::participant::Participant;
 
 /// Additions let other writers go first until they have waited for this many sweeps.
 const YIELDING_SWEEPS: u32 = 2;

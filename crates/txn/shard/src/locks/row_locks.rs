@@ -14,8 +14,8 @@ use base::{Key, KeySpan, Slot, TxnId};
 use protocol::Mode;
 use serde::{Deserialize, Serialize};
 
+use super::participant::Participant;
 use super::{Fingerprints, Held, Locks, Shelves, Want};
-use crate::participant::Participant;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct RangeLock {
@@ -76,7 +76,7 @@ impl RowLocks {
                 self.range_locks.push(RangeLock { mode, spans });
                 self.range_locks.len() - 1
             });
-            crate::spill::widen(&mut self.range_locks[place].spans, &key);
+            crate::mvcc::spills::widen(&mut self.range_locks[place].spans, &key);
         }
     }
 

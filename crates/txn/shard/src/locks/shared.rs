@@ -6,10 +6,10 @@ use std::rc::Rc;
 use base::{Key, Timestamp, TxnId};
 use types::{Increment, Mutation, Reservation, SqlError, Value};
 
+use super::participant::Participant;
 use super::queue::Waiter;
 use super::{Adder, Addition, Escrow, Hold, Lock, Locks, Want};
-use crate::machine::{Fold, PartId};
-use crate::participant::Participant;
+use crate::mvcc::part::{Fold, PartId};
 
 /// A change that only adds to its row, and whose sum nobody needs to see.
 #[derive(Clone, Copy)]

@@ -9,9 +9,9 @@ use std::rc::Rc;
 use base::{Key, Timestamp};
 use protocol::Mode;
 
+use super::participant::Participant;
 use super::{Held, Hold, Lock, Locks};
-use crate::participant::Participant;
-use crate::versions::Version;
+use crate::mvcc::versions::Version;
 
 impl Locks {
     /// Releases the rows that `writer` has committed. Each is to be [noted](Self::note_stored) once

@@ -13,8 +13,10 @@ use protocol::Child;
 use serde::{Deserialize, Serialize};
 use storage::{Batch, Space};
 
-use super::{KEPT_ITEM, RETAINED_ROWS, Replicated};
-use crate::split::{Cut, Item, Position};
+use super::Replicated;
+use super::holding::Cut;
+use super::parcel::{Item, Position};
+use crate::mvcc::prefixes::{KEPT_ITEM, RETAINED_ROWS};
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct RetainedRows {

@@ -8,9 +8,12 @@ use base::{Key, SlotRange, TableId, Timestamp};
 use serde::{Deserialize, Serialize};
 use storage::{Batch, Space};
 
-use super::{Changes, KeptPart, Part, PartBytes, PartId, Replicated};
-use crate::history::Bounds;
-use crate::split::{Cut, Item, Parcel, Sizes, Step};
+use super::holding::{Cut, Step};
+use super::parcel::{Item, Parcel};
+use super::sizes::Sizes;
+use super::{Changes, KeptPart, Part, PartBytes, Replicated};
+use crate::mvcc::bounds::Bounds;
+use crate::mvcc::part::PartId;
 
 /// What a child takes over from its parent's memory, apart from prepared rows.
 #[derive(Serialize, Deserialize)]

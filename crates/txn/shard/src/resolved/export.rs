@@ -11,7 +11,8 @@ use types::Increment;
 
 use super::walk::{Cursor, Late};
 use crate::Shards;
-use crate::machine::{Changes, PartId};
+use crate::machine::Changes;
+use crate::mvcc::part::PartId;
 use crate::replica::Replica;
 
 /// One change to one row.
@@ -123,7 +124,10 @@ impl Replica {
 }
 
 /// Rows that were spilled are listed from the store.
-fn changes_of(id: PartId, changes: Changes<(Key, crate::versions::RowWrite)>) -> Vec<Discard> {
+fn changes_of(
+    id: PartId,
+    changes: Changes<(Key, crate::mvcc::versions::RowWrite)>,
+) -> Vec<Discard> {
     let discard = |key, before, after, addition| Discard {
         key,
         fate: Fate::Unfinished(id.txn.start()),

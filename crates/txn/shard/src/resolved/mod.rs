@@ -21,4 +21,3 @@ mod walk;
 pub use export::{AskDiscards, Bookmark, Discard, DiscardPage, Fate};
 pub(crate) use outcomes::LostOutcome;
 pub(crate) use publish::{Spreading, publish};
-pub(crate) use rollback::{Rollback, spare};

@@ -7,9 +7,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use storage::{DiskError, Space, View};
 
+use crate::mvcc::spills::Spills;
+use crate::mvcc::versions::{self, Version, Versions};
 use crate::replica::Replica;
-use crate::spill::Spills;
-use crate::versions::{self, Version, Versions};
 
 /// Where a walk goes on.
 #[derive(Clone, Default, Serialize, Deserialize)]

@@ -8,10 +8,10 @@ use protocol::{Refusal, Verb};
 use rpc::Method;
 use serde::{Deserialize, Serialize};
 
-use super::Step;
-use super::parcel::{Parcel, Position};
-use crate::handover_state::HandoverState;
 use crate::machine::Command;
+use crate::machine::handover_state::HandoverState;
+use crate::machine::holding::Step;
+use crate::machine::parcel::{Parcel, Position};
 use crate::replica::{LeaderTerm, Replica};
 
 /// Says that the parent has logged that it has split off `slots`.

@@ -15,15 +15,9 @@
 //! A leader's slots never change, so a request needs checking only once, as it arrives.
 
 mod child;
-mod holding;
-mod parcel;
 mod parent;
 mod retainer;
-mod sizes;
 mod stream;
 
 pub use child::{Inherit, Muster, inherit, muster, receive};
-pub use holding::{Cut, Holding, Step};
-pub use parcel::{Item, Parcel, Position};
 pub use parent::Splitter;
-pub use sizes::Sizes;

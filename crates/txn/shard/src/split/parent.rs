@@ -12,11 +12,11 @@ use protocol::{Child, ToShard};
 use storage::Batch;
 
 use super::child::Inherit;
-use super::parcel::{Attempt, Parcel, Position};
 use super::stream::{Backlog, Overflowed, Pages};
-use super::{Cut, Step};
-use crate::handover_state::HandoverState;
 use crate::machine::Command;
+use crate::machine::handover_state::HandoverState;
+use crate::machine::holding::{Cut, Step};
+use crate::machine::parcel::{Attempt, Parcel, Position};
 use crate::replica::{LeaderTerm, Replica};
 use crate::shards::DataNode;
 

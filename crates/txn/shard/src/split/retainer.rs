@@ -11,11 +11,11 @@ use std::time::Duration;
 use protocol::Router;
 use protocol::ToShard;
 
-use super::Step;
 use super::child::{Muster, Strength};
-use super::parcel::{Item, Parcel, Position};
 use super::parent::{RETRY_PAUSE, read_page};
 use super::stream::Pages;
+use crate::machine::holding::Step;
+use crate::machine::parcel::{Item, Parcel, Position};
 use crate::machine::{Command, RetainedRows};
 use crate::replica::{LeaderTerm, Replica};
 

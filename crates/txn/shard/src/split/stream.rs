@@ -11,8 +11,11 @@ use base::{GroupId, ShardId, SlotRange};
 use protocol::Route;
 use storage::{Change, DiskError, Space, View};
 
-use super::parcel::Item;
-use crate::{Settings, locks, machine, migration, spill, undo_log, versions};
+use crate::Settings;
+use crate::locks::{self, undo_log};
+use crate::machine::parcel::Item;
+use crate::machine::{self, decisions};
+use crate::mvcc::{spills, versions};
 
 /// One parcel is on its way at a time, so this bounds the rate of writes that a copy keeps up with.
 const MAX_LOTS_IN_PARCEL: usize = 8;
@@ -23,10 +26,10 @@ const MAX_LOTS_IN_PARCEL: usize = 8;
 fn is_owed(slots: SlotRange, space: Space, key: &[u8]) -> bool {
     match versions::slot_of(space, key) {
         Some(slot) => slots.contains(slot),
-        None if spill::record_of(key).is_some() => true,
+        None if spills::record_of(key).is_some() => true,
         None if locks::fingerprint_of(key).is_some() => true,
         None if undo_log::owner_of_records(key).is_some() => true,
-        None => migration::decision_of(key).is_some(),
+        None => decisions::decision_of(key).is_some(),
     }
 }
 
@@ -167,7 +170,7 @@ impl Pages {
                     items.extend_from_slice(value)
                 }
                 // These have changed since the cut.
-                Some(_) if spill::record_of(key).is_some() => {}
+                Some(_) if spills::record_of(key).is_some() => {}
                 _ if !is_owed(self.child_slots, space, key) => {}
                 _ => Item::Put(space, key, value).append_to(&mut items),
             }

@@ -28,7 +28,7 @@ use types::sequence::{Position, Progression, Run};
 
 use crate::leader::Leader;
 use crate::machine::Command;
-use crate::versions::{RowWrite, Version};
+use crate::mvcc::versions::{RowWrite, Version};
 
 /// A sequence's first reserve, which is as large as PostgreSQL's.
 const MIN_RESERVE: u64 = 32;

@@ -1,13 +1,13 @@
-//! Keeps what a change is about to overwrite: in the [undo log](crate::undo_log) for a rollback, and in
-//! the [history](crate::own_history) for a cursor.
+//! Keeps what a change is about to overwrite: in the [undo log](crate::locks::undo_log) for a rollback, and in
+//! the [history](crate::locks::own_history) for a cursor.
 
 use base::Key;
 use protocol::{Change, Mode, ReadViews, Savepoint};
 use types::Increment;
 
 use super::write::Writer;
-use crate::uncommitted::OwnVersion;
-use crate::undo_log::UndoRecord;
+use crate::locks::undo_log::UndoRecord;
+use crate::mvcc::uncommitted::OwnVersion;
 
 impl Writer<'_> {
     pub(super) fn note_before(&self, key: &Key, change: &Change) {

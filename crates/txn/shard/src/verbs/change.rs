@@ -11,10 +11,10 @@ use types::Echo;
 use super::claim::Claim;
 use super::costly::{Computed, Evaluation, Job, Unjudged, matches_cheaply};
 use super::write::{IfLocked, Writer};
-use crate::footprint::row_cost;
+use crate::leader::precedence::passes;
+use crate::locks::footprint::row_cost;
 use crate::locks::{Held, Want};
-use crate::precedence::passes;
-use crate::versions::{RowWrite, Version};
+use crate::mvcc::versions::{RowWrite, Version};
 
 /// A row as a change finds it.
 struct Target<'a> {
@@ -223,7 +223,9 @@ impl Writer<'_> {
                 let write = RowWrite { row, replaces };
                 leader.node.wide_rows.note(key, write.size_bytes());
                 let growth_bytes = row_cost(key, &write).saturating_sub(held_bytes.unwrap_or(0));
-                participant.footprint.grow(&leader.node, growth_bytes);
+                participant
+                    .footprint
+                    .grow(&leader.node.footprint, growth_bytes);
                 leader.locks.borrow_mut().set_write(key, write);
             }
         }
@@ -246,7 +248,7 @@ impl Writer<'_> {
             Change::Lock(lock) if lock.aim == Aim::NewestRow => {
                 lock.mode > Mode::KeyShare || is_there != was_there()
             }
-            // See [`crate::owners`]. What that forgets does not matter for a row that is held already,
+            // See [`crate::leader::owners`]. What that forgets does not matter for a row that is held already,
             // as a cursor's are when they are fetched.
             Change::Lock(lock) if lock.aim == Aim::Row && lock.mode == Mode::KeyShare => {
                 let (leader, txn) = (self.leader, self.participant.txn);

@@ -2,7 +2,7 @@
 //!
 //! A row that is spilled, or under a range lock, has no lock to queue at. Whoever wants it waits
 //! *behind* its keeper, holding nothing, so the keeper can always come back to it. So does one that
-//! defers to a statement's [precedence](crate::precedence).
+//! defers to a statement's [precedence](crate::leader::precedence).
 
 use std::rc::Rc;
 
@@ -12,10 +12,10 @@ use protocol::{Aim, Change, IfHeld, Mode, OnConflict, Refusal, Written};
 use types::Reservation;
 
 use super::write::{IfLocked, Writer};
-use crate::footprint::WaitingWrite;
+use crate::leader::precedence::{Asking, BRIEF_DEFERRAL, Deferral};
+use crate::locks::footprint::WaitingWrite;
+use crate::locks::participant::{Participant, Stage};
 use crate::locks::{Adding, Escrow, Held, Temper, Want};
-use crate::participant::{Participant, Stage};
-use crate::precedence::{Asking, BRIEF_DEFERRAL, Deferral};
 
 pub enum Claim {
     /// With what the transaction had of the row before.
@@ -81,7 +81,7 @@ impl Writer<'_> {
         participant.waiting.begin(!is_for_a_key, evicts_after);
         let giving_up = participant.while_writing(|| self.reason_to_stop(key, change));
         let waiting = or(async { giving_up.await? }, async {
-            let _counted = WaitingWrite::admit(&leader.node, self.request_bytes)?;
+            let _counted = WaitingWrite::admit(&leader.node.footprint, self.request_bytes)?;
             claim.await
         });
         let waiting = base::waiting::announced(&leader.node.host, waiting);

@@ -10,8 +10,9 @@ use protocol::{Finish, Mode, Outcome, Refusal};
 
 use crate::leader::Leader;
 use crate::locks::Addition;
-use crate::machine::{Command, PartId};
-use crate::participant::{Participant, Stage};
+use crate::locks::participant::{Participant, Stage};
+use crate::machine::Command;
+use crate::mvcc::part::PartId;
 
 pub async fn finish(leader: Rc<Leader>, request: Finish) {
     let Finish {

@@ -8,9 +8,9 @@ use protocol::{
     Written,
 };
 
+use super::prepare;
+use super::write::{IfLocked, write_rows};
 use crate::leader::Leader;
-use crate::verbs::prepare;
-use crate::verbs::write::{IfLocked, write_rows};
 
 pub async fn fused(
     leader: Rc<Leader>,

@@ -6,7 +6,7 @@ use base::{Key, KeySpan, TxnId};
 use protocol::{Holders, Refusal};
 
 use crate::leader::Leader;
-use crate::participant::Participant;
+use crate::locks::participant::Participant;
 
 /// Enough that a deadlock through any of them is soon found: as they end, others are named.
 const MAX_NAMED: usize = 64;

@@ -8,7 +8,7 @@ use base::Key;
 use protocol::{Change, Refusal, move_marker, replacement_marker};
 
 use super::write::Writer;
-use crate::versions::Version;
+use crate::mvcc::versions::Version;
 
 impl Writer<'_> {
     /// Whether an update has moved a row away from `key` since the snapshot.

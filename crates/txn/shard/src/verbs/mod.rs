@@ -1,4 +1,4 @@
-//! What a leader does for each request of the [`protocol`](crate::protocol).
+//! What a leader does for each request of the [`protocol`].
 //!
 //! Other requests run whenever one of these waits, and none of them runs on after the term ends.
 

@@ -11,9 +11,10 @@ use oracle::Ticket;
 use protocol::{Prepare, Prepared, Refusal};
 
 use crate::leader::Leader;
-use crate::machine::{Changes, Command, Part, PartId};
-use crate::participant::{Participant, Stage};
-use crate::versions::RowWrite;
+use crate::locks::participant::{Participant, Stage};
+use crate::machine::{Changes, Command, Part};
+use crate::mvcc::part::PartId;
+use crate::mvcc::versions::RowWrite;
 
 pub async fn prepare(leader: Rc<Leader>, request: Prepare) -> Result<Prepared, Refusal> {
     let room = match large_footprint(&leader, request.txn) {

@@ -8,8 +8,8 @@ use protocol::{Caller, Found, Read, Refusal};
 use types::SqlError;
 
 use crate::leader::Leader;
-use crate::spill::Visibility;
-use crate::versions::Version;
+use crate::mvcc::versions::Version;
+use crate::mvcc::visibility::Visibility;
 
 pub async fn read(leader: Rc<Leader>, Read { caller, keys }: Read) -> Result<Vec<Found>, Refusal> {
     let wide_rows = &leader.node.wide_rows;

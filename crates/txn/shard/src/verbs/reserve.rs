@@ -13,9 +13,9 @@ use types::Echo;
 
 use super::claim::Claim;
 use super::write::{IfLocked, Writer};
-use crate::footprint::row_cost;
+use crate::locks::footprint::row_cost;
 use crate::locks::{Adder, Adding};
-use crate::versions::RowWrite;
+use crate::mvcc::versions::RowWrite;
 
 /// A transaction's further additions at one shard lock their rows, and so can be spilled.
 const MAX_OPEN_ADDITIONS: usize = 64;
@@ -122,7 +122,7 @@ impl Writer<'_> {
             row: Some(row),
             replaces: Some(latest),
         };
-        (participant.footprint).grow(&leader.node, row_cost(key, &write));
+        (participant.footprint).grow(&leader.node.footprint, row_cost(key, &write));
         locks.unshare(participant, key, write);
         Ok(())
     }

@@ -11,13 +11,13 @@ use bytes::Bytes;
 use protocol::{Mode, Progress, Refusal, Rewind, Savepoint, WriteBasis};
 
 use super::write::{ROWS_IN_A_TURN, find_or_enlist};
-use crate::footprint::{SMALL_BYTES, row_cost};
 use crate::leader::Leader;
+use crate::locks::footprint::{SMALL_BYTES, row_cost};
+use crate::locks::participant::{Participant, WriteStatus};
+use crate::locks::undo_log::{UndoRecord, Way};
 use crate::locks::{Held, Temper, Want};
-use crate::participant::{Participant, WriteStatus};
-use crate::uncommitted::OwnVersion;
-use crate::undo_log::{UndoRecord, Way};
-use crate::versions::{RowWrite, Version};
+use crate::mvcc::uncommitted::OwnVersion;
+use crate::mvcc::versions::{RowWrite, Version};
 
 pub async fn rewind(
     leader: Rc<Leader>,
@@ -154,7 +154,9 @@ async fn restore(
         let row = row_of(version, leader, &key, replaces.clone())?;
         let write = RowWrite { row, replaces };
         let growth_bytes = row_cost(&key, &write).saturating_sub(held_bytes);
-        participant.footprint.grow(&leader.node, growth_bytes);
+        participant
+            .footprint
+            .grow(&leader.node.footprint, growth_bytes);
         // Its mode stays high enough for the write, whatever was noted.
         let mut locks = leader.locks.borrow_mut();
         let most = held.write.max(Some(write.mode()));

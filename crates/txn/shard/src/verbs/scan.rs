@@ -21,11 +21,11 @@ use types::{Selector, SqlError};
 
 use crate::Settings;
 use crate::leader::Leader;
-use crate::own_history::ReadView;
+use crate::locks::own_history::ReadView;
+use crate::mvcc::uncommitted::Uncommitted;
+use crate::mvcc::versions::{self, Versions};
+use crate::mvcc::visibility::Visibility;
 use crate::shards::DataNode;
-use crate::spill::Visibility;
-use crate::uncommitted::Uncommitted;
-use crate::versions::{self, Versions};
 
 /// Finding an earlier version costs as much as passing this many rows, and counts so towards a page.
 /// Otherwise a page at an old snapshot could outlast its caller's timeout, every time.

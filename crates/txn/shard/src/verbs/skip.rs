@@ -10,9 +10,9 @@ use base::{Key, Timestamp};
 use protocol::{Availability, Mode, Refusal, Search, TestLocks};
 
 use crate::leader::Leader;
-use crate::participant::Participant;
-use crate::precedence::passes;
-use crate::versions::{RowWrite, Version};
+use crate::leader::precedence::passes;
+use crate::locks::participant::Participant;
+use crate::mvcc::versions::{RowWrite, Version};
 
 pub async fn test_locks(
     leader: Rc<Leader>,

@@ -1,4 +1,4 @@
-//! Checks a serializable transaction's reads as it prepares, and [watches](crate::watches) them.
+//! Checks a serializable transaction's reads as it prepares, and [watches](crate::leader::watches) them.
 
 use std::rc::Rc;
 

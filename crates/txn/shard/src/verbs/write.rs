@@ -17,7 +17,7 @@ use protocol::{
 };
 
 use crate::leader::Leader;
-use crate::participant::{Participant, Stage, WriteStatus};
+use crate::locks::participant::{Participant, Stage, WriteStatus};
 
 /// A large request lets the node's other work go on after this many rows, or fewer costly ones.
 pub(super) const ROWS_IN_A_TURN: usize = 256;

@@ -12,9 +12,9 @@ use types::ColumnSet;
 use super::columns::is_alike;
 use crate::leader::Leader;
 use crate::locks::Lock;
-use crate::spill::Visibility;
-use crate::uncommitted::Uncommitted;
-use crate::versions::{self, Versions};
+use crate::mvcc::uncommitted::Uncommitted;
+use crate::mvcc::versions::{self, Versions};
+use crate::mvcc::visibility::Visibility;
 
 /// The writers that have prepared changes to the rows, each with one of those rows.
 pub type Rivals = BTreeMap<Ticket, Key>;

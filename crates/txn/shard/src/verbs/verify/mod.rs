@@ -15,7 +15,7 @@ use types::ColumnSet;
 
 use self::judge::{Finding, Judge, Rivals};
 use crate::leader::Leader;
-use crate::versions::Versions;
+use crate::mvcc::versions::Versions;
 
 pub async fn verify(leader: Rc<Leader>, request: Verify) -> Result<Option<Vec<u8>>, Refusal> {
     let Verify {

@@ -1,0 +1,148 @@
+//! A data node's rounds: it tells the safe-point services what has settled, and has its leaders raise their
+//! bounds as far as every safe-point service that answers allows. It tells the oracle what to forget.
+
+use std::mem;
+use std::rc::Rc;
+use std::time::Duration;
+
+use base::{SlotRange, Timestamp};
+use oracle::Ticket;
+
+use super::safe_point::{GetSafePoint, SafePoint};
+use super::tickets::TicketBounds;
+use crate::mvcc::bounds::Bounds;
+use crate::replica::Replica;
+use crate::shards::DataNode;
+
+/// How long a safe-point service has to answer, and the pause after a round in which none did.
+const TIMEOUT: Duration = Duration::from_secs(1);
+
+pub async fn go_round(node: Rc<DataNode>, replicas: impl Fn() -> Vec<Rc<Replica>>) {
+    let (mut news, mut reached, mut has_changed) =
+        (GetSafePoint::default(), Bounds::default(), true);
+    let mut forgotten = Timestamp::ZERO;
+    // A recovery picks its moment by the history that is there. The node restarts afterwards.
+    while !node.bulletin.is_fenced() {
+        // Looked at first, so that the timestamp is above all that has changed.
+        for replica in replicas() {
+            has_changed |= mem::take(&mut replica.state.borrow_mut().has_changed);
+        }
+        if has_changed || reached.horizon.min(reached.watermark).min(forgotten) < news.goal {
+            let Ok(now) = node.oracle.now().await else {
+                continue;
+            };
+            news.now = now;
+        }
+        if mem::take(&mut has_changed) {
+            news.goal = news.now.timestamp;
+        }
+        note_progress(&mut news, &replicas());
+
+        let answers = ask_safe_point_services(&node, &news).await;
+        (answers.iter()).for_each(|answer| node.bulletin.want(answer.goal));
+        if let Some(bounds) = (answers.iter().filter_map(|it| it.bounds)).reduce(cautious) {
+            reached = bounds;
+            replicas().iter().for_each(|replica| replica.raise(bounds));
+        }
+        let tickets = answers.iter().filter_map(|it| it.tickets);
+        if let Some(TicketBounds { cutoff, watermark }) = tickets.reduce(TicketBounds::cautious) {
+            let leaders = replicas()
+                .into_iter()
+                .filter_map(|replica| replica.leader());
+            leaders.for_each(|leader| leader.cut_off_tickets(cutoff));
+            if watermark > forgotten && has_forgotten(&node, watermark).await {
+                forgotten = watermark;
+            }
+        }
+        if let Some(now) = answers
+            .iter()
+            .map(|it| it.now)
+            .max_by_key(|it| it.timestamp)
+        {
+            let cleared = answers
+                .iter()
+                .map(|it| it.cleared)
+                .max()
+                .unwrap_or_default();
+            has_changed = node
+                .table_tombstones
+                .refresh(&node.router, now, cleared)
+                .await;
+            let outlived = answers.iter().map(|it| it.outlived).max();
+            news.cleared =
+                tend_table_tombstones(&replicas(), cleared, outlived.unwrap_or_default()).await;
+        }
+        let pause = answers.iter().map(|answer| answer.repeat_after).min();
+        node.host.sleep(pause.unwrap_or(TIMEOUT)).await;
+    }
+}
+
+fn note_progress(news: &mut GetSafePoint, replicas: &[Rc<Replica>]) {
+    let each = || replicas.iter();
+    news.settled = each().filter_map(|it| it.settled()).collect();
+    news.finished_tickets = each().filter_map(|it| it.finished_tickets()).collect();
+    news.resolved = each().filter_map(|it| it.resolved_everywhere()).collect();
+    news.cutoffs = each().filter_map(|it| it.cutoff()).collect();
+}
+
+async fn has_forgotten(node: &DataNode, watermark: Timestamp) -> bool {
+    let forgetting = node.oracle.forget(Ticket(watermark));
+    matches!(node.host.timeout(TIMEOUT, forgetting).await, Ok(Ok(())))
+}
+
+/// Returns how far the slots of this node's leaders are cleared.
+async fn tend_table_tombstones(
+    replicas: &[Rc<Replica>],
+    cleared: Timestamp,
+    outlived: Timestamp,
+) -> Vec<(SlotRange, Timestamp)> {
+    let mut reached = Vec::new();
+    for replica in replicas {
+        replica.delete_table_tombstones(cleared);
+        replica.finish_purges().await;
+        reached.extend(replica.clear_dropped_tables(outlived).await);
+    }
+    reached
+}
+
+async fn ask_safe_point_services(node: &DataNode, news: &GetSafePoint) -> Vec<SafePoint> {
+    let links = node.oracle.links();
+    let calls: Vec<_> = links.iter().map(|link| link.call(news, TIMEOUT)).collect();
+    let mut answers = Vec::new();
+    for call in calls {
+        answers.extend(call.await);
+    }
+    answers
+}
+
+/// Either safe-point service may have heard of a snapshot that the other has not. Both watermarks are true.
+fn cautious(one: Bounds, other: Bounds) -> Bounds {
+    Bounds {
+        horizon: one.horizon.min(other.horizon),
+        cutoff: one.cutoff.min(other.cutoff),
+        watermark: one.watermark.max(other.watermark),
+    }
+}
+
+impl Replica {
+    fn raise(&self, to: Bounds) {
+        if let Some(leader) = self.leader()
+            && leader.bounds.get().raised_to(to) != leader.bounds.get()
+        {
+            drop(leader.advance(to));
+        }
+    }
+
+    fn cutoff(&self) -> Option<(SlotRange, Timestamp)> {
+        let state = self.state.borrow();
+        Some((state.holding.slots()?, state.bounds.cutoff))
+    }
+
+    /// Its slots, and the time below which nothing is prepared in them, or ever will be.
+    pub(super) fn settled(&self) -> Option<(SlotRange, Timestamp)> {
+        let state = self.state.borrow();
+        let prepared = state.oldest_prepared().map(|txn| txn.start());
+        let below = prepared.into_iter().fold(state.bounds.cutoff, Ord::min);
+        Some((state.holding.slots()?, below))
+    }
+}

@@ -1,0 +1,110 @@
+//! A leader learns from the oracle how its prepared transactions have ended, when no coordinator has
+//! told it.
+
+use std::rc::Rc;
+
+use base::{Timestamp, TxnId};
+use futures_util::future::join_all;
+use oracle::{Answer, Ticket, Unavailable};
+use protocol::{Finish, Outcome};
+
+use super::Leader;
+use crate::locks::participant::{Participant, Stage};
+use crate::verbs;
+
+/// Why a leader cannot say that it has every commit up to some time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Unsettled {
+    #[error(transparent)]
+    Unavailable(#[from] Unavailable),
+    /// This leader has been deposed, or its copy of the shard is behind.
+    #[error("the oracle has forgotten a transaction that is prepared here")]
+    Forgotten,
+}
+
+impl Participant {
+    /// Its ticket, if it has begun to prepare and its outcome is not known here.
+    fn ticket_in_doubt(&self) -> Option<Ticket> {
+        match self.stage() {
+            Stage::Preparing { ticket } | Stage::Prepared { ticket } => Some(ticket),
+            Stage::Writing | Stage::Failed(_) | Stage::Finishing { .. } | Stage::Gone(_) => None,
+        }
+    }
+}
+
+impl Leader {
+    /// The transactions that have begun to prepare here, and whose outcomes are not known here.
+    pub fn in_doubt(&self) -> Vec<(TxnId, Ticket)> {
+        let locks = self.locks.borrow();
+        let in_doubt =
+            (locks.participants()).filter_map(|it| Some((it.txn, it.ticket_in_doubt()?)));
+        in_doubt.collect()
+    }
+
+    /// Asks the oracle for an abort, which loses to a commit already there, and applies the answer.
+    pub async fn settle_abandoned(self: Rc<Self>, txn: TxnId, ticket: Ticket) {
+        let outcome = match self.node.oracle.abort(ticket).await {
+            _ if base::planted!("abort-without-the-oracle") => Outcome::Aborted,
+            Ok(oracle::Outcome::Committed(at)) => Outcome::Committed(at),
+            Ok(oracle::Outcome::Aborted | oracle::Outcome::Invalidated) => Outcome::Aborted,
+            Ok(oracle::Outcome::Forgotten)
+                if base::planted!("abort-the-forgotten-unconfirmed")
+                    || self.leadership.confirm().await.is_ok()
+                        && self.may_abort_forgotten(txn, ticket) =>
+            {
+                Outcome::Aborted
+            }
+            Ok(oracle::Outcome::Forgotten) | Err(Unavailable) => return,
+        };
+        if outcome == Outcome::Aborted {
+            base::rare!("shard: an abandoned prepare is aborted");
+        } else {
+            base::rare!("shard: an abandoned prepare turns out committed");
+        }
+        self.finish_as_recorded(txn, outcome).await;
+    }
+
+    /// Returns once every commit at or below `through`, which must have been issued, is proposed to
+    /// this shard's log. It is a read at that time, so it waits for no undecided transaction.
+    pub async fn settle_through(self: &Rc<Self>, through: Timestamp) -> Result<(), Unsettled> {
+        self.migration.await_end().await;
+        self.lease_for(through).await;
+        let in_doubt = self.in_doubt().into_iter();
+        let (txns, tickets): (Vec<_>, Vec<_>) = in_doubt.filter(|(_, it)| it.0 < through).unzip();
+        let mut finishes = Vec::new();
+        for (txn, answer) in txns.into_iter().zip(self.ask(&tickets, through).await?) {
+            let is_in_doubt = || self.in_doubt().iter().any(|(it, _)| *it == txn);
+            let outcome = match answer {
+                Answer::Committed(at) => Outcome::Committed(at),
+                Answer::Aborted => Outcome::Aborted,
+                Answer::Forgotten if is_in_doubt() => return Err(Unsettled::Forgotten),
+                Answer::Forgotten | Answer::NotBySnapshot => continue,
+            };
+            finishes.push(self.finish_as_recorded(txn, outcome));
+        }
+        join_all(finishes).await;
+        self.fold_through(through).await;
+        Ok(())
+    }
+
+    /// Asks the oracle about `tickets`, if there are any.
+    pub async fn ask(&self, tickets: &[Ticket], at: Timestamp) -> Result<Vec<Answer>, Unavailable> {
+        match tickets {
+            [] => Ok(Vec::new()),
+            _ => self.node.oracle.ask(tickets, at).await,
+        }
+    }
+
+    async fn finish_as_recorded(self: &Rc<Self>, txn: TxnId, outcome: Outcome) {
+        // Behind a fence the oracle may lack decisions, and what is prepared here is evidence of that.
+        if self.node.bulletin.is_fenced() {
+            return;
+        }
+        let finish = Finish {
+            txn,
+            outcome,
+            recorded: Some(self.node.oracle.position()),
+        };
+        verbs::finish(self.clone(), finish).await;
+    }
+}

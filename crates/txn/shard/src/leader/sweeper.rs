@@ -1,0 +1,130 @@
+//! A leader's rounds: it clears up after silent coordinators, thins crowds, and reports waits
+//! that last.
+//!
+//! Silence is counted in sweeps that this node has run, so its own pauses blame nobody. Being wrong
+//! about a coordinator costs it a transaction, never a promise.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use base::TxnId;
+use protocol::Refusal;
+use types::{SqlError, SqlState};
+
+use super::Leader;
+use crate::locks::DEFERRING_SWEEPS;
+use crate::locks::participant::{Participant, Stage};
+
+pub const SWEEP_EVERY: Duration = Duration::from_millis(50);
+/// A transaction of which nothing is heard for this long is abandoned.
+const ABANDONED_SWEEPS: u32 = 24;
+/// A blind transaction has at least this long to reach all of its shards.
+const GENERATION_SWEEPS: u64 = 30;
+
+impl Leader {
+    pub async fn sweep(self: Rc<Self>) {
+        self.migrate().await;
+        for sweep in 1u64.. {
+            if sweep % GENERATION_SWEEPS == 0 {
+                self.arrivals.borrow_mut().age();
+                self.refusals.expire(self.node.host.now());
+            }
+            let participants: Vec<_> = self.locks.borrow().participants().cloned().collect();
+            for participant in &participants {
+                self.check_on(participant);
+                self.note_waiting(participant);
+                self.thin_crowd(participant);
+                self.evict_blockers(participant);
+            }
+            self.report_lasting_waits();
+            drop(participants);
+            self.undo_orphans();
+            let abandoned = self.watches.borrow_mut().sweep(ABANDONED_SWEEPS);
+            if !abandoned.is_empty() {
+                self.spawn(self.clone().expire_watches(abandoned));
+            }
+            self.node.host.sleep(SWEEP_EVERY).await;
+        }
+    }
+
+    fn check_on(self: &Rc<Self>, participant: &Rc<Participant>) {
+        if let (Stage::Writing, Err(too_old)) =
+            (participant.stage(), self.check_cutoff(participant.txn))
+            && !participant.state().is_standing
+        {
+            return self.locks.borrow_mut().dismiss(participant, too_old);
+        }
+        let is_hasty = base::planted!("abandon-a-slow-client");
+        if !participant.is_silent_beyond(if is_hasty { 2 } else { ABANDONED_SWEEPS }) {
+            return;
+        }
+        match participant.stage() {
+            Stage::Writing | Stage::Failed(_) => {
+                base::rare!("shard: an abandoned transaction loses its locks");
+                let mut locks = self.locks.borrow_mut();
+                locks.dismiss(participant, Refusal::LocksLost);
+            }
+            Stage::Preparing { ticket } | Stage::Prepared { ticket } => {
+                self.spawn(self.clone().settle_abandoned(participant.txn, ticket));
+            }
+            Stage::Finishing { .. } | Stage::Gone(_) => {}
+        }
+    }
+
+    /// A silent coordinator's request may still be on its way, so its watch must last to its deadline.
+    async fn expire_watches(self: Rc<Self>, abandoned: Vec<TxnId>) {
+        if let Ok(now) = self.node.oracle.now().await {
+            let mut watches = self.watches.borrow_mut();
+            (abandoned.into_iter()).for_each(|txn| watches.expire(txn, now.timestamp));
+        }
+    }
+
+    fn note_waiting(&self, participant: &Participant) {
+        participant.waiting.count_sweep();
+        let awaited = participant.waiting.awaited();
+        if let Some((key, _)) = awaited
+            && participant.waiting.sweeps() == DEFERRING_SWEEPS
+        {
+            self.locks.borrow_mut().reconsider(key);
+        }
+    }
+
+    /// Each eviction hands the row to the next in its queue, who is evicted in turn. A holder that is
+    /// committing is left to finish.
+    pub fn evict_blockers(&self, waiter: &Participant) {
+        let waited = || SWEEP_EVERY * waiter.waiting.sweeps();
+        if waiter.waiting.evicts_after().is_none_or(|it| waited() < it)
+            || base::planted!("let-a-holder-put-off-a-revocation")
+        {
+            return;
+        }
+        let mut locks = self.locks.borrow_mut();
+        let may_evict = |holder: &&Rc<Participant>| waiter.may_evict(holder);
+        while let Some(holder) = (locks.awaited_by(waiter).into_iter())
+            .find_map(|txn| locks.participant(txn).filter(may_evict).cloned())
+        {
+            base::rare!("shard: a holder is evicted");
+            locks.dismiss(&holder, Refusal::LocksLost);
+        }
+    }
+
+    /// Time spent behind one holder hardly counts, so a long transaction fails none of its waiters.
+    fn thin_crowd(&self, participant: &Rc<Participant>) {
+        let mut locks = self.locks.borrow_mut();
+        let awaited = participant.waiting.awaited();
+        let Some(queue) = awaited.and_then(|(key, _)| Some(&locks.get(&key)?.queue)) else {
+            return;
+        };
+        let (passed, settings) = (SWEEP_EVERY * queue.watch(participant), &self.node.settings);
+        if participant.waiting.minds_crowds()
+            && queue.len() > settings.max_crowd
+            && passed >= settings.crowd_timeout
+        {
+            base::rare!("shard: a waiter in a crowd is refused");
+            let message = "more transactions want this row than can be served";
+            let error = SqlError::new(SqlState::INSUFFICIENT_RESOURCES, message)
+                .with_hint("Nothing was committed. Try again later.");
+            locks.turn_away(participant, error.into());
+        }
+    }
+}

@@ -1,0 +1,66 @@
+//! What one reader makes of the stamps on versions, as of one instant.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use base::{Timestamp, TxnId};
+use bytes::Bytes;
+use protocol::{Edit, Effect};
+
+use super::uncommitted::Uncommitted;
+
+pub struct Visibility {
+    pub snapshot: Timestamp,
+    pub(crate) open: Vec<(Timestamp, Standing)>,
+    /// The spills that have committed, unless all have done so within the snapshot.
+    pub(crate) committed: Option<Arc<BTreeMap<TxnId, Timestamp>>>,
+}
+
+/// What an open spill is to the reader.
+pub(crate) enum Standing {
+    Own,
+    /// Each of its rows is this edit, with the row as its effect.
+    Prepared(Edit),
+    Ignored,
+}
+
+impl Visibility {
+    /// Whether a version with this stamp had committed by the snapshot.
+    pub fn shows(&self, stamp: Timestamp) -> bool {
+        self.commit_of(stamp) <= self.snapshot && self.standing(stamp).is_none()
+    }
+
+    /// When a version with this stamp committed, if that was after the snapshot.
+    pub fn commit_of(&self, stamp: Timestamp) -> Timestamp {
+        let commit = (self.committed.as_ref()).and_then(|commits| commits.get(&TxnId(stamp)));
+        *commit.unwrap_or(&stamp)
+    }
+
+    /// A row's newest version, if that is spilled and the reader cannot ignore it.
+    pub fn uncommitted(&self, stamp: Timestamp, row: Option<&[u8]>) -> Option<Uncommitted> {
+        let row = || row.map(Bytes::copy_from_slice);
+        match self.standing(stamp)? {
+            Standing::Own => Some(Uncommitted::Own(row(), None)),
+            Standing::Prepared(edit) => {
+                base::rare!("shard: a reader meets a spilled row that is prepared");
+                let effect = Effect::Replace(row());
+                Some(Uncommitted::Others {
+                    unstored: None,
+                    committed: Vec::new(),
+                    prepared: vec![Edit { effect, ..*edit }],
+                })
+            }
+            Standing::Ignored => None,
+        }
+    }
+
+    /// Whether this is the stamp of a spill that has yet to commit or be undone.
+    pub fn is_open(&self, stamp: Timestamp) -> bool {
+        self.standing(stamp).is_some()
+    }
+
+    fn standing(&self, stamp: Timestamp) -> Option<&Standing> {
+        let place = self.open.binary_search_by_key(&stamp, |(start, _)| *start);
+        Some(&self.open[place.ok()?].1)
+    }
+}

@@ -209,7 +209,8 @@ impl Finish {
                 false => place(&mut row, output.clone()),
             };
             on.extend(is_distinct.then_some(key.column));
-            if self.lock.is_none() {
+            // Above a lock an output is computed from the locked row, unless that would repeat its effects.
+            if self.lock.is_none() || is_volatile(output) {
                 *output = Expr::Column(key.column);
             }
         }

@@ -9,7 +9,6 @@ use std::cell::{Cell, RefCell};
 use async_trait::async_trait;
 
 use super::{Bill, Halt, Sideshow, Stage, demand};
-use crate::client::Failure;
 
 pub const SIZES: Bill = Bill {
     name: "sizes",
@@ -53,11 +52,27 @@ async fn change_and_roll_back(stage: &mut Stage<'_>, tenant: i64) -> Result<(), 
     if stage.random.chance(0.3) {
         expect_refusal(stage, tenant).await?;
     }
-    match stage.client.execute("ROLLBACK TO s").await {
-        // The seed may leave too little room for an undo log of these rows.
-        Err(failure) if failure.state() == Some(TOO_MUCH) => Err(Failure::Disconnected.into()),
-        outcome => Ok(outcome.map(drop)?),
-    }
+    Ok(stage.client.execute("ROLLBACK TO s").await.map(drop)?)
+}
+
+/// Begins with a tenant's wide rows. If they start narrow, their undo records are small, but each that
+/// is put back is logged with the wide row that it replaces.
+async fn begin_with_wide_rows(stage: &mut Stage<'_>, tenant: i64) -> Result<(), Halt> {
+    let wide = format!("repeat('a', {ROW_BYTES})");
+    let fill = |body| {
+        format!(
+            "BEGIN; INSERT INTO wide SELECT {tenant}, g, {body} FROM generate_series(1, {ROWS}) g"
+        )
+    };
+    let widen = format!("UPDATE wide SET body = {wide} WHERE tenant = {tenant}");
+    let sql = match stage.random.chance(0.5) {
+        true => fill(&*wide),
+        false => format!(
+            "{}; SAVEPOINT n; {widen}; ROLLBACK TO n; RELEASE n; {widen}",
+            fill("'a'")
+        ),
+    };
+    expect_every_row(stage, &format!("{sql} RETURNING id")).await
 }
 
 /// Writes a row that is too wide for a shard, or for a frame, unless frames are as in production.
@@ -99,11 +114,7 @@ impl Sideshow for Tenants {
         }
         self.last.update(|last| last + 1);
         let tenant = self.last.get();
-        let fill = format!(
-            "BEGIN; INSERT INTO wide SELECT {tenant}, g, repeat('a', {ROW_BYTES})
-             FROM generate_series(1, {ROWS}) g RETURNING id"
-        );
-        expect_every_row(stage, &fill).await?;
+        begin_with_wide_rows(stage, tenant).await?;
         change_and_roll_back(stage, tenant).await?;
         let restored = format!(
             "SELECT id FROM wide WHERE tenant = {tenant} AND body = repeat('a', {ROW_BYTES}) FOR UPDATE"

@@ -112,7 +112,9 @@ fn each_planted_bug_fails_the_story_that_is_about_it() {
         ]
         .contains(bug)
     });
-    assert_eq!(bugs, CATCHERS.map(|(bug, _)| bug));
+    let mut listed = CATCHERS.map(|(bug, _)| bug);
+    listed.sort_unstable();
+    assert_eq!(bugs, listed);
     for (bug, story) in CATCHERS {
         probe::plant(Some(bug));
         let outcome = catch_unwind(story);

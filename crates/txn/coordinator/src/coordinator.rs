@@ -6,9 +6,8 @@ use std::time::Duration;
 
 use base::{Generation, HashMap, Host, ShardId, SharedCell, SlotRange, Timestamp, TxnId};
 use oracle::{Stamp, Unavailable};
-use protocol::Router;
+use protocol::{BulkLane, Router};
 use protocol::{KEEP_ALIVE_EVERY, KeepAlive, ToShard, WriteBasis};
-use shard::BulkLane;
 use tokio::sync::oneshot;
 
 use crate::acks::Acks;

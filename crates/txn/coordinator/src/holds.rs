@@ -7,7 +7,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use base::{Address, HashMap, Host, SharedCell, Signal, Timestamp};
-use shard::gc::{Hold, Terms};
+use protocol::gc::{Hold, Terms};
 
 /// The pause between holds, until a safe-point service has said how often it wants to hear.
 const FIRST_PAUSE: Duration = Duration::from_millis(200);

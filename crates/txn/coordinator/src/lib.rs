@@ -59,6 +59,7 @@ pub use fence::LockingReads;
 pub use found::Found;
 pub use local_locks::{Attend, Attendance, Inquiry, LocalLocks, Users, serve_lock_directory};
 pub use oracle::CatalogEpoch;
+pub use protocol::gc::table_tombstone;
 pub use protocol::{
     Aim, Availability, Change, IfHeld, Lock, Mode, RowFilter, Search, WriteBasis, Written,
     move_marker,
@@ -67,7 +68,6 @@ pub use reader::Reader;
 pub use scan::{Order, OwnWrites, Pages, Scan};
 pub use sequence::Counter;
 pub use session_locks::SessionLocks;
-pub use shard::gc::table_tombstone;
 pub use snapshot::Isolation;
 pub use statement::Statement;
 pub use traffic::Traffic;

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use base::{Key, SlotRange, TableId, TxnId};
 use futures_util::future::{join, join_all};
+use protocol::deadlock::{Reporter, Wait, Waits, consult};
 use protocol::{Holders, IfHeld};
-use shard::deadlock::{Reporter, Wait, Waits, consult};
 
 use crate::scatter::tell_all;
 use crate::{Inquiry, Transaction, TxnError, Users};

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use base::{Key, KeySpan, SlotRange, TableId, Timestamp};
 use protocol::Reads;
-use shard::gc::table_tombstone_key;
+use protocol::gc::table_tombstone_key;
 use types::ColumnSet;
 
 /// Past this, the table with the most entries is noted whole.

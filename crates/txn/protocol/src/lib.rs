@@ -1,6 +1,9 @@
 //! What can be asked of a shard's leader, in the order in which a transaction asks it.
 
 mod commit;
+pub mod deadlock;
+pub mod gc;
+mod lane;
 mod packed;
 mod precedence;
 mod router;
@@ -19,6 +22,7 @@ use serde::{Deserialize, Serialize};
 use types::{ColumnSet, Increment, Selected, SqlError, SqlState};
 
 pub use self::commit::{Finish, Fused, Outcome, Prepare, Prepared, RenewWatch, Watch, Watched};
+pub use self::lane::{BulkLane, Room};
 pub use self::packed::PackedSelection;
 pub use self::precedence::{
     Allot, Availability, PRECEDENCE_LIFE, Precede, RowFilter, Search, TestLocks,

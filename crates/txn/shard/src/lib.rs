@@ -27,7 +27,7 @@
 //!
 //! This crate knows nothing of tables, SQL or clients.
 
-pub mod deadlock;
+mod deadlock;
 mod dispatch;
 pub mod fuzz;
 pub mod gc;
@@ -49,7 +49,6 @@ mod wide_rows;
 use std::time::Duration;
 
 pub use deadlock::serve_deadlock_detector;
-pub use leader::spill::BulkLane;
 pub use mvcc::versions::{Version, Versions};
 pub use resolved::{AskDiscards, Bookmark, Discard, DiscardPage, Fate};
 pub use shards::{Shards, forced_recovery_commands};

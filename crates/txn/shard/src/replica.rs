@@ -35,27 +35,42 @@ pub struct Replica {
     leader_term: RefCell<Option<Rc<LeaderTerm>>>,
     leader: RefCell<Option<Rc<Leader>>>,
     changed: Signal,
-    pub is_discarded: Cell<bool>,
+    is_discarded: Cell<bool>,
     /// Its slots need the tombstone of no table that was dropped by this time. That stays true for ever.
-    pub cleared: Cell<Timestamp>,
+    cleared: Cell<Timestamp>,
     /// How often its state has been read from the store: at first, and after each snapshot.
-    pub loads: Cell<u64>,
+    loads: Cell<u64>,
 }
 
 /// One term in which this replica leads its group.
 pub struct LeaderTerm {
     pub leadership: Leadership,
-    pub has_served: Cell<bool>,
+    has_served: Cell<bool>,
     pub splitter: Splitter,
     pub spreading: Spreading,
     /// An index of the log by which this shard held its slots, once its parent has asked.
-    pub inherited_by: Cell<Option<u64>>,
+    inherited_by: Cell<Option<u64>>,
     /// Its parent has told it to serve, and it lacks what it was handed.
-    pub has_lost_rows: Cell<bool>,
+    has_lost_rows: Cell<bool>,
     no_handover_until: Cell<Option<Instant>>,
 }
 
 impl LeaderTerm {
+    pub fn has_served(&self) -> bool {
+        self.has_served.get()
+    }
+
+    /// An index of the log by which this shard held its slots. The first that `applied` gives is kept.
+    pub fn inherited_by(&self, applied: impl FnOnce() -> Option<u64>) -> Option<u64> {
+        let inherited_by = self.inherited_by.get().or_else(applied);
+        self.inherited_by.set(inherited_by);
+        inherited_by
+    }
+
+    pub fn set_has_lost_rows(&self, has_lost_rows: bool) {
+        self.has_lost_rows.set(has_lost_rows);
+    }
+
     /// Is called while a split has locks on their way, which no leader holds and so could hand over.
     pub fn put_off_handover(&self, host: &Host) {
         (self.no_handover_until).set(Some(host.now() + HANDOVER_DELAY));
@@ -93,6 +108,22 @@ impl Replica {
 
     pub fn leader(&self) -> Option<Rc<Leader>> {
         self.leader.borrow().clone()
+    }
+
+    pub fn is_discarded(&self) -> bool {
+        self.is_discarded.get()
+    }
+
+    pub fn cleared(&self) -> Timestamp {
+        self.cleared.get()
+    }
+
+    pub fn raise_cleared(&self, to: Timestamp) {
+        self.cleared.update(|before| before.max(to));
+    }
+
+    pub fn loads(&self) -> u64 {
+        self.loads.get()
     }
 
     /// Starts a leader, who takes up `handover_state`. If a recovery has discarded commits, that comes

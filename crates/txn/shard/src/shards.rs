@@ -6,14 +6,13 @@ use std::rc::Rc;
 use base::{HashMap, Host, ShardId, Slot, SlotRange, codec};
 use multiraft::{GroupSpec, Replicas};
 use placement::{Bulletin, ClusterMap, ShardInfo, ShardReport};
-use protocol::Router;
+use protocol::{BulkLane, Router};
 use protocol::{Child, Route};
 use rpc::Server;
 use storage::Store;
 use tokio::sync::Semaphore;
 
 use crate::gc::{self, TableTombstones};
-use crate::leader::spill::BulkLane;
 use crate::locks::footprint::NodeFootprint;
 use crate::machine::Command;
 use crate::machine::holding::Step;
@@ -162,7 +161,7 @@ impl Shards {
 
     fn replicas(&self) -> Vec<Rc<Replica>> {
         let mut replicas = self.replicas.borrow_mut();
-        replicas.retain(|_, replica| !replica.is_discarded.get());
+        replicas.retain(|_, replica| !replica.is_discarded());
         replicas.values().cloned().collect()
     }
 
@@ -170,7 +169,7 @@ impl Shards {
         let replicas = self.replicas.borrow();
         replicas
             .get(&shard)
-            .filter(|it| !it.is_discarded.get())
+            .filter(|it| !it.is_discarded())
             .cloned()
     }
 }

@@ -98,7 +98,7 @@ impl Cluster {
         let table_tombstones = self.table_tombstones_ever_written();
         let is_dropped = |(space, key, _): &Record| {
             let table_tombstone =
-                Key::from_bytes(key).map(|key| shard::gc::table_tombstone_key(key.table()));
+                Key::from_bytes(key).map(|key| protocol::gc::table_tombstone_key(key.table()));
             *space == Space::Latest
                 && table_tombstone
                     .is_some_and(|table_tombstone| table_tombstones.contains(&table_tombstone))
@@ -118,7 +118,7 @@ impl Cluster {
     }
 
     pub fn has_table_tombstone(&self, table: TableId) -> bool {
-        let key = shard::gc::table_tombstone_key(table);
+        let key = protocol::gc::table_tombstone_key(table);
         let group = self.map().shard_for(key.slot()).id.into();
         let store = self.holders(group)[0].drive().inspect();
         let store = &*store;

@@ -25,9 +25,8 @@ use std::time::Duration;
 pub(crate) use compaction_filter::Garbage;
 pub(crate) use rounds::go_round;
 pub(crate) use safe_point::GetSafePoint;
-pub use safe_point::{Hold, Terms, serve_safe_point_service};
+pub use safe_point::serve_safe_point_service;
 pub(crate) use table_tombstones::TableTombstones;
-pub use table_tombstones::{table_tombstone, table_tombstone_key};
 pub(crate) use tickets::TicketCutoff;
 
 const ROUNDS_IN_RETENTION: u32 = 30;

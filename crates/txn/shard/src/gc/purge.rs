@@ -21,9 +21,9 @@ use std::ops::ControlFlow;
 use std::rc::Rc;
 
 use base::{GroupId, KeySpan, SlotRange, TableId, Timestamp};
+use protocol::gc::{TABLE_TOMBSTONE_SLOT, table_tombstone_key};
 use storage::{Batch, DiskError, Space, View, Visitor};
 
-use super::table_tombstones::{self, table_tombstone_key};
 use crate::machine::Command;
 use crate::mvcc::versions::{self, RowWrite};
 use crate::replica::Replica;
@@ -62,7 +62,7 @@ impl Replica {
             };
             let final_below = horizon.min(settled);
             let mut cleared = table_tombstones.known_through().min(final_below);
-            for (&table, dropped) in dropped.iter().filter(|it| it.1.by > self.cleared.get()) {
+            for (&table, dropped) in dropped.iter().filter(|it| it.1.by > self.cleared()) {
                 let is_marked = state.purging.get(&table) >= Some(&dropped.by);
                 if dropped.by < horizon && !is_marked && !table_tombstones.is_void(dropped) {
                     unmarked.push((table, dropped.after, dropped.by));
@@ -85,13 +85,13 @@ impl Replica {
             drop(leader.log(&Command::Purge(table, by)));
             cleared = cleared.min(after);
         }
-        self.cleared.update(|before| before.max(cleared));
-        Some((slots, self.cleared.get()))
+        self.raise_cleared(cleared);
+        Some((slots, self.cleared()))
     }
 
     /// Deletes, from this replica's store alone, some of what its compaction filter would drop anyway.
     pub(super) async fn finish_purges(&self) {
-        let (due, loads) = (self.due_purges(), self.loads.get());
+        let (due, loads) = (self.due_purges(), self.loads());
         if due.is_empty() || !self.may_purge() {
             return;
         }
@@ -100,7 +100,7 @@ impl Replica {
         // A snapshot may have brought the rows back, or a second drop have condemned more.
         let is_same =
             |(table, by): (&TableId, _)| self.state.borrow().purging.get(table) == Some(by);
-        if self.loads.get() != loads || !self.may_purge() || !marked.iter().all(is_same) {
+        if self.loads() != loads || !self.may_purge() || !marked.iter().all(is_same) {
             return;
         }
         let (mut state, mut batch) = (self.state.borrow_mut(), found.deletions);
@@ -133,14 +133,14 @@ impl Replica {
         let mut statuses = self.node.replicas.statuses().into_iter();
         let is_waiting = statuses.any(|it| it.group == self.shard.into() && it.waiting.is_some());
         let is_splitting = self.leader_term().is_some_and(|it| it.splitter.is_busy());
-        !(is_waiting || is_splitting || self.is_discarded.get())
+        !(is_waiting || is_splitting || self.is_discarded())
     }
 
     /// Deletes the tombstones of the tables that are `cleared` everywhere, if this shard holds them.
     pub(super) fn delete_table_tombstones(&self, cleared: Timestamp) {
         let Some(leader) = self
             .leader()
-            .filter(|it| it.slots.contains(table_tombstones::SLOT))
+            .filter(|it| it.slots.contains(TABLE_TOMBSTONE_SLOT))
         else {
             return;
         };

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use base::{HashMap, Host, Instant, SlotRange, Timestamp};
 use oracle::Stamp;
+use protocol::gc::{Hold, Terms};
 use rpc::{Message, Method, Request, Server};
 use serde::{Deserialize, Serialize};
 
@@ -25,30 +26,6 @@ const HOLDS_IN_A_ROUND: u32 = 3;
 const LISTENING_ROUNDS: u32 = 3;
 /// Far more than a cluster's coordinators have threads.
 const MAX_HOLDERS: usize = 1 << 16;
-
-/// The oldest snapshot in use on one of a coordinator's threads.
-#[derive(Serialize, Deserialize)]
-pub struct Hold {
-    /// Drawn at random by that thread.
-    pub holder: u64,
-    pub oldest: Option<Timestamp>,
-}
-
-/// What a holder is told.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct Terms {
-    pub repeat_after: Duration,
-    /// Snapshots below this are held no longer, so the holder should name its next oldest.
-    pub expired: Timestamp,
-}
-
-impl Message for Hold {
-    const METHOD: Method = Method::Hold;
-}
-
-impl Request for Hold {
-    type Reply = Terms;
-}
 
 /// A data node's question, and its news.
 #[derive(Default, Serialize, Deserialize)]

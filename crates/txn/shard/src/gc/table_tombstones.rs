@@ -12,24 +12,12 @@
 use std::cell::{Cell, Ref, RefCell};
 use std::collections::BTreeMap;
 
-use base::{Key, KeySpan, Slot, TableId, Timestamp, TxnId};
-use bytes::Bytes;
+use base::{KeySpan, TableId, Timestamp, TxnId};
 use oracle::{CatalogEpoch, Stamp};
 use protocol::Router;
+use protocol::gc::TABLE_TOMBSTONE_SLOT;
 use protocol::{Caller, PackedSelection, PageEnd, Scan};
-use types::{Expr, Output, Selected, Selection, Value, row};
-
-pub const SLOT: Slot = Slot(0);
-
-pub fn table_tombstone_key(table: TableId) -> Key {
-    Key::new(TableId::TABLE_TOMBSTONES, &table.0.to_be_bytes(), SLOT)
-}
-
-/// The key and the row that say that `table` is dropped, by a transaction that began in `epoch`.
-pub fn table_tombstone(table: TableId, epoch: CatalogEpoch) -> (Key, Bytes) {
-    let values = [table.0, epoch.0].map(|it| it.cast_signed().into());
-    (table_tombstone_key(table), row::encode(&values))
-}
+use types::{Expr, Output, Selected, Selection, Value};
 
 /// Two snapshots, between which a table was dropped.
 #[derive(Clone, Copy)]
@@ -102,7 +90,10 @@ async fn read(
 ) -> Option<()> {
     let mut scan = every_table_tombstone(snapshot);
     loop {
-        let page = router.call_at(SLOT, scan.clone()).await.ok()?;
+        let page = router
+            .call_at(TABLE_TOMBSTONE_SLOT, scan.clone())
+            .await
+            .ok()?;
         let Selected::Rows(rows) = page.selected else {
             return None;
         };

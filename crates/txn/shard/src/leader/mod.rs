@@ -90,8 +90,8 @@ pub struct Leader {
     pub meter: Meter,
     has_ended: Cell<bool>,
     /// How many more times it will report its waits in haste.
-    pub alert_looks: Cell<u32>,
-    pub has_reported_waits: Cell<bool>,
+    alert_looks: Cell<u32>,
+    has_reported_waits: Cell<bool>,
     ended: Notify,
 }
 

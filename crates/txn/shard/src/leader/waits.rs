@@ -8,11 +8,11 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use base::{Phase, TxnId};
+use protocol::deadlock::{Reporter, Victim, Wait, Waits, consult};
 use protocol::{Mode, Refusal};
 
 use super::Leader;
 use super::sweeper::SWEEP_EVERY;
-use crate::deadlock::{Reporter, Victim, Wait, Waits, consult};
 use crate::locks::participant::Participant;
 
 /// A wait that lasts this long may be a deadlock.

@@ -62,8 +62,7 @@ pub async fn muster(
         let forced_recoveries = state.forced_recoveries;
         return Ok(Strength::Unborn { forced_recoveries });
     }
-    let inherited_by = (leader_term.inherited_by.get()).or_else(|| replicas.applied(group));
-    leader_term.inherited_by.set(inherited_by);
+    let inherited_by = leader_term.inherited_by(|| replicas.applied(group));
     Ok(match inherited_by {
         Some(index) if replicas.voters_with(group, index) >= REPLICAS => Strength::Full,
         _ => Strength::Short,
@@ -97,9 +96,9 @@ pub async fn inherit(
         leader_term.log(&Command::Split(step)).await?;
         leader_term.allow_handover();
         leader_term.leadership.set_copying(false);
-        leader_term.has_lost_rows.set(slots().is_none());
+        leader_term.set_has_lost_rows(slots().is_none());
         // The locks are good only for the first leader of all. Another copy may have started it.
-        if let (Some(slots), false) = (slots(), leader_term.has_served.get()) {
+        if let (Some(slots), false) = (slots(), leader_term.has_served()) {
             replica.serve(&leader_term, slots, news.handover_state);
         }
     }

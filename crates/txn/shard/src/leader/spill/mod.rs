@@ -1,12 +1,10 @@
 //! The leader's side of [spilling](crate::mvcc::spills): it sends what a large transaction holds through
 //! the log into the store, and undoes that if the transaction rolls back.
 
-mod lane;
 mod pieces;
 mod row_locks;
 mod undo;
 mod undo_records;
 mod writers;
 
-pub use self::lane::BulkLane;
 pub use self::writers::UnderWay;

@@ -4,14 +4,14 @@
 //! a short last entry joins them, just as if it had been logged there whole. A replica puts off
 //! its saves while it holds pieces. Only for a snapshot, which cannot wait, are they saved with the rest.
 //!
-//! A wide command has its node's [lane](super::lane) to itself, so the pieces of two never mingle.
+//! A wide command has its node's [lane](protocol::BulkLane) to itself, so the pieces of two never mingle.
 
 use std::mem;
 
 use base::codec;
 use multiraft::{Deposed, Leadership};
+use protocol::Room;
 
-use super::lane::Room;
 use crate::leader::Leader;
 use crate::machine::Command;
 

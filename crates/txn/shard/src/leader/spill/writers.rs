@@ -4,9 +4,8 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use base::{HashSet, Key, TxnId, codec};
-use protocol::{Mode, Refusal, WriteBasis};
+use protocol::{Mode, Refusal, Room, WriteBasis};
 
-use super::lane::Room;
 use crate::leader::Leader;
 use crate::locks::footprint::{SMALL_BYTES, TINY_BYTES, row_locks_cost};
 use crate::locks::participant::Participant;

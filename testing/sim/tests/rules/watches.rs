@@ -5,7 +5,7 @@ use std::time::Duration;
 use base::{KeySpan, SlotRange};
 use node::Settings;
 use oracle::Verdict;
-use protocol::Rows;
+use protocol::{Outcome, Rows};
 use rpc::Method;
 use simhost::Fate;
 
@@ -61,6 +61,21 @@ fn a_watcher_loses_to_a_rival_that_commits_first() {
         let rival = bank.prepared_credit(is_addition).await;
         let watcher = bank.watcher(read).await;
         rival.commit().await;
+        assert!(watcher.is_invalidated().await);
+    });
+}
+
+#[test]
+fn a_watcher_that_loses_as_it_prepares_is_told_so_and_not_that_its_locks_are_lost() {
+    tell_catching(&["resolve-an-abort"], async |bank| {
+        let watcher = bank.watcher(Read::Key).await;
+        watcher.add(Carol, 1).await.unwrap();
+        watcher.prepare(Carol).await.unwrap();
+        let rival = bank.prepared_credit(false).await;
+        rival.finish(Outcome::Committed(rival.commit().await)).await;
+        // Its shard resolves several times, and then its prepare arrives again.
+        bank.sim.sleep(SECOND).await;
+        watcher.prepare(Carol).await.unwrap();
         assert!(watcher.is_invalidated().await);
     });
 }

@@ -76,7 +76,10 @@ impl Leader {
             let is_in_doubt = || self.in_doubt().iter().any(|(it, _)| *it == txn);
             let outcome = match answer {
                 Answer::Committed(at) => Outcome::Committed(at),
-                Answer::Aborted => Outcome::Aborted,
+                Answer::Aborted if base::planted!("resolve-an-abort") => Outcome::Aborted,
+                // A rival may have had it aborted as it prepared. Its coordinator must hear that from
+                // the oracle, and would take a refused prepare for a node's failure.
+                Answer::Aborted => continue,
                 Answer::Forgotten if is_in_doubt() => return Err(Unsettled::Forgotten),
                 Answer::Forgotten | Answer::NotBySnapshot => continue,
             };

@@ -84,6 +84,14 @@ pub(super) fn leaders(survey: &Survey) -> impl Iterator<Item = (&Report, &ShardR
     })
 }
 
+/// Whether a child's leader answered just before it was given its slots, and a follower just after.
+fn is_overtaken(survey: &Survey, leader: &Report, shard: &ShardReport) -> bool {
+    let term = |node: &Report| node.replica(shard.shard.into()).map(|it| it.term);
+    let mut peers = (survey.reports.values()).filter(|it| term(it) == term(leader));
+    let has_slots = |it: &ShardReport| it.shard == shard.shard && it.slots.is_some();
+    shard.slots.is_none() && peers.any(|node| node.shards.iter().any(has_slots))
+}
+
 impl Scene<'_> {
     /// The fence must be up at every node, and the oracle have a leader.
     pub(super) async fn judge(
@@ -95,6 +103,9 @@ impl Scene<'_> {
     ) -> Result<Judgement, RecoverError> {
         let incarnation = fence.incarnation();
         let mut shards = Vec::from_iter(leaders(self.survey));
+        if (shards.iter()).any(|(node, shard)| is_overtaken(self.survey, node, shard)) {
+            return Ok(Judgement::Pending);
+        }
         shards.retain(|(_, it)| it.slots.is_some());
         let is_fenced = |(node, _): &(&Report, _)| node.generation == incarnation.generation;
         let (true, Ok(recorded)) = (shards.iter().all(is_fenced), oracle.recorded().await) else {

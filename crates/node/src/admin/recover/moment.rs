@@ -84,14 +84,6 @@ pub(super) fn leaders(survey: &Survey) -> impl Iterator<Item = (&Report, &ShardR
     })
 }
 
-/// Whether a child's leader answered just before it was given its slots, and a follower just after.
-fn is_overtaken(survey: &Survey, leader: &Report, shard: &ShardReport) -> bool {
-    let term = |node: &Report| node.replica(shard.shard.into()).map(|it| it.term);
-    let mut peers = (survey.reports.values()).filter(|it| term(it) == term(leader));
-    let has_slots = |it: &ShardReport| it.shard == shard.shard && it.slots.is_some();
-    shard.slots.is_none() && peers.any(|node| node.shards.iter().any(has_slots))
-}
-
 impl Scene<'_> {
     /// The fence must be up at every node, and the oracle have a leader.
     pub(super) async fn judge(
@@ -103,9 +95,6 @@ impl Scene<'_> {
     ) -> Result<Judgement, RecoverError> {
         let incarnation = fence.incarnation();
         let mut shards = Vec::from_iter(leaders(self.survey));
-        if (shards.iter()).any(|(node, shard)| is_overtaken(self.survey, node, shard)) {
-            return Ok(Judgement::Pending);
-        }
         shards.retain(|(_, it)| it.slots.is_some());
         let is_fenced = |(node, _): &(&Report, _)| node.generation == incarnation.generation;
         let (true, Ok(recorded)) = (shards.iter().all(is_fenced), oracle.recorded().await) else {
@@ -124,7 +113,10 @@ impl Scene<'_> {
             Later::Keep => return ask(Loss::InPart).map(|()| Judgement::KeepLater),
             Later::Discard(archive) => archive,
         };
-        let cut = common_moment(incarnation, &reports)?;
+        let cut = match common_moment(incarnation, &reports) {
+            Err(_) if is_a_child_about_to_inherit(self.survey) => return Ok(Judgement::Pending),
+            cut => cut?,
+        };
         ask(Loss::After(cut))?;
         let unwritten = |error: io::Error| RecoverError::Unwritten(error.to_string());
         if (export(fence, &shards, cut, *archive).await).map_err(unwritten)?
@@ -137,6 +129,13 @@ impl Scene<'_> {
         }
         Ok(Judgement::Pending)
     }
+}
+
+/// A parent that splits while the oracle is lost tells its child only once the fence is up. Until then
+/// neither holds those slots.
+fn is_a_child_about_to_inherit(survey: &Survey) -> bool {
+    let has_parent = |child| leaders(survey).any(|(_, it)| it.retained_for.contains(&child));
+    leaders(survey).any(|(_, it)| it.slots.is_none() && !it.is_stranded && has_parent(it.shard))
 }
 
 fn is_any_behind(incarnation: &Incarnation, recorded: &Recorded, shards: &[&ShardReport]) -> bool {

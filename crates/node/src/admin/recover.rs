@@ -106,7 +106,8 @@ pub enum RecoverError {
     NoMoment(&'static str),
     #[error(
         "cannot write down what would be discarded: {0}\n\
-         hint: nothing has been discarded, and the cluster stays stopped; run this again"
+         hint: nothing has been discarded, and the cluster stays stopped. Run this again, with \
+         `--discarded` naming a file that does not exist yet"
     )]
     Unwritten(String),
 }

@@ -19,10 +19,11 @@ They were added to that page, which mends none of them. `git diff d6066e1 c5f4d4
 [Back references](dx-back-references-that-postgresql-misses.md) were tried, and still differ. Those above were not attempted: each is rare, and most give a clear error. To accept the generated column or the renamed label would store a value that depends on the session's zone, or a row that breaks its check.
 
 **Mended since.** `format_type` names PostgreSQL's built-in types that are missing here, and prints any modifier of a time as PostgreSQL does. Changing a table under one's own cursor gets `55006`.
+A write, a `FETCH` or an `EXECUTE` that may set `TimeZone` or `IntervalStyle` keeps its rows until it ends, as PostgreSQL's tuplestore does, and so shows all by the last setting (`zone_set_midway.slt`). Those are the only settings that affect output here. A cursor that is read ahead and changes one gets `0A000`.
 `LIKE` gives PostgreSQL's names to the indexes that it copies.
 
 **What stays.** The clear errors. The SQL that PostgreSQL refuses and that has one plain meaning here, such as `0x10`: refusing it would break programs and stored views, and mend no answer.
-Two still give another result, and were not attempted: a locking clause beside its own statement's changes, and rows whose statement sets a zone for each.
+One still gives another result: a locking clause beside its own statement's changes.
 
 **Test.** `in_use.slt`, `format_type.slt` and `copied_indexes.slt` in `tests/sql/postgres`. `tests/sql/ledgerline/differences.slt` has what stays.
 

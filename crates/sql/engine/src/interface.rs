@@ -150,6 +150,11 @@ pub trait RowSink {
     /// Says how to show the rows that follow, which the statement may have changed since it began.
     fn restyle(&mut self, _: Rc<Style>) {}
 
+    /// Whether the rows are those of a FETCH or an EXECUTE, which shows them only once it has them all.
+    fn is_of_a_utility(&self) -> bool {
+        false
+    }
+
     fn notice(&mut self, message: String);
 
     /// Leaves room for rows that the commit will bring, or fails if it cannot.

@@ -60,11 +60,13 @@ fn may_restyle(operands: &[Expr]) -> bool {
     (["TimeZone", "IntervalStyle"].iter()).any(|it| it.eq_ignore_ascii_case(name))
 }
 
-pub fn must_go_row_by_row(root: &Root, plan_context: &PlanContext) -> bool {
+/// Notes in `plan_context` whether it must go row by row, and whether it may restyle.
+pub fn survey(root: &Root, plan_context: &mut PlanContext) {
     let mut survey = Survey {
         plan_context,
         known: HashMap::default(),
         has_interplay: false,
+        may_restyle: false,
     };
     for table in &plan_context.common_tables {
         if let CommonBody::Write(write) = &table.body {
@@ -76,7 +78,10 @@ pub fn must_go_row_by_row(root: &Root, plan_context: &PlanContext) -> bool {
         Root::Write(write) => survey.write(write),
         Root::Load(_) | Root::Explain(_) | Root::Utility => {}
     }
-    survey.has_interplay
+    (plan_context.goes_row_by_row, plan_context.may_restyle) = (
+        survey.has_interplay || survey.may_restyle,
+        survey.may_restyle,
+    );
 }
 
 struct Survey<'a> {
@@ -84,6 +89,7 @@ struct Survey<'a> {
     /// By the identity of a node, its effects and those of all below it.
     known: HashMap<usize, Effects>,
     has_interplay: bool,
+    may_restyle: bool,
 }
 
 impl Survey<'_> {
@@ -144,7 +150,7 @@ impl Survey<'_> {
             match expr {
                 Expr::Apply(Operation::Service(service), operands) => {
                     own.extend(Effect::of(*service, operands));
-                    self.has_interplay |= *service == Service::SetVariable && may_restyle(operands);
+                    self.may_restyle |= *service == Service::SetVariable && may_restyle(operands);
                 }
                 Expr::Apply(Operation::Subquery(index), _) => {
                     let subquery = &plan_context.subqueries[*index];

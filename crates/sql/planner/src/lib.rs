@@ -88,7 +88,7 @@ pub fn plan(mut statement: BoundStatement, catalog: &Rc<Catalog>) -> Planned<Pla
     };
     let mut plan_context = planner.finish()?;
     plan_context.takes_explicit_locks = takes_explicit_locks;
-    plan_context.goes_row_by_row = interplay::must_go_row_by_row(&root, &plan_context);
+    interplay::survey(&root, &mut plan_context);
     plan_context.basis = Basis::of(&root, &plan_context);
     let written = written_by(&root, &plan_context);
     let named = statement.permit.needs().objects();

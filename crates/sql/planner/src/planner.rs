@@ -38,6 +38,8 @@ pub struct PlanContext {
     pub upserts: bool,
     /// Whether each row must pass all the steps that have effects before the next one starts.
     pub goes_row_by_row: bool,
+    /// Whether it may change a setting by which its own rows are shown.
+    pub may_restyle: bool,
     /// Whether it has a locking clause, or calls for an advisory lock.
     pub takes_explicit_locks: bool,
 }
@@ -322,6 +324,7 @@ impl PlanContext {
             basis: Basis::NamedKeys,
             upserts: false,
             goes_row_by_row: false,
+            may_restyle: false,
             takes_explicit_locks: false,
         }
     }

@@ -18,6 +18,7 @@ use super::kept::Kept;
 use super::locking::Locking;
 use super::memory::Share;
 use super::services::Services;
+use super::tuplestore::Tuplestore;
 use super::write::AfterStatementQueue;
 use crate::{Failure, RowSink, SessionState};
 
@@ -57,6 +58,7 @@ pub struct Run {
     /// Present at the default level, if it takes explicit locks.
     pub(super) locking: Option<Box<Locking>>,
     pub(super) kept: Kept,
+    pub(super) tuplestore: RefCell<Option<Box<Tuplestore>>>,
     pub(super) after_statement: RefCell<AfterStatementQueue>,
     /// For the client, once the statement ends.
     pub notices: RefCell<Vec<String>>,
@@ -78,6 +80,7 @@ impl Run {
             definer: None,
             locking: Locking::of(plan_context, txn),
             kept: Kept::default(),
+            tuplestore: RefCell::default(),
             after_statement: RefCell::default(),
             notices: RefCell::default(),
         }
@@ -125,13 +128,6 @@ impl<'a> Context<'a> {
             definer: self.run.definer,
             reader: Some(&self.run.reader),
         }
-    }
-
-    /// Sends results, to be shown by the settings as they now stand.
-    pub async fn give(&self, sink: &mut impl RowSink, rows: Vec<Row>) -> Result<(), SqlError> {
-        self.note_if_final();
-        sink.restyle(self.session_state.variables.style());
-        sink.rows(rows).await
     }
 
     /// The most rows to handle in one go.

@@ -95,6 +95,9 @@ impl Executor {
     ) -> Result<u64, Failure> {
         (session_state.authorize(permit, Planned::Earlier, &self.catalogs, txn)).await?;
         let cx = Context::new(self, session_state, run, txn);
+        if sink.is_of_a_utility() {
+            cx.start_storing();
+        }
         let mut sent = 0;
         while sent < wanted
             && let Some(taken) = rows.take(&cx, wanted - sent).await?
@@ -106,6 +109,7 @@ impl Executor {
         cx.check_reads_after_locks(Ok(())).await?;
         cx.hold(&mut rows.share, rows.ahead_bytes + rows.streams_bytes.get())?;
         run.send_notices(sink);
+        cx.give_stored(sink).await?;
         Ok(sent)
     }
 

@@ -13,6 +13,7 @@ mod memory;
 mod services;
 mod stream;
 mod subquery;
+mod tuplestore;
 mod utility;
 mod watch;
 mod write;
@@ -80,6 +81,10 @@ impl Executor {
             (root, _) => {
                 let run = Run::new(&plan.plan_context, parameters, txn);
                 let cx = Context::new(self, session_state, &run, txn);
+                let writes = matches!(root, Root::Write(_)) || plan.plan_context.has_writes();
+                if sink.is_of_a_utility() || writes && !matches!(statement, Statement::CopyOut(_)) {
+                    cx.start_storing();
+                }
                 Ok(match (cx.run_to_end(root, sink).await?, statement) {
                     (CommandTag::Select(count), Statement::CopyOut(_)) => CommandTag::Copy(count),
                     (tag, _) => tag,
@@ -166,6 +171,7 @@ impl Context<'_> {
         let tag = self.check_reads_after_locks(tag).await?;
         self.finish().await?;
         self.run.send_notices(sink);
+        self.give_stored(sink).await?;
         Ok(tag)
     }
 

@@ -185,6 +185,7 @@ impl Session {
         declare: Option<&Declare>,
     ) -> Result<Rc<Cursor>, Failure> {
         let transaction = self.transaction.as_mut().expect("it has a snapshot");
+        let style = self.session_state.variables.style_name();
         let (reading, columns) = self
             .engine
             .open(&plan, &self.session_state, transaction)
@@ -198,6 +199,13 @@ impl Session {
             ),
             false => Rows::Streaming(Box::new(reading)),
         };
+        // PostgreSQL too reads a write whole, and a cursor whose transaction ends at once.
+        let is_due = plan.0.plan_context.has_writes()
+            || declare.is_some() && !self.session_state.is_in_block;
+        if !is_due && style != self.session_state.variables.style_name() {
+            let feature = "setting TimeZone or IntervalStyle in a cursor that is read ahead";
+            return Err(SqlError::unsupported(feature).into());
+        }
         let definitions = matches!(rows, Rows::Streaming(_)).then(|| {
             (self.cursors).next_definitions(
                 &plan.0.plan_context.catalog,

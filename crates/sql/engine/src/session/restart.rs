@@ -377,6 +377,10 @@ impl<S: RowSink> RowSink for Holding<'_, S> {
         }
     }
 
+    fn is_of_a_utility(&self) -> bool {
+        self.sink.is_of_a_utility()
+    }
+
     fn notice(&mut self, message: String) {
         self.sink.notice(message);
     }

@@ -24,6 +24,11 @@ pub trait Shape {
     fn row(&mut self, row: &[Value], replies: &mut Replies) -> Result<(), SqlError>;
     fn restyle(&mut self, style: Rc<Style>);
 
+    /// See [`RowSink::is_of_a_utility`].
+    fn is_of_a_utility(&self) -> bool {
+        false
+    }
+
     /// How to write rows that will only come later, if they can be.
     fn gap(&mut self, _: LateRows) -> Option<Gap> {
         None
@@ -105,6 +110,10 @@ impl<S: Shape> RowSink for Answer<'_, S> {
         self.shape.restyle(style);
     }
 
+    fn is_of_a_utility(&self) -> bool {
+        self.shape.is_of_a_utility()
+    }
+
     fn warning(&mut self, warning: &SqlError) {
         self.tell(Severity::Warning, warning);
     }
@@ -152,6 +161,7 @@ pub struct Rows<'a> {
     style: Rc<Style>,
     types: SmallVec<[Type; 16]>,
     destination: Destination,
+    pub is_of_a_utility: bool,
 }
 
 enum Destination {
@@ -174,6 +184,7 @@ impl<'a> Rows<'a> {
             style,
             types: SmallVec::new(),
             destination,
+            is_of_a_utility: false,
         }
     }
 
@@ -195,6 +206,7 @@ impl<'a> Rows<'a> {
             style,
             types: SmallVec::new(),
             destination,
+            is_of_a_utility: false,
         }
     }
 
@@ -210,6 +222,10 @@ impl<'a> Rows<'a> {
 }
 
 impl Shape for Rows<'_> {
+    fn is_of_a_utility(&self) -> bool {
+        self.is_of_a_utility
+    }
+
     fn restyle(&mut self, style: Rc<Style>) {
         self.style = style;
     }

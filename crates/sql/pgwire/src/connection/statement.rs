@@ -39,6 +39,7 @@ impl Connection<'_> {
             self.take_turn().await?;
         }
         self.start_queries_before(statement).await?;
+        rows.is_of_a_utility |= matches!(statement, Statement::Cursor(_) | Statement::Execute(_));
         let mark = self.output.mark();
         let tag = match statement {
             Statement::Session(statement) => self.control(statement, rows).await,

@@ -31,10 +31,26 @@ Each limit has a margin of 1/256, which is 64 KiB for the size. Only a coordinat
 `ADD COLUMN` reads that key. It scans only if the mark is there, or if the table's added columns have together outgrown the margin. The margin is measured on the columns that a dump has,
 so a hidden key never counts.
 
-What is left: an `UPDATE` that a shard works out still refuses a row in the margin, as it did a padded row before. A mark outlives its table, at some 30 bytes. Rows that an earlier release
-stored beyond the bounds are not found.
+What is left: an `UPDATE` that a shard works out still refuses a row in the margin, as it did a padded row before. A mark outlives its table, at some 30 bytes.
 
 ## `pg_dumpall`
 
 The dump creates the two built-in roles and the database `ledgerline`, which a new cluster has. Having `CREATE ROLE` overlook them would be a silent difference from PostgreSQL, so the documented
 command drops those two lines. It renames the new cluster's empty database out of the way, so that the dump's own locale holds. `DROP DATABASE` would do too, but is no command to paste at the wrong cluster.
+
+## What earlier releases stored
+
+Refusing a new thing does nothing for a database that has it already, and the refusal itself then stops that database's restore. So it was with a view that has a `regrole` constant, and with a row of over 64 MiB of text.
+A default or a check with such a constant was never at risk: it is stored, and printed, as a cast from text.
+
+| option | verdict |
+|---|---|
+| print a view's constant as a cast from text | A view is kept as text, with no record of which literals are roles. It would not help a dump that the old release made. |
+| fail the dump | The owner learns early, but has no backup. |
+| allow them all again | New rows could then break `--inserts`, and `regrole` would differ from PostgreSQL. |
+| **allow them where `check_function_bodies` is off** | Chosen. Every dump of every release sets that, to say that its definitions were checked when they were made. |
+
+There a view that fails to find a name is also tried as an empty view that is then replaced. That restores one which names itself, so `CREATE OR REPLACE` allows that again, as PostgreSQL does.
+
+**The locale** of an old database is not in a dump without `--create`, here or in PostgreSQL, so no restore can notice that it changes. Two ways to put it there were not built. Showing every column as `COLLATE "C"` changes what ORMs reflect,
+and misses constants and `jsonb`. A made-up extension would stop the dump from restoring into PostgreSQL or the old release. Instead `pg_dump` is warned as it connects, and every restore in the manual keeps the locale.

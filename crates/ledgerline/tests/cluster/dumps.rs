@@ -99,6 +99,56 @@ async fn a_row_of_tiny_numbers_is_restored_or_else_refused_when_it_is_written() 
     assert_restores(&cluster, "--inserts", ["postgres", "inserted"], &query);
 }
 
+/// Lets a session store what only earlier releases otherwise did.
+const AS_A_RESTORE: &str = "SET check_function_bodies = off";
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_row_whose_text_only_an_earlier_release_allowed_is_restored() {
+    let cluster = TestCluster::start().await;
+    let numbers = "array_fill(1e-16383, ARRAY[4400])";
+    let rows = format!(
+        "{AS_A_RESTORE}; CREATE TABLE t (id int PRIMARY KEY, a numeric[]); \
+         INSERT INTO t VALUES (1, {numbers})"
+    );
+    output(&mut psql(&cluster, "postgres", &rows));
+    let query = format!("SELECT id FROM t WHERE a = {numbers}");
+    assert_restores(&cluster, "--no-sync", ["postgres", "copy"], &query);
+    assert_too_big(&cluster, "copy", "INSERT INTO t SELECT 2, a FROM t");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn definitions_that_name_a_role_or_themselves_are_restored() {
+    let cluster = TestCluster::start().await;
+    // An earlier release stored a table's `'ann'::regrole` as these casts.
+    let mut script = format!(
+        "CREATE ROLE ann; CREATE TABLE t (owner oid DEFAULT 'ann'::text::regrole \
+         CHECK (owner = ANY ('{{ann}}'::text::regrole[]))); INSERT INTO t DEFAULT VALUES; \
+         {AS_A_RESTORE}; CREATE VIEW role AS SELECT 'ann'::regrole::text; RESET ALL;"
+    );
+    let mut query = "SELECT owner::regrole::text FROM t UNION ALL TABLE role".to_owned();
+    for (view, constant) in [
+        ("a", "'a'::regclass"),
+        ("b", "'b'::regtype"),
+        ("c", "'c[]'::regtype"),
+        ("d", "'{t,d}'::regtype[]"),
+    ] {
+        script += &format!(
+            "CREATE VIEW {view} AS SELECT; \
+             CREATE OR REPLACE VIEW {view} AS SELECT {constant}::text;"
+        );
+        query += &format!(" UNION ALL TABLE {view}");
+    }
+    output(&mut psql(&cluster, "postgres", &script));
+    assert_restores(&cluster, "--no-sync", ["postgres", "copy"], &query);
+    let names = output(&mut psql(&cluster, "copy", &query));
+    assert_eq!(names, "ann\nann\na\nb\nc[]\n{t,d}\n");
+    output(&mut psql(&cluster, "copy", "DROP VIEW a, b, c, d"));
+
+    let circular = format!("{AS_A_RESTORE}; CREATE VIEW e AS TABLE e");
+    let answer = psql(&cluster, "copy", &circular).output().unwrap();
+    assert!(String::from_utf8_lossy(&answer.stderr).contains("42P01"));
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_dump_of_everything_is_restored_into_a_new_cluster() {
     let folder = tempfile::TempDir::new().unwrap();

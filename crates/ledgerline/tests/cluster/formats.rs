@@ -121,6 +121,14 @@ fn assert_keeps_its_locale(cluster: &TestCluster, new: &str) {
     run("postgres", "COMMENT ON DATABASE postgres IS 'stored'");
     run("postgres", &format!("CREATE DATABASE {new}"));
     assert_eq!(run(new, cases), "é|é|C.UTF-8|C.UTF-8\n");
+
+    for (database, is_warned) in [("postgres", true), (new, false)] {
+        let mut dump = cluster.with_environment("pg_dump");
+        let dump = dump.args(["--schema-only", database]).output().unwrap();
+        let complaints = String::from_utf8_lossy(&dump.stderr);
+        assert!(dump.status.success(), "{complaints}");
+        assert_eq!(complaints.contains("LOCALE 'C'"), is_warned, "{complaints}");
+    }
 }
 
 fn unpack(format: u32) -> TempDir {

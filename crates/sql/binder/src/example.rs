@@ -32,6 +32,7 @@ pub fn bound(text: &str) -> Result<BoundStatement, SqlError> {
             names: &names,
             other_databases: &[],
             salt: [0; 16],
+            vintage: types::Vintage::New,
             first_free,
             accept_setting: &|_, _| unreachable!(),
         };

@@ -3,7 +3,9 @@
 use base::{Key, TableId, Timestamp, TxnId};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use types::{Check, Constraints, Expr, NotNull, Padding, SqlError, SqlState, Value, key, row};
+use types::{
+    Check, Constraints, Expr, NotNull, Padding, SqlError, SqlState, Value, Vintage, key, row,
+};
 
 use crate::{Acl, Column, Constraint, ForeignKey, Index, Oid, Rule};
 
@@ -196,12 +198,13 @@ impl Table {
     pub fn admit(
         &self,
         values: &[Value],
+        vintage: Vintage,
         evaluate: impl Fn(&Expr, &[Value]) -> Result<Value, SqlError>,
     ) -> Result<AdmittedRow, SqlError> {
         let row = row::encode(values);
         let is_oversize = row::check_size(&row).is_err();
         if is_oversize {
-            self.check_restorable(values)?;
+            self.check_restorable(values, vintage)?;
         }
         self.row_rules
             .validate_by(&row, |check| evaluate(check, values))?;
@@ -223,9 +226,10 @@ impl Table {
     }
 
     /// Fails if a dump of a row with these values could not be made, or restored.
-    pub fn check_restorable(&self, values: &[Value]) -> Result<(), SqlError> {
+    pub fn check_restorable(&self, values: &[Value], vintage: Vintage) -> Result<(), SqlError> {
         let dumped = Vec::from_iter(self.visible_columns().map(|(at, _)| values[at].clone()));
-        row::check_size_with_margin(&row::encode(&dumped)).map_err(|it| it.with_table(&self.name))
+        row::check_size_with_margin(&row::encode(&dumped), vintage)
+            .map_err(|it| it.with_table(&self.name))
     }
 
     /// The key that has a row if this storage may have one beyond [`row::check_size`].

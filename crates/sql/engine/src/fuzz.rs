@@ -101,6 +101,7 @@ impl Workspace {
             names: &self.names,
             other_databases: &[],
             salt: [0; 16],
+            vintage: types::Vintage::New,
             first_free: self.first_free,
             accept_setting: &accept_stored,
         };

@@ -43,6 +43,7 @@ mod sort;
 pub mod time;
 mod types;
 mod value;
+mod vintage;
 pub mod wire;
 
 pub use aggregate::{Accumulator, Aggregate, AggregateFunction, Duplicates, Spread};
@@ -72,3 +73,4 @@ pub use selection::{Limit, Output, Selected, Selection, Selector};
 pub use sort::{Nulls, SortKey, compare_rows};
 pub use types::{Category, Element, Type};
 pub use value::{Label, Padded, Value};
+pub use vintage::Vintage;

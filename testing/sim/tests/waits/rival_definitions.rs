@@ -152,19 +152,11 @@ fn nor_is_it_dropped_while_another_transaction_is_naming_it() {
 }
 
 #[test]
-fn a_constant_that_no_dump_could_restore_is_refused() {
+fn a_new_definition_cannot_name_a_role_in_a_constant() {
     let view = |value| format!("CREATE OR REPLACE VIEW v AS SELECT {value}::text AS name");
     tell(SCHEMA, async |pair| {
         assert_eq!(pair.first(&view("'t'::regtype")).await, "CREATE VIEW");
-        for value in [
-            "'v'::regtype",
-            "'v[]'::regtype",
-            "'{t,v}'::regtype[]",
-            "'v'::regclass",
-            "'ann'::regrole",
-        ] {
-            assert_eq!(pair.first(&view(value)).await, "0A000", "{value}");
-        }
+        assert_eq!(pair.first(&view("'ann'::regrole")).await, "0A000");
         let check = "ALTER TABLE t ADD CHECK (v::oid <> 'ann'::regrole)";
         assert_eq!(pair.first(check).await, "0A000");
         assert_eq!(pair.first(&view("to_regtype('v')")).await, "CREATE VIEW");

@@ -60,6 +60,7 @@ pub struct Circumstances<'a> {
     pub salt: [u8; 16],
     /// It may use this one and any that follow.
     pub first_free: Oid,
+    pub vintage: types::Vintage,
     pub accept_setting: AcceptSetting<'a>,
 }
 

@@ -3,7 +3,7 @@
 use catalog::{Acl, Oid, Relation, View, ViewColumn};
 use parser::ast::Statement;
 use parser::ast::definition::{CreateView, Kind};
-use types::{SqlError, SqlState, Type};
+use types::{SqlError, SqlState, Type, Vintage};
 
 use super::editor::{Editor, wrong_kind};
 use super::refuse;
@@ -12,6 +12,31 @@ use crate::{Bound, ResultColumn, ViewQuery};
 
 impl Editor<'_> {
     pub fn create_view(&mut self, create: &CreateView) -> Bound<()> {
+        let absences = [SqlState::UNDEFINED_TABLE, SqlState::UNDEFINED_OBJECT];
+        let is_restored = self.given.vintage == Vintage::Restored;
+        match self.define_view(create) {
+            Err(error) if is_restored && absences.contains(&error.state) => {
+                self.define_view_that_names_itself(create).or(Err(error))
+            }
+            outcome => outcome,
+        }
+    }
+
+    /// A view comes to name itself in a constant by being replaced, but its dump has one statement.
+    fn define_view_that_names_itself(&mut self, create: &CreateView) -> Bound<()> {
+        self.define_view(&CreateView {
+            columns: Vec::new(),
+            query: "SELECT".to_owned(),
+            or_replace: false,
+            ..create.clone()
+        })?;
+        self.define_view(&CreateView {
+            or_replace: true,
+            ..create.clone()
+        })
+    }
+
+    fn define_view(&mut self, create: &CreateView) -> Bound<()> {
         let mut text = create.query.clone();
         let mut query = self.query_of_view(&text)?;
         // It may be too long so, or no longer repeat a subquery just as its GROUP BY does.
@@ -20,6 +45,7 @@ impl Editor<'_> {
         {
             (text, query) = (spelled_out, same);
         }
+        query.wording.check_roles(self.given.vintage)?;
         query.wording.check_restorable(&text, &query.sources)?;
         let (schema, name) = (self.home_of(&create.name)?, &create.name.name);
         let mut view = View {
@@ -42,11 +68,6 @@ impl Editor<'_> {
             Some(Relation::View(old)) if create.or_replace => {
                 self.require_ownership(old.oid)?;
                 succeed(old, &mut view)?;
-                if view.mentions.contains(&view.oid) {
-                    let error = SqlError::unsupported("a view that names itself in a constant");
-                    let hint = "No dump could restore it. Use to_regclass or to_regtype.";
-                    return Err(error.with_hint(hint));
-                }
                 if self.reads(&view, view.oid) {
                     let message =
                         format!("infinite recursion detected in rules for relation \"{name}\"");

@@ -11,7 +11,7 @@ use parser::Mention;
 use parser::ast::{ColumnName, Location, QualifiedName, TypeName};
 use types::identifier::quote;
 use types::time::{Style, Zone};
-use types::{Modifier, SqlError, SqlState, Type, Value, wire};
+use types::{Modifier, SqlError, SqlState, Type, Value, Vintage, wire};
 
 use super::Views;
 use super::view::is_spelled;
@@ -258,12 +258,18 @@ impl Wording {
         Ok((intact < query.len()).then_some(settled))
     }
 
+    /// As in PostgreSQL, a new view may have no `regrole` constant. One that an earlier release
+    /// stored looks its role up by name at each use.
+    pub fn check_roles(&self, vintage: Vintage) -> Bound<()> {
+        match self.names_a_role && vintage == Vintage::New {
+            true => Err(role_constant()),
+            false => Ok(()),
+        }
+    }
+
     /// A dump hides a table that has changed behind a subquery, if `query` takes its columns by their
     /// places. That subquery has no key, and not the table's whole row, so the view must need neither.
     pub fn check_restorable(&self, query: &str, sources: &[ViewSource]) -> Bound<()> {
-        if self.names_a_role {
-            return Err(role_constant());
-        }
         if self.whole_rows.is_empty() && !sources.iter().any(|it| it.relies_on_key) {
             return Ok(());
         }

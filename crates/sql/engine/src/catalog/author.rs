@@ -37,6 +37,7 @@ pub struct Request<'a> {
     pub connected_to: Oid,
     pub path: SearchPath,
     pub zone: Zone,
+    pub vintage: types::Vintage,
     /// What the literal `'now'` means in it, for good.
     pub now: Option<types::time::Timestamp>,
     pub accept_setting: AcceptSetting<'a>,
@@ -120,6 +121,7 @@ impl<'a> Author<'a> {
                     names: &names,
                     other_databases: &other_databases,
                     salt,
+                    vintage: request.vintage,
                     first_free,
                     accept_setting: request.accept_setting,
                 };

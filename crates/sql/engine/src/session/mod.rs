@@ -6,6 +6,7 @@
 
 mod control;
 mod cursors;
+mod dumps;
 mod guess;
 mod identity;
 mod idle;

@@ -14,7 +14,7 @@ use std::time::Duration;
 use parser::ast::{Access, IsolationLevel, SetScope};
 use pg_catalog::Setting;
 use types::time::{IntervalStyle, Style};
-use types::{SqlError, SqlState};
+use types::{SqlError, SqlState, Vintage};
 
 pub use identity::Identity;
 pub use table::{
@@ -58,6 +58,7 @@ struct Values {
     style: Rc<Style>,
     style_name: Arc<str>,
     timeouts: Timeouts,
+    vintage: Vintage,
     /// Those with which a block begins. `None` until any variable is set.
     modes: Option<(Access, IsolationLevel)>,
     /// Whether the level among them was asked for.
@@ -118,6 +119,10 @@ impl Values {
             lock: timeout(&table::LOCK_TIMEOUT),
             idle_session: timeout(&table::IDLE_SESSION_TIMEOUT),
             idle_in_transaction: timeout(&table::IDLE_IN_TRANSACTION_TIMEOUT),
+        };
+        self.vintage = match self.get(&table::CHECK_FUNCTION_BODIES) == on_or_off(true) {
+            true => Vintage::New,
+            false => Vintage::Restored,
         };
         self.is_isolation_named |= name == DEFAULT_ISOLATION.name;
         self.modes = Some((
@@ -317,6 +322,11 @@ impl Variables {
 
     pub fn timeouts(&self) -> Timeouts {
         self.current.borrow().timeouts
+    }
+
+    /// That of what the session stores.
+    pub fn vintage(&self) -> Vintage {
+        self.current.borrow().vintage
     }
 
     pub fn least_severity(&self) -> Severity {

@@ -31,6 +31,7 @@ pub const SEARCH_PATH: Variable = variable("search_path", "\"$user\", public", R
 // client. Set them where a late answer is worse than an error, or where clients may hang in a
 // transaction. See journal/overload.md and journal/definitions.md.
 pub const STATEMENT_TIMEOUT: Variable = variable("statement_timeout", "0", Rule::Span);
+pub const CHECK_FUNCTION_BODIES: Variable = variable("check_function_bodies", "on", Rule::Boolean);
 pub const LOCK_TIMEOUT: Variable = variable("lock_timeout", "0", Rule::Span);
 pub const IDLE_SESSION_TIMEOUT: Variable = variable("idle_session_timeout", "0", Rule::Span);
 pub const IDLE_IN_TRANSACTION_TIMEOUT: Variable =
@@ -135,7 +136,7 @@ static UNREPORTED: &[Variable] = &[
 
 /// These govern only what Ledgerline does not have, so every value is honoured. Dumps set them.
 static MOOT: &[Variable] = &[
-    variable("check_function_bodies", "on", Rule::Boolean),
+    CHECK_FUNCTION_BODIES,
     DEFAULT_DEFERRABLE,
     variable("escape_string_warning", "on", Rule::Boolean),
     variable("row_security", "on", Rule::Boolean),

@@ -127,6 +127,9 @@ impl<'a> Connection<'a> {
 
     /// Serves the client until it leaves. Whatever it has not committed is then rolled back.
     pub async fn serve(&mut self) -> Result<Infallible, Error> {
+        if let Some(warning) = self.session.warning_for_a_dump() {
+            self.output.replies.report(Severity::Warning, &warning);
+        }
         self.say_ready();
         let (observer, turn) = (Observer::default(), self.turn.clone());
         loop {

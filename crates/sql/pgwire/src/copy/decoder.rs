@@ -11,7 +11,7 @@ use super::{Dialect, Record, bad_format, binary, csv, text};
 
 /// A longer row is refused with 54000. This must allow the text of any row that can be stored, in
 /// which escapes can turn one byte into seven, and numbers are padded with zeros.
-pub const MAX_ROW_BYTES: usize = 256 << 20;
+pub const MAX_ROW_BYTES: usize = types::row::MAX_COPIED_TEXT_BYTES;
 /// Buffers that a longer row has grown are given up once it has been read.
 const MAX_KEPT_BYTES: usize = 1 << 20;
 

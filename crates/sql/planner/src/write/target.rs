@@ -7,7 +7,7 @@ use base::Key;
 use bytes::Bytes;
 use catalog::{Catalog, Entry, Index, IndexState, ReferentialAction, Source, Table};
 use coordinator::Change;
-use types::{Expr, SqlError, Value};
+use types::{Expr, SqlError, Value, Vintage};
 
 use super::{Batch, Departure, Link, Reference};
 
@@ -131,6 +131,7 @@ impl Target {
     pub fn admit(
         &self,
         mut values: Vec<Value>,
+        vintage: Vintage,
         evaluate: impl Fn(&Expr, &[Value]) -> Result<Value, SqlError>,
     ) -> Result<NewRow, SqlError> {
         for (position, column) in self.table.columns.iter().enumerate() {
@@ -142,7 +143,7 @@ impl Target {
             key,
             encoded,
             oversize_mark,
-        } = self.table.admit(&values, evaluate)?;
+        } = self.table.admit(&values, vintage, evaluate)?;
         Ok(NewRow {
             values,
             key,

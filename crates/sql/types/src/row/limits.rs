@@ -14,7 +14,7 @@ use super::{
     EFFORT_FOR_A_SKIP, FALSE, Field, MAX_BYTES, NULL, NUMERIC, TRUE, WIDEST_INTEGER, fields, rare,
 };
 use crate::effort::MAX_HELD_BYTES;
-use crate::{SqlError, SqlState, Value};
+use crate::{SqlError, SqlState, Value, Vintage};
 
 /// One stored byte of an array or a `jsonb` takes at most so many in memory.
 const MAX_GROWTH: usize = size_of::<Value>();
@@ -29,28 +29,38 @@ const MIN_DOUBTFUL_BYTES: usize = 8 << 10;
 const MAX_TEXT_BYTES: usize = 64 << 20;
 /// Each margin is this fraction of its limit.
 const MARGINS_IN_A_LIMIT: usize = 256;
-/// The longest text of a row that can be stored.
+/// The longest row that `COPY` reads. An earlier release may have stored one with this much text.
+pub const MAX_COPIED_TEXT_BYTES: usize = 256 << 20;
+/// The longest text of a new row.
 pub const MAX_RESTORED_TEXT_BYTES: usize = MAX_TEXT_BYTES + MAX_TEXT_BYTES / MARGINS_IN_A_LIMIT;
 
 #[inline]
 pub fn check_size(row: &[u8]) -> Result<(), SqlError> {
     match row.len() < MIN_DOUBTFUL_BYTES {
         true => Ok(()),
-        false => check_within(row, |limit| limit),
+        false => check_within(row, |limit| limit, MAX_TEXT_BYTES),
     }
 }
 
 /// For the columns of a row that a dump would have.
-pub fn check_size_with_margin(row: &[u8]) -> Result<(), SqlError> {
-    check_within(row, |limit| limit + limit / MARGINS_IN_A_LIMIT)
+pub fn check_size_with_margin(row: &[u8], vintage: Vintage) -> Result<(), SqlError> {
+    let text_limit = match vintage {
+        Vintage::New => MAX_TEXT_BYTES,
+        Vintage::Restored => MAX_COPIED_TEXT_BYTES,
+    };
+    check_within(row, |limit| limit + limit / MARGINS_IN_A_LIMIT, text_limit)
 }
 
 /// Whether these columns could be added to any row that passes [`check_size`].
 pub fn fits_margin(added: &[u8]) -> bool {
-    check_within(added, |limit| limit / MARGINS_IN_A_LIMIT).is_ok()
+    check_within(added, |limit| limit / MARGINS_IN_A_LIMIT, MAX_TEXT_BYTES).is_ok()
 }
 
-fn check_within(row: &[u8], share_of: fn(usize) -> usize) -> Result<(), SqlError> {
+fn check_within(
+    row: &[u8],
+    share_of: fn(usize) -> usize,
+    text_limit: usize,
+) -> Result<(), SqlError> {
     check("size", row.len(), share_of(MAX_BYTES))?;
     let (mut printing, mut text_bytes, mut most_held_bytes) = (0, 0, 0);
     for field in fields(row) {
@@ -64,7 +74,7 @@ fn check_within(row: &[u8], share_of: fn(usize) -> usize) -> Result<(), SqlError
         most_held_bytes += size_of::<Value>() + growth * field.payload.len();
     }
     check("cost of printing", printing, share_of(MAX_PRINTING_EFFORT))?;
-    check("size as text", text_bytes, share_of(MAX_TEXT_BYTES))?;
+    check("size as text", text_bytes, share_of(text_limit))?;
     if most_held_bytes <= share_of(MAX_HELD_BYTES) {
         return Ok(());
     }

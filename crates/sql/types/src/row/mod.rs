@@ -18,7 +18,9 @@ use bytes::Bytes;
 use smallvec::SmallVec;
 
 pub use self::column_set::ColumnSet;
-pub use self::limits::{MAX_RESTORED_TEXT_BYTES, check_size, check_size_with_margin, fits_margin};
+pub use self::limits::{
+    MAX_COPIED_TEXT_BYTES, MAX_RESTORED_TEXT_BYTES, check_size, check_size_with_margin, fits_margin,
+};
 use crate::composite::MAX_NESTING;
 use crate::effort::BYTE;
 use crate::{Columns, Numeric, SqlError, Value};

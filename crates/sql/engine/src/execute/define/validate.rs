@@ -51,7 +51,7 @@ impl Context<'_> {
         while let Some(rows) = rows.next().await? {
             for mut values in rows {
                 values[column] = missing(&table.columns[column]);
-                table.check_restorable(&values)?;
+                table.check_restorable(&values, types::Vintage::New)?;
                 self.breathe(1);
             }
         }

@@ -140,7 +140,10 @@ impl Services<'_> {
 
     /// See [`Target::admit`].
     pub fn admit(&self, target: &Target, values: Row) -> Result<NewRow, SqlError> {
-        target.admit(values, |check, row| self.evaluate_at_once(check, row, &[]))
+        let vintage = self.session_state.variables.vintage();
+        target.admit(values, vintage, |check, row| {
+            self.evaluate_at_once(check, row, &[])
+        })
     }
 }
 

@@ -139,6 +139,16 @@ pub struct Outlook {
     pub style: Arc<str>,
 }
 
+/// Whom a [`RowSink`]'s rows are for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Audience {
+    /// They are not shown, but used.
+    Engine,
+    Client,
+    /// The client of a FETCH or an EXECUTE, which shows its rows only once it has them all.
+    ClientOfUtility,
+}
+
 /// Where a statement's results go.
 pub trait RowSink {
     /// Called once, before any rows, by a statement that returns rows.
@@ -150,9 +160,8 @@ pub trait RowSink {
     /// Says how to show the rows that follow, which the statement may have changed since it began.
     fn restyle(&mut self, _: Rc<Style>) {}
 
-    /// Whether the rows are those of a FETCH or an EXECUTE, which shows them only once it has them all.
-    fn is_of_a_utility(&self) -> bool {
-        false
+    fn audience(&self) -> Audience {
+        Audience::Engine
     }
 
     fn notice(&mut self, message: String);

@@ -41,7 +41,7 @@ pub use binder::{Description, ResultColumn};
 pub use engine::{Engine, Settings, have_one_shape};
 pub use execute::{LateRows, Loader};
 pub use failure::{Cause, Failure};
-pub use interface::{Invocation, Origin, Outlook, RowSink, SessionState};
+pub use interface::{Audience, Invocation, Origin, Outlook, RowSink, SessionState};
 pub use memory::{Charge, Memory};
 pub use parser::ast;
 pub use planner::CommandTag;

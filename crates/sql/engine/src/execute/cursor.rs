@@ -16,7 +16,7 @@ use types::row;
 use super::memory::Share;
 use super::{Context, Executor, Parameters, Row, Run, Stream};
 use crate::authorization::Planned;
-use crate::{Failure, RowSink, SessionState};
+use crate::{Audience, Failure, RowSink, SessionState};
 
 pub struct Reading {
     run: Run,
@@ -95,7 +95,7 @@ impl Executor {
     ) -> Result<u64, Failure> {
         (session_state.authorize(permit, Planned::Earlier, &self.catalogs, txn)).await?;
         let cx = Context::new(self, session_state, run, txn);
-        if sink.is_of_a_utility() {
+        if sink.audience() == Audience::ClientOfUtility {
             cx.start_storing();
         }
         let mut sent = 0;

@@ -34,7 +34,7 @@ pub use write::{Deferred, LateRows, Loader};
 
 use crate::authorization::Planned;
 use crate::catalog::{Admission, Catalogs, Occupancy};
-use crate::{CommandTag, Failure, Invocation, RowSink, SessionState, Settings};
+use crate::{Audience, CommandTag, Failure, Invocation, RowSink, SessionState, Settings};
 use catalog::Namespace;
 use parser::ast::Statement;
 use planner::{Picks, Plan, Root};
@@ -82,7 +82,9 @@ impl Executor {
                 let run = Run::new(&plan.plan_context, parameters, txn);
                 let cx = Context::new(self, session_state, &run, txn);
                 let writes = matches!(root, Root::Write(_)) || plan.plan_context.has_writes();
-                if sink.is_of_a_utility() || writes && !matches!(statement, Statement::CopyOut(_)) {
+                if sink.audience() == Audience::ClientOfUtility
+                    || writes && !matches!(statement, Statement::CopyOut(_))
+                {
                     cx.start_storing();
                 }
                 Ok(match (cx.run_to_end(root, sink).await?, statement) {

@@ -7,7 +7,7 @@ use types::{SqlError, row};
 
 use super::memory::Share;
 use super::{Context, Row};
-use crate::RowSink;
+use crate::{Audience, RowSink};
 
 #[derive(Default)]
 pub(super) struct Tuplestore {
@@ -26,7 +26,9 @@ impl Context<'_> {
 
     /// Sends results, to be shown by the settings as they now stand, unless they are being stored.
     pub async fn give(&self, sink: &mut impl RowSink, rows: Vec<Row>) -> Result<(), SqlError> {
-        if let Some(store) = &mut *self.run.tuplestore.borrow_mut() {
+        if sink.audience() != Audience::Engine
+            && let Some(store) = &mut *self.run.tuplestore.borrow_mut()
+        {
             store.bytes += rows.iter().map(|it| row::held_bytes(it)).sum::<usize>();
             store.batches.push(rows);
             return self.hold(&mut store.share, store.bytes);

@@ -377,8 +377,8 @@ impl<S: RowSink> RowSink for Holding<'_, S> {
         }
     }
 
-    fn is_of_a_utility(&self) -> bool {
-        self.sink.is_of_a_utility()
+    fn audience(&self) -> crate::Audience {
+        self.sink.audience()
     }
 
     fn notice(&mut self, message: String) {

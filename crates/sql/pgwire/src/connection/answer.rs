@@ -4,7 +4,7 @@ use std::pin::pin;
 use std::rc::Rc;
 
 use base::waiting;
-use engine::{Charge, LateRows, ResultColumn, RowSink, Severity};
+use engine::{Audience, Charge, LateRows, ResultColumn, RowSink, Severity};
 use smallvec::SmallVec;
 use types::time::Style;
 use types::{SqlError, SqlState, Type, Value, row};
@@ -24,7 +24,7 @@ pub trait Shape {
     fn row(&mut self, row: &[Value], replies: &mut Replies) -> Result<(), SqlError>;
     fn restyle(&mut self, style: Rc<Style>);
 
-    /// See [`RowSink::is_of_a_utility`].
+    /// See [`Audience::ClientOfUtility`].
     fn is_of_a_utility(&self) -> bool {
         false
     }
@@ -110,8 +110,11 @@ impl<S: Shape> RowSink for Answer<'_, S> {
         self.shape.restyle(style);
     }
 
-    fn is_of_a_utility(&self) -> bool {
-        self.shape.is_of_a_utility()
+    fn audience(&self) -> Audience {
+        match self.shape.is_of_a_utility() {
+            true => Audience::ClientOfUtility,
+            false => Audience::Client,
+        }
     }
 
     fn warning(&mut self, warning: &SqlError) {

@@ -212,6 +212,8 @@ pub enum Receipt {
     AskAgain,
     /// The receiver can go on from the sender's log.
     Done,
+    /// The receiver has cut its log at this committed entry, which is past the snapshot.
+    TooOld(Position),
     Refused,
 }
 

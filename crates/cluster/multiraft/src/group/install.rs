@@ -47,7 +47,10 @@ impl Group {
                 next,
                 digest,
             } if label == offer && chunk.sequence == next => digest,
-            _ if chunk.sequence == 0 && offer.position.index >= self.log().base().index => {
+            _ if offer.position.index < self.log().base().index => {
+                return Receipt::TooOld(self.log().base());
+            }
+            _ if chunk.sequence == 0 => {
                 self.begin_install(&mut writes.store);
                 Digest::default()
             }

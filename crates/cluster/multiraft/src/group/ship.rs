@@ -37,6 +37,8 @@ pub struct Shipment {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum End {
     Delivered,
+    /// See [`Receipt::TooOld`].
+    TooOld(Position),
     Failed,
 }
 
@@ -147,6 +149,10 @@ impl Group {
         let Some(Shipment { position, end }) = follower.shipment.take_if(is_over) else {
             return;
         };
+        if let Some(End::TooOld(committed)) = end.get() {
+            // With no store the follower acknowledges nothing, so this leader may have no other way to learn.
+            (self.raft.raft_log).maybe_commit(committed.index, committed.term.0);
+        }
         if end.get() != Some(End::Delivered) {
             base::rare!("replica: a snapshot was given up");
             return;
@@ -218,6 +224,7 @@ impl Courier {
             match self.link.call(chunk, timeout).await {
                 Ok(Receipt::SendNext) => return ControlFlow::Continue(()),
                 Ok(Receipt::Done) => return ControlFlow::Break(End::Delivered),
+                Ok(Receipt::TooOld(base)) => return ControlFlow::Break(End::TooOld(base)),
                 Ok(Receipt::Refused) => break,
                 Ok(Receipt::AskAgain) => {}
                 Err(_) => timeout += RECEIPT_TIMEOUT,

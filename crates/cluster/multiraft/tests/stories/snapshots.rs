@@ -100,6 +100,29 @@ fn a_replica_keeps_its_log_and_votes_while_half_of_a_snapshot_is_installed() {
     });
 }
 
+/// B restarts with a store that was never flushed, and only C can tell it how much of its log is committed.
+#[test]
+fn a_leader_whose_store_is_older_than_its_only_followers_log_still_refills_it() {
+    tell(&tiny(), async |cluster| {
+        cluster.commit(100).await;
+        cluster.settle().await;
+        cluster.commit(3).await;
+        cluster.lose_store(C).await;
+        cluster.restart(C);
+        cluster.settle().await;
+        cluster.sim.wait_until(|| cluster.log_length(C) == 0).await;
+        cluster.lose_store(C).await;
+        cluster.restart(C);
+        cluster.wait_until_waiting(C, Wait::Snapshot).await;
+        cluster.machines[A].crash();
+        cluster.restart(B);
+        cluster.sim.sleep(Duration::from_secs(1)).await;
+        assert_eq!(cluster.status(C).waiting, Some(Wait::Snapshot));
+        cluster.replicas(B).vouch(GROUP).unwrap();
+        cluster.commit_among(&[B], 3).await;
+    });
+}
+
 #[test]
 pub fn the_log_outlasts_whatever_the_store_has_not_flushed() {
     let settings = Settings {

@@ -21,6 +21,10 @@ change for one by a holder of `FOR UPDATE`. A row that the transaction holds alr
 
 One of Hermitage's answers now differs from PostgreSQL's: `DELETE ... WHERE value = 20` deletes the row that has become 20. Deleting neither is to go by half of the update.
 
+## Large results
+
+A result too large to hold back was always made twice, and so [called `nextval` twice](bugs/bx-large-result-made-twice.md). Now only one that has called nothing volatile is.
+
 ## Progress
 
 | option | verdict |

@@ -17,6 +17,9 @@ pub enum Effect {
     /// It has read from a cursor that an earlier transaction declared WITH HOLD.
     MovedHeldCursor,
     ImportedSnapshot,
+    /// A second call may answer otherwise, or leave a gap in a sequence. That is the price of a
+    /// lost race, but a statement that has lost none must not pay it.
+    CalledVolatile,
 }
 
 #[derive(Default)]
@@ -26,6 +29,8 @@ pub struct Effects(Cell<Forbidden>);
 #[derive(Clone, Copy, Default)]
 struct Forbidden {
     statement: bool,
+    /// A second run of a statement whose first has succeeded.
+    repeat: bool,
     transaction: bool,
     /// While it has any that it has taken, its transaction is not retried either.
     session_locks: u64,
@@ -44,6 +49,7 @@ impl Effects {
             Effect::TookSessionLock => forbidden.session_locks += 1,
             Effect::GaveBackSessionLock => forbidden.session_locks -= 1,
             Effect::ImportedSnapshot => forbidden.later_snapshot = true,
+            Effect::CalledVolatile => forbidden.repeat = true,
         }
         self.0.set(forbidden);
     }
@@ -56,12 +62,17 @@ impl Effects {
     pub fn begin_statement(&self) {
         self.0.update(|forbidden| Forbidden {
             statement: false,
+            repeat: false,
             ..forbidden
         });
     }
 
     pub fn allow_statement_retry(&self) -> bool {
         !self.0.get().statement
+    }
+
+    pub fn allow_statement_repeat(&self) -> bool {
+        self.allow_statement_retry() && !self.0.get().repeat
     }
 
     pub fn allow_transaction_retry(&self, cause: Cause) -> bool {

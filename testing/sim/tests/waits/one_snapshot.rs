@@ -254,6 +254,47 @@ fn a_result_that_is_too_large_to_hold_back_is_still_of_one_snapshot() {
 }
 
 #[test]
+fn a_result_that_is_too_large_to_hold_back_calls_no_volatile_function_twice() {
+    let mut settings = Settings::default();
+    (settings.sql.max_batch_rows, settings.sql.max_all_held_bytes) = (8, 64 << 20);
+    tell_with(settings, SCHEMA, async |pair| {
+        let setup = "INSERT INTO t SELECT g, 0, 7 FROM generate_series(4, 300) g; \
+                     CREATE SEQUENCE s; ALTER TABLE t ALTER n SET DEFAULT nextval('s')";
+        pair.first(setup).await;
+        let wide = "repeat('x', 40000)";
+        for (sql, count, sum) in [
+            (
+                format!("SELECT nextval('s'), {wide} FROM t FOR UPDATE"),
+                300,
+                45150,
+            ),
+            (
+                format!("SELECT 1, {wide} FROM t WHERE nextval('s') <= 250 FOR SHARE"),
+                250,
+                250,
+            ),
+            (
+                format!("UPDATE t SET n = DEFAULT RETURNING n, {wide}"),
+                300,
+                45150,
+            ),
+        ] {
+            pair.second("SELECT setval('s', 1, false)").await;
+            pair.second("BEGIN; SELECT 1").await;
+            let answer = pair.second(&sql).await;
+            let found = Vec::from_iter(answer.split(' ').filter_map(|it| it.parse::<i64>().ok()));
+            assert_eq!((found.len(), found.iter().sum()), (count, sum), "{sql}");
+            assert_eq!(pair.second("SELECT nextval('s')").await, "301", "{sql}");
+            pair.second("COMMIT").await;
+        }
+        pair.second("BEGIN; SELECT 1").await;
+        let late = "CASE id WHEN 300 THEN nextval('s') END";
+        let late = format!("SELECT {late}, {wide} FROM t ORDER BY id FOR UPDATE");
+        assert_eq!(pair.second(&late).await, "54000");
+    });
+}
+
+#[test]
 fn a_child_is_added_as_of_the_commit_that_added_or_removed_its_parent() {
     let adopt = "INSERT INTO kids SELECT id, n FROM held, other \
                  WHERE (SELECT pg_advisory_xact_lock(1)) IS NOT NULL AND id > 1 RETURNING parent, n";

@@ -19,7 +19,7 @@ use crate::{Failure, SessionState};
 pub struct Attempt {
     /// How often it has taken each lock for its session.
     session_locks: RefCell<BTreeMap<(Key, Mode), usize>>,
-    /// Whether it had done what cannot be undone, when it last gave rows.
+    /// Whether it had done what must not be done twice, when it last gave rows.
     is_final: Cell<bool>,
 }
 
@@ -103,7 +103,7 @@ impl Context<'_> {
 
     /// Tells whoever holds its rows back, if there can be no second run to give them.
     pub(super) fn note_if_final(&self) {
-        if !self.session_state.effects.allow_statement_retry() {
+        if !self.session_state.effects.allow_statement_repeat() {
             (self.session_state.attempt.upgrade()).inspect(|attempt| attempt.is_final.set(true));
         }
     }

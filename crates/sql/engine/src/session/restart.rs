@@ -6,6 +6,8 @@
 //!
 //! A result that is too large to hold back is dropped, and the run goes on only to take its locks.
 //! If it meets no stale row it is repeated at the same snapshot, and that result streams.
+//! A run that has called a volatile function is never repeated: its own result streams instead, and
+//! a stale row after that is an error.
 
 use std::future::pending;
 use std::pin::pin;
@@ -174,13 +176,16 @@ impl Session {
             let is_conflict = (outcome.as_ref()).is_err_and(|it| it.cause == Cause::Conflict);
             other_conflicts += usize::from(is_conflict && !statement.is_stale());
             let may_retry = self.session_state.effects.allow_statement_retry();
+            let may_repeat = self.session_state.effects.allow_statement_repeat();
             let next = match &sink.held {
                 None => break outcome,
                 Some(_) if statement.is_hopeless() && is_conflict => break outcome,
                 Some(_) if other_conflicts > MAX_OTHER_CONFLICTS => break outcome,
                 Some(_) if is_conflict && may_retry => Next::Retry,
                 Some(_) if outcome.is_err() => break outcome,
-                Some(held) if held.has_dropped_rows && may_retry => Next::Repeat(held.if_too_large),
+                Some(held) if held.has_dropped_rows && may_repeat => {
+                    Next::Repeat(held.if_too_large)
+                }
                 Some(held) if held.has_dropped_rows => break Err(too_large_to_repeat().into()),
                 Some(_) if statement.deserves_another_look() && may_retry => Next::Retry,
                 Some(_) => break outcome,
@@ -299,7 +304,7 @@ fn is_of_data(failure: &Failure) -> bool {
 fn too_large_to_repeat() -> SqlError {
     let message = "the result is too large for a statement that locks rows and cannot be run twice";
     SqlError::new(types::SqlState::PROGRAM_LIMIT_EXCEEDED, message)
-        .with_hint("Call setval, or release a session's lock, in a statement of its own.")
+        .with_hint("Ask for fewer rows, or call volatile functions in another statement.")
 }
 
 /// The query of such a statement is planned only once it runs.

@@ -14,12 +14,13 @@ use catalog::{Catalog, Oid, Privileges};
 use coordinator::Reader;
 use parser::ast::IsolationLevel;
 use planner::{NewRow, Target};
-use types::{Columns, Expr, Held, Inquiry, Operation, Service, SqlError, Value, time};
+use types::{Columns, Expr, Held, Inquiry, Operation, Service, SqlError, Value, Volatility, time};
 
 pub use draws::Draws;
 pub use sequence::{Sequences, oid_named};
 
 use super::{Context, Executor, Row};
+use crate::effects::Effect;
 use crate::{Failure, SessionState};
 
 /// A year, which no clock overflows on.
@@ -66,6 +67,10 @@ impl Services<'_> {
     ) -> Result<Option<Value>, SqlError> {
         let host = &self.executor.host;
         operands.iter().for_each(Value::charge_if_wide);
+        // No client can tell one hidden key from another.
+        if service.volatility() == Volatility::Volatile && service != Service::RowKey {
+            self.session_state.effects.note(Effect::CalledVolatile);
+        }
         if matches!(service, Service::StatementTime | Service::ClockTime) {
             self.session_state.has_read_clock.set(true);
             self.fix_serializable_snapshot();

@@ -63,5 +63,6 @@ ASCII word bytes at both ends would have kept the DFA, but an unanchored search 
 
 ## What still differs
 
-Comparing or sorting columns of two different collations gives 42P22 in PostgreSQL, and here is answered by bytes,
-as either collation would answer. A function that needs a locale gives 42P22 when it is bound, not when it first runs.
+Comparing columns of two different collations was at first answered by bytes, as either collation would answer. That let a
+query pass here which fails on PostgreSQL, so it now gives 42P22, and sorting or grouping by such a mix gives 42P21.
+The 42P22 comes when the statement is bound, not when the first row reaches it.

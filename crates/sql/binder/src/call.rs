@@ -168,6 +168,7 @@ impl Scope<'_> {
                 .iter()
                 .flat_map(|it| it.ty)
                 .try_for_each(check_ordered)?;
+            (arguments.iter()).try_for_each(|it| it.collation.check_sortable())?;
             if !keys
                 .iter()
                 .all(|key| arguments.iter().any(|it| it.expr == key.expr))
@@ -177,6 +178,7 @@ impl Scope<'_> {
             }
         }
         for (by, key) in call.order.iter().zip(keys) {
+            key.collation.check_sortable()?;
             let (key, ty) = self.settle(key)?;
             check_ordered(ty)?;
             // A key that repeats an argument must have that value, and not be drawn again.
@@ -188,7 +190,9 @@ impl Scope<'_> {
             aggregate.order.push(by.key(column));
             aggregate.arguments.push(key);
         }
-        Ok((aggregate, ty, Derivation::among(&arguments)?))
+        let collation = Derivation::among(&arguments)?;
+        collation.check_call(name)?;
+        Ok((aggregate, ty, collation))
     }
 
     /// One with no DISTINCT, ORDER BY or FILTER.

@@ -1,7 +1,8 @@
 //! Derives each expression's collation, by the rules of PostgreSQL's manual (24.2.2).
 //!
 //! All collations order text by its bytes, so one matters only to a function that asks about cases
-//! or classes. Such a function is bound as its twin for the collation's locale.
+//! or classes. Such a function is bound as its twin for the collation's locale. As in PostgreSQL,
+//! whatever compares text still needs its operands to agree on one.
 
 use parser::ast::Expression;
 use types::{Collation, Expr, Function, Locale, Operation, SqlError, SqlState, Type};
@@ -9,6 +10,10 @@ use types::{Collation, Expr, Function, Locale, Operation, SqlError, SqlState, Ty
 use crate::Bound;
 use crate::coerce::mismatch;
 use crate::scope::{Clause, Scope, Typed};
+
+/// The functions and aggregates that compare text, and so need a collation though they have no locale.
+const COMPARING: &str = "min max position strpos replace split_part string_to_array string_to_table \
+    starts_with ^@ @> <@ && array_position array_positions array_remove array_replace";
 
 /// An expression's collation, and how strong a claim it has on the expressions around it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -71,6 +76,32 @@ impl Derivation {
         }
     }
 
+    /// Checks that operands which agreed on this can be compared.
+    pub(crate) fn check_comparable(self) -> Bound<()> {
+        match self {
+            Self::Conflict => Err(indeterminate("string comparison")),
+            _ => Ok(()),
+        }
+    }
+
+    /// Likewise, if the function called `name` compares its arguments.
+    pub(crate) fn check_call(self, name: &str) -> Bound<()> {
+        match self == Self::Conflict && COMPARING.split(' ').any(|it| it == name) {
+            true => self.check_comparable(),
+            false => Ok(()),
+        }
+    }
+
+    /// Checks that rows can be sorted or grouped by a value that has this.
+    pub(crate) fn check_sortable(self) -> Bound<()> {
+        if self != Self::Conflict {
+            return Ok(());
+        }
+        let message = "collation mismatch between implicit collations";
+        let hint = "You can choose the collation by applying the COLLATE clause to one or both expressions.";
+        Err(SqlError::new(SqlState::COLLATION_MISMATCH, message).with_hint(hint))
+    }
+
     /// As it is seen from outside its query.
     pub(crate) fn implicit(self) -> Self {
         match self {
@@ -119,6 +150,8 @@ impl Scope<'_> {
                 let locale = self.locale_for(function, collation)?;
                 Ok(Operation::Function(function.in_locale(locale), ty))
             }
+            Operation::Function(it, _) => collation.check_call(it.name()).map(|()| operation),
+            Operation::Compare(_) => collation.check_comparable().map(|()| operation),
             other => Ok(other),
         }
     }

@@ -64,6 +64,7 @@ impl Scope<'_> {
     /// Two operands as `=` would take them.
     fn comparable(&mut self, operands: Vec<Typed>) -> Bound<(Vec<Expr>, Type)> {
         let signature = signature::operator("=", &types_of(&operands))?;
+        Derivation::among(&operands)?.check_comparable()?;
         Ok((
             self.convert_arguments(operands, &signature)?,
             signature.parameters[0],
@@ -181,6 +182,7 @@ impl Scope<'_> {
         match signature::common_type("IN", &types_of(&fixed)) {
             Ok(common) if fixed.len() > 2 && common.element().is_none() => {
                 let compared = signature::operator("=", &[needle.ty, Some(common)])?.parameters[0];
+                Derivation::among(&fixed)?.check_comparable()?;
                 let mut operands = vec![self.convert(needle.clone(), compared)?];
                 for candidate in fixed.drain(1..) {
                     progress(EFFORT_FOR_A_NODE);

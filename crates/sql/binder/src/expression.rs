@@ -132,6 +132,7 @@ impl Scope<'_> {
         let (operands, ty) = self.unify(name, operands)?;
         if operation != Operation::Coalesce {
             check_ordered(ty)?;
+            collation.check_comparable()?;
         }
         Ok(Typed {
             modifier,
@@ -149,8 +150,12 @@ impl Scope<'_> {
                     let subject = volatile.take().map_or_else(|| self.bind(subject), Ok)?;
                     self.inputs.count_expressions(subject.expr.node_count())?;
                     volatile = self.has_effects(&subject.expr).then(|| subject.clone());
+                    let collation = subject.collation.implicit();
                     let (subject, ty) = self.settle(subject)?;
-                    let pair = vec![Typed::new(subject, ty), self.bind(when)?];
+                    let pair = vec![
+                        Typed::new(subject, ty).deriving(collation),
+                        self.bind(when)?,
+                    ];
                     self.apply_operator("=", pair)?.expr
                 }
             });

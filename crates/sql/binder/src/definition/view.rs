@@ -1,5 +1,7 @@
 //! CREATE VIEW.
 
+use std::rc::Rc;
+
 use catalog::{Acl, Oid, Relation, View, ViewColumn};
 use parser::ast::Statement;
 use parser::ast::definition::{CreateView, Kind};
@@ -7,7 +9,9 @@ use types::{SqlError, SqlState, Type, Vintage};
 
 use super::editor::{Editor, wrong_kind};
 use super::refuse;
+use crate::inputs::{Inference, Inputs};
 use crate::relation::repeated_column;
+use crate::scope::Scope;
 use crate::{Bound, ResultColumn, ViewQuery};
 
 impl Editor<'_> {
@@ -67,7 +71,7 @@ impl Editor<'_> {
         match self.catalog().relation_in(schema, name) {
             Some(Relation::View(old)) if create.or_replace => {
                 self.require_ownership(old.oid)?;
-                succeed(old, &mut view)?;
+                succeed(&self.with_collations(old), &mut view)?;
                 if self.reads(&view, view.oid) {
                     let message =
                         format!("infinite recursion detected in rules for relation \"{name}\"");
@@ -82,6 +86,22 @@ impl Editor<'_> {
         }
         self.put(view);
         Ok(())
+    }
+
+    /// A view that an earlier release stored does not say what its collations are, but its query does.
+    fn with_collations(&self, view: &Rc<View>) -> View {
+        let mut inputs = Inputs::new(&[], Inference::FirstUse);
+        let query = Scope::new(&self.names, &mut inputs).expand_view(view, &view.name);
+        let mut view = View::clone(view);
+        // One whose query is no longer accepted can still be replaced.
+        for (own, derived) in (view.columns.iter_mut()).zip(query.iter().flat_map(|it| &it.columns))
+        {
+            own.collation = derived
+                .collation
+                .to_declare(&own.name, own.ty)
+                .unwrap_or_default();
+        }
+        view
     }
 
     fn query_of_view(&self, text: &str) -> Bound<ViewQuery> {
@@ -156,8 +176,7 @@ fn succeed(old: &View, new: &mut View) -> Bound<()> {
                 "cannot change data type of view column \"{name}\" from {from} to {to}"
             ));
         }
-        // A view that an earlier release stored does not say which it has.
-        if was.collation.is_some() && was.collation != is.collation {
+        if was.collation != is.collation {
             return invalid(format!("cannot change collation of view column \"{name}\""));
         }
         (is.acl, is.comment) = (was.acl.clone(), was.comment.clone());

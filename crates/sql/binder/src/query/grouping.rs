@@ -137,10 +137,12 @@ impl Scope<'_> {
         let (expr, ty, output) =
             if !in_from && let Some(position) = output_named("GROUP BY", key, outputs)? {
                 self.settle_output(outputs, position)?;
+                outputs.columns[position].collation.check_sortable()?;
                 let ty = outputs.columns[position].ty;
                 (outputs.exprs[position].clone(), ty, Some(position))
             } else {
                 let typed = self.bind(key)?;
+                typed.collation.check_sortable()?;
                 let (expr, ty) = self.settle(typed)?;
                 let position = outputs.exprs.iter().position(|it| *it == expr);
                 (expr, ty, position)

@@ -59,9 +59,13 @@ impl Scope<'_> {
         outputs: &mut Outputs,
     ) -> Bound<usize> {
         let (position, ty) = match output_named(clause, item, outputs)? {
-            Some(position) => (position, outputs.columns[position].ty),
+            Some(position) => {
+                outputs.columns[position].collation.check_sortable()?;
+                (position, outputs.columns[position].ty)
+            }
             None => {
                 let typed = self.bind(item)?;
+                typed.collation.check_sortable()?;
                 let (expr, ty) = self.settle(typed)?;
                 (place(&mut outputs.exprs, expr), ty)
             }
@@ -123,6 +127,7 @@ impl Scope<'_> {
         for position in 0..width {
             self.settle_output(outputs, position)?;
             check_ordered(outputs.columns[position].ty)?;
+            outputs.columns[position].collation.check_sortable()?;
         }
         Ok((0..width).collect())
     }

@@ -155,10 +155,7 @@ fn common_columns(
         let column = common_column(keyword, &named.name, &<[_; 2]>::from(pair))?;
         if compares {
             check_ordered(column.ty)?;
-            if column.collation == Derivation::Conflict {
-                let message = "collation mismatch between implicit collations";
-                return Err(SqlError::new(SqlState::COLLATION_MISMATCH, message));
-            }
+            column.collation.check_sortable()?;
         }
         Ok(column)
     };

@@ -114,6 +114,7 @@ impl Scope<'_> {
 
     fn window_key(&mut self, key: &Expression) -> Bound<(Expr, Type)> {
         let typed = self.within(Clause::Window, |scope| scope.bind(key))?;
+        typed.collation.check_sortable()?;
         let (value, ty) = self.settle(typed)?;
         check_ordered(ty).map(|()| (value, ty))
     }

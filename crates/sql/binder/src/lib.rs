@@ -94,7 +94,7 @@ fn bind_with(
 ) -> Bound<BoundStatement> {
     let mut scope = Scope::new(names, &mut inputs);
     let (mut work, columns) =
-        work(statement, &mut scope).map_err(|it| type_name::name_enums(names, it))?;
+        work(statement, &mut scope).map_err(|it| type_name::name_types(names, it))?;
     let needs = scope.take_needs();
     let nested = scope.finish(work.relation_mut());
     let (slots, time_literals) = (inputs.count(), inputs.time_literals);

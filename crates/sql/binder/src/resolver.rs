@@ -10,7 +10,7 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use catalog::{Actor, Depth, Enum, Meaning, Namespace, Oid, Relation, Role, SearchPath, View};
+use catalog::{Actor, Depth, Meaning, Namespace, Oid, Relation, Role, SearchPath, UserType, View};
 use pg_catalog::Mirror;
 use types::time::{Style, Timestamp};
 use types::{Expr, Locale, Type, Value};
@@ -55,7 +55,7 @@ impl Resolver {
         })
     }
 
-    fn note_enum<'a>(&self, found: Option<&'a Rc<Enum>>) -> Option<&'a Rc<Enum>> {
+    fn note_type<'a>(&self, found: Option<&'a Rc<UserType>>) -> Option<&'a Rc<UserType>> {
         found.inspect(|it| self.note(it.oid, Depth::Definition))
     }
 }
@@ -78,12 +78,12 @@ impl Resolver {
         }
     }
 
-    pub fn enumeration(&self, oid: Oid) -> Option<&Rc<Enum>> {
-        self.note_enum(self.names.catalog.enumeration(oid))
+    pub fn user_type(&self, oid: Oid) -> Option<&Rc<UserType>> {
+        self.note_type(self.names.catalog.user_type(oid))
     }
 
-    pub fn enum_named(&self, schema: Option<&str>, name: &str) -> Option<&Rc<Enum>> {
-        self.note_enum(self.names.enumeration(schema, name))
+    pub fn user_type_named(&self, schema: Option<&str>, name: &str) -> Option<&Rc<UserType>> {
+        self.note_type(self.names.user_type(schema, name))
     }
 
     pub fn schema_name(&self, oid: Oid) -> Option<&str> {

@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use catalog::{Enum, Namespace, Oid};
+use catalog::{Namespace, Oid, UserType};
 use parser::ast::TypeName;
 use types::signature::{self, array_of};
 use types::{Array, Label, Modifier, SqlError, SqlState, Type, Value};
@@ -31,7 +31,7 @@ pub fn resolve_type(resolver: &Resolver, written: &TypeName) -> Bound<(Type, Opt
     let built_in = Type::from_catalog_name(name).filter(|_| is_built_in);
     let made = |name| {
         Some(Type::Enum(
-            resolver.enum_named(schema.as_deref(), name)?.oid.0,
+            resolver.user_type_named(schema.as_deref(), name)?.oid.0,
         ))
     };
     let ty = built_in
@@ -69,8 +69,8 @@ pub fn modified(ty: Type, written: &TypeName) -> Bound<(Type, Option<Modifier>)>
 }
 
 /// A [`Type`] shows an enum by its OID. This puts the names in.
-pub fn name_enums(names: &Namespace, mut error: SqlError) -> SqlError {
-    for it in names.catalog.enums() {
+pub fn name_types(names: &Namespace, mut error: SqlError) -> SqlError {
+    for it in names.catalog.user_types() {
         error.message = error
             .message
             .replace(&Type::Enum(it.oid.0).to_string(), &it.name);
@@ -79,7 +79,7 @@ pub fn name_enums(names: &Namespace, mut error: SqlError) -> SqlError {
 }
 
 /// An enum's values, in their order.
-pub fn labels_of(enumeration: &Enum) -> Bound<Array> {
+pub fn labels_of(enumeration: &UserType) -> Bound<Array> {
     base::effort::progress(EFFORT_FOR_A_LABEL * enumeration.labels.len());
     let labels = enumeration.labels.iter().map(|it| {
         let (number, name) = (it.rank, it.name.as_str().into());
@@ -90,8 +90,8 @@ pub fn labels_of(enumeration: &Enum) -> Bound<Array> {
 
 impl Scope<'_> {
     /// The enum that `ty` is, or is an array of, and its values in their order.
-    pub fn labels(&self, ty: Type) -> Bound<(Rc<Enum>, Value)> {
-        let found = self.resolver.enumeration(Oid(ty.scalar().oid()));
+    pub fn labels(&self, ty: Type) -> Bound<(Rc<UserType>, Value)> {
+        let found = self.resolver.user_type(Oid(ty.scalar().oid()));
         let found = found.ok_or_else(|| {
             SqlError::new(
                 SqlState::UNDEFINED_OBJECT,

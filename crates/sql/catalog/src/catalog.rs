@@ -7,8 +7,8 @@ use imbl::{OrdMap, OrdSet};
 use types::{Expr, Locale, Operation, Type, Value};
 
 use crate::{
-    Cluster, Constraint, DefaultAcl, Enum, ForeignKey, Gate, Index, Object, Oid, Schema, Sequence,
-    Table, View,
+    Cluster, Constraint, DefaultAcl, ForeignKey, Gate, Index, Object, Oid, Schema, Sequence, Table,
+    UserType, View,
 };
 
 /// Listings are in the order of [`Oid`]s.
@@ -22,7 +22,7 @@ pub struct Catalog {
     /// By schema and name.
     relations: OrdMap<(Oid, String), Oid>,
     /// Likewise.
-    enums: OrdMap<(Oid, String), Oid>,
+    user_types: OrdMap<(Oid, String), Oid>,
     /// The object that holds each index, constraint and array type.
     holders: OrdMap<Oid, Oid>,
     /// The parent and the child of every foreign key.
@@ -116,7 +116,7 @@ impl Catalog {
             gates: OrdMap::new(),
             schemas: OrdMap::new(),
             relations: OrdMap::new(),
-            enums: OrdMap::new(),
+            user_types: OrdMap::new(),
             holders: OrdMap::new(),
             references: OrdSet::new(),
             weights: OrdMap::new(),
@@ -153,7 +153,7 @@ impl Catalog {
         Table: tables, table;
         View: views, view;
         Sequence: sequences, sequence;
-        Enum: enums, enumeration;
+        UserType: user_types, user_type;
         DefaultAcl: default_acls, default_acl;
     }
 
@@ -189,8 +189,8 @@ impl Catalog {
     }
 
     /// The type of the elements of the array type `oid`.
-    pub fn enum_of_array(&self, oid: Oid) -> Option<&Rc<Enum>> {
-        self.enumeration(*self.holders.get(&oid)?)
+    pub fn enum_of_array(&self, oid: Oid) -> Option<&Rc<UserType>> {
+        self.user_type(*self.holders.get(&oid)?)
     }
 
     /// The foreign keys that refer to `parent`, each with its table.
@@ -207,10 +207,10 @@ impl Catalog {
     }
 
     /// The enum of which `label` is a value, unless that is a `regclass` or its like.
-    pub fn enum_of_label(&self, label: &types::Label) -> Option<&Rc<Enum>> {
+    pub fn enum_of_label(&self, label: &types::Label) -> Option<&Rc<UserType>> {
         // No rank could be an OID, and no two enums share one.
         u32::try_from(label.number).err()?;
-        self.enums()
+        self.user_types()
             .find(|it| it.label_ranked(label.number).is_some())
     }
 
@@ -223,7 +223,7 @@ impl Catalog {
 
     /// The enums and the relations that `expr` names.
     pub fn mentions(&self, expr: &Expr) -> BTreeSet<Oid> {
-        let enum_in = |ty: Type| Some(self.enumeration(Oid(ty.scalar().oid()))?.oid);
+        let enum_in = |ty: Type| Some(self.user_type(Oid(ty.scalar().oid()))?.oid);
         let own = match expr {
             Expr::Constant(Value::Array(array)) if array.ty().scalar().is_reference() => {
                 let elements = array.elements().iter().cloned().map(Expr::Constant);
@@ -301,8 +301,8 @@ impl Catalog {
         self.relation(*self.relations.get(&(schema, name.to_owned()))?)
     }
 
-    pub fn enum_in(&self, schema: Oid, name: &str) -> Option<&Rc<Enum>> {
-        self.enumeration(*self.enums.get(&(schema, name.to_owned()))?)
+    pub fn user_type_in(&self, schema: Oid, name: &str) -> Option<&Rc<UserType>> {
+        self.user_type(*self.user_types.get(&(schema, name.to_owned()))?)
     }
 }
 
@@ -322,7 +322,7 @@ impl Catalog {
             Object::Role(it) => return drop(self.cluster.roles.insert(oid, it.clone())),
             Object::Setting(it) => return drop(self.cluster.settings.insert(oid, it.clone())),
             Object::Schema(schema) => drop(self.schemas.insert(schema.name.clone(), oid)),
-            Object::Enum(it) => drop(self.enums.insert((it.schema, it.name.clone()), oid)),
+            Object::UserType(it) => drop(self.user_types.insert((it.schema, it.name.clone()), oid)),
             Object::Table(table) => {
                 let parents = table.foreign_keys().map(|(_, key)| key.parent);
                 self.references.extend(parents.map(|parent| (parent, oid)));
@@ -346,7 +346,9 @@ impl Catalog {
         parts(&object).for_each(|part| give_up(&mut self.holders, &part, oid));
         match &object {
             Object::Schema(schema) => give_up(&mut self.schemas, &schema.name, oid),
-            Object::Enum(it) => give_up(&mut self.enums, &(it.schema, it.name.clone()), oid),
+            Object::UserType(it) => {
+                give_up(&mut self.user_types, &(it.schema, it.name.clone()), oid)
+            }
             Object::Table(table) => {
                 for (_, key) in table.foreign_keys() {
                     self.references.remove(&(key.parent, oid));
@@ -397,7 +399,7 @@ fn parts(object: &Object) -> impl Iterator<Item = Oid> {
             let constraints = table.constraints.iter().map(|it| it.oid);
             (table.all_indexes().map(|it| it.oid).chain(constraints)).collect()
         }
-        Object::Enum(enumeration) => vec![enumeration.array_oid()],
+        Object::UserType(user_type) => vec![user_type.array_oid()],
         _ => Vec::new(),
     };
     parts.into_iter()

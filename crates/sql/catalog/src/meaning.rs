@@ -7,7 +7,7 @@ use std::rc::Rc;
 
 use base::TableId;
 
-use crate::{Acl, Catalog, Enum, Object, Oid, SearchPath, Version, View};
+use crate::{Acl, Catalog, Object, Oid, SearchPath, UserType, Version, View};
 
 /// All that the comparison needs of the earlier catalog, which can then be dropped.
 #[derive(Debug)]
@@ -35,7 +35,7 @@ enum Substance {
     Table(Version),
     View(Rc<View>),
     Sequence(TableId),
-    Enum(Rc<Enum>),
+    UserType(Rc<UserType>),
     /// Only its name matters to a statement.
     Nominal,
 }
@@ -50,7 +50,7 @@ impl Meaning {
 
     /// Whether it keeps the object's whole definition.
     pub fn is_whole(&self) -> bool {
-        matches!(self.substance, Substance::View(_) | Substance::Enum(_))
+        matches!(self.substance, Substance::View(_) | Substance::UserType(_))
     }
 }
 
@@ -68,7 +68,7 @@ impl Catalog {
                 Object::Table(table) => Substance::Table(table.version),
                 Object::View(view) => Substance::View(view),
                 Object::Sequence(sequence) => Substance::Sequence(sequence.id),
-                Object::Enum(enumeration) => Substance::Enum(enumeration),
+                Object::UserType(user_type) => Substance::UserType(user_type),
                 Object::Database(_)
                 | Object::Role(_)
                 | Object::Setting(_)
@@ -89,7 +89,7 @@ impl Catalog {
             (Substance::Table(version), Object::Table(now)) => now.oldest_reader <= *version,
             (Substance::View(then), Object::View(now)) => now.is_like(then),
             (Substance::Sequence(id), Object::Sequence(now)) => now.id == *id,
-            (Substance::Enum(then), Object::Enum(now)) => {
+            (Substance::UserType(then), Object::UserType(now)) => {
                 then.labels.iter().all(|label| now.labels.contains(label))
             }
             (Substance::Unread | Substance::Nominal, _) => true,
@@ -97,7 +97,7 @@ impl Catalog {
                 Substance::Table(_)
                 | Substance::View(_)
                 | Substance::Sequence(_)
-                | Substance::Enum(_),
+                | Substance::UserType(_),
                 _,
             ) => false,
         };
@@ -126,7 +126,7 @@ impl Catalog {
         let ahead = &names[..names.iter().position(|it| it == own)?];
         let mut schemas = ahead.iter().filter_map(|it| self.schema_named(it));
         schemas.find_map(|schema| match object {
-            Object::Enum(it) => Some(self.enum_in(schema.oid, &it.name)?.oid),
+            Object::UserType(it) => Some(self.user_type_in(schema.oid, &it.name)?.oid),
             _ => Some(self.relation_in(schema.oid, object.name())?.oid()),
         })
     }

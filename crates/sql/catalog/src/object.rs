@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use types::Type;
 
 use crate::{
-    Acl, Database, DefaultAcl, Enum, Grant, Privileges, Role, Sequence, Setting, Table, View,
+    Acl, Database, DefaultAcl, Grant, Privileges, Role, Sequence, Setting, Table, UserType, View,
 };
 
 /// Names an object for life. No two in a cluster share one, but for each database's `public`.
@@ -99,7 +99,8 @@ pub enum Object {
     Table(Rc<Table>),
     View(Rc<View>),
     Sequence(Rc<Sequence>),
-    Enum(Rc<Enum>),
+    #[serde(rename = "Enum")]
+    UserType(Rc<UserType>),
 }
 
 impl Object {
@@ -113,7 +114,7 @@ impl Object {
             Self::Table(table) => table.oid,
             Self::View(view) => view.oid,
             Self::Sequence(sequence) => sequence.oid,
-            Self::Enum(enumeration) => enumeration.oid,
+            Self::UserType(user_type) => user_type.oid,
         }
     }
 
@@ -127,7 +128,7 @@ impl Object {
             Self::Table(table) => &table.name,
             Self::View(view) => &view.name,
             Self::Sequence(sequence) => &sequence.name,
-            Self::Enum(enumeration) => &enumeration.name,
+            Self::UserType(user_type) => &user_type.name,
         }
     }
 
@@ -142,7 +143,7 @@ impl Object {
             Self::Table(it) => Rc::as_ptr(it).addr(),
             Self::View(it) => Rc::as_ptr(it).addr(),
             Self::Sequence(it) => Rc::as_ptr(it).addr(),
-            Self::Enum(it) => Rc::as_ptr(it).addr(),
+            Self::UserType(it) => Rc::as_ptr(it).addr(),
         }
     }
 
@@ -154,7 +155,7 @@ impl Object {
             Self::Table(table) => Some(table.schema),
             Self::View(view) => Some(view.schema),
             Self::Sequence(sequence) => Some(sequence.schema),
-            Self::Enum(enumeration) => Some(enumeration.schema),
+            Self::UserType(user_type) => Some(user_type.schema),
         }
     }
 
@@ -189,5 +190,5 @@ macro_rules! wrap {
 }
 
 wrap!(
-    Database, DefaultAcl, Role, Setting, Schema, View, Sequence, Enum
+    Database, DefaultAcl, Role, Setting, Schema, View, Sequence, UserType
 );

@@ -31,7 +31,7 @@ impl Object {
             Self::Table(it) => (Securable::Table, it.owner, &it.acl),
             Self::View(it) => (Securable::Table, it.owner, &it.acl),
             Self::Sequence(it) => (Securable::Sequence, it.owner, &it.acl),
-            Self::Enum(it) => (Securable::Type, it.owner, &it.acl),
+            Self::UserType(it) => (Securable::Type, it.owner, &it.acl),
             Self::Role(_) | Self::Setting(_) | Self::DefaultAcl(_) => return None,
         };
         let acl = acl.as_ref();
@@ -52,7 +52,7 @@ impl Object {
             Self::Table(it) => fields!(it),
             Self::View(it) => fields!(it),
             Self::Sequence(it) => fields!(it),
-            Self::Enum(it) => fields!(it),
+            Self::UserType(it) => fields!(it),
             Self::Role(_) | Self::Setting(_) | Self::DefaultAcl(_) => None,
         }
     }
@@ -113,7 +113,7 @@ impl Object {
             Self::Table(_) => "table",
             Self::View(_) => "view",
             Self::Sequence(_) => "sequence",
-            Self::Enum(_) => "type",
+            Self::UserType(_) => "type",
         }
     }
 }

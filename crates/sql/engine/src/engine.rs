@@ -525,7 +525,7 @@ fn parameters_for(plan: &Plan, invocation: Invocation<'_>) -> Option<Arc<[Value]
                     let value = wire::read(ty, Format::Text, text.as_bytes(), &style).ok()?;
                     // A label that is not there is refused even if no row is compared with it.
                     if let Type::Enum(oid) = ty.scalar() {
-                        let labels = plan.plan_context.catalog.enumeration(catalog::Oid(oid))?;
+                        let labels = plan.plan_context.catalog.user_type(catalog::Oid(oid))?;
                         let names = value.as_array().map_or(from_ref(&value), Array::elements);
                         let mut names = names.iter().filter_map(Value::as_text);
                         names.try_for_each(|name| labels.label_named(name).map(drop))?;

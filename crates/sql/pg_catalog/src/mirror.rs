@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::rc::Rc;
 
 use base::{HashMap, SharedCell};
-use catalog::{Catalog, Constraint, Enum, Index, Namespace, Oid, Rights, Role, Table};
+use catalog::{Catalog, Constraint, Index, Namespace, Oid, Rights, Role, Table, UserType};
 use types::identifier::quote;
 use types::{Modifier, Type};
 
@@ -197,14 +197,14 @@ impl Mirror {
     }
 
     pub(crate) fn types(&self) -> impl Iterator<Item = Type> {
-        let enums = self.catalog().enums().map(|it| Type::Enum(it.oid.0));
+        let enums = self.catalog().user_types().map(|it| Type::Enum(it.oid.0));
         let scalars = Type::ALL.into_iter().chain(enums);
         scalars.flat_map(|ty| [ty].into_iter().chain(ty.array()))
     }
 
     pub(crate) fn type_of(&self, oid: Oid) -> Option<Type> {
         let catalog = self.catalog();
-        let scalar = || catalog.enumeration(oid).map(|_| Type::Enum(oid.0));
+        let scalar = || catalog.user_type(oid).map(|_| Type::Enum(oid.0));
         let array = || Type::Enum(catalog.enum_of_array(oid)?.oid.0).array();
         Type::from_oid(oid.0).or_else(scalar).or_else(array)
     }
@@ -212,7 +212,7 @@ impl Mirror {
     /// By the name that `pg_type` has for it.
     pub(crate) fn type_named(&self, schema: Option<&str>, name: &str) -> Option<Type> {
         self.find(schema, |schema| {
-            let made = |name| Some(Type::Enum(self.catalog().enum_in(schema, name)?.oid.0));
+            let made = |name| Some(Type::Enum(self.catalog().user_type_in(schema, name)?.oid.0));
             match schema {
                 PG_CATALOG => Type::from_catalog_name(name),
                 _ => made(name).or_else(|| made(name.strip_prefix('_')?)?.array()),
@@ -221,8 +221,8 @@ impl Mirror {
     }
 
     /// The enum that `ty` is, or is an array of.
-    pub(crate) fn enum_of(&self, ty: Type) -> Option<&Enum> {
-        Some(self.catalog().enumeration(Oid(ty.scalar().oid()))?)
+    pub(crate) fn enum_of(&self, ty: Type) -> Option<&UserType> {
+        Some(self.catalog().user_type(Oid(ty.scalar().oid()))?)
     }
 
     pub(crate) fn type_schema(&self, ty: Type) -> Oid {

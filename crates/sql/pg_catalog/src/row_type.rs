@@ -89,7 +89,7 @@ impl Mirror {
         let (schema, mut name) = (ty.relation.schema(), ty.relation.name().to_owned());
         let is_taken = |name: &str| {
             self.row_type_in(schema, name).is_some()
-                || self.catalog().enum_in(schema, name).is_some()
+                || self.catalog().user_type_in(schema, name).is_some()
         };
         if ty.is_array {
             let stem = name.trim_start_matches('_');

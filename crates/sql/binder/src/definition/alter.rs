@@ -178,7 +178,7 @@ impl Editor<'_> {
         let name = name.unwrap_or(object.name()).to_owned();
         match (&object, schema.or(object.schema())) {
             (Object::Database(_), _) => self.require_createdb("rename")?,
-            (Object::Enum(_), _) if schema.is_none() => {}
+            (Object::UserType(_), _) if schema.is_none() => {}
             (_, within) => self.require(
                 Privileges::CREATE,
                 within.unwrap_or(self.catalog().database()),
@@ -202,7 +202,7 @@ impl Editor<'_> {
                 let it = Rc::make_mut(it);
                 place(&mut it.schema, &mut it.name);
             }
-            Object::Enum(it) => {
+            Object::UserType(it) => {
                 let it = Rc::make_mut(it);
                 place(&mut it.schema, &mut it.name);
             }
@@ -243,7 +243,7 @@ impl Editor<'_> {
             };
         };
         match object {
-            Object::Enum(_) => return self.check_type_name(schema, name),
+            Object::UserType(_) => return self.check_type_name(schema, name),
             Object::Sequence(it) if to.is_some() && it.owned_by.is_some() => {
                 return Err(SqlError::unsupported(
                     "moving an owned sequence into another schema",

@@ -132,6 +132,6 @@ fn column_enums(object: &Object) -> Vec<Option<Oid>> {
 /// Each part of `object` that stands in the way of dropping an enum, with that enum.
 fn enums_relied_on(catalog: &Catalog, object: &Object) -> BTreeSet<(Part, Oid)> {
     let all = dependencies(catalog, object).into_iter();
-    let on_enums = all.filter(|it| catalog.enumeration(it.on.object).is_some());
+    let on_enums = all.filter(|it| catalog.user_type(it.on.object).is_some());
     on_enums.map(|it| (it.of, it.on.object)).collect()
 }

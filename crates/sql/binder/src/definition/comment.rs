@@ -66,7 +66,7 @@ impl Editor<'_> {
                 Object::Table(it) => &mut Rc::make_mut(it).comment,
                 Object::View(it) => &mut Rc::make_mut(it).comment,
                 Object::Sequence(it) => &mut Rc::make_mut(it).comment,
-                Object::Enum(it) => &mut Rc::make_mut(it).comment,
+                Object::UserType(it) => &mut Rc::make_mut(it).comment,
                 Object::Setting(_) | Object::DefaultAcl(_) => {
                     unreachable!("it has no name to be found by")
                 }

@@ -155,7 +155,7 @@ impl Editor<'_> {
         };
         let described = || match (piece, catalog.object(object)?) {
             (Piece::Whole, Object::Schema(it)) => Some(format!("schema {}", it.name)),
-            (Piece::Whole, Object::Enum(it)) => Some(format!("type {}", quote(&it.name))),
+            (Piece::Whole, Object::UserType(it)) => Some(format!("type {}", quote(&it.name))),
             (Piece::Whole, _) => relation(object),
             (Piece::Index(oid), _) => relation(oid),
             (Piece::Column(at), _) => column(at),

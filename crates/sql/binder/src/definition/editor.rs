@@ -186,7 +186,7 @@ impl<'a> Editor<'a> {
     pub fn check_type_name(&self, schema: Oid, name: &str) -> Bound<()> {
         let relation = self.catalog().relation_in(schema, name);
         if matches!(relation, Some(Relation::Table(_) | Relation::View(_)))
-            || self.catalog().enum_in(schema, name).is_some()
+            || self.catalog().user_type_in(schema, name).is_some()
         {
             let message = format!("type \"{name}\" already exists");
             return refuse(SqlState::DUPLICATE_OBJECT, message);
@@ -231,7 +231,7 @@ impl<'a> Editor<'a> {
             Kind::Type => {
                 let schema = name.schema.as_deref();
                 schema.map(|it| self.usable_schema(it)).transpose()?;
-                match self.names.enumeration(schema, &name.name) {
+                match self.names.user_type(schema, &name.name) {
                     Some(enumeration) => Ok(enumeration.oid),
                     None => missing(SqlState::UNDEFINED_OBJECT),
                 }

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use catalog::{Enum, IndexState, Label, Oid, Rule, Source, Table, View};
+use catalog::{IndexState, Label, Oid, Rule, Source, Table, UserType, View};
 use parser::ast::QualifiedName;
 use parser::ast::definition::LabelPlace;
 use types::{Array, Expr, Operation, SqlError, SqlState, Type, Value};
@@ -30,7 +30,7 @@ impl Editor<'_> {
     pub fn create_enum(&mut self, name: &QualifiedName, labels: &[String]) -> Bound<()> {
         let schema = self.home_of(name)?;
         self.check_type_name(schema, &name.name)?;
-        let mut enumeration = Enum {
+        let mut enumeration = UserType {
             oid: self.new_oid(),
             schema,
             name: name.name.clone(),
@@ -50,8 +50,8 @@ impl Editor<'_> {
         Ok(())
     }
 
-    pub fn enumeration(&self, oid: Oid) -> Enum {
-        Enum::clone(self.catalog().enumeration(oid).expect("it was found"))
+    pub fn enumeration(&self, oid: Oid) -> UserType {
+        UserType::clone(self.catalog().user_type(oid).expect("it was found"))
     }
 
     pub fn add_label(&mut self, oid: Oid, name: &str, place: &LabelPlace) -> Bound<()> {
@@ -82,7 +82,7 @@ impl Editor<'_> {
 
     fn insert_label(
         &mut self,
-        enumeration: &mut Enum,
+        enumeration: &mut UserType,
         name: &str,
         place: &LabelPlace,
     ) -> Bound<()> {
@@ -235,7 +235,7 @@ fn relist(expr: &mut Expr, labels: &Arc<Array>) {
     operands.iter_mut().for_each(|it| relist(it, labels));
 }
 
-fn place_of(enumeration: &Enum, name: &str) -> Bound<usize> {
+fn place_of(enumeration: &UserType, name: &str) -> Bound<usize> {
     let place = enumeration.labels.iter().position(|it| it.name == name);
     place.ok_or_else(|| {
         let message = format!("\"{name}\" is not an existing enum label");
@@ -243,7 +243,7 @@ fn place_of(enumeration: &Enum, name: &str) -> Bound<usize> {
     })
 }
 
-fn check_label(enumeration: &Enum, name: &str) -> Bound<()> {
+fn check_label(enumeration: &UserType, name: &str) -> Bound<()> {
     if name.len() > MAX_NAME_BYTES {
         let detail = format!("Labels must be {MAX_NAME_BYTES} bytes or less.");
         let message = format!("invalid enum label \"{name}\"");

@@ -44,7 +44,7 @@ pub use dependency::depended_on;
 pub use work::Work;
 
 use crate::Bound;
-use crate::type_name::name_enums;
+use crate::type_name::name_types;
 use editor::Editor;
 
 /// A variable's name and value as they are kept, given its name and the items that it is set to.
@@ -97,7 +97,7 @@ pub fn define(step: Step<'_>, circumstances: Circumstances<'_>) -> Bound<Alterat
             Ok(())
         }
     };
-    outcome.map_err(|error| name_enums(&editor.names, error))?;
+    outcome.map_err(|error| name_types(&editor.names, error))?;
     editor.require_for_outcome()?;
     editor.hold_indexes_depended_on()?;
     editor.apply_default_acls();

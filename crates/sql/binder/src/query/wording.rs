@@ -54,7 +54,7 @@ impl Scope<'_> {
         if let Views::Expanding(view) = &self.views
             && let Some(ty) = view.type_spelled(schema.as_deref(), name)
         {
-            self.resolver.enumeration(Oid(ty.scalar().oid()));
+            self.resolver.user_type(Oid(ty.scalar().oid()));
             return modified(ty, written);
         }
         let found = resolve_type(&self.resolver, written)?;

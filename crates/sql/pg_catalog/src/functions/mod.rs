@@ -179,7 +179,7 @@ impl Mirror {
             ),
             (
                 PG_TYPE,
-                all.enumeration(oid).and_then(|it| it.comment.as_deref()),
+                all.user_type(oid).and_then(|it| it.comment.as_deref()),
             ),
             (
                 PG_DATABASE,

@@ -62,7 +62,7 @@ fn comments(mirror: &Mirror) -> impl Iterator<Item = (Address, &str)> {
     let catalog = mirror.catalog();
     let whole = |catalog, oid| (catalog, oid, 0);
     let schemas = (catalog.schemas()).map(move |it| (whole(PG_NAMESPACE, it.oid), &it.comment));
-    let enums = (catalog.enums()).map(move |it| (whole(PG_TYPE, it.oid), &it.comment));
+    let enums = (catalog.user_types()).map(move |it| (whole(PG_TYPE, it.oid), &it.comment));
     let constraints =
         (mirror.constraints()).map(move |(_, it)| (whole(PG_CONSTRAINT, it.oid), &it.comment));
     let classes = (mirror.classes()).map(move |it| (whole(PG_CLASS, it.oid()), it.comment()));
@@ -93,7 +93,7 @@ impl<'a> Dependencies<'a> {
             all.found.push((address, column, GOES_TOO));
             all.add_mentions(address, default.value);
         }
-        for it in catalog.enums() {
+        for it in catalog.user_types() {
             let (ty, array) = ((PG_TYPE, it.oid, 0), (PG_TYPE, it.array_oid(), 0));
             let schema = (PG_NAMESPACE, it.schema, 0);
             (all.found).extend([(ty, schema, NEEDS_CASCADE), (array, ty, IS_PART)]);

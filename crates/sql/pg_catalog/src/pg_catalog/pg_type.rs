@@ -56,10 +56,10 @@ pub const RELATIONS: &[Definition] = &[
         typndims int4 = 0,
         typcollation oid = collation_named(ty, None),
         typdefaultbin text, typdefault text,
-        typacl _text = mirror.acl_items(mirror.catalog().enumeration(Oid(ty.oid())).and_then(|it| it.acl.as_ref())),
+        typacl _text = mirror.acl_items(mirror.catalog().user_type(Oid(ty.oid())).and_then(|it| it.acl.as_ref())),
     },
     relation! {
-        pg_enum 3501, Catalog |mirror| for (ty, (label, place)) in (mirror.catalog().enums())
+        pg_enum 3501, Catalog |mirror| for (ty, (label, place)) in (mirror.catalog().user_types())
             .flat_map(|it| it.labels.iter().zip(1..).map(|label| (it.oid, label))) =>
         oid oid = label.oid,
         enumtypid oid = ty,

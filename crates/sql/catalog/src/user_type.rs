@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Acl, Oid};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Enum {
+pub struct UserType {
     pub oid: Oid,
     pub schema: Oid,
     pub name: String,
@@ -25,7 +25,7 @@ pub struct Label {
     pub rank: i64,
 }
 
-impl Enum {
+impl UserType {
     /// That of the type of its arrays.
     pub fn array_oid(&self) -> Oid {
         Oid(self.oid.0 + 1)

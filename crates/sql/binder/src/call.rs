@@ -164,11 +164,10 @@ impl Scope<'_> {
         aggregate.filter = filter;
         aggregate.duplicates = duplicates;
         if duplicates == Duplicates::Drop {
-            arguments
-                .iter()
-                .flat_map(|it| it.ty)
-                .try_for_each(check_ordered)?;
-            (arguments.iter()).try_for_each(|it| it.collation.check_sortable())?;
+            for argument in &arguments {
+                argument.ty.map(check_ordered).transpose()?;
+                argument.collation.check_sortable()?;
+            }
             if !keys
                 .iter()
                 .all(|key| arguments.iter().any(|it| it.expr == key.expr))

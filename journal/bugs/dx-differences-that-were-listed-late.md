@@ -16,7 +16,7 @@ They were added to that page, which mends none of them. `git diff d6066e1 c5f4d4
 **Cause.** Each has its own: a later grammar, another engine for regular expressions, no matching of subqueries or proving of conditions, and work that is done ahead or in batches.
 
 **What was tried.** The differences that gave a wrong answer to ordinary SQL are mended, and have [files of their own](README.md). So are several rare ones, such as [pictures](dx-rare-pictures.md) and [a widened interval's default](dx-default-of-a-widened-interval.md).
-[Back references](dx-back-references-that-postgresql-misses.md) were tried, and still differ. Those above were not attempted: each is rare, and most give a clear error. To accept the generated column or the renamed label would store a value that depends on the session's zone, or a row that breaks its check.
+Those above were not attempted: each is rare, and most give a clear error. To accept the generated column or the renamed label would store a value that depends on the session's zone, or a row that breaks its check.
 
 **Mended since.** `format_type` names PostgreSQL's built-in types that are missing here, and prints any modifier of a time as PostgreSQL does. Changing a table under one's own cursor gets `55006`.
 A write, a `FETCH` or an `EXECUTE` that may set `TimeZone` or `IntervalStyle` keeps its rows until it ends, as PostgreSQL's tuplestore does, and so shows all by the last setting (`zone_set_midway.slt`). Those are the only settings that affect output here. A cursor that is read ahead and changes one gets `0A000`.

@@ -34,7 +34,7 @@ pub(super) fn compile(pattern: &str, config: thompson::Config) -> Answer<NFA> {
     let within = |limit: usize| {
         spend(EFFORT_FOR_A_PATTERN_BYTE * pattern.len() + EFFORT_FOR_A_COMPILED_BYTE * limit);
         let mut compiler = NFA::compiler();
-        // A back reference is written as a byte that no text has.
+        // In the C locale, `\B` may hold inside a character.
         compiler.syntax(syntax::Config::new().utf8(false));
         compiler.configure(config.clone().utf8(false).nfa_size_limit(Some(limit)));
         compiler.build(pattern).ok()

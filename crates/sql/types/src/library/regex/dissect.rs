@@ -91,7 +91,7 @@ impl Dissection<'_> {
     fn share(&mut self, node: &Node, span: Range<usize>) -> Answer<()> {
         match &node.shape {
             _ if !node.captures => Ok(()),
-            Shape::Plain => Ok(()),
+            Shape::Plain | Shape::Reference(_) => Ok(()),
             Shape::Group(number, inner) => {
                 self.groups[*number] = Some(span.clone());
                 self.share(inner, span)
@@ -131,15 +131,12 @@ impl Dissection<'_> {
         &mut self,
         repeat: &Node,
         atom: &Node,
-        Count { least, most }: Count,
+        count: Count,
         mut span: Range<usize>,
     ) -> Answer<Option<Range<usize>>> {
         let once = &self.pattern[atom.span.clone()];
-        let after = |rounds: u32| {
-            let most = most.map_or(String::new(), |it| it.saturating_sub(rounds).to_string());
-            format!("{once}{{{},{most}}}", least.saturating_sub(rounds))
-        };
-        if least > 0 {
+        let after = |rounds| format!("{once}{}", count.after(rounds));
+        if count.least > 0 {
             let start = self.split(&after(1), repeat.length, once, span.clone())?;
             return Ok(Some(start..span.end));
         }
@@ -154,7 +151,7 @@ impl Dissection<'_> {
                 Some(end) if end < span.end => (span.start, rounds) = (end, rounds + 1),
                 _ => return Ok(Some(span)),
             }
-            if most.is_some() {
+            if count.most.is_some() {
                 starts = self.starts(&after(rounds), span.clone())?;
             }
         }

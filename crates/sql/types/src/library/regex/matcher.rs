@@ -19,6 +19,7 @@ use super::alphabet::Alphabet;
 use super::automaton::{Automaton, compile};
 use super::dissect::Parts;
 use super::flags::Flags;
+use super::references::References;
 use super::simulation::Simulation;
 use super::translate::{Translation, translate};
 use super::tree::{Length, Node};
@@ -47,6 +48,7 @@ pub(super) struct Matcher {
 enum Engine {
     Regular(Box<Regular>),
     Simulated(Simulation),
+    Referring(References),
 }
 
 struct Regular {
@@ -90,12 +92,14 @@ impl Matcher {
             Engine::Regular(Box::new(Regular {
                 forward: Automaton::new(nfa.clone())?.into(),
                 backward: OnceCell::new(),
-                tree: Node::parse(&translation.pattern)?,
+                tree: Node::parse(&translation)?,
                 parts: RefCell::default(),
                 nfa,
             }))
+        } else if translation.groups.iter().any(|it| it.refers_to().is_some()) {
+            Engine::Referring(References::new(&translation, flags.locale)?)
         } else {
-            Engine::Simulated(Simulation::new(&translation, flags.locale)?)
+            Engine::Simulated(Simulation::new(&translation)?)
         };
         Ok(Self {
             pattern: pattern.to_owned(),
@@ -110,6 +114,7 @@ impl Matcher {
         match &self.engine {
             Engine::Regular(regular) => regular.nfa.memory_usage(),
             Engine::Simulated(simulation) => simulation.size_bytes(),
+            Engine::Referring(references) => references.size_bytes(),
         }
     }
 
@@ -119,7 +124,8 @@ impl Matcher {
             Engine::Regular(regular) => {
                 Ok((regular.end(&reduced, 0, Anchored::No, Length::Shortest)?).is_some())
             }
-            Engine::Simulated(simulation) => simulation.is_match(&reduced, text),
+            Engine::Simulated(simulation) => Ok(simulation.is_match(&reduced)),
+            Engine::Referring(references) => references.is_match(&reduced, text),
         }
     }
 

@@ -6,6 +6,7 @@ mod boundaries;
 mod dissect;
 mod flags;
 mod matcher;
+mod references;
 mod similar;
 mod simulation;
 mod translate;

@@ -6,6 +6,7 @@
 use std::fmt::Write;
 use std::iter::Peekable;
 use std::mem;
+use std::ops::Range;
 use std::str::Chars;
 
 use super::alphabet::{Alphabet, Class, Distinctions};
@@ -22,25 +23,37 @@ const MAX_TRANSLATED_BYTES: usize = 2 << 20;
 const WORD_START: &str = r"\b{start}";
 const WORD_END: &str = r"\b{end}";
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Translation {
     pub pattern: String,
     /// What each capturing group of `pattern` stands for, in order.
     pub groups: Vec<Group>,
+    /// In the order of their starts.
+    pub landmarks: Vec<Landmark>,
+}
+
+/// Where a group stands in a translated pattern, or else a constraint such as `^`.
+#[derive(Clone)]
+pub(super) struct Landmark {
+    pub span: Range<usize>,
+    pub group: Option<usize>,
 }
 
 /// The library has neither lookaround nor back references, so a group marks the place of each.
+#[derive(Clone)]
 pub(super) enum Group {
-    /// One that was written, with the number that it has there.
-    Numbered(u32),
-    /// It holds one byte that no text has, since the library would not repeat an empty group.
-    BackReference { to: u32, ignores_case: bool },
-    /// It is empty, and demands that this group has matched. A reference does so even if it is optional.
-    Demand(u32),
+    /// One that was written.
+    Numbered,
+    /// It is empty. `to` is where its group stands in the translated pattern.
+    BackReference {
+        to: Range<usize>,
+        ignores_case: bool,
+    },
     /// It is empty.
     Lookaround(Lookaround<Translation>),
 }
 
+#[derive(Clone)]
 pub(super) struct Lookaround<Body> {
     pub body: Body,
     pub side: Side,
@@ -56,15 +69,15 @@ pub(super) enum Side {
 impl Translation {
     /// Whether the library can run it unaided.
     pub fn is_regular(&self) -> bool {
-        (self.groups.iter()).all(|group| matches!(group, Group::Numbered(_)))
+        (self.groups.iter()).all(|group| matches!(group, Group::Numbered))
     }
 }
 
 impl Group {
-    pub fn refers_to(&self) -> Option<u32> {
+    pub fn refers_to(&self) -> Option<Range<usize>> {
         match self {
-            Self::BackReference { to, .. } => Some(*to),
-            Self::Numbered(_) | Self::Demand(_) | Self::Lookaround(_) => None,
+            Self::BackReference { to, .. } => Some(to.clone()),
+            Self::Numbered | Self::Lookaround(_) => None,
         }
     }
 }
@@ -121,9 +134,7 @@ fn translate_over(
         alphabet,
         distinctions: Distinctions::default(),
         written_bytes: 0,
-        groups: 0,
-        open_groups: Vec::new(),
-        rivals: Vec::new(),
+        numbered: Vec::new(),
         is_in_lookaround: false,
         output: Translation::default(),
     };
@@ -147,11 +158,8 @@ struct Translator<'a> {
     distinctions: Distinctions,
     /// For the members of brackets, in lookarounds too.
     written_bytes: usize,
-    groups: u32,
-    /// Those that have yet to end, and so cannot be referred to.
-    open_groups: Vec<u32>,
-    /// The groups in the earlier branches of each alternation that is being read.
-    rivals: Vec<u32>,
+    /// Where each written group stands. One that has yet to end has no place, and cannot be referred to.
+    numbered: Vec<Option<Range<usize>>>,
     /// There, parentheses do not capture, and nothing may be referred to.
     is_in_lookaround: bool,
     output: Translation,
@@ -196,12 +204,21 @@ impl Translator<'_> {
         self.output.pattern += text;
     }
 
+    fn emit_landmark(&mut self, text: &str, group: Option<Group>) {
+        let start = self.output.pattern.len();
+        self.output.landmarks.push(Landmark {
+            span: start..start + text.len(),
+            group: group.is_some().then_some(self.output.groups.len()),
+        });
+        self.output.groups.extend(group);
+        self.emit(text);
+    }
+
     /// Reads up to a closing parenthesis, or the end.
     fn alternatives(&mut self, depth: usize) -> Answer<()> {
         if depth > Self::MAX_DEPTH {
             return Err(invalid("regular expression is too complex"));
         }
-        let (mut passed, outer_rivals) = (self.groups, self.rivals.len());
         loop {
             self.skip_blanks();
             if self.takes_bound() {
@@ -209,10 +226,7 @@ impl Translator<'_> {
             }
             match self.rest.next_if(|it| *it != ')') {
                 None => break,
-                Some('|') => {
-                    self.emit("|");
-                    (self.rivals).extend(mem::replace(&mut passed, self.groups) + 1..=self.groups);
-                }
+                Some('|') => self.emit("|"),
                 Some(first) => {
                     if self.atom(first, depth)? == Piece::Atom {
                         self.skip_blanks();
@@ -221,7 +235,6 @@ impl Translator<'_> {
                 }
             }
         }
-        self.rivals.truncate(outer_rivals);
         Ok(())
     }
 
@@ -263,8 +276,7 @@ impl Translator<'_> {
                 } else {
                     ""
                 };
-                self.emit(&format!("(?{mode}:{first})"));
-                return Ok(Piece::Constraint);
+                return Ok(self.constraint(&format!("(?{mode}:{first})")));
             }
             '.' => self.emit(if self.flags.stops_at_newline {
                 "."
@@ -287,7 +299,7 @@ impl Translator<'_> {
     }
 
     fn constraint(&mut self, constraint: &str) -> Piece {
-        self.emit(constraint);
+        self.emit_landmark(constraint, None);
         Piece::Constraint
     }
 
@@ -300,18 +312,12 @@ impl Translator<'_> {
     }
 
     fn back_reference(&mut self, to: u32) -> Answer<()> {
-        if to > self.groups || self.open_groups.contains(&to) || self.is_in_lookaround {
+        let group = self.numbered.get(to as usize - 1).cloned().flatten();
+        let Some(to) = group.filter(|_| !self.is_in_lookaround) else {
             return Err(invalid("invalid backreference number"));
-        }
-        // It can never match, and PostgreSQL may then miss a match of the other branch.
-        if self.rivals.contains(&to) {
-            let feature = "a back reference to a group in another alternative";
-            return Err(SqlError::unsupported(feature));
-        }
+        };
         let ignores_case = self.flags.ignores_case;
-        let groups = [Group::Demand(to), Group::BackReference { to, ignores_case }];
-        self.output.groups.extend(groups);
-        self.emit(r"()((?-u:\xff))");
+        self.emit_landmark("()", Some(Group::BackReference { to, ignores_case }));
         Ok(())
     }
 
@@ -323,11 +329,13 @@ impl Translator<'_> {
         }
         match opening.as_str() {
             "(" if !self.is_in_lookaround => {
-                self.groups += 1;
-                self.output.groups.push(Group::Numbered(self.groups));
-                self.open_groups.push(self.groups);
+                let (number, landmark) = (self.numbered.len(), self.output.landmarks.len());
+                self.numbered.push(None);
+                self.emit_landmark("", Some(Group::Numbered));
                 self.enclosed("(", depth)?;
-                self.open_groups.pop();
+                let span = &mut self.output.landmarks[landmark].span;
+                span.end = self.output.pattern.len();
+                self.numbered[number] = Some(span.clone());
                 Ok(Piece::Atom)
             }
             "(" | "(?:" => self.enclosed("(?:", depth).map(|()| Piece::Atom),
@@ -362,8 +370,7 @@ impl Translator<'_> {
             },
             is_negated: opening.ends_with('!'),
         };
-        self.output.groups.push(Group::Lookaround(look));
-        self.emit("()");
+        self.emit_landmark("()", Some(Group::Lookaround(look)));
         Ok(())
     }
 
@@ -411,7 +418,7 @@ impl Translator<'_> {
     fn numbered_escape(&mut self) -> Option<Escape> {
         let (start, may_refer) = (self.rest.clone(), self.rest.peek() != Some(&'0'));
         if let Some(to) = self.number(10, 8).filter(|_| may_refer)
-            && (to < 10 || to <= self.groups)
+            && (to < 10 || to as usize <= self.numbered.len())
         {
             return Some(Escape::BackReference(to));
         }

@@ -6,6 +6,7 @@ use regex_syntax::ast::parse::Parser;
 use regex_syntax::ast::{Ast, Repetition, RepetitionKind, RepetitionRange};
 
 use super::automaton::too_complex;
+use super::translate::{Group, Translation};
 use crate::library::Answer;
 
 /// Which match a pattern prefers. Its first quantifier or alternation decides.
@@ -25,6 +26,8 @@ pub(super) struct Node {
     /// Whether some of its parts prefer the longest match and others the shortest.
     is_mixed: bool,
     pub captures: bool,
+    /// Whether it holds a back reference.
+    pub refers: bool,
     pub shape: Shape,
 }
 
@@ -35,15 +38,30 @@ pub(super) enum Shape {
     Plain,
     /// With its number, counted from 0.
     Group(usize, Box<Node>),
+    /// With the number of the group that marks its place.
+    Reference(usize),
     Sequence(Vec<Node>),
     Choice(Vec<Node>),
     Repeat(Box<Node>, Count),
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) struct Count {
     pub least: u32,
     pub most: Option<u32>,
+}
+
+impl Count {
+    pub const ONCE: Self = Self {
+        least: 1,
+        most: Some(1),
+    };
+
+    /// The quantifier for what is left after so many rounds.
+    pub fn after(self, rounds: u32) -> String {
+        let most = (self.most).map_or(String::new(), |it| it.saturating_sub(rounds).to_string());
+        format!("{{{},{most}}}", self.least.saturating_sub(rounds))
+    }
 }
 
 impl Length {
@@ -56,24 +74,44 @@ impl Length {
     }
 }
 
+fn span_of(tree: &Ast) -> Range<usize> {
+    tree.span().start.offset..tree.span().end.offset
+}
+
 impl Node {
-    /// `pattern` is in the library's syntax.
-    pub fn parse(pattern: &str) -> Answer<Self> {
-        let tree = Parser::new().parse(pattern);
-        Ok(Self::of(&tree.map_err(|_| too_complex())?))
+    pub fn parse(translation: &Translation) -> Answer<Self> {
+        let tree = Parser::new().parse(&translation.pattern);
+        Ok(Self::of(
+            &tree.map_err(|_| too_complex())?,
+            &translation.groups,
+        ))
     }
 
-    fn of(tree: &Ast) -> Self {
-        let span = tree.span().start.offset..tree.span().end.offset;
-        let all = |trees: &[Ast]| trees.iter().map(Self::of).collect();
+    fn of(tree: &Ast, groups: &[Group]) -> Self {
+        let span = span_of(tree);
+        let all = |trees: &[Ast]| trees.iter().map(|it| Self::of(it, groups)).collect();
         match tree {
             Ast::Group(group) => {
                 let number = group.capture_index().map(|it| it as usize - 1);
-                Self::group(span, number, Self::of(&group.ast))
+                match number.map(|number| (number, &groups[number])) {
+                    Some((_, Group::Lookaround(_))) => Self::plain(span),
+                    Some((number, Group::BackReference { .. })) => Self {
+                        refers: true,
+                        shape: Shape::Reference(number),
+                        ..Self::plain(span)
+                    },
+                    _ => Self::group(span, number, Self::of(&group.ast, groups)),
+                }
             }
-            Ast::Repetition(repetition) => Self::repeat(span, repetition),
+            Ast::Repetition(repetition) => Self::repeat(span, repetition, groups).ending_a_branch(),
             Ast::Alternation(branches) => Self::choice(span, all(&branches.asts)),
-            Ast::Concat(pieces) => Self::sequence(span, all(&pieces.asts)),
+            Ast::Concat(pieces) => {
+                let piece = |tree: &Ast| match (tree, span_of(tree)) {
+                    (Ast::Repetition(it), at) if at.end < span.end => Self::repeat(at, it, groups),
+                    _ => Self::of(tree, groups),
+                };
+                Self::sequence(span.clone(), pieces.asts.iter().map(piece).collect())
+            }
             _ => Self::plain(span),
         }
     }
@@ -101,6 +139,7 @@ impl Node {
         self.is_mixed |= part.is_mixed || self.length.clashes_with(part.length);
         self.length = self.length.or(part.length);
         self.captures |= part.captures;
+        self.refers |= part.refers;
     }
 
     /// `number` is `None` for parentheses that capture nothing.
@@ -114,7 +153,7 @@ impl Node {
         group
     }
 
-    fn repeat(span: Range<usize>, repetition: &Repetition) -> Self {
+    fn repeat(span: Range<usize>, repetition: &Repetition, groups: &[Group]) -> Self {
         use RepetitionRange::{AtLeast, Bounded, Exactly};
         let (least, most) = match repetition.op.kind {
             RepetitionKind::ZeroOrOne => (0, Some(1)),
@@ -130,10 +169,21 @@ impl Node {
             _ if repetition.greedy => Length::Longest,
             _ => Length::Shortest,
         };
-        let (atom, count) = (Self::of(&repetition.ast), Count { least, most });
+        let (atom, count) = (Self::of(&repetition.ast, groups), Count { least, most });
         let mut repeat = Self::over(span, length, [&atom]);
         repeat.shape = Shape::Repeat(atom.into(), count);
         repeat
+    }
+
+    /// There, PostgreSQL ignores what `{1,1}` prefers of a group that has no preference of its own.
+    fn ending_a_branch(mut self) -> Self {
+        if let Shape::Repeat(atom, Count::ONCE) = &self.shape
+            && atom.length == Length::Either
+            && (atom.captures || atom.refers && !matches!(atom.shape, Shape::Reference(_)))
+        {
+            self.length = Length::Either;
+        }
+        self
     }
 
     fn choice(span: Range<usize>, branches: Vec<Self>) -> Self {
@@ -148,7 +198,7 @@ impl Node {
         let (mut parts, mut run) = (Vec::new(), None::<Self>);
         for piece in pieces {
             let clashes = (run.iter()).any(|run| run.length.clashes_with(piece.length));
-            if piece.captures || piece.is_mixed || clashes {
+            if piece.captures || piece.refers || piece.is_mixed || clashes {
                 parts.extend(run.take().into_iter().chain([piece]));
             } else {
                 let run = run.get_or_insert_with(|| Self::plain(piece.span.clone()));

@@ -1,6 +1,6 @@
 # AX. A coordinator that is left running while every folder is put back can go unnoticed, and then gives OIDs twice
 
-Status: mended, unless the coordinator is cut off or used at once
+Status: mended
 
 **How it showed.** The folders of all the oracles and data nodes were put back from one cold copy. A coordinator that had joined since the copy was made kept running.
 Nothing waited for `recover`, and a table that was then created through that coordinator took the place of another.
@@ -11,11 +11,16 @@ Nothing waited for `recover`, and a table that was then created through that coo
 To them it is a plain restart, so the epoch does not leap, and that coordinator keeps its OIDs, catalogs and map from the time that was undone.
 
 **What was tried.** Its OIDs are dropped when the epoch leaps, which mends the case that is noticed. To drop them when the epoch falls, or when the counter is found behind them, misses whenever other coordinators
-have caught up first. To wait longer for heartbeats would delay every restart, and still miss a coordinator that is cut off. A sure sign would be a number that is drawn at each start of the oracles
-and linked to the last, which takes a new message.
+have caught up first. To wait longer for heartbeats would delay every restart, and still miss a coordinator that is cut off.
+The first fix had a coordinator restart once four heartbeats in a row were answered by oracles with no record of it. That left two seconds, and missed one that the map lists. It stays, for a coordinator that must be admitted again.
+To admit coordinators anew after each start of the oracles would not tell a restore from a restart, so every restart would have ended every session.
 
-**Fix.** A coordinator restarts itself once four heartbeats in a row are answered by oracles that have no record of it. It is not stopped in the two seconds that those take. Nor is one that the map does list, and that the oracles could not reach as they started.
+**Fix.** Each primary oracle logs a random number before it issues anything (`oracle/src/lineage.rs`). A coordinator shows the latest that any of its threads has seen with each request for timestamps or decisions.
+A primary whose log lacks it confirms that it still leads, and refuses. The coordinator then restarts itself, so no cache needs a rule of its own. After `recover` the number is dropped and sessions go on, since a recovery voids the caches itself.
 
-**For users.** [Stop every coordinator](../../docs/operating/backup.md#restore-the-folders) before you put folders back.
+That alone left a torn read, which a story showed: a statement that is under way asks the oracle nothing more, and read the restored rows at its old snapshot. A restore breaks every connection, so each new connection to a shard now waits for one timestamp.
 
-**Test.** `cold_copies::a_coordinator_that_the_restored_oracles_never_knew_gives_no_oid_twice`.
+**Cost.** One log entry for each election of the oracle, and about 12 bytes each way in a batch. A coordinator that reaches no primary oracle makes no new connection to a shard.
+Copies that were taken while the oracles ran can share their last term with the undone time, and are not told apart. [Backups](../../docs/operating/backup.md) are taken while all is stopped.
+
+**Test.** The last four stories of `cold_copies` in `node`, with the planted bugs `serve-an-undone-term`, `read-across-a-restore` and `outlive-a-restore`.

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use base::Host;
 use coordinator::{CommitQueue, Coordinator};
+use oracle::LatestTerm;
 use pgwire::{Seats, Service};
 use placement::Feed;
 use protocol::Router;
@@ -19,6 +20,7 @@ pub struct Front {
     map: Feed,
     outages: Outages,
     generation: LatestGeneration,
+    term: LatestTerm,
     settings: Settings,
     seats: Arc<Seats>,
     memory: engine::Memory,
@@ -33,12 +35,14 @@ impl Front {
         placement: placement::Client,
         settings: Settings,
     ) -> (Service, Self) {
-        let coordinator = coordinator(host, links, &placement);
+        let term = LatestTerm::default();
+        let coordinator = coordinator(host, links, &placement, &term);
         let memory = engine::Memory::new(settings.sql.max_all_held_bytes);
         let front = Self {
             map: Feed::open(host, &placement),
             outages: links.outages(),
             generation: links.generation().clone(),
+            term,
             settings,
             seats: Arc::default(),
             memory,
@@ -51,7 +55,7 @@ impl Front {
     pub fn open(&self, host: &Host) -> Service {
         let links = Links::sharing(host, self.outages.clone(), self.generation.clone());
         let placement = self.map.follow(host, &links);
-        let coordinator = coordinator(host, &links, &placement);
+        let coordinator = coordinator(host, &links, &placement, &self.term);
         coordinator.use_commit_queue(self.commit_queue.clone());
         self.service(host, coordinator, placement)
     }
@@ -63,7 +67,13 @@ impl Front {
     }
 }
 
-fn coordinator(host: &Host, links: &Links, placement: &placement::Client) -> Coordinator {
+fn coordinator(
+    host: &Host,
+    links: &Links,
+    placement: &placement::Client,
+    term: &LatestTerm,
+) -> Coordinator {
     let oracle = oracle_client(host, links, placement);
+    oracle.restart_if_restored(term.clone());
     Coordinator::new(host, oracle, Router::new(host, links, placement.clone()))
 }

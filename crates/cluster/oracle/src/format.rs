@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::{CatalogEpoch, Draw, Outcome, Ticket};
 
 pub const LIMITS_KEY: &[u8] = b"limits";
+pub const LINEAGE_KEY: &[u8] = b"lineage";
 pub const RETENTION_KEY: &[u8] = b"retention";
 /// Followed by a [`PageNumber`].
 const PAGE_PREFIX: u8 = b'p';
@@ -40,6 +41,8 @@ pub enum Command {
     Receipt(u64),
     /// A shard has committed this state of a sequence.
     Draw(Key, Draw),
+    /// A primary's first command, with a number that it drew at random.
+    Lead(u64),
 }
 
 impl Command {
@@ -220,6 +223,7 @@ mod tests {
             (Command::Forget(ticket(7)), &[6, 7]),
             (Command::DeletePages(PageNumber(7)), &[7, 7]),
             (Command::Receipt(7), &[8, 7]),
+            (Command::Lead(7), &[10, 7]),
         ];
         for (command, bytes) in golden {
             assert_eq!(codec::encode(&command), bytes);

@@ -7,6 +7,7 @@
 //!   made. So a timestamp is above all that were issued before it was asked for.
 //! - Oracles that were given up may still run. A client heeds none of a generation that its node
 //!   knows to be over, and says of each timestamp which generation issued it.
+//! - A coordinator that has seen a term which the log lacks is given no timestamp and no decision.
 //! - A schema change commits at the first timestamp of a new [`CatalogEpoch`].
 //! - A commit is checked, stamped and appended in one step. So once a timestamp has been issued,
 //!   every commit below it is in the log or lost for good, and a reader need not wait for a writer.
@@ -21,6 +22,7 @@ mod decision;
 mod draws;
 mod format;
 pub mod fuzz;
+mod lineage;
 mod machine;
 mod pace;
 mod pages;
@@ -38,6 +40,7 @@ use serde::{Deserialize, Serialize};
 pub use client::{Client, SPARE_LIFE, Unavailable};
 pub use decision::{Answer, Decision, NoTicket, Outcome, Reads, Recorded, Ticket, Verdict};
 pub use draws::Draw;
+pub use lineage::LatestTerm;
 pub use machine::forced_recovery_commands;
 pub use multiraft::Position;
 pub use server::serve;

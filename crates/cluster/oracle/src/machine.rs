@@ -11,12 +11,13 @@ use storage::{Batch, DiskError, Space, Store, View};
 
 use crate::draws::Draws;
 use crate::format::{Command, LIMITS_KEY, Limits, PageNumber};
+use crate::lineage::Lineage;
 use crate::pages::Pages;
 use crate::positions::Positions;
 use crate::primary::{Decider, Issuer, Primary};
-use crate::protocol::Progress;
+use crate::protocol::{Grant, Progress};
 use crate::receipts::Receipts;
-use crate::{Outcome, Settings, Ticket};
+use crate::{Outcome, Settings, Stamp, Ticket};
 
 /// Allows for timestamps that were issued and that no shard had yet seen.
 const FORCED_RECOVERY_MARGIN: Duration = Duration::from_secs(60);
@@ -34,6 +35,7 @@ pub struct Applied {
     pages: RefCell<Pages>,
     positions: RefCell<Positions>,
     draws: RefCell<Draws>,
+    lineage: RefCell<Lineage>,
 }
 
 impl Applied {
@@ -44,6 +46,7 @@ impl Applied {
             pages: Pages::empty(settings.decision_cache_bytes).into(),
             positions: RefCell::default(),
             draws: RefCell::default(),
+            lineage: RefCell::default(),
             settings,
         }
     }
@@ -60,6 +63,10 @@ impl Applied {
         self.draws.borrow()
     }
 
+    pub fn lineage(&self) -> Ref<'_, Lineage> {
+        self.lineage.borrow()
+    }
+
     pub fn outcome(&self, ticket: Ticket) -> Option<Outcome> {
         self.host
             .or_halt(self.pages().outcome(&*self.store, ticket))
@@ -69,9 +76,12 @@ impl Applied {
         self.host.or_halt(self.pages().next_deletion(&*self.store))
     }
 
-    /// Whether no more tickets should be taken.
-    pub fn is_full(&self) -> bool {
-        self.pages().stored_bytes() >= self.settings.max_decision_bytes
+    pub fn grant(&self, first: Stamp) -> Grant {
+        Grant {
+            first,
+            is_full: self.pages().stored_bytes() >= self.settings.max_decision_bytes,
+            term: self.lineage().latest(),
+        }
     }
 }
 
@@ -116,6 +126,7 @@ impl StateMachine for Machine {
         self.applied.pages.replace(Pages::load(store, cache_bytes)?);
         self.applied.positions.replace(Positions::load(store)?);
         self.applied.draws.replace(Draws::load(store)?);
+        self.applied.lineage.replace(Lineage::load(store)?);
         Ok(())
     }
 
@@ -145,6 +156,7 @@ impl StateMachine for Machine {
             Command::Forget(watermark) => pages.forget(watermark),
             Command::DeletePages(end) => pages.delete_below(end),
             Command::Receipt(_) => {}
+            Command::Lead(nonce) => self.applied.lineage.borrow_mut().extend(nonce),
         }
     }
 
@@ -155,6 +167,7 @@ impl StateMachine for Machine {
         self.host.or_halt(saved);
         self.applied.positions.borrow_mut().save(batch);
         self.applied.draws.borrow_mut().save(batch);
+        self.applied.lineage.borrow_mut().save(batch);
     }
 
     fn is_witness(&self) -> bool {
@@ -170,6 +183,8 @@ impl StateMachine for Machine {
     fn lead(&mut self, leadership: Leadership) {
         let (host, applied) = (&self.host, self.applied.clone());
         let window = applied.settings.window;
+        // Nothing is issued until a reservation is committed, and that is logged after this.
+        drop(leadership.propose(codec::encode(&Command::Lead(host.random()))));
         let issuer = Rc::new(Issuer::new(host, leadership.clone(), self.limits, window));
         let decider = Rc::new(Decider::new(
             host,

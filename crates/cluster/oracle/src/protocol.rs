@@ -7,18 +7,22 @@ use multiraft::{LeadershipClaim, LeadershipConfirmation, Position, Witness};
 use rpc::{Message, Method, Request};
 use serde::{Deserialize, Serialize};
 
+use crate::lineage::TermId;
 use crate::{Answer, CatalogEpoch, Reads, Recorded, Stamp, Ticket, Verdict};
 
 /// Asks for `count` consecutive timestamps.
 #[derive(Serialize, Deserialize)]
 pub struct Timestamps {
     pub count: u32,
+    /// The latest term that the caller has seen.
+    pub seen: Option<TermId>,
 }
 
 /// The same, but the primary answers at once. The client must have its claim [seconded](Second).
 #[derive(Serialize, Deserialize)]
 pub struct UnconfirmedTimestamps {
     pub count: u32,
+    pub seen: Option<TermId>,
 }
 
 /// Asks a standby for the latest term that it knows of.
@@ -43,6 +47,8 @@ pub struct Grant {
     pub first: Stamp,
     /// The oracle keeps its limit of decisions, so none of them should be used as a ticket.
     pub is_full: bool,
+    /// That in which they were issued.
+    pub term: Option<TermId>,
 }
 
 /// Asks the primary to append to the log. A copy of this request changes nothing further, but for
@@ -56,6 +62,8 @@ pub struct Decide {
     pub spares: u32,
     /// Drawn at random for each attempt, which the primary logs after the request's other commands.
     pub receipt: u64,
+    /// The latest term that the caller has seen.
+    pub seen: Option<TermId>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -123,11 +131,15 @@ pub struct Summarize;
 #[derive(Serialize, Deserialize)]
 pub struct LatestDraw(pub base::Key, pub Option<crate::Draw>);
 
-/// Names the oracle that most likely is the primary, if that is known.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct NotPrimary(pub Option<Address>);
+pub enum Refusal {
+    /// Names the oracle that most likely is the primary, if that is known.
+    NotPrimary(Option<Address>),
+    /// The log lacks the term that the caller has seen.
+    Undone,
+}
 
-pub type Reply<T> = Result<T, NotPrimary>;
+pub type Reply<T> = Result<T, Refusal>;
 
 impl Message for Timestamps {
     const METHOD: Method = Method::Timestamps;

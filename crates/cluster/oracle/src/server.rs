@@ -10,11 +10,12 @@ use rpc::{Links, Request, Server};
 use storage::Store;
 
 use crate::Settings;
+use crate::lineage::TermId;
 use crate::machine::{Applied, Machine};
 use crate::primary::Primary;
 use crate::protocol::{
-    Ask, AwaitReceipt, ChangeCatalog, Decide, Grant, LatestDraw, LeapCatalog, NotPrimary, Second,
-    Summarize, Timestamps, UnconfirmedTimestamps, WallClock,
+    Ask, AwaitReceipt, ChangeCatalog, Decide, LatestDraw, LeapCatalog, Refusal, Second, Summarize,
+    Timestamps, UnconfirmedTimestamps, WallClock,
 };
 use crate::receipts::Receipts;
 
@@ -33,33 +34,36 @@ pub fn serve(
         applied: Rc::new(Applied::new(host, store, settings)),
         primary: Rc::default(),
     });
-    door.admit(server, async |door, it, Timestamps { count }| {
-        let first = it.issuer.timestamps(count).await?;
-        let is_full = door.applied.is_full();
-        Ok(Grant { first, is_full })
+    door.admit(server, async |door, it, request: Timestamps| {
+        door.check_lineage(&it, request.seen).await?;
+        let first = it.issuer.timestamps(request.count).await?;
+        Ok(door.applied.grant(first))
     });
-    door.admit(server, async |door, it, UnconfirmedTimestamps { count }| {
-        let first = it.issuer.unconfirmed_timestamps(count).await?;
-        let is_full = door.applied.is_full();
+    door.admit(server, async |door, it, request: UnconfirmedTimestamps| {
+        door.check_lineage(&it, request.seen).await?;
+        let first = it.issuer.unconfirmed_timestamps(request.count).await?;
         let claim = door.replicas.claim(GroupId::ORACLE).ok_or(Deposed)?;
-        Ok((Grant { first, is_full }, claim))
+        Ok((door.applied.grant(first), claim))
     });
     door.admit(server, async |_, it, ChangeCatalog| {
-        it.issuer.change_catalog().await
+        Ok(it.issuer.change_catalog().await?)
     });
     door.admit(server, async |_, it, LeapCatalog| {
-        it.issuer.leap_catalog().await
+        Ok(it.issuer.leap_catalog().await?)
     });
     door.admit(server, async |door, it, request: Decide| {
+        door.check_lineage(&it, request.seen).await?;
         let claim = || door.replicas.claim(GroupId::ORACLE);
-        it.decider.decide(request, claim).await
+        Ok(it.decider.decide(request, claim).await?)
     });
     door.admit(server, async |_, it, request: Ask| {
-        it.decider.ask(request).await
+        Ok(it.decider.ask(request).await?)
     });
-    door.admit(server, async |_, it, Summarize| it.decider.recorded().await);
+    door.admit(server, async |_, it, Summarize| {
+        Ok(it.decider.recorded().await?)
+    });
     door.admit(server, async |_, it, request: LatestDraw| {
-        it.decider.latest_draw(request).await
+        Ok(it.decider.latest_draw(request).await?)
     });
     let (standby, clock) = (replicas.clone(), host.clone());
     server.serve(move |Second| ready(standby.confirmation(GroupId::ORACLE)));
@@ -88,24 +92,35 @@ struct Door {
 
 impl Door {
     /// Has the primary answer each `R`.
-    fn admit<R: Request<Reply = Result<T, NotPrimary>>, T: 'static>(
+    fn admit<R: Request<Reply = Result<T, Refusal>>, T: 'static>(
         self: &Rc<Self>,
         server: &Server,
-        work: impl AsyncFn(&Self, Primary, R) -> Result<T, Deposed> + Copy + 'static,
+        work: impl AsyncFn(&Self, Primary, R) -> Result<T, Refusal> + Copy + 'static,
     ) {
         let door = self.clone();
         server.serve(move |request| {
             let door = door.clone();
             async move {
                 match work(&door, door.enter().await?, request).await {
-                    Ok(answer) => Ok(answer),
-                    Err(Deposed) => Err(door.await_primary().await),
+                    Err(Refusal::NotPrimary(_)) => Err(door.await_primary().await),
+                    answer => answer,
                 }
             }
         });
     }
 
-    async fn enter(&self) -> Result<Primary, NotPrimary> {
+    async fn check_lineage(&self, primary: &Primary, seen: Option<TermId>) -> Result<(), Refusal> {
+        if seen.is_none_or(|term| self.applied.lineage().has(term))
+            || base::planted!("serve-an-undone-term")
+        {
+            return Ok(());
+        }
+        // The term may be a successor's, unless a majority still follows this primary.
+        primary.issuer.clone().timestamps(1).await?;
+        Err(Refusal::Undone)
+    }
+
+    async fn enter(&self) -> Result<Primary, Refusal> {
         let primary = || self.primary.borrow().clone();
         match primary() {
             Some(primary) => Ok(primary),
@@ -116,8 +131,14 @@ impl Door {
         }
     }
 
-    async fn await_primary(&self) -> NotPrimary {
+    async fn await_primary(&self) -> Refusal {
         let leader = Box::pin(self.replicas.await_leader(GroupId::ORACLE)).await;
-        NotPrimary(leader.map(|member| member.address))
+        Refusal::NotPrimary(leader.map(|member| member.address))
+    }
+}
+
+impl From<Deposed> for Refusal {
+    fn from(_: Deposed) -> Self {
+        Self::NotPrimary(None)
     }
 }

@@ -2,7 +2,7 @@
 
 use base::ShardId;
 use node::{InitOptions, RecoverError, SplitOrder, Spread};
-use rpc::Method;
+use rpc::{Label, Method};
 use simhost::{DiskImage, Fate, Stream};
 use workload::connection::Connection;
 
@@ -554,7 +554,7 @@ fn a_copy_that_missed_its_own_recovery_and_then_a_childs_gives_no_number_twice()
 
 #[test]
 fn a_coordinator_that_the_restored_oracles_never_knew_gives_no_oid_twice() {
-    tell_catching(&["outlive-a-restore"], async |cluster| {
+    tell(async |cluster| {
         fill(cluster).await;
         let copies = Copies::take(cluster, &[ORACLES, DATA].concat()).await;
         cluster.crash(&["coordinator-1"]);
@@ -572,5 +572,86 @@ fn a_coordinator_that_the_restored_oracles_never_knew_gives_no_oid_twice() {
         let _may_be_refused = old.query("CREATE TABLE old (id int)").await;
         let tables = "SELECT count(*) FROM pg_tables WHERE tablename IN ('a', 'b', 'c')";
         assert_eq!(integers(&mut new, tables).await, [3], "a table was lost");
+    });
+}
+
+/// Copies every folder and adds to every row. The session, at coordinator-2, outlives that restart.
+async fn go_on_from_copies(cluster: &Cluster<'_>) -> (Copies, Connection<Stream>) {
+    fill(cluster).await;
+    let mut old = cluster.connect_through("coordinator-2").await;
+    run(&mut old, "SELECT count(*) FROM t").await;
+    let copies = Copies::take(cluster, &[ORACLES, DATA].concat()).await;
+    add_to_every_row(cluster).await;
+    cluster.crash(&["coordinator-1"]);
+    assert_eq!(integers(&mut old, "SELECT sum(n) FROM t").await, [40]);
+    (copies, old)
+}
+
+async fn restore_behind_coordinator_2(cluster: &Cluster<'_>, copies: Copies) {
+    let others = Vec::from_iter(copies.0.iter().map(|(name, _)| cluster.machine(name)));
+    (cluster.sim.network()).isolate(&cluster.machine("coordinator-2"), &others);
+    copies.put_back(cluster).await;
+    cluster.settled().await;
+}
+
+#[test]
+fn a_coordinator_that_is_cut_off_during_a_restore_gives_no_oid_twice() {
+    tell_catching(&["serve-an-undone-term"], async |cluster| {
+        let (copies, mut old) = go_on_from_copies(cluster).await;
+        run(&mut old, "CREATE TABLE lost (id int)").await;
+        restore_behind_coordinator_2(cluster, copies).await;
+        let mut new = cluster.connect().await;
+        for name in ["a", "b", "c"] {
+            run(&mut new, &format!("CREATE TABLE {name} (id int)")).await;
+        }
+        cluster.sim.network().heal();
+        let outcome = old.query("CREATE TABLE old (id int)").await;
+        let tables = "SELECT count(*) FROM pg_tables WHERE tablename IN ('a', 'b', 'c')";
+        assert_eq!(integers(&mut new, tables).await, [3], "a table was lost");
+        assert!(outcome.is_err(), "the session outlived the restore");
+    });
+}
+
+#[test]
+fn nor_does_its_running_statement_read_the_restored_rows() {
+    const SUMS: &str = "SELECT max(sum) - min(sum) FROM (SELECT sum(n) FROM t \
+        UNION ALL SELECT (SELECT sum(n) FROM t WHERE id > length(it::text)) FROM pg_sleep(40) it) sums";
+    tell_catching(&["read-across-a-restore"], async |cluster| {
+        let (copies, mut old) = go_on_from_copies(cluster).await;
+        let restore = async {
+            cluster.sim.sleep(A_WHILE / 20).await;
+            restore_behind_coordinator_2(cluster, copies).await;
+            cluster.sim.network().heal();
+            // It reaches the shards, and no oracle.
+            cluster.sim.network().intercept(|frame| {
+                let is_relayed = |label| matches!(label, Label::Request(Method::Relay, _));
+                let is_to_oracle =
+                    ORACLES.contains(&frame.to) || rpc::labels(frame.bytes).any(is_relayed);
+                match frame.from == "coordinator-2" && is_to_oracle {
+                    true => Fate::Lose,
+                    false => Fate::Deliver,
+                }
+            });
+        };
+        if let (Ok(answer), ()) = futures_util::future::join(old.query(SUMS), restore).await {
+            assert_eq!(answer.integers().unwrap(), [0], "the snapshot changed");
+        }
+    });
+}
+
+#[test]
+fn an_idle_coordinator_that_the_restored_oracles_never_knew_joins_again() {
+    tell_catching(&["outlive-a-restore"], async |cluster| {
+        fill(cluster).await;
+        let copies = Copies::take(cluster, &[ORACLES, DATA].concat()).await;
+        cluster.crash(&["coordinator-1"]);
+        cluster.start(&["coordinator-2"]);
+        copies.put_back(cluster).await;
+        cluster.settled().await;
+        let _if_it_is_needed = cluster.admin().go_back(|_| true).await;
+        cluster.settled().await;
+        let other = cluster.launch("coordinator-1", cluster.config("coordinator-1"));
+        let map = other.await.unwrap().map().unwrap();
+        assert!(map.nodes().iter().any(|it| it.name == "coordinator-2"));
     });
 }

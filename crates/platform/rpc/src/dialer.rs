@@ -12,26 +12,36 @@ use std::task::ready;
 use std::time::Duration;
 
 use base::network::Connection;
-use base::{Address, Host, Instant, LocalFuture};
+use base::{Host, Instant, LocalFuture};
 use futures_lite::future::or;
 
 /// The longest that a caller waits for its turn at a peer's port.
 pub const MAX_QUEUEING: Duration = Duration::from_secs(30);
 
-#[derive(Default)]
+pub type Dialing = LocalFuture<'static, io::Result<Connection>>;
+
 pub struct Dialer {
+    dial: Box<dyn Fn() -> Dialing>,
     oldest: RefCell<Option<Attempt>>,
 }
 
 struct Attempt {
     began: Instant,
-    outcome: LocalFuture<'static, io::Result<Connection>>,
+    outcome: Dialing,
 }
 
 impl Dialer {
+    /// `dial` makes one attempt.
+    pub fn new(dial: impl Fn() -> Dialing + 'static) -> Self {
+        Self {
+            dial: Box::new(dial),
+            oldest: RefCell::default(),
+        }
+    }
+
     /// If this is dropped, the next call carries on with the oldest attempt.
-    pub async fn connect(&self, host: &Host, to: &Address) -> io::Result<Connection> {
-        let (began, outcome) = (host.now(), host.network().connect(to));
+    pub async fn connect(&self, host: &Host) -> io::Result<Connection> {
+        let (began, outcome) = (host.now(), (self.dial)());
         let oldest = self.oldest.take();
         let Some(oldest) = oldest.filter(|it| began - it.began < MAX_QUEUEING) else {
             self.oldest.replace(Some(Attempt { began, outcome }));

@@ -1,10 +1,12 @@
 //! A node's links to its peers, made when first needed.
 
+use std::io;
 use std::rc::Rc;
 
-use base::{Address, ClusterId, HashMap, Host, SharedCell};
+use base::{Address, ClusterId, HashMap, Host, LocalFuture, SharedCell};
 
 use crate::detour::Detour;
+use crate::dialer::{Dialer, Dialing};
 use crate::pacer::Pacer;
 use crate::relay::{Hop, Lane, Relayed};
 use crate::wire::{Endpoint, Wire};
@@ -18,10 +20,13 @@ struct State {
     pacer: Rc<Pacer>,
     links: SharedCell<HashMap<(Address, Lane), Link>>,
     relays: SharedCell<Box<Relays>>,
+    vetting: Rc<SharedCell<Box<Vetting>>>,
 }
 
 /// Names the nodes that might relay to a peer.
 type Relays = dyn Fn(&Address) -> Vec<Address>;
+/// Says whether a connection that has just been made may be used.
+type Vetting = dyn Fn() -> LocalFuture<'static, bool>;
 
 impl Links {
     pub fn new(host: &Host) -> Self {
@@ -40,6 +45,7 @@ impl Links {
             pacer: Rc::default(),
             links: SharedCell::default(),
             relays: SharedCell::new(Box::new(|_| Vec::new())),
+            vetting: Rc::new(SharedCell::new(Box::new(|| Box::pin(async { true })))),
         }))
     }
 
@@ -51,6 +57,12 @@ impl Links {
     /// Says through which nodes the link to a peer may take a detour. All are tried at once.
     pub fn set_relays(&self, relays: impl Fn(&Address) -> Vec<Address> + 'static) {
         *self.0.relays.borrow_mut() = Box::new(relays);
+    }
+
+    /// From now on, each new connection of a paced or a bulk link waits for `vetting`, and is closed
+    /// if that says no.
+    pub fn set_vetting(&self, vetting: impl Fn() -> LocalFuture<'static, bool> + 'static) {
+        *self.0.vetting.borrow_mut() = Box::new(vetting);
     }
 
     pub fn outages(&self) -> Outages {
@@ -95,12 +107,29 @@ impl Links {
 
     fn new_link(&self, address: &Address, lane: Lane) -> Link {
         let pacer = (lane == Lane::Paced).then(|| self.0.pacer.clone());
-        let wire = Wire::new(self.endpoint(), address, pacer);
+        let wire = Wire::new(self.endpoint(), address, self.dialer(address, lane), pacer);
         let (links, to) = (Rc::downgrade(&self.0), address.clone());
         let candidates =
             move || (links.upgrade()).map_or(Vec::new(), |it| Self(it).ways_to(&to, lane));
         let detour = Some(Detour::around(&wire, &self.endpoint().host, candidates));
         Link { wire, detour }
+    }
+
+    fn dialer(&self, to: &Address, lane: Lane) -> Dialer {
+        let (host, to) = (self.endpoint().host.clone(), to.clone());
+        let vetting = self.0.vetting.clone();
+        Dialer::new(move || -> Dialing {
+            let (connecting, vetting) = (host.network().connect(&to), vetting.clone());
+            if lane == Lane::Quick {
+                return connecting;
+            }
+            Box::pin(async move {
+                let connection = connecting.await?;
+                let is_passed = vetting.borrow()();
+                (is_passed.await.then_some(connection))
+                    .ok_or(io::Error::other("it failed its vetting"))
+            })
+        })
     }
 
     fn ways_to(&self, to: &Address, lane: Lane) -> Vec<Relayed> {

@@ -124,14 +124,19 @@ impl Terms {
 }
 
 impl Wire {
-    pub fn new(endpoint: &Endpoint, to: &Address, pacer: Option<Rc<Pacer>>) -> Self {
+    pub fn new(
+        endpoint: &Endpoint,
+        to: &Address,
+        dialer: Dialer,
+        pacer: Option<Rc<Pacer>>,
+    ) -> Self {
         pacer.iter().for_each(|it| it.add_peer());
         Self(Rc::new(State {
             outbox: Outbox::new(endpoint.host.limits()),
             endpoint: endpoint.clone(),
             pacer,
             address: to.clone(),
-            dialer: Dialer::default(),
+            dialer,
             calls: SharedCell::default(),
             last_call: Cell::new(0),
             connection: Cell::new(Phase::Unused),
@@ -291,10 +296,7 @@ impl State {
     }
 
     async fn converse(&self) -> io::Result<()> {
-        let connection = self
-            .dialer
-            .connect(&self.endpoint.host, &self.address)
-            .await?;
+        let connection = self.dialer.connect(&self.endpoint.host).await?;
         shun_if_barred(&*connection.incoming)?;
         let outgoing = connection.outgoing;
         let pacer = self.pacer.as_deref();

@@ -17,7 +17,7 @@ use super::batches::{Batch, Gathered};
 use super::{CALL_TIMEOUT, Client, State};
 use crate::format::MAX_ITEM_BYTES;
 use crate::protocol::{
-    Ask, AwaitReceipt, Commit, Conflicts, Decide, Decided, NotPrimary, Progress, Proposal, Reply,
+    Ask, AwaitReceipt, Commit, Conflicts, Decide, Decided, Progress, Proposal, Refusal, Reply,
     Summarize,
 };
 use crate::{Answer, Decision, NoTicket, Outcome, Recorded, Ticket, Unavailable, Verdict};
@@ -227,6 +227,7 @@ impl State {
             watermark: appends.watermark,
             spares,
             receipt: 0,
+            seen: self.seen(),
         });
         let ask = async |primary: &Link| {
             sent.set(self.host.now());
@@ -234,6 +235,7 @@ impl State {
         };
         let (mut decided, generation) = self.ask_primary(ask).await?;
         self.note_position(decided.position);
+        self.note_term(generation, decided.spares);
         decided.spares.first.generation = generation;
         (self.spares.borrow_mut()).refill(decided.spares, spares, sent.get());
         for verdict in &mut decided.verdicts {
@@ -284,7 +286,9 @@ impl State {
             Ok(matches!(progress?, Progress::Committed(it) if it.covers(entry)))
         };
         let is_committed: Result<bool, CallError> = or(by_standby, by_primary).await;
-        Ok(is_committed?.then_some(decided).ok_or(NotPrimary(None)))
+        Ok(is_committed?
+            .then_some(decided)
+            .ok_or(Refusal::NotPrimary(None)))
     }
 
     async fn ask(&self, request: Ask) -> Result<Vec<Option<Answer>>, Unavailable> {

@@ -8,7 +8,7 @@ mod batches;
 mod decisions;
 mod spares;
 
-use std::cell::Cell;
+use std::cell::{Cell, OnceCell};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -21,8 +21,9 @@ use self::batches::{Batches, Gathered};
 use self::decisions::Appends;
 pub use self::spares::SPARE_LIFE;
 use self::spares::Spares;
+use crate::lineage::{LatestTerm, TermId};
 use crate::protocol::{
-    Ask, ChangeCatalog, Grant, LeapCatalog, NotPrimary, Reply, Second, Timestamps,
+    Ask, ChangeCatalog, Grant, LeapCatalog, Refusal, Reply, Second, Timestamps,
     UnconfirmedTimestamps,
 };
 use crate::{CatalogEpoch, Stamp};
@@ -61,6 +62,7 @@ struct State {
     spares: SharedCell<Spares>,
     /// The highest committed position of the oracle's log that a reply has named.
     position: Cell<Position>,
+    latest_term: OnceCell<LatestTerm>,
 }
 
 /// How many timestamps a batch asks for. The reply is the first.
@@ -87,7 +89,29 @@ impl Client {
             questions: Batches::new(),
             spares: SharedCell::default(),
             position: Cell::default(),
+            latest_term: OnceCell::new(),
         }))
+    }
+
+    /// Has this process restart once the oracles turn out to have been put back from a backup, before
+    /// it can act on anything that it has cached. A restore breaks every connection, so each new one
+    /// to a shard waits for a timestamp: a running statement might otherwise never ask for one.
+    pub fn restart_if_restored(&self, latest_term: LatestTerm) {
+        assert!(
+            self.0.latest_term.set(latest_term).is_ok(),
+            "it is set once"
+        );
+        let client = Rc::downgrade(&self.0);
+        self.0.links.set_vetting(move || {
+            let client = client.upgrade().filter(|it| it.seen().is_some());
+            let client = client.filter(|_| !base::planted!("read-across-a-restore"));
+            Box::pin(async move {
+                match client {
+                    Some(client) => Self(client).now().await.is_ok(),
+                    None => true,
+                }
+            })
+        });
     }
 
     /// A timestamp above all that were issued, to anyone, before this call.
@@ -175,11 +199,15 @@ impl State {
     async fn timestamps(&self, count: u32) -> Result<Stamp, Unavailable> {
         let spares = self.spares.borrow().wanted(self.host.now());
         let fetch = async |primary: &Link| self.fetch(primary, count + spares).await;
-        let (Grant { mut first, is_full }, generation) = self.ask_primary(fetch).await?;
-        first.generation = generation;
+        let (grant, generation) = self.ask_primary(fetch).await?;
+        self.note_term(generation, grant);
+        let first = Stamp {
+            generation,
+            ..grant.first
+        };
         let rest = Grant {
             first: first.plus(count),
-            is_full,
+            ..grant
         };
         self.spares
             .borrow_mut()
@@ -187,10 +215,19 @@ impl State {
         Ok(first)
     }
 
+    fn seen(&self) -> Option<TermId> {
+        self.latest_term.get()?.of(self.links.generation().get())
+    }
+
+    fn note_term(&self, generation: Generation, grant: Grant) {
+        (self.latest_term.get()).inspect(|latest| latest.note(generation, grant.term));
+    }
+
     /// Asks the primary and one standby at once, which takes one round trip where asking the primary
     /// alone takes two. If the standby does not second the primary in good time, it does that too.
     async fn fetch(&self, primary: &Link, count: u32) -> Result<Reply<Grant>, CallError> {
-        let (confirmed, turn) = (Timestamps { count }, self.standby.get());
+        let seen = self.seen();
+        let (confirmed, turn) = (Timestamps { count, seen }, self.standby.get());
         let do_without = async || {
             base::rare!("oracle: a batch goes without its standby");
             self.standby.set(turn + 1);
@@ -200,7 +237,7 @@ impl State {
             return do_without().await;
         };
         let confirmation = standby.call(&Second, CALL_TIMEOUT);
-        let request = UnconfirmedTimestamps { count };
+        let request = UnconfirmedTimestamps { count, seen };
         let (first, claim) = match primary.call(&request, CALL_TIMEOUT).await? {
             Ok((first, _)) if base::planted!("trust-unconfirmed-oracle-batch") => {
                 return Ok(Ok(first));
@@ -239,12 +276,20 @@ impl State {
             let latest = self.links.generation();
             let generation = latest.get();
             let hint = match ask(&asked).await {
-                Ok(Ok(_)) if !self.is_heeded(&asked) || generation < latest.get() => None,
+                Ok(Ok(_) | Err(Refusal::Undone))
+                    if !self.is_heeded(&asked) || generation < latest.get() =>
+                {
+                    None
+                }
                 Ok(Ok(answer)) => {
                     self.primary.replace(asked);
                     return Ok((answer, generation));
                 }
-                Ok(Err(NotPrimary(hint))) => hint,
+                Ok(Err(Refusal::NotPrimary(hint))) => hint,
+                Ok(Err(Refusal::Undone)) => {
+                    tracing::warn!("restarting, since the cluster has been restored from a backup");
+                    self.host.restart()
+                }
                 Err(_) => {
                     unreachable = Some(asked.address().clone());
                     None

@@ -52,7 +52,7 @@ impl Spares {
     }
 
     /// Takes in as many as were [wanted](Self::wanted). Their life is counted from `issued`.
-    pub fn refill(&mut self, Grant { first, is_full }: Grant, count: u32, issued: Instant) {
+    pub fn refill(&mut self, Grant { first, is_full, .. }: Grant, count: u32, issued: Instant) {
         let age = |stamp: Stamp| (stamp.generation, stamp.timestamp);
         let expiry = issued + SPARE_LIFE;
         let run = |next, count| Run {

@@ -13,7 +13,7 @@ use super::tail::{Step, Tail};
 use crate::draws::{Draw, MAX_DRAW_BYTES};
 use crate::format::{Command, MAX_ITEM_BYTES, Record, Records};
 use crate::machine::Applied;
-use crate::protocol::{Answers, Ask, Decide, Decided, Grant, LatestDraw, Progress, Proposal};
+use crate::protocol::{Answers, Ask, Decide, Decided, LatestDraw, Progress, Proposal};
 use crate::receipts::Receipts;
 use crate::{Recorded, Stamp, Ticket, Verdict};
 
@@ -64,6 +64,7 @@ impl Decider {
             watermark,
             spares,
             receipt,
+            seen: _,
         } = request;
         let changes_catalog =
             |it: &&Proposal| it.commit.as_ref().is_some_and(|it| it.changes_catalog);
@@ -76,10 +77,8 @@ impl Decider {
 
         // Nothing may be awaited between taking the timestamps and appending their records.
         let (verdicts, records) = self.stamp(&proposals, first);
-        let spares = Grant {
-            first: Stamp::new(Timestamp(first.0 + count), self.issuer.catalog()),
-            is_full: self.applied.is_full(),
-        };
+        let spares = Stamp::new(Timestamp(first.0 + count), self.issuer.catalog());
+        let spares = self.applied.grant(spares);
         self.log(positions, &records, watermark.min(Ticket(first)));
         let entry = self
             .leadership

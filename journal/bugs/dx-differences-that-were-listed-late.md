@@ -1,6 +1,6 @@
 # DX. Some rare SQL differs from PostgreSQL 15 in ways that were not listed when the promise was made
 
-Status: open; most of the silent ones are mended
+Status: open; the silent ones are mended
 
 **How it showed.** Promise 45 allows only the differences that [the SQL reference](../../docs/reference/sql.md) listed at `d6066e1`, and has whatever is missing refused with `0A000`. Comparing with PostgreSQL has found more since.
 They were added to that page, which mends none of them. `git diff d6066e1 c5f4d421 -- docs/compatibility.md` shows them all, among the rewordings. They are of three kinds.
@@ -23,7 +23,7 @@ A write, a `FETCH` or an `EXECUTE` that may set `TimeZone` or `IntervalStyle` ke
 `LIKE` gives PostgreSQL's names to the indexes that it copies.
 
 **What stays.** The clear errors. The SQL that PostgreSQL refuses and that has one plain meaning here, such as `0x10`: refusing it would break programs and stored views, and mend no answer.
-One still gives another result: a locking clause beside its own statement's changes.
+None gives another result, now that [a locking clause passes over its own statement's changes](dx-lock-beside-own-changes.md).
 
 **Test.** `in_use.slt`, `format_type.slt` and `copied_indexes.slt` in `tests/sql/postgres`. `tests/sql/ledgerline/differences.slt` has what stays.
 

@@ -79,7 +79,7 @@ pub fn survey(root: &Root, plan_context: &mut PlanContext) {
         Root::Load(_) | Root::Explain(_) | Root::Utility => {}
     }
     (plan_context.goes_row_by_row, plan_context.may_restyle) = (
-        survey.has_interplay || survey.may_restyle,
+        plan_context.goes_row_by_row || survey.has_interplay || survey.may_restyle,
         survey.may_restyle,
     );
 }

@@ -180,7 +180,11 @@ impl Context<'_> {
     async fn give_rows(&self, root: &Root, sink: &mut impl RowSink) -> Result<CommandTag, Failure> {
         let parameters = &self.run.parameters;
         Ok(match root {
-            Root::Write(write) => self.write(write, parameters, sink).await?,
+            Root::Write(write) => {
+                let (tag, mut superseded) = self.write(write, parameters, sink).await?;
+                superseded.reveal(self, usize::MAX);
+                tag
+            }
             Root::Query(query) => {
                 let (mut stream, mut count) = (Stream::open(query, parameters), 0);
                 while let Some(rows) = stream.next(self).await? {

@@ -142,7 +142,16 @@ impl Graph {
     }
 
     pub fn may_start(&self, member: usize) -> bool {
-        self.members[member].kind == JoinKind::Inner && self.members[member].bindings.is_empty()
+        self.members[member].kind == JoinKind::Inner
+            && self.members[member].bindings.is_empty()
+            && self.requires[member].is_empty()
+    }
+
+    /// Has each of `members` joined after the one before it.
+    pub fn keep_in_order(&mut self, members: &[usize]) {
+        for pair in members.windows(2) {
+            self.requires[pair[1]].extend([pair[0]]);
+        }
     }
 
     pub fn may_follow(&self, joined: &[usize], member: usize) -> bool {

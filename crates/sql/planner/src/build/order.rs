@@ -55,12 +55,14 @@ impl Planner {
                 },
             )
         } else {
-            let graph = Graph::new(region.members.clone(), conditions.clone());
+            let mut graph = Graph::new(region.members.clone(), conditions.clone());
+            let in_order = self.members_in_order(region);
+            graph.keep_in_order(&in_order);
             let starts = (0..graph.members.len())
                 .filter(|&it| graph.may_start(it))
                 .collect();
             let mut choices = vec![self.search(graph, starts, &demand)];
-            for place in 0..region.members.len() {
+            for place in (0..region.members.len()).filter(|_| in_order.len() < 2) {
                 if let Some(graph) = self.led_by_semi_join(region, place, &conditions) {
                     choices.push(self.search(graph, vec![place], &demand));
                 }
@@ -68,6 +70,19 @@ impl Planner {
             cheapest(choices, &demand.need)
         };
         self.filter(built, &volatile)
+    }
+
+    /// The members that must be read in the order in which they were written, since a lock passes over
+    /// the rows of a write that is read before it.
+    fn members_in_order(&mut self, region: &Region) -> Vec<usize> {
+        if !self.uses.locks_what_it_writes() || !self.plan_context.has_writes() {
+            return Vec::new();
+        }
+        let has_effects = |&place: &usize| {
+            let built = self.build(&region.members[place].shaped.tree, Demand::default());
+            built.node.has_effects
+        };
+        (0..region.members.len()).filter(has_effects).collect()
     }
 
     /// The same region, but with the distinct values that a semi join offers as an inner member.

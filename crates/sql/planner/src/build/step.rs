@@ -66,7 +66,10 @@ impl Search<'_> {
         let partners = (lookup.as_ref().map(|it| it.rows.estimate))
             .or(whole.as_ref().map(|it| it.rows.estimate.filtered(linking)))
             .map_or(1.0, |it| it.rows);
-        let may_turn = kind.gives_pairs() && !is_sorted;
+        let must_follow = whole.as_ref().is_some_and(|it| it.rows.node.has_effects)
+            && planner.uses.locks_what_it_writes()
+            && planner.plan_context.has_writes();
+        let may_turn = kind.gives_pairs() && !is_sorted && !must_follow;
         let ways = match (lookup, whole) {
             (Some(lookup), Some(whole)) if lookup.may_turn_to(&whole) => {
                 let mut estimate = so_far.looking_up(lookup.cost(kind));

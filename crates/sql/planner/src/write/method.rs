@@ -1,7 +1,7 @@
 //! Chooses how a write is carried out.
 
 use binder::algebra::{Lock, LockStrength, LockTarget, LockWait, Relation};
-use binder::{Choice, Insertion, WriteKind};
+use binder::{Choice, Deed, Insertion, WriteKind};
 use catalog::Table;
 use types::{
     Action, Assignment, Direction, Echo, Expr, Mutation, Nulls, Operation, SortKey, Value,
@@ -24,6 +24,8 @@ impl Planner {
         let draws_keys = matches!(&kind, WriteKind::Insert(it) if it.draws_keys);
         let target = Target::new(&table, self.catalog(), draws_keys);
         let overlap = self.uses.overlap(table.oid);
+        self.plan_context.goes_row_by_row |=
+            self.locks_between_changes(&kind, returning.as_deref(), overlap);
         let changing = |choice, assignments| Changing {
             target: &target,
             choice,
@@ -71,6 +73,31 @@ impl Planner {
         let blind_method = blind_method.filter(|it| write.may_mutate_blind(&it.mutate));
         write.blind_method = blind_method.map(Box::new);
         Ok(write)
+    }
+
+    /// Whether a locking clause may run on a write's table between two of the rows that it changes.
+    /// It passes over those that have been changed by then, so batches would show.
+    fn locks_between_changes(
+        &self,
+        kind: &WriteKind,
+        returning: Option<&[Expr]>,
+        overlap: Overlap,
+    ) -> bool {
+        let may_lock = |it: &Expr| has_subquery(it) && self.must_run(it);
+        let is_in_step = overlap.is_locked_in_step || returning.into_iter().flatten().any(may_lock);
+        let deed_may_lock = |deed: &Deed| match deed {
+            Deed::Insert(values) | Deed::Update(_, values) => values.iter().any(may_lock),
+            Deed::Delete => false,
+        };
+        overlap.is_locked
+            && match kind {
+                WriteKind::Insert(it) => it.on_conflict.iter().any(|it| it.resolution.is_some()),
+                WriteKind::Update(_, all) => is_in_step || all.iter().any(|it| may_lock(&it.value)),
+                WriteKind::Delete(_) => is_in_step,
+                WriteKind::Merge(_, it) => {
+                    is_in_step || may_lock(&it.choice) || it.deeds.iter().any(deed_may_lock)
+                }
+            }
     }
 
     fn insert(&mut self, insertion: Insertion, table: &Table) -> Planned<Insert> {

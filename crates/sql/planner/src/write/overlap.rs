@@ -12,6 +12,8 @@ pub struct Overlap {
     pub is_read: bool,
     /// By a locking clause, which is such a read, and would be given the newest version of each row.
     pub is_locked: bool,
+    /// By a locking clause that may run again after each row that is changed.
+    pub is_locked_in_step: bool,
     /// By another write, which must not change the same rows.
     pub is_written: bool,
 }
@@ -28,6 +30,7 @@ struct Count {
     /// How many of those choose the rows of an UPDATE or a DELETE.
     choices: usize,
     is_locked: bool,
+    is_locked_in_step: bool,
     writes: usize,
 }
 
@@ -35,20 +38,24 @@ impl Uses {
     pub fn of(work: &mut Work, nested: &mut Nested) -> Self {
         let mut uses = Self::default();
         match work {
-            Work::Select(query) | Work::Declare(query, _) => uses.add_query(query),
+            Work::Select(query) | Work::Declare(query, _) => uses.add_query(query, true),
             Work::Write(write) => uses.add_write(write),
             Work::Load(_) | Work::Utility => {}
         }
         for table in &mut nested.common_tables {
             match &mut table.body {
-                CommonTableBody::Query(query) => uses.add_query(query),
+                CommonTableBody::Query(query) => uses.add_query(query, !table.slots.is_empty()),
                 CommonTableBody::Write(write) => uses.add_write(write),
             }
         }
         for subquery in &mut nested.subqueries {
-            uses.add_query(&mut subquery.relation);
+            uses.add_query(&mut subquery.relation, !subquery.slots.is_empty());
         }
         uses
+    }
+
+    pub(crate) fn locks_what_it_writes(&self) -> bool {
+        self.tables.values().any(|it| it.is_locked && it.writes > 0)
     }
 
     pub(super) fn overlap(&self, table: Oid) -> Overlap {
@@ -57,6 +64,7 @@ impl Uses {
             .map_or_else(Overlap::default, |count| Overlap {
                 is_read: count.scans > count.choices,
                 is_locked: count.is_locked,
+                is_locked_in_step: count.is_locked_in_step,
                 is_written: count.writes > 1,
             })
     }
@@ -68,22 +76,28 @@ impl Uses {
             write.kind,
             WriteKind::Update(..) | WriteKind::Delete(_)
         ));
-        self.add_query(write.source_mut());
+        self.add_query(write.source_mut(), false);
     }
 
-    fn add_query(&mut self, query: &mut Relation) {
-        let mut unseen = vec![query];
-        while let Some(relation) = unseen.pop() {
+    /// A query `is_in_step` if it may run between the rows of a write.
+    fn add_query(&mut self, query: &mut Relation, is_in_step: bool) {
+        let mut unseen = vec![(query, is_in_step)];
+        while let Some((relation, is_in_step)) = unseen.pop() {
+            let mut is_lateral = false;
             match relation {
                 Relation::Scan(table) => self.tables.entry(table.oid).or_default().scans += 1,
                 Relation::Lock(lock) => {
                     for target in &lock.targets {
-                        self.tables.entry(target.table.oid).or_default().is_locked = true;
+                        let count = self.tables.entry(target.table.oid).or_default();
+                        count.is_locked = true;
+                        count.is_locked_in_step |= is_in_step;
                     }
                 }
+                Relation::Join(join) => is_lateral = !join.bindings.is_empty(),
                 _ => {}
             }
-            unseen.extend(relation.inputs_mut());
+            let inputs = relation.inputs_mut().into_iter().enumerate();
+            unseen.extend(inputs.map(|(side, it)| (it, is_in_step || is_lateral && side > 0)));
         }
     }
 }

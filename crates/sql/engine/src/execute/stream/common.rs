@@ -12,7 +12,7 @@ use super::sets::Seen;
 use super::{Pulled, Source, Stream, pick};
 use crate::execute::evaluate::with_slots;
 use crate::execute::memory::MemoryReservation;
-use crate::execute::write::{Field, LateRows};
+use crate::execute::write::{Field, LateRows, Superseded};
 use crate::execute::{Context, Parameters, Row};
 use crate::{Failure, ResultColumn, RowSink};
 
@@ -24,6 +24,8 @@ pub struct Spool {
     rows: Vec<Row>,
     /// In a blind transaction, the rows that are yet to come. `rows` has nulls for what is not known.
     late: LateRows,
+    /// Those of a write's rows that nothing has read yet.
+    superseded: Superseded,
     reservation: MemoryReservation,
 }
 
@@ -43,7 +45,9 @@ impl Spool {
         match &table.body {
             CommonBody::Query(node) => self.rest = Some(Stream::open(node, &parameters)),
             CommonBody::Write(write) => {
-                Box::pin(cx.write(write, &parameters, &mut Filling(self, cx))).await?;
+                (_, self.superseded) =
+                    Box::pin(cx.write(write, &parameters, &mut Filling(self, cx))).await?;
+                self.superseded.withhold(cx);
             }
         }
         Ok(())
@@ -102,7 +106,9 @@ impl Context<'_> {
         for (index, table) in self.run.plan_context.common_tables.iter().enumerate().rev() {
             if let CommonBody::Write(_) = table.body {
                 let spool = self.run.kept.spool(index, &[]);
-                (spool.lock().await.start(self, index, Row::new())).await?;
+                let spool = &mut *spool.lock().await;
+                spool.start(self, index, Row::new()).await?;
+                spool.superseded.reveal(self, usize::MAX);
             }
         }
         Ok(())
@@ -152,6 +158,7 @@ impl Source for Sharing {
         }
         if self.given == spool.rows.len() {
             let Some(rest) = &mut spool.rest else {
+                spool.superseded.reveal(cx, usize::MAX);
                 return Ok(None);
             };
             match rest.take(cx, wanted).await? {
@@ -159,9 +166,12 @@ impl Source for Sharing {
                 None => spool.rest = None,
             }
         }
-        let rows = spool.rows[self.given..].iter().take(wanted);
+        let rows = spool.rows[self.given..]
+            .iter()
+            .take(wanted.min(cx.step_rows()));
         let rows: Vec<_> = rows.map(|row| pick(row, &common.columns)).collect();
         self.given += rows.len();
+        spool.superseded.reveal(cx, self.given);
         Ok(Some(rows))
     }
 }

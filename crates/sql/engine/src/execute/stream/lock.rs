@@ -272,6 +272,9 @@ async fn lock_keys(
     drop(txn);
     let mut written = written.map_err(|error| cx.failure_in(table, error))?;
     cx.note_explicit_lock();
+    for (_, answer) in (keys.iter().zip(&mut written)).filter(|it| cx.has_superseded(it.0)) {
+        *answer = Written::Skipped;
+    }
     let is_overwritten = |(key, it): &(&Key, &mut Written)| {
         **it != Written::Skipped && cx.has_overwritten(key) && !base::planted!("lock-own-changes")
     };

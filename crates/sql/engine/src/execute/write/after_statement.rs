@@ -22,6 +22,8 @@ pub struct AfterStatementQueue {
     held_changes: HashMap<Key, HeldChange>,
     /// For each table that it locks and no longer holds back from, the rows that it has changed.
     overwritten: HashMap<TableId, HashSet<Key>>,
+    /// The rows that its locking clauses pass over.
+    pub(super) superseded: HashSet<Key>,
     pub(super) departures: Vec<Departure>,
     /// Those whose parents may be missing.
     pub(super) doubtful: Vec<Link>,

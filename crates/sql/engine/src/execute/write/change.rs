@@ -191,7 +191,7 @@ impl<S: RowSink> Writer<'_, '_, S> {
                     }
                     row.extend(joined);
                 } else {
-                    self.write.target.delete(&row, &mut self.effects)?;
+                    self.delete(&row)?;
                 }
                 self.count(row);
                 self.cx.breathe(1);
@@ -225,6 +225,13 @@ impl<S: RowSink> Writer<'_, '_, S> {
             new[column] = value;
         }
         let new = self.cx.services().admit(target, new)?;
+        self.supersede(old)?;
         target.update(old, new, &mut self.effects)
+    }
+
+    /// Deletes a locked row.
+    pub(super) fn delete(&mut self, old: &[Value]) -> Result<(), SqlError> {
+        self.supersede(old)?;
+        self.write.target.delete(old, &mut self.effects)
     }
 }

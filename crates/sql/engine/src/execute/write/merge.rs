@@ -81,7 +81,7 @@ impl<S: RowSink> Writer<'_, '_, S> {
         self.cx.touch(&self.table().key_of(old))?;
         match deed {
             Deed::Update(columns, _) => drop(self.update(old, columns, values)?),
-            _ => target.delete(old, &mut self.effects)?,
+            _ => self.delete(old)?,
         }
         Ok(())
     }

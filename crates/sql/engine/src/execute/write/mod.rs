@@ -4,6 +4,9 @@
 //! not written before, unless they lock. That covers most. Otherwise, if it reads what it writes, its
 //! changes are *held back* until it has read everything. A large write that would hold back only for
 //! the sake of its locks sends its changes after all, and notes which rows it has *overwritten*.
+//!
+//! As in PostgreSQL, a locking clause passes over the rows that its statement has *superseded*: updated
+//! or deleted by then. One that only feeds a join counts as having run before the join's first row.
 
 mod after_statement;
 mod change;
@@ -14,6 +17,7 @@ mod load;
 mod merge;
 mod pace;
 mod references;
+mod superseded;
 mod upsert;
 
 use std::mem;
@@ -30,6 +34,7 @@ pub use deferred::Deferred;
 pub(super) use late::Field;
 pub use late::LateRows;
 pub use load::Loader;
+pub(super) use superseded::Superseded;
 
 use self::pace::Pace;
 use super::{Context, Parameters, Row, Stream};
@@ -45,7 +50,7 @@ impl Context<'_> {
         write: &Write,
         parameters: &Parameters,
         sink: &mut impl RowSink,
-    ) -> Result<CommandTag, Failure> {
+    ) -> Result<(CommandTag, Superseded), Failure> {
         let mut writer = Writer {
             cx: self,
             write,
@@ -56,6 +61,7 @@ impl Context<'_> {
             to_return: Vec::new(),
             pace: Pace::default(),
             count: 0,
+            superseded: Superseded::default(),
         };
         match &write.method {
             Method::Insert(insert) => writer.insert(insert).await?,
@@ -68,7 +74,7 @@ impl Context<'_> {
             self.retain(writer.effects.arrivals.size_bytes())?;
         }
         writer.send_all().await?;
-        Ok((write.tag)(writer.count))
+        Ok(((write.tag)(writer.count), writer.superseded))
     }
 
     /// Returns the answers to the first round. Parents that are missing are looked for again later.
@@ -180,6 +186,7 @@ struct Writer<'a, 'c, S> {
     to_return: Vec<Row>,
     pace: Pace,
     count: u64,
+    superseded: Superseded,
 }
 
 impl<'a, S: RowSink> Writer<'a, '_, S> {

@@ -13,7 +13,7 @@ use std::rc::Rc;
 
 pub use compaction_filter::CompactionFilter;
 pub use log::{Durability, Entry, Log, LogChange, Recovered};
-pub use store::{Batch, Change, Space, Store, Stretch, View, Visitor};
+pub use store::{Batch, Change, SharedStore, Space, Store, Stretch, View, Visitor};
 
 /// One node's log and store.
 #[derive(Clone)]

@@ -1,6 +1,7 @@
 //! One ordered store shared by all the Raft groups of a node, each seeing only its own keys.
 
 use std::ops::{ControlFlow, Range};
+use std::rc::Rc;
 use std::sync::Arc;
 
 use base::{Direction, GroupId, LocalFuture};
@@ -71,8 +72,14 @@ pub trait View {
     }
 }
 
+/// Makes a handle on a store, on the thread that is to use it.
+pub type SharedStore = Box<dyn FnOnce() -> Rc<dyn Store> + Send>;
+
 /// As a [`View`], a store shows every batch written so far.
 pub trait Store: View {
+    /// The same store, for another thread. Only one thread at a time may write a group's rows.
+    fn share(&self) -> SharedStore;
+
     /// Applies `batch`, all or none. It is visible at once, and durable only after a flush.
     fn write(&self, batch: &Batch) -> Result<(), DiskError>;
 

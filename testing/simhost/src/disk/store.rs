@@ -4,13 +4,17 @@
 
 use std::collections::BTreeMap;
 use std::ops::{Bound, ControlFlow};
+use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use base::{GroupId, LocalFuture};
 use bytes::Bytes;
 use imbl::OrdMap;
-use storage::{Batch, Change, CompactionFilter, DiskError, Space, Store, Stretch, View, Visitor};
+use send_wrapper::SendWrapper;
+use storage::{
+    Batch, Change, CompactionFilter, DiskError, SharedStore, Space, Store, Stretch, View, Visitor,
+};
 
 use super::sifted::{Compactions, Reason, Sifted};
 use super::{DiskFault, FLUSH_LATENCY_IN_SYNCS, Handle};
@@ -190,6 +194,11 @@ impl View for Handle {
 }
 
 impl Store for Handle {
+    fn share(&self) -> SharedStore {
+        let handle = SendWrapper::new(self.clone());
+        Box::new(move || Rc::new(handle.take()))
+    }
+
     fn write(&self, batch: &Batch) -> Result<(), DiskError> {
         if !self.is_stale() {
             self.check(DiskFault::Full)?;

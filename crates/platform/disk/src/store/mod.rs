@@ -20,16 +20,18 @@ mod options;
 mod run;
 mod sifter;
 
-use std::cell::RefCell;
 use std::iter;
 use std::path::Path;
-use std::sync::Arc;
+use std::rc::Rc;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::thread::{self, JoinHandle};
 
 use base::{GroupId, LocalFuture};
 use bytes::Bytes;
 use rocksdb::ReadOptions;
-use storage::{Batch, Change, CompactionFilter, DiskError, Space, Store, Stretch, View, Visitor};
+use storage::{
+    Batch, Change, CompactionFilter, DiskError, SharedStore, Space, Store, Stretch, View, Visitor,
+};
 
 use self::backlog::Backlog;
 use self::database::Database;
@@ -46,9 +48,11 @@ use crate::worker::{Work, Worker};
 /// The run being filled stays in the processor's cache, and a scan can sort it in a moment.
 const FULL_RUN_BYTES: usize = 128 << 10;
 
-pub struct RocksStore {
+pub struct RocksStore(Arc<Shared>);
+
+struct Shared {
     database: Arc<Database>,
-    filling: RefCell<Run>,
+    filling: Mutex<Run>,
     backlog: Arc<Backlog>,
     merger: Option<JoinHandle<()>>,
     flusher: Worker<()>,
@@ -68,24 +72,31 @@ impl RocksStore {
         let sifter = Sifter::start(database.clone()).map_err(|error| failure(path, error))?;
         let (merger, merged) = (thread::Builder::new().name("merge".into()), backlog.clone());
         let merger = merger.spawn(move || merged.keep_merging());
-        Ok(Self {
+        Ok(Self(Arc::new(Shared {
             database,
-            filling: RefCell::default(),
+            filling: Mutex::default(),
             backlog,
             merger: Some(merger.map_err(|error| failure(path, error))?),
             flusher,
             _sifter: sifter,
             read_options: ReadOptions::default(),
-        })
+        })))
+    }
+}
+
+impl Shared {
+    fn filling(&self) -> MutexGuard<'_, Run> {
+        self.filling.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     /// Hands over whatever is in the run that is being filled.
     fn seal(&self) {
-        if self.filling.borrow().is_empty() {
+        let mut filling = self.filling();
+        if filling.is_empty() {
             return;
         }
-        let sealed = (self.filling).replace_with(|run| Run::as_large_as(iter::once(&*run)));
-        if self.backlog.push(sealed) {
+        let next = Run::as_large_as(iter::once(&*filling));
+        if self.backlog.push(std::mem::replace(&mut filling, next)) {
             // If it fails, so does the next write.
             drop(self.flusher.submit(()));
         }
@@ -97,7 +108,7 @@ impl RocksStore {
     }
 }
 
-impl Drop for RocksStore {
+impl Drop for Shared {
     fn drop(&mut self) {
         self.backlog.close();
         drop(self.merger.take().map(JoinHandle::join));
@@ -106,22 +117,27 @@ impl Drop for RocksStore {
 
 impl View for RocksStore {
     fn get(&self, group: GroupId, space: Space, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
-        let (key, filling) = (Prefix::new(group, space).join(key), self.filling.borrow());
-        let recent = self.backlog.read(|sealed| {
+        let (key, filling) = (Prefix::new(group, space).join(key), self.0.filling());
+        let recent = self.0.backlog.read(|sealed| {
             let runs = iter::once(&*filling).chain(sealed.iter().rev().map(Arc::as_ref));
             run::find(runs, &key).map(|update| update.value.map(Bytes::copy_from_slice))
         });
-        recent.map_or_else(|| self.database.get(&self.read_options, &key), Ok)
+        recent.map_or_else(|| self.0.database.get(&self.0.read_options, &key), Ok)
     }
 
     fn walk(&self, stretch: Stretch<'_>, visitor: &mut Visitor<'_>) -> Result<(), DiskError> {
-        self.frozen().walk(stretch, visitor)
+        self.0.frozen().walk(stretch, visitor)
     }
 }
 
 impl Store for RocksStore {
+    fn share(&self) -> SharedStore {
+        let shared = self.0.clone();
+        Box::new(move || Rc::new(Self(shared)))
+    }
+
     fn write(&self, batch: &Batch) -> Result<(), DiskError> {
-        let mut filling = self.filling.borrow_mut();
+        let mut filling = self.0.filling();
         for (group, space, change) in batch.changes() {
             let prefix = Prefix::new(group, space);
             let (key, value) = match change {
@@ -137,32 +153,33 @@ impl Store for RocksStore {
         let is_full = filling.size_bytes() >= FULL_RUN_BYTES;
         drop(filling);
         if is_full {
-            self.seal();
+            self.0.seal();
         }
-        self.backlog.wait_for_room()
+        self.0.backlog.wait_for_room()
     }
 
     fn has_room(&self) -> bool {
-        self.backlog.has_room()
+        self.0.backlog.has_room()
     }
 
     fn has_room_to_spare(&self) -> bool {
-        self.backlog.has_room_to_spare()
+        self.0.backlog.has_room_to_spare()
     }
 
     fn sift(&self, group: GroupId, compaction_filter: Arc<dyn CompactionFilter>) {
-        self.database
+        self.0
+            .database
             .compaction_filters
             .set(group, compaction_filter);
     }
 
     fn freeze(&self) -> Box<dyn View + Send + Sync> {
-        Box::new(self.frozen())
+        Box::new(self.0.frozen())
     }
 
     fn flush(&self) -> LocalFuture<'static, Result<(), DiskError>> {
-        self.seal();
-        self.flusher.submit(())
+        self.0.seal();
+        self.0.flusher.submit(())
     }
 }
 

@@ -138,6 +138,10 @@ impl Args {
         match applicant.standing()? {
             Standing::Missing | Standing::Foreign => Ok(()),
             _ if !applicant.distrusts(&token)? => Ok(()),
+            _ if applicant.has_outlived(&token)? => {
+                tracing::info!("ignoring the join token, whose authority has been replaced");
+                Ok(())
+            }
             _ if role == Role::Coordinator && !applicant.has_authority() => Ok(fs::remove_file(
                 applicant.folder.join(files::NODE.certificate),
             )?),
@@ -160,6 +164,10 @@ impl Args {
     fn valid_token(&self, applicant: &Applicant) -> anyhow::Result<Token> {
         match self.token()? {
             Some(token) if token.has_expired() => Err(tls::Error::ExpiredToken.into()),
+            Some(token) if applicant.has_outlived(&token)? => bail!(
+                "the join token is of an authority that has been replaced\n\
+                 hint: make another: ledgerline token"
+            ),
             Some(token) => Ok(token),
             None => bail!(
                 "{} holds no valid certificate, and there is no join token to get one with\n\

@@ -78,7 +78,7 @@ fn verdict(status: &ClusterStatus) -> String {
 }
 
 fn is_well(node: &NodeStatus) -> bool {
-    node.state == NodeState::Up && node.sick.is_none() && node.cannot_reach.is_empty()
+    node.state == NodeState::Up && node.sick.is_none() && node.cannot_reach.is_empty() && node.warnings.iter().all(|it| !it.is_urgent)
 }
 
 /// Whether the cluster has finished doing without this node.
@@ -222,7 +222,8 @@ pub fn notes(status: &ClusterStatus, detail: Detail) -> Option<String> {
         let changes = shard.moving.iter().chain(&shard.splitting);
         changes.map(|change| format!("shard {} is {change}", shard.id))
     });
-    let kinds: [Vec<_>; 6] = [
+    let kinds: [Vec<_>; 7] = [
+        status.nodes.iter().flat_map(warnings).collect(),
         status.nodes.iter().filter_map(sickness).collect(),
         status.nodes.iter().filter_map(cut_links).collect(),
         status
@@ -243,6 +244,10 @@ pub fn notes(status: &ClusterStatus, detail: Detail) -> Option<String> {
     });
     let text = kinds.collect::<Vec<_>>().join("\n");
     (!text.is_empty()).then_some(text)
+}
+
+fn warnings(node: &NodeStatus) -> impl Iterator<Item = String> {
+    node.warnings.iter().map(|it| format!("{} {}", node.name, it.text))
 }
 
 fn sickness(node: &NodeStatus) -> Option<String> {

@@ -68,6 +68,11 @@ impl Node {
         }
     }
 
+    /// What speaks for it to the oracles and to operators.
+    pub fn reporter(&self) -> &Reporter {
+        &self.reporter
+    }
+
     /// Whether it avoids leading, being slow or cut off.
     pub fn is_sick(&self) -> bool {
         self.reporter.report().sickness.is_some()

@@ -169,6 +169,7 @@ impl Survey {
     fn node(&self, info: Option<&NodeInfo>, profile: Profile) -> NodeStatus {
         let report = self.reports.get(&profile);
         let waiting = report.and_then(|report| self.waiting(report));
+        let vitals = report.map(|it| it.vitals.clone()).unwrap_or_default();
         NodeStatus {
             id: info.map(|node| node.id),
             name: profile.name,
@@ -185,6 +186,9 @@ impl Survey {
             waiting,
             sick: report.and_then(|it| Some(it.sickness?.to_string())),
             cannot_reach: report.map_or(Vec::new(), |it| self.cannot_reach(it)),
+            http_address: vitals.http_address,
+            warnings: vitals.warnings,
+            disk: vitals.disk,
             primary: false,
             replicas: 0,
             leaders: 0,

@@ -36,6 +36,7 @@ mod settings;
 mod shard_report;
 mod status;
 mod survey;
+mod vitals;
 
 pub use admission::{Membership, Refusal};
 pub use client::{Client, enrol};
@@ -51,4 +52,5 @@ pub use report::{OracleCommits, Report, Reporter};
 pub use settings::Settings;
 pub use shard_report::{ShardReport, Timeline};
 pub use status::{ClusterStatus, GroupStatus, NodeState, NodeStatus, ShardStatus};
+pub use vitals::{DiskSpace, Vitals, Warning};
 pub use survey::{Survey, Unavailable};

@@ -10,7 +10,7 @@ use rpc::{LatestGeneration, Links, Outages, Server};
 use serde::{Deserialize, Serialize};
 
 use crate::messages::{AskMap, AskReport, Recover, Vouch};
-use crate::{Bulletin, ClusterMap, Profile, ShardReport};
+use crate::{Bulletin, ClusterMap, Profile, ShardReport, Vitals};
 
 /// A node that is cut off from a whole cluster names only this many of its peers.
 const MAX_UNREACHABLE: usize = 16;
@@ -52,6 +52,7 @@ pub struct Report {
     pub sickness: Option<Sickness>,
     /// The peers that it has been trying, and failing, to reach directly.
     pub unreachable: Vec<Address>,
+    pub vitals: Vitals,
 }
 
 impl Report {
@@ -101,6 +102,7 @@ struct State {
     map: RefCell<Option<MapSource>>,
     starting: RefCell<Option<String>>,
     replicas: OnceCell<Replicas>,
+    vitals: RefCell<Vitals>,
     shards: RefCell<Box<dyn Fn() -> Vec<ShardReport>>>,
 }
 
@@ -124,6 +126,7 @@ impl Reporter {
             map: RefCell::default(),
             starting: RefCell::new(Some("it is starting".into())),
             replicas: OnceCell::new(),
+            vitals: RefCell::default(),
             shards: RefCell::new(Box::new(Vec::new)),
         }));
         let this = reporter.clone();
@@ -162,6 +165,10 @@ impl Reporter {
         if self.0.starting.replace(Some(reason.clone())).as_ref() != Some(&reason) {
             tracing::info!("waiting: {reason}");
         }
+    }
+
+    pub fn note_vitals(&self, vitals: Vitals) {
+        self.0.vitals.replace(vitals);
     }
 
     pub fn note_cluster(&self, cluster: ClusterId) {
@@ -231,6 +238,7 @@ impl Reporter {
             shards,
             sickness: replicas.and_then(Replicas::sickness),
             unreachable,
+            vitals: self.0.vitals.borrow().clone(),
         }
     }
 

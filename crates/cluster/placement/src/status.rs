@@ -5,7 +5,7 @@ use std::fmt;
 use base::{Address, ClusterId, ClusterVersion, NodeId, ShardId, SlotRange, Term};
 use serde::{Deserialize, Serialize};
 
-use crate::{Role, Standing};
+use crate::{DiskSpace, Role, Standing, Warning};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterStatus {
@@ -31,6 +31,8 @@ pub struct NodeStatus {
     pub role: Role,
     pub address: Address,
     pub sql_address: Option<Address>,
+    /// Where it serves its metrics, if it does and can be heard.
+    pub http_address: Option<Address>,
     pub zone: Option<String>,
     pub state: NodeState,
     /// Never [`Standing::Removed`]: such a node is not shown.
@@ -41,6 +43,8 @@ pub struct NodeStatus {
     pub sick: Option<String>,
     /// The nodes that are running, and that it cannot reach directly, by name.
     pub cannot_reach: Vec<String>,
+    pub warnings: Vec<Warning>,
+    pub disk: Option<DiskSpace>,
     /// Whether it is the oracle that issues timestamps.
     pub primary: bool,
     /// How many shards it holds a replica of.

@@ -172,17 +172,26 @@ async fn renew_if_due(
     Ok(())
 }
 
+/// Files that are refused are tried again, since a certificate may only have come before its time.
 async fn reload_on_change(applicant: Applicant, credentials: Credentials) -> io::Result<()> {
-    let mut seen = None;
+    let (mut taken, mut refused) = (None, None);
     loop {
         let now = Some(modification_times(&applicant.folder));
-        if now != seen {
+        if now != taken {
             match credentials.reload() {
-                Ok(()) if seen.is_none() => {}
-                Ok(()) => tracing::info!("took up the changed certificates"),
-                Err(error) => tracing::warn!("keeping the old certificates: {error}"),
+                Ok(()) => {
+                    if taken.is_some() || refused.is_some() {
+                        tracing::info!("took up the changed certificates");
+                    }
+                    taken = now;
+                }
+                Err(_) if now == refused => {}
+                Err(error) => {
+                    let error = error.to_string().replace('\n', "; ");
+                    tracing::warn!("keeping the old certificates: {error}");
+                    refused = now;
+                }
             }
-            seen = now;
         }
         sleep(PAUSE).await;
     }

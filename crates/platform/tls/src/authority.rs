@@ -21,6 +21,7 @@ pub const NODE_LIFETIME: Duration = DAY.saturating_mul(90);
 const AUTHORITY_LIFETIME: Duration = DAY.saturating_mul(20 * 365);
 /// A certificate is valid from this long before it was made, for the sake of slow clocks.
 const CLOCK_SKEW: Duration = DAY;
+const VERIFIER_HEADING: &str = "# superuser.scram\n";
 
 /// Whom a certificate is for.
 pub(crate) struct Subject<'a> {
@@ -35,6 +36,8 @@ pub struct Authority {
     issuer: Issuer<'static, KeyPair>,
     /// In PEM.
     certificate: String,
+    /// That of the first password which was made with it, if its file has that.
+    pub(crate) verifier: Option<String>,
 }
 
 impl Authority {
@@ -48,6 +51,7 @@ impl Authority {
         Ok(Self {
             certificate: params.self_signed(&key)?.pem(),
             issuer: Issuer::new(params, key),
+            verifier: None,
         })
     }
 
@@ -60,18 +64,29 @@ impl Authority {
     }
 
     fn from_pem(text: &str) -> Option<Self> {
+        let (text, verifier) = match text.split_once(VERIFIER_HEADING) {
+            Some((text, verifier)) => (text, Some(verifier.to_owned())),
+            None => (text, None),
+        };
         let (certificate, key) = text.split_at(text.find("-----BEGIN PRIVATE KEY")?);
         let issuer = Issuer::from_ca_cert_pem(certificate, KeyPair::from_pem(key).ok()?).ok()?;
         let certificate = certificate.to_owned();
         Some(Self {
             issuer,
             certificate,
+            verifier,
         })
     }
 
     /// The certificate, and then the secret key.
     pub(crate) fn to_pem(&self) -> String {
         self.certificate.clone() + &self.issuer.key().serialize_pem()
+    }
+
+    /// The same, and then a first password's `verifier`. Copying this over an oracle's authority
+    /// thus replaces that password too, since the two were kept together and may have leaked together.
+    pub(crate) fn to_pem_with(&self, verifier: &str) -> String {
+        self.to_pem() + VERIFIER_HEADING + verifier
     }
 
     pub(crate) fn certificate(&self) -> &str {

@@ -19,8 +19,8 @@ use rustls::{
     ServerConfig, SignatureScheme,
 };
 
-use crate::Kind;
 use crate::certificate::Claims;
+use crate::{Expiry, Kind, files};
 
 /// ring's algorithms, with the cheapest cipher and key exchange first.
 pub(crate) static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
@@ -73,6 +73,7 @@ impl Purpose {
 }
 
 /// A chain of certificates, and the key of the first.
+#[derive(Clone)]
 pub(crate) struct Identity {
     certified: Arc<CertifiedKey>,
     pub claims: Claims,
@@ -118,14 +119,18 @@ pub(crate) struct Configs {
     /// One for each [`Purpose`].
     pub calling: [Arc<ClientConfig>; Purpose::ALL.len()],
     pub sql: SqlServer,
+    /// What `sql` shows, if that is not the node's own.
+    pub for_sql: Option<Identity>,
+    pub expiries: Vec<Expiry>,
 }
 
 impl Configs {
     pub fn new(
         roots: &[CertificateDer<'static>],
         own: &Identity,
-        for_sql: &Identity,
+        for_sql: Option<Identity>,
     ) -> Result<Self, rustls::Error> {
+        let (expiries, shown) = (expiries(roots, own, for_sql.as_ref()), for_sql.as_ref().unwrap_or(own));
         let roots = root_store(roots)?;
         let server = || ServerConfig::builder_with_provider(PROVIDER.clone());
         let answering = (server().with_protocol_versions(&[&TLS13])?)
@@ -133,7 +138,7 @@ impl Configs {
             .with_cert_resolver(own.resolver());
         let sql = (server().with_safe_default_protocol_versions()?)
             .with_no_client_auth()
-            .with_cert_resolver(for_sql.resolver());
+            .with_cert_resolver(shown.resolver());
         let mut calling = ClientConfig::builder_with_provider(PROVIDER.clone())
             .with_protocol_versions(&[&TLS13])?
             .dangerous()
@@ -150,10 +155,30 @@ impl Configs {
             }),
             sql: SqlServer {
                 config: finish(sql, &[b"postgresql"]),
-                end_point: for_sql.claims.end_point.as_deref().map(Arc::from),
+                end_point: shown.claims.end_point.as_deref().map(Arc::from),
             },
+            for_sql,
+            expiries,
         })
     }
+}
+
+/// For each file, the certificate whose end would be felt first. Of the authorities only the node's
+/// own counts, which may be listed twice if it has been extended.
+fn expiries(roots: &[CertificateDer], own: &Identity, for_sql: Option<&Identity>) -> Vec<Expiry> {
+    let read = |all: &[CertificateDer]| Vec::from_iter(all.iter().filter_map(|it| Claims::of(it)));
+    let soonest = |file, identity: &Identity| {
+        let chain = read(&identity.certified.cert).into_iter();
+        chain.map(|it| Expiry::of(file, &it)).min_by_key(Expiry::unix_seconds)
+    };
+    let chain = read(&own.certified.cert);
+    let issuers = (read(roots).into_iter()).filter(|root| chain.iter().any(|it| it.issuer == root.name));
+    let expiries = [
+        soonest(files::NODE.certificate, own),
+        for_sql.and_then(|it| soonest(files::SQL.certificate, it)),
+        issuers.map(|it| Expiry::of(files::ROOTS, &it)).max_by_key(Expiry::unix_seconds),
+    ];
+    expiries.into_iter().flatten().collect()
 }
 
 fn finish(mut config: ServerConfig, protocols: &[&[u8]]) -> Arc<ServerConfig> {

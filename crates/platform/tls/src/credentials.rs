@@ -9,13 +9,15 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use rustls::pki_types::{CertificateDer, ServerName};
+use time::OffsetDateTime;
 use tokio::io::{AsyncRead, AsyncWrite};
 
 use crate::certificate::Claims;
 use crate::config::{Configs, Identity};
 use crate::files::{self, Pair};
 use crate::session::Session;
-use crate::{Error, Kind, NODE_LIFETIME, Purpose, SqlServer, Stream};
+use crate::expiry::moment;
+use crate::{Error, Expiry, Kind, NODE_LIFETIME, Purpose, SqlServer, Stream};
 
 /// A handle that all of a process's threads share.
 #[derive(Clone)]
@@ -42,7 +44,7 @@ pub struct Caller {
 impl Credentials {
     /// A node's, from the files in `folder`.
     pub fn of_node(folder: &Path, issued_lifetime: Duration) -> Result<Self, Error> {
-        let configs = load(folder, files::NODE, Kind::Node)?;
+        let configs = load(folder, files::NODE, Kind::Node, read_identity_for_sql(folder)?)?;
         Ok(Self::new(Some(folder.to_owned()), issued_lifetime, configs))
     }
 
@@ -62,11 +64,22 @@ impl Credentials {
 
     /// Reads a node's files again, for new connections. If they are unfit, the old ones stay.
     pub fn reload(&self) -> Result<(), Error> {
-        if let Some(folder) = &self.0.folder {
-            let configs = load(folder, files::NODE, Kind::Node)?;
-            *lock(&self.0.configs) = Arc::new(configs);
-        }
-        Ok(())
+        let Some(folder) = &self.0.folder else {
+            return Ok(());
+        };
+        // An unfit certificate for SQL clients must not keep the node's own from being renewed.
+        let (for_sql, outcome) = match read_identity_for_sql(folder) {
+            Ok(for_sql) => (for_sql, Ok(())),
+            Err(error) => (lock(&self.0.configs).for_sql.clone(), Err(error)),
+        };
+        let configs = load(folder, files::NODE, Kind::Node, for_sql)?;
+        *lock(&self.0.configs) = Arc::new(configs);
+        outcome
+    }
+
+    /// Those of the certificates that are in use.
+    pub fn expiries(&self) -> Vec<Expiry> {
+        lock(&self.0.configs).expiries.clone()
     }
 
     pub fn folder(&self) -> Option<&Path> {
@@ -199,36 +212,35 @@ fn unfit(wanted: &str) -> io::Error {
 }
 
 /// Reads a folder's certificates, and refuses those that every peer would refuse.
-pub(crate) fn load(folder: &Path, pair: Pair, kind: Kind) -> Result<Configs, Error> {
+pub(crate) fn load(folder: &Path, pair: Pair, kind: Kind, for_sql: Option<Identity>) -> Result<Configs, Error> {
     let roots = files::read_certificates(&folder.join(files::ROOTS))?;
-    let own = read_identity(folder, pair)?;
-    check(&own, &roots, kind).map_err(|reason| Error::Unfit {
-        path: folder.join(pair.certificate),
-        reason,
-    })?;
-    let has_one_for_sql = folder.join(files::SQL.certificate).exists();
-    let for_sql = has_one_for_sql.then(|| read_identity(folder, files::SQL));
-    let for_sql = for_sql.transpose()?;
-    Ok(Configs::new(
-        &roots,
-        &own,
-        for_sql.as_ref().unwrap_or(&own),
-    )?)
+    let (own, path) = (read_identity(folder, pair)?, folder.join(pair.certificate));
+    if own.claims.kind != Some(kind) {
+        let reason = format!("its subject must have OU={}", kind.unit());
+        return Err(Error::unfit(&path, reason, "have it issued again, with that unit"));
+    }
+    own.verify(&roots).map_err(|error| Error::refused(&path, &error))?;
+    Ok(Configs::new(&roots, &own, for_sql)?)
 }
 
-fn check(own: &Identity, roots: &[CertificateDer<'static>], kind: Kind) -> Result<(), String> {
-    if own.claims.kind != Some(kind) {
-        return Err(format!("its subject must have OU={}", kind.unit()));
-    }
-    own.verify(roots).map_err(|error| error.to_string())
+fn read_identity_for_sql(folder: &Path) -> Result<Option<Identity>, Error> {
+    let has_one = folder.join(files::SQL.certificate).exists();
+    has_one.then(|| read_identity(folder, files::SQL)).transpose()
 }
 
 fn read_identity(folder: &Path, pair: Pair) -> Result<Identity, Error> {
     let path = folder.join(pair.certificate);
     let chain = files::read_certificates(&path)?;
     let key = files::read_key(&folder.join(pair.key))?;
-    Identity::new(chain, key).map_err(|error| Error::Unfit {
-        path,
-        reason: error.to_string(),
-    })
+    let identity = Identity::new(chain, key).map_err(|error| Error::refused(&path, &error))?;
+    let validity = &identity.claims.validity;
+    if identity.claims.has_expired() {
+        let reason = format!("it expired at {}", moment(validity.end));
+        return Err(Error::unfit(&path, reason, "put a current one in its place"));
+    }
+    if OffsetDateTime::now_utc() < validity.start {
+        let reason = format!("it is not valid until {}", moment(validity.start));
+        return Err(Error::unfit(&path, reason, "check this machine's clock"));
+    }
+    Ok(identity)
 }

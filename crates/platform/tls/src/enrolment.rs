@@ -128,6 +128,25 @@ impl Applicant {
         Ok(files::if_present(roots)?.is_some_and(|roots| !roots.contains(&token.root())))
     }
 
+    /// Whether `token` is of this node's own cluster, from before its authority was replaced.
+    pub fn has_outlived(&self, token: &Token) -> Result<bool, Error> {
+        let past = files::read_certificates(&self.folder.join(files::PAST_ROOTS));
+        let was_trusted = files::if_present(past)?.is_some_and(|it| it.contains(&token.root()));
+        Ok(was_trusted && self.distrusts(token)?)
+    }
+
+    /// An authority is replaced by way of a renewal during which both are trusted.
+    fn remember_roots(&self) -> Result<(), Error> {
+        let [trusted, past] = [files::ROOTS, files::PAST_ROOTS].map(|it| self.folder.join(it));
+        let roots = files::read_certificates(&trusted)?;
+        let known = files::if_present(files::read_certificates(&past))?.unwrap_or_default();
+        if roots.len() == 1 || roots.iter().all(|it| known.contains(it)) {
+            return Ok(());
+        }
+        let earlier = files::if_present(files::read(&past))?.unwrap_or_default();
+        files::write(&past, &format!("{earlier}\n{}", files::read(&trusted)?))
+    }
+
     /// Applies to whoever is at the other end of `stream`, and keeps what is granted.
     pub async fn apply(
         &self,
@@ -196,6 +215,7 @@ impl Applicant {
         if !self.folder.join(files::NODE.certificate).exists() {
             write(files::ROOTS, &grant.roots)?;
         }
+        self.remember_roots()?;
         if let Some(verifier) = &grant.verifier {
             write(files::VERIFIER, verifier)?;
         }
@@ -268,10 +288,13 @@ pub async fn bootstrap(
 fn grant(source: &Path, application: &Application, lifetime: Duration) -> Result<Grant, Error> {
     let authority = Authority::load(source)?;
     let authority = authority.ok_or_else(|| Error::NoCredentials(source.to_owned()))?;
+    let beside = files::if_present(files::read_secret(&source.join(files::VERIFIER)))?;
+    // An operator may have chosen another password since the authority was made.
+    let is_an_operators = OperatorFolder::at(source).password_path().exists();
     Ok(Grant {
         certificate: certify(&authority, application, lifetime)?,
         roots: files::read(&source.join(files::ROOTS))?,
-        verifier: files::if_present(files::read_secret(&source.join(files::VERIFIER)))?,
+        verifier: (authority.verifier.clone().filter(|_| !is_an_operators)).or(beside),
         authority: application.as_oracle.as_ref().map(|_| authority.to_pem()),
     })
 }

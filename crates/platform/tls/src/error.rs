@@ -14,8 +14,12 @@ pub enum Error {
         path: PathBuf,
         expected: &'static str,
     },
-    #[error("the certificate in {path} cannot be used: {reason}")]
-    Unfit { path: PathBuf, reason: String },
+    #[error("the certificate in {path} cannot be used: {reason}\nhint: {remedy}")]
+    Unfit {
+        path: PathBuf,
+        reason: String,
+        remedy: &'static str,
+    },
     #[error(
         "{0} holds no credentials for a cluster\n\
          hint: give --credentials the folder that `ledgerline init` made, or for a local cluster \
@@ -41,6 +45,27 @@ impl Error {
             path: path.to_owned(),
             error,
         }
+    }
+
+    pub(crate) fn unfit(path: &Path, reason: String, remedy: &'static str) -> Self {
+        let path = path.to_owned();
+        Self::Unfit { path, reason, remedy }
+    }
+
+    /// Says what to do about a certificate that rustls has refused.
+    pub(crate) fn refused(path: &Path, error: &rustls::Error) -> Self {
+        use rustls::CertificateError::{BadSignature, UnknownIssuer};
+        let remedy = match error {
+            rustls::Error::InconsistentKeys(_) => "put beside it the key for which it was issued",
+            rustls::Error::InvalidCertificate(UnknownIssuer | BadSignature) => {
+                "add its authority's certificate to ca.crt, and any intermediate ones after its own"
+            }
+            _ => {
+                "have it issued again as X.509 version 3, with a subjectAltName, for both server \
+                 and client use, and on a key of RSA (2,048 to 4,096 bits), P-256, P-384 or Ed25519"
+            }
+        };
+        Self::unfit(path, error.to_string(), remedy)
     }
 
     pub(crate) fn malformed(path: &Path, expected: &'static str) -> Self {

@@ -13,6 +13,8 @@ use crate::Error;
 
 /// The certificates of the authorities that are trusted. There are two while one replaces another.
 pub const ROOTS: &str = "ca.crt";
+/// The authorities that a node trusted when it renewed. They are only recognised, and never believed.
+pub const PAST_ROOTS: &str = "past-ca.crt";
 /// The certificate and key of the cluster's own authority. Only operators and oracles have it.
 pub const AUTHORITY: &str = "authority.pem";
 /// What SCRAM checks the superuser's first password against. Its second line is a random key,

@@ -71,7 +71,8 @@ impl OperatorFolder {
         }
         if !self.roots_path().exists() {
             let authority = Authority::load(&self.0)?.map_or_else(Authority::generate, Ok)?;
-            files::write(&self.0.join(files::AUTHORITY), &authority.to_pem())?;
+            let verifier = files::read_secret(&self.0.join(files::VERIFIER))?;
+            files::write(&self.0.join(files::AUTHORITY), &authority.to_pem_with(&verifier))?;
             files::write(&self.roots_path(), authority.certificate())?;
         }
         Ok(())
@@ -130,7 +131,7 @@ impl OperatorFolder {
     /// What a command shows to the cluster.
     pub fn credentials(&self) -> Result<Credentials, Error> {
         let configs = match self.0.join(files::ADMIN.certificate).exists() {
-            true => credentials::load(&self.0, files::ADMIN, Kind::Admin)?,
+            true => credentials::load(&self.0, files::ADMIN, Kind::Admin, None)?,
             false => self.certify_command()?,
         };
         Ok(Credentials::fixed(configs))
@@ -148,7 +149,7 @@ impl OperatorFolder {
         let key = PrivatePkcs8KeyDer::from(key.serialize_der());
         let own = Identity::new(chain, key.into())?;
         let roots = files::read_certificates(&self.roots_path())?;
-        Ok(Configs::new(&roots, &own, &own)?)
+        Ok(Configs::new(&roots, &own, None)?)
     }
 
     fn authority(&self) -> Result<Authority, Error> {

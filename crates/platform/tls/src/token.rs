@@ -79,7 +79,7 @@ impl Token {
         let chain = vec![self.certificate.clone().into()];
         let key = PrivatePkcs8KeyDer::from(self.key.clone()).into();
         let identity = Identity::new(chain, key).map_err(|_| Error::MalformedToken)?;
-        let configs = Configs::new(&[self.root()], &identity, &identity)?;
+        let configs = Configs::new(&[self.root()], &identity, None)?;
         Ok(Credentials::fixed(configs))
     }
 }

@@ -7,6 +7,7 @@ use std::process::Command;
 use tls::{OperatorFolder, files};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
+use workload::{Login, Target};
 
 use super::fleet::Fleet;
 use crate::bad_input::assert_refused;
@@ -89,9 +90,22 @@ async fn the_authority_is_replaced_under_load_and_the_old_one_is_then_refused() 
     let is_refused = || (!fleet.run("status").status.success()).then_some(());
     eventually("the old authority is refused", is_refused).await;
     bank.carries_on().await;
-    fleet.start("data-1", "");
-    fleet.all_up(8, &with_new).await;
+    let old_token = format!("--token-file {}", old.path().join("token").display());
+    for name in ["data-1", "oracle-1"] {
+        fleet.start(name, &old_token);
+        fleet.has_logged(name, "ignoring the join token", 1).await;
+        fleet.all_up(8, &with_new).await;
+    }
     bank.close().await;
+
+    fleet.start("coordinator-1", &old_token);
+    fleet.serving("coordinator-1").await;
+    let logs_in = async |operator| {
+        let login = Login::superuser(Some(operator)).unwrap();
+        Target::new(fleet.plan.sql_addresses(), login).connect(0, &[]).await.is_ok()
+    };
+    assert!(logs_in(&new).await);
+    assert!(!logs_in(&old).await);
 }
 
 /// Has OpenSSL sign an RSA certificate for `unit`, as `file.crt` and `file.key`.
@@ -171,4 +185,34 @@ async fn an_operators_own_certificates_serve_and_are_replaced_under_load() {
         fleet.run(&fleet.start_words("data-4", "")),
         "OU=ledgerline-node",
     );
+}
+
+/// Has OpenSSL make a `sql.crt` and its key in `folder`, valid from 2020 until `end`, as `date` reads that.
+fn issue_for_sql(folder: &Path, end: &str, extensions: &str) {
+    let script = r#"
+        umask 077; mkdir -p "$0/made"; cd "$0/made"; : >index
+        printf '[ca]\ndefault_ca=own\n[own]\ndatabase=index\nserial=serial\nnew_certs_dir=.\ndefault_md=sha256\npolicy=names\n' >config
+        printf '[names]\ncommonName=supplied\n[more]\n%s\n' "$2" >>config
+        openssl req -new -nodes -subj /CN=any -keyout sql.key -out request
+        openssl ca -batch -notext -config config -create_serial -selfsign -keyfile sql.key -in request -out sql.crt \
+            -extensions more -startdate 20200101000000Z -enddate "$(date -u -d "$1" +%Y%m%d%H%M%SZ)"
+        mv sql.key sql.crt .."#;
+    let mut shell = Command::new("sh");
+    shell.args(["-ec", script]).arg(folder).args([end, extensions]);
+    printed(shell.output().unwrap());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_expired_certificate_is_not_taken_up_and_one_that_soon_will_be_is_warned_of() {
+    let fleet = Fleet::found("").await;
+    let (name, hosts) = ("coordinator-1", "subjectAltName=IP:127.0.0.1");
+    issue_for_sql(&certs(&fleet, name), "yesterday", hosts);
+    fleet.has_logged(name, "hint: put a current one in its place", 1).await;
+    fleet.target().connect(0, &[]).await.unwrap();
+
+    issue_for_sql(&certs(&fleet, name), "tomorrow", hosts);
+    let warning = "has a certificate in sql.crt that expires at";
+    fleet.has_logged(name, warning, 1).await;
+    let is_told = || printed(fleet.run("status")).contains(&format!("{name} {warning}")).then_some(());
+    eventually("status warns of the certificate", is_told).await;
 }

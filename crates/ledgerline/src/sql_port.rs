@@ -111,8 +111,8 @@ impl Client {
     pub fn hand_to(self, service: &Service) {
         let served = match self {
             Self::Insecure(socket) => {
-                let hang_up = watch(&socket);
-                TcpStream::from_std(socket).map(|it| service.serve_watched(it, hang_up))
+                let (hang_up, from) = (watch(&socket), socket.peer_addr().ok());
+                TcpStream::from_std(socket).map(|it| service.serve_watched(it, hang_up, from))
             }
             Self::Secure(client, mut ticket, authenticator) => {
                 let caller = Caller {

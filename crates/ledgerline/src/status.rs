@@ -78,7 +78,10 @@ fn verdict(status: &ClusterStatus) -> String {
 }
 
 fn is_well(node: &NodeStatus) -> bool {
-    node.state == NodeState::Up && node.sick.is_none() && node.cannot_reach.is_empty() && node.warnings.iter().all(|it| !it.is_urgent)
+    node.state == NodeState::Up
+        && node.sick.is_none()
+        && node.cannot_reach.is_empty()
+        && node.warnings.iter().all(|it| !it.is_urgent)
 }
 
 /// Whether the cluster has finished doing without this node.
@@ -247,7 +250,9 @@ pub fn notes(status: &ClusterStatus, detail: Detail) -> Option<String> {
 }
 
 fn warnings(node: &NodeStatus) -> impl Iterator<Item = String> {
-    node.warnings.iter().map(|it| format!("{} {}", node.name, it.text))
+    node.warnings
+        .iter()
+        .map(|it| format!("{} {}", node.name, it.text))
 }
 
 fn sickness(node: &NodeStatus) -> Option<String> {

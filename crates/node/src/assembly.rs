@@ -322,6 +322,8 @@ impl Assembly {
 
         let id = placement.membership().node;
         let sql = Some(Front::start(host, links, placement.clone(), settings));
+        sql.iter()
+            .for_each(|(_, front)| front.threads.serve(&self.server));
         Ok(Node {
             sql,
             placement: Some(placement),

@@ -25,6 +25,8 @@ pub struct Front {
     seats: Arc<Seats>,
     memory: engine::Memory,
     commit_queue: CommitQueue,
+    /// Their statistics.
+    pub threads: stats::Threads,
 }
 
 impl Front {
@@ -46,9 +48,10 @@ impl Front {
             settings,
             seats: Arc::default(),
             memory,
+            threads: stats::Threads::default(),
             commit_queue: coordinator.open_commit_queue(),
         };
-        (front.service(host, coordinator, placement), front)
+        (front.service(host, links, coordinator, placement), front)
     }
 
     /// Starts serving on `host`, which is a further thread.
@@ -57,12 +60,26 @@ impl Front {
         let placement = self.map.follow(host, &links);
         let coordinator = coordinator(host, &links, &placement, &self.term);
         coordinator.use_commit_queue(self.commit_queue.clone());
-        self.service(host, coordinator, placement)
+        self.service(host, &links, coordinator, placement)
     }
 
-    fn service(&self, host: &Host, coordinator: Coordinator, map: placement::Client) -> Service {
+    fn service(
+        &self,
+        host: &Host,
+        links: &Links,
+        coordinator: Coordinator,
+        map: placement::Client,
+    ) -> Service {
         let settings = self.settings.clone();
-        let engine = engine::Engine::new(host, coordinator, map, self.memory.clone(), settings.sql);
+        let recorder = self.threads.join(host, links, &map);
+        let engine = engine::Engine::new(
+            host,
+            coordinator,
+            map,
+            self.memory.clone(),
+            recorder,
+            settings.sql,
+        );
         Service::new(host, engine, settings.postgres, self.seats.clone())
     }
 }

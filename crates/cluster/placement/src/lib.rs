@@ -52,5 +52,5 @@ pub use report::{OracleCommits, Report, Reporter};
 pub use settings::Settings;
 pub use shard_report::{ShardReport, Timeline};
 pub use status::{ClusterStatus, GroupStatus, NodeState, NodeStatus, ShardStatus};
-pub use vitals::{DiskSpace, Vitals, Warning};
 pub use survey::{Survey, Unavailable};
+pub use vitals::{DiskSpace, Vitals, Warning};

@@ -74,6 +74,11 @@ pub enum Method {
     LockInquiry = 43,
     Attend = 44,
 
+    // For the statistics: to a coordinator, to the leader of a shard, and to a deadlock detector.
+    Statistics = 65,
+    Inspect = 66,
+    ListWaits = 67,
+
     // Between oracles.
     WallClock = 45,
 

@@ -37,6 +37,7 @@ impl Kind {
 }
 
 /// What a certificate claims. It is true only once rustls has checked the signature.
+#[derive(Clone)]
 pub(crate) struct Claims {
     /// `None` unless it names exactly one.
     pub kind: Option<Kind>,

@@ -130,7 +130,10 @@ impl Configs {
         own: &Identity,
         for_sql: Option<Identity>,
     ) -> Result<Self, rustls::Error> {
-        let (expiries, shown) = (expiries(roots, own, for_sql.as_ref()), for_sql.as_ref().unwrap_or(own));
+        let (expiries, shown) = (
+            expiries(roots, own, for_sql.as_ref()),
+            for_sql.as_ref().unwrap_or(own),
+        );
         let roots = root_store(roots)?;
         let server = || ServerConfig::builder_with_provider(PROVIDER.clone());
         let answering = (server().with_protocol_versions(&[&TLS13])?)
@@ -169,14 +172,19 @@ fn expiries(roots: &[CertificateDer], own: &Identity, for_sql: Option<&Identity>
     let read = |all: &[CertificateDer]| Vec::from_iter(all.iter().filter_map(|it| Claims::of(it)));
     let soonest = |file, identity: &Identity| {
         let chain = read(&identity.certified.cert).into_iter();
-        chain.map(|it| Expiry::of(file, &it)).min_by_key(Expiry::unix_seconds)
+        chain
+            .map(|it| Expiry::of(file, &it))
+            .min_by_key(Expiry::unix_seconds)
     };
     let chain = read(&own.certified.cert);
-    let issuers = (read(roots).into_iter()).filter(|root| chain.iter().any(|it| it.issuer == root.name));
+    let issuers =
+        (read(roots).into_iter()).filter(|root| chain.iter().any(|it| it.issuer == root.name));
     let expiries = [
         soonest(files::NODE.certificate, own),
         for_sql.and_then(|it| soonest(files::SQL.certificate, it)),
-        issuers.map(|it| Expiry::of(files::ROOTS, &it)).max_by_key(Expiry::unix_seconds),
+        issuers
+            .map(|it| Expiry::of(files::ROOTS, &it))
+            .max_by_key(Expiry::unix_seconds),
     ];
     expiries.into_iter().flatten().collect()
 }

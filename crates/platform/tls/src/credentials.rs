@@ -8,15 +8,15 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use rustls::pki_types::{CertificateDer, ServerName};
+use rustls::pki_types::ServerName;
 use time::OffsetDateTime;
 use tokio::io::{AsyncRead, AsyncWrite};
 
 use crate::certificate::Claims;
 use crate::config::{Configs, Identity};
+use crate::expiry::moment;
 use crate::files::{self, Pair};
 use crate::session::Session;
-use crate::expiry::moment;
 use crate::{Error, Expiry, Kind, NODE_LIFETIME, Purpose, SqlServer, Stream};
 
 /// A handle that all of a process's threads share.
@@ -44,7 +44,12 @@ pub struct Caller {
 impl Credentials {
     /// A node's, from the files in `folder`.
     pub fn of_node(folder: &Path, issued_lifetime: Duration) -> Result<Self, Error> {
-        let configs = load(folder, files::NODE, Kind::Node, read_identity_for_sql(folder)?)?;
+        let configs = load(
+            folder,
+            files::NODE,
+            Kind::Node,
+            read_identity_for_sql(folder)?,
+        )?;
         Ok(Self::new(Some(folder.to_owned()), issued_lifetime, configs))
     }
 
@@ -212,20 +217,32 @@ fn unfit(wanted: &str) -> io::Error {
 }
 
 /// Reads a folder's certificates, and refuses those that every peer would refuse.
-pub(crate) fn load(folder: &Path, pair: Pair, kind: Kind, for_sql: Option<Identity>) -> Result<Configs, Error> {
+pub(crate) fn load(
+    folder: &Path,
+    pair: Pair,
+    kind: Kind,
+    for_sql: Option<Identity>,
+) -> Result<Configs, Error> {
     let roots = files::read_certificates(&folder.join(files::ROOTS))?;
     let (own, path) = (read_identity(folder, pair)?, folder.join(pair.certificate));
     if own.claims.kind != Some(kind) {
         let reason = format!("its subject must have OU={}", kind.unit());
-        return Err(Error::unfit(&path, reason, "have it issued again, with that unit"));
+        return Err(Error::unfit(
+            &path,
+            reason,
+            "have it issued again, with that unit",
+        ));
     }
-    own.verify(&roots).map_err(|error| Error::refused(&path, &error))?;
+    own.verify(&roots)
+        .map_err(|error| Error::refused(&path, &error))?;
     Ok(Configs::new(&roots, &own, for_sql)?)
 }
 
 fn read_identity_for_sql(folder: &Path) -> Result<Option<Identity>, Error> {
     let has_one = folder.join(files::SQL.certificate).exists();
-    has_one.then(|| read_identity(folder, files::SQL)).transpose()
+    has_one
+        .then(|| read_identity(folder, files::SQL))
+        .transpose()
 }
 
 fn read_identity(folder: &Path, pair: Pair) -> Result<Identity, Error> {
@@ -236,7 +253,11 @@ fn read_identity(folder: &Path, pair: Pair) -> Result<Identity, Error> {
     let validity = &identity.claims.validity;
     if identity.claims.has_expired() {
         let reason = format!("it expired at {}", moment(validity.end));
-        return Err(Error::unfit(&path, reason, "put a current one in its place"));
+        return Err(Error::unfit(
+            &path,
+            reason,
+            "put a current one in its place",
+        ));
     }
     if OffsetDateTime::now_utc() < validity.start {
         let reason = format!("it is not valid until {}", moment(validity.start));

@@ -49,7 +49,11 @@ impl Error {
 
     pub(crate) fn unfit(path: &Path, reason: String, remedy: &'static str) -> Self {
         let path = path.to_owned();
-        Self::Unfit { path, reason, remedy }
+        Self::Unfit {
+            path,
+            reason,
+            remedy,
+        }
     }
 
     /// Says what to do about a certificate that rustls has refused.

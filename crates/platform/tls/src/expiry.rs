@@ -43,7 +43,11 @@ impl Expiry {
 
 impl fmt::Display for Expiry {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let verb = if self.has_passed() { "expired" } else { "expires" };
+        let verb = if self.has_passed() {
+            "expired"
+        } else {
+            "expires"
+        };
         let (file, end) = (self.file, moment(self.validity.end));
         write!(f, "a certificate in {file} that {verb} at {end}")
     }

@@ -72,7 +72,10 @@ impl OperatorFolder {
         if !self.roots_path().exists() {
             let authority = Authority::load(&self.0)?.map_or_else(Authority::generate, Ok)?;
             let verifier = files::read_secret(&self.0.join(files::VERIFIER))?;
-            files::write(&self.0.join(files::AUTHORITY), &authority.to_pem_with(&verifier))?;
+            files::write(
+                &self.0.join(files::AUTHORITY),
+                &authority.to_pem_with(&verifier),
+            )?;
             files::write(&self.roots_path(), authority.certificate())?;
         }
         Ok(())

@@ -46,7 +46,10 @@ impl Setup {
     }
 
     pub(crate) fn expiries(&self) -> Vec<Expiry> {
-        self.credentials.as_ref().map(Credentials::expiries).unwrap_or_default()
+        self.credentials
+            .as_ref()
+            .map(Credentials::expiries)
+            .unwrap_or_default()
     }
 
     fn vitals(&self) -> Vitals {
@@ -65,10 +68,15 @@ impl Setup {
 }
 
 fn lack_of_room(disk: DiskSpace) -> Option<Warning> {
-    let is_below = |(percent, bytes): &(u64, u64)| disk.free_bytes < (disk.total_bytes / 100 * percent).min(*bytes);
+    let is_below = |(percent, bytes): &(u64, u64)| {
+        disk.free_bytes < (disk.total_bytes / 100 * percent).min(*bytes)
+    };
     let level = [NEARLY_FULL, FILLING].into_iter().find(is_below)?;
     Some(Warning {
-        text: format!("has a disk that is over {}% full; make room, or it stops", 100 - level.0),
+        text: format!(
+            "has a disk that is over {}% full; make room, or it stops",
+            100 - level.0
+        ),
         is_urgent: level == NEARLY_FULL,
     })
 }
@@ -81,9 +89,19 @@ mod tests {
     fn a_disk_is_warned_of_as_it_fills_and_is_urgent_only_when_little_is_left() {
         let urgency = |free_mib: u64, total_gib: u64| {
             let (free_bytes, total_bytes) = (free_mib << 20, total_gib << 30);
-            lack_of_room(DiskSpace { free_bytes, total_bytes }).map(|it| it.is_urgent)
+            lack_of_room(DiskSpace {
+                free_bytes,
+                total_bytes,
+            })
+            .map(|it| it.is_urgent)
         };
-        assert_eq!([400, 80, 10].map(|free| urgency(free, 1)), [None, Some(false), Some(true)]);
-        assert_eq!([70_000, 9_000, 500].map(|free| urgency(free, 4000)), [None, Some(false), Some(true)]);
+        assert_eq!(
+            [400, 80, 10].map(|free| urgency(free, 1)),
+            [None, Some(false), Some(true)]
+        );
+        assert_eq!(
+            [70_000, 9_000, 500].map(|free| urgency(free, 4000)),
+            [None, Some(false), Some(true)]
+        );
     }
 }

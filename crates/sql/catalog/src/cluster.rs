@@ -124,3 +124,18 @@ impl Cluster {
         settings
     }
 }
+
+impl Setting {
+    /// A role that could change this one could hide its statements from the log, or fill that.
+    pub const SLOW_STATEMENT: &str = "log_min_duration_statement";
+
+    /// Fails with 42501 if only a superuser may set `variable`, and the role is none.
+    pub fn check_setter(variable: &str, is_superuser: bool) -> Result<(), types::SqlError> {
+        match is_superuser || !variable.eq_ignore_ascii_case(Self::SLOW_STATEMENT) {
+            true => Ok(()),
+            false => Err(crate::denied(format!(
+                "permission denied to set parameter \"{variable}\""
+            ))),
+        }
+    }
+}

@@ -55,6 +55,7 @@ impl Role {
     pub const MONITOR: Oid = Oid(3373);
     pub const READ_ALL_SETTINGS: Oid = Oid(3374);
     pub const READ_ALL_STATS: Oid = Oid(3375);
+    pub const SIGNAL_BACKEND: Oid = Oid(4200);
 
     /// The role that `CREATE ROLE` makes when it is given no options.
     pub fn new(oid: Oid, name: &str) -> Self {
@@ -102,9 +103,9 @@ impl Role {
             Self::new(Self::WRITE_ALL_DATA, "pg_write_all_data"),
             Self::new(Self::READ_ALL_SETTINGS, "pg_read_all_settings"),
             Self::new(Self::READ_ALL_STATS, "pg_read_all_stats"),
+            Self::new(Self::SIGNAL_BACKEND, "pg_signal_backend"),
             // These govern nothing that Ledgerline has, but dumps and providers' scripts grant them.
             Self::new(Oid(3377), "pg_stat_scan_tables"),
-            Self::new(Oid(4200), "pg_signal_backend"),
             Self::new(Oid(4544), "pg_checkpoint"),
             Self::new(Oid(4569), "pg_read_server_files"),
             Self::new(Oid(4570), "pg_write_server_files"),

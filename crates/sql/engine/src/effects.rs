@@ -10,6 +10,8 @@ use crate::Cause;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Effect {
     SetSequence,
+    /// It has cancelled or ended another session.
+    Signalled,
     TookSessionLock,
     /// The statement that took it has failed, and has released it again.
     GaveBackSessionLock,
@@ -42,7 +44,10 @@ impl Effects {
     pub fn note(&self, effect: Effect) {
         let mut forbidden = self.0.get();
         match effect {
-            Effect::SetSequence | Effect::ReleasedSessionLock | Effect::MovedHeldCursor => {
+            Effect::SetSequence
+            | Effect::Signalled
+            | Effect::ReleasedSessionLock
+            | Effect::MovedHeldCursor => {
                 (forbidden.statement, forbidden.transaction) = (true, true);
             }
             // A statement that is retried first releases the session locks that it has taken.

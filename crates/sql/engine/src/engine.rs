@@ -24,7 +24,7 @@ use crate::{
 use binder::Inference;
 use catalog::{Gate, Namespace};
 use parser::ast::Statement;
-use parser::{Census, copied_bytes, parse};
+use parser::{Census, Wording, copied_bytes, parse};
 use planner::{Plan, Root, plan};
 
 /// A longer text is mostly data. It seldom comes twice, so it is not cached, and parsing it could
@@ -71,6 +71,7 @@ impl Engine {
         coordinator: Coordinator,
         placement: placement::Client,
         memory: Memory,
+        recorder: Rc<stats::Recorder>,
         settings: Settings,
     ) -> Self {
         let first_locale = match placement.map().predates_locales() {
@@ -87,6 +88,7 @@ impl Engine {
                 occupancy: Occupancy::new(host, &coordinator),
                 coordinator,
                 placement,
+                recorder,
                 catalogs,
                 mirrors: pg_catalog::Mirrors::default(),
                 settings,
@@ -125,15 +127,26 @@ impl Engine {
         // The job shares the room, since the grammar runs on even if its caller has gone.
         let (room, copy) = (Arc::new(room), text.clone());
         let shared = room.clone();
-        let parsing = (self.host).compute(u64::MAX, move || (parse(&copy), shared.clone()));
-        let statements = parsing.await?.0?;
+        let read = move || parse(&copy).map(|it| (Wording::of_each(&copy, it.len()), it));
+        let parsing = (self.host).compute(u64::MAX, move || (read(), shared.clone()));
+        let (wordings, statements) = parsing.await?.0?;
         let bytes = kept_bytes(&text, census, &statements, declared);
         // What it keeps comes out of the room that it had, so it cannot lose that to another.
         let mut charge = self.memory().charge();
         charge.set(bytes.min(room.bytes()));
         drop(room);
         charge.try_set(bytes)?;
-        Ok(script(statements, declared, Inference::FirstUse, charge))
+        Ok(script(
+            statements,
+            wordings,
+            declared,
+            Inference::FirstUse,
+            charge,
+        ))
+    }
+
+    pub fn recorder(&self) -> &Rc<stats::Recorder> {
+        &self.executor.recorder
     }
 
     pub fn memory(&self) -> &Memory {
@@ -384,6 +397,9 @@ impl Engine {
         let names = self.executor.names(session_state, txn).await?;
         let (plan, bytes) = growth_of(|| plan_afresh(prepared, &prepared.declared, &names, txn));
         let (plan, mut charge) = (plan?, self.memory().room_for_plans().charge());
+        let scope = session_state.variables.scope(session_state.database_oid).0;
+        self.recorder()
+            .note_plan(&prepared.counted, scope, plan.footprint());
         // A short text can have a huge plan. If there is no room for that, each run makes it anew.
         let unforeseen_bytes = bytes.saturating_sub(prepared.size_bytes());
         if let (Some(epoch), Ok(())) = (epoch, charge.try_set(unforeseen_bytes)) {

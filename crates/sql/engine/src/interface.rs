@@ -48,6 +48,7 @@ pub struct SessionState {
     pub connection_id: i32,
     pub last_commit: Option<Timestamp>,
     pub(crate) variables: Variables,
+    pub(crate) activity: Rc<stats::Activity>,
     pub(crate) locks: coordinator::SessionLocks,
     pub(crate) locks_charge: RefCell<crate::Charge>,
     pub(crate) shield: crate::Shield,

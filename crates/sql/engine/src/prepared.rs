@@ -15,7 +15,7 @@ use crate::track_record::TrackRecord;
 use crate::{Charge, Memory, Origin, Outlook};
 use binder::Inference;
 use parser::ast::Statement;
-use parser::{Census, is_inflated, parse};
+use parser::{Census, Wording, is_inflated, parse};
 use planner::Plan;
 
 /// The cache holds two generations, each of about this fraction of the coordinator's memory.
@@ -36,6 +36,7 @@ pub struct Prepared {
     pub(crate) inference: Inference,
     pub(crate) plans: Rc<SharedCell<Plans>>,
     pub(crate) track_record: Rc<TrackRecord>,
+    pub(crate) counted: Rc<stats::Statement>,
     /// For all the statements of its text.
     charge: Rc<Charge>,
 }
@@ -201,7 +202,8 @@ impl StatementCache {
             None => {
                 let (statements, mut charge) = (parse(text)?, self.memory.charge());
                 charge.try_set(kept_bytes(text, Census::of(text), &statements, declared))?;
-                script(statements, declared, *inference, charge)
+                let wordings = Wording::of_each(text, statements.len());
+                script(statements, wordings, declared, *inference, charge)
             }
         };
         if self.young_bytes >= self.memory.limit_bytes() / GENERATIONS_IN_MEMORY {
@@ -217,22 +219,24 @@ impl StatementCache {
 
 pub fn script(
     statements: Vec<Statement>,
+    wordings: Vec<Wording>,
     declared: &[Option<Type>],
     inference: Inference,
     charge: Charge,
 ) -> Script {
     let charge = Rc::new(charge);
-    let prepared = |statement| {
+    let prepared = |(statement, text): (_, Wording)| {
         Rc::new(Prepared {
             statement,
             declared: declared.to_vec(),
             inference,
             plans: Rc::default(),
             track_record: Rc::default(),
+            counted: stats::Statement::new(text.written, text.general, text.fingerprint).into(),
             charge: charge.clone(),
         })
     };
-    statements.into_iter().map(prepared).collect()
+    statements.into_iter().zip(wordings).map(prepared).collect()
 }
 
 #[cfg(test)]

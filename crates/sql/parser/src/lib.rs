@@ -9,6 +9,7 @@
 pub mod ast;
 mod parse;
 mod tokens;
+mod wording;
 
 pub use parse::spelling::{
     Mention, Source, Spelling, quoted_literals, spelling, stars_after, with_outputs_named,
@@ -18,3 +19,4 @@ pub use parse::{
     parse_type_name,
 };
 pub use tokens::Census;
+pub use wording::Wording;

@@ -88,7 +88,7 @@ fn parsing_bytes(token: &[u8]) -> usize {
 }
 
 /// `None` if it takes more than this lexer to tell, and so the rest could be all tokens.
-fn token_length(text: &[u8]) -> Option<usize> {
+pub(crate) fn token_length(text: &[u8]) -> Option<usize> {
     Some(match text {
         [b'-', b'-', ..] => run(text, |byte| !matches!(byte, b'\n' | b'\r')),
         [b'/', b'*', ..] => comment_length(text),

@@ -1,9 +1,10 @@
 //! Turns what the catalog holds into the values of a row.
 
 use std::borrow::Cow;
+use std::time::Duration;
 
 use catalog::Oid;
-use types::time::Timestamp;
+use types::time::{Interval, Timestamp};
 use types::{Array, Float, Label, Type, Value};
 
 pub trait Cell {
@@ -27,7 +28,7 @@ macro_rules! cells {
 }
 
 cells! {
-    i64, &str, String, Label => |it| it;
+    i64, f64, Value, &str, String, Label => |it| it;
     i16, i32, u32 => |it| i64::from(it);
     u64, usize => |it| i64::try_from(it).ok();
     f32 => |it| Value::Real(Float(it.into()));
@@ -37,13 +38,24 @@ cells! {
     Type => |it| i64::from(it.oid());
 }
 
-/// The information schema is older than booleans.
 impl Cell for Timestamp {
     fn value(self, _: Type) -> Value {
         Value::TimestampTz(self)
     }
 }
 
+/// A moment, if the column is for those, as the time since 1970. A number is in milliseconds.
+impl Cell for Duration {
+    fn value(self, ty: Type) -> Value {
+        match ty {
+            Type::TimestampTz => Value::TimestampTz(Timestamp::from_unix(self)),
+            Type::Interval => Interval::from_span(self.as_micros() as i128).into(),
+            _ => (self.as_nanos() as f64 / 1e6).into(),
+        }
+    }
+}
+
+/// The information schema is older than booleans.
 impl Cell for bool {
     fn value(self, ty: Type) -> Value {
         match ty {

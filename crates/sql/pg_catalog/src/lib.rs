@@ -25,12 +25,14 @@ mod pg_catalog;
 mod row_type;
 mod rows;
 mod session;
+mod statistics;
 
 pub use deparse::show_key;
 pub use mirror::{Mirror, Mirrors};
 pub use relation::{Positions, Relation, Source};
 pub use rows::Rows;
 pub use session::{OpenCursor, Setting};
+pub use statistics::{Need, Observed, Sessions};
 
 type Row = Vec<types::Value>;
 

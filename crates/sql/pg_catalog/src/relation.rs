@@ -30,6 +30,7 @@ pub enum Source {
     Settings(fn(&[Setting]) -> Vec<Row>),
     Cursors(fn(&[Rc<OpenCursor>]) -> Vec<Row>),
     Cluster(fn(&ClusterStatus) -> Vec<Row>),
+    Statistics(crate::Need, fn(&crate::Observed) -> Vec<Row>),
 }
 
 /// Where each of a database's sequences stands.
@@ -47,10 +48,10 @@ pub struct Definition {
 /// with no expression is null. A relation with only columns is empty.
 macro_rules! relation {
     (
-        $name:ident $oid:literal, $source:ident |$given:pat_param| for $shown:pat in $all:expr =>
+        $name:ident $oid:literal, $source:ident $(($need:expr))? |$given:pat_param| for $shown:pat in $all:expr =>
         $($column:ident $ty:ident $(= $cell:expr)?,)*
     ) => {
-        relation!(@ $name $oid, $($column $ty)*, $crate::Source::$source(|$given| {
+        relation!(@ $name $oid, $($column $ty)*, $crate::Source::$source($($need,)? |$given| {
             let mut types = [$($crate::cell::type_named(stringify!($ty))),*].into_iter().cycle();
             let mut ty = || types.next().expect("a relation has columns");
             let rows = $all.into_iter().map(|$shown| vec![$(relation!(@ ty(), $($cell)?)),*]);
@@ -98,7 +99,7 @@ pub static SCHEMAS: [BuiltInSchema; 2] = [
 static LEDGERLINE: BuiltInSchema = BuiltInSchema {
     oid: Oid(15000),
     name: crate::OWN_SCHEMA,
-    relations: &[cluster::RELATIONS],
+    relations: &[cluster::RELATIONS, crate::statistics::own::RELATIONS],
 };
 
 impl BuiltInSchema {
@@ -120,6 +121,10 @@ impl Relation {
 
     pub(crate) fn listed() -> impl Iterator<Item = Self> {
         SCHEMAS.iter().flat_map(BuiltInSchema::relations)
+    }
+
+    pub fn exists(oid: Oid) -> bool {
+        Self::listed().any(|it| it.oid() == oid.0)
     }
 
     /// This is also the value of the hidden column `tableoid`.

@@ -3,7 +3,7 @@
 use std::io;
 
 use engine::Failure;
-use types::SqlError;
+use types::{SqlError, SqlState};
 
 #[derive(Debug)]
 pub enum Error {
@@ -23,7 +23,10 @@ impl From<Failure> for Error {
 
 impl From<SqlError> for Error {
     fn from(error: SqlError) -> Self {
-        Self::Statement(error.into())
+        match error.state {
+            SqlState::ADMIN_SHUTDOWN => Self::Fatal(error),
+            _ => Self::Statement(error.into()),
+        }
     }
 }
 

@@ -3,11 +3,11 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
-use std::collections::hash_map::Entry;
 use std::future::poll_fn;
+use std::net::SocketAddr;
 use std::rc::Rc;
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::atomic::{AtomicBool, AtomicU16, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::task::Poll;
 use std::time::Duration;
 
@@ -16,6 +16,7 @@ use coordinator::CancelFlag;
 use engine::{Block, Engine, Login, Session, Severity};
 use futures_lite::future::or;
 use futures_util::task::AtomicWaker;
+use stats::{Pid, Signal};
 use tokio::io::{AsyncRead, AsyncWrite};
 use types::{SqlError, SqlState};
 
@@ -82,7 +83,7 @@ impl Service {
 
     /// Serves one client, in a task of its own, until it leaves. It is asked for no password.
     pub fn serve(&self, stream: impl AsyncRead + AsyncWrite + Unpin + 'static) {
-        self.serve_watched(stream, None);
+        self.serve_watched(stream, None, None);
     }
 
     /// The same, for a stream that can tell when its client has gone.
@@ -90,10 +91,11 @@ impl Service {
         &self,
         stream: impl AsyncRead + AsyncWrite + Unpin + 'static,
         hang_up: HangUp,
+        from: Option<SocketAddr>,
     ) {
         let (input, output) = socket::split(Box::new(stream), hang_up);
         self.host
-            .spawn(startup::serve(self.clone(), None, input, output));
+            .spawn(startup::serve(self.clone(), from, None, input, output));
     }
 
     /// Serves a client whose stream is encrypted, once it has proved that it knows its password.
@@ -106,6 +108,7 @@ impl Service {
         let (input, output) = socket::split(Box::new(stream), hang_up);
         self.host.spawn(startup::serve(
             self.clone(),
+            Some(caller.address),
             Some(Box::new(caller)),
             input,
             output,
@@ -137,7 +140,7 @@ impl Service {
             let message = "the database system is shutting down";
             return Err(SqlError::new(SqlState::CANNOT_CONNECT_NOW, message));
         }
-        let seats = self.settings.max_connections;
+        let seats = self.settings.max_connections.min(u16::MAX.into());
         let reserved = match session.login_role().is_superuser {
             true => 0,
             false => RESERVED_SEATS.min(seats / 2),
@@ -145,24 +148,26 @@ impl Service {
         if taken.len() + reserved >= seats {
             return Err(too_many_clients());
         }
-        loop {
-            // Clients take the first half for a process id, which is positive.
-            let key = CancelKey(self.host.random() >> 1);
-            if let Entry::Vacant(entry) = taken.entry(key) {
-                let cancellation = Arc::new(Cancellation {
-                    login: session.revocable_login(),
-                    ..Cancellation::default()
-                });
-                entry.insert(cancellation.clone());
-                let seats = self.seats.clone();
-                return Ok(Seat {
-                    key,
-                    cancellation,
-                    unreported: RefCell::default(),
-                    seats,
-                });
-            }
-        }
+        // From a random start, so that a pid from before a restart seldom names another session.
+        let next = (self.seats.next).get_or_init(|| AtomicU16::new(self.host.random() as u16));
+        let mut numbers = std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed));
+        let number = numbers
+            .find(|it| !taken.contains_key(it))
+            .expect("there is room");
+        let Pid(pid) = Pid::new(self.engine.recorder().coordinator(), number);
+        let key = CancelKey((pid as u64) << 32 | self.host.random() >> 32);
+        let cancellation = Arc::new(Cancellation {
+            key,
+            login: session.revocable_login(),
+            ..Cancellation::default()
+        });
+        taken.insert(number, cancellation.clone());
+        Ok(Seat {
+            key,
+            cancellation,
+            unreported: RefCell::default(),
+            seats: self.seats.clone(),
+        })
     }
 }
 
@@ -180,8 +185,7 @@ async fn review_logins(host: Host, engine: Engine, seats: Arc<Seats>) {
         };
         let is_revoked = |it: &Arc<Cancellation>| it.login.is_some_and(|it| revoked.contains(&it));
         for session in suspects.into_iter().filter(is_revoked) {
-            session.is_expelled.store(true, Ordering::SeqCst);
-            session.waiter.wake();
+            session.expel(expulsion);
         }
         suspects = sessions.into_iter().filter(is_revoked).collect();
     }
@@ -190,6 +194,11 @@ async fn review_logins(host: Host, engine: Engine, seats: Arc<Seats>) {
 fn expulsion() -> SqlError {
     let message = "terminating connection because its role may no longer log in";
     SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message)
+}
+
+fn termination() -> SqlError {
+    let message = "terminating connection due to administrator command";
+    SqlError::new(SqlState::ADMIN_SHUTDOWN, message)
 }
 
 fn too_many_clients() -> SqlError {
@@ -204,14 +213,23 @@ pub fn refusal_for_lack_of_room() -> Vec<u8> {
     replies.bytes
 }
 
-/// The secret with which a client cancels its statement, from another connection.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+/// The secret with which a client cancels its statement, from another connection. Its first half is
+/// its session's [`Pid`].
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub struct CancelKey(pub u64);
+
+impl CancelKey {
+    pub fn pid(self) -> Pid {
+        Pid((self.0 >> 32) as i32)
+    }
+}
 
 /// The connections that have been admitted, on all of a coordinator's threads.
 #[derive(Default)]
 pub struct Seats {
-    taken: Mutex<HashMap<CancelKey, Arc<Cancellation>>>,
+    /// By their parts of their pids, which are given out in turn.
+    taken: Mutex<HashMap<u16, Arc<Cancellation>>>,
+    next: OnceLock<AtomicU16>,
     is_draining: AtomicBool,
     is_closed: AtomicBool,
     pub(crate) quotas: crate::quota::Quotas,
@@ -222,9 +240,9 @@ impl Seats {
         let taken = self.taken();
         let bystander = taken.values().next();
         let bystander = bystander.filter(|_| base::planted!("cancel-a-bystander"));
-        if let Some(cancellation) = bystander.or(taken.get(&key)) {
-            cancellation.request.raise();
-            cancellation.waiter.wake();
+        let named = taken.get(&key.pid().seat());
+        if let Some(cancellation) = bystander.or(named.filter(|it| it.key == key)) {
+            cancellation.signal(Signal::Cancel);
         }
     }
 
@@ -235,7 +253,7 @@ impl Seats {
         }
     }
 
-    fn taken(&self) -> MutexGuard<'_, HashMap<CancelKey, Arc<Cancellation>>> {
+    fn taken(&self) -> MutexGuard<'_, HashMap<u16, Arc<Cancellation>>> {
         self.taken.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
@@ -252,14 +270,37 @@ pub struct Seat {
 /// One waker is enough: only the connection's own task ever waits.
 #[derive(Default)]
 struct Cancellation {
+    key: CancelKey,
     request: Arc<CancelFlag>,
     login: Option<Login>,
-    /// Its login has been revoked. All that it runs is cancelled, and it is then dismissed.
-    is_expelled: AtomicBool,
+    /// Why it must end. All that it runs is cancelled, and it is then dismissed.
+    expulsion: OnceLock<fn() -> SqlError>,
     waiter: AtomicWaker,
 }
 
+impl Cancellation {
+    fn signal(&self, signal: Signal) {
+        match signal {
+            Signal::Cancel => self.request.raise(),
+            Signal::Terminate => return self.expel(termination),
+        }
+        self.waiter.wake();
+    }
+
+    fn expel(&self, reason: fn() -> SqlError) {
+        self.expulsion.get_or_init(|| reason);
+        // A blind commit that waits for a lock heeds only this.
+        self.signal(Signal::Cancel);
+    }
+}
+
 impl Seat {
+    /// The way by which an operator stops this connection.
+    pub fn signaller(&self) -> impl Fn(Signal) + use<> {
+        let cancellation = self.cancellation.clone();
+        move |signal| cancellation.signal(signal)
+    }
+
     /// Forgets a request that came while there was nothing to cancel.
     pub fn ignore_cancellation(&self) {
         self.cancellation.request.lower();
@@ -282,7 +323,7 @@ impl Seat {
     }
 
     fn is_expelled(&self) -> bool {
-        self.cancellation.is_expelled.load(Ordering::SeqCst)
+        self.cancellation.expulsion.get().is_some()
     }
 
     /// Runs `work`, which waits for the client, unless the connection is expelled first.
@@ -308,13 +349,11 @@ impl Seat {
         };
         poll_fn(|context| {
             self.cancellation.waiter.register(context.waker());
-            if self.is_expelled() {
-                return Poll::Ready(expulsion());
+            if let Some(reason) = self.cancellation.expulsion.get() {
+                return Poll::Ready(reason());
             }
             if news.load(Ordering::SeqCst) {
-                let message = "terminating connection due to administrator command";
-                let error = SqlError::new(SqlState::ADMIN_SHUTDOWN, message);
-                return Poll::Ready(error.with_hint("Connect to another coordinator."));
+                return Poll::Ready(termination().with_hint("Connect to another coordinator."));
             }
             Poll::Pending
         })
@@ -325,8 +364,8 @@ impl Seat {
     pub async fn cancelled(&self) -> SqlError {
         poll_fn(|context| {
             self.cancellation.waiter.register(context.waker());
-            if self.is_expelled() {
-                return Poll::Ready(expulsion());
+            if let Some(reason) = self.cancellation.expulsion.get() {
+                return Poll::Ready(reason());
             }
             if let Some(error) = self.unreported.take() {
                 return Poll::Ready(error);
@@ -343,6 +382,6 @@ impl Seat {
 
 impl Drop for Seat {
     fn drop(&mut self) {
-        self.seats.taken().remove(&self.key);
+        self.seats.taken().remove(&self.key.pid().seat());
     }
 }

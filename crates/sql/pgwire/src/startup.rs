@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::future::pending;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use engine::{Failure, Session, Severity};
@@ -31,12 +32,13 @@ const CLOSING_TIMEOUT: Duration = Duration::from_secs(1);
 /// With no `caller`, the connection is not encrypted, and its user is taken on trust.
 pub async fn serve(
     service: Service,
+    from: Option<SocketAddr>,
     caller: Option<Box<Caller>>,
     mut input: Input,
     mut output: Output,
 ) {
     let is_encrypted = caller.is_some();
-    let Err(ending) = converse(&service, caller, &mut input, &mut output).await;
+    let Err(ending) = converse(&service, from, caller, &mut input, &mut output).await;
     if let Error::Statement(Failure { error, .. }) | Error::Fatal(error) = ending {
         output.replies.report(Severity::Fatal, &error);
         let _ = service.host.timeout(FAREWELL_TIMEOUT, output.flush()).await;
@@ -49,6 +51,7 @@ pub async fn serve(
 
 async fn converse(
     service: &Service,
+    from: Option<SocketAddr>,
     caller: Option<Box<Caller>>,
     input: &mut Input,
     output: &mut Output,
@@ -56,9 +59,10 @@ async fn converse(
     // Boxed, so that a connection does not carry the state of its login for life.
     let mut session = Box::pin(log_in_promptly(service, caller, input, output)).await?;
     let seat = service.admit(&session)?;
-    session.set_connection((seat.key.0 >> 32) as i32, service.settings.max_connections)?;
+    session.set_connection(seat.key.pid().0, service.settings.max_connections)?;
     session.set_cancel_flag(seat.cancel_flag());
     let _counted = service.seats.quotas.count(session.login_role())?;
+    session.enlist(from, seat.signaller());
     output.replies.authentication_ok();
     output.replies.backend_key(seat.key.0);
     Connection::new(service, seat, session, input, output)

@@ -18,6 +18,7 @@ mod blind;
 mod build;
 mod explicit_locks;
 mod expr;
+mod footprint;
 mod interplay;
 mod node;
 mod outline;

@@ -303,7 +303,7 @@ impl<'a> Outliner<'a> {
 }
 
 impl Way {
-    fn narrows(&self) -> bool {
+    pub(crate) fn narrows(&self) -> bool {
         !self.fixed.is_empty() || !self.bounds.is_empty()
     }
 }

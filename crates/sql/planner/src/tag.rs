@@ -17,6 +17,17 @@ pub enum CommandTag {
     Plain(&'static str),
 }
 
+impl CommandTag {
+    pub fn rows(self) -> u64 {
+        use CommandTag::*;
+        match self {
+            Select(rows) | Insert(rows) | Update(rows) | Delete(rows) | Merge(rows)
+            | Copy(rows) | Fetch(rows) | Move(rows) => rows,
+            Plain(_) => 0,
+        }
+    }
+}
+
 impl fmt::Display for CommandTag {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {

@@ -54,7 +54,7 @@ pub use effort::{Held, check_sendable};
 pub use error::{Provenance, Report, SqlError, SqlState};
 pub use expr::{
     Advice, Advisory, Arithmetic, Columns, Comparison, Expr, Guarded, Inquiry, Operation, Service,
-    Sharing, Test, Volatility,
+    Sharing, Statistic, Test, Volatility,
 };
 pub use float::Float;
 pub use groups::Groups;

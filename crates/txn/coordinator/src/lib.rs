@@ -30,6 +30,7 @@ mod fence;
 mod found;
 mod holds;
 mod in_doubt;
+mod inspect;
 mod local_locks;
 mod outwait;
 mod pieces;

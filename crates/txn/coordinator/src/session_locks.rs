@@ -20,6 +20,7 @@ use protocol::{Aim, Attest, Change, IfHeld, Lock, Mode, WriteBasis, Written};
 use types::{SqlError, SqlState};
 
 use crate::coordinator::Shared;
+use crate::traffic::{Meter, RoundTrips};
 use crate::{Interruption, Transaction, TxnError};
 
 /// Every write of the session names them all.
@@ -38,6 +39,9 @@ struct State {
     is_watched: Cell<bool>,
     is_lost: Cell<bool>,
     changed: Signal,
+    /// The transaction that last [joined](Transaction::join) the session.
+    latest: Cell<Option<TxnId>>,
+    round_trips: RoundTrips,
 }
 
 struct Standing {
@@ -59,6 +63,21 @@ impl SessionLocks {
 
     pub fn count(&self) -> usize {
         self.0.held.borrow().len()
+    }
+
+    /// The session's latest transaction, and then those that hold its advisory locks.
+    pub fn transactions(&self) -> Vec<TxnId> {
+        self.0
+            .latest
+            .get()
+            .into_iter()
+            .chain(self.holders())
+            .collect()
+    }
+
+    /// How many its transactions have made to read or write rows, since this was last asked.
+    pub fn take_round_trips(&self) -> usize {
+        self.0.round_trips.take()
     }
 
     fn is_empty(&self) -> bool {
@@ -219,6 +238,8 @@ impl Transaction {
     /// Makes it a transaction of the session that has these locks.
     pub fn join(&mut self, locks: &SessionLocks) {
         self.company = Company::Session(locks.clone());
+        locks.0.latest.set(Some(self.id));
+        self.meter = Meter::counting(&locks.0.round_trips);
     }
 
     /// Has the session's locks guard its commit.

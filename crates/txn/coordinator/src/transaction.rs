@@ -65,7 +65,7 @@ pub struct Transaction {
     pub(crate) progress: ShardProgress,
     /// While it is speculative, its changes are only gathered here.
     pub(crate) gathered: Option<Blind>,
-    meter: Meter,
+    pub(crate) meter: Meter,
     pub(crate) has_changed_rows: bool,
     pub(crate) reach: Reach,
     written_tables: SmallVec<[TableId; 4]>,
@@ -132,11 +132,11 @@ impl Transaction {
 
     /// Counts its requests from now on, and those of the readers that it makes.
     pub fn start_counting(&mut self) {
-        self.meter = Meter::running();
+        self.meter.start();
     }
 
     pub fn stop_counting(&mut self) -> Traffic {
-        std::mem::take(&mut self.meter).reading()
+        self.meter.stop()
     }
 
     /// Notes that it will not be run again, whatever it meets.

@@ -80,6 +80,18 @@ impl Request for Waits {
     type Reply = Verdict;
 }
 
+/// Asks a detector for the waits that no shard knows of, since they are at coordinators.
+#[derive(Serialize, Deserialize)]
+pub struct ListWaits;
+
+impl Message for ListWaits {
+    const METHOD: Method = Method::ListWaits;
+}
+
+impl Request for ListWaits {
+    type Reply = Vec<Wait>;
+}
+
 /// Reports to one detector at once. If that asks for a fresh report, `look_again` supplies it.
 pub fn consult<F: FnOnce() -> Vec<Wait>>(
     detector: Link,

@@ -337,6 +337,11 @@ impl Verb for Holders {
     const METHOD: Method = Method::Holders;
 }
 
+impl Verb for stats::locks::Inspect {
+    type Answer = stats::locks::Inspection;
+    const METHOD: Method = Method::Inspect;
+}
+
 /// Says that these transactions' coordinator is still at work on them. It is answered, so that an
 /// idle coordinator learns of a new leader.
 #[derive(Default, Serialize, Deserialize)]

@@ -9,17 +9,22 @@
 
 use std::cell::RefCell;
 use std::iter;
+use std::rc::Rc;
 use std::time::Duration;
 
 use base::{HashMap, HashSet, Host, Instant, TxnId};
-use protocol::deadlock::{Challenge, Reporter, Verdict, Victim, Wait, Waits};
+use protocol::deadlock::{Challenge, ListWaits, Reporter, Verdict, Victim, Wait, Waits};
 use rpc::Server;
 
 /// How long a shard's report stands, unless a newer one replaces it.
 const REPORT_LIFE: Duration = Duration::from_millis(300);
 
 pub fn serve_deadlock_detector(host: &Host, server: &Server) {
-    let (host, detector) = (host.clone(), RefCell::new(Detector::default()));
+    let (host, detector) = (host.clone(), Rc::new(RefCell::new(Detector::default())));
+    let (clock, asked) = (host.clone(), detector.clone());
+    server.on_request(move |ListWaits, responder| {
+        responder.reply(&asked.borrow().waits_at_coordinators(clock.now()));
+    });
     server.on_request(move |report: Waits, responder| {
         responder.reply(&detector.borrow_mut().judge(report, host.now()));
     });
@@ -61,6 +66,13 @@ struct Detector {
 }
 
 impl Detector {
+    fn waits_at_coordinators(&self, now: Instant) -> Vec<Wait> {
+        let current = (self.reports.iter()).filter(|(from, (at, _))| {
+            matches!(from, Reporter::Waiter(_)) && now - *at < REPORT_LIFE
+        });
+        current.flat_map(|(_, (_, waits))| waits.clone()).collect()
+    }
+
     fn judge(&mut self, report: Waits, now: Instant) -> Verdict {
         let reporter = report.reporter;
         self.file(report, now);

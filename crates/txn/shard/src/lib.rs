@@ -32,6 +32,7 @@ mod dispatch;
 pub mod fuzz;
 pub mod gc;
 pub mod inspect;
+mod inspection;
 #[cfg(test)]
 mod layering;
 mod leader;

@@ -21,6 +21,7 @@ mod range_locks;
 mod rechecks;
 mod rival_definitions;
 mod sequences;
+mod statistics;
 mod table_locks;
 mod torn_reads;
 mod unique_keys;

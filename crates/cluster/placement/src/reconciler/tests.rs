@@ -77,7 +77,7 @@ impl Watch {
                     requests_per_second: Some(self.requests_per_second),
                 });
                 Report {
-vitals: Default::default(),
+                    vitals: Default::default(),
                     cluster: None,
                     map_version: 0,
                     versions: base::VersionRange::THIS_BUILD,

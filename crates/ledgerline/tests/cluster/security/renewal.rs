@@ -102,7 +102,10 @@ async fn the_authority_is_replaced_under_load_and_the_old_one_is_then_refused() 
     fleet.serving("coordinator-1").await;
     let logs_in = async |operator| {
         let login = Login::superuser(Some(operator)).unwrap();
-        Target::new(fleet.plan.sql_addresses(), login).connect(0, &[]).await.is_ok()
+        Target::new(fleet.plan.sql_addresses(), login)
+            .connect(0, &[])
+            .await
+            .is_ok()
     };
     assert!(logs_in(&new).await);
     assert!(!logs_in(&old).await);
@@ -198,7 +201,10 @@ fn issue_for_sql(folder: &Path, end: &str, extensions: &str) {
             -extensions more -startdate 20200101000000Z -enddate "$(date -u -d "$1" +%Y%m%d%H%M%SZ)"
         mv sql.key sql.crt .."#;
     let mut shell = Command::new("sh");
-    shell.args(["-ec", script]).arg(folder).args([end, extensions]);
+    shell
+        .args(["-ec", script])
+        .arg(folder)
+        .args([end, extensions]);
     printed(shell.output().unwrap());
 }
 
@@ -207,12 +213,18 @@ async fn an_expired_certificate_is_not_taken_up_and_one_that_soon_will_be_is_war
     let fleet = Fleet::found("").await;
     let (name, hosts) = ("coordinator-1", "subjectAltName=IP:127.0.0.1");
     issue_for_sql(&certs(&fleet, name), "yesterday", hosts);
-    fleet.has_logged(name, "hint: put a current one in its place", 1).await;
+    fleet
+        .has_logged(name, "hint: put a current one in its place", 1)
+        .await;
     fleet.target().connect(0, &[]).await.unwrap();
 
     issue_for_sql(&certs(&fleet, name), "tomorrow", hosts);
     let warning = "has a certificate in sql.crt that expires at";
     fleet.has_logged(name, warning, 1).await;
-    let is_told = || printed(fleet.run("status")).contains(&format!("{name} {warning}")).then_some(());
+    let is_told = || {
+        printed(fleet.run("status"))
+            .contains(&format!("{name} {warning}"))
+            .then_some(())
+    };
     eventually("status warns of the certificate", is_told).await;
 }

@@ -73,9 +73,12 @@ impl Editor<'_> {
         self.check_may_configure(database, role)?;
         self.sought.insert(Claim::settings_of(role.or(database)));
         let variable = configure.variable.as_deref();
+        let is_superuser = self.rights().is_superuser();
+        variable.map_or(Ok(()), |it| Setting::check_setter(it, is_superuser))?;
         for old in self.before().cluster().settings() {
             if (old.database, &old.role) == (database, &role)
                 && variable.is_none_or(|name| name.eq_ignore_ascii_case(&old.name))
+                && Setting::check_setter(&old.name, is_superuser).is_ok()
             {
                 self.remove(old.oid);
             }

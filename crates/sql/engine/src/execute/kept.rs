@@ -45,6 +45,7 @@ pub struct Kept {
     described: Shared<u32, OnceCell<Rc<pg_catalog::Rows>>>,
     /// What `ledgerline.now()` gives.
     pub oracle_time: OnceCell<base::Timestamp>,
+    pub observations: std::cell::OnceCell<Box<super::services::Observations>>,
     /// The working tables of recursive queries. A slot names one by its place.
     rounds: RefCell<Vec<Weak<Vec<Row>>>>,
     /// What all of a cursor's streams have read ahead, which stays in memory between fetches.

@@ -44,6 +44,7 @@ pub struct Executor {
     pub memory: crate::Memory,
     pub coordinator: Coordinator,
     pub placement: placement::Client,
+    pub recorder: std::rc::Rc<stats::Recorder>,
     pub catalogs: Catalogs,
     pub occupancy: Occupancy,
     pub mirrors: pg_catalog::Mirrors,

@@ -4,6 +4,7 @@
 //! statement that touches data. Until then the session can be saved in a [`Checkpoint`], from which
 //! that transaction may be run afresh. Nothing here knows how the client speaks.
 
+mod activity;
 mod control;
 mod cursors;
 mod dumps;
@@ -37,7 +38,7 @@ pub use lookahead::Lookahead;
 pub use restore::Checkpoint;
 pub use statements::Described;
 
-use crate::variables::{Reported, Severity};
+use crate::variables::Severity;
 use crate::{
     Cause, CommandTag, Engine, Failure, Invocation, Loader, Origin, Prepared, RowSink,
     SessionState, SimpleStatement,
@@ -104,6 +105,7 @@ impl Session {
         let (login, database, variables) = identity::admit(&shared, user, database, parameters)?;
         let occupant = engine.executor().occupancy.enter(database.oid).await;
         let session_state = SessionState {
+            activity: stats::Activity::new(engine.recorder(), login.oid.0, database.oid.0),
             login,
             database: database.name,
             database_oid: database.oid,
@@ -200,11 +202,6 @@ impl Session {
         style
     }
 
-    /// Calls `report` for each variable that the client must know, and `reported` does not have.
-    pub fn report_variables(&self, reported: &mut Reported, report: impl FnMut(&str, &str)) {
-        self.session_state.variables.report(reported, report);
-    }
-
     /// Whether statements have been answered, or described, on a bet. The client must see nothing
     /// of those answers, and after any error the session must [`rewind`](Self::rewind).
     pub fn is_provisional(&self) -> bool {
@@ -244,6 +241,7 @@ impl Session {
 
     /// Undoes all since the checkpoint. Nothing may have committed since.
     pub fn rewind(&mut self, checkpoint: Checkpoint, cause: Cause) {
+        self.session_state.activity.retry();
         self.restore(Undo::RetryTransaction(&checkpoint, cause));
     }
 

@@ -189,6 +189,7 @@ impl SessionState {
             database: _,
             database_oid: _,
             connection_id: _,
+            activity: _,
         } = self;
         match undo {
             Undo::RetryStatement(StatementStart { saved, .. }) | Undo::Savepoint(saved) => {

@@ -125,6 +125,7 @@ impl Variables {
         let mut others = Vec::new();
         for (place, (name, text)) in stored.iter().chain(parameters).enumerate() {
             let Some(identity) = Identity::set_by(name) else {
+                catalog::Setting::check_setter(name, role.is_superuser || place < stored.len())?;
                 others.push((name.clone(), text.clone()));
                 continue;
             };

@@ -55,6 +55,8 @@ struct Values {
     actor: catalog::Actor,
     are_superusers: [bool; 2],
     search_path: Rc<[String]>,
+    path_hash: u64,
+    slow_statement: Option<Duration>,
     style: Rc<Style>,
     style_name: Arc<str>,
     timeouts: Timeouts,
@@ -124,6 +126,7 @@ impl Values {
             true => Vintage::New,
             false => Vintage::Restored,
         };
+        self.slow_statement = rule::span(self.get(&table::SLOW_STATEMENT));
         self.is_isolation_named |= name == DEFAULT_ISOLATION.name;
         self.modes = Some((
             rule::access(self.get(&DEFAULT_READ_ONLY)),
@@ -144,6 +147,7 @@ impl Values {
                 }
             };
             self.search_path = names.filter_map(expand).collect();
+            self.path_hash = xxhash_rust::xxh3::xxh3_64(self.search_path.join(",").as_bytes());
         }
         if name == table::TIME_ZONE.name || name == table::INTERVAL_STYLE.name {
             let intervals = match self.get(&table::INTERVAL_STYLE) {
@@ -329,6 +333,20 @@ impl Variables {
         self.current.borrow().vintage
     }
 
+    /// What the statistics count a statement under, and how long it may take before it is logged.
+    pub fn scope(&self, database: catalog::Oid) -> (stats::Scope, Option<Duration>) {
+        let values = self.current.borrow();
+        let (role, database, path) = (values.actor.current.0, database.0, values.path_hash);
+        (
+            stats::Scope {
+                role,
+                database,
+                path,
+            },
+            values.slow_statement,
+        )
+    }
+
     pub fn least_severity(&self) -> Severity {
         match &*self.get(&table::LEAST_SEVERITY) {
             "error" => Severity::Error,
@@ -353,6 +371,7 @@ impl Variables {
             Some(variable) => self.initial.get(variable),
             None => (self.initial.texts.get(&*name.to_ascii_lowercase())).map_or("", |text| text),
         };
+        catalog::Setting::check_setter(name, self.current.borrow().are_superusers[1])?;
         let is_reset = text.is_none();
         let (name, text) = accept(name, text.unwrap_or(initial))?;
         if name == READ_ONLY.name {

@@ -29,6 +29,8 @@ pub enum Rule {
     DateStyle,
     Zone,
     Span,
+    /// Or -1.
+    SpanOrNever,
     /// An amount of memory.
     Size,
     Count,
@@ -44,7 +46,7 @@ impl Rule {
         match self {
             Self::Boolean | Self::Fixed => "bool",
             Self::OneOf(_) | Self::Isolation | Self::Durability => "enum",
-            Self::Span | Self::Size | Self::Count => "integer",
+            Self::Span | Self::SpanOrNever | Self::Size | Self::Count => "integer",
             Self::Weight => "real",
             _ => "string",
         }
@@ -53,7 +55,7 @@ impl Rule {
     /// The units in which it may be given, the largest first, and each in terms of the last.
     fn units(self) -> Units {
         match self {
-            Self::Span => MILLISECONDS_IN,
+            Self::Span | Self::SpanOrNever => MILLISECONDS_IN,
             Self::Size => KILOBYTES_IN,
             _ => &[],
         }
@@ -112,7 +114,8 @@ impl Variable {
             Rule::Encoding => encoding(&lower).ok_or_else(unsupported)?,
             Rule::DateStyle => date_style(&lower).ok_or_else(unsupported)?,
             Rule::Zone => &Zone::canonical_name(text).ok_or_else(invalid)?,
-            Rule::Span | Rule::Size | Rule::Count => {
+            Rule::SpanOrNever if text.trim() == "-1" => "-1",
+            Rule::Span | Rule::SpanOrNever | Rule::Size | Rule::Count => {
                 let units = self.rule.units();
                 &amount_text(amount(text, units).ok_or_else(invalid)?, units)
             }

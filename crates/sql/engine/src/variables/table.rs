@@ -36,6 +36,11 @@ pub const LOCK_TIMEOUT: Variable = variable("lock_timeout", "0", Rule::Span);
 pub const IDLE_SESSION_TIMEOUT: Variable = variable("idle_session_timeout", "0", Rule::Span);
 pub const IDLE_IN_TRANSACTION_TIMEOUT: Variable =
     variable("idle_in_transaction_session_timeout", "0", Rule::Span);
+// It logs each statement that takes this long, and so finds slow ones after the event. It is off, as
+// in PostgreSQL, because a statement's text may hold users' data. Set it where the log may hold that
+// too. See journal/statistics.md.
+pub const SLOW_STATEMENT: Variable =
+    variable(catalog::Setting::SLOW_STATEMENT, "-1", Rule::SpanOrNever);
 // This and its default refuse a write that was sent by mistake. They are off, as in PostgreSQL,
 // because most clients write. Turn them on for audits and reports. The gain was not measured, and
 // no journal entry covers it.
@@ -108,6 +113,7 @@ static UNREPORTED: &[Variable] = &[
     variable("lc_numeric", "C", LOCALES),
     variable("lc_time", "C", LOCALES),
     LOCK_TIMEOUT,
+    SLOW_STATEMENT,
     MAX_CONNECTIONS,
     variable("max_identifier_length", "63", Rule::Fact),
     variable("max_index_keys", "32", Rule::Fact),
@@ -131,6 +137,8 @@ static UNREPORTED: &[Variable] = &[
     variable("synchronous_commit", "on", Rule::Durability),
     ISOLATION,
     READ_ONLY,
+    variable("track_activities", "on", Rule::Fixed),
+    variable("track_counts", "on", Rule::Fixed),
     variable("transform_null_equals", "off", Rule::Fixed),
 ];
 

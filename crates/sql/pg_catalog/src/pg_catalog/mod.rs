@@ -13,7 +13,7 @@ mod views;
 use catalog::Oid;
 
 use crate::relation::Definition;
-use crate::session;
+use crate::{session, statistics};
 
 pub use classes::has_triggers;
 
@@ -27,6 +27,9 @@ pub const RELATIONS: &[&[Definition]] = &[
     pg_type::RELATIONS,
     views::RELATIONS,
     session::RELATIONS,
+    statistics::activity::RELATIONS,
+    statistics::counts::RELATIONS,
+    statistics::locks::RELATIONS,
     absent::RELATIONS,
 ];
 

@@ -19,26 +19,6 @@ pub const RELATIONS: &[Definition] = &[
         hastriggers bool = has_triggers(mirror, it),
         rowsecurity bool = false,
     },
-    // Tools list tables by these two. Nothing is counted, so their counts are null.
-    relation! {
-        pg_stat_user_tables 12161, Catalog |mirror| for it in mirror.classes().filter(|it| it.table().is_some()) =>
-        relid oid = it.oid(),
-        schemaname name = mirror.schema_name(it.schema()),
-        relname name = it.name(),
-        seq_scan int8, seq_tup_read int8, idx_scan int8, idx_tup_fetch int8, n_tup_ins int8,
-        n_tup_upd int8, n_tup_del int8, n_tup_hot_upd int8, n_live_tup int8, n_dead_tup int8,
-        n_mod_since_analyze int8, n_ins_since_vacuum int8, last_vacuum timestamptz,
-        last_autovacuum timestamptz, last_analyze timestamptz, last_autoanalyze timestamptz,
-        vacuum_count int8, autovacuum_count int8, analyze_count int8, autoanalyze_count int8,
-    },
-    relation! {
-        pg_statio_all_tables 12170, Catalog |mirror| for it in mirror.classes().filter(|it| it.kind() == 'r') =>
-        relid oid = it.oid(),
-        schemaname name = mirror.schema_name(it.schema()),
-        relname name = it.name(),
-        heap_blks_read int8, heap_blks_hit int8, idx_blks_read int8, idx_blks_hit int8,
-        toast_blks_read int8, toast_blks_hit int8, tidx_blks_read int8, tidx_blks_hit int8,
-    },
     relation! {
         pg_views 12028, Catalog |mirror| for it in mirror.classes().filter(|it| it.kind() == 'v') =>
         schemaname name = mirror.schema_name(it.schema()),

@@ -78,7 +78,9 @@ impl Connection<'_> {
         let stage = self.progress.portals.cursor(name)?.stage.clone();
         let count = match unstarted_query(&stage) {
             Some(call) => {
+                self.session.note_begun(call.prepared, call.origin);
                 let (cursor, count) = self.open_and_fetch(call, wanted, &mut rows).await?;
+                (self.session).note_ended(call.prepared, CommandTag::Select(count));
                 self.progress.portals.advance(name, Stage::Open(cursor));
                 count
             }

@@ -146,6 +146,7 @@ impl<'a> Connection<'a> {
             let reading = self.input.read_batch(|| self.is_idle.set(false));
             self.progress.batch = or(dismissal, reading).await?;
             self.seat.ignore_cancellation();
+            self.session.activity().begin_batch();
             // Boxed, so that an idle connection does not hold the state of a running statement.
             let mut batch = Box::pin(self.run_batch());
             observer.watch(batch.as_mut(), || turn.set(None)).await?;
@@ -196,6 +197,7 @@ impl<'a> Connection<'a> {
         self.is_admitted = false;
         self.turn.set(None);
         self.session.note_answered();
+        self.session.note_batch_ended();
         // Even when empty, a batch shares the input's buffer, and would keep it from being reused.
         self.progress.batch = Batch::default();
         if self.progress.owes_ready {
@@ -261,6 +263,7 @@ impl<'a> Connection<'a> {
         self.output.replies.report(Severity::Error, &error);
         self.session.fail();
         self.session.note_failure(&error);
+        self.session.note_error(&error);
         self.progress.query = None;
         self.progress.has_failed = true;
     }

@@ -33,6 +33,7 @@ impl Connection<'_> {
         call: Call<'_>,
         rows: &mut Rows<'_>,
     ) -> Result<CommandTag, Error> {
+        self.session.note_begun(call.prepared, call.origin);
         self.session.admit(call.prepared)?;
         let statement = call.prepared.statement();
         if !matches!(statement, Statement::Session(_) | Statement::Cursor(_)) {
@@ -63,6 +64,7 @@ impl Connection<'_> {
         if self.session.block() != Block::Idle && !ends_work(statement) {
             self.charge.try_set(self.held_bytes())?;
         }
+        self.session.note_ended(call.prepared, tag);
         Ok(tag)
     }
 

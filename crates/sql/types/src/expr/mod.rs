@@ -11,7 +11,9 @@ use serde::{Deserialize, Serialize};
 
 pub use self::arithmetic::Arithmetic;
 pub(crate) use self::cast::{cast, style};
-pub use self::service::{Advice, Advisory, Guarded, Inquiry, Service, Sharing, Volatility};
+pub use self::service::{
+    Advice, Advisory, Guarded, Inquiry, Service, Sharing, Statistic, Volatility,
+};
 use crate::{Collation, Function, Modifier, SqlError, Type, Value};
 
 /// Two are equal only if they always give the same answer, down to how it is shown. So constants

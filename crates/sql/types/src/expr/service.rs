@@ -56,6 +56,37 @@ pub enum Service {
     /// A double from 0 up to 1.
     Random,
     RandomUuid,
+
+    Statistics(Statistic),
+}
+
+/// What is asked of other coordinators or of the shards. `library::statistics` gives each its name in SQL.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Statistic {
+    Blockers,
+    Cancel,
+    Terminate,
+    ResetStatements,
+    ResetCounts,
+    RelationSize,
+    IndexesSize,
+    TotalSize,
+    DatabaseSize,
+}
+
+impl Statistic {
+    fn volatility(self) -> Volatility {
+        match self {
+            Self::Cancel | Self::Terminate | Self::ResetStatements | Self::ResetCounts => {
+                Volatility::Volatile
+            }
+            Self::Blockers
+            | Self::RelationSize
+            | Self::IndexesSize
+            | Self::TotalSize
+            | Self::DatabaseSize => Volatility::Stable,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -86,6 +117,7 @@ impl Service {
 
             Self::Advisory(_) | Self::UnlockAll | Self::Sleep => Volatility::Volatile,
 
+            Self::Statistics(statistic) => statistic.volatility(),
             Self::CheckIndex => Volatility::Volatile,
             Self::Random | Self::RandomUuid => Volatility::Volatile,
         }

@@ -166,7 +166,7 @@ fn session(library: &mut Library) {
 
 /// Those whose answer is the same in every Ledgerline.
 fn constants(library: &mut Library) {
-    let constants: [(&str, Value); 10] = [
+    let constants: [(&str, Value); _] = [
         ("pg_is_in_recovery() -> bool", false.into()),
         ("pg_relation_is_publishable(regclass) -> bool", false.into()),
         ("pg_is_other_temp_schema(oid) -> bool", false.into()),
@@ -185,12 +185,6 @@ fn constants(library: &mut Library) {
           pg_get_statisticsobjdef pg_get_statisticsobjdef_columns(oid, bool?) -> text",
             Value::Null,
         ),
-        // Shards know their own sizes, but not how much of that is whose.
-        (
-            "pg_table_size pg_indexes_size pg_relation_size pg_total_relation_size(regclass) -> int8",
-            Value::Null,
-        ),
-        ("pg_database_size(T) -> int8 for name oid", Value::Null),
         ("pg_tablespace_location(oid) -> text", "".into()),
     ];
     for (declaration, answer) in constants {

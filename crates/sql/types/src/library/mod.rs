@@ -28,6 +28,7 @@ mod records;
 mod regex;
 mod sequences;
 mod sets;
+mod statistics;
 mod strings;
 mod times;
 
@@ -59,6 +60,7 @@ const FAMILIES: &[fn(&mut Library)] = &[
     regex::define,
     sequences::define,
     sets::define,
+    statistics::define,
     strings::define,
     times::define,
 ];

@@ -11,7 +11,9 @@ mod bounds;
 mod ended;
 mod escrow_applier;
 mod handover;
+mod hot_keys;
 mod lease;
+mod listing;
 mod meter;
 pub mod migration;
 pub mod owners;
@@ -88,6 +90,7 @@ pub struct Leader {
     pub sequences: RefCell<HashMap<Key, Rc<OpenSequence>>>,
     pub lost_outcome: LostOutcome,
     pub meter: Meter,
+    pub hot_keys: hot_keys::HotKeys,
     has_ended: Cell<bool>,
     /// How many more times it will report its waits in haste.
     alert_looks: Cell<u32>,
@@ -130,6 +133,7 @@ impl Leader {
             sequences: RefCell::default(),
             lost_outcome: LostOutcome::default(),
             meter: Meter::starting(node.host.now()),
+            hot_keys: hot_keys::HotKeys::default(),
             has_ended: Cell::default(),
             alert_looks: Cell::default(),
             has_reported_waits: Cell::default(),

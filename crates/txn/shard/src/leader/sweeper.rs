@@ -37,6 +37,7 @@ impl Leader {
                 self.evict_blockers(participant);
             }
             self.report_lasting_waits();
+            self.hot_keys.sample(&participants);
             drop(participants);
             self.undo_orphans();
             let abandoned = self.watches.borrow_mut().sweep(ABANDONED_SWEEPS);

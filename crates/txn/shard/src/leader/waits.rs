@@ -97,7 +97,7 @@ impl Leader {
 
     /// All who hold the row that `waiter` wants. It waits for one kind at a time, those in memory or
     /// a keeper, but a deadlock may run through any of them.
-    fn holders_against(&self, waiter: &Participant) -> Vec<TxnId> {
+    pub(super) fn holders_against(&self, waiter: &Participant) -> Vec<TxnId> {
         let (locks, behind) = (self.locks.borrow(), waiter.waiting.behind());
         let kept = behind.as_ref().map(|(_, key, mode)| (key.clone(), *mode));
         let wanted = waiter.waiting.awaited().or(kept);

@@ -17,6 +17,10 @@ impl Sizes {
         self.0.keys().copied()
     }
 
+    pub fn each(&self) -> impl Iterator<Item = (TableId, u64)> {
+        self.0.iter().map(|(table, bytes)| (*table, *bytes))
+    }
+
     pub fn grow(&mut self, table: TableId, growth_bytes: i64) {
         let bytes = self.0.entry(table).or_default();
         *bytes = bytes.saturating_add_signed(growth_bytes);

@@ -4,6 +4,7 @@
 mod advisory;
 mod draws;
 mod sequence;
+mod statistics;
 mod system;
 
 use std::rc::Rc;
@@ -18,6 +19,7 @@ use types::{Columns, Expr, Held, Inquiry, Operation, Service, SqlError, Value, V
 
 pub use draws::Draws;
 pub use sequence::{Sequences, oid_named};
+pub use statistics::Observations;
 
 use super::{Context, Executor, Row};
 use crate::effects::Effect;
@@ -168,6 +170,7 @@ impl Context<'_> {
             Service::SnapshotName => for_all(self.run.reader.export_snapshot().to_string().into()),
             Service::TransactionId => for_all(bigint(self.run.reader.txn().0)),
             Service::SequenceRow => self.sequence_rows(&calls).await,
+            Service::Statistics(it) => Box::pin(self.statistics(it, &calls)).await,
             Service::CheckIndex => self.check_indexes(&calls).await,
             Service::OracleTime => {
                 let now = || self.executor.coordinator.now();

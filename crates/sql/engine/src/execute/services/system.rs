@@ -139,6 +139,7 @@ impl Context<'_> {
                 let open = self.session_state.declared.iter().filter_map(Weak::upgrade);
                 compute(&open.collect::<Vec<_>>())
             }
+            Source::Statistics(need, compute) => compute(&Box::pin(self.observe(need)).await?),
             Source::Cluster(compute) => compute(&self.executor.placement.status().await?),
         };
         Ok(Rc::new(rows.into()))

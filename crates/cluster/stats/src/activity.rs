@@ -1,0 +1,382 @@
+//! What one session is doing.
+//!
+//! Its connection tells it of each batch, statement and transaction. The clock is read once for each:
+//! a call's time runs from the end of the one before, or from its batch's arrival. Calls are counted
+//! only once they can no longer be taken back, so that one which is run again unseen counts once.
+
+use std::cell::{OnceCell, RefCell};
+use std::net::SocketAddr;
+use std::rc::Rc;
+use std::time::Duration;
+
+use base::{Instant, TxnId};
+
+use crate::{
+    Load, Pid, Recorder, Scope, SessionRow, Signal, State, Statement, StatementCounts, StatementKey,
+};
+
+/// As PostgreSQL's `track_activity_query_size` is by default.
+const MAX_SHOWN_BYTES: usize = 1024;
+/// A longer pipeline is counted in parts. If it is then run again, its earlier parts count twice.
+const MAX_UNCOUNTED_CALLS: usize = 256;
+/// An idle session keeps room for this many.
+const USUAL_CALLS: usize = 16;
+/// Functions can raise any SQLSTATE. Past this many kinds, the rest count as one.
+const MAX_ERROR_CODES: usize = 256;
+
+pub struct Activity {
+    recorder: Rc<Recorder>,
+    role: u32,
+    pub(crate) database: u32,
+    /// When it logged in, by both clocks.
+    connected: (Instant, Duration),
+    client: OnceCell<Client>,
+    progress: RefCell<Progress>,
+}
+
+/// A session's connection.
+pub struct Client {
+    pub pid: Pid,
+    pub address: Option<SocketAddr>,
+    pub signal: Box<dyn Fn(Signal)>,
+    /// Those that may hold locks for it, or wait for any.
+    pub transactions: Box<dyn Fn() -> Vec<TxnId>>,
+}
+
+/// Of a statement that has succeeded.
+#[derive(Clone, Copy)]
+pub struct Outcome {
+    pub rows: u64,
+    pub round_trips: u64,
+    /// Whether it is part of a blind transaction.
+    pub is_fast: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Ending {
+    Commit,
+    Rollback,
+}
+
+#[derive(Default)]
+struct Progress {
+    state: State,
+    state_changed: Instant,
+    /// The time up to here has been charged to some call.
+    mark: Instant,
+    transaction_began: Option<Instant>,
+    is_fast: bool,
+    /// The last statement that began.
+    shown: Option<(Rc<Statement>, StatementKey, Instant)>,
+    /// Its text, if literals were taken out of that.
+    original: String,
+    application: String,
+    calls: Vec<Call>,
+    /// How many of `calls` have been begun in this run. The rest were taken back.
+    begun: usize,
+}
+
+struct Call {
+    statement: Rc<Statement>,
+    key: StatementKey,
+    began: Instant,
+    /// It is logged if it takes this long.
+    slow: Option<Duration>,
+    spent: Duration,
+    retries: u64,
+    slow_path_reason: Option<&'static str>,
+    outcome: Option<Outcome>,
+}
+
+impl Activity {
+    pub fn new(recorder: &Rc<Recorder>, role: u32, database: u32) -> Rc<Self> {
+        let now = recorder.host.now();
+        Rc::new(Self {
+            recorder: recorder.clone(),
+            role,
+            database,
+            connected: (now, recorder.host.wall_clock()),
+            client: OnceCell::new(),
+            progress: RefCell::new(Progress {
+                state_changed: now,
+                ..Progress::default()
+            }),
+        })
+    }
+
+    /// Lists the session, for as long as it lives.
+    pub fn attach(self: &Rc<Self>, client: Client) {
+        self.recorder
+            .sessions
+            .borrow_mut()
+            .insert(client.pid, Rc::downgrade(self));
+        self.recorder
+            .totals
+            .borrow_mut()
+            .databases
+            .entry(self.database)
+            .or_default()
+            .logins += 1;
+        assert!(self.client.set(client).is_ok(), "a session has one client");
+    }
+
+    pub fn name_application(&self, name: &str) {
+        name.clone_into(&mut self.progress.borrow_mut().application);
+    }
+
+    /// The client's messages have arrived.
+    pub fn begin_batch(&self) {
+        let (mut progress, now) = (self.progress.borrow_mut(), self.recorder.host.now());
+        (progress.state, progress.state_changed, progress.mark) = (State::Active, now, now);
+    }
+
+    /// `original` is its text, if that had literals. It is logged if it proves to be `slow`.
+    pub fn begin(
+        &self,
+        statement: &Rc<Statement>,
+        scope: Scope,
+        original: &str,
+        slow: Option<Duration>,
+    ) {
+        let (progress, key) = (&mut *self.progress.borrow_mut(), statement.key_in(scope));
+        if progress.begun >= MAX_UNCOUNTED_CALLS {
+            self.count_calls(progress);
+        }
+        let mut taken_back = progress.calls[progress.begun..].iter();
+        match taken_back.position(|it| it.key == key) {
+            Some(place) => progress.begun += place + 1,
+            None => {
+                progress.calls.push(Call {
+                    statement: statement.clone(),
+                    key,
+                    began: progress.mark,
+                    slow,
+                    spent: Duration::ZERO,
+                    retries: 0,
+                    slow_path_reason: None,
+                    outcome: None,
+                });
+                progress.begun = progress.calls.len();
+            }
+        }
+        let call = &mut progress.calls[progress.begun - 1];
+        call.outcome = None;
+        progress.shown = Some((statement.clone(), key, call.began));
+        progress.transaction_began.get_or_insert(progress.mark);
+        original[..original.floor_char_boundary(MAX_SHOWN_BYTES)]
+            .clone_into(&mut progress.original);
+    }
+
+    /// The running statement has succeeded. One that is fast has only been noted down, and is not
+    /// worth a look at the clock: its time goes to its commit.
+    pub fn end(&self, outcome: Outcome) {
+        let progress = &mut *self.progress.borrow_mut();
+        progress.is_fast |= outcome.is_fast;
+        if !outcome.is_fast {
+            progress.charge(self.recorder.host.now());
+        }
+        if let Some(call) = progress.running() {
+            call.outcome.get_or_insert(outcome);
+        }
+    }
+
+    /// Says why the running statement keeps its transaction off the fast path.
+    pub fn leave_fast_path(&self, reason: &'static str) {
+        if let Some(call) = self.progress.borrow_mut().running() {
+            call.slow_path_reason.get_or_insert(reason);
+        }
+    }
+
+    /// The transaction goes back to its start, unseen by its client.
+    pub fn retry(&self) {
+        let progress = &mut *self.progress.borrow_mut();
+        progress.charge(self.recorder.host.now());
+        if let Some(call) = progress.running() {
+            call.retries += 1;
+        }
+        (progress.begun, progress.is_fast) = (0, false);
+        self.recorder.totals.borrow_mut().load.retries += 1;
+    }
+
+    /// The client is being told of an error with this SQLSTATE.
+    pub fn fail(&self, code: &str) {
+        let progress = &mut *self.progress.borrow_mut();
+        progress.charge(self.recorder.host.now());
+        self.count_calls(progress);
+        let totals = &mut *self.recorder.totals.borrow_mut();
+        totals.databases.entry(self.database).or_default().deadlocks += u64::from(code == "40P01");
+        let errors = &mut totals.load.errors;
+        let has_room = errors.len() < MAX_ERROR_CODES || errors.contains_key(code);
+        *errors
+            .entry(if has_room { code } else { "other" }.to_owned())
+            .or_default() += 1;
+    }
+
+    /// The transaction is over, if one had begun. An implicit commit's time goes to its last statement.
+    pub fn end_transaction(&self, ending: Ending) {
+        let progress = &mut *self.progress.borrow_mut();
+        let Some(began) = progress.transaction_began.take() else {
+            return;
+        };
+        progress.charge(self.recorder.host.now());
+        self.count_calls(progress);
+        let (totals, is_fast) = (
+            &mut *self.recorder.totals.borrow_mut(),
+            std::mem::take(&mut progress.is_fast),
+        );
+        let database = totals.databases.entry(self.database).or_default();
+        match ending {
+            Ending::Commit => {
+                database.commits += 1;
+                totals.load.commits.record(progress.mark - began);
+                totals.load.fast_commits += u64::from(is_fast);
+            }
+            Ending::Rollback => {
+                database.rollbacks += 1;
+                totals.load.rollbacks += 1;
+            }
+        }
+    }
+
+    /// The client is being answered, and leaves the session in `state`.
+    pub fn end_batch(&self, state: State) {
+        if state == State::Idle {
+            self.end_transaction(Ending::Commit);
+        }
+        let progress = &mut *self.progress.borrow_mut();
+        self.count_calls(progress);
+        progress.calls.shrink_to(USUAL_CALLS);
+        (progress.state, progress.state_changed) = (state, progress.mark);
+    }
+
+    fn count_calls(&self, progress: &mut Progress) {
+        if progress.calls.is_empty() {
+            return;
+        }
+        let (totals, mut active) = (&mut *self.recorder.totals.borrow_mut(), Duration::ZERO);
+        let begun = std::mem::take(&mut progress.begun);
+        for (place, call) in progress.calls[..begun].iter().enumerate() {
+            if call.slow.is_some_and(|slow| call.spent >= slow) {
+                let is_shown = place + 1 == begun && !progress.original.is_empty();
+                self.log_slow(
+                    call,
+                    if is_shown {
+                        &progress.original
+                    } else {
+                        &call.statement.written
+                    },
+                );
+            }
+            active += call.spent;
+            totals.load.statements.record(call.spent);
+            totals.count(call.key, &call.statement, call.counts());
+        }
+        progress.calls.clear();
+        totals.databases.entry(self.database).or_default().active += active;
+    }
+
+    #[cold]
+    fn log_slow(&self, call: &Call, statement: &str) {
+        let (pid, milliseconds) = (
+            self.client.get().map(|it| it.pid.0),
+            call.spent.as_secs_f64() * 1e3,
+        );
+        let failed = call.outcome.is_none().then_some(true);
+        tracing::info!(target: "slow", statement, pid, failed, "duration: {milliseconds:.3} ms");
+    }
+
+    pub(crate) fn add_to(&self, load: &mut Load, now: Instant) {
+        let progress = self.progress.borrow();
+        *load.sessions.entry(progress.state).or_default() += 1;
+        let age = now - progress.transaction_began.unwrap_or(now);
+        load.oldest_transaction = load.oldest_transaction.max(age);
+    }
+
+    /// Returns the session as it was, unless it is not that of `role`.
+    pub(crate) fn signal(&self, role: u32, signal: Signal) -> Option<SessionRow> {
+        let row = self.row().filter(|it| it.role == role)?;
+        (self.client.get()?.signal)(signal);
+        Some(row)
+    }
+
+    pub(crate) fn row(&self) -> Option<SessionRow> {
+        let (client, progress) = (self.client.get()?, self.progress.borrow());
+        let dated = |at: Instant| self.connected.1 + (at - self.connected.0);
+        let shown = progress.shown.as_ref();
+        Some(SessionRow {
+            pid: client.pid,
+            coordinator: String::new(),
+            database: self.database,
+            role: self.role,
+            application: progress.application.clone(),
+            address: client.address,
+            state: progress.state,
+            query: match shown {
+                Some((statement, ..)) if progress.original.is_empty() => {
+                    statement.written.to_string()
+                }
+                _ => progress.original.clone(),
+            },
+            query_id: shown.map(|(_, key, _)| key.query),
+            connected: self.connected.1,
+            transaction_began: progress.transaction_began.map(dated),
+            query_began: shown.map(|(.., began)| dated(*began)),
+            state_changed: dated(progress.state_changed),
+            transactions: (client.transactions)(),
+        })
+    }
+}
+
+impl Drop for Activity {
+    fn drop(&mut self) {
+        self.end_transaction(Ending::Rollback);
+        if let Some(client) = self.client.get() {
+            self.recorder.sessions.borrow_mut().remove(&client.pid);
+        }
+    }
+}
+
+impl Progress {
+    fn running(&mut self) -> Option<&mut Call> {
+        self.calls[..self.begun].last_mut()
+    }
+
+    fn charge(&mut self, now: Instant) {
+        let spent = now - std::mem::replace(&mut self.mark, now);
+        if let Some(call) = self.running() {
+            call.spent += spent;
+        }
+    }
+}
+
+impl Call {
+    fn counts(&self) -> StatementCounts {
+        let either_way = StatementCounts {
+            retries: self.retries,
+            slow_path_reason: self.slow_path_reason.map(Into::into),
+            ..StatementCounts::default()
+        };
+        let Some(Outcome {
+            rows,
+            round_trips,
+            is_fast,
+        }) = self.outcome
+        else {
+            return StatementCounts {
+                errors: 1,
+                ..either_way
+            };
+        };
+        StatementCounts {
+            calls: 1,
+            rows,
+            total: self.spent,
+            shortest: self.spent,
+            longest: self.spent,
+            squares: self.spent.as_secs_f64().powi(2),
+            round_trips,
+            fast_calls: is_fast.into(),
+            ..either_way
+        }
+    }
+}

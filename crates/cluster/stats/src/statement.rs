@@ -1,0 +1,153 @@
+//! What is worked out about a statement when it is parsed and planned, so that no call need do it.
+
+use std::cell::RefCell;
+use std::collections::VecDeque;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::RelationCounts;
+
+/// As many as a statement keeps plans for.
+const MAX_FOOTPRINTS: usize = 16;
+
+pub struct Statement {
+    /// As its client sent it.
+    pub(crate) written: Box<str>,
+    /// With parameters in place of its constants.
+    pub(crate) general: Arc<str>,
+    /// The same for all statements that differ only in constants, spacing and comments.
+    fingerprint: u64,
+    footprints: RefCell<VecDeque<(StatementKey, Rc<Footprint>)>>,
+}
+
+/// All of a session that changes what a statement's text means.
+#[derive(Clone, Copy)]
+pub struct Scope {
+    pub role: u32,
+    pub database: u32,
+    /// A hash of the search path.
+    pub path: u64,
+}
+
+/// Names one row of `pg_stat_statements`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct StatementKey {
+    pub role: u32,
+    pub database: u32,
+    pub query: u64,
+}
+
+/// What a plan does to tables and indexes, by OID. Their counts follow from its statement's.
+#[derive(Default, PartialEq, Eq)]
+pub struct Footprint {
+    /// The indexes that it looks in, and the tables that it reads whole.
+    pub scanned: Vec<u32>,
+    /// The table whose rows its tag counts, unless those are only returned.
+    pub written: Option<(u32, WriteKind)>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum WriteKind {
+    Insert,
+    Update,
+    Delete,
+}
+
+impl Statement {
+    pub fn new(written: String, general: String, fingerprint: u64) -> Self {
+        Self {
+            written: written.into(),
+            general: general.into(),
+            fingerprint,
+            footprints: RefCell::default(),
+        }
+    }
+
+    pub(crate) fn key_in(
+        &self,
+        Scope {
+            role,
+            database,
+            path,
+        }: Scope,
+    ) -> StatementKey {
+        let query = self.fingerprint ^ path;
+        StatementKey {
+            role,
+            database,
+            query,
+        }
+    }
+
+    pub(crate) fn footprint(&self, key: StatementKey) -> Option<Rc<Footprint>> {
+        let footprints = self.footprints.borrow();
+        footprints
+            .iter()
+            .find(|it| it.0 == key)
+            .map(|it| it.1.clone())
+    }
+
+    pub(crate) fn set_footprint(&self, key: StatementKey, footprint: Rc<Footprint>) {
+        let mut footprints = self.footprints.borrow_mut();
+        footprints.retain(|it| it.0 != key);
+        footprints.truncate(MAX_FOOTPRINTS - 1);
+        footprints.push_front((key, footprint));
+    }
+}
+
+impl Footprint {
+    /// What so many calls, of so many rows in all, did to each relation of `database`. Rows that
+    /// were only returned count for relation zero.
+    pub(crate) fn effects(
+        &self,
+        database: u32,
+        calls: u64,
+        rows: u64,
+    ) -> impl Iterator<Item = ((u32, u32), RelationCounts)> {
+        let none = RelationCounts::default();
+        let scans = self.scanned.iter().map(move |it| {
+            (
+                *it,
+                RelationCounts {
+                    scans: calls,
+                    ..none
+                },
+            )
+        });
+        let rows = match self.written {
+            Some((table, WriteKind::Insert)) => (
+                table,
+                RelationCounts {
+                    inserted: rows,
+                    ..none
+                },
+            ),
+            Some((table, WriteKind::Update)) => (
+                table,
+                RelationCounts {
+                    updated: rows,
+                    ..none
+                },
+            ),
+            Some((table, WriteKind::Delete)) => (
+                table,
+                RelationCounts {
+                    deleted: rows,
+                    ..none
+                },
+            ),
+            None => (
+                0,
+                RelationCounts {
+                    returned: rows,
+                    ..none
+                },
+            ),
+        };
+        scans
+            .chain([rows])
+            .map(move |(relation, counts)| ((database, relation), counts))
+    }
+}

@@ -1,0 +1,135 @@
+//! A statement's text as the statistics show it, and the fingerprint by which they group it.
+
+use std::fmt::Write;
+
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::tokens::token_length;
+
+/// As PostgreSQL's `track_activity_query_size` is by default.
+const MAX_WRITTEN_BYTES: usize = 1024;
+const MAX_GENERAL_BYTES: usize = 4096;
+
+#[derive(Clone)]
+pub struct Wording {
+    /// As it was sent, unless it may set a password.
+    pub written: String,
+    /// With a parameter in place of each constant.
+    pub general: String,
+    /// The same for all texts that differ only in constants, spacing, comments and the case of words.
+    pub fingerprint: u64,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Kind {
+    Blank,
+    Constant,
+    Parameter,
+    Other,
+}
+
+impl Wording {
+    /// One for each of the `count` statements that `text` was found to hold.
+    pub fn of_each(text: &str, count: usize) -> Vec<Self> {
+        let (mut pieces, mut start, mut end, mut is_empty) = (Vec::new(), 0, 0, true);
+        for (token, kind) in tokens(text) {
+            end += token.len();
+            is_empty &= kind == Kind::Blank || token == ";";
+            if token == ";" || end == text.len() {
+                pieces.extend((!is_empty).then_some(&text[start..end]));
+                (start, is_empty) = (end, true);
+            }
+        }
+        match pieces.len() == count {
+            true => pieces.into_iter().map(Self::of).collect(),
+            // Some statement has semicolons of its own.
+            false => vec![Self::of(text); count],
+        }
+    }
+
+    fn of(text: &str) -> Self {
+        let text = text.trim_ascii();
+        let numbers = tokens(text).filter(|it| it.1 == Kind::Parameter);
+        let numbers = numbers.filter_map(|(token, _)| token[1..].parse::<u32>().ok());
+        let mut last_number = u64::from(numbers.max().unwrap_or(0));
+        let (mut general, mut folded, mut fingerprint) = (String::new(), String::new(), 0);
+        let mut has_password = false;
+        for (token, kind) in tokens(text.strip_suffix(';').unwrap_or(text)) {
+            if general.len() < MAX_GENERAL_BYTES && kind == Kind::Constant {
+                last_number += 1;
+                write!(general, "${last_number}").expect("a string has room");
+            } else if general.len() < MAX_GENERAL_BYTES {
+                general.push_str(clipped(token, MAX_GENERAL_BYTES));
+            }
+            match kind {
+                Kind::Blank => continue,
+                Kind::Constant | Kind::Parameter => "$".clone_into(&mut folded),
+                Kind::Other => token.clone_into(&mut folded),
+            }
+            if !token.starts_with('"') {
+                folded.make_ascii_lowercase();
+            }
+            has_password |= folded == "password";
+            fingerprint = xxh3_64_with_seed(folded.as_bytes(), fingerprint);
+        }
+        Self {
+            written: clipped(
+                if has_password { &general } else { text },
+                MAX_WRITTEN_BYTES,
+            )
+            .to_owned(),
+            general: clipped(&general, MAX_GENERAL_BYTES).to_owned(),
+            fingerprint,
+        }
+    }
+}
+
+fn clipped(text: &str, most_bytes: usize) -> &str {
+    &text[..text.floor_char_boundary(most_bytes)]
+}
+
+/// What this lexer cannot follow counts as one constant, and so is never shown as if it held none.
+fn tokens(mut rest: &str) -> impl Iterator<Item = (&str, Kind)> {
+    std::iter::from_fn(move || {
+        let length = (!rest.is_empty()).then(|| token_length(rest.as_bytes()))?;
+        let token;
+        (token, rest) = rest.split_at(rest.ceil_char_boundary(length.unwrap_or(usize::MAX)));
+        let kind = match token.as_bytes() {
+            _ if length.is_none() => Kind::Constant,
+            [b'-', b'-', ..] | [b'/', b'*', ..] | [..=b' '] => Kind::Blank,
+            [b'$', b'0'..=b'9', ..] => Kind::Parameter,
+            [b'"', ..] => Kind::Other,
+            [b'0'..=b'9' | b'\'', ..] | [_, b'\'', ..] | [b'$', _, ..] => Kind::Constant,
+            _ => Kind::Other,
+        };
+        Some((token, kind))
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn statements_that_differ_only_in_constants_and_layout_share_a_fingerprint() {
+        let text = "UPDATE t SET n = 1.5 WHERE a = 'x;' AND b = $1;; update t /* ; */ set n=$$y$$ where A=E'\\'' and b=7; UPDATE \"T\" SET n = 1 WHERE a = 2 AND b = 3";
+        let [first, second, third] = &Wording::of_each(text, 3)[..] else {
+            panic!("there are three");
+        };
+        assert_eq!(
+            first.written,
+            "UPDATE t SET n = 1.5 WHERE a = 'x;' AND b = $1;"
+        );
+        assert_eq!(first.general, "UPDATE t SET n = $2 WHERE a = $3 AND b = $1");
+        assert_eq!(first.fingerprint, second.fingerprint);
+        assert_ne!(first.fingerprint, third.fingerprint);
+    }
+
+    #[test]
+    fn a_password_is_never_shown() {
+        assert_eq!(
+            Wording::of("ALTER ROLE r Password 'sesame'").written,
+            "ALTER ROLE r Password $1"
+        );
+    }
+}

@@ -10,6 +10,7 @@ use parser::ast::{Expression, Literal, TypeName};
 
 /// Reads a literal that is to be an interval, whose fields say what a bare number counts, and what is kept.
 pub fn read_by_fields(typed: Typed, to: Type, modifier: Option<Modifier>) -> Bound<Typed> {
+    let modifier = modifier.filter(|it| it.as_domain().is_none());
     Ok(match (typed.ty, &typed.expr, to, modifier) {
         (None, Expr::Constant(Value::Text(text)), Type::Interval, Some(fields)) => {
             let whole = Expr::Constant(fields.parse_interval(text)?.into());
@@ -45,7 +46,7 @@ pub fn mismatch(message: impl Into<String>) -> SqlError {
 }
 
 /// The type of `typed`, if it cannot become `to` in such a place.
-fn misfit(typed: &Typed, to: Type, place: Coercion) -> Option<Type> {
+pub fn misfit(typed: &Typed, to: Type, place: Coercion) -> Option<Type> {
     typed
         .ty
         .filter(|&from| signature::coercion(from, to).is_none_or(|needed| needed > place))
@@ -54,6 +55,9 @@ fn misfit(typed: &Typed, to: Type, place: Coercion) -> Option<Type> {
 impl Scope<'_> {
     /// Converts to a type that the caller knows to be within reach.
     pub fn convert(&mut self, typed: Typed, to: Type) -> Bound<Expr> {
+        if let (Some(from), Type::Composite(_)) = (typed.ty.filter(|it| *it != to), to.scalar()) {
+            return self.convert_to_composite(typed, from, to);
+        }
         match (typed.ty, typed.expr) {
             (Some(from), expr) if from != to && matches!(to.scalar(), Type::Enum(_)) => {
                 self.finish_input(expr.cast(from, to), to)
@@ -112,6 +116,12 @@ impl Scope<'_> {
             Type::Enum(_) => self
                 .finish_input(Expr::Constant(value), ty)?
                 .evaluate_alone(&[])?,
+            Type::Composite(_) => {
+                let value = self.template(ty)?.finish_input(ty, &value, &style)?;
+                let mut constant = Expr::Constant(value);
+                self.mark_type(&mut constant, ty);
+                return Ok(constant.guarded(ty, self.resolver.field_guards(ty)));
+            }
             scalar if scalar.is_reference() => {
                 let value = self.literal_as_then(text, ty).unwrap_or(value);
                 self.resolver.reference(ty, &value)?
@@ -134,6 +144,8 @@ impl Scope<'_> {
                 let (found, labels) = self.labels(ty)?;
                 input.enum_from_text(ty, &found.name, labels)
             }
+            Type::Composite(_) => (input.record_from_input(ty, self.template(ty)?))
+                .guarded(ty, self.resolver.field_guards(ty)),
             scalar if scalar.is_reference() => {
                 Expr::Apply(Operation::Service(Service::Reference(ty)), vec![input])
             }
@@ -194,21 +206,40 @@ impl Scope<'_> {
 
     pub fn cast(&mut self, expression: &Expression, name: &TypeName) -> Bound<Typed> {
         let (to, modifier) = self.type_named(name)?;
-        let typed = match (expression, to, modifier) {
+        let typed = match (expression, to, self.resolver.base_modifier(to, modifier)) {
             (Expression::Array(elements), Type::Array(_), _) => {
                 self.array(elements, Some((to, modifier)))?
             }
             (Expression::Literal(Literal::String(text)), Type::Interval, Some(fields)) => {
                 Typed::new(Expr::Constant(fields.parse_interval(text)?.into()), to)
             }
-            _ => self.bind(expression)?,
+            _ => self.bind_as(expression, to, Coercion::Explicit)?,
         };
-        let fields = typed.modifier.filter(|_| to.scalar() == Type::Record);
-        let collation = typed.collation;
-        let mut expr = self.convert_explicitly(typed, to)?;
-        if let Some(modifier) = modifier {
-            expr = Expr::Apply(Operation::Cut(to, modifier), vec![expr]);
+        self.cast_typed(typed, (to, modifier))
+    }
+
+    pub fn cast_typed(
+        &mut self,
+        mut typed: Typed,
+        (to, modifier): catalog::FullType,
+    ) -> Bound<Typed> {
+        if to == Type::Record && typed.ty.is_some_and(Type::is_row) {
+            return Ok(typed);
         }
+        let fields = typed.modifier.filter(|_| to.scalar() == Type::Record);
+        let (collation, base) = (typed.collation, self.resolver.base_modifier(to, modifier));
+        let mut expr = match (typed.ty, to, base) {
+            // Which of its bits are taken depends on how many are wanted.
+            (Some(from @ (Type::Integer | Type::BigInt)), Type::Bit, Some(_)) => {
+                self.mark_type(&mut typed.expr, from);
+                typed.expr
+            }
+            _ => self.convert_explicitly(typed, to)?,
+        };
+        if let Some(base) = base {
+            expr = Expr::Apply(Operation::Cut(to, base), vec![expr]);
+        }
+        let expr = self.resolver.constrain(expr, to, modifier);
         Ok(Typed {
             modifier: modifier.or(fields),
             ..Typed::new(expr, to).deriving(collation)
@@ -271,7 +302,7 @@ impl Scope<'_> {
         if matches!(expression, Expression::Default) {
             return Ok(column.default());
         }
-        let typed = self.bind(expression)?;
+        let typed = self.bind_as(expression, column.ty, Coercion::Assignment)?;
         self.assign(typed, column)
     }
 
@@ -280,13 +311,16 @@ impl Scope<'_> {
         let Column {
             name, ty, modifier, ..
         } = column;
-        let typed = read_by_fields(typed, *ty, *modifier)?;
+        let base = self.resolver.base_modifier(*ty, *modifier);
+        let typed = read_by_fields(typed, *ty, base)?;
         let expr = self.convert_for_storage(typed, *ty, |from| {
             mismatch(format!(
                 "column \"{name}\" is of type {ty} but expression is of type {from}"
             ))
             .with_hint("You will need to rewrite or cast the expression.")
         })?;
-        Ok(fit(expr, *ty, *modifier))
+        Ok(self
+            .resolver
+            .constrain(fit(expr, *ty, base), *ty, *modifier))
     }
 }

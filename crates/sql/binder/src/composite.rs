@@ -19,7 +19,11 @@ impl Scope<'_> {
     ) -> Bound<Typed> {
         let elements = elements.iter().map(|element| match element {
             Expression::Array(row) => self.array(row, wanted),
-            _ => self.bind(element),
+            _ => self.bind_as(
+                element,
+                wanted.map_or(Type::Record, |it| it.0.scalar()),
+                signature::Coercion::Explicit,
+            ),
         });
         let elements = elements.collect::<Bound<Vec<_>>>()?;
         let are_rows = elements
@@ -39,7 +43,8 @@ impl Scope<'_> {
             }
             None => signature::common_type("ARRAY", &types_of(&elements))?,
         };
-        let modifier = common_modifier(&elements, part);
+        let modifier =
+            common_modifier(&elements, part).filter(|it| !are_rows || it.as_domain().is_none());
         let collation = Derivation::among(&elements)?;
         let fields = wanted.and_then(|(_, modifier)| modifier);
         let operands = (elements.into_iter())
@@ -139,8 +144,15 @@ impl Scope<'_> {
         } else {
             (Operation::Subscript, part)
         };
+        // A part of a value of a domain is not of that domain.
+        let domain = whole
+            .modifier
+            .and_then(Modifier::as_domain)
+            .and_then(|it| self.resolver.user_type(catalog::Oid(it))?.domain());
         Ok(Typed {
-            modifier: whole.modifier,
+            modifier: domain
+                .filter(|it| whole.ty == Some(it.ty))
+                .map_or(whole.modifier, |it| it.modifier),
             ..Typed::new(Expr::Apply(operation, operands), ty).deriving(whole.collation)
         })
     }
@@ -190,6 +202,11 @@ impl Scope<'_> {
         if column.ty != Type::Jsonb && subscripts.iter().any(is_slice) {
             return Err(SqlError::unsupported("assignment to a slice of an array")
                 .with_hint("Assign each element, or the whole array."));
+        }
+        if column.domain_default.is_some() {
+            return Err(SqlError::unsupported(
+                "assignment to a part of a domain's value",
+            ));
         }
         if whole.depth() >= Expr::MAX_DEPTH {
             let message = format!("column \"{}\" is assigned too many elements", column.name);

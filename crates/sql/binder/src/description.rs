@@ -45,7 +45,7 @@ impl TimeLiterals {
     pub(crate) fn of(ty: Type, text: &str) -> Self {
         match ty.scalar() {
             _ if time::needs_clock(ty, text) => Self::Relative,
-            Type::TimestampTz => Self::Zoned,
+            Type::TimestampTz | Type::Composite(_) => Self::Zoned,
             _ => Self::Absolute,
         }
     }
@@ -85,8 +85,21 @@ impl ResultColumn {
 
     /// As a row description gives it, where -1 is none.
     pub fn type_modifier(&self) -> i32 {
-        let modifier = self.modifier.filter(|_| self.ty.scalar() != Type::Record);
-        modifier.map_or(-1, Modifier::number)
+        self.lasting_modifier().map_or(-1, Modifier::number)
+    }
+
+    /// Its modifier, unless that is a record's, which means nothing outside its statement.
+    pub fn lasting_modifier(&self) -> Option<Modifier> {
+        self.modifier
+            .filter(|it| !self.ty.scalar().is_row() || it.as_domain().is_some())
+    }
+
+    pub fn like(column: &catalog::Column) -> Self {
+        Self {
+            modifier: column.modifier,
+            collation: Derivation::declared(column.ty, column.collation.as_deref()),
+            ..Self::new(&column.name, column.ty)
+        }
     }
 
     /// One that holds `value`. If that is of no type yet, it is taken for text.

@@ -20,7 +20,13 @@ impl Scope<'_> {
     pub fn bind(&mut self, expression: &Expression) -> Bound<Typed> {
         self.inputs.count_expressions(1)?;
         match expression {
+            Expression::Literal(bits @ Literal::Bits(_)) => {
+                let mut bits = literal(bits)?;
+                self.mark_type(&mut bits.expr, Type::Bit);
+                Ok(bits)
+            }
             Expression::Literal(value) => literal(value),
+            Expression::Column(name) if let Some(value) = self.domain_value(name) => Ok(value),
             Expression::Parameter(index) => self.parameter(*index),
             Expression::Column(name) => self.column(name),
             Expression::WholeRow(table, _) => self.whole_row(table),
@@ -47,6 +53,7 @@ impl Scope<'_> {
             Expression::Field(_, None) => {
                 Err(SqlError::unsupported("row expansion via \"*\" here"))
             }
+            Expression::Call(call) if let Some(value) = self.call_on_user_type(call)? => Ok(value),
             Expression::Call(call) => self.call(call),
             Expression::Cast(value, name) => self.cast(value, name),
             Expression::And(operands) => self.connective("AND", Operation::And, operands),
@@ -88,6 +95,9 @@ impl Scope<'_> {
         }
         let expr = Expr::Parameter(index);
         Ok(match self.inputs.parameter(index) {
+            Some(ty) if let Some(domain) = self.resolver.domain_declared_as(ty) => {
+                self.cast_typed(Typed::new(expr, Type::Text), domain)?
+            }
             Some(ty) => Typed::new(self.finish_input(expr, ty)?, ty),
             None => Typed::unknown(expr),
         })
@@ -216,6 +226,7 @@ fn literal(literal: &Literal) -> Bound<Typed> {
         Literal::String(text) => (text.as_str().into(), None),
         Literal::Boolean(truth) => ((*truth).into(), Some(Type::Boolean)),
         Literal::Integer(integer) => (i64::from(*integer).into(), Some(Type::Integer)),
+        Literal::Bits(digits) => (wire::parse(Type::Bit, digits)?, Some(Type::Bit)),
         Literal::Number(digits) => number(digits).map(|(value, ty)| (value, Some(ty)))?,
     };
     Ok(Typed {

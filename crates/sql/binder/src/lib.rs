@@ -30,6 +30,7 @@ mod scope;
 #[cfg(test)]
 mod tests;
 mod type_name;
+mod user_type;
 mod write;
 
 use std::rc::Rc;

@@ -33,7 +33,6 @@ impl Scope<'_> {
         self.modifier_of(RecordKind {
             width: columns.len(),
             fields: columns.into_iter().enumerate().map(field).collect(),
-            row_type: None,
         })
     }
 
@@ -57,7 +56,7 @@ impl Scope<'_> {
         value: &Typed,
         name: Option<&str>,
     ) -> Bound<Option<Vec<(Typed, ResultColumn)>>> {
-        let Some(kind) = kind_of(value, &self.records) else {
+        let Some(kind) = self.kind_of(value).map(|it| &self.records[it]) else {
             return Ok(None);
         };
         self.inputs
@@ -76,7 +75,7 @@ impl Scope<'_> {
 
     /// The values of all that a record holds, even of the fields that a view cannot name.
     pub fn contents(&mut self, value: &Typed) -> Bound<Option<Vec<Expr>>> {
-        let Some(width) = kind_of(value, &self.records).map(|it| it.width) else {
+        let Some(width) = self.kind_of(value).map(|it| self.records[it].width) else {
             return Ok(None);
         };
         self.inputs
@@ -84,15 +83,23 @@ impl Scope<'_> {
         Ok(Some((0..width).map(|it| field_of(value, it)).collect()))
     }
 
-    /// Whether it is the whole row of a table or a view.
-    pub fn is_whole_row(&self, column: &ResultColumn) -> bool {
-        let value = column.typed(Expr::Constant(Value::Null));
-        kind_of(&value, &self.records).is_some_and(|it| it.row_type.is_some())
+    /// Which of the kinds of record `value` is, if that is known.
+    fn kind_of(&mut self, value: &Typed) -> Option<usize> {
+        let ty = value.ty.filter(|it| it.is_row())?;
+        let index = |modifier: Option<Modifier>| usize::try_from(modifier?.number()).ok();
+        if let Some(known) = index(value.modifier).filter(|it| *it < self.records.len()) {
+            return Some(known);
+        }
+        let columns = self.resolver.row_columns(ty)?;
+        index(self.record_modifier(columns.iter().map(ResultColumn::like).collect()))
     }
 
-    /// What `pg_typeof` gives, if that is no [`Type`]: a relation's row type, or `unknown`.
+    /// What `pg_typeof` gives, if that is no [`Type`]: a domain, or `unknown`.
     pub fn rare_type_of(&self, value: &Typed) -> Bound<Option<Typed>> {
-        let label = match kind_of(value, &self.records).and_then(|it| it.row_type) {
+        let label = match value
+            .ty
+            .and_then(|ty| self.resolver.domain_oid(ty, value.modifier))
+        {
             Some(oid) => self
                 .resolver
                 .reference(Type::RegType, &i64::from(oid.0).into())?,
@@ -105,7 +112,7 @@ impl Scope<'_> {
         if let Clause::Stored(place) = self.clause()
             && place != Clause::TRANSFORM
         {
-            let feature = format!("pg_typeof of an untyped literal in {place}");
+            let feature = format!("pg_typeof of a domain or an untyped literal in {place}");
             return Err(SqlError::unsupported(feature));
         }
         Ok(Some(Typed::new(Expr::Constant(label), Type::RegType)))
@@ -184,11 +191,6 @@ fn field_of(record: &Typed, place: usize) -> Expr {
         Expr::Apply(Operation::Record, values) if is_drawn(&record.expr) => values[place].clone(),
         whole => Expr::Apply(Operation::Field(place), vec![whole.clone()]),
     }
-}
-
-fn kind_of<'k>(value: &Typed, kinds: &'k [RecordKind]) -> Option<&'k RecordKind> {
-    let modifier = value.modifier.filter(|_| value.ty == Some(Type::Record))?;
-    kinds.get(usize::try_from(modifier.number()).ok()?)
 }
 
 /// Rows are ordered by their first pair that is not equal.

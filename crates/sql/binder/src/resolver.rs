@@ -10,10 +10,13 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use catalog::{Actor, Depth, Meaning, Namespace, Oid, Relation, Role, SearchPath, UserType, View};
+use catalog::{
+    Actor, Catalog, Column, Depth, FullType, Meaning, Namespace, Oid, Relation, Role, SearchPath,
+    UserType, View,
+};
 use pg_catalog::Mirror;
 use types::time::{Style, Timestamp};
-use types::{Expr, Locale, Type, Value};
+use types::{Expr, Locale, Modifier, Type, Value};
 
 use crate::Bound;
 
@@ -82,8 +85,62 @@ impl Resolver {
         self.note_type(self.names.catalog.user_type(oid))
     }
 
-    pub fn user_type_named(&self, schema: Option<&str>, name: &str) -> Option<&Rc<UserType>> {
-        self.note_type(self.names.user_type(schema, name))
+    /// The type that a user has made under this name, perhaps by making a table or a view.
+    pub fn type_named(&self, schema: Option<&str>, name: &str) -> Option<FullType> {
+        Some(self.type_as_then(self.names.type_named(schema, name)?.own_type()?))
+    }
+
+    /// A type that a view found when it was made.
+    pub fn type_as_then(&self, (ty, modifier): FullType) -> FullType {
+        self.types(ty, modifier);
+        (ty, modifier)
+    }
+
+    /// The catalog, to be asked about this type only.
+    fn types(&self, ty: Type, modifier: Option<Modifier>) -> &Catalog {
+        let catalog = &self.names.catalog;
+        if catalog.type_owner(ty, modifier).is_some() {
+            (catalog.types_within(ty, modifier).into_iter())
+                .for_each(|it| self.note(it, Depth::Definition));
+        }
+        catalog
+    }
+
+    pub fn type_owner(&self, (ty, modifier): FullType) -> Option<Oid> {
+        self.types(ty, modifier).type_owner(ty, modifier)
+    }
+
+    pub fn row_columns(&self, ty: Type) -> Option<Vec<Column>> {
+        self.types(ty, None).row_columns(ty)
+    }
+
+    pub fn field_guards(&self, ty: Type) -> Vec<Expr> {
+        self.types(ty, None).field_guards(ty)
+    }
+
+    pub fn base_modifier(&self, ty: Type, modifier: Option<Modifier>) -> Option<Modifier> {
+        self.types(ty, modifier).base_modifier(modifier)
+    }
+
+    pub fn constrain(&self, value: Expr, ty: Type, modifier: Option<Modifier>) -> Expr {
+        self.types(ty, modifier).constrain(value, ty, modifier)
+    }
+
+    /// The OID of a type, if that is a domain or an array of one.
+    pub fn domain_oid(&self, ty: Type, modifier: Option<Modifier>) -> Option<Oid> {
+        let catalog = self.types(ty, modifier);
+        catalog
+            .domain_of(ty, modifier)
+            .map(|_| catalog.type_oid(ty, modifier))
+    }
+
+    /// A client declares a parameter's type by an OID, which does not tell a domain from an enum.
+    pub fn domain_declared_as(&self, ty: Type) -> Option<FullType> {
+        let Type::Enum(oid) = ty else { return None };
+        Some((
+            self.user_type(Oid(oid))?.domain()?.ty,
+            Some(Modifier::domain(oid)),
+        ))
     }
 
     pub fn schema_name(&self, oid: Oid) -> Option<&str> {
@@ -131,6 +188,15 @@ impl Resolver {
     pub fn is_closed(&self, name: &str) -> bool {
         let schema = self.names.catalog.schema_named(name);
         schema.is_some_and(|it| !self.names.may_search(it))
+    }
+
+    /// Whether a call of this name is a cast to an enum or a domain.
+    pub fn names_a_cast(&self, schema: Option<&str>, name: &str) -> bool {
+        let found = self
+            .names
+            .type_named(schema, name)
+            .and_then(|it| it.own_type());
+        found.is_some_and(|(ty, domain)| !ty.is_row() || domain.is_some())
     }
 
     pub fn is_superuser(&self) -> bool {

@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use catalog::{Namespace, Oid, UserType};
+use catalog::{FullType, Namespace, Oid, UserType};
 use parser::ast::TypeName;
 use types::signature::{self, array_of};
 use types::{Array, Label, Modifier, SqlError, SqlState, Type, Value};
@@ -29,22 +29,19 @@ pub fn resolve_type(resolver: &Resolver, written: &TypeName) -> Bound<(Type, Opt
     }
     let is_built_in = matches!(schema.as_deref(), None | Some("pg_catalog"));
     let built_in = Type::from_catalog_name(name).filter(|_| is_built_in);
-    let made = |name| {
-        Some(Type::Enum(
-            resolver.user_type_named(schema.as_deref(), name)?.oid.0,
-        ))
-    };
-    let ty = built_in
+    let made = |name| resolver.type_named(schema.as_deref(), name);
+    let array = |(ty, domain): FullType| Some((array_of(ty).ok()?, domain));
+    let ty = (built_in.map(|it| (it, None)))
         .or_else(|| made(name))
-        .or_else(|| made(name.strip_prefix('_')?)?.array());
+        .or_else(|| array(made(name.strip_prefix('_')?)?));
     let ty = ty.ok_or_else(|| match schema {
         _ if (is_built_in && signature::is_missing_type(name))
             || schema.as_deref() == Some("information_schema") =>
         {
             SqlError::unsupported(format!("the type {name}"))
         }
-        _ if resolver.relation_named(schema.as_deref(), name).is_some() => {
-            SqlError::unsupported("a table's row type")
+        _ if is_built_in && pg_catalog::Relation::named("pg_catalog", name).is_some() => {
+            SqlError::unsupported("a system catalog's row type")
         }
         Some(schema) if !is_built_in && !resolver.has_schema(schema) => SqlError::new(
             SqlState::INVALID_SCHEMA_NAME,
@@ -63,17 +60,30 @@ pub fn resolve_type(resolver: &Resolver, written: &TypeName) -> Bound<(Type, Opt
 }
 
 /// Applies the modifiers and the brackets that follow the name of `ty`.
-pub fn modified(ty: Type, written: &TypeName) -> Bound<(Type, Option<Modifier>)> {
-    let modifier = Modifier::new(ty, &written.modifiers)?;
+pub fn modified((ty, domain): FullType, written: &TypeName) -> Bound<FullType> {
+    if (domain.is_some() || ty.scalar().is_row()) && !written.modifiers.is_empty() {
+        let message = format!("type modifier is not allowed for type \"{}\"", written.name);
+        return Err(SqlError::new(SqlState::SYNTAX_ERROR, message));
+    }
+    if domain.is_some() && written.is_array && ty != ty.scalar() {
+        return Err(SqlError::unsupported("an array of a domain over an array"));
+    }
+    let modifier = Modifier::new(ty, &written.modifiers)?.or(domain);
     Ok((if written.is_array { array_of(ty)? } else { ty }, modifier))
 }
 
-/// A [`Type`] shows an enum by its OID. This puts the names in.
+/// A [`Type`] shows an enum or a composite type by its OID. This puts the names in.
 pub fn name_types(names: &Namespace, mut error: SqlError) -> SqlError {
-    for it in names.catalog.user_types() {
-        error.message = error
-            .message
-            .replace(&Type::Enum(it.oid.0).to_string(), &it.name);
+    if !["enum(", "composite("]
+        .iter()
+        .any(|it| error.message.contains(it))
+    {
+        return error;
+    }
+    for it in names.catalog.objects() {
+        if let Some((ty, None)) = it.own_type() {
+            error.message = error.message.replace(&ty.to_string(), it.name());
+        }
     }
     error
 }

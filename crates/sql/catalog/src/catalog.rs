@@ -23,7 +23,7 @@ pub struct Catalog {
     relations: OrdMap<(Oid, String), Oid>,
     /// Likewise.
     user_types: OrdMap<(Oid, String), Oid>,
-    /// The object that holds each index, constraint and array type.
+    /// The object that holds each index and constraint.
     holders: OrdMap<Oid, Oid>,
     /// The parent and the child of every foreign key.
     references: OrdSet<(Oid, Oid)>,
@@ -188,9 +188,16 @@ impl Catalog {
         Some((table, table.constraints.iter().find(|it| it.oid == oid)?))
     }
 
-    /// The type of the elements of the array type `oid`.
-    pub fn enum_of_array(&self, oid: Oid) -> Option<&Rc<UserType>> {
-        self.user_type(*self.holders.get(&oid)?)
+    pub fn domain_constraint(&self, oid: Oid) -> Option<(&Rc<UserType>, &Constraint)> {
+        let holder = self.user_type(*self.holders.get(&oid)?)?;
+        Some((
+            holder,
+            holder
+                .domain()?
+                .constraints
+                .iter()
+                .find(|it| it.oid == oid)?,
+        ))
     }
 
     /// The foreign keys that refer to `parent`, each with its table.
@@ -223,23 +230,33 @@ impl Catalog {
 
     /// The enums and the relations that `expr` names.
     pub fn mentions(&self, expr: &Expr) -> BTreeSet<Oid> {
-        let enum_in = |ty: Type| Some(self.user_type(Oid(ty.scalar().oid()))?.oid);
+        let owner_of = |ty: Type| self.type_owner(ty, None);
         let own = match expr {
             Expr::Constant(Value::Array(array)) if array.ty().scalar().is_reference() => {
                 let elements = array.elements().iter().cloned().map(Expr::Constant);
                 return elements.flat_map(|it| self.mentions(&it)).collect();
             }
-            Expr::Constant(Value::Array(array)) => enum_in(array.ty()),
+            Expr::Constant(Value::Array(array)) => owner_of(array.ty()),
+            Expr::Apply(Operation::Guarded(ty, domain), _) => self.type_owner(*ty, Some(*domain)),
             Expr::Constant(Value::Label(label)) => match u32::try_from(label.number) {
                 Ok(oid) => self.object_behind(Oid(oid)),
                 Err(_) => self.enum_of_label(label).map(|it| it.oid),
             },
             Expr::Apply(Operation::Cast(ty) | Operation::Array(ty) | Operation::Written(ty), _) => {
-                enum_in(*ty)
+                owner_of(*ty)
             }
             _ => None,
         };
-        let within = expr.operands().iter().flat_map(|it| self.mentions(it));
+        // What a domain's guards name is the domain's affair.
+        let written = match expr {
+            Expr::Apply(Operation::Guarded(..), _) => 1,
+            _ => usize::MAX,
+        };
+        let within = expr
+            .operands()
+            .iter()
+            .take(written)
+            .flat_map(|it| self.mentions(it));
         within.chain(own).collect()
     }
 
@@ -399,7 +416,9 @@ fn parts(object: &Object) -> impl Iterator<Item = Oid> {
             let constraints = table.constraints.iter().map(|it| it.oid);
             (table.all_indexes().map(|it| it.oid).chain(constraints)).collect()
         }
-        Object::UserType(user_type) => vec![user_type.array_oid()],
+        Object::UserType(it) => (it.domain().iter().flat_map(|it| &it.constraints))
+            .map(|it| it.oid)
+            .collect(),
         _ => Vec::new(),
     };
     parts.into_iter()

@@ -22,6 +22,10 @@ pub struct Column {
     /// Whether running transactions may add to it side by side, and so cannot use it as a lock.
     pub is_reservable: bool,
     pub source: Source,
+    /// If it is of a domain: the domain's default or else null, [guarded](Operation::Guarded) by its
+    /// constraints. So a change to a domain is one to its tables too, and fences their writers.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub domain_default: Option<Expr>,
     /// Its value in the rows that were stored before it was added, if there can be any.
     pub missing: Option<Value>,
     /// Unless it is its type's own. Every collation orders text by its bytes.
@@ -70,6 +74,7 @@ impl Column {
             is_not_null: false,
             is_reservable: false,
             source: Source::Null,
+            domain_default: None,
             missing: None,
             collation: None,
             acl: Acl::default(),
@@ -89,7 +94,10 @@ impl Column {
                 let is_identity = Expr::Constant(true.into());
                 call(Service::NextValue, vec![sequence, is_identity]).cast(Type::BigInt, self.ty)
             }
-            _ => Expr::Constant(Value::Null),
+            _ => self
+                .domain_default
+                .clone()
+                .unwrap_or(Expr::Constant(Value::Null)),
         }
     }
 

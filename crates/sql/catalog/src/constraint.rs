@@ -66,6 +66,14 @@ pub enum Deferral {
 }
 
 impl Constraint {
+    /// That of a `CHECK`.
+    pub fn condition(&self) -> Option<&Expr> {
+        match &self.rule {
+            Rule::Check(condition) => Some(condition),
+            _ => None,
+        }
+    }
+
     pub fn foreign_key(&self) -> Option<&ForeignKey> {
         match &self.rule {
             Rule::ForeignKey(key) => Some(key),

@@ -29,6 +29,7 @@ mod rights;
 mod role;
 mod sequence;
 mod table;
+mod typing;
 mod user_type;
 mod verifier;
 mod view;
@@ -49,7 +50,8 @@ pub use rights::{Extent, Rights, denied, denied_for};
 pub use role::{Membership, Role};
 pub use sequence::{Owner, Sequence};
 pub use table::{AdmittedRow, Gate, Persistence, Table, Version};
-pub use user_type::{Label, UserType};
+pub use typing::FullType;
+pub use user_type::{Domain, Form, Label, UserType};
 pub use verifier::Verifier;
 pub use view::{View, ViewColumn, ViewLiteral, ViewSource, ViewType};
 

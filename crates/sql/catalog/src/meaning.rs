@@ -90,7 +90,7 @@ impl Catalog {
             (Substance::View(then), Object::View(now)) => now.is_like(then),
             (Substance::Sequence(id), Object::Sequence(now)) => now.id == *id,
             (Substance::UserType(then), Object::UserType(now)) => {
-                then.labels.iter().all(|label| now.labels.contains(label))
+                then.form == now.form && then.labels.iter().all(|label| now.labels.contains(label))
             }
             (Substance::Unread | Substance::Nominal, _) => true,
             (
@@ -126,7 +126,7 @@ impl Catalog {
         let ahead = &names[..names.iter().position(|it| it == own)?];
         let mut schemas = ahead.iter().filter_map(|it| self.schema_named(it));
         schemas.find_map(|schema| match object {
-            Object::UserType(it) => Some(self.user_type_in(schema.oid, &it.name)?.oid),
+            Object::UserType(it) => Some(self.type_in(schema.oid, &it.name)?.oid()),
             _ => Some(self.relation_in(schema.oid, object.name())?.oid()),
         })
     }

@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use crate::{Actor, Catalog, Extent, Object, Oid, Privileges, Relation, Schema, UserType};
+use crate::{Actor, Catalog, Extent, Object, Oid, Privileges, Relation, Schema};
 
 /// A catalog, and where in it to look for an unqualified name.
 #[derive(Clone, Debug)]
@@ -38,8 +38,8 @@ impl Namespace {
     }
 
     /// Likewise.
-    pub fn user_type(&self, schema: Option<&str>, name: &str) -> Option<&Rc<UserType>> {
-        self.find(schema, |schema| self.catalog.user_type_in(schema, name))
+    pub fn type_named(&self, schema: Option<&str>, name: &str) -> Option<Object> {
+        self.find(schema, |schema| self.catalog.type_in(schema, name))
     }
 
     fn find<T>(&self, schema: Option<&str>, look_in: impl Fn(Oid) -> Option<T>) -> Option<T> {

@@ -17,10 +17,10 @@ pub struct Oid(pub u32);
 
 impl Oid {
     /// Those below are PostgreSQL's, for what is built in.
-    pub const FIRST_FREE: Self = Self(16384);
+    pub const FIRST_FREE: Self = Self(Type::FIRST_FREE_OID);
     /// How far apart they are allotted. Those between name what comes with an object, such as the
     /// type of its arrays or of its rows.
-    pub const STEP: u32 = 4;
+    pub const STEP: u32 = Type::OIDS_OF_AN_OBJECT;
     pub const PUBLIC_SCHEMA: Self = Self(2200);
 
     /// That of the type of the rows of the table or view that has this one. That of their arrays is
@@ -39,17 +39,11 @@ impl Oid {
         (self.0 % Self::STEP == 1).then(|| Self(self.0 - 1))
     }
 
-    /// The type that has this OID, if it is a type's. Whether there is such an enum is not checked.
+    /// The type that has this OID, if it is a type's. Whether there is such a type is not checked.
     pub fn as_type(self) -> Option<Type> {
-        match self
-            .0
-            .checked_sub(Self::FIRST_FREE.0)
-            .map(|it| it % Self::STEP)
-        {
-            None => Type::from_oid(self.0),
-            Some(0) => Some(Type::Enum(self.0)),
-            Some(1) => Type::Enum(self.0 - 1).array(),
-            Some(_) => None,
+        match self < Self::FIRST_FREE {
+            true => Type::from_oid(self.0),
+            false => Some(Type::made(self.0)),
         }
     }
 }

@@ -7,7 +7,7 @@ use types::{
     Check, Constraints, Expr, NotNull, Padding, SqlError, SqlState, Value, Vintage, key, row,
 };
 
-use crate::{Acl, Column, Constraint, ForeignKey, Index, Oid, Rule};
+use crate::{Acl, Column, Constraint, ForeignKey, Index, Oid, Rule, Source};
 
 /// Keys are held in lock tables and named in every message about a row, so they must stay small.
 pub const MAX_KEY_BYTES: usize = 8192;
@@ -171,6 +171,18 @@ impl Table {
 
     pub fn index(&self, oid: Oid) -> Option<&Index> {
         self.all_indexes().find(|index| index.oid == oid)
+    }
+
+    /// All that it keeps: those of its columns, its checks and its indexes.
+    pub fn expressions(&self) -> impl Iterator<Item = &Expr> {
+        let sources = self.columns.iter().filter_map(|it| match &it.source {
+            Source::Default(value) | Source::Generated(value) => Some(value),
+            Source::Null | Source::Identity(..) => None,
+        });
+        let checks = self.constraints.iter().filter_map(Constraint::condition);
+        sources
+            .chain(checks)
+            .chain(self.indexes.iter().flat_map(Index::expressions))
     }
 
     pub fn constraint_named(&self, name: &str) -> Option<&Constraint> {

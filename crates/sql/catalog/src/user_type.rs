@@ -1,8 +1,9 @@
-//! A type made by `CREATE TYPE .. AS ENUM`.
+//! The types that users make: enums, composite types and domains.
 
 use serde::{Deserialize, Serialize};
+use types::{Expr, Modifier, Type};
 
-use crate::{Acl, Oid};
+use crate::{Acl, Column, Constraint, Oid};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct UserType {
@@ -12,9 +13,47 @@ pub struct UserType {
     pub owner: Oid,
     /// `None` until a GRANT or a REVOKE names it.
     pub acl: Option<Acl>,
-    /// In their order.
+    /// An enum's, in their order.
     pub labels: Vec<Label>,
     pub comment: Option<String>,
+    #[serde(default, skip_serializing_if = "Form::is_enum")]
+    pub form: Form,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum Form {
+    #[default]
+    Enum,
+    /// With its attributes, dropped ones too.
+    Composite(Vec<Column>),
+    Domain(Domain),
+}
+
+/// A base type, and the constraints on its values.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Domain {
+    pub ty: Type,
+    /// It may name another domain.
+    pub modifier: Option<Modifier>,
+    pub is_not_null: bool,
+    pub default: Option<Expr>,
+    /// Each is a `CHECK` of a [subject](types::Operation::Subject).
+    pub constraints: Vec<Constraint>,
+}
+
+impl Form {
+    pub fn is_enum(&self) -> bool {
+        matches!(self, Self::Enum)
+    }
+}
+
+impl Domain {
+    /// Its default and its conditions.
+    pub fn expressions(&self) -> impl Iterator<Item = &Expr> {
+        self.default
+            .iter()
+            .chain(self.constraints.iter().filter_map(Constraint::condition))
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,9 +65,18 @@ pub struct Label {
 }
 
 impl UserType {
-    /// That of the type of its arrays.
-    pub fn array_oid(&self) -> Oid {
-        Oid(self.oid.0 + 1)
+    pub fn domain(&self) -> Option<&Domain> {
+        match &self.form {
+            Form::Domain(domain) => Some(domain),
+            _ => None,
+        }
+    }
+
+    pub fn attributes(&self) -> Option<&[Column]> {
+        match &self.form {
+            Form::Composite(attributes) => Some(attributes),
+            _ => None,
+        }
     }
 
     pub fn label_named(&self, name: &str) -> Option<&Label> {

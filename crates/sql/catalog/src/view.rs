@@ -63,7 +63,7 @@ pub struct ViewSource {
     pub relies_on_key: bool,
 }
 
-/// An enum, or an array of one, that a view's query names.
+/// A type that is not built in, or an array of one, that a view's query names.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ViewType {
     /// As the query spells it.
@@ -71,6 +71,8 @@ pub struct ViewType {
     /// Likewise.
     pub name: String,
     pub ty: Type,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub domain: Option<Modifier>,
 }
 
 /// A quoted text that a view's query reads as something in the catalog: a label, or a `regclass` or
@@ -85,9 +87,12 @@ pub struct ViewLiteral {
 }
 
 impl View {
-    pub fn type_spelled(&self, schema: Option<&str>, name: &str) -> Option<Type> {
+    pub fn type_spelled(&self, schema: Option<&str>, name: &str) -> Option<crate::FullType> {
         let is_spelled = |it: &&ViewType| it.schema.as_deref() == schema && it.name == name;
-        self.types.iter().find(is_spelled).map(|it| it.ty)
+        self.types
+            .iter()
+            .find(is_spelled)
+            .map(|it| (it.ty, it.domain))
     }
 
     pub fn literal(&self, text: &str, ty: Type) -> Option<&ViewLiteral> {

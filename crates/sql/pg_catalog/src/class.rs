@@ -11,6 +11,7 @@ use crate::{Relation, deparse};
 #[derive(Clone, Copy)]
 pub enum Class<'a> {
     Made(catalog::Relation<'a>),
+    Composite(&'a catalog::UserType),
     BuiltIn(Relation),
 }
 
@@ -28,8 +29,13 @@ pub struct Attribute<'a> {
 }
 
 impl<'a> Class<'a> {
+    pub fn of_type(named: &'a catalog::UserType) -> Option<Self> {
+        named.attributes().map(|_| Self::Composite(named))
+    }
+
     pub fn oid(self) -> Oid {
         match self {
+            Self::Composite(it) => it.oid,
             Self::Made(relation) => relation.oid(),
             Self::BuiltIn(relation) => Oid(relation.oid()),
         }
@@ -38,6 +44,7 @@ impl<'a> Class<'a> {
     pub fn schema(self) -> Oid {
         match self {
             Self::Made(relation) => relation.schema(),
+            Self::Composite(it) => it.schema,
             Self::BuiltIn(relation) => relation.schema.oid,
         }
     }
@@ -45,6 +52,7 @@ impl<'a> Class<'a> {
     pub fn name(self) -> &'a str {
         match self {
             Self::Made(relation) => relation.name(),
+            Self::Composite(it) => &it.name,
             Self::BuiltIn(relation) => relation.name(),
         }
     }
@@ -54,6 +62,7 @@ impl<'a> Class<'a> {
             Self::Made(Table(table) | Index(table, _)) => table.owner,
             Self::Made(View(view)) => view.owner,
             Self::Made(Sequence(sequence)) => sequence.owner,
+            Self::Composite(it) => it.owner,
             Self::BuiltIn(_) => Role::POSTGRES,
         }
     }
@@ -64,7 +73,7 @@ impl<'a> Class<'a> {
             Self::Made(Table(table)) => table.acl.as_ref(),
             Self::Made(View(view)) => view.acl.as_ref(),
             Self::Made(Sequence(sequence)) => sequence.acl.as_ref(),
-            Self::Made(Index(..)) | Self::BuiltIn(_) => None,
+            Self::Made(Index(..)) | Self::Composite(_) | Self::BuiltIn(_) => None,
         }
     }
 
@@ -74,7 +83,7 @@ impl<'a> Class<'a> {
             Self::Made(Table(table)) => table.id,
             Self::Made(Index(_, index)) => index.id,
             Self::Made(Sequence(sequence)) => sequence.id,
-            Self::Made(View(_)) | Self::BuiltIn(_) => return None,
+            Self::Made(View(_)) | Self::Composite(_) | Self::BuiltIn(_) => return None,
         };
         id.0.try_into().ok().map(Oid)
     }
@@ -87,6 +96,7 @@ impl<'a> Class<'a> {
             Self::Made(Index(..)) => 'i',
             Self::Made(View(_)) => 'v',
             Self::Made(Sequence(_)) => 'S',
+            Self::Composite(_) => 'c',
         }
     }
 
@@ -96,7 +106,7 @@ impl<'a> Class<'a> {
             Self::Made(Index(_, index)) => index.comment.as_deref(),
             Self::Made(View(view)) => view.comment.as_deref(),
             Self::Made(Sequence(sequence)) => sequence.comment.as_deref(),
-            Self::BuiltIn(_) => None,
+            Self::Composite(_) | Self::BuiltIn(_) => None,
         }
     }
 
@@ -136,6 +146,9 @@ impl<'a> Class<'a> {
                     comment: column.comment.as_deref(),
                     ..plain(((&column.name, column.ty), number))
                 })
+                .collect(),
+            Self::Composite(it) => (it.attributes().into_iter().flatten())
+                .map(|it| self.attribute_for(it))
                 .collect(),
             Self::Made(Sequence(_)) => catalog::Sequence::COLUMNS
                 .into_iter()

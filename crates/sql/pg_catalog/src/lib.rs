@@ -22,10 +22,10 @@ mod functions;
 mod information_schema;
 mod mirror;
 mod pg_catalog;
-mod row_type;
 mod rows;
 mod session;
 mod statistics;
+mod type_names;
 
 pub use deparse::show_key;
 pub use mirror::{Mirror, Mirrors};

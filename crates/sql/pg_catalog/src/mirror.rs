@@ -6,7 +6,6 @@ use std::rc::Rc;
 use base::{HashMap, SharedCell};
 use catalog::{Catalog, Constraint, Index, Namespace, Oid, Rights, Role, Table, UserType};
 use types::identifier::quote;
-use types::{Modifier, Type};
 
 use crate::class::Class;
 use crate::relation::{PG_CATALOG, SCHEMAS};
@@ -156,12 +155,19 @@ impl Mirror {
 
     pub(crate) fn classes(&self) -> impl Iterator<Item = Class<'_>> {
         let made = self.catalog().objects().flat_map(catalog::Relation::all_in);
-        (made.map(Class::Made)).chain(Relation::listed().map(Class::BuiltIn))
+        let composites = self
+            .catalog()
+            .user_types()
+            .filter_map(|it| Class::of_type(it));
+        (made.map(Class::Made))
+            .chain(composites)
+            .chain(Relation::listed().map(Class::BuiltIn))
     }
 
     pub(crate) fn class(&self, oid: Oid) -> Option<Class<'_>> {
         let built_in = || Relation::listed().find(|it| it.oid() == oid.0);
         let made = self.catalog().relation(oid).map(Class::Made);
+        let made = made.or_else(|| Class::of_type(self.catalog().user_type(oid)?));
         made.or_else(|| built_in().map(Class::BuiltIn))
     }
 
@@ -169,6 +175,7 @@ impl Mirror {
         self.find(schema, |schema| {
             let built_in = || Relation::named(self.schema_name(schema)?, name);
             let made = self.catalog().relation_in(schema, name).map(Class::Made);
+            let made = made.or_else(|| Class::of_type(self.catalog().user_type_in(schema, name)?));
             made.or_else(|| built_in().map(Class::BuiltIn))
         })
     }
@@ -191,64 +198,19 @@ impl Mirror {
         tables.flat_map(|table| table.all_indexes().map(|index| (&**table, index)))
     }
 
+    pub(crate) fn domains(&self) -> impl Iterator<Item = (&UserType, &catalog::Domain)> {
+        self.catalog()
+            .user_types()
+            .filter_map(|it| Some((&**it, it.domain()?)))
+    }
+
+    pub(crate) fn domain_constraints(&self) -> impl Iterator<Item = (&UserType, &Constraint)> {
+        self.domains()
+            .flat_map(|(named, domain)| domain.constraints.iter().map(move |it| (named, it)))
+    }
+
     pub(crate) fn constraints(&self) -> impl Iterator<Item = (&Table, &Constraint)> {
         let tables = self.catalog().tables();
         tables.flat_map(|table| table.constraints.iter().map(|it| (&**table, it)))
-    }
-
-    pub(crate) fn types(&self) -> impl Iterator<Item = Type> {
-        let enums = self.catalog().user_types().map(|it| Type::Enum(it.oid.0));
-        let scalars = Type::ALL.into_iter().chain(enums);
-        scalars.flat_map(|ty| [ty].into_iter().chain(ty.array()))
-    }
-
-    pub(crate) fn type_of(&self, oid: Oid) -> Option<Type> {
-        let catalog = self.catalog();
-        let scalar = || catalog.user_type(oid).map(|_| Type::Enum(oid.0));
-        let array = || Type::Enum(catalog.enum_of_array(oid)?.oid.0).array();
-        Type::from_oid(oid.0).or_else(scalar).or_else(array)
-    }
-
-    /// By the name that `pg_type` has for it.
-    pub(crate) fn type_named(&self, schema: Option<&str>, name: &str) -> Option<Type> {
-        self.find(schema, |schema| {
-            let made = |name| Some(Type::Enum(self.catalog().user_type_in(schema, name)?.oid.0));
-            match schema {
-                PG_CATALOG => Type::from_catalog_name(name),
-                _ => made(name).or_else(|| made(name.strip_prefix('_')?)?.array()),
-            }
-        })
-    }
-
-    /// The enum that `ty` is, or is an array of.
-    pub(crate) fn enum_of(&self, ty: Type) -> Option<&UserType> {
-        Some(self.catalog().user_type(Oid(ty.scalar().oid()))?)
-    }
-
-    pub(crate) fn type_schema(&self, ty: Type) -> Oid {
-        self.enum_of(ty).map_or(PG_CATALOG, |it| it.schema)
-    }
-
-    /// Its name in `pg_type`, such as `_int4`.
-    pub(crate) fn catalog_name(&self, ty: Type) -> String {
-        let name = self.enum_of(ty).map_or(ty.catalog_name(), |it| &it.name);
-        match ty {
-            Type::Array(_) => format!("_{name}"),
-            _ => name.to_owned(),
-        }
-    }
-
-    pub(crate) fn is_type_visible(&self, ty: Type) -> bool {
-        self.type_named(None, &self.catalog_name(ty)) == Some(ty)
-    }
-
-    /// A type as SQL writes it, such as `character varying(80)[]`.
-    pub fn type_name(&self, ty: Type, modifier: Option<Modifier>) -> String {
-        match (ty, self.enum_of(ty)) {
-            (_, None) => ty.display(modifier),
-            (Type::Array(_), _) => self.type_name(ty.scalar(), None) + "[]",
-            (_, Some(it)) if self.is_type_visible(ty) => quote(&it.name).into(),
-            (_, Some(it)) => self.qualified(it.schema, &it.name),
-        }
     }
 }

@@ -88,6 +88,10 @@ impl Increment {
         let term = |assignment: &Assignment| {
             let column = assignment.column;
             let (old, new) = (row.column(column).ok()?, new.column(column).ok()?);
+            // Nothing that is added to NaN can be taken away again.
+            if new.is_nan() {
+                return None;
+            }
             let may_round = assignment.target.1.is_some();
             if may_round && assignment.unfitted().evaluate(row, parameters).ok()? != new {
                 return None;

@@ -12,6 +12,9 @@ const HEADER_BYTES: i32 = 4;
 
 /// PostgreSQL's `typmod`, which means something only beside a [`Type`]. An array's is that of its
 /// elements. A record's is the binder's own number for its list of fields.
+///
+/// A domain is its base type with a modifier that [names](Self::domain) it. A modifier is kept by
+/// just those expressions that keep a domain in PostgreSQL, and no operator need know of it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Modifier(i32);
 
@@ -29,7 +32,10 @@ impl Modifier {
             }
             (Type::Varchar, &[length]) => checked_length("varchar", length)?,
             (Type::Bpchar, &[length]) => checked_length("char", length)?,
-            (Type::Varchar | Type::Bpchar, _) => {
+            (Type::Bit | Type::Varbit, &[length]) => {
+                checked_length(ty.catalog_name(), length)? - HEADER_BYTES
+            }
+            (Type::Varchar | Type::Bpchar | Type::Bit | Type::Varbit, _) => {
                 return Err(SqlError::invalid_parameter("invalid type modifier"));
             }
             (ty @ (Type::Time | Type::Timestamp | Type::TimestampTz | Type::Interval), _) => {
@@ -46,7 +52,17 @@ impl Modifier {
 
     /// As a row description or `pg_attribute` gives it, where -1 is none.
     pub fn number(self) -> i32 {
-        self.0
+        self.0.max(-1)
+    }
+
+    /// The one that stands for the domain with this OID.
+    pub fn domain(oid: u32) -> Self {
+        Self(-((oid / Type::OIDS_OF_AN_OBJECT) as i32))
+    }
+
+    /// The OID of the domain that it stands for, if it does.
+    pub fn as_domain(self) -> Option<u32> {
+        (self.0 < 0).then(|| self.0.unsigned_abs().wrapping_mul(Type::OIDS_OF_AN_OBJECT))
     }
 
     pub fn from_number(number: i32) -> Option<Self> {
@@ -67,6 +83,9 @@ impl Modifier {
     pub(crate) fn fit(self, ty: Type, value: Value, place: Coercion) -> Result<Value, SqlError> {
         Ok(match value {
             Value::Null => Value::Null,
+            _ if matches!(ty, Type::Bit | Type::Varbit) => {
+                crate::library::bits::fit(ty, self.0.max(0) as usize, value, place)?
+            }
             Value::Numeric(numeric) => Precision::unpack(self.0.saturating_sub(HEADER_BYTES))
                 .fit(&numeric)?
                 .into(),
@@ -105,7 +124,10 @@ impl Modifier {
 impl Type {
     /// As `format_type` gives it, such as `character varying(80)[]`.
     pub fn display(self, modifier: Option<Modifier>) -> String {
-        match (self, modifier) {
+        match (self, modifier.filter(|it| it.as_domain().is_none())) {
+            (Self::Bit | Self::Varbit, Some(modifier)) => format!("{self}({})", modifier.0),
+            // A bare `bit` would be read back as `bit(1)`.
+            (Self::Bit, None) => "\"bit\"".to_owned(),
             (Self::Array(_), _) => self.scalar().display(modifier) + "[]",
             (Self::Numeric, Some(modifier)) => {
                 let (digits, scale) = modifier.precision();

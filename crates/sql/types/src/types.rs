@@ -46,6 +46,10 @@ pub enum Type {
     /// By its OID. That of its array type is the next one.
     Enum(u32),
     Array(Element),
+    /// By its OID, likewise: one made by `CREATE TYPE .. AS`, or that of a table's or a view's rows.
+    Composite(u32),
+    Bit,
+    Varbit,
 }
 
 /// What an array holds: any type but another array. See [`Type::array`] and [`Type::element`].
@@ -60,6 +64,7 @@ pub struct Element {
 pub enum Category {
     Array = b'A',
     Boolean = b'B',
+    Composite = b'C',
     DateTime = b'D',
     Enum = b'E',
     Network = b'I',
@@ -68,6 +73,7 @@ pub enum Category {
     String = b'S',
     Timespan = b'T',
     Other = b'U',
+    Bits = b'V',
     Internal = b'Z',
 }
 
@@ -96,7 +102,7 @@ macro_rules! entries {
         }),*];
 
         impl Type {
-            /// Every type but enums and arrays.
+            /// Every built-in type but the arrays.
             pub const ALL: [Self; ENTRIES.len()] = [$(Self::$ty),*];
         }
     };
@@ -136,9 +142,25 @@ entries! {
     OidVector    30   1013 "oidvector"    "oidvector"                   -1 Array;
     Record       2249 2287 "record"       "record"                      -1 Pseudo;
     Void         2278 0    "void"         "void"                        4  Pseudo;
+    Bit          1560 1561 "bit"          "bit"                         -1 Bits;
+    Varbit       1562 1563 "varbit"       "bit varying"                 -1 Bits;
 }
 
 impl Type {
+    /// The OIDs below this are PostgreSQL's, for what is built in.
+    pub const FIRST_FREE_OID: u32 = 16384;
+    /// Each object has this many in a row: its own, its arrays', its rows' and their arrays'.
+    pub const OIDS_OF_AN_OBJECT: u32 = 4;
+
+    /// The type that would have this OID, if a user had made it.
+    pub fn made(oid: u32) -> Self {
+        match oid % Self::OIDS_OF_AN_OBJECT {
+            0 => Self::Enum(oid),
+            2 => Self::Composite(oid),
+            _ => Self::Array(Element { oid: oid - 1 }),
+        }
+    }
+
     fn entry(self) -> Option<&'static Entry> {
         ENTRIES.iter().find(|entry| entry.ty == self)
     }
@@ -146,7 +168,7 @@ impl Type {
     pub fn oid(self) -> u32 {
         match (self, self.entry()) {
             (_, Some(entry)) => entry.oid,
-            (Self::Enum(oid), _) => oid,
+            (Self::Enum(oid) | Self::Composite(oid), _) => oid,
             _ => {
                 let element = self.element().unwrap_or(Self::Void);
                 let own = |entry: &Entry| entry.array_oid;
@@ -191,16 +213,17 @@ impl Type {
     pub fn category(self) -> Category {
         match self {
             Self::Enum(_) => Category::Enum,
+            Self::Composite(_) => Category::Composite,
             _ => self.entry().map_or(Category::Array, |entry| entry.category),
         }
     }
 
     /// Whether it is the type that others of its category are converted to when in doubt.
     pub fn is_preferred(self) -> bool {
-        use Type::{Boolean, Double, Inet, Interval, Oid, Text, TimestampTz};
+        use Type::{Boolean, Double, Inet, Interval, Oid, Text, TimestampTz, Varbit};
         matches!(
             self,
-            Boolean | Double | Inet | Oid | Text | TimestampTz | Interval
+            Boolean | Double | Inet | Oid | Text | TimestampTz | Interval | Varbit
         )
     }
 
@@ -218,7 +241,7 @@ impl Type {
         match self {
             Self::Array(Element { oid }) => {
                 let entry = ENTRIES.iter().find(|entry| entry.oid == oid);
-                Some(entry.map_or(Self::Enum(oid), |entry| entry.ty))
+                Some(entry.map_or(Self::made(oid), |entry| entry.ty))
             }
             Self::Int2Vector => Some(Self::SmallInt),
             Self::OidVector => Some(Self::Oid),
@@ -232,6 +255,16 @@ impl Type {
             Self::Array(_) => self.element().unwrap_or(self),
             _ => self,
         }
+    }
+
+    /// Whether its values are [records](crate::Record).
+    pub fn is_row(self) -> bool {
+        matches!(self, Self::Record | Self::Composite(_))
+    }
+
+    /// Whether the text of its values may depend on the session.
+    pub fn is_shown_by_session(self) -> bool {
+        matches!(self.scalar(), Self::TimestampTz | Self::Interval) || self.scalar().is_row()
     }
 
     pub fn is_integer(self) -> bool {
@@ -286,12 +319,13 @@ impl Type {
     }
 }
 
-/// An enum is shown by its OID, for whoever has the catalog to replace with its name.
+/// An enum or a composite type is shown by its OID, for whoever has the catalog to replace with its name.
 impl fmt::Display for Type {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match (self, self.entry()) {
             (_, Some(entry)) => f.write_str(entry.name),
             (Self::Enum(oid), _) => write!(f, "enum({oid})"),
+            (Self::Composite(oid), _) => write!(f, "composite({oid})"),
             _ => write!(f, "{}[]", self.scalar()),
         }
     }

@@ -21,7 +21,7 @@ pub enum Value {
     /// An integer of any width, or an OID. The width belongs to the column or the expression.
     Integer(i64),
     Numeric(Numeric),
-    /// Also varchar, name, `"char"`, json and void.
+    /// Also varchar, name, `"char"`, json, void, and a bit string's zeros and ones.
     Text(Arc<str>),
     Real(Float),
     Double(Float),

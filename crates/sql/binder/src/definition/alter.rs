@@ -66,6 +66,9 @@ impl Editor<'_> {
     fn act(&mut self, kind: Kind, oid: Oid, action: &Action) -> Bound<()> {
         match (kind, action) {
             (Kind::Index, _) => self.alter_index(oid, action),
+            (Kind::Domain | Kind::Type, Action::Rename(name)) => self
+                .relocate(oid, None, Some(name))
+                .map(|()| self.renew_guards(oid)),
             (_, Action::Rename(name)) => self.relocate(oid, None, Some(name)),
             (_, Action::SetSchema(schema)) => {
                 self.relocate(oid, Some(self.schema_named(schema)?), None)
@@ -84,6 +87,10 @@ impl Editor<'_> {
             }
             (Kind::View, Action::Column(_, ColumnAction::SetDefault(_))) => {
                 Err(SqlError::unsupported("a default on a column of a view"))
+            }
+            (Kind::Domain, _) => self.alter_domain(oid, action),
+            (Kind::Type, _) if !self.user_type(oid).form.is_enum() => {
+                self.alter_composite(oid, action)
             }
             (Kind::Type, Action::RenameLabel(from, to)) => self.rename_label(oid, from, to),
             (

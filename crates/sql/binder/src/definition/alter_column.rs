@@ -126,6 +126,7 @@ fn check_reservable(table: &Table, at: usize) -> Bound<()> {
     let column = &table.columns[at];
     let complaint = match column.source {
         _ if !is_exact_number(column.ty) => "is not an integer or a numeric",
+        _ if column.modifier.is_some_and(|it| it.as_domain().is_some()) => "is of a domain",
         _ if table.key.contains(&at) => "is in a primary key",
         Source::Generated(_) => "is a generated column",
         _ => return Ok(()),

@@ -7,7 +7,7 @@ use catalog::{Catalog, Extent, Object, Oid, Privileges, Relation, Rights, denied
 use parser::ast::definition::Role;
 use types::{SqlError, SqlState};
 
-use super::dependency::{Part, dependencies, enum_in};
+use super::dependency::{Part, dependencies};
 use super::editor::{Editor, kind_of};
 use crate::Bound;
 
@@ -103,15 +103,20 @@ impl<'a> Editor<'a> {
                 }
             }
             let known = self.before().object(object.oid());
-            let known = known.as_ref().map(column_enums).unwrap_or_default();
-            for (place, used) in column_enums(&object).into_iter().enumerate() {
+            let known = known
+                .map(|it| column_types(self.before(), &it))
+                .unwrap_or_default();
+            for (place, used) in column_types(self.catalog(), &object)
+                .into_iter()
+                .enumerate()
+            {
                 if let Some(used) = used.filter(|_| known.get(place) != Some(&used)) {
                     self.require(Privileges::USAGE, used)?;
                 }
             }
             let known = self.before().object(object.oid());
-            let known = known.map(|it| enums_relied_on(self.before(), &it));
-            let used = enums_relied_on(self.catalog(), &object);
+            let known = known.map(|it| types_relied_on(self.before(), &it));
+            let used = types_relied_on(self.catalog(), &object);
             for (_, used) in used.difference(&known.unwrap_or_default()) {
                 self.require(Privileges::USAGE, *used)?;
             }
@@ -120,17 +125,26 @@ impl<'a> Editor<'a> {
     }
 }
 
-/// The enum, if any, of each column of a table or a view.
-fn column_enums(object: &Object) -> Vec<Option<Oid>> {
+/// The user type, if any, of each column of a table or a view.
+fn column_types(catalog: &Catalog, object: &Object) -> Vec<Option<Oid>> {
+    let named = |ty, modifier| Some(catalog.user_type(catalog.type_owner(ty, modifier)?)?.oid);
     match object {
-        Object::Table(table) => table.columns.iter().map(|it| enum_in(it.ty)).collect(),
-        Object::View(view) => view.columns.iter().map(|it| enum_in(it.ty)).collect(),
+        Object::Table(table) => table
+            .columns
+            .iter()
+            .map(|it| named(it.ty, it.modifier))
+            .collect(),
+        Object::View(view) => view
+            .columns
+            .iter()
+            .map(|it| named(it.ty, it.modifier))
+            .collect(),
         _ => Vec::new(),
     }
 }
 
-/// Each part of `object` that stands in the way of dropping an enum, with that enum.
-fn enums_relied_on(catalog: &Catalog, object: &Object) -> BTreeSet<(Part, Oid)> {
+/// Each part of `object` that stands in the way of dropping a user type, with that type.
+fn types_relied_on(catalog: &Catalog, object: &Object) -> BTreeSet<(Part, Oid)> {
     let all = dependencies(catalog, object).into_iter();
     let on_enums = all.filter(|it| catalog.user_type(it.on.object).is_some());
     on_enums.map(|it| (it.of, it.on.object)).collect()

@@ -11,7 +11,7 @@ use crate::Bound;
 use crate::relation::repeated_column;
 
 /// PostgreSQL's limit, against which dropped columns count too.
-const MAX_COLUMNS: usize = 1600;
+pub const MAX_COLUMNS: usize = 1600;
 
 /// PostgreSQL keeps these for itself.
 const SYSTEM_COLUMNS: [&str; 6] = ["cmax", "cmin", "ctid", "tableoid", "xmax", "xmin"];
@@ -120,12 +120,13 @@ impl Editor<'_> {
         let table = self.table(oid);
         self.check_generated_columns(&table)?;
         let column = &table.columns[position];
-        if column.source == Source::Null {
+        if column.source == Source::Null && column.domain_default.is_none() {
             return Ok(());
         }
         let (value, conversion) = (column.default(), self.conversion(oid));
-        conversion.must_rewrite |=
-            matches!(column.source, Source::Generated(_)) || is_volatile(&value);
+        conversion.must_rewrite |= matches!(column.source, Source::Generated(_)) || is_volatile(&value)
+// A domain's constraints bind only if there are rows.
+|| column.domain_default.as_ref().is_some_and(|it| it.operands().len() > 1);
         conversion.values.insert(position, value);
         Ok(())
     }

@@ -27,12 +27,18 @@ impl Editor<'_> {
                 self.require_charge_of(self.find(Kind::Role, name)?, "comment on")?
             }
             Subject::Whole(kind) => self.require_ownership(self.find(*kind, name)?)?,
+            Subject::DomainConstraint(_) => {
+                self.require_ownership(self.find(Kind::Domain, name)?)?
+            }
             Subject::Column(_) | Subject::Constraint(_) => {
                 self.require_ownership(self.relation(name)?.oid())?
             }
         }
         let kind = match subject {
             Subject::Whole(kind) => *kind,
+            Subject::DomainConstraint(it) => {
+                return self.comment_on_domain_constraint(self.find(Kind::Domain, name)?, it, text);
+            }
             Subject::Constraint(constraint) => {
                 let table = self.table_named(name)?;
                 let place = constraint_place(&table, constraint)?;

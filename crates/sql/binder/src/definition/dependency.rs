@@ -94,6 +94,7 @@ pub fn dependencies(catalog: &Catalog, object: &Object) -> Vec<Dependency> {
             list.add_rules(table);
         }
         Object::View(view) => list.add_view(view),
+        Object::UserType(it) => list.add_type(it),
         Object::Sequence(sequence) => {
             let column = sequence
                 .owned_by
@@ -111,11 +112,40 @@ impl List<'_> {
             .extend(on.into_iter().map(|on| Dependency { of, on, tie }));
     }
 
+    fn add_use_of_type(&mut self, of: Part, ty: Type, modifier: Option<types::Modifier>) {
+        self.add(
+            of,
+            self.catalog.type_owner(ty, modifier).map(Part::whole),
+            Tie::Blocks,
+        );
+    }
+
+    fn add_type(&mut self, named: &catalog::UserType) {
+        let whole = Part::whole(named.oid);
+        for (at, attribute) in named.attributes().into_iter().flatten().enumerate() {
+            let part = Piece::Column(at).of(named.oid);
+            self.add(part, [whole], Tie::Follows);
+            self.add_use_of_type(part, attribute.ty, attribute.modifier);
+        }
+        let Some(domain) = named.domain() else { return };
+        self.add_use_of_type(whole, domain.ty, domain.modifier);
+        domain
+            .default
+            .iter()
+            .for_each(|it| self.add_expression(whole, it, Tie::Blocks));
+        for check in &domain.constraints {
+            let part = Piece::Constraint(check.oid).of(named.oid);
+            self.add(part, [whole], Tie::Follows);
+            (check.condition().into_iter())
+                .for_each(|it| self.add_expression(part, it, Tie::Blocks));
+        }
+    }
+
     fn add_columns(&mut self, table: &Table) {
         for (position, column) in table.visible_columns() {
             let part = Piece::Column(position).of(table.oid);
             self.add(part, [Part::whole(table.oid)], Tie::Follows);
-            self.add(part, enum_in(column.ty).map(Part::whole), Tie::Blocks);
+            self.add_use_of_type(part, column.ty, column.modifier);
             match &column.source {
                 Source::Null => {}
                 Source::Default(value) => {
@@ -193,10 +223,9 @@ impl List<'_> {
                 Tie::Blocks,
             );
         }
-        let types =
-            (view.columns.iter().map(|it| it.ty)).chain(view.literals.iter().map(|it| it.ty));
-        let types = types.filter_map(enum_in);
-        let mentioned = types.chain(view.mentions.iter().copied());
+        (view.columns.iter()).for_each(|it| self.add_use_of_type(whole, it.ty, it.modifier));
+        (view.literals.iter()).for_each(|it| self.add_use_of_type(whole, it.ty, None));
+        let mentioned = view.mentions.iter().copied();
         self.add(whole, mentioned.map(Part::whole), Tie::Blocks);
         for literal in &view.literals {
             self.add_indexes(whole, &Expr::Constant(literal.value.clone()));
@@ -219,12 +248,5 @@ impl List<'_> {
                 self.add(of, [Piece::Index(oid).of(table.oid)], Tie::Blocks);
             }
         }
-    }
-}
-
-pub fn enum_in(ty: Type) -> Option<Oid> {
-    match ty.scalar() {
-        Type::Enum(oid) => Some(Oid(oid)),
-        _ => None,
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use catalog::{Object, Relation, Source, Table};
+use catalog::{Form, Object, Relation, Source, Table};
 use parser::ast::QualifiedName;
 use parser::ast::definition::{Behavior, Drop, Kind};
 use types::identifier::quote;
@@ -115,6 +115,17 @@ impl Editor<'_> {
             self.remove(object);
         } else if self.catalog().table(object).is_some() {
             self.change_table(object, |_, table| remove_piece(table, piece));
+        } else if self.catalog().user_type(object).is_some() {
+            let mut named = self.user_type(object);
+            match (&mut named.form, piece) {
+                (Form::Composite(attributes), Piece::Column(at)) => forget(&mut attributes[at]),
+                (Form::Domain(domain), Piece::Constraint(oid)) => {
+                    domain.constraints.retain(|it| it.oid != oid)
+                }
+                _ => unreachable!("a type has no other pieces"),
+            }
+            self.put(named);
+            self.renew_guards(object);
         }
     }
 
@@ -155,7 +166,12 @@ impl Editor<'_> {
         };
         let described = || match (piece, catalog.object(object)?) {
             (Piece::Whole, Object::Schema(it)) => Some(format!("schema {}", it.name)),
-            (Piece::Whole, Object::UserType(it)) => Some(format!("type {}", quote(&it.name))),
+            (Piece::Column(at), Object::UserType(it)) => Some(format!(
+                "column {} of composite type {}",
+                it.attributes()?[at].name,
+                quote(&it.name)
+            )),
+            (_, Object::UserType(it)) => Some(format!("type {}", quote(&it.name))),
             (Piece::Whole, _) => relation(object),
             (Piece::Index(oid), _) => relation(oid),
             (Piece::Column(at), _) => column(at),

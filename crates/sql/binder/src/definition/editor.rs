@@ -33,6 +33,8 @@ pub struct Editor<'a> {
     pub seized: BTreeSet<Oid>,
     /// The sequences that it has given options, even if those change nothing.
     pub retuned: BTreeSet<Oid>,
+    /// What must be found true of stored rows, besides all that follows from the changes to their tables.
+    pub work: Vec<super::Work>,
     pub awaited_index: Option<Oid>,
     /// Whether it is DROP OWNED, which is a revocation even if no list of privileges changes.
     pub disowns: bool,
@@ -52,6 +54,7 @@ impl<'a> Editor<'a> {
             held: BTreeMap::new(),
             seized: BTreeSet::new(),
             retuned: BTreeSet::new(),
+            work: Vec::new(),
             awaited_index: None,
             disowns: false,
             notices: Vec::new(),
@@ -78,7 +81,10 @@ impl<'a> Editor<'a> {
     }
 
     pub fn put(&mut self, object: impl Into<Object>) {
-        let object = object.into();
+        let mut object = object.into();
+        if let Object::Table(table) = &mut object {
+            self.settle_domains(table);
+        }
         base::effort::progress(effort_to_copy(&object));
         self.touched.insert(object.oid());
         Rc::make_mut(&mut self.names.catalog).put(object);
@@ -175,7 +181,11 @@ impl<'a> Editor<'a> {
     }
 
     pub fn check_relation_name(&self, schema: Oid, name: &str) -> Bound<()> {
-        if self.catalog().relation_in(schema, name).is_some() {
+        let composite = self
+            .catalog()
+            .user_type_in(schema, name)
+            .and_then(|it| it.attributes());
+        if self.catalog().relation_in(schema, name).is_some() || composite.is_some() {
             let message = format!("relation \"{name}\" already exists");
             return refuse(SqlState::DUPLICATE_TABLE, message);
         }
@@ -228,11 +238,14 @@ impl<'a> Editor<'a> {
                 Some(database) => Ok(database.oid),
                 None => missing(SqlState::INVALID_CATALOG_NAME),
             },
-            Kind::Type => {
+            Kind::Type | Kind::Domain => {
                 let schema = name.schema.as_deref();
                 schema.map(|it| self.usable_schema(it)).transpose()?;
-                match self.names.user_type(schema, &name.name) {
-                    Some(enumeration) => Ok(enumeration.oid),
+                match self.names.type_named(schema, &name.name) {
+                    Some(Object::UserType(it)) if kind == Kind::Type || it.domain().is_some() => {
+                        Ok(it.oid)
+                    }
+                    Some(_) => Err(wrong_kind(&name.name, kind)),
                     None => missing(SqlState::UNDEFINED_OBJECT),
                 }
             }

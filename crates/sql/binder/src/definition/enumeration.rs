@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use catalog::{IndexState, Label, Oid, Rule, Source, Table, UserType, View};
+use catalog::{Form, IndexState, Label, Oid, Rule, Source, Table, UserType, View};
 use parser::ast::QualifiedName;
 use parser::ast::definition::LabelPlace;
 use types::{Array, Expr, Operation, SqlError, SqlState, Type, Value};
@@ -28,17 +28,7 @@ const EFFORT_FOR_A_LABEL: usize = 8;
 
 impl Editor<'_> {
     pub fn create_enum(&mut self, name: &QualifiedName, labels: &[String]) -> Bound<()> {
-        let schema = self.home_of(name)?;
-        self.check_type_name(schema, &name.name)?;
-        let mut enumeration = UserType {
-            oid: self.new_oid(),
-            schema,
-            name: name.name.clone(),
-            owner: self.user(),
-            acl: None,
-            labels: Vec::new(),
-            comment: None,
-        };
+        let mut enumeration = self.new_type(name)?;
         for label in labels {
             if enumeration.label_named(label).is_some() {
                 let message = format!("enum label \"{label}\" is given twice");
@@ -50,12 +40,28 @@ impl Editor<'_> {
         Ok(())
     }
 
-    pub fn enumeration(&self, oid: Oid) -> UserType {
+    /// An enum with no labels, which is not yet in the catalog.
+    pub fn new_type(&mut self, name: &QualifiedName) -> Bound<UserType> {
+        let schema = self.home_of(name)?;
+        self.check_type_name(schema, &name.name)?;
+        Ok(UserType {
+            oid: self.new_oid(),
+            schema,
+            name: name.name.clone(),
+            owner: self.user(),
+            acl: None,
+            labels: Vec::new(),
+            comment: None,
+            form: Form::Enum,
+        })
+    }
+
+    pub fn user_type(&self, oid: Oid) -> UserType {
         UserType::clone(self.catalog().user_type(oid).expect("it was found"))
     }
 
     pub fn add_label(&mut self, oid: Oid, name: &str, place: &LabelPlace) -> Bound<()> {
-        let mut enumeration = self.enumeration(oid);
+        let mut enumeration = self.user_type(oid);
         self.insert_label(&mut enumeration, name, place)?;
         let labels = Arc::new(labels_of(&enumeration)?);
         self.put(enumeration);
@@ -63,9 +69,22 @@ impl Editor<'_> {
         Ok(())
     }
 
-    /// Edits the expressions that tables keep. An index whose own are changed is built again.
-    fn revise_expressions(&mut self, revise: impl Fn(&mut Expr)) {
-        for table in self.before().tables() {
+    /// Edits the expressions that tables and domains keep. An index whose own are changed is built again.
+    pub fn revise_expressions(&mut self, revise: impl Fn(&mut Expr)) {
+        for old in self.names.catalog.clone().user_types() {
+            let Some(mut domain) = old.domain().cloned() else {
+                continue;
+            };
+            domain.default.iter_mut().for_each(&revise);
+            for_each_condition(&mut domain.constraints, &revise);
+            if Some(&domain) != old.domain() {
+                self.put(UserType {
+                    form: Form::Domain(domain),
+                    ..UserType::clone(old)
+                });
+            }
+        }
+        for table in self.names.catalog.clone().tables() {
             let mut revised = Table::clone(table);
             for_each_expression(&mut revised, &revise);
             if revised == **table {
@@ -116,9 +135,10 @@ impl Editor<'_> {
     }
 
     pub fn rename_label(&mut self, oid: Oid, from: &str, to: &str) -> Bound<()> {
-        let mut enumeration = self.enumeration(oid);
+        let mut enumeration = self.user_type(oid);
         let at = place_of(&enumeration, from)?;
         check_label(&enumeration, to)?;
+        self.check_not_in_composite(oid, "renaming a label of")?;
         enumeration.labels[at].name = to.to_owned();
         let (number, name) = (enumeration.labels[at].rank, to.into());
         let label = Value::Label(types::Label { number, name });
@@ -179,17 +199,22 @@ pub fn named_by_view(what: &str, view: &str) -> SqlError {
     .with_hint("Drop the view first, and create it again afterwards, in one transaction.")
 }
 
-fn for_each_expression(table: &mut Table, mut visit: impl FnMut(&mut Expr)) {
-    for column in &mut table.columns {
-        if let Source::Default(value) | Source::Generated(value) = &mut column.source {
-            visit(value);
-        }
-    }
-    for constraint in &mut table.constraints {
+fn for_each_condition(constraints: &mut [catalog::Constraint], mut visit: impl FnMut(&mut Expr)) {
+    for constraint in constraints {
         if let Rule::Check(condition) = &mut constraint.rule {
             visit(condition);
         }
     }
+}
+
+fn for_each_expression(table: &mut Table, mut visit: impl FnMut(&mut Expr)) {
+    for column in &mut table.columns {
+        column.domain_default.iter_mut().for_each(&mut visit);
+        if let Source::Default(value) | Source::Generated(value) = &mut column.source {
+            visit(value);
+        }
+    }
+    for_each_condition(&mut table.constraints, &mut visit);
     for index in &mut table.indexes {
         let keys = index.keys.iter_mut().map(|key| &mut key.value);
         keys.chain(&mut index.predicate).for_each(&mut visit);

@@ -12,7 +12,7 @@ use types::{Expr, Modifier, Operation, Service, SqlError, SqlState, Type, Volati
 use super::editor::Editor;
 use super::refuse;
 use crate::inputs::{Inference, Inputs};
-use crate::scope::{Clause, Scope};
+use crate::scope::{Clause, Scope, Typed};
 use crate::{Bound, ViewQuery, view_query};
 
 impl Editor<'_> {
@@ -66,7 +66,18 @@ impl Editor<'_> {
     }
 
     pub fn check(&self, condition: &Expression, table: &Table) -> Bound<Expr> {
-        let check = self.stored("check constraints", Some(table), |it| {
+        self.check_of(condition, Some(table), None)
+    }
+
+    /// That of a table, or else of a domain whose `VALUE` is `subject`.
+    pub fn check_of(
+        &self,
+        condition: &Expression,
+        table: Option<&Table>,
+        subject: Option<Typed>,
+    ) -> Bound<Expr> {
+        let check = self.stored("check constraints", table, |it| {
+            it.subject = subject;
             it.condition("CHECK", condition)
         })?;
         if check.contains(&|it| matches!(it, Operation::Service(it) if !is_fit_for_checks(it))) {
@@ -158,7 +169,7 @@ impl Scope<'_> {
     /// Binds a default or a generation expression. A cast at its root is marked, so that it is not
     /// taken for the one that storing the value implies.
     fn source_of(&mut self, value: &Expression, column: &Column) -> Bound<Expr> {
-        let mut typed = self.bind(value)?;
+        let mut typed = self.bind_as(value, column.ty, types::signature::Coercion::Assignment)?;
         if let Expr::Apply(Operation::Cast(ty), _) = typed.expr {
             typed.expr = Expr::Apply(Operation::Written(ty), vec![typed.expr]);
         }

@@ -11,9 +11,11 @@ mod authority;
 mod cluster;
 mod column;
 mod comment;
+mod composite;
 mod constraint;
 mod default_acl;
 mod dependency;
+mod domain;
 mod drop;
 mod editor;
 mod enumeration;
@@ -98,6 +100,7 @@ pub fn define(step: Step<'_>, circumstances: Circumstances<'_>) -> Bound<Alterat
         }
     };
     outcome.map_err(|error| name_types(&editor.names, error))?;
+    editor.check_row_types()?;
     editor.require_for_outcome()?;
     editor.hold_indexes_depended_on()?;
     editor.apply_default_acls();
@@ -149,6 +152,8 @@ impl Editor<'_> {
             Command::CreateSequence(it) => self.create_sequence(it),
             Command::CreateView(it) => self.create_view(it),
             Command::CreateEnum(name, labels) => self.create_enum(name, labels),
+            Command::CreateComposite(name, attributes) => self.create_composite(name, attributes),
+            Command::CreateDomain(name, definition) => self.create_domain(name, definition),
             Command::Alter(it) => self.alter(it),
             Command::Drop(it) => self.drop(it),
             Command::Comment(it) => self.comment(it),

@@ -24,7 +24,12 @@ fn compose(table: &str, columns: &str, suffix: &str) -> String {
 }
 
 /// The first that is free of those that end in `suffix`, `suffix1`, `suffix2` and so on.
-fn choose(table: &str, columns: &[&str], suffix: &str, is_taken: impl Fn(&str) -> bool) -> String {
+pub fn choose(
+    table: &str,
+    columns: &[&str],
+    suffix: &str,
+    is_taken: impl Fn(&str) -> bool,
+) -> String {
     let columns = columns.join("_");
     let numbered = (1..).map(|number| format!("{suffix}{number}"));
     let suffixes = [suffix.to_owned()].into_iter().chain(numbered);

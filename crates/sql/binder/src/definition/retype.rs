@@ -187,7 +187,9 @@ fn is_as_stored(value: &Expr, at: usize, was: &Column, modifier: Option<Modifier
                 _ => *new == old,
             };
             (*ty, Some(*new)) == (was.ty, modifier)
-                && was.modifier.is_some_and(is_wider)
+                && was
+                    .modifier
+                    .is_some_and(|it| it.as_domain().is_none() && is_wider(it))
                 && is_as_stored(&operands[0], at, was, modifier)
         }
         _ => *value == Expr::Column(at),

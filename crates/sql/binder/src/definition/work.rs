@@ -33,6 +33,11 @@ pub enum Work {
     Validate {
         constraint: Oid,
     },
+    /// Checks every row against a domain's new constraint, by which `value` is guarded.
+    Guard {
+        table: Oid,
+        value: Expr,
+    },
     Build {
         index: Oid,
     },
@@ -65,7 +70,7 @@ impl Editor<'_> {
     pub fn settle_rows(&mut self) -> Vec<Work> {
         let tables = self.touched.iter().copied();
         let tables: Vec<_> = (tables.filter(|oid| self.catalog().table(*oid).is_some())).collect();
-        let mut work = Vec::new();
+        let mut work = std::mem::take(&mut self.work);
         for &oid in &tables {
             if self.change_table(oid, |_, table| settle_key(table)) {
                 self.conversion(oid).must_rewrite = true;

@@ -6,7 +6,10 @@ use types::{Expr, Function, Operation, SqlError, Type};
 use super::sets::{holds_set, misplaced_set, returns_set};
 use crate::algebra::{ProjectSet, Relation, SetCall};
 use crate::scope::{Clause, Item, Scope, Typed, syntax_error};
+use crate::user_type::plain_arguments;
 use crate::{Bound, ResultColumn};
+
+type Fields = Vec<(Expr, ResultColumn)>;
 
 impl Scope<'_> {
     /// The item's columns begin at `first` in the row of the level around this one.
@@ -23,18 +26,24 @@ impl Scope<'_> {
         let (mut calls, mut columns, mut is_scalar) = (Vec::new(), Vec::new(), false);
         let (mut outputs, mut width) = (Vec::new(), 0);
         for FromFunction { call, definitions } in &written {
-            if !definitions.is_empty() {
-                let call = self.record_source(call)?;
-                for definition in definitions {
-                    let (output, column) = self.defined_column(width, definition)?;
+            let mut add_records = |(call, fields): (Expr, Fields)| {
+                for (output, column) in fields {
                     outputs.push(output);
                     columns.push(column);
                 }
                 calls.push(SetCall { call, width: 1 });
+            };
+            if let Some(records) = self.records_of_objects(call, definitions, width)? {
+                add_records(records);
                 width += 1;
                 continue;
             }
             let value = self.bind(call)?;
+            if let Some(Type::Composite(_)) = value.ty {
+                add_records(self.composite_rows(value, width)?);
+                width += 1;
+                continue;
+            }
             let name = sole_alias
                 .map_or(self.default_name(call), |alias| &alias.name)
                 .to_owned();
@@ -61,10 +70,92 @@ impl Scope<'_> {
             calls,
             ordinality,
         }));
-        match written.iter().all(|it| it.definitions.is_empty()) {
+        match outputs
+            .iter()
+            .cloned()
+            .eq((0..relation.width()).map(Expr::Column))
+        {
             true => Ok((relation, item)),
             false => Ok((relation.project(outputs), item)),
         }
+    }
+
+    /// What gives a call's composite values, as column `source`, and their fields.
+    fn composite_rows(&mut self, value: Typed, source: usize) -> Bound<(Expr, Fields)> {
+        let whole = Typed {
+            expr: Expr::Column(source),
+            ..value
+        };
+        let fields = self.fields(&whole)?.into_iter().flatten();
+        let fields = fields.map(|(field, column)| {
+            (
+                field.expr,
+                ResultColumn {
+                    origin: None,
+                    ..column
+                },
+            )
+        });
+        Ok((self.function_columns("", value)?.0, fields.collect()))
+    }
+
+    /// If a call makes records of JSON objects: what gives those, as column `source`, and the records' fields.
+    fn records_of_objects(
+        &mut self,
+        call: &Expression,
+        definitions: &[(String, TypeName)],
+        source: usize,
+    ) -> Bound<Option<(Expr, Fields)>> {
+        if !definitions.is_empty() {
+            let objects = self.record_source(call)?;
+            let fields = definitions.iter().map(|it| self.defined_column(source, it));
+            return Ok(Some((objects, fields.collect::<Bound<_>>()?)));
+        }
+        let Expression::Call(call) = call else {
+            return Ok(None);
+        };
+        let (
+            Some([base, objects]),
+            name @ ("json_populate_recordset" | "jsonb_populate_recordset"),
+        ) = (plain_arguments(call), &*call.function.name)
+        else {
+            return Ok(None);
+        };
+        let (base, mut listing) = (self.bind(base)?, call.clone());
+        listing.function.name = name.replace("populate", "to");
+        listing.arguments = CallArguments::All(vec![objects.clone()]);
+        if base.expr.reads_columns() {
+            return Err(SqlError::unsupported(format!(
+                "a column in the first argument of {name}"
+            )));
+        }
+        let objects = self.record_source(&Expression::Call(listing))?;
+        Ok(Some((
+            objects,
+            self.populated(name, &base, &Expr::Column(source))?,
+        )))
+    }
+
+    /// The member of a JSON `object` that has this name, as a value of this type.
+    pub fn member(
+        &mut self,
+        object: Expr,
+        name: &str,
+        (ty, modifier): catalog::FullType,
+    ) -> Bound<Expr> {
+        if ty.scalar().is_row() {
+            return Err(SqlError::unsupported("making a nested record from JSON"));
+        }
+        let (input, modifier) = (
+            object.member_as_input(name, ty),
+            self.resolver.base_modifier(ty, modifier),
+        );
+        let expr = match (ty.scalar(), modifier) {
+            // Fitting reads it, since the fields say what a bare number counts.
+            (Type::Interval, Some(_)) => input,
+            _ => self.convert(Typed::new(input, Type::Text), ty)?,
+        };
+        Ok(crate::coerce::fit(expr, ty, modifier))
     }
 
     /// What gives the objects of a call that has a column definition list.
@@ -94,15 +185,8 @@ impl Scope<'_> {
         (name, ty): &(String, TypeName),
     ) -> Bound<(Expr, ResultColumn)> {
         let (ty, modifier) = self.type_named(ty)?;
-        let input = Expr::Column(source).member_as_input(name, ty);
-        let mut expr = match (ty.scalar(), modifier) {
-            // Fitting reads it, since the fields say what a bare number counts.
-            (Type::Interval, Some(_)) => input,
-            _ => self.convert(Typed::new(input, Type::Text), ty)?,
-        };
-        if let Some(modifier) = modifier {
-            expr = Expr::Apply(Operation::Fit(ty, modifier), vec![expr]);
-        }
+        let expr = self.member(Expr::Column(source), name, (ty, modifier))?;
+        let expr = self.resolver.constrain(expr, ty, modifier);
         let value = Typed {
             modifier,
             ..Typed::new(expr, ty)

@@ -139,7 +139,10 @@ pub fn check_recursive(
 
 /// The fields of the records in an array may be known in one round, and not in the next.
 fn lasting_modifier(column: &ResultColumn) -> Option<Modifier> {
-    (column.modifier).filter(|_| column.ty.element() != Some(Type::Record))
+    match column.ty {
+        Type::Record => column.modifier,
+        _ => column.lasting_modifier(),
+    }
 }
 
 fn invalid(message: impl Into<String>) -> SqlError {

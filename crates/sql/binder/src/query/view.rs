@@ -38,10 +38,9 @@ pub fn view_query(query: &ast::Query, names: &Namespace) -> Bound<ViewQuery> {
     let mut inputs = Inputs::new(&[], Inference::FirstUse);
     let mut scope = Scope::new(names, &mut inputs);
     scope.views = Views::Defining(Vec::new());
-    let columns = scope.query_here(query)?.columns;
-    if columns.iter().any(|it| scope.is_whole_row(it)) {
-        let error = SqlError::unsupported("a column whose type is a table's or a view's row");
-        return Err(error.with_hint("Select its columns, or use to_jsonb."));
+    let mut columns = scope.query_here(query)?.columns;
+    for column in &mut columns {
+        column.modifier = column.lasting_modifier();
     }
     let mentions = scope.mentions.take().into_iter().collect();
     let base = only_source(query).filter(|_| scope.level().keeps_rows);

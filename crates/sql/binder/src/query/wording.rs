@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use catalog::{Oid, ViewLiteral, ViewSource, ViewType};
+use catalog::{ViewLiteral, ViewSource, ViewType};
 use parser::Mention;
 use parser::ast::{ColumnName, Location, QualifiedName, TypeName};
 use types::identifier::quote;
@@ -54,23 +54,21 @@ impl Scope<'_> {
         if let Views::Expanding(view) = &self.views
             && let Some(ty) = view.type_spelled(schema.as_deref(), name)
         {
-            self.resolver.user_type(Oid(ty.scalar().oid()));
-            return modified(ty, written);
+            return modified(self.resolver.type_as_then(ty), written);
         }
         let found = resolve_type(&self.resolver, written)?;
-        if matches!(
-            (&self.views, found.0.scalar()),
-            (Views::Defining(_), Type::Enum(_))
-        ) {
-            self.mention(found.0.scalar().oid());
+        if let (Views::Defining(_), Some(owner)) = (&self.views, self.resolver.type_owner(found)) {
+            self.mention(owner.0);
             let bare = TypeName {
                 is_array: false,
                 ..written.clone()
             };
+            let (ty, domain) = resolve_type(&self.resolver, &bare)?;
             let known = ViewType {
                 schema: schema.clone(),
                 name: name.clone(),
-                ty: resolve_type(&self.resolver, &bare)?.0,
+                ty,
+                domain,
             };
             if !self.wording.types.contains(&known) {
                 self.wording.types.push(known);

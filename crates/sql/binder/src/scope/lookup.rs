@@ -43,7 +43,10 @@ impl Scope<'_> {
             let description = ResultColumn::of(name, &row);
             return Ok((row, description));
         }
-        if matches!(self.clause(), Clause::Stored(_)) && self.level().items.is_empty() {
+        if matches!(self.clause(), Clause::Stored(_))
+            && self.subject.is_none()
+            && self.level().items.is_empty()
+        {
             let message = "cannot use column reference in DEFAULT expression";
             return Err(SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, message));
         }
@@ -183,8 +186,10 @@ impl Scope<'_> {
         let kind = RecordKind {
             fields: item.columns.iter().filter_map(known).collect(),
             width: all.len(),
-            row_type: item.row_type,
         };
+        let ty = item
+            .row_type
+            .map_or(Type::Record, |it| Type::Composite(it.0));
         self.inputs.count_expressions(all.len())?;
         let mut parts = Vec::new();
         for column in all {
@@ -194,7 +199,7 @@ impl Scope<'_> {
         }
         Ok(Typed {
             modifier: self.modifier_of(kind),
-            ..Typed::new(Expr::record(parts), Type::Record)
+            ..Typed::new(Expr::record(parts), ty)
         })
     }
 

@@ -61,8 +61,6 @@ pub struct RecordKind {
     pub fields: Vec<KnownField>,
     /// How many fields it has in all.
     pub width: usize,
-    /// What `pg_typeof` says of it, if it is the whole row of a table or a view.
-    pub row_type: Option<catalog::Oid>,
 }
 
 #[derive(PartialEq)]
@@ -125,6 +123,8 @@ pub struct Scope<'a> {
     pub wording: Wording,
     /// Each kind of record. A record's modifier is an index into this.
     pub records: Vec<RecordKind>,
+    /// What `VALUE` is, in a domain's `CHECK`.
+    pub subject: Option<Typed>,
     /// The references met so far to recursive queries that are still being bound.
     pub working_reads: Vec<WorkingRead>,
 }
@@ -146,6 +146,7 @@ impl<'a> Scope<'a> {
             enum_labels: RefCell::default(),
             wording: Wording::default(),
             records: Vec::new(),
+            subject: None,
             working_reads: Vec::new(),
         }
     }

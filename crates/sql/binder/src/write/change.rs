@@ -128,7 +128,16 @@ pub fn assignment(table: &Table, column: usize, value: Expr) -> Assignment {
 
 /// Makes a value of a kindred type fit to be stored in `column`.
 pub fn stored_in(column: &Column, value: Expr, from: Type) -> Expr {
-    fit(value.cast(from, column.ty), column.ty, column.modifier)
+    let value = value.cast(from, column.ty);
+    let Some(Expr::Apply(guarded, mut operands)) = column.domain_default.clone() else {
+        return fit(value, column.ty, column.modifier);
+    };
+    // It is fitted and guarded as the domain's default is.
+    operands[0] = match operands[0] {
+        Expr::Apply(fit @ Operation::Fit(..), _) => Expr::Apply(fit, vec![value]),
+        _ => value,
+    };
+    Expr::Apply(guarded, operands)
 }
 
 /// The row to be changed may have a newer version by the time that it is locked, and nothing that

@@ -55,6 +55,8 @@ pub enum Literal {
     Integer(i32),
     /// Too large for `Integer`, or not whole.
     Number(String),
+    /// Its digits, after a `b` or an `x`.
+    Bits(String),
     /// Quoted, so its type depends on where it stands.
     String(String),
 }

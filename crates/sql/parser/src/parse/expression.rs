@@ -115,7 +115,7 @@ fn literal(
         Some(Val::Ival(integer)) => Ok(Literal::Integer(integer.ival)),
         Some(Val::Fval(number)) => Ok(Literal::Number(number.fval)),
         Some(Val::Sval(string)) => Ok(Literal::String(string.sval)),
-        Some(Val::Bsval(_)) => Err(SqlError::unsupported("a bit string")),
+        Some(Val::Bsval(bits)) => Ok(Literal::Bits(bits.bsval)),
     }
 }
 

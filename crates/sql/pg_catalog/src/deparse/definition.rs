@@ -104,6 +104,20 @@ impl Mirror {
         text
     }
 
+    pub(crate) fn domain_check_definition(
+        &self,
+        check: &Constraint,
+        layout: Layout,
+    ) -> Option<String> {
+        let condition = self
+            .printer_over(&[], layout)
+            .whole(check.condition()?, Type::Boolean);
+        Some(format!(
+            "CHECK ({condition}){}",
+            if check.is_validated { "" } else { " NOT VALID" }
+        ))
+    }
+
     fn references(&self, table: &Table, key: &ForeignKey) -> String {
         let mut text = "REFERENCES ".to_owned();
         if let Some(parent) = self.catalog().table(key.parent) {

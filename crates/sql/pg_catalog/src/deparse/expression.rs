@@ -14,8 +14,8 @@ use crate::Mirror;
 
 /// Prints expressions over the rows of one table.
 pub struct Printer<'a> {
-    mirror: &'a Mirror,
-    pub(super) table: &'a Table,
+    pub(super) mirror: &'a Mirror,
+    pub(super) columns: &'a [catalog::Column],
     layout: Layout,
 }
 
@@ -24,10 +24,18 @@ struct Printed(String, Shape);
 
 impl Mirror {
     pub(super) fn printer<'a>(&'a self, table: &'a Table, layout: Layout) -> Printer<'a> {
+        self.printer_over(&table.columns, layout)
+    }
+
+    pub(super) fn printer_over<'a>(
+        &'a self,
+        columns: &'a [catalog::Column],
+        layout: Layout,
+    ) -> Printer<'a> {
         let mirror = self;
         Printer {
             mirror,
-            table,
+            columns,
             layout,
         }
     }
@@ -50,7 +58,12 @@ impl Printer<'_> {
             _ => self.type_of(operand),
         };
         match expression {
-            Expr::Apply(Operation::Fit(..), operands) => self.assigned(&operands[0], ty),
+            Expr::Apply(
+                Operation::Fit(..)
+                | Operation::Guarded(..)
+                | Operation::Written(Type::Composite(_)),
+                operands,
+            ) => self.assigned(&operands[0], ty),
             Expr::Apply(Operation::Cast(to), operands)
                 if *to == ty && type_of(&operands[0]).is_some_and(is_implied) =>
             {
@@ -94,7 +107,7 @@ impl Printer<'_> {
         let ty = own.or(wanted);
         let printed = match expression {
             Expr::Column(position) => {
-                let name = quote(&self.table.columns[*position].name);
+                let name = quote(&self.columns[*position].name);
                 Printed(name.into(), Shape::Closed)
             }
             Expr::Parameter(index) => Printed(format!("${}", index + 1), Shape::Closed),
@@ -102,6 +115,7 @@ impl Printer<'_> {
             Expr::Apply(operation, operands) => self.operation(*operation, operands, ty),
         };
         match (own, wanted) {
+            (Some(Type::Composite(_)), Some(Type::Record)) => printed,
             (Some(own), Some(wanted)) if own != wanted => self.cast(printed, wanted, None),
             _ => printed,
         }
@@ -155,19 +169,38 @@ impl Printer<'_> {
             (Array(ty), _) => array(ty.element()),
             (Matrix(ty), _) => array(Some(ty)),
             (Subscript | Slice, [array, rest @ ..]) => self.subscript(array, operation, rest),
-            (Record, [fields @ .., _]) => Printed(
-                format!("ROW({})", self.arguments(fields, None)),
-                Shape::Closed,
-            ),
-            (Field(index), [record]) => {
-                let record = self.argument(record, None);
-                Printed(format!("({record}).f{}", index + 1), Shape::Closed)
+            (Record | Field(_) | Guarded(..) | Subject(_), _) => {
+                self.of_user_type(operation, operands)
             }
             _ => match declared_as(operation, operands) {
                 Some(function) => self.call(function, written(function, operands)),
                 None => call(&format!("{operation:?}"), None),
             },
         }
+    }
+
+    /// The operations on records and on the values of domains.
+    fn of_user_type(&self, operation: Operation, operands: &[Expr]) -> Printed {
+        let text = match (operation, operands) {
+            (Operation::Guarded(ty, domain), [value, ..]) if domain.as_domain().is_some() => {
+                return self.cast(self.print(value, Some(ty)), ty, Some(domain));
+            }
+            (Operation::Guarded(ty, _), [value, ..]) => return self.print(value, Some(ty)),
+            (Operation::Record, [values @ .., Expr::Constant(Value::Record(template))]) => {
+                let fields = values.iter().zip(template.fields().iter());
+                format!(
+                    "ROW({})",
+                    list(fields.map(|(value, field)| self.whole(value, field.ty)))
+                )
+            }
+            (Operation::Field(index), [record]) => {
+                let field = self.field_of(record, index);
+                let name = field.map_or(format!("f{}", index + 1), |it| quote(&it.name).into());
+                format!("({}).{name}", self.argument(record, None))
+            }
+            _ => "VALUE".to_owned(),
+        };
+        Printed(text, Shape::Closed)
     }
 
     fn collated(&self, operand: &Expr, collation: Collation, ty: Option<Type>) -> Printed {

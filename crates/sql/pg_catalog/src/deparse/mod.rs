@@ -35,6 +35,7 @@ pub enum Stored {
     /// Those of an index's keys that are no mere columns.
     Keys(Oid),
     Predicate(Oid),
+    DomainDefault(Oid),
 }
 
 impl fmt::Display for Stored {
@@ -43,6 +44,7 @@ impl fmt::Display for Stored {
             Self::Default(table, column) => write!(f, "default {table} {column}"),
             Self::Check(constraint) => write!(f, "check {constraint}"),
             Self::Keys(index) => write!(f, "keys {index}"),
+            Self::DomainDefault(domain) => write!(f, "domain {domain}"),
             Self::Predicate(index) => write!(f, "predicate {index}"),
         }
     }
@@ -56,6 +58,7 @@ impl Stored {
             "default" => Some(Self::Default(oid, words.next()?.parse().ok()?)),
             "check" => Some(Self::Check(oid)),
             "keys" => Some(Self::Keys(oid)),
+            "domain" => Some(Self::DomainDefault(oid)),
             "predicate" => Some(Self::Predicate(oid)),
             _ => None,
         }
@@ -88,6 +91,19 @@ impl Mirror {
                 let table = self.catalog().table(table)?;
                 let column = table.columns.iter().find(|it| it.number == number)?;
                 self.default_of(table, column, layout)
+            }
+            Stored::DomainDefault(oid) => {
+                let domain = self.catalog().user_type(oid)?.domain()?;
+                Some(
+                    self.printer_over(&[], layout)
+                        .assigned(domain.default.as_ref()?, domain.ty),
+                )
+            }
+            Stored::Check(oid) if let Some((_, check)) = self.catalog().domain_constraint(oid) => {
+                Some(
+                    self.printer_over(&[], layout)
+                        .whole(check.condition()?, Type::Boolean),
+                )
             }
             Stored::Check(oid) => {
                 let (table, constraint) = self.catalog().constraint(oid)?;

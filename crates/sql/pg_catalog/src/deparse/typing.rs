@@ -9,7 +9,7 @@ impl Printer<'_> {
     pub(super) fn type_of(&self, expression: &Expr) -> Option<Type> {
         use Operation::*;
         let (operation, operands) = match expression {
-            Expr::Column(position) => return Some(self.table.columns.get(*position)?.ty),
+            Expr::Column(position) => return Some(self.columns.get(*position)?.ty),
             Expr::Parameter(_) => return None,
             Expr::Constant(value) => return type_of_constant(value),
             Expr::Apply(operation, operands) => (*operation, &operands[..]),
@@ -17,7 +17,8 @@ impl Printer<'_> {
         match operation {
             Arithmetic(_, ty) | Function(_, ty) | Cast(ty) | Fit(ty, _) | Cut(ty, _) => Some(ty),
             Array(ty) | Matrix(ty) | Store(ty) | Service(types::Service::Reference(ty)) => Some(ty),
-            Written(ty) => Some(ty),
+            Written(ty) | Guarded(ty, _) | Subject(ty) => Some(ty),
+            Field(index) => Some(self.field_of(operands.first()?, index)?.ty),
             Case => {
                 let results = operands.iter().skip(1).step_by(2);
                 self.common_type(results.chain(operands.last()))
@@ -35,9 +36,17 @@ impl Printer<'_> {
                 Pattern::Exactly(ty) => Some(ty),
                 _ => None,
             },
-            Field(_) | Subquery(_) => None,
+            Subquery(_) => None,
             _ => Some(Type::Boolean),
         }
+    }
+
+    pub(super) fn field_of(&self, record: &Expr, index: usize) -> Option<catalog::Column> {
+        self.mirror
+            .catalog()
+            .row_columns(self.type_of(record)?)?
+            .into_iter()
+            .nth(index)
     }
 
     /// The binder has made them agree, but for the casts that change no value.
@@ -58,7 +67,7 @@ fn is_wider_integer(ty: Type, than: Type) -> bool {
 
 fn type_of_constant(value: &Value) -> Option<Type> {
     Some(match value {
-        Value::Null | Value::Text(_) | Value::Label(_) => return None,
+        Value::Null | Value::Text(_) | Value::Label(_) | Value::Record(_) => return None,
         Value::Boolean(_) => Type::Boolean,
         Value::Integer(integer) if i32::try_from(*integer).is_ok() => Type::Integer,
         Value::Integer(_) => Type::BigInt,
@@ -76,7 +85,6 @@ fn type_of_constant(value: &Value) -> Option<Type> {
         Value::Interval(_) => Type::Interval,
         Value::Jsonb(_) => Type::Jsonb,
         Value::Array(array) => array.ty(),
-        Value::Record(_) => Type::Record,
     })
 }
 

@@ -70,8 +70,8 @@ impl Mirror {
                 (!has_namesake).then(|| quote(name).into())
             }
             Mention::Type(name) => {
-                let ty = view.type_spelled(name.schema.as_deref(), &name.name)?;
-                Some(self.type_name(ty, None))
+                let (ty, domain) = view.type_spelled(name.schema.as_deref(), &name.name)?;
+                Some(self.type_name(ty, domain))
             }
             Mention::Literal(text) => self.requote(view.literal(text, Type::RegClass)?),
         }

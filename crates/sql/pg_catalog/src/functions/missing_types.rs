@@ -32,8 +32,6 @@ const TYPES: &[(u32, u32, &str)] = &[
     (774, 775, "macaddr8"),
     (1033, 1034, "aclitem"),
     (1266, 1270, "timetz"),
-    (1560, 1561, "bit"),
-    (1562, 1563, "varbit"),
     (1790, 2201, "refcursor"),
     (2203, 2208, "regoper"),
     (2204, 2209, "regoperator"),
@@ -84,9 +82,6 @@ pub fn format(Oid(oid): Oid, modifier: Option<i64>) -> Option<String> {
     let number = modifier.filter(|it| *it >= 0);
     let number = number.map_or(String::new(), |it| format!("({it})"));
     let scalar = match *name {
-        // A bare `bit` would be read back as `bit(1)`.
-        "bit" if modifier.is_some_and(|it| it < 0) => "\"bit\"".to_owned(),
-        "varbit" => format!("bit varying{number}"),
         "timetz" => format!("time{number} with time zone"),
         _ => format!("{name}{number}"),
     };

@@ -43,6 +43,11 @@ impl Mirror {
                 .stored_expression(&Stored::parse(given.text(0)?)?, layout)
                 .into(),
             Inquiry::IndexDefinition => self.index_part(oid?, given.integer(1), layout).into(),
+            Inquiry::ConstraintDefinition
+                if let Some((_, check)) = self.catalog().domain_constraint(oid?) =>
+            {
+                self.domain_check_definition(check, layout).into()
+            }
             Inquiry::ConstraintDefinition => {
                 let (table, constraint) = self.catalog().constraint(oid?)?;
                 self.constraint_definition(table, constraint, layout).into()
@@ -67,10 +72,9 @@ impl Mirror {
                     .into()
             }
             Inquiry::IsClassVisible => self.is_class_visible(self.class(oid?)?).into(),
-            Inquiry::IsTypeVisible => match self.row_type(oid?) {
-                Some(row) => self.is_row_type_visible(row).into(),
-                None => self.is_type_visible(self.type_of(oid?)?).into(),
-            },
+            Inquiry::IsTypeVisible => self
+                .is_type_visible(self.catalog().type_with_oid(oid?)?)
+                .into(),
             Inquiry::CurrentSchema => self.schema_name(*self.named_path().first()?).into(),
             Inquiry::CurrentSchemas => {
                 let is_whole = given.0 == [true.into()];
@@ -117,8 +121,10 @@ impl Mirror {
 
     /// A modifier of -1 says that there is none, and an absent one that it is not known.
     pub(crate) fn format_type(&self, oid: Oid, modifier: Option<i64>) -> Option<String> {
-        if let Some(row) = self.row_type(oid) {
-            return Some(self.row_type_name(row));
+        if let Some((ty, domain)) = self.catalog().type_with_oid(oid)
+            && (domain.is_some() || matches!(ty.scalar(), Composite(_)))
+        {
+            return Some(self.type_name(ty, domain));
         }
         let Some(ty) = self.type_of(oid) else {
             let pseudo = Pattern::pseudo_type_name(oid.0).map(str::to_owned);
@@ -127,12 +133,14 @@ impl Mirror {
         use Type::*;
         Some(match (ty.scalar(), modifier) {
             // These are too small to hold a length or a precision.
-            (Bpchar, None) | (Bpchar | Varchar, Some(0..=4)) | (Numeric, Some(0..4)) => {
+            (Bpchar | Bit, None) | (Bpchar | Varchar, Some(0..=4)) | (Numeric, Some(0..4)) => {
                 ty.to_string()
             }
-            (Bpchar | Varchar | Numeric | Time | Timestamp | TimestampTz | Interval, Some(it)) => {
-                self.type_name(ty, Modifier::from_number(it as i32))
-            }
+            (
+                Bpchar | Varchar | Numeric | Time | Timestamp | TimestampTz | Interval | Bit
+                | Varbit,
+                Some(it),
+            ) => self.type_name(ty, Modifier::from_number(it as i32)),
             (scalar, Some(number @ 0..))
                 if !scalar.is_integer() && !matches!(scalar, Boolean | Real | Double) =>
             {
@@ -170,8 +178,10 @@ impl Mirror {
             ),
             (
                 PG_CONSTRAINT,
-                all.constraint(oid)
-                    .and_then(|(_, it)| it.comment.as_deref()),
+                (all.constraint(oid)
+                    .map(|it| it.1)
+                    .or(all.domain_constraint(oid).map(|it| it.1)))
+                .and_then(|it| it.comment.as_deref()),
             ),
             (
                 PG_NAMESPACE,
@@ -179,7 +189,8 @@ impl Mirror {
             ),
             (
                 PG_TYPE,
-                all.user_type(oid).and_then(|it| it.comment.as_deref()),
+                (all.type_with_oid(oid).filter(|it| !self.is_array(*it)))
+                    .and_then(|_| all.user_type(all.object_behind(oid)?)?.comment.as_deref()),
             ),
             (
                 PG_DATABASE,

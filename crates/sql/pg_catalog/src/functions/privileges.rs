@@ -105,8 +105,14 @@ impl Mirror {
                     .map(|_| of_built_in(Privileges::USAGE))));
             }
             (Guarded::Type, _) => {
-                return Ok(self.type_of(oid).map(|ty| {
-                    made(Oid(ty.scalar().oid())).unwrap_or(of_built_in(Privileges::USAGE))
+                return Ok(self.type_of(oid).map(|_| {
+                    let named = self
+                        .catalog()
+                        .object_behind(oid)
+                        .and_then(|it| self.catalog().user_type(it));
+                    named
+                        .and_then(|it| made(it.oid))
+                        .unwrap_or(of_built_in(Privileges::USAGE))
                 }));
             }
             (Guarded::Function, _) => {

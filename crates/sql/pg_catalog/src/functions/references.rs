@@ -110,12 +110,9 @@ impl Mirror {
     fn type_written(&self, text: &str) -> Result<Oid, SqlError> {
         let written = parser::parse_type_name(text)?;
         let (schema, name) = (written.schema.as_deref(), &written.name);
-        let oid = match self.type_named(schema, name) {
-            Some(ty) if written.is_array => ty.array().map(|it| Oid(it.oid())),
-            Some(ty) => Some(Oid(ty.oid())),
-            None => (self.row_type_named(schema, name))
-                .map(|it| if written.is_array { it.array() } else { it }.oid()),
-        };
+        let oid = self.type_named(schema, name).and_then(|(ty, domain)| {
+            Some(self.type_oid((if written.is_array { ty.array()? } else { ty }, domain)))
+        });
         oid.ok_or_else(|| absent(SqlState::UNDEFINED_OBJECT, "type", text))
     }
 

@@ -17,21 +17,6 @@ pub const RELATIONS: &[&[Definition]] = &[
 /// These list what users cannot create.
 const ABSENT: &[Definition] = &[
     relation! {
-        domains 13320: domain_catalog name, domain_schema name, domain_name name, data_type varchar,
-        character_maximum_length int4, character_octet_length int4, character_set_catalog name,
-        character_set_schema name, character_set_name name, collation_catalog name,
-        collation_schema name, collation_name name, numeric_precision int4,
-        numeric_precision_radix int4, numeric_scale int4, datetime_precision int4,
-        interval_type varchar, interval_precision int4, domain_default varchar, udt_catalog name,
-        udt_schema name, udt_name name, scope_catalog name, scope_schema name, scope_name name,
-        maximum_cardinality int4, dtd_identifier name
-    },
-    relation! {
-        domain_constraints 13310: constraint_catalog name, constraint_schema name,
-        constraint_name name, domain_catalog name, domain_schema name, domain_name name,
-        is_deferrable varchar, initially_deferred varchar
-    },
-    relation! {
         foreign_tables 13541: foreign_table_catalog name, foreign_table_schema name,
         foreign_table_name name, foreign_server_catalog name, foreign_server_name name
     },

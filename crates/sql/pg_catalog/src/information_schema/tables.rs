@@ -36,22 +36,20 @@ pub const RELATIONS: &[Definition] = &[
     },
     relation! {
         columns 13295, Catalog |mirror|
-        for it in tables(mirror).flat_map(Class::attributes).filter(|it| is_column_shown(mirror, it)) =>
+        for (it, domain) in (tables(mirror).flat_map(Class::attributes))
+            .filter(|it| is_column_shown(mirror, it))
+            .map(|it| beneath_domain(mirror, it)) =>
         table_catalog name = mirror.database(),
         table_schema name = mirror.schema_name(it.class.schema()),
         table_name name = it.class.name(),
         column_name name = &*it.name,
         ordinal_position int4 = it.number,
         column_default varchar = expression(mirror, &it).filter(|_| !is_generated(&it)),
-        is_nullable varchar = !it.is_not_null(),
-        data_type varchar = match it.ty {
-            Type::Enum(_) => "USER-DEFINED".to_owned(),
-            ty if ty.element().is_some() => "ARRAY".to_owned(),
-            ty => ty.to_string(),
-        },
+        is_nullable varchar = !it.is_not_null()
+            && domain.and_then(|it| mirror.as_domain(it)).is_none_or(|it| !it.is_not_null),
+        data_type varchar = data_type(mirror, &it),
         character_maximum_length int4 = length(&it),
-        character_octet_length int4 = matches!(it.ty, Type::Text | Type::Varchar | Type::Bpchar)
-            .then(|| length(&it).map_or(STRING_BYTES, |length| length * CHARACTER_BYTES)),
+        character_octet_length int4 = octet_length(&it),
         numeric_precision int4 = bits(it.ty).or(digits(&it).map(|(digits, _)| digits)),
         numeric_precision_radix int4 =
             bits(it.ty).map(|_| 2).or((it.ty == Type::Numeric).then_some(10)),
@@ -62,10 +60,12 @@ pub const RELATIONS: &[Definition] = &[
         collation_catalog name = collation(&it).and(mirror.database()),
         collation_schema name = collation(&it).map(|_| "pg_catalog"),
         collation_name name = collation(&it),
-        domain_catalog name, domain_schema name, domain_name name,
+        domain_catalog name = domain.and(mirror.database()),
+        domain_schema name = domain.and_then(|it| mirror.schema_name(mirror.type_schema(it))),
+        domain_name name = domain.map(|it| mirror.catalog_name(it)),
         udt_catalog name = mirror.database(),
-        udt_schema name = mirror.schema_name(mirror.type_schema(it.ty)),
-        udt_name name = mirror.catalog_name(it.ty),
+        udt_schema name = mirror.schema_name(mirror.type_schema((it.ty, it.modifier))),
+        udt_name name = mirror.catalog_name((it.ty, it.modifier)),
         scope_catalog name, scope_schema name, scope_name name, maximum_cardinality int4,
         dtd_identifier name = it.number.to_string(),
         is_self_referencing varchar = false,
@@ -83,6 +83,48 @@ pub const RELATIONS: &[Definition] = &[
         is_generated varchar = if is_generated(&it) { "ALWAYS" } else { "NEVER" },
         generation_expression varchar = expression(mirror, &it).filter(|_| is_generated(&it)),
         is_updatable varchar = mirror.catalog().is_column_writable(it.class.oid(), it.number),
+    },
+    relation! {
+        domains 13320, Catalog |mirror|
+        for (named, it) in (mirror.domains().map(|(named, domain)| (named, base_of(named, domain))))
+            .filter(|it| mirror.shows_oid(it.0.oid, Extent::Whole, Privileges::USAGE)) =>
+        domain_catalog name = mirror.database(),
+        domain_schema name = mirror.schema_name(named.schema),
+        domain_name name = &named.name,
+        data_type varchar = match mirror.maker_of((it.ty, it.modifier)) {
+            Some(_) => "USER-DEFINED".to_owned(),
+            None => it.ty.to_string(),
+        },
+        character_maximum_length int4 = length(&it),
+        character_octet_length int4 = octet_length(&it),
+        character_set_catalog name, character_set_schema name, character_set_name name,
+        collation_catalog name, collation_schema name, collation_name name,
+        numeric_precision int4 = bits(it.ty).or(digits(&it).map(|(digits, _)| digits)),
+        numeric_precision_radix int4 = bits(it.ty).map(|_| 2).or((it.ty == Type::Numeric).then_some(10)),
+        numeric_scale int4 = it.ty.is_integer().then_some(0).or(digits(&it).map(|(_, it)| it)),
+        datetime_precision int4 = second_digits(&it),
+        interval_type varchar = interval_fields(&it),
+        interval_precision int4,
+        domain_default varchar =
+            mirror.stored_expression(&crate::deparse::Stored::DomainDefault(named.oid), Layout::Exact),
+        udt_catalog name = mirror.database(),
+        udt_schema name = mirror.schema_name(mirror.type_schema((it.ty, it.modifier))),
+        udt_name name = mirror.catalog_name((it.ty, it.modifier)),
+        scope_catalog name, scope_schema name, scope_name name, maximum_cardinality int4,
+        dtd_identifier name = "1",
+    },
+    relation! {
+        domain_constraints 13310, Catalog |mirror|
+        for (named, it) in (mirror.domain_constraints())
+            .filter(|it| mirror.shows_oid(it.0.oid, Extent::Whole, Privileges::USAGE)) =>
+        constraint_catalog name = mirror.database(),
+        constraint_schema name = mirror.schema_name(named.schema),
+        constraint_name name = &it.name,
+        domain_catalog name = mirror.database(),
+        domain_schema name = mirror.schema_name(named.schema),
+        domain_name name = &named.name,
+        is_deferrable varchar = false,
+        initially_deferred varchar = false,
     },
     relation! {
         views 13483, Catalog |mirror| for class in tables(mirror).filter(|it| it.kind() == 'v') =>
@@ -126,6 +168,52 @@ pub const RELATIONS: &[Definition] = &[
         cycle_option varchar = it.cycles,
     },
 ];
+
+/// A column of a domain is shown as of the domain's base type, with the domain beside it.
+fn beneath_domain<'a>(
+    mirror: &Mirror,
+    column: Attribute<'a>,
+) -> (Attribute<'a>, Option<catalog::FullType>) {
+    let own = (column.ty, column.modifier);
+    match mirror.as_domain(own) {
+        Some(&catalog::Domain { ty, modifier, .. }) => (
+            Attribute {
+                ty,
+                modifier,
+                ..column
+            },
+            Some(own),
+        ),
+        None => (column, None),
+    }
+}
+
+/// A domain's base type, as if it were a column's.
+fn base_of<'a>(named: &'a catalog::UserType, domain: &catalog::Domain) -> Attribute<'a> {
+    Attribute {
+        class: Class::Composite(named),
+        name: "".into(),
+        number: 1,
+        ty: domain.ty,
+        modifier: domain.modifier,
+        collation: None,
+        comment: None,
+        column: None,
+    }
+}
+
+fn data_type(mirror: &Mirror, it: &Attribute<'_>) -> String {
+    match it.ty {
+        ty if ty.element().is_some() => "ARRAY".to_owned(),
+        ty if mirror.maker_of((ty, it.modifier)).is_some() => "USER-DEFINED".to_owned(),
+        ty => ty.to_string(),
+    }
+}
+
+fn octet_length(it: &Attribute<'_>) -> Option<usize> {
+    matches!(it.ty, Type::Text | Type::Varchar | Type::Bpchar)
+        .then(|| length(it).map_or(STRING_BYTES, |length| length * CHARACTER_BYTES))
+}
 
 /// The standard counts views as tables.
 fn tables(mirror: &Mirror) -> impl Iterator<Item = Class<'_>> {
@@ -192,8 +280,16 @@ fn is_of_identity(mirror: &Mirror, sequence: &Sequence) -> bool {
 }
 
 fn length(attribute: &Attribute<'_>) -> Option<usize> {
+    if matches!(attribute.ty, Type::Bit | Type::Varbit) {
+        return attribute.modifier?.number().try_into().ok();
+    }
     let is_string = matches!(attribute.ty, Type::Varchar | Type::Bpchar);
-    Some(attribute.modifier.filter(|_| is_string)?.length())
+    Some(
+        attribute
+            .modifier
+            .filter(|it| is_string && it.as_domain().is_none())?
+            .length(),
+    )
 }
 
 /// The precision of a binary number.
@@ -207,7 +303,9 @@ fn bits(ty: Type) -> Option<i32> {
 
 /// The precision and the scale of a numeric.
 fn digits(attribute: &Attribute<'_>) -> Option<(i32, i32)> {
-    let modifier = attribute.modifier.filter(|_| attribute.ty == Type::Numeric);
+    let modifier = attribute
+        .modifier
+        .filter(|it| attribute.ty == Type::Numeric && it.as_domain().is_none());
     Some(modifier?.precision())
 }
 

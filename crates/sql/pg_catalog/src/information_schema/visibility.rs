@@ -17,8 +17,11 @@ impl Mirror {
         rights.acts_as(class.owner()) || self.held_on(&rights, class, extent).0.intersects(any_of)
     }
 
-    /// Likewise, of a table or a view that is known by its OID.
+    /// Likewise, of a table, a view or a type that is known by its OID.
     pub(super) fn shows_oid(&self, oid: catalog::Oid, extent: Extent, any_of: Privileges) -> bool {
+        if let Some(named @ catalog::Object::UserType(it)) = &self.catalog().object(oid) {
+            return self.acts_as(it.owner) || self.rights().has(any_of, named, extent);
+        }
         self.class(oid)
             .is_some_and(|it| self.shows(it, extent, any_of))
     }

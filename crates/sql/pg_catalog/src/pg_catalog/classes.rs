@@ -2,7 +2,7 @@
 
 use catalog::Relation::{Index, Sequence, Table};
 use catalog::{Column, Identity, Oid, Persistence, Source};
-use types::{Expr, Modifier, Type};
+use types::{Expr, Modifier};
 
 use super::{NO_OID, indexes, pg_type};
 use crate::Mirror;
@@ -10,7 +10,6 @@ use crate::cell::unless_empty;
 use crate::class::Class;
 use crate::deparse::Stored;
 use crate::relation::Definition;
-use crate::row_type::RowType;
 
 /// Defaults have no OIDs of their own, so each catalog counts them off from here.
 const FIRST_DEFAULT_OID: u32 = 2_000_000_000;
@@ -21,7 +20,8 @@ pub const RELATIONS: &[Definition] = &[
         oid oid = class.oid(),
         relname name = class.name(),
         relnamespace oid = class.schema(),
-        reltype oid = RowType::of(class).map_or(NO_OID, RowType::oid),
+        reltype oid = (mirror.catalog().object(class.oid()).and_then(|it| it.own_type()))
+            .map_or(NO_OID, |it| mirror.type_oid(it)),
         reloftype oid = NO_OID,
         relowner oid = class.owner(),
         relam oid = match class {
@@ -65,11 +65,11 @@ pub const RELATIONS: &[Definition] = &[
         pg_attribute 1249, Catalog |mirror| for it in mirror.classes().flat_map(Class::attributes) =>
         attrelid oid = it.class.oid(),
         attname name = &*it.name,
-        atttypid oid = if it.is_dropped() { 0 } else { it.ty.oid() },
+        atttypid oid = if it.is_dropped() { NO_OID } else { mirror.type_oid((it.ty, it.modifier)) },
         attstattarget int4 = -1,
         attlen int2 = it.ty.size_bytes(),
         attnum int2 = it.number,
-        attndims int4 = i32::from(matches!(it.ty, Type::Array(_))),
+        attndims int4 = i32::from(mirror.is_array((it.ty, it.modifier))),
         attcacheoff int4 = -1,
         atttypmod int4 = it.modifier.map_or(-1, Modifier::number),
         attbyval bool = pg_type::is_by_value(it.ty),

@@ -2,7 +2,7 @@
 
 use catalog::Relation::Index;
 use catalog::{Constraint, Oid, Rule, Sequence, Source, Table, View};
-use types::{Expr, Type};
+use types::Expr;
 
 use super::classes::{defaults, rule_oid};
 use super::indexes::constrained_columns;
@@ -62,16 +62,28 @@ fn comments(mirror: &Mirror) -> impl Iterator<Item = (Address, &str)> {
     let catalog = mirror.catalog();
     let whole = |catalog, oid| (catalog, oid, 0);
     let schemas = (catalog.schemas()).map(move |it| (whole(PG_NAMESPACE, it.oid), &it.comment));
-    let enums = (catalog.user_types()).map(move |it| (whole(PG_TYPE, it.oid), &it.comment));
-    let constraints =
-        (mirror.constraints()).map(move |(_, it)| (whole(PG_CONSTRAINT, it.oid), &it.comment));
+    let types = (catalog.user_types()).map(move |it| (type_address(it), &it.comment));
+    let constraints = (mirror.constraints().map(|it| it.1))
+        .chain(mirror.domain_constraints().map(|it| it.1))
+        .map(move |it| (whole(PG_CONSTRAINT, it.oid), &it.comment));
     let classes = (mirror.classes()).map(move |it| (whole(PG_CLASS, it.oid()), it.comment()));
     let attributes = mirror.classes().flat_map(Class::attributes);
-    (schemas.chain(enums).chain(constraints))
+    (schemas.chain(types).chain(constraints))
         .map(|(address, comment)| (address, comment.as_deref()))
         .chain(classes)
         .chain(attributes.map(|it| ((PG_CLASS, it.class.oid(), it.number), it.comment)))
         .filter_map(|(address, comment)| Some((address, comment?)))
+}
+
+/// A composite type's own OID is that of its class.
+fn type_address(named: &catalog::UserType) -> Address {
+    (
+        PG_TYPE,
+        named
+            .attributes()
+            .map_or(named.oid, |_| named.oid.of_row_type()),
+        0,
+    )
 }
 
 struct Dependencies<'a> {
@@ -93,19 +105,48 @@ impl<'a> Dependencies<'a> {
             all.found.push((address, column, GOES_TOO));
             all.add_mentions(address, default.value);
         }
-        for it in catalog.user_types() {
-            let (ty, array) = ((PG_TYPE, it.oid, 0), (PG_TYPE, it.array_oid(), 0));
-            let schema = (PG_NAMESPACE, it.schema, 0);
-            (all.found).extend([(ty, schema, NEEDS_CASCADE), (array, ty, IS_PART)]);
-        }
-        for it in mirror.row_types() {
-            let whole = match it.is_array {
-                true => (PG_TYPE, it.row().oid(), 0),
-                false => (PG_CLASS, it.relation.oid(), 0),
+        catalog.user_types().for_each(|it| all.add_type(it));
+        for object in catalog.objects() {
+            let Some(own) = object.own_type() else {
+                continue;
             };
-            all.found.push(((PG_TYPE, it.oid(), 0), whole, IS_PART));
+            let address = |ty| (PG_TYPE, mirror.type_oid(ty), 0);
+            all.found.extend(
+                crate::type_names::array_of(own).map(|it| (address(it), address(own), IS_PART)),
+            );
+            if mirror.class(object.oid()).is_some() {
+                all.found
+                    .push((address(own), (PG_CLASS, object.oid(), 0), IS_PART));
+            }
         }
         all.found
+    }
+
+    fn add_type(&mut self, named: &catalog::UserType) {
+        let address = type_address(named);
+        self.found
+            .push((address, (PG_NAMESPACE, named.schema, 0), NEEDS_CASCADE));
+        let Some(domain) = named.domain() else { return };
+        self.add_use_of_type(address, (domain.ty, domain.modifier));
+        domain
+            .default
+            .iter()
+            .for_each(|it| self.add_mentions(address, it));
+        for check in &domain.constraints {
+            let own = (PG_CONSTRAINT, check.oid, 0);
+            self.found.push((own, address, GOES_TOO));
+            (check.condition().into_iter()).for_each(|it| self.add_mentions(own, it));
+        }
+    }
+
+    fn add_use_of_type(&mut self, dependent: Address, ty: catalog::FullType) {
+        if self.mirror.maker_of(ty).is_some() {
+            self.found.push((
+                dependent,
+                (PG_TYPE, self.mirror.type_oid(ty), 0),
+                NEEDS_CASCADE,
+            ));
+        }
     }
 
     fn add_class(&mut self, class: Class<'_>) {
@@ -123,14 +164,15 @@ impl<'a> Dependencies<'a> {
                 (index.expressions()).for_each(|it| self.add_mentions(address, it));
                 (index.expressions()).for_each(|it| self.add_indexes(address, it));
             }
-            Class::Made(_) => {
+            Class::Made(_) | Class::Composite(_) => {
                 let schema = (PG_NAMESPACE, class.schema(), 0);
-                self.found.push((address, schema, NEEDS_CASCADE));
+                self.found.extend((class.kind() != 'c').then_some((
+                    address,
+                    schema,
+                    NEEDS_CASCADE,
+                )));
                 for it in class.attributes().iter().filter(|it| !it.is_dropped()) {
-                    if let Type::Enum(_) = it.ty.scalar() {
-                        let column = (PG_CLASS, class.oid(), it.number);
-                        self.add_object(column, Oid(it.ty.oid()));
-                    }
+                    self.add_use_of_type((PG_CLASS, class.oid(), it.number), (it.ty, it.modifier));
                 }
             }
         }
@@ -211,6 +253,11 @@ impl<'a> Dependencies<'a> {
 
     /// On a class, a type or a schema.
     fn add_object(&mut self, dependent: Address, oid: Oid) {
+        if let Some(named) = self.mirror.catalog().user_type(oid) {
+            return self
+                .found
+                .push((dependent, type_address(named), NEEDS_CASCADE));
+        }
         let catalog = match (self.mirror.class(oid), self.mirror.type_of(oid)) {
             (Some(_), _) => PG_CLASS,
             (_, Some(_)) => PG_TYPE,

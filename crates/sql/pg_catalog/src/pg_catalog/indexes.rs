@@ -53,10 +53,10 @@ pub const RELATIONS: &[Definition] = &[
         indpred text = index.predicate.as_ref().map(|_| Stored::Predicate(index.oid).to_string()),
     },
     relation! {
-        pg_constraint 2606, Catalog |mirror| for (table, it) in mirror.constraints() =>
+        pg_constraint 2606, Catalog |mirror| for (table, domain, it) in all_constraints(mirror) =>
         oid oid = it.oid,
         conname name = &it.name,
-        connamespace oid = table.schema,
+        connamespace oid = table.map(|it| it.schema).or(domain.map(|it| it.schema)),
         contype char = match it.rule {
             Rule::PrimaryKey(_) => 'p',
             Rule::Unique(_) => 'u',
@@ -66,8 +66,8 @@ pub const RELATIONS: &[Definition] = &[
         condeferrable bool = deferral(it) != Deferral::NotDeferrable,
         condeferred bool = deferral(it) == Deferral::InitiallyDeferred,
         convalidated bool = it.is_validated,
-        conrelid oid = table.oid,
-        contypid oid = NO_OID,
+        conrelid oid = table.map_or(NO_OID, |it| it.oid),
+        contypid oid = domain.map_or(NO_OID, |it| it.oid),
         conindid oid = it.index().or(it.foreign_key().map(|key| key.parent_index)).unwrap_or(NO_OID),
         conparentid oid = NO_OID,
         confrelid oid = it.foreign_key().map_or(NO_OID, |key| key.parent),
@@ -80,12 +80,12 @@ pub const RELATIONS: &[Definition] = &[
         conislocal bool = true,
         coninhcount int4 = 0,
         connoinherit bool = it.is_no_inherit || !matches!(it.rule, Rule::Check(_)),
-        conkey _int2 = numbers(table, &constrained_columns(table, it)),
+        conkey _int2 = table.and_then(|table| numbers(table, &constrained_columns(table, it))),
         confkey _int2 = it.foreign_key().and_then(|key| {
             numbers(mirror.catalog().table(key.parent)?, &key.parent_columns)
         }),
         conpfeqop _oid, conppeqop _oid, conffeqop _oid,
-        confdelsetcols _int2 = it.foreign_key().and_then(|key| numbers(table, &key.set_on_delete)),
+        confdelsetcols _int2 = it.foreign_key().and_then(|key| numbers(table?, &key.set_on_delete)),
         conexclop _oid,
         conbin text = matches!(it.rule, Rule::Check(_)).then(|| Stored::Check(it.oid).to_string()),
     },
@@ -117,6 +117,20 @@ pub const RELATIONS: &[Definition] = &[
         opfowner oid = catalog::Role::POSTGRES,
     },
 ];
+
+/// Each with its table, or else its domain.
+fn all_constraints(
+    mirror: &crate::Mirror,
+) -> impl Iterator<Item = (Option<&Table>, Option<&catalog::UserType>, &Constraint)> {
+    let of_tables = mirror
+        .constraints()
+        .map(|(table, it)| (Some(table), None, it));
+    of_tables.chain(
+        mirror
+            .domain_constraints()
+            .map(|(domain, it)| (None, Some(domain), it)),
+    )
+}
 
 pub fn method(method: IndexMethod) -> Method {
     match method {
@@ -191,6 +205,7 @@ fn class_name(ty: Type) -> String {
     match ty {
         Type::Array(_) => "array_ops".to_owned(),
         Type::Enum(_) => "enum_ops".to_owned(),
+        Type::Composite(_) => "record_ops".to_owned(),
         _ => format!("{}_ops", ty.catalog_name()),
     }
 }

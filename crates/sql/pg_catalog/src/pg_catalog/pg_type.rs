@@ -5,42 +5,34 @@ use types::signature::{self, Coercion};
 use types::{Collation, Type};
 
 use super::{FIRST_UNSUNG_OID, NO_OID, UTF8, routines};
-use crate::Mirror;
-use crate::class::Class;
+use crate::deparse::{Layout, Stored};
 use crate::relation::{Definition, PG_CATALOG};
-use crate::row_type::RowType;
+use crate::type_names::array_of;
 
 pub const RELATIONS: &[Definition] = &[
     relation! {
-        pg_type 1247, Catalog |mirror| for (ty, row) in listed_types(mirror) =>
-        oid oid = row.map_or(Oid(ty.oid()), RowType::oid),
-        typname name =
-            row.map_or_else(|| mirror.catalog_name(ty), |it| mirror.row_type_catalog_name(it)),
-        typnamespace oid = row.map_or(mirror.type_schema(ty), |it| it.relation.schema()),
-        typowner oid = (row.map(|it| Class::Made(it.relation).owner()))
-            .or(mirror.enum_of(ty).map(|it| it.owner))
-            .unwrap_or(catalog::Role::POSTGRES),
+        pg_type 1247, Catalog |mirror| for (full @ (ty, _), domain) in mirror.types().map(|it| (it, mirror.as_domain(it))) =>
+        oid oid = mirror.type_oid(full),
+        typname name = mirror.catalog_name(full),
+        typnamespace oid = mirror.type_schema(full),
+        typowner oid = mirror.maker_of(full).and_then(|it| it.owner()).unwrap_or(catalog::Role::POSTGRES),
         typlen int2 = ty.size_bytes(),
         typbyval bool = is_by_value(ty),
         typtype char = match ty {
+            _ if domain.is_some() => 'd',
             Type::Enum(_) => 'e',
-            Type::Record if row.is_some() => 'c',
-            _ if row.is_some() => 'b',
+            Type::Composite(_) => 'c',
             _ if matches!(ty.scalar(), Type::Record | Type::Void) => 'p',
             _ => 'b',
         },
-        typcategory char = match ty {
-            Type::Record if row.is_some() => 'C',
-            _ => char::from(ty.category() as u8),
-        },
-        typispreferred bool = ty.is_preferred(),
+        typcategory char = char::from(ty.category() as u8),
+        typispreferred bool = ty.is_preferred() && domain.is_none(),
         typisdefined bool = true,
         typdelim char = ',',
-        typrelid oid = row.filter(|it| !it.is_array).map_or(NO_OID, |it| it.relation.oid()),
+        typrelid oid = mirror.maker_of(full).filter(|_| ty.is_row() && domain.is_none()).map_or(NO_OID, |it| it.oid()),
         typsubscript regproc = routines::none(),
-        typelem oid = ty.element().map_or(0, |it| row.map_or(it.oid(), |row| row.row().oid().0)),
-        typarray oid = (ty.array().filter(|array| *array != ty))
-            .map_or(0, |it| row.map_or(it.oid(), |row| row.array().oid().0)),
+        typelem oid = ty.element().filter(|_| domain.is_none()).map_or(NO_OID, |it| mirror.type_oid((it, full.1))),
+        typarray oid = array_of(full).map_or(NO_OID, |it| mirror.type_oid(it)),
         typinput regproc = routines::format_of(ty, "in"),
         typoutput regproc = routines::format_of(ty, "out"),
         typreceive regproc = routines::format_of(ty, "recv"),
@@ -50,13 +42,18 @@ pub const RELATIONS: &[Definition] = &[
         typanalyze regproc = routines::none(),
         typalign char = alignment(ty),
         typstorage char = storage(ty),
-        typnotnull bool = false,
-        typbasetype oid = NO_OID,
-        typtypmod int4 = -1,
-        typndims int4 = 0,
+        typnotnull bool = domain.is_some_and(|it| it.is_not_null),
+        typbasetype oid = domain.map_or(NO_OID, |it| mirror.type_oid((it.ty, it.modifier))),
+        typtypmod int4 = domain.and_then(|it| it.modifier).map_or(-1, |it| it.number()),
+        typndims int4 = i32::from(domain.is_some() && ty != ty.scalar()),
         typcollation oid = collation_named(ty, None),
-        typdefaultbin text, typdefault text,
-        typacl _text = mirror.acl_items(mirror.catalog().user_type(Oid(ty.oid())).and_then(|it| it.acl.as_ref())),
+        typdefaultbin text = (domain.and_then(|it| it.default.as_ref()))
+            .map(|_| Stored::DomainDefault(mirror.type_oid(full)).to_string()),
+        typdefault text = mirror.stored_expression(&Stored::DomainDefault(mirror.type_oid(full)), Layout::Exact),
+        typacl _text = match mirror.maker_of(full) {
+            Some(catalog::Object::UserType(it)) if !mirror.is_array(full) => mirror.acl_items(it.acl.as_ref()),
+            _ => None,
+        },
     },
     relation! {
         pg_enum 3501, Catalog |mirror| for (ty, (label, place)) in (mirror.catalog().user_types())
@@ -93,12 +90,6 @@ pub const RELATIONS: &[Definition] = &[
         colliculocale text, collversion text,
     },
 ];
-
-/// A row type comes with the type that it is laid out like.
-fn listed_types(mirror: &Mirror) -> impl Iterator<Item = (Type, Option<RowType<'_>>)> {
-    let rows = mirror.row_types().map(|it| (it.kindred(), Some(it)));
-    mirror.types().map(|ty| (ty, None)).chain(rows)
-}
 
 fn casts() -> impl Iterator<Item = (Type, Type, Coercion)> {
     let pairs = Type::ALL
@@ -139,7 +130,13 @@ pub fn is_by_value(ty: Type) -> bool {
 
 pub fn alignment(ty: Type) -> char {
     match (ty, ty.scalar().size_bytes()) {
-        _ if matches!(ty.scalar(), Type::Interval | Type::Record) => 'd',
+        _ if matches!(
+            ty.scalar(),
+            Type::Interval | Type::Record | Type::Composite(_)
+        ) =>
+        {
+            'd'
+        }
         (_, 8) => 'd',
         (Type::Array(_), _) | (_, -1 | 4) => 'i',
         (_, 2) => 's',

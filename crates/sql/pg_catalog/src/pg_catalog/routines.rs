@@ -158,8 +158,9 @@ fn format_name(ty: Type, way: &str) -> String {
     match ty {
         Array(_) => format!("array_{way}"),
         Enum(_) => format!("enum_{way}"),
+        Composite(_) => format!("record_{way}"),
         Numeric | Uuid | Inet | Date | Time | Timestamp | TimestampTz | Interval | Json | Jsonb
-        | Record | Void => format!("{}_{way}", ty.catalog_name()),
+        | Record | Void | Bit | Varbit => format!("{}_{way}", ty.catalog_name()),
         _ => format!("{}{way}", ty.catalog_name()),
     }
 }

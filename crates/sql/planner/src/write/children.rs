@@ -61,7 +61,7 @@ fn assignments(departure: &Departure, parent: &[Expr]) -> Vec<Assignment> {
                 binder::stored_in(column, parent[key.columns.len() + place].clone(), from)
             }
             ReferentialAction::SetDefault => column.default(),
-            _ => Expr::Constant(Value::Null),
+            _ => binder::stored_in(column, Expr::Constant(Value::Null), column.ty),
         };
         binder::assignment(child, position, value)
     };

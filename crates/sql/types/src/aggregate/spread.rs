@@ -30,11 +30,14 @@ pub(super) enum Moments {
         sum: f64,
         squares: f64,
     },
+    /// One of the numerics was NaN.
+    Undefined,
 }
 
 impl Moments {
     pub(super) fn of(value: &Value) -> Result<Self, SqlError> {
         Ok(match value {
+            _ if value.is_nan() => Self::Undefined,
             Value::Numeric(sum) => Self::Exact {
                 count: 1,
                 squares: square_unscaled(sum)?,
@@ -55,8 +58,8 @@ impl Moments {
 
     pub(super) fn merge(&mut self, other: Self) -> Result<(), SqlError> {
         match (&mut *self, other) {
-            (_, Self::Empty) => {}
-            (Self::Empty, other) => *self = other,
+            (_, Self::Empty) | (Self::Undefined, _) => {}
+            (Self::Empty, other) | (_, other @ Self::Undefined) => *self = other,
             (
                 Self::Exact {
                     count,
@@ -135,6 +138,7 @@ impl Moments {
                 }
                 .into())
             }
+            Self::Undefined => Ok(Numeric::nan().into()),
             _ => Ok(Value::Null),
         }
     }

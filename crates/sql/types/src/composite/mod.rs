@@ -6,6 +6,7 @@
 mod array;
 mod array_text;
 mod record;
+pub(crate) mod record_input;
 
 pub use self::array::{Array, Dimension};
 pub use self::record::{Field, Record};

@@ -8,7 +8,7 @@ use crate::{
 
 impl Expr {
     /// Converts from one type to another, which [`crate::signature::coercion`] must allow.
-    /// An enum is left as its text, for the binder to look up.
+    /// An enum or a composite value is left as its text, for the binder to look up.
     pub fn cast(self, from: Type, to: Type) -> Self {
         if is_unchanged(from, to) {
             return self;
@@ -48,6 +48,8 @@ fn is_unchanged(from: Type, to: Type) -> bool {
     match (from, to) {
         (SmallInt, Integer | BigInt) | (Integer | Oid, BigInt) => true,
         (Text | Varchar | Name | Char, Text | Varchar) => true,
+        (Type::Composite(_), Type::Record)
+        | (Type::Bit | Type::Varbit, Type::Bit | Type::Varbit) => true,
         // An array keeps its type, by which a later cast would take these for bytes.
         (Array(_), Array(_)) if from.scalar() == Char => from == to,
         (Array(_), Array(_)) => is_unchanged(from.scalar(), to.scalar()),
@@ -56,8 +58,7 @@ fn is_unchanged(from: Type, to: Type) -> bool {
 }
 
 fn needs_zone(from: Type, to: Type) -> bool {
-    let is_shown =
-        to.category() == Category::String && matches!(from, Type::Interval | Type::Record);
+    let is_shown = to.category() == Category::String && from.is_shown_by_session();
     is_shown || from == Type::TimestampTz || to == Type::TimestampTz
 }
 
@@ -89,6 +90,10 @@ pub(crate) fn cast(value: &Value, to: Type, style: &Style) -> Result<Value, SqlE
             Type::Integer => i64::from(label.number as i32).into(),
             _ => from_integer(label.number, to)?,
         },
+        (Value::Numeric(numeric), _) if to.is_integer() && numeric.is_nan() => {
+            let message = format!("cannot convert NaN to {to}");
+            return Err(SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, message));
+        }
         (Value::Numeric(numeric), _) if to.is_integer() => {
             to.narrow(numeric.to_integer().ok_or_else(|| to.out_of_range())?)?
         }

@@ -100,8 +100,39 @@ impl<R: Columns + ?Sized> Scope<'_, R> {
                 let [left, right] = self.pair(left, right)?;
                 Ok(comparison.test(&left, &right)?.into())
             }
+            (Operation::Guarded(..) | Operation::EachGuarded, [value, guards @ ..]) => {
+                self.guarded(operation, value, guards)
+            }
             _ => self.apply_eagerly(operation, operands),
         }
+    }
+
+    #[inline(never)]
+    fn guarded(
+        &self,
+        operation: Operation,
+        value: &Expr,
+        guards: &[Expr],
+    ) -> Result<Value, SqlError> {
+        let value = self.value(value)?;
+        let subjects = match operation {
+            Operation::EachGuarded => value.as_array().map_or(&[][..], Array::elements),
+            _ => std::slice::from_ref(&value),
+        };
+        let ask = &|request, operands: &[Value]| self.row.ask(request, operands);
+        let (parameters, held) = (self.parameters, self.holding(&value)?.held);
+        for subject in subjects {
+            let row = &Judged { subject, ask };
+            for guard in guards {
+                Scope {
+                    row,
+                    parameters,
+                    held,
+                }
+                .value(guard)?;
+            }
+        }
+        Ok(value)
     }
 
     /// Kept apart, so that the commonest operations need no room for a list of values.
@@ -115,6 +146,7 @@ impl<R: Columns + ?Sized> Scope<'_, R> {
             values.push(value);
         }
         match operation {
+            Operation::Subject(_) => self.row.ask(operation, &[]),
             Operation::Service(_) | Operation::Subquery(_) => self.row.ask(operation, &values),
             _ => effort::call(&values, move |values| compute(operation, values)),
         }
@@ -190,6 +222,27 @@ impl<R: Columns + ?Sized> Scope<'_, R> {
             let is_better = compare(&value, &best)?.map_or(best.is_null(), |it| it == direction);
             Ok(if is_better { value } else { best })
         })
+    }
+}
+
+type Ask<'a> = dyn Fn(Operation, &[Value]) -> Result<Value, SqlError> + 'a;
+
+/// What a guard can read: its subject, and the coordinator's answers.
+struct Judged<'a> {
+    subject: &'a Value,
+    ask: &'a Ask<'a>,
+}
+
+impl Columns for Judged<'_> {
+    fn column(&self, _: usize) -> Result<Value, SqlError> {
+        Err(SqlError::ill_typed())
+    }
+
+    fn ask(&self, request: Operation, operands: &[Value]) -> Result<Value, SqlError> {
+        match request {
+            Operation::Subject(_) => Ok(self.subject.clone()),
+            _ => (self.ask)(request, operands),
+        }
     }
 }
 

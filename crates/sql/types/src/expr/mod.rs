@@ -105,6 +105,13 @@ pub enum Operation {
     Written(Type),
     /// Gives its operand. In a definition it marks where `COLLATE` was written, to be printed back.
     Collate(Collation),
+    /// `[value, guard, ..]`: the value, as one of this domain or composite type. Each guard raises an error if
+    /// its [subject](Self::Subject) breaks a constraint. See [`Expr::guard`].
+    Guarded(Type, Modifier),
+    /// `[array, guard, ..]`: likewise, with each element in turn as the subject.
+    EachGuarded,
+    /// The value, of this type, that the nearest guard around it is judging: a domain's `VALUE`.
+    Subject(Type),
 }
 
 /// An operator that gives a boolean.
@@ -221,7 +228,13 @@ impl Expr {
 
     /// Whether the answer can differ from row to row.
     pub fn reads_columns(&self) -> bool {
-        matches!(self, Self::Column(_)) || self.operands().iter().any(Self::reads_columns)
+        match self {
+            Self::Column(_) | Self::Apply(Operation::Subject(_), _) => true,
+            Self::Apply(Operation::Guarded(..) | Operation::EachGuarded, operands) => {
+                operands.first().is_some_and(Self::reads_columns)
+            }
+            _ => self.operands().iter().any(Self::reads_columns),
+        }
     }
 
     pub fn each_column(&self, visit: &mut impl FnMut(usize)) {

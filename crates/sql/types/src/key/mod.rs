@@ -34,6 +34,7 @@ const GREATEST_INTEGER: u8 = ZERO + 8;
 const NEGATIVE_NUMERIC: u8 = 0x30;
 const ZERO_NUMERIC: u8 = 0x31;
 const POSITIVE_NUMERIC: u8 = 0x32;
+const NAN_NUMERIC: u8 = 0x33;
 const TEXT: u8 = 0x40;
 const END: u8 = 0x00;
 
@@ -124,6 +125,7 @@ fn push(value: &Value, bytes: &mut Buffer) {
             });
             bytes.extend_from_slice(&integer.to_be_bytes()[skipped.into()..]);
         }
+        Value::Numeric(numeric) if numeric.is_nan() => bytes.push(NAN_NUMERIC),
         Value::Numeric(numeric) => push_numeric(&numeric.to_scientific(), bytes),
         Value::Text(text) => push_text(text, bytes),
         _ => rare::push(value, bytes),
@@ -165,6 +167,7 @@ fn take(bytes: &mut &[u8], levels: usize) -> Option<Value> {
         ZERO..=GREATEST_INTEGER => integer(tag - ZERO, 0)?.into(),
         NEGATIVE_NUMERIC => take_numeric(bytes, Ordering::Less, 0xff)?.into(),
         ZERO_NUMERIC => Numeric::from(0).into(),
+        NAN_NUMERIC => Numeric::nan().into(),
         POSITIVE_NUMERIC => take_numeric(bytes, Ordering::Greater, 0)?.into(),
         TEXT => {
             let text = take_until(bytes, END)?.iter().map(|byte| byte - 1);

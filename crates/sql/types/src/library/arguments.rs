@@ -105,11 +105,15 @@ impl<'a> Arguments<'a> {
         self.read(index, Value::as_integer)
     }
 
+    /// Never NaN. A function that gives a numeric is not called with that.
     pub fn numeric(&self, index: usize) -> Answer<&'a Numeric> {
-        self.read(index, |value| match value {
-            Value::Numeric(numeric) => Some(numeric),
-            _ => None,
-        })
+        match self.values.get(index) {
+            Some(Value::Numeric(numeric)) if !numeric.is_nan() => Ok(numeric),
+            Some(Value::Numeric(_)) => {
+                Err(SqlError::unsupported("NaN as an argument of this function"))
+            }
+            _ => Err(SqlError::ill_typed()),
+        }
     }
 
     pub fn double(&self, index: usize) -> Answer<f64> {
@@ -146,6 +150,11 @@ impl Value {
             Self::Integer(integer) => Some(*integer),
             _ => None,
         }
+    }
+
+    /// Whether it is the numeric NaN.
+    pub fn is_nan(&self) -> bool {
+        matches!(self, Self::Numeric(it) if it.is_nan())
     }
 
     pub fn as_double(&self) -> Option<f64> {

@@ -32,7 +32,9 @@ pub(super) fn define(library: &mut Library) {
     });
     library.function("factorial(int8) -> numeric", |a| factorial(a.integer(0)?));
     library.function("min_scale(numeric) -> int4", |a| {
-        Ok(i64::from(least_scale(a.numeric(0)?)))
+        (!a[0].is_nan())
+            .then(|| Ok(i64::from(least_scale(a.numeric(0)?))))
+            .transpose()
     });
     library.function("trim_scale(numeric) -> numeric", |a| {
         a.numeric(0)?

@@ -10,11 +10,13 @@
 mod aggregates;
 mod arguments;
 mod arrays;
+pub(crate) mod bits;
 mod bytes;
 mod catalog;
 mod comparisons;
 pub(crate) mod declaration;
 mod documents;
+mod domains;
 mod enums;
 mod formatting;
 mod function;
@@ -44,10 +46,12 @@ use crate::{AggregateFunction, Operation, Service, SqlError, Type, Value};
 const FAMILIES: &[fn(&mut Library)] = &[
     aggregates::define,
     arrays::define,
+    bits::define,
     bytes::define,
     catalog::define,
     comparisons::define,
     documents::define,
+    domains::define,
     enums::define,
     formatting::define,
     like::define,

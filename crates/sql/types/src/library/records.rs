@@ -1,10 +1,12 @@
 //! The parts of `json_to_record` and its kin, whose columns only the binder knows.
 
 use super::{Answer, Arguments, Library};
+use crate::composite::record_input::record_in;
 use crate::json::Document;
 use crate::{Expr, Function, Operation, SqlError, SqlState, Type, Value};
 
 pub(super) fn define(library: &mut Library) {
+    library.function("_record_in(any, record) -> record with zone", record_in);
     for ty in ["json", "jsonb"] {
         library.function(&format!("_{ty}_to_record({ty}) -> {ty}"), |a| {
             object(a.document(0)?)
@@ -14,6 +16,12 @@ pub(super) fn define(library: &mut Library) {
             Ok(Vec::from_iter(elements.map(|it| Ok(vec![object(it)?]))))
         });
     }
+    library.function("_json_has(T, text) -> bool for json jsonb", |a| {
+        match a.document(0)? {
+            it if it.kind() == "object" => Ok(it.get(&a[1])?.is_some()),
+            other => Err(other.cannot("make a record of")),
+        }
+    });
     library.function(
         "_json_field(T, text, bool, bool) -> text for json jsonb",
         field,
@@ -74,6 +82,12 @@ impl Function {
 }
 
 impl Expr {
+    /// Whether this object has a member called `name`.
+    pub fn has_member(self, name: &str) -> Self {
+        let operation = Operation::Function(Function::named("_json_has")[0], Type::Boolean);
+        Self::Apply(operation, vec![self, Self::Constant(name.into())])
+    }
+
     /// This object's member called `name`, as text to be read as `ty`.
     pub fn member_as_input(self, name: &str, ty: Type) -> Self {
         let operation = Operation::Function(Function::named("_json_field")[0], Type::Text);

@@ -19,19 +19,12 @@ const MAX_EXPONENT: u32 = i32::MAX as u32 / 2 - 1;
 
 const POSITIVE: u16 = 0x0000;
 const NEGATIVE: u16 = 0x4000;
-const NOT_FINITE: [u16; 3] = [0xc000, 0xd000, 0xf000];
-const NOT_FINITE_WORDS: [&str; 7] = [
-    "nan",
-    "inf",
-    "+inf",
-    "-inf",
-    "infinity",
-    "+infinity",
-    "-infinity",
-];
+const NAN: u16 = 0xc000;
+const NOT_FINITE: [u16; 2] = [0xd000, 0xf000];
+const NOT_FINITE_WORDS: [&str; 6] = ["inf", "+inf", "-inf", "infinity", "+infinity", "-infinity"];
 
 fn not_finite() -> SqlError {
-    SqlError::unsupported("a numeric that is NaN or infinite")
+    SqlError::unsupported("a numeric that is infinite")
 }
 
 impl FromStr for Numeric {
@@ -40,6 +33,9 @@ impl FromStr for Numeric {
     fn from_str(text: &str) -> Result<Self, SqlError> {
         let invalid = || Type::Numeric.invalid_syntax(text);
         let signed = trim(text);
+        if signed.eq_ignore_ascii_case("nan") {
+            return Ok(Self::nan());
+        }
         if NOT_FINITE_WORDS
             .iter()
             .any(|word| word.eq_ignore_ascii_case(signed))
@@ -77,6 +73,9 @@ impl FromStr for Numeric {
 
 impl fmt::Display for Numeric {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if self.is_nan() {
+            return f.write_str("NaN");
+        }
         let scale = self.scale as usize;
         if scale == 0 {
             return self.coefficient.fmt(f);
@@ -148,12 +147,18 @@ impl Numeric {
         let scale = i32::from(u16::from_le_bytes(*scale));
         // It was checked exactly when it was made, which is slow at the very limit.
         let fits = coefficient.most_digits() <= MAX_WHOLE_DIGITS + scale + 1;
-        (fits && scale <= MAX_SCALE).then_some(Self { coefficient, scale })
+        match fits && scale <= MAX_SCALE {
+            true => Some(Self { coefficient, scale }),
+            false => (scale as u16 == super::NAN_SCALE as u16).then(Self::nan),
+        }
     }
 
     /// PostgreSQL's binary format: the number of groups, the weight of the first, the sign, the
     /// scale, and the groups, each in 16 bits.
     pub(crate) fn write_binary(&self, out: &mut impl BufMut) {
+        if self.is_nan() {
+            return [0, 0, NAN, 0].into_iter().for_each(|it| out.put_u16(it));
+        }
         let Scientific {
             sign,
             exponent,
@@ -193,6 +198,7 @@ impl Numeric {
         match sign {
             POSITIVE | NEGATIVE if i32::from(scale) > MAX_SCALE => return invalid("scale"),
             POSITIVE | NEGATIVE => {}
+            NAN => return Ok(Self::nan()),
             _ if NOT_FINITE.contains(&sign) => return Err(not_finite()),
             _ => return invalid("sign"),
         }

@@ -1,7 +1,7 @@
 //! PostgreSQL's `numeric`: exact decimals that remember how many places they show.
 //!
-//! Results have PostgreSQL's digits, scale and limits. NaN and the infinities are left out: they
-//! are refused on input, and nothing here can produce them.
+//! Results have PostgreSQL's digits, scale and limits. NaN equals itself, sorts above every number,
+//! and comes out of whatever it goes into. The infinities are refused on input.
 
 mod coefficient;
 mod formats;
@@ -19,6 +19,8 @@ use crate::{SqlError, SqlState};
 const MAX_WHOLE_DIGITS: i32 = 131_072;
 /// The most digits after it.
 const MAX_SCALE: i32 = 16_383;
+/// Marks NaN.
+const NAN_SCALE: i32 = -1;
 /// A quotient aims for this many significant digits, but is given no more places than that.
 const QUOTIENT_DIGITS: i32 = 16;
 const MAX_QUOTIENT_SCALE: i32 = 1000;
@@ -29,7 +31,7 @@ const GROUP_DIGITS: i32 = 4;
 #[derive(Clone, Debug)]
 pub struct Numeric {
     coefficient: Coefficient,
-    /// From 0 to [`MAX_SCALE`].
+    /// From 0 to [`MAX_SCALE`], or else [`NAN_SCALE`].
     scale: i32,
 }
 
@@ -56,6 +58,17 @@ impl Numeric {
             coefficient: coefficient.append_zeros(scale.min(0).unsigned_abs()),
             scale: scale.max(0),
         })
+    }
+
+    pub(crate) fn nan() -> Self {
+        Self {
+            coefficient: 1.into(),
+            scale: NAN_SCALE,
+        }
+    }
+
+    pub fn is_nan(&self) -> bool {
+        self.scale == NAN_SCALE
     }
 
     pub(crate) fn heap_bytes(&self) -> usize {
@@ -90,10 +103,13 @@ impl Numeric {
 
     /// The nearest integer, if it fits.
     pub(crate) fn to_integer(&self) -> Option<i128> {
-        self.coefficient_at(0, Rounding::HalfAwayFromZero).small()
+        (!self.is_nan()).then(|| self.coefficient_at(0, Rounding::HalfAwayFromZero).small())?
     }
 
     pub(crate) fn negate(&self) -> Self {
+        if self.is_nan() {
+            return Self::nan();
+        }
         Self {
             coefficient: self.coefficient.negate(),
             scale: self.scale,
@@ -108,11 +124,17 @@ impl Numeric {
     }
 
     pub(crate) fn add(&self, other: &Self) -> Result<Self, SqlError> {
+        if self.is_nan() || other.is_nan() {
+            return Ok(Self::nan());
+        }
         let (left, right, scale) = self.align(other);
         Self::new(left.add(&right), scale)
     }
 
     pub(crate) fn multiply(&self, other: &Self) -> Result<Self, SqlError> {
+        if self.is_nan() || other.is_nan() {
+            return Ok(Self::nan());
+        }
         let exact = Self {
             coefficient: self.coefficient.multiply(&other.coefficient),
             scale: self.scale + other.scale,
@@ -121,6 +143,9 @@ impl Numeric {
     }
 
     pub(crate) fn divide(&self, divisor: &Self) -> Result<Self, SqlError> {
+        if self.is_nan() || divisor.is_nan() {
+            return Ok(Self::nan());
+        }
         let scale = self.quotient_scale(divisor);
         self.divide_to(divisor, scale, Rounding::HalfAwayFromZero)
     }
@@ -141,6 +166,9 @@ impl Numeric {
     }
 
     pub(crate) fn remainder(&self, divisor: &Self) -> Result<Self, SqlError> {
+        if self.is_nan() || divisor.is_nan() {
+            return Ok(Self::nan());
+        }
         if divisor.sign().is_eq() {
             return Err(SqlError::division_by_zero());
         }
@@ -150,6 +178,9 @@ impl Numeric {
 
     /// Rounds to `scale` places, or to tens, hundreds and so on if that is negative.
     pub(crate) fn round(&self, scale: i32, rounding: Rounding) -> Result<Self, SqlError> {
+        if self.is_nan() {
+            return Ok(Self::nan());
+        }
         let scale = scale.clamp(-MAX_WHOLE_DIGITS - 1, MAX_SCALE);
         Self::new(self.coefficient_at(scale, rounding), scale)
     }
@@ -241,6 +272,9 @@ impl Ord for Numeric {
     fn cmp(&self, other: &Self) -> Ordering {
         if self.scale == other.scale {
             return self.coefficient.compare(&other.coefficient);
+        }
+        if self.is_nan() || other.is_nan() {
+            return self.is_nan().cmp(&other.is_nan());
         }
         // Aligning is slow when the scales lie far apart, and then the sizes mostly decide.
         let whole_digits = |it: &Self| it.coefficient.most_digits() - it.scale;

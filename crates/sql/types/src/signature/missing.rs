@@ -4,7 +4,7 @@
 use crate::Type;
 
 const FUNCTIONS: &str = "
-    aclexplode acosd array_to_tsvector asind atan2d atand bit_count broadcast cidr convert corr
+    aclexplode acosd array_to_tsvector asind atan2d atand broadcast cidr convert corr
     cosd cotd covar_pop covar_samp current_query current_time datemultirange daterange
     get_current_ts_config has_foreign_data_wrapper_privilege has_language_privilege
     has_parameter_privilege has_server_privilege has_tablespace_privilege hostmask
@@ -17,7 +17,7 @@ const FUNCTIONS: &str = "
     loread lower_inc lower_inf lowrite makeaclitem money netmask network normalize nummultirange
     numrange parse_ident phraseto_tsquery plainto_tsquery point range_agg range_merge regr_avgx
     regr_avgy regr_count regr_intercept regr_r2 regr_slope regr_sxx regr_sxy regr_syy
-    row_security_active set_bit set_masklen setseed setweight sind tand timeofday timetz to_ascii
+    row_security_active set_masklen setseed setweight sind tand timeofday timetz to_ascii
     to_regcollation to_regoper to_regoperator to_tsquery to_tsvector ts_debug ts_headline ts_parse
     ts_rank ts_rank_cd ts_stat ts_token_type tsmultirange tsrange tstzmultirange tstzrange
     txid_current_if_assigned txid_current_snapshot txid_status unistr upper_inc upper_inf
@@ -29,11 +29,11 @@ const OPERATORS: &str = "@@ @? <-> -|- &< &> ~<~ ~<=~ ~>=~ ~>~ *= *<> *< *<= *> 
 const INET_OPERATORS: &str = "+ - & | ~";
 
 const TYPES: &str = "
-    aclitem bit box cid cidr circle cstring datemultirange daterange int4multirange int4range
+    aclitem box cid cidr circle cstring datemultirange daterange int4multirange int4range
     int8multirange int8range jsonpath line lseg macaddr macaddr8 money nummultirange numrange path
     pg_lsn pg_snapshot point polygon refcursor regcollation regconfig regdictionary regoper
     regoperator tid timetz tsmultirange tsquery tsrange tstzmultirange tstzrange
-    tsvector txid_snapshot unknown varbit xid xid8 xml";
+    tsvector txid_snapshot unknown xid xid8 xml";
 
 fn is_among(list: &str, name: &str) -> bool {
     list.split_whitespace().any(|listed| listed == name)
@@ -52,7 +52,7 @@ pub(super) fn is_overload(name: &str, arguments: &[Option<Type>]) -> bool {
         (
             "timezone" | "timestamp" | "timestamptz",
             [_, Some(Type::Time)]
-        )
+        ) | ("set_bit" | "bit_count", [Some(Type::Bytea), ..])
     )
 }
 

@@ -149,12 +149,7 @@ fn complete<Callee>(
     extra.extend(declaration.with_now.then(Expr::now));
     // What is shown of an argument that may be anything depends on the zone only for a few types.
     let is_general = |pattern: &Pattern| !matches!(pattern, Pattern::Exactly(_));
-    let is_zoned = |ty: &Type| {
-        matches!(
-            ty.scalar(),
-            Type::TimestampTz | Type::Interval | Type::Record
-        )
-    };
+    let is_zoned = |ty: &Type| ty.is_shown_by_session();
     if declaration.with_zone {
         let is_moot = patterns.iter().any(is_general) && !parameters.iter().any(is_zoned);
         extra.push(if is_moot {

@@ -52,7 +52,7 @@ impl Ties {
         };
         match pattern {
             Pattern::Exactly(ty) => Ok(ty),
-            Pattern::Printed if argument.is_some_and(is_shown_by_session) => Ok(Type::Text),
+            Pattern::Printed if argument.is_some_and(Type::is_shown_by_session) => Ok(Type::Text),
             Pattern::Any | Pattern::Printed => Ok(argument.unwrap_or(Type::Text)),
             Pattern::AnyElement | Pattern::AnyNonArray | Pattern::AnyEnum => {
                 self.element.ok_or_else(undetermined)
@@ -64,13 +64,6 @@ impl Ties {
             Pattern::AnyCompatibleArray => array_of(self.compatible),
         }
     }
-}
-
-fn is_shown_by_session(ty: Type) -> bool {
-    matches!(
-        ty.scalar(),
-        Type::TimestampTz | Type::Interval | Type::Record
-    )
 }
 
 pub fn array_of(element: Type) -> Result<Type, SqlError> {

@@ -4,6 +4,7 @@ use bytes::BufMut;
 
 use super::input::anonymous_input;
 use super::{byte_of_char, given_char, parse, take, utf8};
+use crate::library::bits;
 use crate::time::{Date, Interval, Time, Timestamp};
 use crate::{
     Array, Dimension, Float, Inet, Numeric, Padded, Record, SqlError, SqlState, Type, Value,
@@ -28,7 +29,8 @@ pub(super) fn read(ty: Type, mut bytes: &[u8]) -> Result<Value, SqlError> {
         | Type::Void => {
             return parse(ty, utf8(bytes)?);
         }
-        Type::Bytea => return Ok(bytes.into()),
+        Type::Bytea | Type::Composite(_) => return Ok(bytes.into()),
+        Type::Bit | Type::Varbit => return bits::from_binary(bytes),
         Type::Inet => return inet(bytes),
         Type::Jsonb => match take(rest)? {
             [JSONB_VERSION] => return parse(ty, utf8(bytes)?),
@@ -155,6 +157,9 @@ pub(super) fn write(value: &Value, ty: Type, out: &mut impl BufMut) {
             },
         ),
         Value::Numeric(numeric) => numeric.write_binary(out),
+        Value::Text(text) if matches!(ty, Type::Bit | Type::Varbit) => {
+            out.put_slice(&bits::to_binary(text))
+        }
         Value::Text(text) if ty == Type::Char => out.put_u8(byte_of_char(text)),
         Value::Text(text) | Value::Padded(Padded(text)) => out.put_slice(text.as_bytes()),
         Value::Real(Float(number)) => out.put_f32(*number as f32),

@@ -14,7 +14,8 @@ pub fn parse_in(ty: Type, text: &str, style: &Style) -> Result<Value, SqlError> 
         Type::SmallInt | Type::Integer | Type::BigInt | Type::Oid => parse_integer(ty, text)?,
         Type::Numeric => Value::Numeric(text.parse()?),
         Type::Real | Type::Double => float::parse(ty, text)?,
-        Type::Text | Type::Varchar | Type::Enum(_) => text.into(),
+        Type::Text | Type::Varchar | Type::Enum(_) | Type::Composite(_) => text.into(),
+        Type::Bit | Type::Varbit => crate::library::bits::parse(text)?,
         Type::RegClass
         | Type::RegType
         | Type::RegProc

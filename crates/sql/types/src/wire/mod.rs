@@ -67,7 +67,10 @@ pub fn parse(ty: Type, text: &str) -> Result<Value, SqlError> {
 /// It may [pause](effort::pause).
 pub fn write(value: &Value, ty: Type, format: Format, style: &Style, out: &mut Vec<u8>) {
     if let Value::Text(text) = value
-        && (ty, format) != (Type::Char, Format::Binary)
+        && !matches!(
+            (ty, format),
+            (Type::Char | Type::Bit | Type::Varbit, Format::Binary)
+        )
     {
         return append(out, text.as_bytes());
     }

@@ -85,6 +85,13 @@ impl Context<'_> {
         }
     }
 
+    /// Works out `value` for every row, for the sake of the errors that it may raise.
+    pub(super) async fn run_guards(&self, table: &Table, value: Expr) -> Result<(), Failure> {
+        // No test for null is itself null, so no row comes back.
+        let is_null = |it| Expr::Apply(Operation::IsNull, vec![it]);
+        self.has_row(table, is_null(is_null(value))).await.map(drop)
+    }
+
     pub(super) async fn validate_position(&self, sequence: Oid) -> Result<(), Failure> {
         let sequence = self
             .run

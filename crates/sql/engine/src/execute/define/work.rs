@@ -69,7 +69,7 @@ impl Executor {
         session_state.draft.borrow_mut().rely_on(&plan.permit);
         let given = plan.description.columns.iter().flatten();
         let made = table.visible_columns().map(|(_, it)| (it.ty, it.modifier));
-        if !given.map(|it| (it.ty, it.modifier)).eq(made) {
+        if !given.map(|it| (it.ty, it.lasting_modifier())).eq(made) {
             return Err(Failure::concurrent_definition(None));
         }
         let Root::Query(root) = &plan.root else {
@@ -124,6 +124,9 @@ impl Context<'_> {
             Work::NotNull { table, column } => {
                 self.validate_not_null(table_in(catalog, table), column)
                     .await?
+            }
+            Work::Guard { table, value } => {
+                self.run_guards(table_in(catalog, table), value).await?
             }
             Work::Validate { constraint } => self.validate(constraint).await?,
             Work::Carry { from, sequence } => {

@@ -145,7 +145,7 @@ fn amount(
             return Err(SqlError::new(SqlState::NULL_VALUE_NOT_ALLOWED, message));
         }
         Value::Integer(integer) => *integer < 0,
-        Value::Numeric(numeric) => *numeric < 0.into(),
+        Value::Numeric(numeric) => *numeric < 0.into() || numeric.is_nan(),
         Value::Real(float) | Value::Double(float) => float.0 < 0.0 || float.0.is_nan(),
         Value::Interval(interval) => interval.span() < 0,
         _ => false,

@@ -34,6 +34,9 @@ pub enum Command {
     CreateSequence(CreateSequence),
     CreateView(CreateView),
     CreateEnum(QualifiedName, Vec<String>),
+    CreateComposite(QualifiedName, Vec<ColumnDefinition>),
+    /// A domain is defined as a column is.
+    CreateDomain(QualifiedName, ColumnDefinition),
     Alter(Alter),
     Drop(Drop),
     Comment(Comment),
@@ -59,6 +62,7 @@ pub enum Kind {
     Index,
     View,
     Sequence,
+    Domain,
     Type,
 }
 
@@ -72,6 +76,7 @@ impl Kind {
             Self::Index => "index",
             Self::View => "view",
             Self::Sequence => "sequence",
+            Self::Domain => "domain",
             Self::Type => "type",
         }
     }
@@ -160,6 +165,7 @@ pub enum Subject {
     Whole(Kind),
     Column(String),
     Constraint(String),
+    DomainConstraint(String),
 }
 
 #[derive(Clone, Debug, PartialEq)]

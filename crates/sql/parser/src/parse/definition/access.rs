@@ -237,7 +237,7 @@ fn securable(object: pg::ObjectType) -> Parsed<Securable> {
         ObjectSchema => Securable::Schema,
         ObjectTable => Securable::Table,
         ObjectSequence => Securable::Sequence,
-        ObjectType => Securable::Type,
+        ObjectType | pg::ObjectType::ObjectDomain => Securable::Type,
         ObjectFunction | ObjectProcedure | ObjectRoutine => Securable::Function,
         other => {
             let object = other.as_str_name().trim_start_matches("OBJECT_");

@@ -193,6 +193,14 @@ pub fn rename(statement: pg::RenameStmt) -> Parsed<Command> {
             let action = Action::Column(subname, ColumnAction::Rename(newname));
             alone(kind("ALTER", holder)?, target(relation, object)?, action)
         }
+        pg::ObjectType::ObjectAttribute => {
+            let action = Action::Column(subname, ColumnAction::Rename(newname));
+            alone(Kind::Type, target(relation, object)?, action)
+        }
+        pg::ObjectType::ObjectDomconstraint => {
+            let action = Action::RenameConstraint(subname, newname);
+            alone(Kind::Domain, target(relation, object)?, action)
+        }
         pg::ObjectType::ObjectTabconstraint => {
             let action = Action::RenameConstraint(subname, newname);
             alone(Kind::Table, target(relation, object)?, action)
@@ -240,7 +248,7 @@ fn target(relation: Option<pg::RangeVar>, object: Option<Box<pg::Node>>) -> Pars
     }
 }
 
-fn alone(kind: Kind, name: QualifiedName, action: Action) -> Alter {
+pub fn alone(kind: Kind, name: QualifiedName, action: Action) -> Alter {
     Alter {
         kind,
         name,

@@ -9,6 +9,7 @@ mod index;
 mod object;
 mod sequence;
 mod table;
+mod user_type;
 
 use catalog::Persistence;
 use pg_query::NodeEnum;
@@ -39,6 +40,9 @@ pub fn definition(node: NodeEnum, text: &str) -> Parsed<Definition> {
         NodeEnum::AlterSeqStmt(it) => sequence::alter(it)?,
         NodeEnum::ViewStmt(it) => object::create_view(*it, text)?,
         NodeEnum::CreateEnumStmt(it) => object::create_enum(it)?,
+        NodeEnum::CompositeTypeStmt(it) => user_type::create_composite(it)?,
+        NodeEnum::CreateDomainStmt(it) => user_type::create_domain(*it)?,
+        NodeEnum::AlterDomainStmt(it) => user_type::alter_domain(*it)?,
         NodeEnum::AlterEnumStmt(it) => alter::enumeration(it, text)?,
         NodeEnum::AlterTableStmt(it) => alter::relation(it)?,
         NodeEnum::RenameStmt(it) => alter::rename(*it)?,
@@ -75,7 +79,7 @@ fn refusal(statement: &NodeEnum) -> SqlError {
         CreateFunctionStmt(_) | CreateTrigStmt(_) | DoStmt(_) | CallStmt(_) => {
             "There are no stored procedures or triggers. Send the statements from the application."
         }
-        CreateDomainStmt(_) => "Use the base type, with a CHECK on each column.",
+
         ListenStmt(_) | NotifyStmt(_) => "Poll a table with FOR UPDATE SKIP LOCKED.",
         _ => return node::unsupported(statement),
     };
@@ -92,6 +96,7 @@ impl From<Command> for Definition {
             Kind::Index => ("ALTER INDEX", "DROP INDEX"),
             Kind::View => ("ALTER VIEW", "DROP VIEW"),
             Kind::Sequence => ("ALTER SEQUENCE", "DROP SEQUENCE"),
+            Kind::Domain => ("ALTER DOMAIN", "DROP DOMAIN"),
             Kind::Type => ("ALTER TYPE", "DROP TYPE"),
         };
         let tag = match &command {
@@ -106,7 +111,8 @@ impl From<Command> for Definition {
             Command::CreateIndex(_) => "CREATE INDEX",
             Command::CreateSequence(_) => "CREATE SEQUENCE",
             Command::CreateView(_) => "CREATE VIEW",
-            Command::CreateEnum(..) => "CREATE TYPE",
+            Command::CreateEnum(..) | Command::CreateComposite(..) => "CREATE TYPE",
+            Command::CreateDomain(..) => "CREATE DOMAIN",
             Command::Alter(alter) => tags(alter.kind).0,
             Command::Drop(drop) => tags(drop.kind).1,
             Command::Comment(_) => "COMMENT",
@@ -140,6 +146,7 @@ fn kind(verb: &str, object: pg::ObjectType) -> Parsed<Kind> {
         Object::ObjectIndex => Kind::Index,
         Object::ObjectView => Kind::View,
         Object::ObjectSequence => Kind::Sequence,
+        Object::ObjectDomain => Kind::Domain,
         Object::ObjectType => Kind::Type,
         Object::ObjectMatview => return Err(SqlError::unsupported("a materialized view")),
         other => {

@@ -91,6 +91,14 @@ pub fn comment(statement: pg::CommentStmt) -> Parsed<Command> {
         object,
         comment,
     } = statement;
+    if object_type == pg::ObjectType::ObjectDomconstraint {
+        let mut parts = node::each(node::list(node::required(object)?)?, Ok)?;
+        return Ok(Command::Comment(Comment {
+            subject: Subject::DomainConstraint(node::word(node::present(parts.pop())?)?),
+            name: name(node::present(parts.pop())?)?,
+            text: node::non_empty(comment),
+        }));
+    }
     let part = match object_type {
         pg::ObjectType::ObjectColumn => Ok(Subject::Column as fn(_) -> _),
         pg::ObjectType::ObjectTabconstraint => Ok(Subject::Constraint as fn(_) -> _),

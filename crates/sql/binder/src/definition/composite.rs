@@ -1,0 +1,224 @@
+//! Composite types, and the rules that they share with the row types of tables and views.
+//!
+//! A stored value carries the names and the types of its fields. So a type's fields cannot change
+//! while a definition uses it.
+
+use catalog::{Catalog, Column, Form, FullType, Object, Oid, UserType};
+use parser::ast::QualifiedName;
+use parser::ast::definition::{Action, ColumnAction, ColumnDefinition};
+use types::{Expr, Operation, SqlError, SqlState, Type, Value};
+
+use super::column::{MAX_COLUMNS, check_storable, forget};
+use super::editor::Editor;
+
+use super::{options, refuse};
+use crate::Bound;
+
+/// A composite type's own fields, and those of all the composite types inside it.
+const MAX_NESTED_FIELDS: usize = 10_000;
+const MAX_NESTING: usize = 16;
+
+impl Editor<'_> {
+    pub fn create_composite(
+        &mut self,
+        name: &QualifiedName,
+        definitions: &[ColumnDefinition],
+    ) -> Bound<()> {
+        let (named, mut attributes) = (self.new_type(name)?, Vec::new());
+        self.check_relation_name(named.schema, &named.name)?;
+        for definition in definitions {
+            append(&mut attributes, self.bare_column(definition)?)?;
+        }
+        self.put(UserType {
+            form: Form::Composite(attributes),
+            ..named
+        });
+        Ok(())
+    }
+
+    pub fn alter_composite(&mut self, oid: Oid, action: &Action) -> Bound<()> {
+        let mut named = self.user_type(oid);
+        let Form::Composite(attributes) = &mut named.form else {
+            return refuse(
+                SqlState::WRONG_OBJECT_TYPE,
+                format!("\"{}\" is not a composite type", named.name),
+            );
+        };
+        match action {
+            Action::AddColumn { column, .. } => append(attributes, self.bare_column(column)?)?,
+            Action::DropColumn {
+                name, if_exists, ..
+            } => {
+                if let Some(at) = self.excuse(*if_exists, place_of(attributes, name))? {
+                    forget(&mut attributes[at]);
+                }
+            }
+            Action::Column(from, ColumnAction::Rename(to)) => {
+                let at = place_of(attributes, from)?;
+                check_name(attributes, to)?;
+                attributes[at].name.clone_from(to);
+            }
+            Action::Column(
+                name,
+                ColumnAction::SetType {
+                    type_name,
+                    collation,
+                    ..
+                },
+            ) => {
+                let at = place_of(attributes, name)?;
+                let attribute = &mut attributes[at];
+                (attribute.ty, attribute.modifier) = self.type_named(type_name)?;
+                check_storable(name, attribute.ty)?;
+                attribute.collation = options::collation(collation.as_deref(), attribute.ty)?;
+            }
+            _ => {
+                return refuse(
+                    SqlState::WRONG_OBJECT_TYPE,
+                    format!("{} is not an enum", named.name),
+                );
+            }
+        }
+        self.put(named);
+        Ok(())
+    }
+
+    /// Many clauses can change the fields of a row type, so this goes by the statement's outcome.
+    pub fn check_row_types(&self) -> Bound<()> {
+        let (before, after) = (self.before(), self.catalog());
+        for object in self.touched.iter().filter_map(|it| after.object(*it)) {
+            let Some((ty @ Type::Composite(_), None)) = object.own_type() else {
+                continue;
+            };
+            let (oid, name) = (object.oid(), object.name());
+            let (old, new) = (before.row_columns(ty), after.row_columns(ty));
+            if old == new {
+                continue;
+            }
+            let holds_it = |(ty, modifier)| after.types_within(ty, modifier).contains(&oid);
+            if new
+                .iter()
+                .flatten()
+                .any(|it| holds_it((it.ty, it.modifier)))
+            {
+                let message = format!("composite type {name} cannot be made a member of itself");
+                return refuse(SqlState::INVALID_TABLE_DEFINITION, message);
+            }
+            count_fields(after, ty, MAX_NESTING, &mut 0)?;
+            let mut others = after
+                .objects()
+                .filter(|it| old.is_some() && it.oid() != oid);
+            if let Some(user) = others.find(|it| row_types_in(it).into_iter().any(holds_it)) {
+                let (kind, user) = (user.kind_word(), user.name());
+                return Err(SqlError::unsupported(format!(
+                    "changing the fields of type \"{name}\" while {kind} \"{user}\" uses it"
+                )));
+            }
+        }
+        Ok(())
+    }
+
+    /// Refuses a `deed`, such as "renaming a label of", if values of the type may be kept inside composite ones.
+    pub fn check_not_in_composite(&self, oid: Oid, deed: &str) -> Bound<()> {
+        let catalog = self.catalog();
+        let holds_it = |(ty, _)| catalog.types_within(ty, None).contains(&oid);
+        match catalog
+            .objects()
+            .find(|it| row_types_in(it).into_iter().any(holds_it))
+        {
+            None => Ok(()),
+            Some(user) => Err(SqlError::unsupported(format!(
+                "{deed} a type that \"{}\" keeps inside a composite value",
+                user.name()
+            ))),
+        }
+    }
+}
+
+/// The composite types, and the arrays of those, whose values an object keeps or makes.
+fn row_types_in(object: &Object) -> Vec<FullType> {
+    let mut found = Vec::new();
+    let mut note =
+        |ty: Type| found.extend(matches!(ty.scalar(), Type::Composite(_)).then_some((ty, None)));
+    match object {
+        Object::Table(table) => {
+            table.columns.iter().for_each(|it| note(it.ty));
+            table.expressions().for_each(|it| each_type(it, &mut note));
+        }
+        Object::View(view) => (view
+            .columns
+            .iter()
+            .map(|it| it.ty)
+            .chain(view.types.iter().map(|it| it.ty)))
+        .for_each(note),
+        Object::UserType(it) => {
+            let attributes = it.attributes().into_iter().flatten().map(|it| it.ty);
+            attributes
+                .chain(it.domain().map(|it| it.ty))
+                .for_each(&mut note);
+            (it.domain().into_iter().flat_map(|it| it.expressions()))
+                .for_each(|it| each_type(it, &mut note));
+        }
+        _ => {}
+    }
+    found
+}
+
+fn each_type(expr: &Expr, visit: &mut impl FnMut(Type)) {
+    match expr {
+        Expr::Constant(Value::Array(array)) => visit(array.ty()),
+        Expr::Apply(Operation::Written(ty) | Operation::Array(ty), _) => visit(*ty),
+        _ => {}
+    }
+    expr.operands().iter().for_each(|it| each_type(it, visit));
+}
+
+fn count_fields(catalog: &Catalog, ty: Type, levels: usize, count: &mut usize) -> Bound<()> {
+    for field in catalog.row_columns(ty.scalar()).iter().flatten() {
+        *count += 1;
+        if *count > MAX_NESTED_FIELDS || levels == 0 {
+            let message = format!(
+                "a row can have at most {MAX_NESTED_FIELDS} nested fields, at most {MAX_NESTING} deep"
+            );
+            return refuse(SqlState::PROGRAM_LIMIT_EXCEEDED, message);
+        }
+        count_fields(catalog, field.ty, levels - 1, count)?;
+    }
+    Ok(())
+}
+
+fn append(attributes: &mut Vec<Column>, attribute: Column) -> Bound<()> {
+    check_name(attributes, &attribute.name)?;
+    check_storable(&attribute.name, attribute.ty)?;
+    if attributes.len() >= MAX_COLUMNS {
+        return refuse(
+            SqlState::TOO_MANY_COLUMNS,
+            format!("types can have at most {MAX_COLUMNS} attributes"),
+        );
+    }
+    let number = attributes.len() as i16 + 1;
+    attributes.push(Column {
+        number,
+        ..attribute
+    });
+    Ok(())
+}
+
+fn place_of(attributes: &[Column], name: &str) -> Bound<usize> {
+    let place = attributes
+        .iter()
+        .position(|it| it.is_visible() && it.name == name);
+    place.ok_or_else(|| {
+        SqlError::new(
+            SqlState::UNDEFINED_COLUMN,
+            format!("column \"{name}\" does not exist"),
+        )
+    })
+}
+
+fn check_name(attributes: &[Column], name: &str) -> Bound<()> {
+    match place_of(attributes, name) {
+        Ok(_) => Err(crate::relation::repeated_column(name)),
+        Err(_) => Ok(()),
+    }
+}

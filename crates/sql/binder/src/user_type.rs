@@ -1,0 +1,216 @@
+//! Making values of composite types and domains.
+
+use catalog::Column;
+use parser::ast::{Call, CallArguments, ColumnName, Expression, TypeName};
+use types::signature::Coercion;
+use types::{Expr, Field, Function, Operation, Record, SqlError, SqlState, Type, Value};
+
+use crate::coerce::{misfit, mismatch};
+use crate::scope::{Clause, Scope, Typed};
+use crate::{Bound, ResultColumn};
+
+impl Scope<'_> {
+    /// What `name` means, if it is the `VALUE` of a domain's `CHECK`.
+    pub fn domain_value(&self, name: &ColumnName) -> Option<Typed> {
+        self.subject
+            .as_ref()
+            .filter(|_| name.table.is_none() && name.name == "value")
+            .cloned()
+    }
+
+    /// Binds a call whose meaning depends on a type's definition: a cast written as `mood('a')`, or
+    /// `json_populate_record`.
+    pub fn call_on_user_type(&mut self, call: &Call) -> Bound<Option<Typed>> {
+        let (schema, name) = (call.function.schema.as_deref(), &*call.function.name);
+        match (plain_arguments(call), name) {
+            (Some([base, object]), "json_populate_record" | "jsonb_populate_record") => {
+                let ty = if name.starts_with("jsonb") {
+                    Type::Jsonb
+                } else {
+                    Type::Json
+                };
+                let (base, object) = (self.bind(base)?, self.argument(name, object, ty)?);
+                let fields = self.populated(name, &base, &object)?;
+                let row = Expr::record(
+                    fields
+                        .into_iter()
+                        .map(|(value, column)| (column.field(), value)),
+                );
+                let is_null = Expr::Apply(Operation::IsNull, vec![object]);
+                let expr = Expr::Apply(Operation::Case, vec![is_null, base.expr, row]);
+                Ok(base.ty.map(|ty| Typed::new(expr, ty)))
+            }
+            (Some([value]), _)
+                if Function::named(name).is_empty() && self.resolver.names_a_cast(schema, name) =>
+            {
+                let (schema, name) = (schema.map(str::to_owned), name.to_owned());
+                let written = TypeName {
+                    schema,
+                    name,
+                    modifiers: Vec::new(),
+                    is_array: false,
+                };
+                self.cast(value, &written).map(Some)
+            }
+            _ => Ok(None),
+        }
+    }
+
+    /// The fields of the composite value `base`, each replaced by its namesake in a JSON `object`.
+    pub fn populated(
+        &mut self,
+        function: &str,
+        base: &Typed,
+        object: &Expr,
+    ) -> Bound<Vec<(Expr, ResultColumn)>> {
+        let is_repeatable = !self.has_effects(&base.expr) && !self.has_effects(object);
+        if base.ty == Some(Type::Record)
+            || !is_repeatable
+            || matches!(self.clause(), Clause::Stored(_))
+        {
+            let feature = format!(
+                "{function} in a definition, or of an anonymous record or a volatile value,"
+            );
+            return Err(SqlError::unsupported(feature));
+        }
+        let fields = self
+            .fields(base)?
+            .ok_or_else(|| mismatch(format!("first argument of {function} must be a row type")))?;
+        self.inputs
+            .count_expressions(2 * fields.len() * object.node_count())?;
+        let field = |(old, column): (Typed, ResultColumn)| {
+            let new = self.member(
+                object.clone(),
+                &column.name,
+                (column.ty, column.lasting_modifier()),
+            )?;
+            let arms = vec![object.clone().has_member(&column.name), new, old.expr];
+            let value = self.resolver.constrain(
+                Expr::Apply(Operation::Case, arms),
+                column.ty,
+                column.modifier,
+            );
+            Ok((
+                value,
+                ResultColumn {
+                    origin: None,
+                    ..column
+                },
+            ))
+        };
+        fields.into_iter().map(field).collect()
+    }
+
+    fn columns_of(&self, ty: Type) -> Bound<Vec<Column>> {
+        let missing = || {
+            SqlError::new(
+                SqlState::UNDEFINED_OBJECT,
+                format!("type {ty} does not exist"),
+            )
+        };
+        self.resolver.row_columns(ty).ok_or_else(missing)
+    }
+
+    /// What [`Record::finish_input`] needs, to read the composite type `ty` or an array of it.
+    pub fn template(&self, ty: Type) -> Bound<Record> {
+        let columns = self.columns_of(ty.scalar())?;
+        let detail = |column: &Column| {
+            Ok(match column.ty.scalar() {
+                Type::Composite(_) => self.template(column.ty)?.into(),
+                Type::Enum(_) => {
+                    let (found, labels) = self.labels(column.ty)?;
+                    let fields = [0, 1].map(|it| Field::unnamed(it, Type::Text));
+                    Record::new(fields.into(), vec![labels, found.name.as_str().into()])?.into()
+                }
+                _ => (self.resolver.base_modifier(column.ty, column.modifier))
+                    .map(|it| i64::from(it.number()))
+                    .into(),
+            })
+        };
+        let fields = columns.iter().map(|it| ResultColumn::like(it).field());
+        Record::new(
+            fields.collect(),
+            columns.iter().map(detail).collect::<Bound<_>>()?,
+        )
+    }
+
+    /// Makes a value of the composite type `ty`, or an array of them, from text or from a record.
+    pub fn convert_to_composite(&mut self, value: Typed, from: Type, ty: Type) -> Bound<Expr> {
+        if let (Type::Record, Expr::Apply(Operation::Record, parts)) = (from, &value.expr)
+            && let Some((Expr::Constant(Value::Record(template)), parts)) = parts.split_last()
+        {
+            let field = |(field, part): (&Field, &Expr)| match part.unmarked() {
+                // It was settled as text only for want of a better type.
+                literal @ Expr::Constant(_) if field.ty == Type::Text => Typed::unknown(literal),
+                _ => Typed::new(part.clone(), field.ty),
+            };
+            let values = template.fields().iter().zip(parts).map(field).collect();
+            return Ok(self.row_as(values, ty, Coercion::Assignment)?.expr);
+        }
+        if let Clause::Stored(place) = self.clause()
+            && place != Clause::TRANSFORM
+        {
+            let error =
+                SqlError::unsupported(format!("a cast from {from} to a composite type in {place}"));
+            return Err(error.with_hint("Use ROW(...)."));
+        }
+        self.finish_input(value.expr.cast(from, Type::Text).cast(Type::Text, ty), ty)
+    }
+
+    /// Binds an expression that is to be of type `ty`. If that is composite, it gives each value of
+    /// a `ROW(..)` its type.
+    pub fn bind_as(&mut self, expression: &Expression, ty: Type, place: Coercion) -> Bound<Typed> {
+        match (expression, ty) {
+            (Expression::Row(values), Type::Composite(_)) => {
+                let values = self.row_values(values)?;
+                self.row_as(values, ty, place)
+            }
+            _ => self.bind(expression),
+        }
+    }
+
+    fn row_as(&mut self, values: Vec<Typed>, ty: Type, place: Coercion) -> Bound<Typed> {
+        let refusal = |detail: String| {
+            let message = format!("cannot cast type record to {ty}");
+            Err(SqlError::new(SqlState::CANNOT_COERCE, message).with_detail(detail))
+        };
+        let (columns, mut parts) = (self.columns_of(ty)?, Vec::new());
+        if values.len() != columns.len() {
+            let how = if values.len() < columns.len() {
+                "few"
+            } else {
+                "many"
+            };
+            return refusal(format!("Input has too {how} columns."));
+        }
+        for ((value, column), number) in values.into_iter().zip(&columns).zip(1..) {
+            if let Some(from) = misfit(&value, column.ty, place) {
+                return refusal(format!(
+                    "Cannot cast type {from} to {} in column {number}.",
+                    column.ty
+                ));
+            }
+            let value = match place {
+                Coercion::Explicit => self.cast_typed(value, (column.ty, column.modifier))?.expr,
+                _ => self.assign(value, column)?,
+            };
+            parts.push((ResultColumn::like(column).field(), value));
+        }
+        let mut row = Expr::record(parts);
+        self.mark_type(&mut row, ty);
+        Ok(Typed::new(row, ty))
+    }
+}
+
+/// Those of a call that has nothing else.
+pub fn plain_arguments(call: &Call) -> Option<&[Expression]> {
+    let is_plain = call.over.is_none()
+        && call.filter.is_none()
+        && call.order.is_empty()
+        && call.names.is_empty()
+        && !call.is_variadic;
+    match &call.arguments {
+        CallArguments::All(arguments) if is_plain => Some(arguments),
+        _ => None,
+    }
+}

@@ -104,6 +104,7 @@ pub fn draw_limits(random: &Random, settings: &mut Settings) -> Limits {
     Limits {
         frame_bytes,
         piece_bytes,
+        batch_requests: random.pick(&[usize::MAX, usize::MAX, 0, 1, 3]),
     }
 }
 

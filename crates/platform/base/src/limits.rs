@@ -17,6 +17,8 @@ pub struct Limits {
     pub frame_bytes: usize,
     /// A list of changes or keys that is longer than this is sent in several requests.
     pub piece_bytes: usize,
+    /// At most this many requests wait together with no task of their own.
+    pub batch_requests: usize,
 }
 
 impl Default for Limits {
@@ -24,6 +26,7 @@ impl Default for Limits {
         Self {
             frame_bytes: MAX_FRAME_BYTES,
             piece_bytes: MAX_FRAME_BYTES / 32,
+            batch_requests: 1 << 16,
         }
     }
 }

@@ -20,6 +20,7 @@ mod outages;
 mod outbox;
 mod pacer;
 mod relay;
+mod replies;
 mod server;
 mod wire;
 
@@ -33,6 +34,7 @@ pub use link::Link;
 pub use links::Links;
 pub use method::Method;
 pub use outages::Outages;
+pub use replies::{Replies, Tag};
 pub use server::{Responder, Server};
 
 /// Something that one node sends to another.

@@ -3,10 +3,12 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use base::{Address, Host, codec};
+use base::{Address, Host};
+use serde::Serialize;
 
 use crate::detour::Detour;
 use crate::relay::{Probe, Relayed};
+use crate::replies::{self, Recipient, Replies, Tag};
 use crate::wire::{Terms, Wire, observer_of};
 use crate::{CallError, MAX_QUEUEING, Message, Request};
 
@@ -88,16 +90,28 @@ impl Link {
         request: &R,
         timeout: Duration,
     ) -> impl Future<Output = Result<R::Reply, CallError>> + use<R> {
-        let reply = match self.take_detour() {
-            None => self.wire.call(
-                R::METHOD,
-                request,
-                Terms::of::<R>(timeout),
-                observer_of::<R>(),
-            ),
-            Some(way) => way.call(request, timeout),
-        };
-        async { codec::decode(&reply.body().await?).map_err(|_| CallError::Malformed) }
+        let (caller, reply) = Recipient::future();
+        self.request::<R>(request, timeout, caller);
+        async { replies::decode::<R>(reply.body().await) }
+    }
+
+    /// Sends `request`, which must be encoded as an `R` is. Its reply goes to `replies`, with `tag`.
+    pub fn post<R: Request>(
+        &self,
+        request: &impl Serialize,
+        timeout: Duration,
+        replies: &Replies<R>,
+        tag: Tag,
+    ) {
+        self.request::<R>(request, timeout, replies.recipient(tag));
+    }
+
+    fn request<R: Request>(&self, body: &impl Serialize, timeout: Duration, caller: Recipient) {
+        let terms = Terms::of::<R>(timeout);
+        match self.take_detour() {
+            None => (self.wire).post(R::METHOD, body, terms, observer_of::<R>(), caller),
+            Some(way) => way.post::<R>(body, timeout, caller),
+        }
     }
 
     fn take_detour(&self) -> Option<Relayed> {

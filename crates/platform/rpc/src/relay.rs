@@ -13,7 +13,8 @@ use std::time::Duration;
 use base::Address;
 use serde::{Deserialize, Serialize};
 
-use crate::wire::{Reply, Terms, Wire, observer_of};
+use crate::replies::{Recipient, Reply};
+use crate::wire::{Terms, Wire, observer_of};
 use crate::{Message, Method, Request};
 
 /// Which of a node's wires to a peer is meant.
@@ -49,13 +50,20 @@ impl Relayed {
     }
 
     pub fn call<R: Request>(&self, request: &R, timeout: Duration) -> Reply {
+        let (caller, reply) = Recipient::future();
+        self.post::<R>(request, timeout, caller);
+        reply
+    }
+
+    pub fn post<R: Request>(&self, body: &impl Serialize, timeout: Duration, caller: Recipient) {
         let hop = self.hop(R::METHOD, Terms::of::<R>(timeout));
-        self.relay.call(
+        (self.relay).post(
             Method::Relay,
-            &(&hop, request),
+            &(&hop, body),
             hop.terms,
             observer_of::<R>(),
-        )
+            caller,
+        );
     }
 
     fn hop(&self, method: Method, terms: Terms) -> Hop {

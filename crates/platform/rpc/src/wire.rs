@@ -15,13 +15,13 @@ use base::{Address, ClusterId, HashMap, Host, SharedCell, Signal};
 use bytes::Bytes;
 use futures_lite::future::or;
 use serde::{Deserialize, Serialize};
-use tokio::sync::oneshot;
 
 use crate::dialer::Dialer;
 use crate::frame::{self, Body, CallId, Label, Parcels};
 use crate::outages::Outages;
 use crate::outbox::{Outbox, WIDE_BYTES};
 use crate::pacer::{OpenCall, Pacer};
+use crate::replies::{Recipient, Reply};
 use crate::{CallError, LatestGeneration, Method, Request};
 
 const TICK: Duration = Duration::from_millis(100);
@@ -98,7 +98,7 @@ enum Phase {
 }
 
 struct Call {
-    caller: oneshot::Sender<Result<Bytes, CallError>>,
+    caller: Recipient,
     terms: Terms,
     ticks: u32,
     /// Who is to be told if the peer says that the call is waiting.
@@ -187,22 +187,34 @@ impl Wire {
         terms: Terms,
         observer: Option<Observer>,
     ) -> Reply {
+        let (caller, reply) = Recipient::future();
+        self.post(method, body, terms, observer, caller);
+        reply
+    }
+
+    /// Sends a request, whose reply or error `caller` will be given.
+    pub fn post(
+        &self,
+        method: Method,
+        body: &impl Body,
+        terms: Terms,
+        observer: Option<Observer>,
+        caller: Recipient,
+    ) {
         self.keep_trying();
         let id = self.0.last_call.get() + 1;
         self.0.last_call.set(id);
-        let sent = self.0.push(Label::Request(method, id), body);
-        Reply(sent.map(|()| {
-            let (caller, reply) = oneshot::channel();
-            let call = Call {
-                caller,
-                terms,
-                ticks: 0,
-                observer,
-                _counted: self.0.pacer.as_ref().map(Pacer::open_call),
-            };
-            self.0.calls.borrow_mut().insert(id, call);
-            reply
-        }))
+        if let Err(why) = self.0.push(Label::Request(method, id), body) {
+            return caller.give(Err(why));
+        }
+        let call = Call {
+            caller,
+            terms,
+            ticks: 0,
+            observer,
+            _counted: self.0.pacer.as_ref().map(Pacer::open_call),
+        };
+        self.0.calls.borrow_mut().insert(id, call);
     }
 
     /// Times out every call that waits, so that its caller repeats it.
@@ -223,15 +235,6 @@ fn shun_if_barred(peer: &dyn Incoming) -> io::Result<()> {
     match peer.is_barred() {
         true => Err(io::Error::other("its key is that of a removed node")),
         false => Ok(()),
-    }
-}
-
-/// A reply that is on its way.
-pub struct Reply(Result<oneshot::Receiver<Result<Bytes, CallError>>, CallError>);
-
-impl Reply {
-    pub async fn body(self) -> Result<Bytes, CallError> {
-        self.0?.await.map_err(|_| CallError::Unreachable)?
     }
 }
 
@@ -258,8 +261,12 @@ impl State {
         }
         self.connection.set(Phase::Failed);
         self.outbox.clear();
-        self.calls.take();
+        self.end_calls(CallError::Unreachable);
         self.go_down();
+    }
+
+    fn end_calls(&self, why: CallError) {
+        (self.calls.take().into_values()).for_each(|call| call.caller.give(Err(why)));
     }
 
     fn go_down(self: &Rc<Self>) {
@@ -302,9 +309,7 @@ impl State {
         let pacer = self.pacer.as_deref();
         let sending = (self.outbox).pour_into(outgoing, &self.endpoint, pacer);
         let ending = or(self.receive(connection.incoming), sending).await;
-        for (_, call) in self.calls.take() {
-            let _caller_left = call.caller.send(Err(CallError::Severed));
-        }
+        self.end_calls(CallError::Severed);
         ending
     }
 
@@ -333,7 +338,7 @@ impl State {
 
     fn answer(&self, id: CallId, reply: Result<Bytes, CallError>) {
         if let Some(call) = self.calls.borrow_mut().remove(&id) {
-            let _caller_left = call.caller.send(reply);
+            call.caller.give(reply);
         }
     }
 
@@ -398,7 +403,7 @@ impl State {
             let waited = TICK * call.ticks;
             call.ticks += 1;
             waited >= if is_silent { TICK } else { call.terms.timeout }
-                || call.terms.is_cancellable && call.caller.is_closed()
+                || call.terms.is_cancellable && call.caller.has_left()
         });
         for (id, call) in expired {
             self.fail(id, call, why);
@@ -409,6 +414,6 @@ impl State {
         if call.terms.is_cancellable {
             let _lost = self.outbox.push(Label::Cancel(id), &());
         }
-        let _caller_left = call.caller.send(Err(why));
+        call.caller.give(Err(why));
     }
 }

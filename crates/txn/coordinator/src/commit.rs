@@ -18,7 +18,7 @@
 //! if it is serializable, that what it read has not changed. The oracle refuses to stamp it in another
 //! epoch, or after its [watches](crate::watches) have run out. It is then checked again, and asks again.
 //!
-//! A blind transaction differs only in how it prepares.
+//! A blind transaction takes the same steps in batches, and prepares as it writes.
 
 use std::mem;
 use std::pin::pin;
@@ -41,7 +41,7 @@ use crate::{Interruption, Isolation, Transaction, TxnError};
 const MAX_ATTEMPTS: u32 = 16;
 /// How long a transaction that awaits the oracle is kept alive. With the time that shards then take
 /// to give it up and to find the primary, this comes to about [`LOCKED_TIMEOUT`].
-const KEEP_ALIVE_TIMEOUT: Duration = Duration::from_millis(400);
+pub(crate) const KEEP_ALIVE_TIMEOUT: Duration = Duration::from_millis(400);
 
 /// What a transaction changed, which decides whether its commit starts an epoch.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -51,27 +51,44 @@ pub(crate) enum Reach {
 }
 
 /// A commit under way: all that the oracle is to be told.
-pub(crate) struct Commit {
+struct Commit {
     decision: Decision,
     /// Boxed, so that a plain commit stays a small future.
     watches: Option<Box<Watches>>,
 }
 
-impl Commit {
-    /// Takes in one shard's answer to its prepare.
-    pub fn note(&mut self, prepared: Prepared) {
-        let Prepared {
-            latest_seen,
-            logged,
-            watchers,
-        } = prepared;
-        self.decision.above = self.decision.above.max(latest_seen);
-        if !base::planted!("decide-without-positions") {
-            self.decision.positions.push(logged);
-        }
-        self.decision.watchers.extend(watchers);
+/// Takes in one shard's answer to its prepare.
+pub(crate) fn note_prepared(decision: &mut Decision, prepared: Prepared) {
+    let Prepared {
+        latest_seen,
+        logged,
+        watchers,
+    } = prepared;
+    decision.above = decision.above.max(latest_seen);
+    if !base::planted!("decide-without-positions") {
+        decision.positions.push(logged);
     }
+    decision.watchers.extend(watchers);
+}
 
+/// What the oracle's last word means: for the shards, unless it settles nothing, and for the client.
+pub(crate) fn outcome_of(
+    recorded: Result<oracle::Outcome, Unavailable>,
+) -> (Option<Outcome>, Result<Timestamp, TxnError>) {
+    let reason = match recorded {
+        Ok(oracle::Outcome::Committed(at)) => return (Some(Outcome::Committed(at)), Ok(at)),
+        Ok(oracle::Outcome::Aborted) => TxnError::Interrupted(Interruption::LocksLost),
+        Ok(oracle::Outcome::Invalidated) => TxnError::Invalidated,
+        Ok(oracle::Outcome::Forgotten) | Err(Unavailable) => {
+            base::rare!("txn: the outcome is unknown");
+            return (None, Err(TxnError::OutcomeUnknown));
+        }
+    };
+    base::rare!("txn: a commit loses to an abort");
+    (Some(Outcome::Aborted), Err(reason))
+}
+
+impl Commit {
     fn request(&self) -> Decision {
         Decision {
             reads: self.watches.as_deref().map(Watches::conditions),
@@ -132,7 +149,7 @@ impl Transaction {
         }
     }
 
-    pub(crate) fn begin_commit(&mut self, ticket: Ticket) -> Commit {
+    fn begin_commit(&mut self, ticket: Ticket) -> Commit {
         self.enter(Phase::Preparing);
         let decision = Decision {
             planned: (self.reach == Reach::Rows).then(|| self.first_epoch()),
@@ -154,7 +171,7 @@ impl Transaction {
             tell_all(&self.shared.router, slots, prepare)
         });
         let answers = try_join_all(prepares).await?.into_iter().flatten();
-        answers.for_each(|prepared| commit.note(prepared));
+        answers.for_each(|prepared| note_prepared(&mut commit.decision, prepared));
         Ok(())
     }
 
@@ -174,7 +191,7 @@ impl Transaction {
     }
 
     /// Commits a transaction that all of its shards have prepared.
-    pub(crate) async fn decide<E: From<TxnError>>(
+    async fn decide<E: From<TxnError>>(
         &mut self,
         mut commit: Commit,
         check: impl AsyncFn(&Transaction) -> Result<(), E>,
@@ -193,26 +210,13 @@ impl Transaction {
             Ok(Verdict::Decided(outcome)) => (Ok(outcome), None),
             refused => Box::pin(self.decide_again(&mut commit, refused, &check)).await,
         };
-        let is_invalidated = outcome == Ok(oracle::Outcome::Invalidated);
-        let outcome = match outcome {
-            Ok(oracle::Outcome::Committed(at)) => Outcome::Committed(at),
-            Ok(oracle::Outcome::Aborted | oracle::Outcome::Invalidated) => Outcome::Aborted,
-            Ok(oracle::Outcome::Forgotten) | Err(Unavailable) => {
-                base::rare!("txn: the outcome is unknown");
-                return Err(TxnError::OutcomeUnknown.into());
-            }
+        let (outcome, committed) = outcome_of(outcome);
+        let Some(outcome) = outcome else {
+            return Ok(committed?);
         };
         // Dropping the transaction tells its shards.
         self.enter(Phase::Decided(outcome, self.shared.oracle.position()));
-        let Outcome::Committed(at) = outcome else {
-            base::rare!("txn: a commit loses to an abort");
-            let reason = match is_invalidated {
-                true => TxnError::Invalidated,
-                false => TxnError::Interrupted(Interruption::LocksLost),
-            };
-            return Err(failure.unwrap_or(reason.into()));
-        };
-        Ok(at)
+        committed.map_err(|reason| failure.unwrap_or(reason.into()))
     }
 
     /// Renews its premises and asks again, until the oracle has a record. Returns that, and why an

@@ -1,34 +1,97 @@
-//! Lets all of a coordinator's threads commit their blind transactions through one of them.
+//! Lets many of a coordinator's threads commit their blind transactions through one of them.
 //!
 //! Threads that each kept their own links would each send their own packets, and a coordinator runs
 //! out of packets before it runs out of cores. A blind transaction is plain data, so it can cross.
+//!
+//! Waking another thread costs a system call, so a turn's transactions cross together, and so do a
+//! turn's outcomes. Each transaction goes back with its outcome, to be freed where it was made.
 
 use std::future::pending;
-use std::pin::pin;
+use std::rc::Rc;
 
-use base::waiting::{Observer, observed_by};
+use base::waiting::Observer;
 use tokio::sync::{mpsc, oneshot};
 
+use crate::blind::Committer;
+use crate::gathering::Gathering;
 use crate::{Blind, BlindCommit, BlindError, Coordinator, Timeouts};
 
 type Outcome = Result<BlindCommit, BlindError>;
+type WayBack = mpsc::UnboundedSender<Vec<(Job, Outcome)>>;
 
 /// A transaction that has been handed in.
-struct Job {
-    blind: Blind,
-    timeouts: Timeouts,
-    observer: Option<Observer>,
+pub struct Job {
+    pub blind: Blind,
+    pub timeouts: Timeouts,
+    pub observer: Option<Observer>,
+    /// Used only on the client's own thread.
     answer: oneshot::Sender<Outcome>,
 }
 
-/// Its queue holds at most one transaction for each client.
-#[derive(Clone)]
-pub struct CommitQueue(mpsc::UnboundedSender<Job>);
+/// The same, on the queue's thread.
+pub struct Queued {
+    pub job: Job,
+    outcomes: Rc<Gathering<(Job, Outcome)>>,
+}
 
-impl CommitQueue {
-    pub(crate) async fn commit(&self, blind: Blind, timeouts: Timeouts) -> Outcome {
+impl Queued {
+    pub fn answer(self, outcome: Outcome) {
+        self.outcomes.push((self.job, outcome));
+    }
+}
+
+/// It holds at most one transaction for each client.
+#[derive(Clone)]
+pub struct CommitQueue(mpsc::UnboundedSender<(Vec<Job>, WayBack)>);
+
+impl Coordinator {
+    /// Starts committing, on this thread, whatever is put in the commit queue.
+    pub fn open_commit_queue(&self) -> CommitQueue {
+        let (sender, mut handed_in) = mpsc::unbounded_channel();
+        let (commit_queue, committer) = (CommitQueue(sender), Committer::start(self));
+        let (host, mut threads) = (self.0.host.clone(), Vec::<(WayBack, _)>::new());
+        self.0.host.spawn(async move {
+            while let Some((jobs, way_back)) = handed_in.recv().await {
+                let known = threads.iter().position(|it| it.0.same_channel(&way_back));
+                let thread = known.unwrap_or_else(|| {
+                    let way = way_back.clone();
+                    threads.push((
+                        way_back,
+                        Gathering::start(&host, move |it| drop(way.send(it))),
+                    ));
+                    threads.len() - 1
+                });
+                let now = host.now();
+                for job in jobs {
+                    let outcomes = threads[thread].1.clone();
+                    committer.admit(Queued { job, outcomes }, now);
+                }
+            }
+        });
+        commit_queue
+    }
+
+    /// From now on, hands this thread's blind transactions to `commit_queue`.
+    pub fn use_commit_queue(&self, commit_queue: CommitQueue) {
+        let (way_back, mut came_back): (WayBack, _) = mpsc::unbounded_channel();
+        let hand_in = move |jobs| drop(commit_queue.0.send((jobs, way_back.clone())));
+        (self.0.jobs).replace(Some(Gathering::start(&self.0.host, hand_in)));
+        self.0.host.spawn(async move {
+            while let Some(outcomes) = came_back.recv().await {
+                for (job, outcome) in outcomes {
+                    let _client_left = job.answer.send(outcome);
+                }
+            }
+        });
+    }
+
+    /// Commits what a speculative transaction has gathered. Drop this, and the outcome is unknown.
+    pub async fn commit_blind(&self, blind: Blind, timeouts: Timeouts) -> Outcome {
+        if self.0.jobs.borrow().is_none() {
+            self.use_commit_queue(self.open_commit_queue());
+        }
         let (answer, outcome) = oneshot::channel();
-        let _closed = self.0.send(Job {
+        (self.0.jobs.borrow().as_ref().expect("it has a queue")).push(Job {
             blind,
             timeouts,
             observer: Observer::current(),
@@ -39,34 +102,5 @@ impl CommitQueue {
             // The process is ending. No statement may be answered, since any of them may have failed.
             Err(_) => pending().await,
         }
-    }
-}
-
-impl Coordinator {
-    /// Starts committing, on this thread, whatever is put in the commit queue.
-    pub fn open_commit_queue(&self) -> CommitQueue {
-        let (commit_queue, mut handed_in) = mpsc::unbounded_channel();
-        let (commit_queue, coordinator) = (CommitQueue(commit_queue), self.clone());
-        self.0.host.spawn(async move {
-            while let Some(Job {
-                blind,
-                timeouts,
-                observer,
-                answer,
-            }) = handed_in.recv().await
-            {
-                let here = coordinator.clone();
-                coordinator.0.host.spawn(async move {
-                    let commit = pin!(here.commit_blind_here(blind, timeouts));
-                    let _client_left = answer.send(observed_by(observer, commit).await);
-                });
-            }
-        });
-        commit_queue
-    }
-
-    /// From now on, hands this thread's blind transactions to `commit_queue`.
-    pub fn use_commit_queue(&self, commit_queue: CommitQueue) {
-        self.0.commit_queue.replace(Some(commit_queue));
     }
 }

@@ -11,9 +11,11 @@ use protocol::{KEEP_ALIVE_EVERY, KeepAlive, ToShard, WriteBasis};
 use tokio::sync::oneshot;
 
 use crate::acks::Acks;
+use crate::commit_queue::Job;
 use crate::epochs::Plans;
+use crate::gathering::Gathering;
 use crate::holds::Holds;
-use crate::{CommitQueue, Interruption, Transaction, TxnError};
+use crate::{Interruption, Transaction, TxnError};
 
 /// How long a retry has to take over its predecessor's locks. If it goes another way it may wait for
 /// someone who waits for them, and no deadlock detector would see that.
@@ -32,8 +34,8 @@ pub struct Shared {
     pub bulk_lane: BulkLane,
     pub holds: Rc<Holds>,
     pub plans: SharedCell<Option<Weak<dyn Plans>>>,
-    /// Where blind transactions are committed, if not on this thread.
-    pub commit_queue: SharedCell<Option<CommitQueue>>,
+    /// The blind transactions that are about to go to this thread's commit queue.
+    pub jobs: SharedCell<Option<Rc<Gathering<Job>>>>,
     /// The slots in which each running transaction may hold locks or watches.
     pub writers: SharedCell<HashMap<TxnId, Vec<SlotRange>>>,
     pub(crate) acks: SharedCell<Acks>,
@@ -48,7 +50,7 @@ impl Coordinator {
             bulk_lane: BulkLane::new(host),
             holds: Rc::default(),
             plans: SharedCell::default(),
-            commit_queue: SharedCell::default(),
+            jobs: SharedCell::default(),
             writers: SharedCell::default(),
             acks: SharedCell::default(),
         });

@@ -9,8 +9,9 @@
 //!
 //! Any of this may be lost with the coordinator. Its shards then ask the oracle, a second later.
 
+use base::{SlotRange, TxnId};
 use oracle::Position;
-use protocol::{Finish, Outcome};
+use protocol::{Finish, Outcome, Router};
 
 use crate::Transaction;
 
@@ -26,41 +27,49 @@ pub(crate) enum Phase {
 }
 
 impl Phase {
-    fn may_become(self, next: Self) -> bool {
-        matches!(
-            (self, next),
+    pub fn advance(&mut self, next: Self, txn: TxnId) {
+        let last = std::mem::replace(self, next);
+        let is_in_order = matches!(
+            (last, next),
             (Self::Running, Self::Preparing)
                 | (Self::Preparing, Self::Deciding)
                 | (Self::Deciding, Self::Decided(..))
-        )
-    }
-}
-
-impl Transaction {
-    pub(crate) fn enter(&mut self, next: Phase) {
-        let last = std::mem::replace(&mut self.phase, next);
-        assert!(last.may_become(next), "{:?}: {last:?} to {next:?}", self.id);
+        );
+        assert!(is_in_order, "{txn:?}: {last:?} to {next:?}");
     }
 
-    /// Tells its shards that it has ended, as dropping it would. It is then good only for a retry.
-    pub fn release(&mut self) {
-        let (txn, router) = (self.id, &self.shared.router);
-        let Some(enlisted) = self.shared.writers.borrow_mut().remove(&txn) else {
-            return;
-        };
-        let (outcome, recorded) = match self.phase {
-            Phase::Deciding if !base::planted!("roll-back-unknown-outcome") => return,
-            Phase::Running | Phase::Preparing | Phase::Deciding => (Outcome::Aborted, None),
-            Phase::Decided(outcome, position) => (outcome, Some(position)),
+    /// Lets go of `txn` in this phase, at the shards that hold `enlisted`.
+    pub fn tell_shards(
+        self,
+        router: &Router,
+        txn: TxnId,
+        enlisted: impl Iterator<Item = SlotRange>,
+    ) {
+        let (outcome, recorded) = match self {
+            Self::Deciding if !base::planted!("roll-back-unknown-outcome") => return,
+            Self::Running | Self::Preparing | Self::Deciding => (Outcome::Aborted, None),
+            Self::Decided(outcome, position) => (outcome, Some(position)),
         };
         let finish = Finish {
             txn,
             outcome,
             recorded,
         };
-        for route in enlisted.into_iter().flat_map(|slots| router.routes(slots)) {
+        for route in enlisted.flat_map(|slots| router.routes(slots)) {
             router.send(route, finish);
         }
+    }
+}
+
+impl Transaction {
+    pub(crate) fn enter(&mut self, next: Phase) {
+        self.phase.advance(next, self.id);
+    }
+
+    /// Tells its shards that it has ended, as dropping it would. It is then good only for a retry.
+    pub fn release(&mut self) {
+        let enlisted = self.shared.writers.borrow_mut().remove(&self.id);
+        (self.phase).tell_shards(&self.shared.router, self.id, enlisted.into_iter().flatten());
     }
 }
 

@@ -28,6 +28,7 @@ mod epochs;
 mod error;
 mod fence;
 mod found;
+mod gathering;
 mod holds;
 mod in_doubt;
 mod inspect;

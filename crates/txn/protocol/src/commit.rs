@@ -39,10 +39,10 @@ impl Verb for Prepare {
 /// All of a blind transaction's [`Write`](crate::Write)s at one shard, and its [`Prepare`]. These go
 /// to every shard at once, in no order, so waiting for a lock could make a deadlock. They wait for none.
 #[derive(Serialize, Deserialize)]
-pub struct Fused {
+pub struct Fused<Changes = Vec<(Key, Change)>> {
     /// Its start is also its ticket.
     pub txn: TxnId,
-    pub changes: Vec<(Key, Change)>,
+    pub changes: Changes,
 }
 
 impl Verb for Fused {

@@ -31,7 +31,7 @@ pub use self::router::Router;
 pub use self::sequence::{Advance, Advanced, Motion};
 pub use self::write::{
     Aim, Attest, Change, IfHeld, Lock, Mode, OnConflict, Principals, ReadViews, Rewind, Savepoint,
-    Savepoints, Write, WriteBasis, Written, Wrote, move_marker, replacement_marker,
+    Savepoints, Write, WriteBasis, Written, Wrote, are_bulky, move_marker, replacement_marker,
 };
 
 /// How often a coordinator says which of its transactions are still running.

@@ -248,8 +248,8 @@ pub struct Wrote {
 }
 
 /// By default, whether they take more than 64 KiB.
-pub(super) fn are_bulky(changes: &[(Key, Change)], limits: Limits) -> bool {
-    let sizes = changes.iter().map(|(_, change)| change.size_bytes());
+pub fn are_bulky<'a>(changes: impl IntoIterator<Item = &'a (Key, Change)>, limits: Limits) -> bool {
+    let sizes = changes.into_iter().map(|(_, change)| change.size_bytes());
     sizes.sum::<usize>() > limits.frame_bytes / 1024
 }
 

@@ -44,6 +44,7 @@ fn run_small(
     sim.network().set_limits(Limits {
         frame_bytes: 64 << 10,
         piece_bytes: 2000,
+        ..Limits::default()
     });
     probe::plant(None);
     sim.run(async {

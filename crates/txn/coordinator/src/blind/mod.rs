@@ -13,7 +13,9 @@
 //!    the first statement to fail is the one reported.
 //! 3. As an ordinary transaction, which is the caller's business.
 
-mod commit;
+mod at_once;
+mod flight;
+mod in_order;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -24,6 +26,7 @@ use oracle::{CatalogEpoch, Stamp};
 use protocol::{Change, WriteBasis, Written};
 use types::Echo;
 
+pub(crate) use self::at_once::Committer;
 use crate::{CancelFlag, Coordinator, Interruption, Transaction, TxnError};
 
 /// The most rows that a blind transaction changes.
@@ -133,6 +136,26 @@ impl Blind {
     }
 }
 
+/// A blind transaction was planned on a guess at the schema, which only its commit checks.
+fn refuse_new_schema() -> Result<(), TxnError> {
+    if base::planted!("trust-a-guessed-schema") {
+        return Ok(());
+    }
+    base::rare!("txn: the schema changed under a blind transaction");
+    Err(NEEDS_SNAPSHOT)
+}
+
+fn conclude(
+    decision: Result<Timestamp, TxnError>,
+    echoes: Vec<Bytes>,
+) -> Result<BlindCommit, BlindError> {
+    match decision {
+        Ok(timestamp) => Ok(BlindCommit { timestamp, echoes }),
+        Err(TxnError::OutcomeUnknown) => Err(BlindError::OutcomeUnknown(echoes)),
+        Err(_) => Err(BlindError::NeedsSnapshot),
+    }
+}
+
 fn is_echoed(change: &Change) -> bool {
     matches!(change, Change::Mutate(it, _) if it.echo == Echo::Row)
 }
@@ -177,19 +200,5 @@ impl Coordinator {
             upserts,
         });
         transaction
-    }
-
-    /// Commits what one has gathered. Drop this, and the outcome is unknown.
-    pub async fn commit_blind(
-        &self,
-        blind: Blind,
-        timeouts: Timeouts,
-    ) -> Result<BlindCommit, BlindError> {
-        let commit_queue = self.0.commit_queue.borrow().clone();
-        match commit_queue {
-            Some(commit_queue) => commit_queue.commit(blind, timeouts).await,
-            // Boxed, so that it does not swell the future of every connection.
-            None => Box::pin(self.commit_blind_here(blind, timeouts)).await,
-        }
     }
 }

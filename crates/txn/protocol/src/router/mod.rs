@@ -11,7 +11,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use base::{Address, HashMap, Host, ShardId, SharedCell, Slot, SlotRange};
-use rpc::{CallError, Link, Links};
+use rpc::{CallError, Link, Links, Replies, Tag};
+use serde::Serialize;
 use types::{SqlError, SqlState};
 
 use self::route_cache::RouteCache;
@@ -134,22 +135,7 @@ impl Router {
             }
             let copy = revised.as_deref().unwrap_or(request);
             match way.call(copy, V::TIMEOUT).await {
-                Ok(Err(Refusal::NotLeader(hint))) => self.redirect(route.shard, &link, hint),
-                Ok(Err(Refusal::SplitOff(children))) => {
-                    self.learn(&children);
-                    if self.route(route.slots.first) != route {
-                        return Err(Refusal::SplitOff(children));
-                    }
-                }
-                Ok(Err(Refusal::AskAgain)) => {}
-                Ok(answer) => return answer,
-                Err(CallError::TooLarge) => {
-                    let what = "a request to a shard, or its reply,";
-                    return Err(too_large(what, host.limits().frame_bytes).into());
-                }
                 Err(CallError::TimedOut) if V::WAITS_FOR_LOCKS => deadline = None,
-                // The node is alive. If it has stopped leading, it will say so.
-                Err(CallError::TimedOut | CallError::Overloaded) => {}
                 Err(CallError::Severed) if V::EVALUATES => {
                     self.redirect(route.shard, &link, None);
                     let first = lost.get_or_insert_with(|| link.address().clone());
@@ -168,7 +154,11 @@ impl Router {
                         return Err(suspected_of_harm().into());
                     }
                 }
-                Err(_) => self.redirect(route.shard, &link, None),
+                reply => {
+                    if let Some(answer) = self.heed(route, &link, reply) {
+                        return answer;
+                    }
+                }
             }
             match deadline {
                 None => deadline = Some(host.now() + TIMEOUT),
@@ -182,6 +172,48 @@ impl Router {
         }
         base::rare!("shard: no leader within a caller's timeout");
         Err(Refusal::NotLeader(None))
+    }
+
+    /// Makes the first attempt of a [call](Self::call), for a `verb` that is encoded as a `V` is, and is
+    /// neither bulky nor wide. Its reply is to be [heeded](Self::heed). `None` if no replica is known.
+    pub fn post<V: Verb>(
+        &self,
+        route: Route,
+        verb: impl Serialize,
+        replies: &Replies<ToShard<V>>,
+        tag: Tag,
+    ) -> Option<Link> {
+        let link = self.guess(route.shard)?;
+        link.post(&ToShard { route, verb }, V::TIMEOUT, replies, tag);
+        Some(link)
+    }
+
+    /// Learns what a reply by `link` says of where the shard is. `None` if it should be asked again.
+    pub fn heed<Answer>(
+        &self,
+        route: Route,
+        link: &Link,
+        reply: Result<Result<Answer, Refusal>, CallError>,
+    ) -> Option<Result<Answer, Refusal>> {
+        match reply {
+            Ok(Err(Refusal::NotLeader(hint))) => self.redirect(route.shard, link, hint),
+            Ok(Err(Refusal::SplitOff(children))) => {
+                self.learn(&children);
+                if self.route(route.slots.first) != route {
+                    return Some(Err(Refusal::SplitOff(children)));
+                }
+            }
+            Ok(Err(Refusal::AskAgain)) => {}
+            Ok(answer) => return Some(answer),
+            Err(CallError::TooLarge) => {
+                let what = "a request to a shard, or its reply,";
+                return Some(Err(too_large(what, self.0.host.limits().frame_bytes).into()));
+            }
+            // The node is alive. If it has stopped leading, it will say so.
+            Err(CallError::TimedOut | CallError::Overloaded) => {}
+            Err(_) => self.redirect(route.shard, link, None),
+        }
+        None
     }
 
     /// The way to the same node for a [wide](Verb::is_wide) request. It is often slow to answer, so

@@ -1,0 +1,78 @@
+//! Commits a blind transaction a statement at a time, in a task of its own, so that it can wait for locks.
+
+use std::mem;
+use std::pin::pin;
+
+use base::Instant;
+use base::waiting::observed_by;
+use futures_lite::future::or;
+use protocol::{WriteBasis, Written};
+
+use super::{Blind, BlindCommit, BlindError, NEEDS_SNAPSHOT, conclude, refuse_new_schema};
+use crate::commit_queue::{Job, Queued};
+use crate::{CancelFlag, Coordinator, Transaction, TxnError};
+
+impl Coordinator {
+    /// Takes over one that could not be committed at once, and has left no trace.
+    pub(super) fn run_in_order(&self, mut queued: Queued, deadline: Instant) {
+        let coordinator = self.clone();
+        self.0.host.spawn(async move {
+            let observer = queued.job.observer.take();
+            let commit = coordinator.commit_in_order(&mut queued.job, deadline);
+            let outcome = observed_by(observer, pin!(commit)).await;
+            queued.answer(outcome);
+        });
+    }
+
+    async fn commit_in_order(
+        &self,
+        Job {
+            blind, timeouts, ..
+        }: &mut Job,
+        deadline: Instant,
+    ) -> Result<BlindCommit, BlindError> {
+        base::rare!("txn: a blind transaction is run in order");
+        let writing = self.before(deadline, &timeouts.cancel, self.write_in_order(blind));
+        let (transaction, written) = writing.await??;
+        let committed = transaction.commit_checked(async |_| refuse_new_schema());
+        let committed = committed.await.and_then(|at| at.ok_or(NEEDS_SNAPSHOT));
+        let echoes = written.iter().filter_map(Written::row).cloned();
+        conclude(committed, echoes.collect())
+    }
+
+    /// An error is confirmed by no commit, so it rests on a fresh timestamp: that checks the
+    /// schema, and makes each leader show by its lease that it is not out of date.
+    async fn write_in_order(
+        &self,
+        blind: &mut Blind,
+    ) -> Result<(Transaction, Vec<Written>), BlindError> {
+        let start = self.0.oracle.now().await.ok();
+        let start = start.filter(|start| start.catalog == blind.catalog);
+        let start = start.ok_or(BlindError::NeedsSnapshot)?;
+        let mut transaction = Transaction::new(&self.0, start, WriteBasis::Blind);
+        let mut written = Vec::new();
+        for (place, changes) in mem::take(&mut blind.rounds).into_iter().enumerate() {
+            match transaction.write(changes).await {
+                Ok(answers) => written.extend(answers),
+                Err(error @ (TxnError::Sql(_) | TxnError::Duplicate(_))) => {
+                    return Err(BlindError::Round(place, error));
+                }
+                Err(_) => return Err(BlindError::NeedsSnapshot),
+            }
+        }
+        Ok((transaction, written))
+    }
+
+    pub(super) async fn before<F: Future>(
+        &self,
+        deadline: Instant,
+        cancel: &CancelFlag,
+        work: F,
+    ) -> Result<F::Output, BlindError> {
+        let expiry = async {
+            or(self.0.host.sleep_until(deadline), cancel.raised()).await;
+            Err(BlindError::TimedOut)
+        };
+        or(async { Ok(work.await) }, expiry).await
+    }
+}

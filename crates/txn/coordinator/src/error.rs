@@ -54,6 +54,13 @@ pub enum Interruption {
     Forgotten,
 }
 
+impl TxnError {
+    /// Whether a shard has refused a write that was not to wait.
+    pub(crate) fn is_for_want_of_waiting(&self) -> bool {
+        matches!(self, Self::Interrupted(Interruption::NeedsSnapshot))
+    }
+}
+
 impl From<Refusal> for TxnError {
     fn from(refusal: Refusal) -> Self {
         match refusal {

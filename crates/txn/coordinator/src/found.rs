@@ -35,6 +35,7 @@ pub(crate) struct Terms {
     pub minds_stale_rows: bool,
     /// Whether each change is made only once those before it have been.
     pub is_in_order: bool,
+    pub never_waits: bool,
     /// While the halves of a shard that has split are asked how far such a write had got.
     pub only_reports: bool,
     pub search: Option<Box<Search>>,
@@ -53,46 +54,8 @@ impl Transaction {
         stale.map_or(Ok(written), |key| Err(TxnError::Conflict(key)))
     }
 
-    /// The same, but each is made only once those before it have been, as taking locks in a fixed
-    /// order demands. That takes a round trip for each run of keys that share a shard.
-    pub async fn write_in_order(
-        &mut self,
-        found: Found<'_>,
-        changes: Vec<(Key, Change)>,
-    ) -> Result<Vec<Written>, TxnError> {
-        let is_held = |(key, change): &(Key, Change)| {
-            (self.statement()).is_some_and(|it| it.has_locked(key, change.mode()))
-        };
-        if changes.iter().all(is_held) {
-            return self.write_found(found, changes).await;
-        }
-        let (mut changes, mut all, mut first_stale) = (changes.into_iter(), Vec::new(), None);
-        while changes.len() > 0 {
-            let run = self.run_at_one_shard(changes.as_slice().iter().map(|(key, _)| key));
-            let run = changes.by_ref().take(run).collect();
-            let terms = Terms {
-                is_in_order: true,
-                ..Terms::default()
-            };
-            // A run that is lost goes on locking, so that the next has all of these rows as spares.
-            let (written, stale) = self.write_past_stale(found, terms, run).await?;
-            all.extend(written);
-            first_stale = first_stale.or(stale);
-        }
-        first_stale.map_or(Ok(all), |key| Err(TxnError::Conflict(key)))
-    }
-
-    /// How many of the first of `keys` share a shard.
-    pub(crate) fn run_at_one_shard<'k>(&self, keys: impl Iterator<Item = &'k Key>) -> usize {
-        let mut slots = keys.map(Key::slot).peekable();
-        let first = slots
-            .peek()
-            .map(|slot| self.shared.router.route(*slot).slots);
-        (slots.take_while(|slot| first.is_some_and(|it| it.contains(*slot)))).count()
-    }
-
     /// Also returns the key of a stale row, unless that was to be skipped if it was held.
-    async fn write_past_stale(
+    pub(crate) async fn write_past_stale(
         &mut self,
         found: Found<'_>,
         terms: Terms,

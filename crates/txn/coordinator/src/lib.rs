@@ -32,6 +32,7 @@ mod gathering;
 mod holds;
 mod in_doubt;
 mod inspect;
+mod in_order;
 mod local_locks;
 mod outwait;
 mod pieces;

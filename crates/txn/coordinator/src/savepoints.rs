@@ -21,6 +21,8 @@ pub struct Savepoints {
     /// Outermost first.
     levels: Vec<Level>,
     pub activity: Activity,
+    /// A rollback that is running, or has been dropped. The next one repeats it first.
+    unfinished: Option<(Vec<SlotRange>, Savepoint)>,
 }
 
 /// Whether the transaction knows how far it has got at each shard.
@@ -30,7 +32,7 @@ pub enum Activity {
     Settled,
     /// A write is running, or has failed or been dropped. Only a rollback can follow.
     Writing,
-    /// The same of a rollback. Nothing can follow.
+    /// The same of a rollback. Nothing can follow one that has failed.
     Rewinding,
 }
 
@@ -100,10 +102,15 @@ impl Transaction {
     }
 
     /// Undoes all that was written and locked since the savepoint at this depth, which stays in
-    /// force. This may follow any failure, or a call that was dropped. If it fails or is dropped
-    /// itself, the transaction is lost.
+    /// force. This may follow any failure, or a call that was dropped. If it fails itself, the
+    /// transaction is lost.
     pub async fn roll_back_to(&mut self, depth: usize) -> Result<(), TxnError> {
         self.end_all_peeks();
+        self.undo_since(depth).await
+    }
+
+    /// The same, but peeks stay open.
+    pub(crate) async fn undo_since(&mut self, depth: usize) -> Result<(), TxnError> {
         self.savepoints.keep(depth + 1);
         let level = &mut self.savepoints.levels[depth];
         (self.reach, self.has_row_locks) = (level.reach, level.has_row_locks);
@@ -140,9 +147,17 @@ impl Transaction {
 
     async fn rewind(&mut self, ranges: &[SlotRange], to: Savepoint) -> Result<(), TxnError> {
         if self.savepoints.activity == Activity::Rewinding {
-            return Err(TxnError::Interrupted(Interruption::LocksLost));
+            let dropped = self.savepoints.unfinished.clone();
+            let (ranges, to) = (dropped.filter(|_| !base::planted!("cancel-a-rewind-midway")))
+                .ok_or(TxnError::Interrupted(Interruption::LocksLost))?;
+            self.send_rewinds(&ranges, to).await?;
         }
+        self.send_rewinds(ranges, to).await
+    }
+
+    async fn send_rewinds(&mut self, ranges: &[SlotRange], to: Savepoint) -> Result<(), TxnError> {
         self.savepoints.activity = Activity::Rewinding;
+        self.savepoints.unfinished = Some((ranges.to_vec(), to));
         let router = &self.shared.router;
         let rewind = async |route: Route| {
             let caller = self.caller(route.slots);
@@ -155,7 +170,9 @@ impl Transaction {
             routes.dedup();
             try_join_all(routes.into_iter().map(&rewind))
         });
-        for (slots, progress) in rewound.await? {
+        let rewound = rewound.await;
+        self.savepoints.unfinished = None;
+        for (slots, progress) in rewound? {
             self.progress.set(slots, progress);
         }
         self.savepoints.activity = Activity::Settled;

@@ -151,6 +151,10 @@ impl Transaction {
         self.write_basis = WriteBasis::Newest;
     }
 
+    pub(crate) fn may_wait(&self) -> bool {
+        !self.is_speculative()
+    }
+
     pub fn set_lock_timeout(&mut self, timeout: Option<Duration>) {
         self.lock_timeout = timeout;
     }
@@ -264,6 +268,7 @@ impl Transaction {
         let written = self.write_in_pieces(snapshot, changes, &read).await;
         let written = match self.snapshot.check_generation(&self.shared).and(written) {
             Ok(written) => written,
+            Err(error) if error.is_for_want_of_waiting() => return Err(error),
             Err(error) => return Err(Box::pin(self.note_failure(&read, error)).await),
         };
         self.savepoints.activity = Activity::Settled;
@@ -473,6 +478,7 @@ impl Transaction {
             only_reports: self.terms.only_reports,
             search: self.terms.search.clone(),
             on_conflict,
+            may_wait: self.may_wait() && !self.terms.never_waits,
             lock_timeout: self.lock_timeout,
             savepoints: self.savepoints.in_force(),
             views: self.views.at(route.slots),

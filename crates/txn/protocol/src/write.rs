@@ -28,6 +28,8 @@ pub struct Write {
     /// Whether it only asks what an earlier copy had done before a split, and makes no further change.
     pub only_reports: bool,
     pub on_conflict: OnConflict,
+    /// If not, a row that it would have to wait for fails it with [`Refusal::Busy`](crate::Refusal::Busy).
+    pub may_wait: bool,
     /// How long it may wait for any one lock.
     pub lock_timeout: Option<Duration>,
     /// While there are any, a failure costs it none of its locks. It must [`Rewind`].

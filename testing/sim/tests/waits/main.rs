@@ -22,6 +22,7 @@ mod rechecks;
 mod rival_definitions;
 mod sequences;
 mod statistics;
+mod sorted_batches;
 mod table_locks;
 mod torn_reads;
 mod unique_keys;

@@ -9,14 +9,11 @@
 //! A run that has called a volatile function is never repeated: its own result streams instead, and
 //! a stale row after that is an error.
 
-use std::future::pending;
 use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
-use std::time::Duration;
 
-use coordinator::{Isolation, Transaction, TxnError};
-use futures_lite::future::or;
+use coordinator::{Isolation, Transaction};
 use parser::ast::definition::Command;
 use parser::ast::{Declare, Motion, Statement};
 use planner::{Basis, Plan, Root};
@@ -32,8 +29,6 @@ use crate::{
     Cause, Charge, CommandTag, Failure, Invocation, Origin, Prepared, ResultColumn, RowSink,
 };
 
-/// How long a cancel or a timeout may have to wait for a statement that is being taken back.
-const MAX_SHIELDED: Duration = Duration::from_secs(1);
 /// Past this many conflicts over anything but rows, the client gets one.
 const MAX_OTHER_CONFLICTS: usize = 256;
 /// A result is too large to hold back once its rows take this fraction of the
@@ -235,7 +230,7 @@ impl Session {
             Next::Repeat(_) => {}
         }
         if next != Next::Repeat(IfTooLarge::ReadAgain) {
-            self.take_back(start.depth).await?;
+            self.running().roll_back_to(start.depth).await?;
             self.running().forget_tables_after(start.tables_written);
         }
         self.restore(Undo::RetryStatement(&start.session));
@@ -247,22 +242,6 @@ impl Session {
             base::rare!("sql: a large result is made a second time");
         }
         Ok(())
-    }
-
-    async fn take_back(&mut self, depth: usize) -> Result<(), TxnError> {
-        let txn = self.transaction.as_mut().expect("it has a snapshot");
-        // Dropped midway, this would lose the transaction, which a savepoint is to keep.
-        if depth > 0 && !base::planted!("cancel-a-rewind-midway") {
-            self.session_state.shield.raise();
-        }
-        let give_up = async {
-            self.engine.host().sleep(MAX_SHIELDED).await;
-            self.session_state.shield.lower();
-            pending().await
-        };
-        let outcome = or(txn.roll_back_to(depth), give_up).await;
-        self.session_state.shield.lower();
-        outcome
     }
 
     fn hold_results(&self, plan: &Plan, attempt: &Rc<Attempt>) -> Results {

@@ -48,7 +48,7 @@ impl Writer<'_> {
     }
 
     pub(super) async fn await_claim(&self, key: &Key, change: &Change) -> Result<Claim, Refusal> {
-        if self.if_locked == IfLocked::Refuse {
+        if !self.may_wait {
             return Err(Refusal::Busy);
         }
         if self.leader.finished.contains(self.participant.txn)
@@ -72,6 +72,9 @@ impl Writer<'_> {
         before: Held,
         claim: impl Future<Output = Result<Claim, Refusal>>,
     ) -> Result<Claim, Refusal> {
+        if !self.may_wait {
+            return Err(Refusal::Busy);
+        }
         let (leader, participant) = (self.leader, self.participant);
         let is_for_a_key = matches!(change, Change::Lock(lock) if lock.aim == Aim::Key);
         let evicts_after = match change {

@@ -29,6 +29,7 @@ pub async fn fused(
         only_reports: false,
         search: None,
         on_conflict: OnConflict::Fail,
+        may_wait: false,
         lock_timeout: None,
         savepoints: None,
         views: None,

@@ -36,6 +36,7 @@ pub(super) struct Writer<'a> {
     pub caller: Caller,
     pub write_basis: WriteBasis,
     pub if_locked: IfLocked,
+    pub may_wait: bool,
     pub lock_timeout: Option<Duration>,
     pub predecessor: Option<TxnId>,
     /// The savepoint under which its changes are noted in the undo log.
@@ -170,6 +171,7 @@ impl<'a> Writer<'a> {
             },
             write_basis: request.write_basis,
             if_locked,
+            may_wait: request.may_wait,
             lock_timeout: request.lock_timeout,
             predecessor: request.predecessor,
             noted_under,

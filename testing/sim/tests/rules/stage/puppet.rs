@@ -127,6 +127,7 @@ impl<'a> Puppet<'a> {
             only_reports: false,
             search: None,
             on_conflict: OnConflict::RetryTransaction,
+            may_wait: true,
             lock_timeout: None,
             views: None,
             savepoints: None,

@@ -40,9 +40,6 @@ use self::pace::Pace;
 use super::{Context, Parameters, Row, Stream};
 use crate::{CommandTag, Failure, RowSink};
 
-/// More rows than this are changed at all their shards at once, since each could take a round trip.
-const MAX_CHANGES_IN_TURN: usize = 8;
-
 impl Context<'_> {
     /// Runs one of a statement's writes. What it leaves is seen to when the statement finishes.
     pub async fn write(
@@ -119,24 +116,26 @@ impl Context<'_> {
         Ok(written)
     }
 
-    /// At READ COMMITTED a few rows are locked in turn: those of an UPDATE or a DELETE by key, and others
-    /// as they were given. Applications that make both legs of a transfer in one statement count on that.
+    /// Rows are locked in turn: those of an UPDATE or a DELETE by key, and others as they were given.
+    /// Applications count on that when they sort a batch, or make both legs of a transfer in one statement.
     async fn make(&self, mut changes: planner::Changes) -> Result<Vec<Written>, TxnError> {
         let mut txn = self.txn().await;
-        if txn.isolation() != Isolation::ReadCommitted {
-            return txn.write(changes).await;
+        let is_read_committed = txn.isolation() == Isolation::ReadCommitted;
+        if is_read_committed {
+            self.lock_for_amounts_that_were_read(&mut changes);
         }
-        self.lock_for_amounts_that_were_read(&mut changes);
         let locks = |change: &Change| match change {
             Change::Mutate(it, _) => !it.may_be_reserved(),
-            Change::InsertOrFind(_, mode) => mode.is_some(),
+            Change::InsertOrFind(..) => true,
             Change::Lock(lock) => lock.aim != Aim::Key && lock.mode > Mode::KeyShare,
             Change::Insert(_) | Change::Put(_) | Change::Remove(_) => false,
         };
-        let is_in_turn = (2..=MAX_CHANGES_IN_TURN).contains(&changes.len())
+        let is_in_turn = changes.len() > 1
             && !txn.is_speculative()
             && changes.iter().all(|(_, change)| locks(change));
-        if !is_in_turn {
+        if !is_in_turn && !is_read_committed {
+            return txn.write(changes).await;
+        } else if !is_in_turn {
             return txn.write_found(self.found(None), changes).await;
         }
         let mut turns = Vec::from_iter(changes.into_iter().enumerate());

@@ -72,7 +72,7 @@ enum Pace {
 
 /// Each form, with its hops.
 const TABLE: [(&str, &[&str], Pace, u32); 13] = [
-    ("point read", &[READ], Pace::Whole, 6),
+    ("point read", &[READ], Pace::Whole, 4),
     ("one update", &[DEBIT], Pace::Whole, 9),
     (
         "pipelined",
@@ -98,9 +98,9 @@ const TABLE: [(&str, &[&str], Pace, u32); 13] = [
         "interactive at READ COMMITTED",
         &[BEGIN_READ_COMMITTED, DEBIT, CREDIT, RECORD, COMMIT],
         Pace::OneAtATime,
-        29,
+        23,
     ),
-    ("orm", &ORM, Pace::OneAtATime, 41),
+    ("orm", &ORM, Pace::OneAtATime, 31),
     (
         "orm at the default level",
         &[BEGIN, ORM[1], ORM[2], ORM[3], ORM[4], RECORD, COMMIT],

@@ -87,6 +87,7 @@ pub enum Method {
     TestLocks = 47,
     Allot = 48,
     RenewWatch = 49,
+    ReadNewest = 100,
 
     // To the oracle nodes.
     LogDecisions = 50,

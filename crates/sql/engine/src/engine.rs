@@ -517,7 +517,7 @@ fn misreads_parameters(invocation: Invocation<'_>, plan: &Plan) -> bool {
 }
 
 /// The invocation's parameters as `plan` takes them, if it can.
-fn parameters_for(plan: &Plan, invocation: Invocation<'_>) -> Option<Arc<[Value]>> {
+pub(crate) fn parameters_for(plan: &Plan, invocation: Invocation<'_>) -> Option<Arc<[Value]>> {
     let (types, mut parameters) = (&plan.description.parameters, invocation.parameters.clone());
     match invocation.origin {
         Origin::Nowhere => types.is_empty().then_some(parameters),

@@ -205,6 +205,10 @@ impl Failure {
         TxnError::Interrupted(Interruption::NeedsSnapshot).into()
     }
 
+    pub(crate) fn is_of_an_outage(&self) -> bool {
+        self.cause == Cause::Interrupted && self.error != Self::needs_snapshot().error
+    }
+
     /// `None` if the table is gone, or which it was is not known.
     pub(crate) fn concurrent_definition(table: Option<&Rc<Table>>) -> Self {
         let error = match table.map(|table| &table.name) {

@@ -37,6 +37,8 @@ pub struct Prepared {
     pub(crate) plans: Rc<SharedCell<Plans>>,
     pub(crate) track_record: Rc<TrackRecord>,
     pub(crate) counted: Rc<stats::Statement>,
+    /// The same for its runs before it had a snapshot.
+    pub(crate) early_record: TrackRecord,
     /// For all the statements of its text.
     charge: Rc<Charge>,
 }
@@ -233,6 +235,7 @@ pub fn script(
             plans: Rc::default(),
             track_record: Rc::default(),
             counted: stats::Statement::new(text.written, text.general, text.fingerprint).into(),
+            early_record: TrackRecord::default(),
             charge: charge.clone(),
         })
     };

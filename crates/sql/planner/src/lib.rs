@@ -16,6 +16,7 @@ mod access;
 mod basis;
 mod blind;
 mod build;
+mod early;
 mod explicit_locks;
 mod expr;
 mod footprint;
@@ -37,6 +38,7 @@ use catalog::{Catalog, Oid, Permit, Table};
 
 pub use access::{Access, Reach, Span};
 pub use basis::Basis;
+pub use early::Early;
 pub use node::*;
 pub use outline::{Outline, Outliner};
 pub use picks::Picks;
@@ -57,6 +59,7 @@ pub struct Plan {
     pub permit: Rc<Permit>,
     /// Whether it can be part of a blind transaction.
     pub is_blind: bool,
+    pub early: Early,
     pub picks: Option<Picks>,
 }
 
@@ -103,6 +106,7 @@ pub fn plan(mut statement: BoundStatement, catalog: &Rc<Catalog>) -> Planned<Pla
         written,
         used: used.into_iter().collect(),
         is_blind: blind::is_blind_statement(&root, &plan_context),
+        early: Early::of(&root, &plan_context),
         picks,
         root,
         plan_context: Rc::new(plan_context),

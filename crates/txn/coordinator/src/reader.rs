@@ -52,6 +52,11 @@ impl Reader {
         !self.snapshot.is_readable
     }
 
+    /// Whether its statement is [running early](crate::Transaction::run_early), and so may be run again.
+    pub fn is_early(&self) -> bool {
+        !self.snapshot.is_proven()
+    }
+
     /// What this one reads is not in the read set, and shows none of its transaction's writes.
     #[must_use]
     pub fn detached(mut self) -> Self {
@@ -95,6 +100,12 @@ impl Reader {
     }
 
     async fn get_some(&self, keys: &[Key], at: Timestamp) -> Result<Vec<Option<Bytes>>, TxnError> {
+        if let ([key], Some(early)) = (keys, &self.snapshot.early_row)
+            && early.key == *key
+            && self.own_writes_to(key.table()) == OwnWrites::Ignored
+        {
+            return Ok(vec![early.row.clone()]);
+        }
         let found = across_splits(|| self.read_all(keys, at)).await?;
         let in_doubt = found.iter().filter_map(|found| match found {
             Found::Certain(_) => None,

@@ -8,14 +8,15 @@
 //! | SERIALIZABLE | as at REPEATABLE READ | checks that none of what it read has changed |
 
 use std::mem;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 
 use base::{Generation, Key, SharedCell, Timestamp};
-use oracle::{CatalogEpoch, Stamp};
+use oracle::{CatalogEpoch, Stamp, Unavailable};
 use types::ColumnSet;
 
 use crate::column_read_set::ColumnReadSet;
 use crate::coordinator::Shared;
+use crate::early::{EarlyRow, Unproven};
 use crate::fence::Fence;
 use crate::holds::Held;
 use crate::read_set::ReadSet;
@@ -47,6 +48,9 @@ pub struct Snapshot {
     pub statement_read_set: Option<Rc<SharedCell<ColumnReadSet>>>,
     /// A speculative transaction has no timestamp to read at.
     pub is_readable: bool,
+    /// Nor has a statement that is running early.
+    pub unproven: Weak<Unproven>,
+    pub early_row: Option<Rc<EarlyRow>>,
 }
 
 impl Snapshot {
@@ -63,6 +67,8 @@ impl Snapshot {
             fence: None,
             statement_read_set: None,
             is_readable: true,
+            unproven: Weak::new(),
+            early_row: None,
         }
     }
 
@@ -96,8 +102,12 @@ impl Snapshot {
         moved_into.map_or(self.catalog, |it| it.max(self.catalog))
     }
 
+    pub fn is_proven(&self) -> bool {
+        self.unproven.strong_count() == 0
+    }
+
     pub fn check_readable(&self) -> Result<(), TxnError> {
-        match self.is_readable {
+        match self.is_readable && self.is_proven() {
             true => Ok(()),
             false => Err(TxnError::Interrupted(Interruption::NeedsSnapshot)),
         }
@@ -227,8 +237,15 @@ impl Transaction {
 
     async fn fresh_snapshot(&self) -> Result<Snapshot, TxnError> {
         self.snapshot.check_readable()?;
+        self.snapshot_from(self.shared.oracle.now()).await
+    }
+
+    pub(crate) async fn snapshot_from(
+        &self,
+        stamp: impl Future<Output = Result<Stamp, Unavailable>>,
+    ) -> Result<Snapshot, TxnError> {
         let shared = &self.shared;
-        let stamp = shared.while_holding_locks(shared.oracle.now()).await?;
+        let stamp = shared.while_holding_locks(stamp).await?;
         // A recovery may have discarded what the old one has shown.
         if !base::planted!("renew-a-discarded-snapshot") {
             self.snapshot.check_generation(shared)?;

@@ -32,10 +32,12 @@ use crate::shard_progress::ShardProgress;
 use crate::snapshot::Snapshot;
 use crate::traffic::{Meter, Traffic};
 use crate::views::OpenViews;
-use crate::{Blind, Isolation, OwnWrites, Pages, Reader, Scan, Statement, TxnError};
+use crate::{Blind, Interruption, Isolation, OwnWrites, Pages, Reader, Scan, Statement, TxnError};
 
 /// A shard logs a span of keys for each table in which a large transaction has rows or locks.
 const MAX_WRITTEN_TABLES: usize = 16_384;
+/// A larger write gains little by running early, and would lose much by running twice.
+const MAX_EARLY_CHANGES: usize = 64;
 
 /// Dropping a transaction, even in the middle of a call, rolls it back. After an error it can only be
 /// dropped, or [rolled back to a savepoint](Self::roll_back_to).
@@ -48,6 +50,8 @@ pub struct Transaction {
     pub(crate) set_aside: Vec<Snapshot>,
     /// Shards refuse a writer whose start is no longer held.
     first_snapshot: Snapshot,
+    /// A timestamp that was issued during its first statement. `None` until there is one.
+    pub(crate) began: Option<Timestamp>,
     /// The first of its runs.
     pub(crate) seniority: TxnId,
     pub(crate) on_conflict: OnConflict,
@@ -88,6 +92,7 @@ impl Transaction {
             first_snapshot: snapshot.clone(),
             snapshot,
             set_aside: Vec::new(),
+            began: Some(start.timestamp),
             seniority: id,
             on_conflict: OnConflict::RetryTransaction,
             lock_timeout: None,
@@ -115,7 +120,12 @@ impl Transaction {
         self.id
     }
 
-    /// Its own id, unless it is a retry.
+    /// A number that is above that of every transaction which had ended when this one began.
+    pub fn serial(&self) -> Timestamp {
+        self.began.unwrap_or(self.id.start())
+    }
+
+    /// When it began, or else the transaction of which it is a retry.
     pub fn first_run(&self) -> TxnId {
         self.seniority
     }
@@ -152,7 +162,7 @@ impl Transaction {
     }
 
     pub(crate) fn may_wait(&self) -> bool {
-        !self.is_speculative()
+        !self.is_speculative() && self.snapshot.is_proven()
     }
 
     pub fn set_lock_timeout(&mut self, timeout: Option<Duration>) {
@@ -250,6 +260,9 @@ impl Transaction {
         self.check_settled()?;
         if let Some(blind) = &mut self.gathered {
             return blind.gather(changes);
+        }
+        if !self.snapshot.is_proven() && changes.len() > MAX_EARLY_CHANGES {
+            return Err(TxnError::Interrupted(Interruption::NeedsSnapshot));
         }
         self.savepoints.activity = Activity::Writing;
         self.note_sight();
@@ -423,6 +436,7 @@ impl Transaction {
         for (write, answer) in &writes {
             if let Some(wrote) = answer {
                 self.progress.set(write.route.slots, wrote.progress);
+                (self.snapshot.unproven.upgrade()).inspect(|it| it.note_lease(wrote.lease));
                 if wrote.has_met_newer {
                     self.statement().inspect(|it| it.note_newer());
                 }

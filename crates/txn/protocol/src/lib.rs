@@ -242,6 +242,26 @@ impl Verb for Read {
     const METHOD: Method = Method::Read;
 }
 
+/// Reads one row above every timestamp. There is no answer if the row is in doubt, or was another at
+/// the caller's snapshot.
+#[derive(Serialize, Deserialize)]
+pub struct ReadNewest {
+    pub caller: Caller,
+    pub key: Key,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Newest {
+    pub row: Option<Bytes>,
+    /// See [`Wrote::lease`].
+    pub lease: Timestamp,
+}
+
+impl Verb for ReadNewest {
+    type Answer = Option<Newest>;
+    const METHOD: Method = Method::ReadNewest;
+}
+
 /// Runs a selection over the first page of a span.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Scan {

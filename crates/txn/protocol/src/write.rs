@@ -247,6 +247,8 @@ pub struct Wrote {
     pub written: Vec<Written>,
     /// False only if it has worked on no version that is newer than its snapshot.
     pub has_met_newer: bool,
+    /// No later leader commits anything until the oracle has passed this.
+    pub lease: Timestamp,
 }
 
 /// By default, whether they take more than 64 KiB.

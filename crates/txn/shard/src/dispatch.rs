@@ -21,6 +21,7 @@ const HOLD_TIMEOUT: Duration = Duration::from_secs(1);
 impl Shards {
     pub(crate) fn listen(&self, server: &Server) {
         self.serve(server, verbs::read);
+        self.serve(server, verbs::read_newest);
         self.serve(server, verbs::scan);
         self.serve(server, migration::recall);
         self.serve(server, verbs::write);

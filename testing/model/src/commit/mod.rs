@@ -6,8 +6,8 @@
 //! lock, and ask for any abort. A Raft group is a committed prefix and a tail, which a change of leader
 //! loses. Timestamps are renumbered, since only their order matters.
 //!
-//! Three things here go beyond the database: proofs, which let a statement on one row do without a
-//! snapshot; prepares that come before a transaction's last write; and standbys that answer readers.
+//! Two things here go beyond the database: prepares that come before a transaction's last write,
+//! and standbys that answer readers.
 //! Liveness is checked only in that the oracle alone can always settle a reader's doubt.
 
 mod checks;

@@ -13,6 +13,7 @@ mod crowds;
 mod decisions;
 mod definitions;
 mod drivers;
+mod early;
 mod escrow;
 mod flat;
 mod grey;

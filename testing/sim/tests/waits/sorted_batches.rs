@@ -22,7 +22,8 @@ fn over(sql: &str, low: u32, high: u32) -> String {
 /// The second client waits for the row at `middle`, whose holder then goes on to those after it.
 async fn meet_at(pair: &mut Pair<'_>, begin: &str, sql: &str, middle: u32) -> String {
     // Each has been answered once, so that neither can be retried unseen.
-    pair.first(&format!("{begin}; {}", over(sql, middle, middle))).await;
+    pair.first(&format!("{begin}; {}", over(sql, middle, middle)))
+        .await;
     pair.second(&format!("{begin}; SELECT 1")).await;
     let rest = format!("{}; COMMIT", over(sql, middle + 1, middle + 100));
     let answer = (pair.waiting(&over(sql, middle - 99, middle + 100), &rest)).await;
@@ -52,12 +53,15 @@ fn sorted_batches_of_inserts_that_ignore_repeats_do_not_deadlock() {
 }
 
 #[test]
-fn many_free_rows_are_locked_in_order_in_few_round_trips() {
+fn many_free_rows_take_few_round_trips() {
     tell(SCHEMA, async |pair| {
-        let lock = "EXPLAIN ANALYZE SELECT FROM t ORDER BY id FOR UPDATE";
-        let plan = pair.first(lock).await;
-        let (_, trips) = plan.split_once("Round Trips: ").expect(&plan);
-        let trips = trips.split(|it: char| !it.is_ascii_digit()).next().unwrap();
-        assert!(trips.parse::<u32>().unwrap() <= 10, "{plan}");
+        // The list becomes a parameter. Sent with each key, it would fill dozens of requests.
+        let payroll = over("UPDATE t SET n = 1 WHERE id = ANY ('{$list}')", 1, 1400);
+        for sql in ["SELECT FROM t ORDER BY id FOR UPDATE", &payroll] {
+            let plan = pair.first(&format!("EXPLAIN ANALYZE {sql}")).await;
+            let (_, trips) = plan.split_once("Round Trips: ").expect(&plan);
+            let trips = trips.split(|it: char| !it.is_ascii_digit()).next().unwrap();
+            assert!(trips.parse::<u32>().unwrap() <= 10, "{trips}");
+        }
     });
 }

@@ -8,6 +8,7 @@ mod activity;
 mod control;
 mod cursors;
 mod dumps;
+mod early;
 mod guess;
 mod identity;
 mod idle;
@@ -302,9 +303,11 @@ impl Session {
             return Ok(tag);
         }
         self.session_state.draws.get_mut().keep();
-        self.take_snapshot().await?;
+        let statement = (prepared, origin);
+        if let Some(tag) = (self.take_snapshot_for(statement, parameters, lookahead, sink)).await? {
+            return Ok(tag);
+        }
         if self.isolation() == Isolation::ReadCommitted {
-            let statement = (prepared, origin);
             return Box::pin(self.execute_with_restarts(statement, parameters, sink)).await;
         }
         let transaction = self.transaction.as_mut().expect("it has a snapshot");

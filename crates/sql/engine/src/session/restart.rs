@@ -201,7 +201,60 @@ impl Session {
         sink.conclude(outcome).await
     }
 
-    fn running(&mut self) -> &mut Transaction {
+    /// Runs a statement while its snapshot is on its way. `None` if that run has been undone, and the
+    /// statement must be run at the snapshot, which has come.
+    pub(super) async fn run_early(
+        &mut self,
+        (prepared, origin): (&Prepared, Origin<'_>),
+        parameters: &Arc<[Value]>,
+        sink: &mut impl RowSink,
+    ) -> Result<Option<CommandTag>, Failure> {
+        let (unproven, proof) = self.running().run_early();
+        let (start, statement) = (self.mark_start(), self.running().track_statement());
+        let mut sink = Holding { sink, held: None };
+        let run = async {
+            let (plan, parameters) = self.admitted_plan((prepared, origin), parameters).await?;
+            sink.held = Some(Results {
+                names_its_rows: false,
+                if_too_large: IfTooLarge::UndoAndRepeat,
+                ..self.hold_results(&plan, &Rc::default())
+            });
+            let invocation = Invocation {
+                prepared,
+                origin,
+                parameters: &parameters,
+                session_state: &self.session_state,
+            };
+            let txn = self.transaction.as_mut().expect("it has begun");
+            (self
+                .engine
+                .executor()
+                .run(&plan, invocation, txn, &mut sink))
+            .await
+        };
+        let outcome = match run.await {
+            Err(failure) if failure.is_of_an_outage() => return Err(failure),
+            outcome => outcome,
+        };
+        let is_proven = self.running().prove(unproven, proof).await?;
+        self.check_guess()?;
+        let is_whole = sink.held.as_ref().is_some_and(|it| !it.has_dropped_rows);
+        if outcome.is_ok() && is_proven && is_whole && !statement.is_mixed() {
+            self.running().release_savepoint(start.depth);
+            return sink.conclude(outcome).await.map(Some);
+        }
+        if !base::planted!("keep-an-unproven-run") {
+            self.running().roll_back_to(start.depth).await?;
+        }
+        self.running().release_savepoint(start.depth);
+        self.running().forget_tables_after(start.tables_written);
+        self.restore(Undo::RetryStatement(&start.session));
+        // Its plan may have been out of date, and nobody has seen what it read.
+        self.session_state.draft.replace(start.session.into_draft());
+        Ok(None)
+    }
+
+    pub(super) fn running(&mut self) -> &mut Transaction {
         self.transaction.as_mut().expect("it has a snapshot")
     }
 

@@ -57,6 +57,12 @@ pub struct Checkpoint {
     preparations: Preparations,
 }
 
+impl StatementStart {
+    pub fn into_draft(self) -> Draft {
+        self.saved.draft
+    }
+}
+
 impl Checkpoint {
     /// Whether going back to it would leave some statement of the transaction as it was prepared.
     pub fn follows_a_preparation(&self) -> bool {

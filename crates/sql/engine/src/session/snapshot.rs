@@ -32,11 +32,21 @@ impl Session {
             }
             self.adopt(transaction);
         }
+        self.describe_statement();
+        self.check_guess()
+    }
+
+    /// Gives the transaction the session's settings for its next statement.
+    pub(super) fn describe_statement(&mut self) {
         self.session_state.is_in_block = self.state.block == Block::Explicit;
         let transaction = self.transaction.as_mut().expect("it has begun");
         transaction.set_lock_timeout(self.session_state.variables.timeouts().lock);
         let actor = self.session_state.variables.actor();
         transaction.act_for([actor.session.0, actor.current.0]);
+    }
+
+    pub(super) fn check_guess(&mut self) -> Result<(), Failure> {
+        let transaction = self.transaction.as_ref().expect("it has begun");
         self.guess.check_snapshot(transaction)
     }
 
@@ -58,7 +68,7 @@ impl Session {
         .await
     }
 
-    fn adopt(&mut self, mut transaction: Transaction) -> &mut Transaction {
+    pub(super) fn adopt(&mut self, mut transaction: Transaction) -> &mut Transaction {
         transaction.isolate(self.isolation());
         if self.session_state.variables.named_isolation().is_none() {
             transaction.fence_reads();

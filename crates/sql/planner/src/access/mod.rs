@@ -75,6 +75,10 @@ impl Access {
         self.ways.iter().all(|way| self.is_whole(way))
     }
 
+    pub(crate) fn names_one_key(&self) -> bool {
+        self.names_whole_keys() && (0..self.types.len()).all(|it| self.has_one_value(it))
+    }
+
     pub(crate) fn is_whole(&self, way: &Way) -> bool {
         way.fixed.len() == self.types.len() && !way.fixed.contains(&Candidates::Null)
     }

@@ -1,5 +1,8 @@
 //! Chooses how a write is carried out.
 
+use std::sync::Arc;
+
+use base::HashMap;
 use binder::algebra::{Lock, LockStrength, LockTarget, LockWait, Relation};
 use binder::{Choice, Deed, Insertion, WriteKind};
 use catalog::Table;
@@ -9,7 +12,7 @@ use types::{
 
 use super::target::reads;
 use super::{Given, Insert, Keys, Method, Mutate, Overlap, Rewrite, Target, Upsert, Write};
-use crate::expr::{all_of, conjuncts};
+use crate::expr::{all_of, conjuncts, rewrite};
 use crate::{Access, CommandTag, Planned, Planner};
 
 impl Planner {
@@ -168,7 +171,9 @@ impl Planner {
             }),
             padding: table.padding.clone(),
         };
+        let has_one_key = matches!(&keys, Keys::Named(it) if it.names_one_key());
         Ok(Some(Mutate {
+            trimmed: (!has_one_key).then(|| trimmed(mutation.clone()).into()),
             keys,
             guard,
             hoisted,
@@ -213,6 +218,29 @@ impl Planner {
             may_repeat,
         })
     }
+}
+
+/// Renumbers its parameters from 0, and lists their old numbers.
+fn trimmed(mut mutation: Mutation) -> (Arc<Mutation>, Vec<usize>) {
+    let (mut read, mut numbers) = (Vec::new(), HashMap::default());
+    let mut renumber = |expr: &Expr| {
+        let Expr::Parameter(old) = *expr else {
+            return None;
+        };
+        Some(Expr::Parameter(*numbers.entry(old).or_insert_with(|| {
+            read.push(old);
+            read.len() - 1
+        })))
+    };
+    let assignments = match &mut mutation.action {
+        Action::Update { assignments, .. } => &mut assignments[..],
+        Action::Delete => &mut [],
+    };
+    let values = assignments.iter_mut().map(|it| &mut it.value);
+    for expr in values.chain(&mut mutation.filter) {
+        *expr = rewrite(expr, &mut renumber);
+    }
+    (mutation.into(), read)
 }
 
 fn has_subquery(expr: &Expr) -> bool {

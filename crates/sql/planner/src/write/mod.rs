@@ -73,6 +73,9 @@ pub struct Mutate {
     pub mutation: Arc<Mutation>,
     /// The size of the mutation, which travels with every key.
     mutation_bytes: usize,
+    /// The same with only the parameters that it reads, and which those are. Present if it may be sent
+    /// with many keys, since the others may list them all.
+    trimmed: Option<Box<(Arc<Mutation>, Vec<usize>)>>,
 }
 
 pub enum Keys {
@@ -124,9 +127,21 @@ impl Write {
 }
 
 impl Mutate {
-    pub fn add(&self, key: Key, parameters: &Arc<[Value]>, batch: &mut Batch) {
-        let change = Change::Mutate(self.mutation.clone(), parameters.clone());
-        batch.add_heavy(key, change, self.mutation_bytes);
+    /// What is sent with each key.
+    pub fn change(&self, parameters: &Arc<[Value]>) -> Result<Change, types::SqlError> {
+        let (mutation, parameters) = match self.trimmed.as_deref() {
+            Some((mutation, read)) => (
+                mutation,
+                read.iter().map(|it| parameters[*it].clone()).collect(),
+            ),
+            None => (&self.mutation, parameters.clone()),
+        };
+        types::check_sendable(self.mutation_bytes, &parameters)?;
+        Ok(Change::Mutate(mutation.clone(), parameters))
+    }
+
+    pub fn add(&self, key: Key, change: &Change, batch: &mut Batch) {
+        batch.add_heavy(key, change.clone(), self.mutation_bytes);
     }
 
     /// The rows that it may change, if it [searches](Keys::Found) for them.
@@ -137,10 +152,5 @@ impl Mutate {
             Arc::new(RowFilter { padding, condition })
         });
         Search::new((table.id, change.mode()), filter.as_ref(), parameters, true)
-    }
-
-    /// Fails if it is too large to be sent with these parameters.
-    pub fn check_sendable(&self, parameters: &[Value]) -> Result<(), types::SqlError> {
-        types::check_sendable(self.mutation_bytes, parameters)
     }
 }

@@ -31,7 +31,7 @@ pub use fused::fused;
 pub use holders::holders;
 pub use keep_alive::keep_alive;
 pub use prepare::{log_changes, prepare};
-pub use read::read;
+pub use read::{read, read_newest};
 pub use rewind::rewind;
 pub use scan::{MAX_WIDE_PAGES, scan};
 pub use skip::test_locks;

@@ -1,10 +1,10 @@
-//! Reads rows by key, at the caller's snapshot.
+//! Reads rows by key, at the caller's snapshot or as they are now.
 
 use std::rc::Rc;
 
-use base::Key;
 use base::effort::memory::afford;
-use protocol::{Caller, Found, Read, Refusal};
+use base::{Key, Timestamp};
+use protocol::{Caller, Found, Newest, Read, ReadNewest, Refusal};
 use types::SqlError;
 
 use crate::leader::Leader;
@@ -35,6 +35,34 @@ pub async fn read(leader: Rc<Leader>, Read { caller, keys }: Read) -> Result<Vec
     Ok(page)
 }
 
+pub async fn read_newest(
+    leader: Rc<Leader>,
+    ReadNewest { caller, key }: ReadNewest,
+) -> Result<Option<Newest>, Refusal> {
+    let wide_rows = &leader.node.wide_rows;
+    (wide_rows.await_turn(&leader.node.host, std::slice::from_ref(&key))).await;
+    leader.admit(caller).await?;
+    let latest = leader.latest_stored(&key);
+    let find_at = |snapshot| {
+        let reader = Caller { snapshot, ..caller };
+        leader.find_over(latest.clone(), reader, &leader.visibility(reader), &key)
+    };
+    let now = match base::planted!("take-a-recent-row-for-the-newest") {
+        true => caller.snapshot,
+        false => Timestamp(u64::MAX - 1),
+    };
+    // A row that is newer than the caller's snapshot may be of a later schema than its plan.
+    let (Found::Certain(row), Found::Certain(earlier)) = (find_at(now)?, find_at(caller.snapshot)?)
+    else {
+        return Ok(None);
+    };
+    let row_bytes = row.as_ref().map_or(0, |row| row.len());
+    wide_rows.note(&key, row_bytes);
+    afford(row_bytes).map_err(SqlError::from)?;
+    let lease = leader.lease.until();
+    Ok((row == earlier).then_some(Newest { row, lease }))
+}
+
 impl Leader {
     pub fn find(
         &self,
@@ -42,7 +70,17 @@ impl Leader {
         visibility: &Visibility,
         key: &Key,
     ) -> Result<Found, Refusal> {
-        let (latest, locks) = (self.latest_stored(key), self.locks.borrow());
+        self.find_over(self.latest_stored(key), reader, visibility, key)
+    }
+
+    fn find_over(
+        &self,
+        latest: Option<Version>,
+        reader: Caller,
+        visibility: &Visibility,
+        key: &Key,
+    ) -> Result<Found, Refusal> {
+        let locks = self.locks.borrow();
         let locked = locks.get(key).and_then(|lock| lock.as_seen_by(reader));
         let spilled =
             |latest: &Version| visibility.uncommitted(latest.committed, latest.row.as_deref());

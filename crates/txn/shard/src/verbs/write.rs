@@ -71,6 +71,7 @@ pub async fn write_rows(
         progress,
         written,
         has_met_newer,
+        lease: leader.lease.until(),
     };
     if !participant.begin(progress) {
         // The first copy has the same changes, and this one may wait for as long.

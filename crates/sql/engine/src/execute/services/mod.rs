@@ -161,14 +161,16 @@ impl Context<'_> {
         service: Service,
         calls: Vec<Row>,
     ) -> Result<Vec<Value>, Failure> {
-        if self.run.reader.is_speculative() && !self.may_serve_blind(service).await {
+        if self.run.reader.is_early()
+            || self.run.reader.is_speculative() && !self.may_serve_blind(service).await
+        {
             return Err(Failure::needs_snapshot());
         }
         let for_all = |value: Value| Ok(vec![value; calls.len()]);
         match service {
             Service::Snapshot => for_all(bigint(self.run.reader.export_snapshot())),
             Service::SnapshotName => for_all(self.run.reader.export_snapshot().to_string().into()),
-            Service::TransactionId => for_all(bigint(self.run.reader.txn().0)),
+            Service::TransactionId => for_all(bigint(self.txn().await.serial())),
             Service::SequenceRow => self.sequence_rows(&calls).await,
             Service::Statistics(it) => Box::pin(self.statistics(it, &calls)).await,
             Service::CheckIndex => self.check_indexes(&calls).await,

@@ -4,7 +4,7 @@ use std::mem;
 
 use base::Key;
 use bytes::Bytes;
-use coordinator::{Blind, Written};
+use coordinator::{Blind, Change, Written};
 use planner::{Batch, Keys, Mutate, MutateEach, Node, Rewrite};
 use types::{Echo, SqlError, Value, key};
 
@@ -28,7 +28,7 @@ impl<S: RowSink> Writer<'_, '_, S> {
             true => parameters.clone(),
             false => Box::pin(self.cx.bind(&mutate.hoisted, parameters)).await?,
         };
-        mutate.check_sendable(&parameters)?;
+        let change = mutate.change(&parameters)?;
         let mut batch = Batch::default();
         match &mutate.keys {
             Keys::Named(access) => {
@@ -36,14 +36,14 @@ impl<S: RowSink> Writer<'_, '_, S> {
                     if self.write.overlap.is_written && self.cx.has_touched(&key) {
                         continue;
                     }
-                    mutate.add(key, &parameters, &mut batch);
+                    mutate.add(key, &change, &mut batch);
                     if self.is_enough(mutate, &batch) {
                         Box::pin(self.apply(mutate, &parameters, mem::take(&mut batch))).await?;
                     }
                 }
             }
             Keys::Found(search) => {
-                batch = Box::pin(self.mutate_found(mutate, search, &parameters)).await?;
+                batch = Box::pin(self.mutate_found((mutate, &change), search, &parameters)).await?;
             }
         }
         self.apply(mutate, &parameters, batch).await
@@ -69,7 +69,7 @@ impl<S: RowSink> Writer<'_, '_, S> {
     /// Changes rows behind where the search has got to, and returns the last batch unsent.
     async fn mutate_found(
         &mut self,
-        mutate: &Mutate,
+        (mutate, change): (&Mutate, &Change),
         search: &Node,
         parameters: &Parameters,
     ) -> Result<Batch, Failure> {
@@ -78,11 +78,7 @@ impl<S: RowSink> Writer<'_, '_, S> {
         let (mut found, mut batch) = (Stream::open(search, self.parameters), Batch::default());
         while let Some(rows) = found.next(self.cx).await? {
             for values in rows {
-                mutate.add(
-                    key::encode(self.table().id, &values),
-                    parameters,
-                    &mut batch,
-                );
+                mutate.add(key::encode(self.table().id, &values), change, &mut batch);
                 if self.is_enough(mutate, &batch) {
                     (self.apply(mutate, parameters, mem::take(&mut batch))).await?;
                 }

@@ -130,7 +130,9 @@ impl<F: FnMut(Step, State)> Stepper<'_, F> {
             Request::Commit => self.decide(client, reply),
             // A copy of any other changes nothing, or only leaves a gap.
             _ if reply == 0 => {}
-            Request::Snapshot | Request::Proof => self.stamp(client, request, reply),
+            Request::Snapshot | Request::Proof | Request::Backdate => {
+                self.stamp(client, request, reply)
+            }
             Request::Read(shard) | Request::Peek(shard) => self.read(client, request, shard, reply),
             Request::Draw => self.draw(client, reply),
             Request::Show => {}

@@ -41,6 +41,8 @@ pub enum Request {
     Prepare(usize),
     /// `Add` and `Prepare` in one message.
     Fused(usize),
+    /// Takes a timestamp, to which the locks of all later `Fused` requests are backdated.
+    Backdate,
     Watch(usize),
     Draw,
     Commit,
@@ -84,6 +86,9 @@ pub enum Fault {
     SkipTheLeaseProof,
     PeekPastAPreparedRow,
     TakeTheProofForASnapshot,
+    BackdateOverACommit,
+    BackdateOverARelease,
+    ForgetAnEarlierLeadersReleases,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -125,6 +130,9 @@ pub enum Step {
         aborted: bool,
     },
     DropLock {
+        shard: usize,
+    },
+    DateReleases {
         shard: usize,
     },
     DropWatches {
@@ -278,7 +286,14 @@ fn find(client: &mut Client, row: &Row, first_leader: u8) {
 }
 
 fn show_number(state: &mut State, client: usize) {
-    let number = state.clients[client].number;
+    let (number, lock) = (state.clients[client].number, state.shards[0].leader.lock);
+    if lock.holder == bit(client) && lock.is_named && state.truth[client] == 0 {
+        state.barrier[client] = if is_commit(state.truth[1 - client]) {
+            0
+        } else {
+            number
+        };
+    }
     if number != 0 {
         state.numbers_shown |= bit(client);
         if state.numbers_shown == 0b11 && state.clients[1 - client].number == number {

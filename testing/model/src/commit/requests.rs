@@ -19,7 +19,9 @@ impl<F: FnMut(Step, State)> Stepper<'_, F> {
 
     pub(super) fn stamp(&mut self, client: usize, request: Request, reply: u8) {
         let me = &self.state.clients[client];
-        let is_seconded = me.is_seconded || self.planted(Fault::TrustAnUnsecondedPrimary);
+        let is_seconded = me.is_seconded
+            || request == Request::Backdate
+            || self.planted(Fault::TrustAnUnsecondedPrimary);
         for at in places(self.state.has_failed_over && is_seconded) {
             let primary = if at == At::Current {
                 &self.state.primary
@@ -44,6 +46,7 @@ impl<F: FnMut(Step, State)> Stepper<'_, F> {
                     (me.answered, me.is_seconded) = (me.answered | reply, false);
                     match request {
                         Request::Proof => me.proof = stamp,
+                        Request::Backdate => me.since = stamp,
                         _ => (me.snapshot, me.epoch, me.must_follow) = (stamp, primary.epoch, 0),
                     }
                 },
@@ -251,6 +254,14 @@ impl<F: FnMut(Step, State)> Stepper<'_, F> {
         }
     }
 
+    fn may_backdate(&self, client: usize, shard: usize) -> bool {
+        let since = self.state.clients[client].since;
+        let Leader { row, released, .. } = self.state.shards[shard].leader;
+        since == 0
+            || (row.last_commit() <= since || self.planted(Fault::BackdateOverACommit))
+                && (released <= since || self.planted(Fault::BackdateOverARelease))
+    }
+
     /// A holder may write again after it has prepared, and must then prepare again.
     pub(super) fn prepare(
         &mut self,
@@ -270,6 +281,7 @@ impl<F: FnMut(Step, State)> Stepper<'_, F> {
         } = it.leader;
         let is_new = arrived & writer == 0 || self.planted(Fault::AdmitAFusedWriteTwice);
         let is_fused = request == Request::Fused(shard);
+        let is_new = is_new && self.may_backdate(client, shard);
         if is_fused && is_new && lock.holder == 0 && it.tail[4].writer == 0 {
             lock = Lock {
                 holder: writer,

@@ -47,6 +47,9 @@ const LEDGER: Program = &[
     &[Prepare(0), Fused(1)],
     &[Commit],
 ];
+const BACKDATED: Program = &[&[Backdate], &[Draw, Proof], &[Fused(0)], &[Commit]];
+/// Is shown a number while it holds row 0, and then rolls back.
+const BARRIER: Program = &[&[Add(0)], &[Draw, Proof], &[Proof, Show]];
 const SERIAL_INSERT: Program = &[
     &[Draw, Proof],
     &[Add(1), Proof, Show],
@@ -61,6 +64,7 @@ const POINT_READ: Program = &[&[Peek(0), Proof, Show]];
 // Programs that break a rule.
 const BRINGS_ITS_STAMP: Program = &[&[Fused(0)], &[Snapshot], &[Commit]];
 const DRAWS_FIRST: Program = &[&[Draw, Proof], &[Fused(0)], &[Commit]];
+const BACKDATES_BESIDE_THE_DRAW: Program = &[&[Backdate, Draw, Proof], &[Fused(0)], &[Commit]];
 const PROVES_BESIDE_THE_DRAW: Program = &[&[Draw, Proof, Show], &[Fused(1)], &[Commit]];
 const PREPARES_ONLY_EARLY: Program = &[&[Add(0)], &[Prepare(0)], &[Add(0)], &[Commit]];
 
@@ -101,6 +105,8 @@ pub fn small() -> Vec<(String, Scenario)> {
         ("two-transfers", stormy([WHOLE, WHOLE, NOBODY, NOBODY])),
         ("two-writers-and-a-reader", stormy([ONE_ROW, ONE_ROW, READ_ROW, NOBODY])),
         ("a-watch-and-a-writer", Scenario { oracle_fails: false, ..stormy([SKEW_0, ONE_ROW, NOBODY, NOBODY]) }),
+        ("backdated-locks", Scenario { alters: true, ..calm([BACKDATED, BACKDATED, NOBODY, NOBODY]) }),
+        ("a-backdated-lock-and-a-rollback", Scenario { fragile: 0b01, ..calm([BACKDATED, BARRIER, NOBODY, NOBODY]) }),
         ("a-new-schema", Scenario { alters: true, ..calm([LEDGER, ONE_ROW, NOBODY, NOBODY]) }),
     ])
 }
@@ -118,6 +124,9 @@ pub fn large() -> Vec<(String, Scenario)> {
         ("watch-and-early-prepare", stormy([SKEW_0, PREPARES_EARLY, NOBODY, NOBODY])),
         ("ledger-rows-leader", sequences(0b01, [LEDGER, LEDGER, NOBODY, NOBODY])),
         ("ledger-sequences-leader", sequences(0b10, [LEDGER, LEDGER, NOBODY, NOBODY])),
+        ("backdated-rows-leader", sequences(0b01, [BACKDATED, LEDGER, NOBODY, NOBODY])),
+        ("backdated-sequences-leader", sequences(0b10, [BACKDATED, BACKDATED, NOBODY, NOBODY])),
+        ("backdated-and-serializable", stormy([BACKDATED, SKEW_0, READ_ROW, NOBODY])),
         ("serial-insert", sequences(0b10, [SERIAL_INSERT, LEDGER, NOBODY, NOBODY])),
         ("three-shards", Scenario { shards: 3, fragile: 0b010, ..stormy([WHOLE, WHOLE_1_2, AUDIT_3, NOBODY]) }),
         ("prepares-early", stormy([PREPARES_EARLY, WHOLE, AUDIT, NOBODY])),
@@ -160,9 +169,14 @@ pub fn faulty() -> Vec<(String, Scenario)> {
             all.push((format!("{fault:?}"), Scenario { fault, ..scenario }));
         }
     }
+    let barrier = calm([BACKDATED, BARRIER, NOBODY, NOBODY]);
     let twice = |program| [program, program, NOBODY, NOBODY];
     all.extend(named([
         ("DrawPastTheLease", Scenario { fragile: 0b10, fault: SkipTheLeaseProof, ..calm(twice(LEDGER)) }),
+        ("BackdateOverACommit", Scenario { fault: BackdateOverACommit, ..calm(twice(BACKDATED)) }),
+        ("BackdateOverARelease", Scenario { fault: BackdateOverARelease, ..barrier }),
+        ("ForgetAnEarlierLeadersReleases", Scenario { fault: ForgetAnEarlierLeadersReleases, fragile: 0b01, ..barrier }),
+        ("BackdateBesideTheDraw", calm(twice(BACKDATES_BESIDE_THE_DRAW))),
         ("DrawBeforeTheLock", calm(twice(DRAWS_FIRST))),
         ("ProveTheEpochBesideTheDraw", Scenario { programs: twice(PROVES_BESIDE_THE_DRAW), ..ledgers }),
         ("CommitOnAnEarlierPrepare", calm([PREPARES_ONLY_EARLY, NOBODY, NOBODY, NOBODY])),

@@ -14,8 +14,15 @@ impl<F: FnMut(Step, State)> Stepper<'_, F> {
             });
         }
         if it.leader.lock.holder != 0 && it.leader.row.prepared_by == 0 {
+            let released = self.undated();
             self.step(Step::DropLock { shard }, |it| {
-                it.shards[shard].leader.lock = Lock::default()
+                let leader = &mut it.shards[shard].leader;
+                (leader.lock, leader.released) = (Lock::default(), released);
+            });
+        }
+        if it.leader.released == OPEN {
+            self.step(Step::DateReleases { shard }, |it| {
+                it.shards[shard].leader.released = it.primary.issue()
             });
         }
         if it.leader.watches != 0 && self.planted(Fault::SweepAWatch) {
@@ -48,6 +55,12 @@ impl<F: FnMut(Step, State)> Stepper<'_, F> {
         if !it.has_changed && self.scenario.fragile & bit(shard) != 0 {
             self.change_leader(shard);
         }
+    }
+
+    /// What a leader notes of a release. That is nothing unless some writer backdates.
+    fn undated(&self) -> Ts {
+        let mut rounds = self.scenario.programs.iter().copied().flatten();
+        OPEN * Ts::from(rounds.any(|it| it.contains(&Request::Backdate)))
     }
 
     /// The lock goes as the finish is proposed, before it is logged.
@@ -88,6 +101,10 @@ impl<F: FnMut(Step, State)> Stepper<'_, F> {
     }
 
     pub(super) fn change_leader(&mut self, shard: usize) {
+        let released = match self.planted(Fault::ForgetAnEarlierLeadersReleases) {
+            true => 0,
+            false => self.undated(),
+        };
         self.step(Step::Depose { shard }, |it| {
             let it = &mut it.shards[shard];
             let Leader {
@@ -109,6 +126,7 @@ impl<F: FnMut(Step, State)> Stepper<'_, F> {
                 },
                 arrived,
                 watches: 0,
+                released,
                 // It skips what the old leader had in reserve.
                 counters: counters.map(|it| it + WRITERS as u8),
             };
@@ -121,7 +139,7 @@ impl<F: FnMut(Step, State)> Stepper<'_, F> {
         if self.state.shards[shard].tail[0].writer == 0 {
             self.step(Step::HandOver { shard }, |it| {
                 let it = &mut it.shards[shard];
-                it.has_changed = true;
+                (it.has_changed, it.leader.released) = (true, released);
                 it.is_outlasting = std::mem::take(&mut it.leader.watches) != 0 && keeps_deadlines;
             });
         }

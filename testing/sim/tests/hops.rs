@@ -10,9 +10,10 @@ use simhost::{Conditions, Sim};
 
 const HOP: Duration = Duration::from_millis(4);
 const RUNS: i64 = 9;
-const SCHEMA: [&str; 4] = [
+const SCHEMA: [&str; 5] = [
     include_str!("../../../bench/quillpay/schema.sql"),
     include_str!("../../../bench/quillpay/ledger.sql"),
+    include_str!("../../../bench/quillpay/wallet.sql"),
     "INSERT INTO accounts SELECT generate_series(1, 1000), 1000000",
     WALLETS,
 ];
@@ -71,7 +72,7 @@ enum Pace {
 }
 
 /// Each form, with its hops.
-const TABLE: [(&str, &[&str], Pace, u32); 13] = [
+const TABLE: [(&str, &[&str], Pace, u32); 12] = [
     ("point read", &[READ], Pace::Whole, 4),
     ("one update", &[DEBIT], Pace::Whole, 9),
     (
@@ -82,12 +83,6 @@ const TABLE: [(&str, &[&str], Pace, u32); 13] = [
     ),
     ("guarded", &GUARDED, Pace::Whole, 9),
     ("idempotent", &[IDEMPOTENT], Pace::Whole, 9),
-    (
-        "ledger",
-        &[BEGIN, DEBIT, CREDIT, RECORD, ENTRIES, COMMIT],
-        Pace::Whole,
-        23,
-    ),
     (
         "interactive",
         &[BEGIN, DEBIT, CREDIT, RECORD, COMMIT],
@@ -171,13 +166,18 @@ async fn start(sim: &Sim) -> Cluster {
 
 /// The least of several runs. The first also makes the plans, and others may renew a lease.
 fn hops(statements: &[&str], pace: Pace, protocol: Protocol) -> u32 {
+    hops_after(20 * HOP, statements, pace, protocol)
+}
+
+/// The same, if the coordinator has had nothing to do for as long as `pause`.
+fn hops_after(pause: Duration, statements: &[&str], pace: Pace, protocol: Protocol) -> u32 {
     let sim = Sim::new(0);
     sim.run(async {
         let mut client = start(&sim).await.connect(0).await.unwrap();
         let mut counts = Vec::new();
         for id in 1..=RUNS {
             let requests = statements.iter().map(|it| request(it, [id, 500 + id, id]));
-            sim.sleep(20 * HOP).await;
+            sim.sleep(pause).await;
             let began = sim.now();
             run(&mut client, &Vec::from_iter(requests), pace, protocol).await;
             counts.push((sim.now() - began).div_duration_f64(HOP) as u32);
@@ -350,4 +350,45 @@ fn other_schemas_and_other_wordings_take_no_more() {
             assert_eq!(found, plain, "{statements:?}, {protocol:?}");
         }
     }
+}
+
+const POSTINGS: &str = "INSERT INTO postings (transfer, account, currency, amount) \
+                        VALUES ($3, $1, 'EUR', -5), ($3, $2, 'EUR', 5) RETURNING id";
+const OUTBOX: &str = "INSERT INTO outbox (payload) VALUES (jsonb_build_object('id', $3::bigint))";
+const PAYER_ENTRY: &str = "INSERT INTO entries VALUES (DEFAULT, $3, $1, -5) RETURNING *";
+const PAYEE_ENTRY: &str = "INSERT INTO entries VALUES (nextval('entries_id_seq'), $3, $2, 5)";
+
+/// Whole transfers that draw from sequences.
+const NUMBERED: [&[&str]; 6] = [
+    &[DEBIT, CREDIT, RECORD, ENTRIES],
+    &[DEBIT, CREDIT, RECORD, POSTINGS, OUTBOX],
+    &[OUTBOX, RECORD, POSTINGS, ENTRIES, DEBIT, CREDIT],
+    &[RECORD, DEBIT, PAYER_ENTRY, CREDIT, PAYEE_ENTRY, OUTBOX],
+    &[GUARDED[1], GUARDED[2], GUARDED[3], POSTINGS, OUTBOX],
+    &[
+        IDEMPOTENT,
+        "WITH e AS (INSERT INTO entries VALUES (DEFAULT, $3, $1, -5) RETURNING id) \
+         INSERT INTO outbox (payload) SELECT to_jsonb(id + currval('entries_id_seq')) FROM e",
+    ],
+];
+
+#[test]
+fn numbers_cost_one_round_trip_at_any_level_and_in_any_order() {
+    let levels = ["READ COMMITTED", "REPEATABLE READ", "SERIALIZABLE"];
+    let begins = levels.map(|level| format!("BEGIN ISOLATION LEVEL {level}"));
+    let protocols = [Protocol::Prepared, Protocol::Extended, Protocol::Simple];
+    for (turn, begin) in begins.iter().map(|it| &**it).chain([BEGIN]).enumerate() {
+        for (body, &protocol) in NUMBERED.iter().zip(protocols.iter().cycle().skip(turn)) {
+            let statements = [&[begin], *body, &[COMMIT]].concat();
+            let found = hops(&statements, Pace::Whole, protocol);
+            assert_eq!(found, 11, "{statements:?}, {protocol:?}");
+        }
+    }
+}
+
+#[test]
+fn an_idle_coordinator_first_asks_for_a_timestamp_to_backdate_to() {
+    let statements = [&[BEGIN], NUMBERED[1], &[COMMIT]].concat();
+    let found = hops_after(70 * HOP, &statements, Pace::Whole, Protocol::Prepared);
+    assert!(found <= 13, "{found}");
 }

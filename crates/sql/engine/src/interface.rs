@@ -59,6 +59,7 @@ pub struct SessionState {
     pub(crate) is_in_block: bool,
     pub(crate) sequences: RefCell<Rc<Sequences>>,
     pub(crate) draws: RefCell<Draws>,
+    pub(crate) blind_draws: RefCell<crate::execute::BlindDraws>,
     /// Is set whenever a statement asks for a time later than its transaction's start.
     pub(crate) has_read_clock: Cell<bool>,
     pub(crate) deferred: RefCell<Deferred>,

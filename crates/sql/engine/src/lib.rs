@@ -25,6 +25,7 @@ mod effects;
 mod engine;
 mod execute;
 mod failure;
+mod forecast;
 pub mod fuzz;
 mod interface;
 mod lift;

@@ -1,8 +1,11 @@
 //! Decides whether a transaction is worth trying blind, by how such tries have gone before.
 
 use std::cell::Cell;
+use std::rc::Rc;
 
 use coordinator::Upserts;
+
+use crate::forecast::Forecast;
 
 /// How well the blind transactions that begin with one statement have predicted their answers. A
 /// wrong prediction costs a round of the log, so one that is mostly wrong is seldom tried.
@@ -11,6 +14,7 @@ pub struct TrackRecord {
     doubt: Cell<u8>,
     /// Each miss tries the other outcome, so that the commoner one is mostly expected.
     upserts: Cell<Upserts>,
+    pub forecast: Rc<Forecast>,
 }
 
 impl TrackRecord {

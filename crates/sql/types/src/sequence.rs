@@ -102,6 +102,17 @@ impl Run {
         self.left
     }
 
+    /// Takes out its first `count` numbers, or as many as it has.
+    pub fn split_off(&mut self, count: u64) -> Self {
+        let first = Self {
+            left: count.min(self.left),
+            ..*self
+        };
+        let span = self.increment.wrapping_mul(first.left.cast_signed());
+        (self.next, self.left) = (self.next.wrapping_add(span), self.left - first.left);
+        first
+    }
+
     /// Whether these are the very next numbers after `earlier`.
     pub fn follows(self, earlier: Self) -> bool {
         earlier.end() == Position::After(self.next.wrapping_sub(self.increment))

@@ -13,6 +13,7 @@ use base::waiting::Observer;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::blind::Committer;
+use crate::draw_queue::DrawQueue;
 use crate::gathering::Gathering;
 use crate::{Blind, BlindCommit, BlindError, Coordinator, Timeouts};
 
@@ -42,13 +43,14 @@ impl Queued {
 
 /// It holds at most one transaction for each client.
 #[derive(Clone)]
-pub struct CommitQueue(mpsc::UnboundedSender<(Vec<Job>, WayBack)>);
+pub struct CommitQueue(mpsc::UnboundedSender<(Vec<Job>, WayBack)>, DrawQueue);
 
 impl Coordinator {
     /// Starts committing, on this thread, whatever is put in the commit queue.
     pub fn open_commit_queue(&self) -> CommitQueue {
         let (sender, mut handed_in) = mpsc::unbounded_channel();
-        let (commit_queue, committer) = (CommitQueue(sender), Committer::start(self));
+        let commit_queue = CommitQueue(sender, self.draw_queue());
+        let committer = Committer::start(self);
         let (host, mut threads) = (self.0.host.clone(), Vec::<(WayBack, _)>::new());
         self.0.host.spawn(async move {
             while let Some((jobs, way_back)) = handed_in.recv().await {
@@ -73,6 +75,7 @@ impl Coordinator {
 
     /// From now on, hands this thread's blind transactions to `commit_queue`.
     pub fn use_commit_queue(&self, commit_queue: CommitQueue) {
+        self.0.draw_queue.replace(Some(commit_queue.1.clone()));
         let (way_back, mut came_back): (WayBack, _) = mpsc::unbounded_channel();
         let hand_in = move |jobs| drop(commit_queue.0.send((jobs, way_back.clone())));
         (self.0.jobs).replace(Some(Gathering::start(&self.0.host, hand_in)));

@@ -12,6 +12,7 @@ use tokio::sync::oneshot;
 
 use crate::acks::Acks;
 use crate::commit_queue::Job;
+use crate::draw_queue::DrawQueue;
 use crate::epochs::Plans;
 use crate::gathering::Gathering;
 use crate::holds::Holds;
@@ -36,6 +37,7 @@ pub struct Shared {
     pub plans: SharedCell<Option<Weak<dyn Plans>>>,
     /// The blind transactions that are about to go to this thread's commit queue.
     pub jobs: SharedCell<Option<Rc<Gathering<Job>>>>,
+    pub(crate) draw_queue: SharedCell<Option<DrawQueue>>,
     /// The slots in which each running transaction may hold locks or watches.
     pub writers: SharedCell<HashMap<TxnId, Vec<SlotRange>>>,
     pub(crate) acks: SharedCell<Acks>,
@@ -51,6 +53,7 @@ impl Coordinator {
             holds: Rc::default(),
             plans: SharedCell::default(),
             jobs: SharedCell::default(),
+            draw_queue: SharedCell::default(),
             writers: SharedCell::default(),
             acks: SharedCell::default(),
         });

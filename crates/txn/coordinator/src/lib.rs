@@ -23,6 +23,7 @@ mod column_read_set;
 mod commit;
 mod commit_queue;
 mod coordinator;
+mod draw_queue;
 mod early;
 mod ending;
 mod epochs;
@@ -57,6 +58,7 @@ pub use blind::{Blind, BlindCommit, BlindError, Timeouts, Upserts};
 pub use cancel::CancelFlag;
 pub use commit_queue::CommitQueue;
 pub use coordinator::Coordinator;
+pub use draw_queue::{Dating, Drawn, Share, Wants};
 pub use early::{EarlyRow, Unproven};
 pub use epochs::Plans;
 pub use error::{Interruption, TxnError};
@@ -66,7 +68,7 @@ pub use local_locks::{Attend, Attendance, Inquiry, LocalLocks, Users, serve_lock
 pub use oracle::CatalogEpoch;
 pub use protocol::gc::table_tombstone;
 pub use protocol::{
-    Aim, Availability, Change, IfHeld, Lock, Mode, RowFilter, Search, WriteBasis, Written,
+    Aim, Availability, Change, IfHeld, Lock, Mode, Receipt, RowFilter, Search, WriteBasis, Written,
     move_marker,
 };
 pub use reader::Reader;

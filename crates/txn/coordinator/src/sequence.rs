@@ -2,31 +2,19 @@
 
 use base::{Key, Timestamp};
 use oracle::Stamp;
-use protocol::{Advance, Advanced, Motion};
-use types::sequence::{Position, Progression, Run};
+use protocol::{Advance, Advanced, Motion, Receipt};
+use types::sequence::{Position, Progression};
 
 use crate::{Coordinator, TxnError};
 
 /// A sequence: where its position is kept, and how that moves.
-#[derive(Clone)]
+#[derive(Clone, PartialEq, Eq)]
 pub struct Counter {
     pub key: Key,
     pub progression: Progression,
 }
 
 impl Coordinator {
-    /// At least one and at most `wanted` of its next numbers, or `None` if it has none left. They
-    /// come after all that were drawn before this call, on any coordinator.
-    pub async fn draw(&self, counter: Counter, wanted: u64) -> Result<Option<Run>, TxnError> {
-        if let Some(recent) = self.0.oracle.spare()
-            && let Some(drawn) = self.draw_on_a_lease(&counter, wanted, recent).await?
-        {
-            return Ok(drawn.run);
-        }
-        let drawn = self.advance(&counter, Motion::Draw(wanted), None).await?;
-        Ok(drawn.run)
-    }
-
     pub async fn position_of(&self, counter: Counter) -> Result<Position, TxnError> {
         Ok(self
             .advance(&counter, Motion::LockIncarnation, None)
@@ -40,6 +28,28 @@ impl Coordinator {
         self.advance(&counter, motion, None).await?;
         // One that is too old is taken for a late copy, and moves nothing.
         self.0.check_generation(now.generation)
+    }
+
+    /// Takes it back over numbers that nobody has been shown, unless another has seen it since.
+    pub async fn give_back(&self, counter: &Counter, receipt: Receipt) -> Result<(), TxnError> {
+        let (motion, recent) = (Motion::GiveBack(receipt), Some(Timestamp::ZERO));
+        self.advance(counter, motion, recent).await.map(drop)
+    }
+
+    /// Its next numbers, as many as `wanted` if no limit comes first. They come after all that were
+    /// drawn before this call, on any coordinator.
+    pub(crate) async fn draw_at_once(
+        &self,
+        counter: &Counter,
+        wanted: u64,
+        recent: Option<Stamp>,
+    ) -> Result<Advanced, TxnError> {
+        if let Some(recent) = recent
+            && let Some(drawn) = self.draw_on_a_lease(counter, wanted, recent).await?
+        {
+            return Ok(drawn);
+        }
+        self.advance(counter, Motion::Draw(wanted), None).await
     }
 
     /// Draws in one round trip. `None` if the leader that answered may have been deposed.

@@ -43,6 +43,17 @@ pub struct Fused<Changes = Vec<(Key, Change)>> {
     /// Its start is also its ticket.
     pub txn: TxnId,
     pub changes: Changes,
+    pub backdated: Option<Backdated>,
+}
+
+/// Says that some locks must count as held since before their transaction drew its numbers. They are
+/// refused if anyone whom they would have kept out may have had the row since then.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Backdated {
+    /// A timestamp that was issued before the first draw.
+    pub since: Timestamp,
+    /// How many of the changes this concerns, from the first.
+    pub count: usize,
 }
 
 impl Verb for Fused {

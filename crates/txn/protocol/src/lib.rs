@@ -21,14 +21,16 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use types::{ColumnSet, Increment, Selected, SqlError, SqlState};
 
-pub use self::commit::{Finish, Fused, Outcome, Prepare, Prepared, RenewWatch, Watch, Watched};
+pub use self::commit::{
+    Backdated, Finish, Fused, Outcome, Prepare, Prepared, RenewWatch, Watch, Watched,
+};
 pub use self::lane::{BulkLane, Room};
 pub use self::packed::PackedSelection;
 pub use self::precedence::{
     Allot, Availability, PRECEDENCE_LIFE, Precede, RowFilter, Search, TestLocks,
 };
 pub use self::router::Router;
-pub use self::sequence::{Advance, Advanced, Motion};
+pub use self::sequence::{Advance, Advanced, Motion, Receipt};
 pub use self::write::{
     Aim, Attest, Change, IfHeld, Lock, Mode, OnConflict, Principals, ReadViews, Rewind, Savepoint,
     Savepoints, Write, WriteBasis, Written, Wrote, are_bulky, move_marker, replacement_marker,
@@ -133,7 +135,8 @@ pub enum Refusal {
     /// Another holds the row, and the lock said [`IfHeld::Fail`].
     Held(Key),
     LockTimeout(Key),
-    /// A [`Fused`] request would have had to wait for a lock, or a blind transaction to spill.
+    /// A [`Fused`] request would have had to wait for a lock, or cannot have it [`Backdated`]; or a blind
+    /// transaction would have had to spill.
     Busy,
     /// A blind write found no row to change, or found one where it would insert unless there was.
     /// Only a snapshot can vouch for that.

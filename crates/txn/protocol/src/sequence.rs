@@ -28,6 +28,30 @@ pub struct Advanced {
     pub lease: Timestamp,
     /// Who answered. The answer also stands if the same leader gives a later one that does.
     pub leader: (ShardId, Term),
+    pub receipt: Receipt,
+}
+
+/// Lets some consecutive draws be undone, so long as no other request has seen the sequence since.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Receipt {
+    /// Where the sequence stood before them.
+    pub before: Position,
+    /// The numbers that the leader gave to the first and the last of their requests.
+    pub requests: (u64, u64),
+}
+
+impl Receipt {
+    /// For these draws and then those of `later`, as far back as they can be undone.
+    #[must_use]
+    pub fn then(self, later: Self) -> Self {
+        match self.requests.1.wrapping_add(1) == later.requests.0 {
+            true => Self {
+                before: self.before,
+                requests: (self.requests.0, later.requests.1),
+            },
+            false => later,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -37,6 +61,8 @@ pub enum Motion {
     Draw(u64),
     /// With a fresh timestamp, so that a late copy does not take the sequence back again.
     Jump(Position, Timestamp),
+    /// Back over numbers that nobody has been shown.
+    GiveBack(Receipt),
 }
 
 impl Verb for Advance {

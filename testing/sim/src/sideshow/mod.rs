@@ -13,6 +13,7 @@ mod locked_audits;
 mod locks;
 mod migrations;
 mod payments;
+mod postings;
 mod savepoints;
 mod sizes;
 mod troupe;
@@ -48,6 +49,7 @@ pub const BILLS: &[Bill] = &[
     migrations::MIGRATIONS,
     locked_audits::LOCKED_AUDITS,
     default_level::DEFAULT_LEVEL,
+    postings::POSTINGS,
 ];
 
 /// How a sideshow is named and made.

@@ -6,6 +6,7 @@
 
 mod additions;
 mod advisory;
+mod backdating;
 mod blind;
 mod commits;
 mod containment;

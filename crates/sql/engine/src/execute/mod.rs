@@ -27,7 +27,7 @@ use types::SqlError;
 pub use attempt::Attempt;
 pub use context::{Context, Parameters, Row, Run};
 pub use cursor::{Held, Reading};
-pub use services::{Draws, Sequences, Services};
+pub use services::{BlindDraws, Draws, Sequences, Services};
 pub use stream::Stream;
 pub use watch::{SavepointNumber, Watches};
 pub use write::{Deferred, LateRows, Loader};

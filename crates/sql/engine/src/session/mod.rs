@@ -119,6 +119,7 @@ impl Session {
             attempt: Default::default(),
             sequences: Default::default(),
             draws: Default::default(),
+            blind_draws: Default::default(),
             has_read_clock: Default::default(),
             deferred: Default::default(),
             is_in_block: false,

@@ -171,6 +171,7 @@ impl SessionState {
             variables,
             sequences,
             draws,
+            blind_draws,
             deferred,
             draft,
             watches,
@@ -227,6 +228,7 @@ impl SessionState {
             Undo::Rollback => {
                 variables.roll_back();
                 draws.take();
+                blind_draws.take();
             }
         }
     }

@@ -8,13 +8,16 @@
 use std::collections::VecDeque;
 use std::mem;
 use std::rc::Rc;
+use std::time::Duration;
 
 use base::Timestamp;
 use bytes::Bytes;
 use coordinator::{Blind, BlindError, CatalogEpoch, Timeouts, Transaction, TxnError};
+use futures_lite::future::zip;
 use parser::ast::IsolationLevel;
 use planner::Plan;
 
+use crate::forecast::Forecast;
 use crate::track_record::TrackRecord;
 use crate::{CommandTag, Engine, Failure, Invocation, Prepared, RowSink, SessionState};
 
@@ -22,6 +25,10 @@ use crate::{CommandTag, Engine, Failure, Invocation, Prepared, RowSink, SessionS
 /// it needs its rows to itself, which holds up all additions to them, so that more time
 /// out. But only in that way does it keep its place in a queue for as long as it takes.
 const MAX_BLIND_RETRIES: u32 = 3;
+/// How often one is tried blind again whose locks could not be backdated.
+const MAX_BACKDATING_RETRIES: u32 = 2;
+/// The longest that it waits before such a try.
+const MAX_PAUSE: Duration = Duration::from_millis(100);
 
 /// How the present transaction is being run.
 #[derive(Default)]
@@ -29,7 +36,7 @@ pub enum SpeculationState {
     /// No statement has touched data yet.
     #[default]
     Open,
-    /// The same, but it has timed out this many times.
+    /// The same, but it has been tried blind this many times.
     Reopened(u32),
     Speculating(Box<Speculation>),
     /// The bet is lost, and this is what to do after rewinding.
@@ -42,8 +49,8 @@ pub enum SpeculationState {
 pub struct Speculation {
     transaction: Transaction,
     answers: Vec<Answer>,
-    /// How many times it has timed out before.
-    times_timed_out: u32,
+    /// How many times it has been tried blind before.
+    retries: u32,
     /// That of its first statement.
     track_record: Rc<TrackRecord>,
 }
@@ -59,6 +66,11 @@ struct Answer {
 impl SpeculationState {
     pub fn is_provisional(&self) -> bool {
         matches!(self, Self::Speculating(_) | Self::Lost(_))
+    }
+
+    /// Whether it has answered a statement on a bet that still stands.
+    fn is_under_way(&self) -> bool {
+        matches!(self, Self::Speculating(it) if !it.answers.is_empty())
     }
 
     /// The epoch that the gathered changes were planned for, which their commit will confirm.
@@ -79,9 +91,9 @@ impl SpeculationState {
 
     /// Makes the bet, if this is the transaction's first statement and it can be run blind.
     pub fn consider(&mut self, engine: &Engine, prepared: &Prepared, session_state: &SessionState) {
-        let times_timed_out = match *self {
+        let retries = match *self {
             Self::Open => 0,
-            Self::Reopened(times_timed_out) => times_timed_out,
+            Self::Reopened(retries) => retries,
             _ => return,
         };
         let coordinator = engine.coordinator();
@@ -94,7 +106,7 @@ impl SpeculationState {
             *self = Self::Speculating(Box::new(Speculation {
                 transaction: coordinator.speculate(prepared.track_record.upserts()),
                 answers: Vec::with_capacity(4),
-                times_timed_out,
+                retries,
                 track_record: prepared.track_record.clone(),
             }));
         }
@@ -107,6 +119,9 @@ impl SpeculationState {
         invocation: Invocation<'_>,
         sink: &mut impl RowSink,
     ) -> Result<Option<CommandTag>, Failure> {
+        if !self.is_under_way() && !invocation.session_state.blind_draws.borrow().is_empty() {
+            Box::pin(abandon_draws(engine, invocation.session_state)).await;
+        }
         let speculation = match self {
             Self::Speculating(speculation) => speculation,
             Self::Replaying(answers) => return answers.pop_front().transpose(),
@@ -118,20 +133,11 @@ impl SpeculationState {
         let plan = (plan.filter(|it| it.is_blind)).ok_or_else(Failure::needs_snapshot)?;
         sink.withhold();
         invocation.session_state.has_read_clock.set(false);
+        (invocation.session_state.blind_draws.borrow_mut())
+            .expect(&invocation.prepared.track_record.forecast);
         let tag = engine.execute(invocation, transaction, sink).await?;
         if invocation.session_state.has_read_clock.get() {
             // That time may be meant to follow a lock, and none is taken until the commit.
-            return Err(Failure::needs_snapshot());
-        }
-        let (level, draws) = (
-            invocation.session_state.variables.named_isolation(),
-            &invocation.session_state.draws,
-        );
-        if level == Some(IsolationLevel::RepeatableRead)
-            && !draws.borrow().is_empty()
-            && transaction.gathered().is_some_and(Blind::takes_a_turn)
-        {
-            // It could update a row after a writer that has drawn a later number.
             return Err(Failure::needs_snapshot());
         }
         let rounds = transaction.gathered().map_or(0, Blind::rounds);
@@ -157,17 +163,23 @@ impl SpeculationState {
         timeouts: Timeouts,
         echoes: &mut Option<Vec<Bytes>>,
     ) -> Result<Option<Timestamp>, Failure> {
-        let Self::Speculating(speculation) = mem::take(self) else {
+        let Self::Speculating(mut speculation) = mem::take(self) else {
             return Ok(None);
         };
+        backdate_as_a_snapshot_would(&mut speculation.transaction, session_state);
         session_state.draft.take();
-        let (answers, times_timed_out) = (&speculation.answers, speculation.times_timed_out);
+        let (answers, retries) = (&speculation.answers, speculation.retries);
         let has_timeout = timeouts.at_most.is_some();
         let outcome = match speculation.transaction.into_gathered() {
             Some(blind) => engine.coordinator().commit_blind(blind, timeouts).await,
             // Only a commit would confirm the schema.
             None => Err(BlindError::Mispredicted),
         };
+        let has_drawn = !session_state.blind_draws.borrow().is_empty();
+        if has_drawn && matches!(outcome, Ok(_) | Err(BlindError::OutcomeUnknown(_))) {
+            let draws = session_state.blind_draws.take();
+            Box::pin(draws.keep_used(engine.host(), engine.coordinator())).await;
+        }
         let next = match outcome {
             Ok(commit) => {
                 *echoes = Some(commit.echoes);
@@ -177,15 +189,21 @@ impl SpeculationState {
                 *echoes = Some(known);
                 return Err(TxnError::OutcomeUnknown.into());
             }
-            Err(BlindError::TimedOut) if !has_timeout && times_timed_out < MAX_BLIND_RETRIES => {
+            Err(BlindError::TimedOut) if !has_timeout && retries < MAX_BLIND_RETRIES => {
                 base::rare!("sql: a blind transaction is tried blind again");
-                Self::Reopened(times_timed_out + 1)
+                Self::Reopened(retries + 1)
+            }
+            Err(BlindError::Overtaken) if retries < MAX_BACKDATING_RETRIES => {
+                match Box::pin(make_ready_to_draw_again(engine, session_state)).await {
+                    true => Self::Reopened(retries + 1),
+                    false => Self::Ordinary,
+                }
             }
             Err(BlindError::Mispredicted) => {
                 speculation.track_record.note_miss();
                 Self::Ordinary
             }
-            Err(BlindError::Round(round, error)) if session_state.draws.borrow().is_empty() => {
+            Err(BlindError::Round(round, error)) if !has_drawn => {
                 Self::replaying(answers, round, error)
             }
             Err(_) => Self::Ordinary,
@@ -206,4 +224,55 @@ impl SpeculationState {
         let tags = earlier.iter().map(|it| Ok(it.tag));
         Self::Replaying(tags.chain([Err(failure)]).collect())
     }
+}
+
+/// Above READ COMMITTED, PostgreSQL fails a transaction that draws a number and then updates a row
+/// behind a writer with a later one. So there the locks that follow a draw are backdated too.
+fn backdate_as_a_snapshot_would(transaction: &mut Transaction, session_state: &SessionState) {
+    let Some(since) = session_state.blind_draws.borrow().since() else {
+        return;
+    };
+    let variables = &session_state.variables;
+    if variables.isolation() == IsolationLevel::Serializable
+        || variables.named_isolation() == Some(IsolationLevel::RepeatableRead)
+            && transaction.gathered().is_some_and(Blind::takes_a_turn)
+    {
+        transaction.backdate(since);
+    }
+}
+
+/// Gives back what a lost bet has drawn, before the statements are run again.
+async fn abandon_draws(engine: &Engine, session_state: &SessionState) {
+    let draws = session_state.blind_draws.take();
+    draws.forecast().inspect(|it| it.note_waste());
+    draws.keep_none(engine.host(), engine.coordinator()).await;
+}
+
+/// Waits about as long as the rival needs to commit, and then takes a timestamp that is above that
+/// commit. Returns whether another try is worth while.
+async fn make_ready_to_draw_again(engine: &Engine, session_state: &SessionState) -> bool {
+    let (own, host, coordinator) = (
+        &session_state.blind_draws,
+        engine.host(),
+        engine.coordinator(),
+    );
+    if own.borrow().forecast().is_none_or(Forecast::is_bleak) {
+        return false;
+    }
+    base::rare!("sql: a blind transaction draws again");
+    let now = async {
+        let began = host.now();
+        coordinator.now().await?;
+        host.sleep(host.now() - began).await;
+        coordinator.now().await
+    };
+    let (now, giving_back) = (
+        host.timeout(MAX_PAUSE, now),
+        own.take().keep_none(host, coordinator),
+    );
+    let (Ok(Ok(now)), ()) = zip(now, giving_back).await else {
+        return false;
+    };
+    own.borrow_mut().note_issued(now);
+    true
 }

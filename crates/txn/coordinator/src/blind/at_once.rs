@@ -192,8 +192,14 @@ impl Committer {
                 .end(record)
                 .queued
                 .answer(Err(BlindError::Mispredicted)),
-            Err(_) => {
+            Err(refusal) => {
                 let flight = self.end(record);
+                if flight.queued.job.blind.is_backdated() {
+                    return flight.queued.answer(Err(match refusal {
+                        Refusal::Busy => BlindError::Overtaken,
+                        _ => BlindError::NeedsSnapshot,
+                    }));
+                }
                 self.coordinator
                     .run_in_order(flight.queued, flight.deadline);
             }
@@ -275,5 +281,6 @@ fn request<'a, T, Changes: FromIterator<T>>(
     Fused {
         txn: flight.txn,
         changes: here.map(take).collect(),
+        backdated: flight.queued.job.blind.backdated_in(route.slots),
     }
 }

@@ -12,6 +12,9 @@
 //! 2. *In order*: a statement at a time, waiting for locks as the application meant it to, so that
 //!    the first statement to fail is the one reported.
 //! 3. As an ordinary transaction, which is the caller's business.
+//!
+//! One that has drawn a number after a change has its locks [backdated](Backdated). It cannot be
+//! committed in order, since its numbers would be stale once it had waited.
 
 mod at_once;
 mod flight;
@@ -20,10 +23,10 @@ mod in_order;
 use std::sync::Arc;
 use std::time::Duration;
 
-use base::{Key, Timestamp};
+use base::{Key, SlotRange, Timestamp};
 use bytes::Bytes;
 use oracle::{CatalogEpoch, Stamp};
-use protocol::{Change, WriteBasis, Written};
+use protocol::{Backdated, Change, WriteBasis, Written};
 use types::Echo;
 
 pub(crate) use self::at_once::Committer;
@@ -45,6 +48,7 @@ pub struct Blind {
     /// How much more it may gather, so that each shard's share fits in one request.
     room_bytes: usize,
     upserts: Upserts,
+    backdated: Option<Backdated>,
 }
 
 /// What a blind transaction expects `ON CONFLICT DO UPDATE` to do.
@@ -74,7 +78,9 @@ pub enum BlindError {
     Round(usize, TxnError),
     /// A change did not find what was expected, so it must be run as an ordinary transaction.
     Mispredicted,
-    /// It must be run so for some other reason.
+    /// Another had one of its rows after it drew. It may be tried again, with new numbers.
+    Overtaken,
+    /// It must be run as an ordinary transaction for some other reason.
     NeedsSnapshot,
     /// It waited too long, most likely for a lock, or was cancelled. It can be run again either way.
     TimedOut,
@@ -95,6 +101,18 @@ impl Blind {
     pub fn takes_a_turn(&self) -> bool {
         let mut changes = self.rounds.iter().flatten();
         changes.any(|(_, change)| matches!(change, Change::Mutate(it, _) if !it.may_be_reserved()))
+    }
+
+    pub fn is_backdated(&self) -> bool {
+        self.backdated.is_some()
+    }
+
+    /// What is backdated of its changes in `slots`.
+    fn backdated_in(&self, slots: SlotRange) -> Option<Backdated> {
+        let Backdated { since, count } = self.backdated?;
+        let backdated = self.rounds.iter().flatten().take(count);
+        let count = backdated.filter(|it| slots.contains(it.0.slot())).count();
+        (count > 0).then_some(Backdated { since, count })
     }
 
     pub fn upserts(&self) -> Upserts {
@@ -174,7 +192,16 @@ impl Transaction {
         self.gathered.as_ref()
     }
 
-    /// The same, unless that is nothing.
+    /// Has all that it has gathered so far count as locked from when `since` was issued.
+    pub fn backdate(&mut self, since: Timestamp) {
+        let blind = self.gathered.as_mut().expect("it is speculative");
+        let count = blind.rounds.iter().map(Vec::len).sum();
+        if count > 0 && !base::planted!("draw-ahead-of-the-lock") {
+            blind.backdated = Some(Backdated { since, count });
+        }
+    }
+
+    /// What it has gathered, unless that is nothing.
     pub fn into_gathered(mut self) -> Option<Blind> {
         self.gathered.take().filter(|blind| blind.rounds() > 0)
     }
@@ -198,6 +225,7 @@ impl Coordinator {
             echoes: 0,
             room_bytes: self.0.host.limits().piece_bytes,
             upserts,
+            backdated: None,
         });
         transaction
     }

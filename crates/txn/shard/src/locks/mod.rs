@@ -18,6 +18,7 @@ mod open;
 pub mod own_history;
 pub mod participant;
 mod queue;
+mod releases;
 mod row_locks;
 mod shared;
 pub mod undo_log;
@@ -42,6 +43,7 @@ pub use self::lock::{Held, Lock, Want};
 use self::participant::{Participant, Stage};
 use self::queue::Vigil;
 pub use self::queue::{DEFERRING_SWEEPS, Queue, Temper};
+use self::releases::Releases;
 use self::row_locks::RangeLock;
 pub use self::row_locks::{RowLockKeys, RowLocks};
 pub use self::shared::Adding;
@@ -73,6 +75,7 @@ pub struct Locks {
     /// No addition that is still undecided here commits at or below this.
     settled_through: Timestamp,
     watches: Vec<Weak<dyn ReleaseWatcher>>,
+    pub releases: Releases,
 }
 
 impl Locks {
@@ -364,6 +367,9 @@ impl Locks {
             return change(&mut Lock::default());
         };
         let outcome = change(entry.get_mut());
+        if let Some(mode) = entry.get_mut().holders.released.take() {
+            self.releases.note(entry.key(), mode);
+        }
         if entry.get().queue.len() > 0 {
             let key = entry.key().clone();
             entry.get_mut().serve(&key);

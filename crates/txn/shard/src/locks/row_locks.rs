@@ -198,6 +198,7 @@ impl Locks {
         self.fingerprints.remove(&txn);
         if self.range_locks.iter().any(|(holder, _)| *holder == txn) {
             self.range_locks.retain(|(holder, _)| *holder != txn);
+            self.releases.note_all();
             self.wake_behind(txn);
         }
     }

@@ -22,7 +22,7 @@ use std::time::Duration;
 use base::{Key, Signal, Timestamp, codec};
 use futures_lite::future::zip;
 use oracle::Draw;
-use protocol::{Advance, Advanced, Motion, Refusal};
+use protocol::{Advance, Advanced, Motion, Receipt, Refusal};
 use types::SqlError;
 use types::sequence::{Position, Progression, Run};
 
@@ -56,6 +56,8 @@ struct State {
     proposed_row: Option<Version>,
     /// How many losses the position has leapt past.
     leaps: u32,
+    /// The number of the latest request. They count from a random start, so no two openings share one.
+    last_request: u64,
     reserve: u64,
     used: u128,
     proposed: u128,
@@ -68,11 +70,21 @@ pub async fn advance(leader: Rc<Leader>, request: Advance) -> Result<Advanced, R
     }
     let recorded = leader.recorded_draw(&request.key).await?;
     let sequence = leader.open_sequence(&request.key, request.progression, recorded)?;
+    let receipt = sequence.note_request(request.progression);
     let run = match request.motion {
         Motion::LockIncarnation => None,
         Motion::Draw(wanted) => sequence.draw(&leader, request.progression, wanted),
         Motion::Jump(to, at) => {
             sequence.jump(&leader, to, at);
+            None
+        }
+        Motion::GiveBack(earlier) => {
+            if earlier.then(receipt).requests != receipt.requests
+                || base::planted!("give-back-numbers-behind-anothers")
+            {
+                sequence.state.borrow_mut().position = earlier.before;
+                sequence.propose(&leader, &sequence.give_back_reserve());
+            }
             None
         }
     };
@@ -83,6 +95,7 @@ pub async fn advance(leader: Rc<Leader>, request: Advance) -> Result<Advanced, R
         run,
         lease: lease?,
         leader: (leader.shard, leader.term()),
+        receipt,
     })
 }
 
@@ -166,6 +179,7 @@ impl Leader {
             progression,
             jumped,
             proposed_row: stored,
+            last_request: self.node.host.random(),
             reserve: MIN_RESERVE,
             used: 0,
             proposed: 0,
@@ -202,6 +216,14 @@ impl Leader {
 }
 
 impl OpenSequence {
+    fn note_request(&self, progression: Progression) -> Receipt {
+        let (before, _) = self.position(progression);
+        let number = &mut self.state.borrow_mut().last_request;
+        *number = number.wrapping_add(1);
+        let requests = (*number, *number);
+        Receipt { before, requests }
+    }
+
     fn draw(
         self: &Rc<Self>,
         leader: &Rc<Leader>,

@@ -11,6 +11,7 @@ use types::Echo;
 use super::claim::Claim;
 use super::costly::{Computed, Evaluation, Job, Unjudged, matches_cheaply};
 use super::write::{IfLocked, Writer};
+use crate::leader::Leader;
 use crate::leader::precedence::passes;
 use crate::locks::footprint::row_cost;
 use crate::locks::{Held, Want};
@@ -470,16 +471,23 @@ impl Writer<'_> {
     }
 
     pub(super) fn row_in_snapshot(&self, key: &Key) -> Option<Bytes> {
-        let (leader, progress) = (self.leader, None);
-        if let Some(version) = leader.locks.borrow().unstored(key, self.caller.snapshot) {
+        (self.leader).row_as_of(key, self.caller.txn, self.caller.snapshot)
+    }
+}
+
+impl Leader {
+    /// The row that `snapshot` shows, without the changes of `txn`.
+    pub(super) fn row_as_of(&self, key: &Key, txn: TxnId, snapshot: Timestamp) -> Option<Bytes> {
+        if let Some(version) = self.locks.borrow().unstored(key, snapshot) {
             return version.row;
         }
-        let visibility = leader.visibility(Caller {
-            progress,
-            ..self.caller
+        let visibility = self.visibility(Caller {
+            txn,
+            snapshot,
+            progress: None,
         });
-        let row = (leader.versions()).visible_row(key, leader.latest_stored(key), &visibility);
-        leader.node.host.or_halt(row).map(|(_, row)| row)
+        let row = (self.versions()).visible_row(key, self.latest_stored(key), &visibility);
+        self.node.host.or_halt(row).map(|(_, row)| row)
     }
 }
 

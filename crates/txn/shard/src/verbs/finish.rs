@@ -44,6 +44,7 @@ pub async fn finish(leader: Rc<Leader>, request: Finish) {
         finish_addition(&leader, txn, addition, outcome);
     }
     let has_spilled = leader.has_spilled(txn);
+    leader.note_release_of_spill(txn);
     if let Some(number) = participant.take_part() {
         let finish = Command::Finish(PartId { txn, number }, outcome);
         let logged = leader.log(&finish);

@@ -14,7 +14,11 @@ use crate::leader::Leader;
 
 pub async fn fused(
     leader: Rc<Leader>,
-    Fused { txn, changes }: Fused,
+    Fused {
+        txn,
+        changes,
+        backdated,
+    }: Fused,
 ) -> Result<(Vec<Written>, Prepared), Refusal> {
     let write = Write {
         caller: Caller {
@@ -53,7 +57,7 @@ pub async fn fused(
             )
         }
         None => {
-            let wrote = write_rows(&leader, write, IfLocked::Refuse).await?;
+            let wrote = write_rows(&leader, write, IfLocked::Refuse, backdated).await?;
             (wrote.progress, wrote.written)
         }
     };

@@ -4,6 +4,7 @@
 
 mod advance;
 mod attest;
+mod backdate;
 mod before;
 mod beside;
 mod change;

@@ -28,6 +28,14 @@ impl Writer<'_> {
         };
         let is_reservable = mutation.is_reservable() || base::planted!("reserve-any-column");
         let adder = match self.write_basis {
+            // Its numbers will show its place among the row's writers.
+            WriteBasis::Blind
+                if self.is_backdating()
+                    && !is_reservable
+                    && !base::planted!("share-a-backdated-lock") =>
+            {
+                return None;
+            }
             WriteBasis::Blind => Adder::Committing,
             WriteBasis::Newest | WriteBasis::Snapshot if is_reservable => Adder::Beside,
             WriteBasis::Newest | WriteBasis::Snapshot | WriteBasis::Peek | WriteBasis::Standing => {

@@ -39,6 +39,7 @@ pub async fn rewind(
         return participant.first_answer(progress).await.map(|_| progress);
     }
     leader.locks.borrow_mut().withdraw(&participant);
+    leader.note_release_of_spill(participant.txn);
     participant.waiting.take_refusal();
     participant.changed.notify();
     if let Err(refusal) = go_back(&leader, &participant, to).await {

@@ -12,8 +12,8 @@ use std::time::Duration;
 use base::{Instant, Key, Phase, Timestamp, TxnId, effort};
 use futures_lite::future::or;
 use protocol::{
-    Caller, Change, OnConflict, Progress, ReadViews, Refusal, Savepoint, Search, Write, WriteBasis,
-    Written, Wrote,
+    Backdated, Caller, Change, OnConflict, Progress, ReadViews, Refusal, Savepoint, Search, Write,
+    WriteBasis, Written, Wrote,
 };
 
 use crate::leader::Leader;
@@ -52,17 +52,20 @@ pub(super) struct Writer<'a> {
     /// When it stops deferring to searches that may not want its rows, once it has begun to.
     pub brief_deferral_ends: Cell<Option<Instant>>,
     pub has_met_newer: Cell<bool>,
+    /// Those of its changes that are backdated, from the one that it is making.
+    backdated: Cell<Option<Backdated>>,
 }
 
 pub async fn write(leader: Rc<Leader>, request: Write) -> Result<Wrote, Refusal> {
     let if_locked = IfLocked::Wait(request.on_conflict);
-    write_rows(&leader, request, if_locked).await
+    write_rows(&leader, request, if_locked, None).await
 }
 
 pub async fn write_rows(
     leader: &Rc<Leader>,
     mut request: Write,
     if_locked: IfLocked,
+    backdated: Option<Backdated>,
 ) -> Result<Wrote, Refusal> {
     let participant = find_or_enlist(leader, request.caller, request.write_basis)
         .map_err(|lost| leader.refusals.recall(request.caller, 1).unwrap_or(lost))?;
@@ -80,6 +83,7 @@ pub async fn write_rows(
     }
     participant.describe(&mut request);
     let writer = Writer::new((leader, &participant), progress, &mut request, if_locked);
+    writer.backdated.set(backdated);
     let outcome = match request.savepoints {
         Some(_) => Box::pin(writer.change_rows_under_a_savepoint(request.changes)).await,
         None => writer.change_rows(request.changes).await,
@@ -185,7 +189,13 @@ impl<'a> Writer<'a> {
             brief_deferral_ends: Cell::default(),
             // An earlier leader may have made some of the changes.
             has_met_newer: (!participant.state().last_write.rows.is_empty()).into(),
+            backdated: Cell::default(),
         }
+    }
+
+    /// Whether the lock of the change that it is making is backdated.
+    pub(super) fn is_backdating(&self) -> bool {
+        self.backdated.get().is_some()
     }
 
     /// A failure leaves the transaction as it stands, for a rewind. That may also come sooner, and
@@ -236,7 +246,12 @@ impl<'a> Writer<'a> {
                     .then_some(())
                     .ok_or(Refusal::Busy);
             }
+            (self.backdated).update(|it| it.filter(|it| place < it.count));
+            let backdated = self.backdated.get().map(|it| (change.clone(), it.since));
             let outcome = self.change(&key, change, || preview.take(place)).await?;
+            if let Some((change, since)) = backdated {
+                leader.backdate(participant.txn, (&key, &change), since)?;
+            }
             echoed_bytes += outcome.row().map_or(0, |row| row.len());
             let is_stale = outcome == Written::Stale;
             participant.note_written(key.slot(), outcome);

@@ -26,10 +26,6 @@ struct Draw {
 }
 
 impl Draws {
-    pub fn is_empty(&self) -> bool {
-        self.made.is_empty()
-    }
-
     pub fn note(&mut self, sequence: &Rc<Sequence>, wanted: u64, run: Run) {
         if self.made.len() < MAX_DRAWS {
             self.made.push(Draw {

@@ -2,6 +2,7 @@
 //! rows together.
 
 mod advisory;
+mod blind_draws;
 mod draws;
 mod sequence;
 mod statistics;
@@ -17,6 +18,7 @@ use parser::ast::IsolationLevel;
 use planner::{NewRow, Target};
 use types::{Columns, Expr, Held, Inquiry, Operation, Service, SqlError, Value, Volatility, time};
 
+pub use blind_draws::BlindDraws;
 pub use draws::Draws;
 pub use sequence::{Sequences, oid_named};
 pub use statistics::Observations;
@@ -161,10 +163,14 @@ impl Context<'_> {
         service: Service,
         calls: Vec<Row>,
     ) -> Result<Vec<Value>, Failure> {
-        if self.run.reader.is_early()
-            || self.run.reader.is_speculative() && !self.may_serve_blind(service).await
-        {
+        if self.run.reader.is_early() {
             return Err(Failure::needs_snapshot());
+        }
+        if self.run.reader.is_speculative() {
+            return match service {
+                Service::NextValue => self.next_values_blind(&calls).await,
+                _ => Err(Failure::needs_snapshot()),
+            };
         }
         let for_all = |value: Value| Ok(vec![value; calls.len()]);
         match service {
@@ -205,17 +211,6 @@ impl Context<'_> {
 
             _ => Err(unanswered().into()),
         }
-    }
-
-    /// A blind transaction takes its locks only at its commit. So it may draw a number only before
-    /// its first write, or the number would come ahead of a lock that it was meant to follow.
-    /// A serializable one may not even then, since it would work on versions later than its number.
-    async fn may_serve_blind(&self, service: Service) -> bool {
-        service == Service::NextValue
-            && !self.services().is_serializable()
-            && (self.txn().await.gathered()).is_some_and(|blind| {
-                blind.rounds() == 0 || base::planted!("draw-ahead-of-the-lock")
-            })
     }
 }
 

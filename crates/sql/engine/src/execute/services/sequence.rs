@@ -49,6 +49,19 @@ impl Context<'_> {
         }
     }
 
+    /// The same in a speculative transaction, whose commit checks the definitions.
+    pub(super) async fn next_values_blind(&self, calls: &[Row]) -> Result<Vec<Value>, Failure> {
+        let (own, mut txn) = (&self.session_state.blind_draws, self.txn().await);
+        if (txn.gathered()).is_some_and(|it| it.rounds() > 0 && !it.is_backdated())
+            && !own.borrow().is_worth_backdating()
+        {
+            return Err(Failure::needs_snapshot());
+        }
+        let values = self.services().next_values(calls).await?;
+        own.borrow().since().inspect(|since| txn.backdate(*since));
+        Ok(values)
+    }
+
     /// Fails if the counter was copied meanwhile, perhaps without the new position.
     pub(super) async fn set_values(&self, calls: &[Row]) -> Result<Vec<Value>, Failure> {
         let catalog = &self.newest_catalog(calls).await?;
@@ -184,6 +197,10 @@ impl Services<'_> {
                 return Ok(());
             }
             let wanted = lacking.next_multiple_of(sequence.cache.unsigned_abs());
+            if self.reader.is_some_and(|it| it.is_speculative()) {
+                run = Some(self.draw_blind(sequence, wanted).await?);
+                continue;
+            }
             let repeated = self
                 .session_state
                 .draws
@@ -346,7 +363,7 @@ pub fn oid_named(operand: &Value) -> Option<Oid> {
     }
 }
 
-fn counter(sequence: &Sequence) -> Counter {
+pub(super) fn counter(sequence: &Sequence) -> Counter {
     Counter {
         // By its OID, so that sequences are spread over the shards.
         key: key::encode(sequence.id, [&Value::Integer(sequence.oid.0.into())]),
@@ -354,7 +371,7 @@ fn counter(sequence: &Sequence) -> Counter {
     }
 }
 
-fn exhausted(sequence: &Sequence) -> SqlError {
+pub(super) fn exhausted(sequence: &Sequence) -> SqlError {
     let (which, limit) = match sequence.increment > 0 {
         true => ("maximum", sequence.max),
         false => ("minimum", sequence.min),

@@ -43,6 +43,8 @@ pub struct Participant {
     /// Whether its coordinator has been heard from since its first write. Until then that may be a
     /// late copy, of a transaction that is over and so can be in no deadlock.
     is_known_to_live: Cell<bool>,
+    /// Whether its client may have been told that it holds its locks, as a blind one's never is.
+    is_interactive: Cell<bool>,
     /// Bytes used by its unspilled rows.
     pub footprint: Footprint,
     /// Bytes used by its row locks, its undo log and its history.
@@ -64,6 +66,7 @@ impl Participant {
             copies: Cell::default(),
             silent_sweeps: Cell::default(),
             is_known_to_live: Cell::default(),
+            is_interactive: Cell::default(),
             footprint: Footprint::of_rows(),
             notes_footprint: Footprint::default(),
             fingerprints_footprint: Footprint::default(),
@@ -98,6 +101,8 @@ impl Participant {
             copies: _,
             silent_sweeps: _,
             is_known_to_live: _,
+            // The next leader assumes it.
+            is_interactive: _,
             // These are counted again.
             footprint: _,
             notes_footprint: _,
@@ -143,6 +148,7 @@ impl Participant {
             "{:?}: {next:?} is handed over to {stage:?}",
             self.txn
         );
+        self.is_interactive.set(next.is_running());
         self.silent_sweeps.set(0);
     }
 
@@ -230,6 +236,11 @@ impl Participant {
         state.history.open(request.views.as_deref());
         self.companions.replace(request.companions.take());
         self.evictable.replace(request.evictable.take());
+        (self.is_interactive).set(request.write_basis != WriteBasis::Blind);
+    }
+
+    pub fn is_interactive(&self) -> bool {
+        self.is_interactive.get()
     }
 
     pub fn is_earlier_run_of(&self, retry: &Self) -> bool {

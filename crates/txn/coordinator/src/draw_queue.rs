@@ -1,0 +1,163 @@
+//! Merges the draws of a coordinator's sessions, so that a sequence gets one request for many of them.
+//!
+//! A draw never joins a request that has left, or its numbers could be older than its call. Only draws
+//! from the very same sequences share requests, so none waits for a shard that it does not need.
+
+use base::Timestamp;
+use futures_lite::future::or;
+use futures_util::future::try_join_all;
+use protocol::Receipt;
+use smallvec::{SmallVec, smallvec};
+use tokio::sync::{mpsc, oneshot};
+use types::sequence::Run;
+
+use crate::{Coordinator, Counter, TxnError};
+
+const MAX_MERGED: usize = 256;
+
+/// How many numbers to draw from each of some sequences, which all differ.
+pub type Wants = SmallVec<[(Counter, u64); 2]>;
+
+pub struct Drawn {
+    /// A timestamp that was issued before any of the numbers was drawn.
+    pub since: Timestamp,
+    /// For each sequence.
+    pub shares: SmallVec<[Share; 2]>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Share {
+    /// `None` if the sequence has no number left. It has fewer than were wanted, or none, at a limit.
+    pub run: Option<Run>,
+    /// Absent if others had numbers from the same request.
+    pub receipt: Option<Receipt>,
+}
+
+/// Whether [`Drawn::since`] must be recent, which may take a trip to the oracle.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Dating {
+    Any,
+    Recent,
+}
+
+struct Job {
+    wants: Wants,
+    dating: Dating,
+    answer: oneshot::Sender<Result<Drawn, TxnError>>,
+}
+
+/// It holds at most one job for each client.
+#[derive(Clone)]
+pub struct DrawQueue(mpsc::UnboundedSender<Job>);
+
+impl Job {
+    fn may_merge_with(&self, other: &Self) -> bool {
+        let (own, others) = (self.wants.iter(), other.wants.iter());
+        self.dating == other.dating && own.map(|it| &it.0).eq(others.map(|it| &it.0))
+    }
+}
+
+impl Coordinator {
+    /// At least one and at most `wanted` of its next numbers, or `None` if it has none left.
+    pub async fn draw(&self, counter: Counter, wanted: u64) -> Result<Option<Run>, TxnError> {
+        loop {
+            let wants = smallvec![(counter.clone(), wanted)];
+            let run = self.draw_each(wants, Dating::Any).await?.shares[0].run;
+            if run.is_none_or(|it| it.count_left() > 0) {
+                return Ok(run);
+            }
+        }
+    }
+
+    /// The numbers come after all that were drawn before this call, on any coordinator.
+    pub async fn draw_each(&self, wants: Wants, dating: Dating) -> Result<Drawn, TxnError> {
+        let (answer, drawn) = oneshot::channel();
+        let _closed = self.draw_queue().0.send(Job {
+            wants,
+            dating,
+            answer,
+        });
+        match drawn.await {
+            Ok(drawn) => drawn,
+            // The process is ending.
+            Err(_) => std::future::pending().await,
+        }
+    }
+
+    /// That of the thread which commits for this one, or else its own.
+    pub(crate) fn draw_queue(&self) -> DrawQueue {
+        let open = || {
+            let (queue, jobs) = mpsc::unbounded_channel();
+            self.0.host.spawn(self.clone().merge_draws(jobs));
+            DrawQueue(queue)
+        };
+        (self.0.draw_queue.borrow_mut().get_or_insert_with(open)).clone()
+    }
+
+    async fn merge_draws(self, mut queue: mpsc::UnboundedReceiver<Job>) {
+        let mut jobs = Vec::new();
+        while queue.recv_many(&mut jobs, MAX_MERGED).await > 0 {
+            while let Some(last) = jobs.pop() {
+                let mut alike = Vec::from_iter(jobs.extract_if(.., |it| it.may_merge_with(&last)));
+                alike.push(last);
+                self.0.host.spawn(self.clone().draw_for(alike));
+            }
+        }
+    }
+
+    async fn draw_for(self, mut jobs: Vec<Job>) {
+        let (mut totals, dating) = (jobs[0].wants.clone(), jobs[0].dating);
+        for job in &jobs[1..] {
+            for ((_, total), (_, wanted)) in totals.iter_mut().zip(&job.wants) {
+                *total = total.saturating_add(*wanted);
+            }
+        }
+        let abandoned = async {
+            for job in &mut jobs {
+                job.answer.closed().await;
+            }
+            None
+        };
+        let drawing = async { Some(self.draw_together(&totals, dating).await) };
+        let Some(mut all) = or(abandoned, drawing).await else {
+            return;
+        };
+        let is_alone = jobs.len() == 1;
+        for Job { wants, answer, .. } in jobs {
+            let own = all.as_mut().map(|all| all.deal(&wants, is_alone));
+            let _client_left = answer.send(own.map_err(|error| error.clone()));
+        }
+    }
+
+    async fn draw_together(&self, wants: &Wants, dating: Dating) -> Result<Drawn, TxnError> {
+        let recent = match self.0.oracle.spare() {
+            None if dating == Dating::Recent => Some(self.0.oracle.now().await?),
+            spare => spare,
+        };
+        let draws = (wants.iter()).map(|(it, wanted)| self.draw_at_once(it, *wanted, recent));
+        let shares = try_join_all(draws).await?.into_iter().map(|it| Share {
+            run: it.run,
+            receipt: Some(it.receipt),
+        });
+        Ok(Drawn {
+            since: recent.map_or(Timestamp::ZERO, |it| it.timestamp),
+            shares: shares.collect(),
+        })
+    }
+}
+
+impl Drawn {
+    /// Takes out the numbers of the next job.
+    fn deal(&mut self, wants: &Wants, is_alone: bool) -> Self {
+        let shares = self.shares.iter_mut().zip(wants);
+        let shares = shares.map(|(all, (_, wanted))| Share {
+            run: all.run.as_mut().map(|run| run.split_off(*wanted)),
+            receipt: (all.receipt)
+                .filter(|_| is_alone || base::planted!("give-back-a-merged-draw")),
+        });
+        Self {
+            shares: shares.collect(),
+            since: self.since,
+        }
+    }
+}

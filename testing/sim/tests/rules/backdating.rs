@@ -1,0 +1,166 @@
+//! A whole transaction draws its numbers before it takes its locks, and nobody can tell.
+
+use futures_util::future::join_all;
+use rpc::Method;
+use simhost::{Conditions, Fate};
+
+use crate::stage::{
+    Bank, MILLISECOND, Passage, Teller, count_sent, divert, state, tell, tell_catching,
+};
+
+const PAY: &str = "UPDATE accounts SET balance = balance + 1 WHERE id = bob";
+const OVERDRAW: &str = "UPDATE accounts SET balance = balance + -99999 WHERE id = bob";
+const POST: &str = "INSERT INTO posts DEFAULT VALUES RETURNING id";
+const MAIL: &str = "INSERT INTO mails DEFAULT VALUES RETURNING id";
+const DRAW: &str = "SELECT nextval('posts_id_seq')";
+const REHEARSALS: i64 = 4;
+
+async fn number(teller: &mut Teller, statements: &[&str]) -> i64 {
+    teller.run(&statements.join("; ")).await.unwrap().integers()[0][0]
+}
+
+/// A client whose coordinator has run `whole` blind.
+async fn rehearse(bank: &Bank<'_>, whole: &[&str]) -> Teller {
+    let mut teller = bank.teller().await;
+    let tables = "CREATE TABLE posts (id serial PRIMARY KEY); \
+                  CREATE TABLE mails (id serial PRIMARY KEY, about bigint REFERENCES accounts)";
+    teller.run(tables).await.unwrap();
+    for expected in 1..=REHEARSALS {
+        assert_eq!(number(&mut teller, whole).await, expected);
+    }
+    teller
+}
+
+/// Runs `rival` after `whole` has drawn and before it locks. Both end with a number of one sequence.
+async fn assert_follows(bank: &Bank<'_>, whole: &[&str], rival: &[&str], ending: &str) {
+    let (mut teller, mut other) = (rehearse(bank, whole).await, bank.reader().await);
+    other.run("ROLLBACK; BEGIN; SAVEPOINT s").await.unwrap();
+    let (cluster, fused) = (&bank.cluster, Passage::Sent(Method::Fused));
+    divert(cluster, &cluster.coordinators[0], fused, Fate::Hold);
+    let late = bank
+        .stalled(10 * MILLISECOND, number(&mut teller, whole))
+        .await;
+    let rivals = number(&mut other, rival).await;
+    other.run(ending).await.unwrap();
+    bank.sim.sleep(10 * MILLISECOND).await;
+    cluster.network.release();
+    assert!(late.await > rivals, "{rival:?}, {ending}");
+}
+
+#[test]
+fn a_number_follows_those_of_writers_who_had_the_row_meanwhile() {
+    let bugs = ["draw-ahead-of-the-lock", "backdate-over-a-commit"];
+    tell_catching(&bugs, async |bank| {
+        assert_follows(bank, &[PAY, POST], &[PAY, POST], "COMMIT").await;
+    });
+}
+
+#[test]
+fn so_does_one_that_was_drawn_ahead_by_a_forecast() {
+    tell_catching(&["draw-ahead-of-the-lock"], async |bank| {
+        assert_follows(bank, &[MAIL, PAY, POST], &[PAY, POST], "COMMIT").await;
+    });
+}
+
+#[test]
+fn it_also_follows_holders_who_left_no_version() {
+    let child = "INSERT INTO mails (about) VALUES (bob)";
+    let lock = |mode| format!("SELECT FROM accounts WHERE id = bob FOR {mode}");
+    for (first, rival, ending) in [
+        (PAY, &*lock("SHARE"), "COMMIT"),
+        (PAY, PAY, "ROLLBACK"),
+        (PAY, PAY, "ROLLBACK TO s"),
+        (child, &*lock("UPDATE"), "COMMIT"),
+    ] {
+        tell_catching(&["backdate-over-a-row-lock"], async |bank| {
+            assert_follows(bank, &[first, POST], &[rival, DRAW], ending).await;
+        });
+    }
+}
+
+#[test]
+fn no_addition_goes_beside_a_backdated_one() {
+    tell_catching(&["share-a-backdated-lock"], async |bank| {
+        let (mut teller, mut other) = (rehearse(bank, &[PAY, POST]).await, bank.reader().await);
+        other.run(&format!("{PAY}; ROLLBACK")).await.unwrap();
+        bank.sim.sleep(300 * MILLISECOND).await;
+        let (cluster, decide) = (&bank.cluster, Passage::Sent(Method::LogDecisions));
+        divert(cluster, &cluster.coordinators[0], decide, Fate::Hold);
+        let first = bank
+            .stalled(50 * MILLISECOND, number(&mut teller, &[PAY, POST]))
+            .await;
+        let second = bank.stalled(50 * MILLISECOND, other.run(PAY)).await;
+        cluster.network.release();
+        assert_eq!(first.await, REHEARSALS + 1);
+        second.await.unwrap();
+    });
+}
+
+#[test]
+fn a_lone_client_skips_no_number_that_postgresql_would_not() {
+    tell(async |bank| {
+        let mut teller = rehearse(bank, &[PAY, POST, MAIL]).await;
+        for _ in 0..3 {
+            let declined = teller.run(&[OVERDRAW, POST, MAIL].join("; ")).await;
+            assert_eq!(state(declined), "23514");
+        }
+        assert_eq!(number(&mut teller, &["BEGIN", PAY, POST]).await, 5);
+        teller.run("COMMIT").await.unwrap();
+        for expected in 6..30 {
+            assert_eq!(number(&mut teller, &[PAY, POST]).await, expected);
+        }
+        assert_eq!(number(&mut teller, &[MAIL]).await, 5);
+    });
+}
+
+/// Every other client is declined, and tries to give its number back.
+#[test]
+fn a_crowd_shares_its_draws_and_is_given_no_number_twice() {
+    const CLIENTS: usize = 16;
+    let bugs = ["give-back-a-merged-draw"];
+    tell_catching(&bugs, async |bank| {
+        let mut teller = rehearse(bank, &[POST]).await;
+        teller.run(OVERDRAW).await.unwrap_err();
+        let mut tellers = join_all((0..CLIENTS).map(|_| bank.teller())).await;
+        bank.cluster.network.set_conditions(Conditions {
+            latency: MILLISECOND..=MILLISECOND,
+            ..Conditions::default()
+        });
+        let draws = count_sent(
+            &bank.cluster,
+            &bank.cluster.coordinators[0],
+            Method::Advance,
+        );
+        join_all(tellers.iter_mut().map(|it| number(it, &[POST]))).await;
+        assert!(draws.get() < CLIENTS / 2, "{}", draws.get());
+        let declined =
+            format!("INSERT INTO posts VALUES (nextval('posts_id_seq') / 0); {OVERDRAW}");
+        for _ in 0..3 {
+            let all = tellers
+                .iter_mut()
+                .zip([POST, &declined].into_iter().cycle());
+            let outcomes = join_all(all.map(|(teller, sql)| teller.run(sql))).await;
+            assert!(outcomes.iter().step_by(2).all(Result::is_ok));
+        }
+        let last = number(&mut teller, &["SELECT max(id) FROM posts"]).await;
+        assert!(number(&mut teller, &[DRAW]).await > last);
+    });
+}
+
+#[test]
+fn no_number_is_given_back_once_another_has_drawn() {
+    tell_catching(&["give-back-numbers-behind-anothers"], async |bank| {
+        let (mut teller, mut other) = (rehearse(bank, &[PAY, POST]).await, bank.reader().await);
+        teller.run(OVERDRAW).await.unwrap_err();
+        other.run("ROLLBACK").await.unwrap();
+        let (cluster, fused) = (&bank.cluster, Passage::Sent(Method::Fused));
+        divert(cluster, &cluster.coordinators[0], fused, Fate::Hold);
+        let declined = format!("{OVERDRAW}; {POST}");
+        let declined = bank.stalled(10 * MILLISECOND, teller.run(&declined)).await;
+        let between = number(&mut other, &[DRAW]).await;
+        assert_eq!(between, REHEARSALS + 2);
+        cluster.network.release();
+        assert_eq!(state(declined.await), "23514");
+        assert!(number(&mut other, &[DRAW]).await > between);
+    });
+}

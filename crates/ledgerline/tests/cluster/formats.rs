@@ -84,6 +84,11 @@ async fn folders_of_format_3_that_were_killed_under_load_open_whole() {
     assert_opens_whole(3).await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn folders_of_format_4_that_were_killed_under_load_open_whole() {
+    assert_opens_whole(4).await;
+}
+
 async fn assert_opens_whole(format: u32) {
     // The folders name their ports, so runs on one machine take turns.
     let turn =
@@ -94,7 +99,10 @@ async fn assert_opens_whole(format: u32) {
     let cluster = TestCluster::open(&fixture.join("cluster"), folder).await;
     cluster.heal().await;
     assert_whole(&cluster, &fixture);
-    assert_keeps_its_locale(&cluster, "older");
+    let predates_locales = format < 4;
+    if predates_locales {
+        assert_keeps_its_locale(&cluster, "older");
+    }
 
     let mut run = cluster.with_environment(BINARY);
     let words = "workload quillpay run --style all --seconds 1 --clients 8 --records";
@@ -102,7 +110,9 @@ async fn assert_opens_whole(format: u32) {
     cluster.stop().unwrap();
     cluster.heal().await;
     assert_whole(&cluster, &fixture);
-    assert_keeps_its_locale(&cluster, "newer");
+    if predates_locales {
+        assert_keeps_its_locale(&cluster, "newer");
+    }
 }
 
 /// Only ASCII had cases when its indexes were built. It makes a database called `new`.

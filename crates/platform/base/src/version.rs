@@ -13,7 +13,9 @@ pub struct ClusterVersion(pub u8);
 
 impl ClusterVersion {
     /// That of every cluster which has never been upgraded while it ran.
-    pub const FIRST: Self = Self(4);
+    pub const FIRST: Self = VersionRange::THIS_BUILD.oldest;
+    /// Builds before this one spoke a single version.
+    pub const FIRST_IN_A_RANGE: Self = Self(4);
 }
 
 /// The cluster versions that one build can serve in.
@@ -24,7 +26,7 @@ pub struct VersionRange {
 }
 
 impl VersionRange {
-    pub const THIS_BUILD: Self = Self::new(4, 4);
+    pub const THIS_BUILD: Self = Self::new(5, 5);
 
     pub const fn new(oldest: u8, newest: u8) -> Self {
         let (oldest, newest) = (ClusterVersion(oldest), ClusterVersion(newest));

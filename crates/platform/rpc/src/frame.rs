@@ -97,7 +97,7 @@ impl<'a> Parcels<'a> {
         let (&[oldest, newest, has_cluster], rest) =
             frame.split_first_chunk().ok_or(BadFrame::Malformed)?;
         // A release from before there were ranges has only its one version here.
-        let has_range = oldest >= ClusterVersion::FIRST.0;
+        let has_range = oldest >= ClusterVersion::FIRST_IN_A_RANGE.0;
         let versions = VersionRange::new(oldest, if has_range { newest } else { oldest });
         if !versions.meets(OWN) {
             return Err(BadFrame::Version(versions));
@@ -137,7 +137,7 @@ mod tests {
 
     #[test]
     fn the_format_is_what_other_builds_of_this_version_write() {
-        let header = [4, 4, 1, 5, 0, 0, 0, 0, 0, 0, 0, 6, 0, 0, 0, 0, 0, 0, 0];
+        let header = [5, 5, 1, 5, 0, 0, 0, 0, 0, 0, 0, 6, 0, 0, 0, 0, 0, 0, 0];
         let parcel = [1, 1, 9, 3, 0, 0, 0, 2, b'h', b'i'];
         assert_eq!(frame_of_one_request(), [&header[..], &parcel].concat());
     }

@@ -4,11 +4,15 @@ use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::rc::Rc;
 
-use base::{GroupId, Signal, Term};
+use base::{GroupId, Signal, Term, codec};
+use serde::Serialize;
 
 use crate::agenda::Agenda;
 use crate::context::Context;
 use crate::message::{Position, push_bytes};
+
+/// A buffer that a longer command has grown is not kept.
+const MAX_SCRATCH_BYTES: usize = 16 << 10;
 
 /// The leadership ended first. A proposal may or may not commit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -27,6 +31,8 @@ struct LeadershipState {
     max_entry_bytes: usize,
     max_command_bytes: usize,
     drafts: RefCell<VecDeque<Draft>>,
+    /// Where a command is encoded, since its length goes before it.
+    scratch: Cell<Vec<u8>>,
     /// Shared by all who have asked for a confirmation since the last round left.
     next_round: RefCell<Option<Outcome>>,
     is_copying: Cell<bool>,
@@ -45,6 +51,11 @@ pub struct Appended {
 }
 
 impl Appended {
+    /// Whether one entry holds both commands, so that they resolve together.
+    pub fn shares_entry_with(&self, other: &Self) -> bool {
+        Rc::ptr_eq(&self.outcome.0, &other.outcome.0)
+    }
+
     /// Resolves once it is committed, applied and in the store.
     pub async fn committed(self) -> Result<Position, Deposed> {
         self.outcome.clone().wait().await?;
@@ -99,7 +110,7 @@ impl Leadership {
     /// The queue drains only as fast as the group commits, so callers bound what they have
     /// outstanding, and keep each command within [`base::Limits::command_bytes`].
     pub fn propose(&self, command: Vec<u8>) -> impl Future<Output = Result<(), Deposed>> + use<> {
-        self.queue(command).wait()
+        self.queue(&command).wait()
     }
 
     /// The same as [`propose`](Self::propose), but also says which entry holds the command.
@@ -112,7 +123,19 @@ impl Leadership {
 
     /// The same, for a caller that also wants to hear when this replica has synced the command.
     pub fn submit(&self, command: Vec<u8>) -> Appended {
-        let (state, outcome) = (self.0.clone(), self.queue(command));
+        let (state, outcome) = (self.0.clone(), self.queue(&command));
+        Appended { state, outcome }
+    }
+
+    /// The same for a command that is yet to be encoded. A short one costs no allocation.
+    pub fn submit_value(&self, command: &impl Serialize) -> Appended {
+        let mut bytes = self.0.scratch.take();
+        codec::encode_into(command, &mut bytes);
+        let (state, outcome) = (self.0.clone(), self.queue(&bytes));
+        if bytes.capacity() <= MAX_SCRATCH_BYTES {
+            bytes.clear();
+            self.0.scratch.set(bytes);
+        }
         Appended { state, outcome }
     }
 
@@ -121,7 +144,7 @@ impl Leadership {
         self.0.applied.get()
     }
 
-    fn queue(&self, command: Vec<u8>) -> Outcome {
+    fn queue(&self, command: &[u8]) -> Outcome {
         let fits_a_frame = command.len() <= self.0.max_command_bytes;
         assert!(fits_a_frame, "a command is too long");
         self.request(|state| {
@@ -131,7 +154,7 @@ impl Leadership {
                 drafts.push_back(Draft::default());
             }
             let draft = drafts.back_mut().expect("there is a draft with room");
-            push_bytes(&mut draft.commands, &command);
+            push_bytes(&mut draft.commands, command);
             draft.outcome.clone()
         })
     }
@@ -178,6 +201,7 @@ impl Leadership {
             max_entry_bytes: context.settings.max_entry_bytes,
             max_command_bytes: context.host.limits().command_bytes(),
             drafts: RefCell::default(),
+            scratch: Cell::default(),
             next_round: RefCell::default(),
             is_copying: Cell::default(),
             applied: Cell::default(),

@@ -8,15 +8,21 @@ use std::time::Duration;
 use base::waiting::Observer;
 use base::{Address, LocalFuture, ShardId, Slot, SlotRange};
 use multiraft::Deposed;
-use protocol::{Finish, Refusal, Route, ToShard, Verb};
-use rpc::{Method, Server};
+use protocol::{Finish, Prepared, Refusal, Route, ToShard, Verb};
+use rpc::{Method, Responder, Server};
+use serde::Serialize;
 
 use crate::leader::{Leader, migration};
 use crate::replica::{LeaderTerm, Replica};
+use crate::verbs::{Finishing, Preparing};
+use crate::waiters::EntryWaiters;
 use crate::{Shards, split, verbs};
 
 /// How long a request is held by a replica that is elected and, because of a split, not serving.
 const HOLD_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// A prepare that is on its way through the log, with the rest of its request's answer.
+type Unacknowledged<Rest, Answer> = (Rest, Preparing, Responder<Result<Answer, Refusal>>);
 
 impl Shards {
     pub(crate) fn listen(&self, server: &Server) {
@@ -30,8 +36,10 @@ impl Shards {
         self.serve(server, crate::leader::precedence::precede);
         self.serve(server, verbs::rewind);
         self.serve(server, verbs::attest);
-        self.serve(server, verbs::prepare);
-        self.serve(server, verbs::fused);
+        self.serve_prepares(server, verbs::prepare, |(), prepared| prepared);
+        self.serve_prepares(server, verbs::fused, |written, prepared| {
+            (written, prepared)
+        });
         self.serve(server, verbs::verify);
         self.serve(server, verbs::watch);
         self.serve(server, verbs::renew_watch);
@@ -74,14 +82,63 @@ impl Shards {
         });
     }
 
-    async fn answer<V: Verb, Work>(
+    /// Like `serve`, for a request that ends in a prepare. It runs in place until it has proposed
+    /// that, and then waits with the others of its entry.
+    fn serve_prepares<V: Verb + Send, Rest: 'static, Work>(
+        &self,
+        server: &Server,
+        propose: fn(Rc<Leader>, V) -> Work,
+        answer_of: fn(Rest, Prepared) -> V::Answer,
+    ) where
+        Work: Future<Output = Result<(Rest, Preparing), Refusal>> + 'static,
+    {
+        let service = Rc::new((self.clone(), EntryWaiters::default()));
+        server.on_costly_request(move |ToShard { route, verb }, responder| {
+            let (host, service) = (&service.0.node.host, service.clone());
+            host.start(async move {
+                let (shards, waiters) = &*service;
+                let (rest, preparing) = match shards.answer(route, verb, propose).await {
+                    Ok(proposed) => proposed,
+                    Err(refusal) => return responder.reply(&Err(refusal)),
+                };
+                let (leader, service) = (preparing.leader().clone(), service.clone());
+                let resume =
+                    async move |leader, all| service.0.acknowledge(leader, all, answer_of).await;
+                match preparing.only_wait() {
+                    Some(entry) => {
+                        waiters.add((&leader, entry), (rest, preparing, responder), resume)
+                    }
+                    None => Box::pin(resume(leader, vec![(rest, preparing, responder)])).await,
+                }
+            });
+        });
+    }
+
+    async fn acknowledge<Rest, Answer: Serialize>(
+        &self,
+        leader: Rc<Leader>,
+        waiters: Vec<Unacknowledged<Rest, Answer>>,
+        answer_of: fn(Rest, Prepared) -> Answer,
+    ) {
+        let mut waiters = waiters.into_iter();
+        while let Some((rest, preparing, responder)) = waiters.next() {
+            let Ok(prepared) = leader.within_term(pin!(preparing.acknowledge())).await else {
+                let refusal = Err(self.redirection(leader.shard).await);
+                responder.reply(&refusal);
+                return waiters.for_each(|(.., responder)| responder.reply(&refusal));
+            };
+            responder.reply(&prepared.map(|prepared| answer_of(rest, prepared)));
+        }
+    }
+
+    async fn answer<V: Verb, T, Work>(
         &self,
         route: Route,
         verb: V,
         work: fn(Rc<Leader>, V) -> Work,
-    ) -> Result<V::Answer, Refusal>
+    ) -> Result<T, Refusal>
     where
-        Work: Future<Output = Result<V::Answer, Refusal>> + 'static,
+        Work: Future<Output = Result<T, Refusal>> + 'static,
     {
         let leader = (self.find_leader(route.shard).await).map_err(Refusal::NotLeader)?;
         leader.check_route(route)?;
@@ -93,27 +150,31 @@ impl Shards {
             Box::pin(migrated).await.or(Err(Refusal::AskAgain))?;
         }
         leader.meter.count();
-        match leader.within_term(work(leader.clone(), verb)).await {
+        match leader.within_term(pin!(work(leader.clone(), verb))).await {
             Ok(answer) => answer,
-            Err(Deposed) => Err(match self.find_leader(route.shard).await {
-                Ok(_) => Refusal::AskAgain,
-                Err(hint) => Refusal::NotLeader(hint),
-            }),
+            Err(Deposed) => Err(self.redirection(route.shard).await),
+        }
+    }
+
+    /// The answer to a request whose leader has ended under it.
+    async fn redirection(&self, shard: ShardId) -> Refusal {
+        match self.find_leader(shard).await {
+            Ok(_) => Refusal::AskAgain,
+            Err(hint) => Refusal::NotLeader(hint),
         }
     }
 
     /// Nobody waits for these, so their senders cannot be redirected. They are passed on.
     fn heed_finishes(&self, server: &Server) {
-        let shards = self.clone();
+        let (shards, waiters) = (self.clone(), Rc::new(EntryWaiters::default()));
         server.on_message(move |finish: ToShard<Finish>| {
-            let (host, shards) = (&shards.node.host, shards.clone());
+            if let Some(leader) = shards.leader(finish.route.shard) {
+                return leader.heed_finish(&finish, &waiters);
+            }
+            let (host, shards, waiters) = (&shards.node.host, shards.clone(), waiters.clone());
             host.start(async move {
                 match shards.find_leader(finish.route.shard).await {
-                    Ok(leader) => {
-                        leader.pass_to_children(&finish);
-                        let work = verbs::finish(leader.clone(), finish.verb);
-                        let _deposed = leader.within_term(work).await;
-                    }
+                    Ok(leader) => leader.heed_finish(&finish, &waiters),
                     Err(Some(other)) => shards.node.router.forward(&other, &finish),
                     Err(None) => {}
                 }
@@ -149,12 +210,15 @@ impl Shards {
 
     /// The leader here, even if it is only about to serve; or else where it most likely is.
     async fn find_leader(&self, shard: ShardId) -> Result<Rc<Leader>, Option<Address>> {
-        let leader = || self.replica(shard)?.leader();
-        if let Some(leader) = leader() {
+        if let Some(leader) = self.leader(shard) {
             return Ok(leader);
         }
         let hint = self.await_leader(shard).await;
-        leader().ok_or(hint)
+        self.leader(shard).ok_or(hint)
+    }
+
+    fn leader(&self, shard: ShardId) -> Option<Rc<Leader>> {
+        self.replica(shard)?.leader()
     }
 
     /// Boxed, so that it does not swell the task of every request.
@@ -182,6 +246,20 @@ impl Leader {
             Ordering::Greater => Err(Refusal::SplitOff(self.children.clone())),
             // The caller knows of a split that this leader does not, which a successor has made.
             Ordering::Less => Err(Refusal::NotLeader(None)),
+        }
+    }
+
+    fn heed_finish(self: &Rc<Self>, finish: &ToShard<Finish>, waiters: &EntryWaiters<Finishing>) {
+        self.pass_to_children(finish);
+        if self.is_in_term()
+            && let Some(finishing) = verbs::finish(self, finish.verb)
+        {
+            let conclude = async |leader: Rc<Self>, all: Vec<Finishing>| {
+                for finishing in all {
+                    let _deposed = leader.within_term(pin!(finishing.conclude(&leader))).await;
+                }
+            };
+            waiters.add((self, finishing.entry()), finishing, conclude);
         }
     }
 

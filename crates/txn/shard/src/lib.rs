@@ -45,6 +45,7 @@ mod resolved;
 mod shards;
 mod split;
 mod verbs;
+mod waiters;
 mod wide_rows;
 
 use std::time::Duration;

@@ -6,7 +6,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use base::{Timestamp, codec};
+use base::Timestamp;
 
 use super::Leader;
 use crate::machine::Command;
@@ -45,14 +45,13 @@ impl Leader {
             let take_folds =
                 || Some(self.locks.borrow_mut().fold(max_bytes)).filter(|it| !it.is_empty());
             let folds = ripened.wait_for(take_folds).await;
-            let keys: Vec<_> = folds.iter().map(|fold| fold.key.clone()).collect();
             let mut logged = None;
-            for fold in folds {
-                let command = codec::encode(&(Command::Fold, fold));
-                logged = Some(self.leadership.propose(command));
+            for fold in &folds {
+                logged = Some(self.leadership.submit_value(&(Command::Fold, fold)));
             }
+            let keys = Vec::from_iter(folds.into_iter().map(|fold| fold.key));
             ripened.notify();
-            if logged.expect("there was a fold").await.is_err() {
+            if logged.expect("there was a fold").committed().await.is_err() {
                 return;
             }
             let mut locks = self.locks.borrow_mut();

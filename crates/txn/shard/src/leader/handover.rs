@@ -69,7 +69,9 @@ impl Leader {
             if let Stage::Preparing { ticket } = participant.stage() {
                 let leader = self.clone();
                 self.spawn(async move {
-                    let _aborted = verbs::log_changes(&leader, &participant, ticket).await;
+                    if let Ok(Some(entry)) = verbs::log_changes(&leader, &participant, ticket) {
+                        let _aborted = verbs::await_logged(entry, &participant, ticket).await;
+                    }
                 });
             }
         }

@@ -106,7 +106,7 @@ impl Leader {
             outcome,
             recorded: None,
         };
-        verbs::finish(self.clone(), finish).await;
+        verbs::finish_and_conclude(self, finish).await;
         outcome
     }
 }

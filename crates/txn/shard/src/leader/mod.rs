@@ -28,10 +28,12 @@ mod waits;
 pub mod watches;
 
 use std::cell::{Cell, RefCell};
+use std::future::poll_fn;
+use std::pin::{Pin, pin};
 use std::rc::Rc;
+use std::task::Poll;
 
-use base::{GroupId, HashMap, Key, ShardId, SlotRange, Term, Timestamp, TxnId, codec};
-use futures_lite::future::or;
+use base::{GroupId, HashMap, Key, ShardId, SlotRange, Term, Timestamp, TxnId};
 use multiraft::{Deposed, Leadership};
 use oracle::Position;
 use protocol::{Caller, Child, Progress, Refusal};
@@ -207,26 +209,43 @@ impl Leader {
     }
 
     /// Runs `work`, but not one step further once this leader has ended.
-    pub async fn within_term<T>(&self, work: impl Future<Output = T>) -> Result<T, Deposed> {
-        let ending = async {
-            if !self.has_ended.get() && self.leadership.is_current() {
-                self.ended.notified().await;
+    /// It is pinned by the caller, since a future that is passed by value takes its room twice.
+    pub async fn within_term<F: Future>(
+        &self,
+        mut work: Pin<&mut F>,
+    ) -> Result<F::Output, Deposed> {
+        if !self.leadership.is_current() {
+            return Err(Deposed);
+        }
+        let mut ended = pin!(self.ended.notified());
+        poll_fn(|context| {
+            if self.has_ended.get() {
+                return Poll::Ready(Err(Deposed));
             }
-            Err(Deposed)
-        };
-        or(ending, async { Ok(work.await) }).await
+            match work.as_mut().poll(context) {
+                Poll::Pending => ended.as_mut().poll(context).map(|()| Err(Deposed)),
+                ready => ready.map(Ok),
+            }
+        })
+        .await
+    }
+
+    /// Whether it may begin anything.
+    pub fn is_in_term(&self) -> bool {
+        !self.has_ended.get() && self.leadership.is_current()
     }
 
     pub fn spawn(self: &Rc<Self>, task: impl Future<Output = ()> + 'static) {
         let leader = self.clone();
         self.node.host.spawn(async move {
-            let _deposed = leader.within_term(task).await;
+            let _deposed = leader.within_term(pin!(task)).await;
         });
     }
 
     /// Proposes `command` now, and resolves once it is applied.
     pub fn log(&self, command: &Command) -> impl Future<Output = Result<(), Deposed>> + use<> {
-        self.leadership.propose(codec::encode(command))
+        let entry = self.leadership.submit_value(command);
+        async { entry.committed().await.map(drop) }
     }
 
     pub fn term(&self) -> Term {

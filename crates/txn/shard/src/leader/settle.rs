@@ -108,6 +108,6 @@ impl Leader {
             outcome,
             recorded: Some(self.node.oracle.position()),
         };
-        verbs::finish(self.clone(), finish).await;
+        verbs::finish_and_conclude(self, finish).await;
     }
 }

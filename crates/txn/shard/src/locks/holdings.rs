@@ -7,10 +7,13 @@ use smallvec::SmallVec;
 
 use super::{Adder, Place, RowLockKeys};
 
+/// Most transactions write one row at a shard.
+pub type Keys = SmallVec<[Key; 1]>;
+
 #[derive(Default)]
 pub struct Holdings {
     /// The rows that it is the writer of and has not spilled, oldest first.
-    pub(super) keys: RefCell<SmallVec<[Key; 1]>>,
+    pub(super) keys: RefCell<Keys>,
     pub(super) row_locked: RefCell<RowLockKeys>,
     /// The escrows that it has added to.
     pub(super) additions: RefCell<SmallVec<[Addition; 1]>>,

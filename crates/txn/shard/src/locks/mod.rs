@@ -37,7 +37,7 @@ use protocol::{LockIncarnation, Mode, Refusal};
 pub use self::escrow::{Adder, Escrow, Place};
 pub use self::fingerprints::{Fingerprints, Lot, Shelf, Shelves, fingerprint_of};
 pub use self::handed::HandedLocks;
-pub use self::holdings::{Addition, Holdings};
+pub use self::holdings::{Addition, Holdings, Keys};
 use self::lock::Hold;
 pub use self::lock::{Held, Lock, Want};
 use self::participant::{Participant, Stage};

@@ -10,18 +10,14 @@ use base::{Key, Timestamp};
 use protocol::Mode;
 
 use super::participant::Participant;
-use super::{Held, Hold, Lock, Locks};
+use super::{Held, Hold, Keys, Lock, Locks};
 use crate::mvcc::versions::Version;
 
 impl Locks {
     /// Releases the rows that `writer` has committed. Each is to be [noted](Self::note_stored) once
     /// the store has it.
-    pub fn release_committed(
-        &mut self,
-        writer: &Rc<Participant>,
-        committed: Timestamp,
-    ) -> Vec<Key> {
-        let keys = writer.holdings.keys.take().into_vec();
+    pub fn release_committed(&mut self, writer: &Rc<Participant>, committed: Timestamp) -> Keys {
+        let keys = writer.holdings.keys.take();
         for key in &keys {
             self.amend(key.clone(), |lock| {
                 let Hold::Exclusive(_, _, Some(write)) = std::mem::take(&mut lock.holders.hold)

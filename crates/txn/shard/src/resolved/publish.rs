@@ -1,6 +1,7 @@
 //! A data node's leaders log their resolved timestamps, for as long as anything commits anywhere.
 
 use std::cell::Cell;
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -54,7 +55,9 @@ impl Replica {
         if self.is_due_to_resolve() && !leader_term.spreading.is_resolving.replace(true) {
             let replica = self.clone();
             self.node.host.spawn(async move {
-                let _next_time = leader.within_term(replica.resolve(&leader, now)).await;
+                let _next_time = leader
+                    .within_term(pin!(replica.resolve(&leader, now)))
+                    .await;
                 leader_term.spreading.is_resolving.set(false);
             });
         }

@@ -5,16 +5,28 @@
 
 use std::rc::Rc;
 
-use base::{Key, Timestamp, TxnId};
+use base::{Timestamp, TxnId};
+use multiraft::Appended;
 use protocol::{Finish, Mode, Outcome, Refusal};
 
 use crate::leader::Leader;
-use crate::locks::Addition;
 use crate::locks::participant::{Participant, Stage};
+use crate::locks::{Addition, Keys};
 use crate::machine::Command;
 use crate::mvcc::part::PartId;
 
-pub async fn finish(leader: Rc<Leader>, request: Finish) {
+/// A transaction whose outcome is on its way through the log.
+#[must_use]
+pub struct Finishing {
+    participant: Rc<Participant>,
+    entry: Appended,
+    /// Its commit, and the keys at which that has left versions that the store lacks.
+    unstored: Option<(Timestamp, Keys)>,
+    has_spilled: bool,
+}
+
+/// Returns what is left to do, if the outcome must be logged.
+pub fn finish(leader: &Rc<Leader>, request: Finish) -> Option<Finishing> {
     let Finish {
         txn,
         outcome,
@@ -23,9 +35,7 @@ pub async fn finish(leader: Rc<Leader>, request: Finish) {
     leader.watches.borrow_mut().remove(txn);
     leader.finished.note(txn);
     leader.refusals.forget(txn);
-    let Some(participant) = leader.locks.borrow().participant(txn).cloned() else {
-        return;
-    };
+    let participant = leader.locks.borrow().participant(txn).cloned()?;
     match participant.stage() {
         Stage::Writing | Stage::Failed(_) => {}
         Stage::Preparing { ticket } | Stage::Prepared { ticket } => {
@@ -34,33 +44,61 @@ pub async fn finish(leader: Rc<Leader>, request: Finish) {
                 leader.log_oracle_position(recorded);
             }
         }
-        Stage::Finishing { .. } | Stage::Gone(_) => return,
+        Stage::Finishing { .. } | Stage::Gone(_) => return None,
     }
     if let Outcome::Committed(at) = outcome {
         leader.last_commit.update(|last| last.max(at));
-        note_owned_rows(&leader, &participant, at);
+        note_owned_rows(leader, &participant, at);
     }
     for addition in participant.holdings.take_additions() {
-        finish_addition(&leader, txn, addition, outcome);
+        finish_addition(leader, txn, addition, outcome);
     }
     let has_spilled = leader.has_spilled(txn);
     leader.note_release_of_spill(txn);
-    if let Some(number) = participant.take_part() {
-        let finish = Command::Finish(PartId { txn, number }, outcome);
-        let logged = leader.log(&finish);
-        let is_early = !has_spilled && !base::planted!("release-once-finish-is-logged");
-        let unstored = is_early.then(|| release(&leader, &participant, outcome));
-        if logged.await.is_err() {
+    let Some(number) = participant.take_part() else {
+        dismiss(leader, &participant, has_spilled);
+        return None;
+    };
+    let entry = (leader.leadership).submit_value(&Command::Finish(PartId { txn, number }, outcome));
+    let is_early = !has_spilled && !base::planted!("release-once-finish-is-logged");
+    let unstored = is_early
+        .then(|| release(leader, &participant, outcome))
+        .flatten();
+    Some(Finishing {
+        participant,
+        entry,
+        unstored,
+        has_spilled,
+    })
+}
+
+pub async fn finish_and_conclude(leader: &Rc<Leader>, request: Finish) {
+    if let Some(finishing) = finish(leader, request) {
+        finishing.conclude(leader).await;
+    }
+}
+
+impl Finishing {
+    pub fn entry(&self) -> Appended {
+        self.entry.clone()
+    }
+
+    pub async fn conclude(self, leader: &Rc<Leader>) {
+        if self.entry.committed().await.is_err() {
             return;
         }
-        if let (Some(keys), Outcome::Committed(at)) = (unstored, outcome) {
+        if let Some((at, keys)) = self.unstored {
             let mut locks = leader.locks.borrow_mut();
             keys.into_iter().for_each(|key| locks.note_stored(key, at));
         }
+        dismiss(leader, &self.participant, self.has_spilled);
     }
-    (leader.locks.borrow_mut()).dismiss(&participant, Refusal::LocksLost);
+}
+
+fn dismiss(leader: &Rc<Leader>, participant: &Rc<Participant>, has_spilled: bool) {
+    (leader.locks.borrow_mut()).dismiss(participant, Refusal::LocksLost);
     if has_spilled {
-        leader.locks.borrow().wake_behind(txn);
+        leader.locks.borrow().wake_behind(participant.txn);
         leader.undo_orphans();
     }
 }
@@ -84,11 +122,15 @@ fn note_owned_rows(leader: &Leader, participant: &Participant, at: Timestamp) {
 }
 
 /// Releases all of its locks, and returns the keys at which it leaves unstored versions.
-fn release(leader: &Leader, participant: &Rc<Participant>, outcome: Outcome) -> Vec<Key> {
+fn release(
+    leader: &Leader,
+    participant: &Rc<Participant>,
+    outcome: Outcome,
+) -> Option<(Timestamp, Keys)> {
     let mut locks = leader.locks.borrow_mut();
     let unstored = match outcome {
-        Outcome::Committed(at) => locks.release_committed(participant, at),
-        Outcome::Aborted => Vec::new(),
+        Outcome::Committed(at) => Some((at, locks.release_committed(participant, at))),
+        Outcome::Aborted => None,
     };
     locks.release_all(participant);
     unstored

@@ -4,11 +4,10 @@ use std::rc::Rc;
 
 use oracle::Ticket;
 use protocol::{
-    Caller, Fused, OnConflict, Prepare, Prepared, Principals, Progress, Refusal, Write, WriteBasis,
-    Written,
+    Caller, Fused, OnConflict, Prepare, Principals, Progress, Refusal, Write, WriteBasis, Written,
 };
 
-use super::prepare;
+use super::prepare::{Preparing, prepare};
 use super::write::{IfLocked, write_rows};
 use crate::leader::Leader;
 
@@ -19,7 +18,7 @@ pub async fn fused(
         changes,
         backdated,
     }: Fused,
-) -> Result<(Vec<Written>, Prepared), Refusal> {
+) -> Result<(Vec<Written>, Preparing), Refusal> {
     let write = Write {
         caller: Caller {
             txn,
@@ -66,5 +65,6 @@ pub async fn fused(
         ticket: Ticket(txn.start()),
         progress,
     };
-    Ok((written, prepare(leader, request).await?))
+    let ((), preparing) = prepare(leader, request).await?;
+    Ok((written, preparing))
 }

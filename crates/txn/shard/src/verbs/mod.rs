@@ -27,11 +27,11 @@ mod write;
 
 pub use advance::{OpenSequence, advance};
 pub use attest::attest;
-pub use finish::finish;
+pub use finish::{Finishing, finish, finish_and_conclude};
 pub use fused::fused;
 pub use holders::holders;
 pub use keep_alive::keep_alive;
-pub use prepare::{log_changes, prepare};
+pub use prepare::{Preparing, await_logged, log_changes, prepare};
 pub use read::{read, read_newest};
 pub use rewind::rewind;
 pub use scan::{MAX_WIDE_PAGES, scan};

@@ -6,9 +6,10 @@
 
 use std::rc::Rc;
 
-use base::{Key, Timestamp, TxnId, codec};
+use base::{Key, Timestamp, TxnId};
+use multiraft::Appended;
 use oracle::Ticket;
-use protocol::{Prepare, Prepared, Refusal};
+use protocol::{Prepare, Prepared, Refusal, Room};
 
 use crate::leader::Leader;
 use crate::locks::participant::{Participant, Stage};
@@ -16,41 +17,93 @@ use crate::machine::{Changes, Command, Part};
 use crate::mvcc::part::PartId;
 use crate::mvcc::versions::RowWrite;
 
-pub async fn prepare(leader: Rc<Leader>, request: Prepare) -> Result<Prepared, Refusal> {
-    let room = match large_footprint(&leader, request.txn) {
+/// A prepare that has been proposed, by this request or by an earlier copy.
+pub struct Preparing {
+    leader: Rc<Leader>,
+    participant: Rc<Participant>,
+    ticket: Ticket,
+    /// That of the last part which this request has proposed.
+    entry: Option<Appended>,
+    room: Option<Box<Room>>,
+}
+
+/// Returns once it has proposed. A plain prepare has nothing else to tell its caller.
+pub async fn prepare(leader: Rc<Leader>, request: Prepare) -> Result<((), Preparing), Refusal> {
+    let Prepare {
+        txn,
+        ticket,
+        progress,
+    } = request;
+    let room = match large_footprint(&leader, txn) {
         Some(bytes) => {
             let node = &leader.node;
-            Some(Box::pin(node.prepare_lane.enter_for(&*node.store, bytes)).await)
+            Some(
+                Box::pin(node.prepare_lane.enter_for(&*node.store, bytes))
+                    .await
+                    .into(),
+            )
         }
         None => None,
     };
-    let participant = match leader.resume(request.txn, request.progress) {
+    let participant = match leader.resume(txn, progress) {
         Err(_) if base::planted!("prepare-without-locks") => {
-            let latest_seen = Timestamp::ZERO;
-            return Ok(Prepared {
-                latest_seen,
-                ..prepared(&leader, Vec::new())
-            });
+            let stranger = Participant::onlooker(txn, txn);
+            stranger.inherit(Stage::Prepared { ticket });
+            stranger.into()
         }
         resumed => resumed?,
     };
-    let ticket = request.ticket;
+    let mut entry = None;
     if let Stage::Writing = participant.stage() {
-        leader.check_cutoff(request.txn)?;
+        leader.check_cutoff(txn)?;
         leader.check_ticket(ticket)?;
         participant.enter(Stage::Preparing { ticket });
-        log_changes(&leader, &participant, ticket).await?;
+        entry = log_changes(&leader, &participant, ticket)?;
     }
-    drop(room);
-    // A deposed leader may still pass over these rows, or watch them, anywhere within its lease.
-    leader.lease.outlast_earlier_leaders().await;
-    let verdict = || match participant.stage() {
-        Stage::Preparing { .. } => None,
-        Stage::Prepared { .. } => Some(Ok(())),
-        _ => Some(Err(Refusal::LocksLost)),
-    };
-    participant.changed.wait_for(verdict).await?;
-    Ok(prepared(&leader, watchers(&leader, &participant, ticket)))
+    Ok((
+        (),
+        Preparing {
+            leader,
+            participant,
+            ticket,
+            entry,
+            room,
+        },
+    ))
+}
+
+impl Preparing {
+    pub fn leader(&self) -> &Rc<Leader> {
+        &self.leader
+    }
+
+    /// Its entry, if it waits for nothing that the other prepares in that do not, and holds up nobody.
+    pub fn only_wait(&self) -> Option<Appended> {
+        self.entry.clone().filter(|_| self.room.is_none())
+    }
+
+    pub async fn acknowledge(self) -> Result<Prepared, Refusal> {
+        let Self {
+            leader,
+            participant,
+            ticket,
+            entry,
+            room,
+        } = self;
+        if let Some(entry) = entry {
+            await_logged(entry, &participant, ticket).await?;
+        }
+        drop(room);
+        // A deposed leader may still pass over these rows, or watch them, anywhere within its lease.
+        leader.lease.outlast_earlier_leaders().await;
+        let verdict = || match participant.stage() {
+            Stage::Preparing { .. } => None,
+            Stage::Prepared { .. } => Some(Ok(())),
+            _ => Some(Err(Refusal::LocksLost)),
+        };
+        participant.changed.wait_for(verdict).await?;
+        Ok(prepared(&leader, watchers(&leader, &participant, ticket)))
+    }
 }
 
 fn prepared(leader: &Leader, watchers: Vec<Ticket>) -> Prepared {
@@ -88,26 +141,26 @@ fn large_footprint(leader: &Leader, txn: TxnId) -> Option<usize> {
     is_large.then(|| participant.footprint.bytes())
 }
 
-/// Logs what is not yet logged of its additions, its writes and its row locks.
-pub async fn log_changes(
+/// Proposes what is not yet logged of its additions, its writes and its row locks. If that is nothing
+/// it is prepared. Otherwise the last entry is to be [awaited](await_logged).
+pub fn log_changes(
     leader: &Rc<Leader>,
     participant: &Rc<Participant>,
     ticket: Ticket,
-) -> Result<(), Refusal> {
+) -> Result<Option<Appended>, Refusal> {
     check_preparing(participant)?;
     leader.locks.borrow_mut().prepare_additions(participant);
     let (txn, mut numbers) = (participant.txn, participant.next_part()..);
     let mut last = None;
     let mut log_part = |changes: Changes<(&Key, &RowWrite)>, row_locks| {
         let number = numbers.next().expect("parts are fewer than their numbers");
-        let mut command = codec::encode(&Command::Prepare(PartId { txn, number }));
+        let command = Command::Prepare(PartId { txn, number });
         let part = Part {
             ticket,
             changes,
             row_locks,
         };
-        codec::encode_into(&part, &mut command);
-        last = Some(leader.leadership.propose(command));
+        last = Some(leader.leadership.submit_value(&(command, part)));
         number
     };
     let is_unlogged = participant.part().is_none();
@@ -129,9 +182,18 @@ pub async fn log_changes(
         let changes = Changes::Writes(locks.writes(txn, &keys));
         participant.note_part(log_part(changes, row_locks));
     }
-    if let Some(logged) = last {
-        logged.await?;
+    if last.is_none() {
+        participant.enter(Stage::Prepared { ticket });
     }
+    Ok(last)
+}
+
+pub async fn await_logged(
+    entry: Appended,
+    participant: &Participant,
+    ticket: Ticket,
+) -> Result<(), Refusal> {
+    entry.committed().await?;
     check_preparing(participant)?;
     participant.enter(Stage::Prepared { ticket });
     Ok(())

@@ -69,7 +69,7 @@ impl Leader {
     ) -> Result<(), Refusal> {
         self.spill_undo_records(participant, TINY_BYTES).await?;
         match participant.footprint.bytes() > TINY_BYTES {
-            true => self.spill_in_turn(participant).await,
+            true => Box::pin(self.spill_in_turn(participant)).await,
             false => Ok(()),
         }
     }
@@ -106,7 +106,7 @@ impl Leader {
         participant: &Rc<Participant>,
     ) -> Result<(), Refusal> {
         match self.must_spill(participant) {
-            true => self.spill_in_turn(participant).await,
+            true => Box::pin(self.spill_in_turn(participant)).await,
             false => Ok(()),
         }
     }

@@ -11,6 +11,7 @@ use std::rc::Rc;
 use base::{Key, TxnId};
 use protocol::{Caller, Effect, Mode};
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use super::participant::Participant;
 use super::{Escrow, Queue};
@@ -22,7 +23,7 @@ pub struct Lock {
     pub(super) holders: Holders,
     pub queue: Queue,
     /// Oldest first.
-    pub(super) unstored: Vec<Version>,
+    pub(super) unstored: SmallVec<[Version; 1]>,
 }
 
 #[derive(Default)]

@@ -21,14 +21,13 @@ mod queue;
 mod releases;
 mod row_locks;
 mod shared;
+mod table;
 pub mod undo_log;
 mod unstored;
 mod waiting;
 
 use std::cmp::Reverse;
-use std::collections::btree_map::Entry;
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::ops::Bound::{Excluded, Included};
+use std::collections::{BTreeSet, VecDeque};
 use std::rc::{Rc, Weak};
 
 use base::{HashMap, Key, KeySpan, Signal, Timestamp, TxnId};
@@ -47,6 +46,7 @@ use self::releases::Releases;
 use self::row_locks::RangeLock;
 pub use self::row_locks::{RowLockKeys, RowLocks};
 pub use self::shared::Adding;
+use self::table::Table;
 pub use self::waiting::Waiting;
 use crate::mvcc::versions::{RowWrite, Version};
 
@@ -60,7 +60,7 @@ pub trait ReleaseWatcher {
 
 #[derive(Default)]
 pub struct Locks {
-    rows: BTreeMap<Key, Lock>,
+    rows: Table,
     range_locks: Vec<(TxnId, RangeLock)>,
     pub fingerprints: HashMap<TxnId, Fingerprints>,
     participants: HashMap<TxnId, Rc<Participant>>,
@@ -82,6 +82,7 @@ impl Locks {
     /// Numbers its participants' stays from a random start.
     pub fn new(random: u64) -> Self {
         Self {
+            rows: Table::new(random),
             last_lock_incarnation: LockIncarnation(random),
             ..Self::default()
         }
@@ -110,8 +111,7 @@ impl Locks {
 
     /// The locks in a span that is not empty.
     pub fn within(&self, span: &KeySpan) -> impl DoubleEndedIterator<Item = (&Key, &Lock)> {
-        let bounds = (Included(&span.start[..]), Excluded(&span.end[..]));
-        self.rows.range::<[u8], _>(bounds)
+        self.rows.within(span)
     }
 
     pub fn held(&self, txn: TxnId, key: &Key) -> Held {
@@ -210,7 +210,7 @@ impl Locks {
         want: Want,
         temper: Temper,
     ) -> Option<Held> {
-        let Lock { holders, queue, .. } = self.rows.entry(key.clone()).or_default();
+        let Lock { holders, queue, .. } = self.rows.get_or_insert(key);
         let must_defer = || queue.bars(want.mode()) && temper.defers(asker, holders);
         if !holders.admit(asker, want.mode()) || must_defer() {
             return None;
@@ -221,7 +221,7 @@ impl Locks {
 
     /// Gives `participant` what it is known to be entitled to.
     pub fn seize(&mut self, participant: &Rc<Participant>, key: &Key, want: Want) {
-        let lock = self.rows.entry(key.clone()).or_default();
+        let lock = self.rows.get_or_insert(key);
         lock.holders.grant(key, participant, want);
     }
 
@@ -362,20 +362,19 @@ impl Locks {
     fn amend<T>(&mut self, key: Key, change: impl FnOnce(&mut Lock) -> T) -> T {
         let tell = |watch: Rc<dyn ReleaseWatcher>| watch.note_release(&key);
         (self.watches).retain(|watch| watch.upgrade().map(tell).is_some());
-        let Entry::Occupied(mut entry) = self.rows.entry(key) else {
+        let Some(lock) = self.rows.get_mut(&key) else {
             // A retry has taken the row over, and finished with it.
             return change(&mut Lock::default());
         };
-        let outcome = change(entry.get_mut());
-        if let Some(mode) = entry.get_mut().holders.released.take() {
-            self.releases.note(entry.key(), mode);
+        let outcome = change(lock);
+        if let Some(mode) = lock.holders.released.take() {
+            self.releases.note(&key, mode);
         }
-        if entry.get().queue.len() > 0 {
-            let key = entry.key().clone();
-            entry.get_mut().serve(&key);
+        if lock.queue.len() > 0 {
+            lock.serve(&key);
         }
-        if entry.get().is_unused() {
-            entry.remove();
+        if lock.is_unused() {
+            self.rows.remove(&key);
         }
         outcome
     }

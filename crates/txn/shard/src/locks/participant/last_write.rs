@@ -3,11 +3,12 @@
 use base::Slot;
 use protocol::{Refusal, Written};
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 /// What its latest write request has done, for a copy that comes again.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct LastWrite {
-    pub rows: Vec<(Slot, Written)>,
+    pub rows: SmallVec<[(Slot, Written); 1]>,
     pub status: WriteStatus,
 }
 
@@ -63,7 +64,7 @@ impl LastWrite {
             status => status.clone(),
         };
         let rows = match status {
-            WriteStatus::Refused(_) => Vec::new(),
+            WriteStatus::Refused(_) => SmallVec::new(),
             _ => self.rows.clone(),
         };
         Self { rows, status }

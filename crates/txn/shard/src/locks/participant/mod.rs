@@ -375,7 +375,7 @@ impl Participant {
             && is_last
             && matches!(state.last_write.status, WriteStatus::Done)
         {
-            let (rows, status) = (Vec::new(), WriteStatus::Forgotten);
+            let (rows, status) = (Default::default(), WriteStatus::Forgotten);
             state.last_write = LastWrite { rows, status };
         }
     }

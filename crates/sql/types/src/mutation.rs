@@ -48,16 +48,18 @@ pub struct Assignment {
 impl Mutation {
     /// About how much memory it takes at a shard.
     pub fn size_bytes(&self) -> usize {
-        let mut exprs = Vec::from_iter(&self.filter);
+        let mut bytes =
+            self.padding.size_bytes() + self.filter.as_ref().map_or(0, Expr::size_bytes);
         if let Action::Update {
             assignments,
             constraints,
         } = &self.action
         {
-            exprs.extend(assignments.iter().map(|it| &it.value));
-            exprs.extend(constraints.checks.iter().map(|it| &it.condition));
+            let checks = constraints.checks.iter().map(|it| &it.condition);
+            let exprs = assignments.iter().map(|it| &it.value).chain(checks);
+            bytes += exprs.map(Expr::size_bytes).sum::<usize>();
         }
-        self.padding.size_bytes() + exprs.into_iter().map(Expr::size_bytes).sum::<usize>()
+        bytes
     }
 
     pub fn matches(&self, row: &[u8], parameters: &[Value]) -> Result<bool, SqlError> {

@@ -4,6 +4,7 @@ mod commit;
 pub mod deadlock;
 pub mod gc;
 mod lane;
+mod mutations;
 mod packed;
 mod precedence;
 mod router;

@@ -122,7 +122,10 @@ pub enum Change {
     Insert(Bytes),
     /// The same, but answers [`Written::Existing`] instead, and locks that row if a mode is given.
     InsertOrFind(Bytes, Option<Mode>),
-    Mutate(Arc<Mutation>, Arc<[Value]>),
+    Mutate(
+        #[serde(with = "crate::mutations")] Arc<Mutation>,
+        Arc<[Value]>,
+    ),
     /// Writes or deletes, whatever is there and however new.
     Put(Option<Bytes>),
     /// Deletes the newest version, if that is just this row. If not, it still keeps the key locked,

@@ -191,6 +191,35 @@ fn a_transfer_whose_leader_dies_before_answering_is_applied_once() {
     });
 }
 
+#[test]
+fn the_late_answers_to_one_transfer_do_not_commit_the_next() {
+    tell_catching(&["heed-a-reply-to-an-earlier-flight"], async |bank| {
+        let (cluster, coordinator) = (&bank.cluster, &bank.cluster.coordinators[0]);
+        divert(
+            cluster,
+            coordinator,
+            Passage::Answered(Method::Fused),
+            Fate::Hold,
+        );
+        let meddle = async {
+            (bank.sim.wait_until(|| cluster.network.frames_held() == 2)).await;
+            // The first run times out, and no shard hears of the second.
+            divert(
+                cluster,
+                coordinator,
+                Passage::Sent(Method::Fused),
+                Fate::Lose,
+            );
+            bank.sim.sleep(1200 * MILLISECOND).await;
+            cluster.network.release();
+        };
+        let mut teller = bank.teller().await;
+        let transfer = teller.transfer(&[(Alice, -10), (Bob, 10)]);
+        zip(transfer, meddle).await.0.unwrap();
+        assert_eq!(bank.balances().await, [90, 110]);
+    });
+}
+
 /// A client whose coordinator has not heard that the table was dropped and made anew.
 async fn teller_of_a_replaced_table(bank: &Bank<'_>) -> Teller {
     let (mut teller, mut other) = (bank.teller().await, bank.reader().await);

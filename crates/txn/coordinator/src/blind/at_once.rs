@@ -159,7 +159,9 @@ impl Committer {
 
     fn note_reply(self: &Rc<Self>, tag: Tag, reply: Result<Answer, CallError>) {
         let mut flights = self.flights.borrow_mut();
-        let is_meant = |it: &&mut Flight| it.serial == tag.serial;
+        let is_meant = |it: &&mut Flight| {
+            it.serial == tag.serial || base::planted!("heed-a-reply-to-an-earlier-flight")
+        };
         if let Some(flight) = flights.get_mut(tag.record).filter(is_meant)
             && let Some(Share {
                 route,

@@ -1,6 +1,7 @@
 //! An oracle settles the [`BootstrapRecord`] with the others, keeps it, and keeps it up to date.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
@@ -28,11 +29,13 @@ const GOSSIP_PAUSE: Duration = Duration::from_millis(500);
 const LONELY_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Asks an oracle where it stands.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum AskStance {
     ToKnow,
     /// The asker will write a bootstrap record if nobody has one.
     ToFound,
+    /// The asker, at this address, is to be asked in turn. One that has missed its admission does not know it.
+    Gossip(Address),
 }
 
 impl Message for AskStance {
@@ -62,6 +65,8 @@ pub(crate) struct Notary {
     is_asked_to_found: Cell<bool>,
     /// The founder has been told where this oracle stands since it last began to ask the others.
     has_told_founder: Cell<bool>,
+    /// The oracles that have asked to compare since this one last did.
+    askers: RefCell<BTreeSet<Address>>,
     pub on_removal: Cell<Option<Box<dyn FnOnce()>>>,
 }
 
@@ -85,12 +90,15 @@ impl Notary {
             kept: Signal::default(),
             is_asked_to_found: Cell::new(false),
             has_told_founder: Cell::new(false),
+            askers: RefCell::default(),
             on_removal: Cell::default(),
         });
         let this = notary.clone();
         server.on_request(move |purpose: AskStance, responder| {
-            if purpose == AskStance::ToFound {
-                this.has_told_founder.set(true);
+            match purpose {
+                AskStance::ToKnow => {}
+                AskStance::ToFound => this.has_told_founder.set(true),
+                AskStance::Gossip(asker) => this.askers.borrow_mut().extend([asker]),
             }
             responder.reply(&this.stance.borrow());
         });
@@ -117,7 +125,7 @@ impl Notary {
             if let Some(bootstrap_record) = &own.bootstrap_record {
                 reporter.note_cluster(bootstrap_record.cluster);
             }
-            heard = ask(links, others(&own, &heard).iter(), purpose).await?;
+            heard = ask(links, others(&own, &heard).iter(), purpose.clone()).await?;
             match next_step(&own, &heard) {
                 Step::Proceed(bootstrap_record) => return self.keep(bootstrap_record).await,
                 Step::Enrol(oracles) => {
@@ -217,9 +225,11 @@ impl Notary {
     ) -> Result<BootstrapRecord, Refusal> {
         self.host.sleep(GOSSIP_PAUSE).await;
         let own = self.stance.borrow().profile.address.clone();
-        let oracles = bootstrap_record.oracle_membership.addresses();
+        let mut oracles = self.askers.take();
+        oracles.retain(|_| !base::planted!("gossip-only-with-known-oracles"));
+        oracles.extend(bootstrap_record.oracle_membership.addresses());
         let others = oracles.iter().filter(|it| **it != own);
-        let stances = ask(links, others, AskStance::ToKnow).await?;
+        let stances = ask(links, others, AskStance::Gossip(own.clone())).await?;
         (stances.iter().flat_map(|it| &it.bootstrap_record))
             .for_each(|it| bootstrap_record.learn(it));
         Ok(bootstrap_record)

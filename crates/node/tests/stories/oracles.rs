@@ -79,6 +79,26 @@ fn a_dead_oracle_is_replaced_and_holds_up_no_later_restart_even_from_an_old_or_e
     });
 }
 
+/// The wiped oracle can find the newcomer only through the one that has never heard of it.
+#[test]
+fn an_oracle_rejoins_with_an_empty_disk_while_another_has_missed_a_replacement() {
+    tell_catching(&["gossip-only-with-known-oracles"], async |cluster| {
+        cluster.found().await;
+        cluster.sim.sleep(A_WHILE).await;
+        let before = cluster.machine("oracle-1").drive().copy();
+        add_spare(cluster, "oracle-4", "oracle-3").await;
+        remove(cluster, "oracle-2", "oracle-3").await.unwrap();
+        cluster.sim.sleep(A_WHILE).await;
+        cluster.crash(&["oracle-1"]);
+        cluster.machine("oracle-1").drive().restore(&before);
+        cluster.wipe(&["oracle-3"]);
+        cluster.start(&["oracle-1", "oracle-3"]);
+        let mut oracles = cluster.healthy().await.map.replicas;
+        oracles.sort();
+        assert_eq!(oracles, ["oracle-1", "oracle-3", "oracle-4"]);
+    });
+}
+
 #[test]
 fn a_data_node_finds_its_cluster_after_every_oracle_that_it_was_told_of_has_gone() {
     tell(async |cluster| {

@@ -16,6 +16,9 @@ use parser::ast::{Call, CallArguments};
 
 impl Scope<'_> {
     pub fn call(&mut self, call: &Call) -> Bound<Typed> {
+        if let Some(answer) = self.routine_call(call)? {
+            return Ok(answer);
+        }
         if call.is_variadic && (call.over.is_some() || signature::is_aggregate(&call.function.name))
         {
             return Err(SqlError::unsupported(
@@ -30,6 +33,13 @@ impl Scope<'_> {
         let schema = match function.schema.as_deref() {
             None => Schema::Postgres,
             Some("information_schema") if name.starts_with("_pg_") => Schema::Postgres,
+            Some(schema)
+                if self.resolver.has_schema(schema)
+                    && let CallArguments::All(arguments) = &call.arguments =>
+            {
+                let arguments = self.bind_all(arguments)?;
+                return self.plain_call(&function.to_string(), arguments, &call.names);
+            }
             Some(_) => Schema::of(function)?,
         };
         if schema == Schema::Postgres && signature::is_aggregate(name) {
@@ -61,7 +71,7 @@ impl Scope<'_> {
         }
     }
 
-    fn plain_call(
+    pub(crate) fn plain_call(
         &mut self,
         name: &str,
         mut arguments: Vec<Typed>,
@@ -232,7 +242,7 @@ fn spread_last(arguments: &mut Vec<Typed>) -> Bound<()> {
     Ok(())
 }
 
-fn wrong_kind(message: impl Into<String>) -> SqlError {
+pub(crate) fn wrong_kind(message: impl Into<String>) -> SqlError {
     SqlError::new(SqlState::WRONG_OBJECT_TYPE, message)
 }
 

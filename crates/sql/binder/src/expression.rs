@@ -93,6 +93,9 @@ impl Scope<'_> {
             let message = format!("there is no parameter ${}", index + 1);
             return Err(SqlError::new(SqlState::UNDEFINED_PARAMETER, message));
         }
+        if let Some(variable) = self.numbered_variable(index)? {
+            return Ok(variable);
+        }
         let expr = Expr::Parameter(index);
         Ok(match self.inputs.parameter(index) {
             Some(ty) if let Some(domain) = self.resolver.domain_declared_as(ty) => {

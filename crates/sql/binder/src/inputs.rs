@@ -30,6 +30,10 @@ pub struct Inputs {
     /// Whether a `current_setting` was bound before that was known.
     pub has_steady_variables: bool,
     pub time_literals: TimeLiterals,
+    /// Present if the statement is in a routine, and so has no parameters but its variables.
+    pub environment: Option<std::rc::Rc<crate::Environment>>,
+    /// The slots of those that it reads, by parameter.
+    pub variables: Vec<usize>,
 }
 
 impl Inputs {
@@ -43,7 +47,28 @@ impl Inputs {
             sets_variables: false,
             has_steady_variables: false,
             time_literals: TimeLiterals::Absolute,
+            environment: None,
+            variables: Vec::new(),
         }
+    }
+
+    pub fn of_routine(environment: crate::Environment) -> Self {
+        Self {
+            environment: Some(environment.into()),
+            ..Self::new(&[], Inference::FirstUse)
+        }
+    }
+
+    /// The parameter that stands for a variable.
+    pub fn parameter_for(&mut self, variable: usize, ty: Type) -> usize {
+        let known = self.variables.iter().position(|it| *it == variable);
+        let index = known.unwrap_or_else(|| {
+            self.variables.push(variable);
+            self.variables.len() - 1
+        });
+        self.parameter(index);
+        self.parameters[index] = Some(ty);
+        index
     }
 
     /// The parameter's type, if it was declared or an earlier use has settled it.
@@ -111,6 +136,8 @@ impl Inputs {
             declared.resize(self.parameters.len(), None);
             Self {
                 sets_variables: self.sets_variables,
+                environment: self.environment.clone(),
+                variables: self.variables.clone(),
                 ..Self::new(&declared, self.inference)
             }
         })

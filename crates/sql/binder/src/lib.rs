@@ -26,6 +26,7 @@ mod query;
 mod record;
 mod relation;
 mod resolver;
+mod routine;
 mod scope;
 #[cfg(test)]
 mod tests;
@@ -43,6 +44,10 @@ pub use expression::number;
 pub use inputs::Inference;
 pub use query::{ViewQuery, view_query};
 pub use relation::upkeep;
+pub use routine::{
+    Environment, ValueType, VariableName, conversion, declared_type, fields_of, row_type_of,
+    support_call,
+};
 pub use type_name::named_type;
 pub use write::{
     Choice, Deed, Insertion, Load, Merging, OnConflict, Resolution, Write, WriteKind, assignment,
@@ -65,6 +70,8 @@ pub struct BoundStatement {
     pub nested: Nested,
     /// How many parameters it has in all: the client's, and then the slots.
     pub slots: usize,
+    /// In a routine, the variable that each parameter stands for.
+    pub variables: Vec<parser::ast::plpgsql::Slot>,
     /// Whether it may run. Whoever runs it must ask: binding refuses nothing for want of a privilege.
     pub permit: Rc<Permit>,
 }
@@ -85,24 +92,44 @@ pub fn bind(
     declared: &[Option<Type>],
     inference: Inference,
 ) -> Bound<BoundStatement> {
-    bind_with(statement, names, Inputs::new(declared, inference))
+    bind_statement(statement, names, Inputs::new(declared, inference))
+}
+
+/// Binds one of a routine's statements.
+pub fn bind_in(
+    statement: &Statement,
+    names: &Namespace,
+    environment: Environment,
+) -> Bound<BoundStatement> {
+    bind_statement(statement, names, Inputs::of_routine(environment))
+}
+
+fn bind_statement(
+    statement: &Statement,
+    names: &Namespace,
+    inputs: Inputs,
+) -> Bound<BoundStatement> {
+    Ok(BoundStatement {
+        is_explained: matches!(statement, Statement::Explain(_)),
+        ..bind_with(names, inputs, &|scope| work(statement, scope))?
+    })
 }
 
 fn bind_with(
-    statement: &Statement,
     names: &Namespace,
     mut inputs: Inputs,
+    bind: &impl Fn(&mut Scope<'_>) -> Bound<(Work, Option<Vec<ResultColumn>>)>,
 ) -> Bound<BoundStatement> {
     let mut scope = Scope::new(names, &mut inputs);
-    let (mut work, columns) =
-        work(statement, &mut scope).map_err(|it| type_name::name_types(names, it))?;
+    let (mut work, columns) = bind(&mut scope).map_err(|it| type_name::name_types(names, it))?;
     let needs = scope.take_needs();
     let nested = scope.finish(work.relation_mut());
     let (slots, time_literals) = (inputs.count(), inputs.time_literals);
     let again = inputs.for_another_try();
+    let variables = std::mem::take(&mut inputs.variables);
     let parameters = inputs.finish()?;
     if let Some(inputs) = again {
-        return bind_with(statement, names, inputs);
+        return bind_with(names, inputs, bind);
     }
     Ok(BoundStatement {
         description: Description {
@@ -113,7 +140,8 @@ fn bind_with(
             is_beside_a_migration: false,
         },
         work,
-        is_explained: matches!(statement, Statement::Explain(_)),
+        is_explained: false,
+        variables,
         nested,
         slots,
         permit: Permit::new(names.actor, needs, names.catalog.clone()).into(),
@@ -142,7 +170,7 @@ pub fn arguments(execute: &Execute, types: &[Type], names: &Namespace) -> Bound<
 }
 
 impl Work {
-    fn relation_mut(&mut self) -> Option<&mut Relation> {
+    pub fn relation_mut(&mut self) -> Option<&mut Relation> {
         match self {
             Self::Select(relation) | Self::Declare(relation, _) => Some(relation),
             Self::Write(write) => Some(write.source_mut()),
@@ -172,7 +200,9 @@ fn work(statement: &Statement, scope: &mut Scope<'_>) -> Bound<(Work, Option<Vec
         Statement::Merge(merge) => scope.merge_into(merge).map(write),
         Statement::Delete(delete) => scope.delete(delete).map(write),
         Statement::CopyIn(copy) => scope.load(copy).map(|load| (Work::Load(load), None)),
-        Statement::Session(_)
+        Statement::Call(call) => scope.procedure_call(call),
+        Statement::Do(_)
+        | Statement::Session(_)
         | Statement::Cursor(_)
         | Statement::Prepare(_)
         | Statement::Execute(_)

@@ -11,8 +11,8 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use catalog::{
-    Actor, Catalog, Column, Depth, FullType, Meaning, Namespace, Oid, Relation, Role, SearchPath,
-    UserType, View,
+    Actor, Catalog, Column, Depth, FullType, Meaning, Namespace, Oid, Relation, Role, Routine,
+    SearchPath, UserType, View,
 };
 use pg_catalog::Mirror;
 use types::time::{Style, Timestamp};
@@ -141,6 +141,33 @@ impl Resolver {
             self.user_type(Oid(oid))?.domain()?.ty,
             Some(Modifier::domain(oid)),
         ))
+    }
+
+    pub fn routine(&self, oid: Oid) -> Option<&Rc<Routine>> {
+        let found = self.names.catalog.routine(oid);
+        found.inspect(|_| self.note(oid, Depth::Definition))
+    }
+
+    /// Every overload that `schema.name` could mean, or `name` alone.
+    pub fn routines_named(&self, schema: Option<&str>, name: &str) -> Vec<Rc<Routine>> {
+        let found = self.names.routines(schema, name).into_iter();
+        found
+            .filter_map(|it| self.routine(it.oid))
+            .cloned()
+            .collect()
+    }
+
+    /// Those of `objects` that are routines of this name.
+    pub fn routines_among(&self, objects: &[Oid], name: &str) -> Vec<Rc<Routine>> {
+        let found = self
+            .names
+            .catalog
+            .routines_named(name)
+            .filter(|it| objects.contains(&it.oid));
+        found
+            .filter_map(|it| self.routine(it.oid))
+            .cloned()
+            .collect()
     }
 
     pub fn schema_name(&self, oid: Oid) -> Option<&str> {

@@ -7,8 +7,8 @@ use imbl::{OrdMap, OrdSet};
 use types::{Expr, Locale, Operation, Type, Value};
 
 use crate::{
-    Cluster, Constraint, DefaultAcl, ForeignKey, Gate, Index, Object, Oid, Schema, Sequence, Table,
-    UserType, View,
+    Cluster, Constraint, DefaultAcl, ForeignKey, Gate, Index, Object, Oid, Routine, Schema,
+    Sequence, Table, Trigger, UserType, View,
 };
 
 /// Listings are in the order of [`Oid`]s.
@@ -23,7 +23,9 @@ pub struct Catalog {
     relations: OrdMap<(Oid, String), Oid>,
     /// Likewise.
     user_types: OrdMap<(Oid, String), Oid>,
-    /// The object that holds each index and constraint.
+    /// By name, schema and `Oid`, since overloads share the first two.
+    routines: OrdSet<(String, Oid, Oid)>,
+    /// The object that holds each index, trigger, constraint and array type.
     holders: OrdMap<Oid, Oid>,
     /// The parent and the child of every foreign key.
     references: OrdSet<(Oid, Oid)>,
@@ -117,6 +119,7 @@ impl Catalog {
             schemas: OrdMap::new(),
             relations: OrdMap::new(),
             user_types: OrdMap::new(),
+            routines: OrdSet::new(),
             holders: OrdMap::new(),
             references: OrdSet::new(),
             weights: OrdMap::new(),
@@ -153,6 +156,7 @@ impl Catalog {
         Table: tables, table;
         View: views, view;
         Sequence: sequences, sequence;
+        Routine: routines, routine;
         UserType: user_types, user_type;
         DefaultAcl: default_acls, default_acl;
     }
@@ -200,6 +204,18 @@ impl Catalog {
         ))
     }
 
+    pub fn trigger(&self, oid: Oid) -> Option<(&Rc<Table>, &Trigger)> {
+        let table = self.table(*self.holders.get(&oid)?)?;
+        Some((table, table.trigger(oid)?))
+    }
+
+    /// All that have this name, in any schema.
+    pub fn routines_named(&self, name: &str) -> impl Iterator<Item = &Rc<Routine>> + use<'_> {
+        let key = |oid| (name.to_owned(), Oid(oid), Oid(oid));
+        let found = self.routines.range(key(0)..=key(u32::MAX));
+        found.filter_map(|(.., oid)| self.routine(*oid))
+    }
+
     /// The foreign keys that refer to `parent`, each with its table.
     pub fn referrers(
         &self,
@@ -238,6 +254,10 @@ impl Catalog {
             }
             Expr::Constant(Value::Array(array)) => owner_of(array.ty()),
             Expr::Apply(Operation::Guarded(ty, domain), _) => self.type_owner(*ty, Some(*domain)),
+
+            Expr::Apply(Operation::Service(types::Service::Routine(call)), _) => {
+                Some(Oid(call.oid))
+            }
             Expr::Constant(Value::Label(label)) => match u32::try_from(label.number) {
                 Ok(oid) => self.object_behind(Oid(oid)),
                 Err(_) => self.enum_of_label(label).map(|it| it.oid),
@@ -344,6 +364,7 @@ impl Catalog {
                 let parents = table.foreign_keys().map(|(_, key)| key.parent);
                 self.references.extend(parents.map(|parent| (parent, oid)));
             }
+            Object::Routine(it) => drop(self.routines.insert((it.name.clone(), it.schema, oid))),
             Object::View(_) | Object::Sequence(_) | Object::DefaultAcl(_) => {}
         }
         self.objects.insert(oid, object);
@@ -362,6 +383,7 @@ impl Catalog {
         }
         parts(&object).for_each(|part| give_up(&mut self.holders, &part, oid));
         match &object {
+            Object::Routine(it) => drop(self.routines.remove(&(it.name.clone(), it.schema, oid))),
             Object::Schema(schema) => give_up(&mut self.schemas, &schema.name, oid),
             Object::UserType(it) => {
                 give_up(&mut self.user_types, &(it.schema, it.name.clone()), oid)
@@ -414,6 +436,7 @@ fn parts(object: &Object) -> impl Iterator<Item = Oid> {
     let parts = match object {
         Object::Table(table) => {
             let constraints = table.constraints.iter().map(|it| it.oid);
+            let constraints = constraints.chain(table.triggers.iter().map(|it| it.oid));
             (table.all_indexes().map(|it| it.oid).chain(constraints)).collect()
         }
         Object::UserType(it) => (it.domain().iter().flat_map(|it| &it.constraints))

@@ -27,8 +27,10 @@ mod permit;
 mod protection;
 mod rights;
 mod role;
+mod routine;
 mod sequence;
 mod table;
+mod trigger;
 mod typing;
 mod user_type;
 mod verifier;
@@ -48,8 +50,13 @@ pub use permit::{Actor, Need, Needs, Permit, Terms, Use};
 pub use protection::Protection;
 pub use rights::{Extent, Rights, denied, denied_for};
 pub use role::{Membership, Role};
+pub use routine::{
+    Aggregation, Body, Parameter, ParameterMode, Routine, RoutineKind, RoutineType, Stability,
+    Support, Traits,
+};
 pub use sequence::{Owner, Sequence};
 pub use table::{AdmittedRow, Gate, Persistence, Table, Version};
+pub use trigger::{Firing, Trigger, TriggerEvent, TriggerLevel, TriggerTiming};
 pub use typing::FullType;
 pub use user_type::{Domain, Form, Label, UserType};
 pub use verifier::Verifier;

@@ -35,6 +35,8 @@ enum Substance {
     Table(Version),
     View(Rc<View>),
     Sequence(TableId),
+    /// With the number of routines that have its name, since a new one may suit a call better.
+    Routine(Rc<crate::Routine>, usize),
     UserType(Rc<UserType>),
     /// Only its name matters to a statement.
     Nominal,
@@ -50,7 +52,10 @@ impl Meaning {
 
     /// Whether it keeps the object's whole definition.
     pub fn is_whole(&self) -> bool {
-        matches!(self.substance, Substance::View(_) | Substance::UserType(_))
+        matches!(
+            self.substance,
+            Substance::View(_) | Substance::Routine(..) | Substance::UserType(_)
+        )
     }
 }
 
@@ -67,6 +72,10 @@ impl Catalog {
                 _ if depth == Depth::Name => Substance::Unread,
                 Object::Table(table) => Substance::Table(table.version),
                 Object::View(view) => Substance::View(view),
+                Object::Routine(it) => {
+                    let overloads = self.overloads_of(&it, path);
+                    Substance::Routine(it, overloads)
+                }
                 Object::Sequence(sequence) => Substance::Sequence(sequence.id),
                 Object::UserType(user_type) => Substance::UserType(user_type),
                 Object::Database(_)
@@ -92,11 +101,15 @@ impl Catalog {
             (Substance::UserType(then), Object::UserType(now)) => {
                 then.form == now.form && then.labels.iter().all(|label| now.labels.contains(label))
             }
+            (Substance::Routine(was, overloads), Object::Routine(now)) => {
+                now.is_like(was) && self.overloads_of(now, &then.path) == *overloads
+            }
             (Substance::Unread | Substance::Nominal, _) => true,
             (
                 Substance::Table(_)
                 | Substance::View(_)
                 | Substance::Sequence(_)
+                | Substance::Routine(..)
                 | Substance::UserType(_),
                 _,
             ) => false,
@@ -114,6 +127,16 @@ impl Catalog {
             _ => false,
         };
         !has_grown && self.keeps_meaning(Some(earlier), oid)
+    }
+
+    fn overloads_of(&self, routine: &crate::Routine, path: &SearchPath) -> usize {
+        let is_on_path = |oid| {
+            self.schema(oid)
+                .is_some_and(|it| path.names().contains(&it.name))
+        };
+        let all = self.routines_named(&routine.name);
+        all.filter(|it| it.schema == routine.schema || is_on_path(it.schema))
+            .count()
     }
 
     fn schema_name_of(&self, object: &Object) -> Option<&str> {

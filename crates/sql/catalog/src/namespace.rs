@@ -42,6 +42,31 @@ impl Namespace {
         self.find(schema, |schema| self.catalog.type_in(schema, name))
     }
 
+    /// The overloads of `schema.name`, or of `name` alone, in the order of the path. One is left out if
+    /// an earlier schema has another that takes the same types.
+    pub fn routines(&self, schema: Option<&str>, name: &str) -> Vec<&Rc<crate::Routine>> {
+        let mut found: Vec<&Rc<crate::Routine>> = Vec::new();
+        if self.catalog.routines_named(name).next().is_none() {
+            return found;
+        }
+        let schemas = match schema {
+            Some(schema) => Vec::from_iter(self.catalog.schema_named(schema)),
+            None => self.schemas().collect(),
+        };
+        for schema in schemas {
+            for routine in self
+                .catalog
+                .routines_named(name)
+                .filter(|it| it.schema == schema.oid)
+            {
+                if found.iter().all(|it| it.signature() != routine.signature()) {
+                    found.push(routine);
+                }
+            }
+        }
+        found
+    }
+
     fn find<T>(&self, schema: Option<&str>, look_in: impl Fn(Oid) -> Option<T>) -> Option<T> {
         match schema {
             Some(schema) => look_in(self.catalog.schema_named(schema)?.oid),

@@ -8,7 +8,8 @@ use serde::{Deserialize, Serialize};
 use types::Type;
 
 use crate::{
-    Acl, Database, DefaultAcl, Grant, Privileges, Role, Sequence, Setting, Table, UserType, View,
+    Acl, Database, DefaultAcl, Grant, Privileges, Role, Routine, Sequence, Setting, Table,
+    UserType, View,
 };
 
 /// Names an object for life. No two in a cluster share one, but for each database's `public`.
@@ -93,6 +94,7 @@ pub enum Object {
     Table(Rc<Table>),
     View(Rc<View>),
     Sequence(Rc<Sequence>),
+    Routine(Rc<Routine>),
     #[serde(rename = "Enum")]
     UserType(Rc<UserType>),
 }
@@ -108,6 +110,7 @@ impl Object {
             Self::Table(table) => table.oid,
             Self::View(view) => view.oid,
             Self::Sequence(sequence) => sequence.oid,
+            Self::Routine(routine) => routine.oid,
             Self::UserType(user_type) => user_type.oid,
         }
     }
@@ -122,6 +125,7 @@ impl Object {
             Self::Table(table) => &table.name,
             Self::View(view) => &view.name,
             Self::Sequence(sequence) => &sequence.name,
+            Self::Routine(routine) => &routine.name,
             Self::UserType(user_type) => &user_type.name,
         }
     }
@@ -137,6 +141,7 @@ impl Object {
             Self::Table(it) => Rc::as_ptr(it).addr(),
             Self::View(it) => Rc::as_ptr(it).addr(),
             Self::Sequence(it) => Rc::as_ptr(it).addr(),
+            Self::Routine(it) => Rc::as_ptr(it).addr(),
             Self::UserType(it) => Rc::as_ptr(it).addr(),
         }
     }
@@ -149,6 +154,7 @@ impl Object {
             Self::Table(table) => Some(table.schema),
             Self::View(view) => Some(view.schema),
             Self::Sequence(sequence) => Some(sequence.schema),
+            Self::Routine(routine) => Some(routine.schema),
             Self::UserType(user_type) => Some(user_type.schema),
         }
     }
@@ -184,5 +190,5 @@ macro_rules! wrap {
 }
 
 wrap!(
-    Database, DefaultAcl, Role, Setting, Schema, View, Sequence, UserType
+    Routine, Database, DefaultAcl, Role, Setting, Schema, View, Sequence, UserType
 );

@@ -22,6 +22,8 @@ pub struct Actor {
     pub session: Oid,
     /// `current_user`, which `SET ROLE` changes. Its privileges are the ones that count.
     pub current: Oid,
+    /// Inside a `SECURITY DEFINER` routine, whose owner is then `current`: the session's own role.
+    pub invoker: Option<Oid>,
 }
 
 /// The superuser `ledgerline`, which cannot be demoted.
@@ -38,6 +40,7 @@ impl Actor {
             login: role,
             session: role,
             current: role,
+            invoker: None,
         }
     }
 
@@ -55,7 +58,8 @@ impl Actor {
             let found = catalog.cluster().role(oid);
             found.ok_or_else(|| denied("permission denied: this session's role has been dropped"))
         };
-        let (login, _, current) = (role(self.login)?, role(self.session)?, role(self.current)?);
+        let own = self.invoker.unwrap_or(self.current);
+        let (login, _, current) = (role(self.login)?, role(self.session)?, role(own)?);
         if !login.can_log_in {
             return Err(denied(format!(
                 "role \"{}\" is not permitted to log in",
@@ -75,7 +79,7 @@ impl Actor {
         if self.session != self.login && !login.is_superuser {
             return Err(denied("permission denied to set session authorization"));
         }
-        if !catalog.rights(self.session).is_member_of(self.current) {
+        if !catalog.rights(self.session).is_member_of(own) {
             return Err(denied(format!(
                 "permission denied to set role \"{}\"",
                 current.name

@@ -31,6 +31,7 @@ impl Object {
             Self::Table(it) => (Securable::Table, it.owner, &it.acl),
             Self::View(it) => (Securable::Table, it.owner, &it.acl),
             Self::Sequence(it) => (Securable::Sequence, it.owner, &it.acl),
+            Self::Routine(it) => (Securable::Function, it.owner, &it.acl),
             Self::UserType(it) => (Securable::Type, it.owner, &it.acl),
             Self::Role(_) | Self::Setting(_) | Self::DefaultAcl(_) => return None,
         };
@@ -52,6 +53,7 @@ impl Object {
             Self::Table(it) => fields!(it),
             Self::View(it) => fields!(it),
             Self::Sequence(it) => fields!(it),
+            Self::Routine(it) => fields!(it),
             Self::UserType(it) => fields!(it),
             Self::Role(_) | Self::Setting(_) | Self::DefaultAcl(_) => None,
         }
@@ -113,6 +115,7 @@ impl Object {
             Self::Table(_) => "table",
             Self::View(_) => "view",
             Self::Sequence(_) => "sequence",
+            Self::Routine(it) => it.kind.word(),
             Self::UserType(_) => "type",
         }
     }

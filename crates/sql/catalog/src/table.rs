@@ -43,6 +43,9 @@ pub struct Table {
     /// Those with entries of their own.
     pub indexes: Vec<Index>,
     pub constraints: Vec<Constraint>,
+    /// In the order of their names, in which they fire.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub triggers: Vec<crate::Trigger>,
     pub persistence: Persistence,
     /// Storage parameters, as `name=value`.
     pub options: Vec<String>,
@@ -101,6 +104,7 @@ impl Table {
             primary_index: None,
             indexes: Vec::new(),
             constraints: Vec::new(),
+            triggers: Vec::new(),
             persistence: Persistence::Permanent,
             options: Vec::new(),
             comment: None,

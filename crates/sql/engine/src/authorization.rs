@@ -218,6 +218,11 @@ impl SessionState {
             let (connection, reason) = (self.connection_id, &error.message);
             tracing::warn!(target: "audit", ?user, ?role, ?database, connection, ?reason, "refused");
         }
+        self.hide_unreadable(error);
+    }
+
+    /// The second half of that alone, for an error that a routine may catch.
+    pub(crate) fn hide_unreadable(&self, error: &mut SqlError) {
         if error
             .provenance
             .take()

@@ -18,6 +18,8 @@ pub enum Effect {
     ReleasedSessionLock,
     /// It has read from a cursor that an earlier transaction declared WITH HOLD.
     MovedHeldCursor,
+    /// A procedure has committed or rolled back, and gone on in another transaction.
+    EndedTransaction,
     ImportedSnapshot,
     /// A second call may answer otherwise, or leave a gap in a sequence. That is the price of a
     /// lost race, but a statement that has lost none must not pay it.
@@ -47,7 +49,8 @@ impl Effects {
             Effect::SetSequence
             | Effect::Signalled
             | Effect::ReleasedSessionLock
-            | Effect::MovedHeldCursor => {
+            | Effect::MovedHeldCursor
+            | Effect::EndedTransaction => {
                 (forbidden.statement, forbidden.transaction) = (true, true);
             }
             // A statement that is retried first releases the session locks that it has taken.
@@ -70,6 +73,11 @@ impl Effects {
             repeat: false,
             ..forbidden
         });
+    }
+
+    /// How many locks the transaction has taken for its session.
+    pub fn session_locks(&self) -> u64 {
+        self.0.get().session_locks
     }
 
     pub fn allow_statement_retry(&self) -> bool {

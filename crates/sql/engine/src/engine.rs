@@ -93,6 +93,7 @@ impl Engine {
                 mirrors: pg_catalog::Mirrors::default(),
                 settings,
                 last_row_key: Default::default(),
+                routines: Default::default(),
             }),
             statements: Rc::new(statements.into()),
         }
@@ -186,15 +187,7 @@ impl Engine {
         session_state: &SessionState,
         txn: Transaction,
     ) -> Result<Option<Timestamp>, Failure> {
-        let (catalogs, draft) = (
-            &self.executor.catalogs,
-            session_state.draft.borrow_mut().for_commit(),
-        );
-        let outcome = catalogs
-            .commit(session_state.database_oid, draft, txn)
-            .await;
-        session_state.draft.take();
-        outcome
+        self.executor.commit(session_state, txn).await
     }
 
     /// Binds the statement to the schema that `txn` sees, whose draft is `draft`. A write waits for

@@ -46,7 +46,7 @@ pub struct SessionState {
     pub database_oid: Oid,
     /// What its client knows as its process ID.
     pub connection_id: i32,
-    pub last_commit: Option<Timestamp>,
+    pub(crate) last_commit: Cell<Option<Timestamp>>,
     pub(crate) variables: Variables,
     pub(crate) activity: Rc<stats::Activity>,
     pub(crate) locks: coordinator::SessionLocks,
@@ -64,6 +64,8 @@ pub struct SessionState {
     pub(crate) has_read_clock: Cell<bool>,
     pub(crate) deferred: RefCell<Deferred>,
     pub(crate) watches: RefCell<Watches>,
+    pub(crate) calls: crate::execute::Calls,
+    pub(crate) notices: crate::notices::Notices,
     /// The cursors that it has declared, of which those that are open live.
     pub(crate) declared: Vec<Weak<pg_catalog::OpenCursor>>,
     /// The tables and indexes under its transaction's cursors, as of the start of a definition.
@@ -72,7 +74,7 @@ pub struct SessionState {
     pub(crate) draft: Rc<RefCell<Draft>>,
     pub(crate) clearance: RefCell<Clearance>,
     /// When the block was opened, by this coordinator's wall clock: what `now()` gives.
-    pub(crate) block_time: time::Timestamp,
+    pub(crate) block_time: Cell<time::Timestamp>,
     pub(crate) statement_time: time::Timestamp,
 }
 
@@ -113,6 +115,15 @@ impl SessionState {
         }
     }
 
+    /// Its transaction has committed, at this time if it wrote anything.
+    pub(crate) fn note_commit(&self, timestamp: Option<Timestamp>) {
+        self.draws.take();
+        self.draft.take();
+        self.last_commit.update(|last| timestamp.or(last));
+        self.variables.commit();
+        self.calls.close_cursors();
+    }
+
     pub(crate) fn refuse_if_read_only(&self, command: &str) -> Result<(), SqlError> {
         if self.variables.access() != Access::ReadOnly {
             return Ok(());
@@ -124,7 +135,7 @@ impl SessionState {
     /// How dates and times are read in the open block.
     pub(crate) fn input_style(&self) -> Style {
         Style {
-            now: Some(self.block_time),
+            now: Some(self.block_time.get()),
             ..Style::clone(&self.variables.style())
         }
     }

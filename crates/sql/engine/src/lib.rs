@@ -30,6 +30,7 @@ pub mod fuzz;
 mod interface;
 mod lift;
 mod memory;
+mod notices;
 mod prepared;
 mod session;
 mod track_record;

@@ -15,8 +15,8 @@ pub use parse::spelling::{
     Mention, Source, Spelling, quoted_literals, spelling, stars_after, with_outputs_named,
 };
 pub use parse::{
-    MAX_NESTING, as_it_was_meant, copied_bytes, is_inflated, parse, parse_expression, parse_stored,
-    parse_type_name,
+    MAX_NESTING, as_it_was_meant, copied_bytes, is_inflated, parse, parse_expression,
+    parse_plpgsql, parse_standard_body, parse_stored, parse_type_name,
 };
 pub use tokens::Census;
 pub use wording::Wording;

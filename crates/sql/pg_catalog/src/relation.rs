@@ -102,6 +102,31 @@ static LEDGERLINE: BuiltInSchema = BuiltInSchema {
     relations: &[cluster::RELATIONS, crate::statistics::own::RELATIONS],
 };
 
+impl Definition {
+    /// The rows of each of `parts`, which have some of its columns. The others are null.
+    pub(crate) fn union_of(&self, parts: &[Self], mirror: &Mirror) -> Vec<Row> {
+        let mut rows = Vec::new();
+        for part in parts {
+            let Source::Catalog(compute) = part.source else {
+                unreachable!("only the catalog's rows come in parts")
+            };
+            let places = Vec::from_iter(
+                self.columns
+                    .iter()
+                    .map(|it| part.columns.iter().position(|own| own == it)),
+            );
+            let widen = |row: Row| {
+                places
+                    .iter()
+                    .map(|it| it.map(|at| row[at].clone()).into())
+                    .collect()
+            };
+            rows.extend(compute(mirror).into_iter().map(widen));
+        }
+        rows
+    }
+}
+
 impl BuiltInSchema {
     fn relations(&'static self) -> impl Iterator<Item = Relation> {
         let definitions = self.relations.iter().copied().flatten();

@@ -25,6 +25,7 @@ pub(crate) fn is_blind_statement(root: &Root, plan_context: &PlanContext) -> boo
     let mut needed =
         (plan_context.read.iter()).chain(plan_context.locked.iter().map(|table| &table.id));
     !writes.is_empty()
+        && !plan_context.reentry.happens
         && needed.all(|id| spared.contains(id))
         && writes.iter().all(|write| is_blind(write, writes.len()))
 }

@@ -16,6 +16,7 @@ impl Early {
     pub(crate) fn of(root: &Root, plan_context: &PlanContext) -> Self {
         let names_its_rows = plan_context.basis != Basis::Snapshot;
         match root {
+            _ if plan_context.reentry.happens => Self::No,
             Root::Query(query) if let Some(read) = only_read(query) => Self::Reads(read),
             Root::Query(_) if names_its_rows && plan_context.takes_rows => Self::Locks,
             Root::Write(_) if names_its_rows => Self::Locks,

@@ -15,7 +15,7 @@ impl Plan {
                 written = Some((write.target.table.oid.0, kind_of(write)));
                 writes.push(write);
             }
-            Root::Load(load) => written = Some((load.target.table.oid.0, WriteKind::Insert)),
+            Root::Load(load) => written = Some((load.write.target.table.oid.0, WriteKind::Insert)),
             _ => return Footprint::default(),
         }
         nodes.extend(self.plan_context.subqueries.iter().map(|it| &it.node));

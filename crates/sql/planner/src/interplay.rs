@@ -79,8 +79,11 @@ pub fn survey(root: &Root, plan_context: &mut PlanContext) {
         Root::Load(_) | Root::Explain(_) | Root::Utility => {}
     }
     (plan_context.goes_row_by_row, plan_context.may_restyle) = (
-        plan_context.goes_row_by_row || survey.has_interplay || survey.may_restyle,
-        survey.may_restyle,
+        plan_context.goes_row_by_row
+            || survey.has_interplay
+            || survey.may_restyle
+            || plan_context.reentry.is_between_rows,
+        survey.may_restyle || plan_context.reentry.has_effects,
     );
 }
 

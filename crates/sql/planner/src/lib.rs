@@ -25,6 +25,7 @@ mod node;
 mod outline;
 mod picks;
 mod planner;
+mod reentry;
 mod tag;
 mod tree;
 mod write;
@@ -43,6 +44,7 @@ pub use node::*;
 pub use outline::{Outline, Outliner};
 pub use picks::Picks;
 pub use planner::{CommonBody, CommonTable, PlanContext, Planner, Subquery};
+pub use reentry::{Firings, Reentry};
 pub use tag::CommandTag;
 pub use write::*;
 
@@ -63,6 +65,7 @@ pub struct Plan {
     pub picks: Option<Picks>,
 }
 
+#[expect(clippy::large_enum_variant, reason = "a plan has only one")]
 pub enum Root {
     Query(Node),
     Declare(Node, Vec<ResultColumn>),
@@ -77,6 +80,7 @@ pub fn plan(mut statement: BoundStatement, catalog: &Rc<Catalog>) -> Planned<Pla
     let uses = Uses::of(&mut statement.work, &mut statement.nested);
     let takes_explicit_locks =
         explicit_locks::are_taken(&mut statement.work, &mut statement.nested);
+    let mut reentry = Reentry::of_queries(&mut statement.work, &mut statement.nested, catalog);
     let slots = statement.description.parameters.len()..statement.slots;
     let picks = match &statement.work {
         Work::Select(query) => Picks::of(query, &statement.nested),
@@ -87,11 +91,12 @@ pub fn plan(mut statement: BoundStatement, catalog: &Rc<Catalog>) -> Planned<Pla
         Work::Select(query) => Root::Query(planner.query(&query)?),
         Work::Declare(query, columns) => Root::Declare(planner.query(&query)?, columns),
         Work::Write(write) => Root::Write(planner.write(write)?),
-        Work::Load(load) => Root::Load(Load::new(load, catalog).into()),
+        Work::Load(load) => Root::Load(Load::new(load, &mut reentry, catalog).into()),
         Work::Utility => Root::Utility,
     };
     let mut plan_context = planner.finish()?;
     plan_context.takes_explicit_locks = takes_explicit_locks;
+    plan_context.reentry.add(reentry);
     interplay::survey(&root, &mut plan_context);
     plan_context.basis = Basis::of(&root, &plan_context);
     let written = written_by(&root, &plan_context);
@@ -117,7 +122,7 @@ pub fn plan(mut statement: BoundStatement, catalog: &Rc<Catalog>) -> Planned<Pla
 fn written_by(root: &Root, plan_context: &PlanContext) -> Vec<Rc<Table>> {
     let mut tables = match root {
         Root::Write(write) => write.reach(&plan_context.catalog),
-        Root::Load(load) => load.target.with_parents(),
+        Root::Load(load) => load.write.target.with_parents(),
         Root::Query(_) | Root::Declare(..) | Root::Explain(_) | Root::Utility => Vec::new(),
     };
     for table in &plan_context.common_tables {

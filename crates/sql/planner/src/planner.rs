@@ -29,6 +29,8 @@ pub struct PlanContext {
     pub read: Vec<TableId>,
     /// The tables whose rows it may lock, other than to write them.
     pub locked: Vec<Rc<Table>>,
+    /// Those of its writes.
+    pub targets: Vec<TableId>,
     /// Whether it locks or changes rows that are there already, rather than only adding some.
     pub takes_rows: bool,
     /// Whether it has a locking clause without SKIP LOCKED.
@@ -40,6 +42,7 @@ pub struct PlanContext {
     pub goes_row_by_row: bool,
     /// Whether it may change a setting by which its own rows are shown.
     pub may_restyle: bool,
+    pub reentry: crate::Reentry,
     /// Whether it has a locking clause, or calls for an advisory lock.
     pub takes_explicit_locks: bool,
 }
@@ -319,12 +322,14 @@ impl PlanContext {
             common_tables: Vec::new(),
             read: Vec::new(),
             locked: Vec::new(),
+            targets: Vec::new(),
             takes_rows: false,
             waits_for_rows: false,
             basis: Basis::NamedKeys,
             upserts: false,
             goes_row_by_row: false,
             may_restyle: false,
+            reentry: crate::Reentry::default(),
             takes_explicit_locks: false,
         }
     }

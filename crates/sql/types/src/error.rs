@@ -122,8 +122,42 @@ impl SqlState {
     pub const CANNOT_CONNECT_NOW: Self = Self(*b"57P03");
     pub const IDLE_SESSION_TIMEOUT: Self = Self(*b"57P05");
     pub const SNAPSHOT_TOO_OLD: Self = Self(*b"72000");
+    pub const NO_ACTIVE_HANDLER: Self = Self(*b"0Z002");
+    pub const ERROR_IN_ASSIGNMENT: Self = Self(*b"22005");
+    pub const CASE_NOT_FOUND: Self = Self(*b"20000");
+    pub const TRIGGERED_DATA_CHANGE_VIOLATION: Self = Self(*b"27000");
+    pub const INVALID_TRANSACTION_TERMINATION: Self = Self(*b"2D000");
+    pub const FUNCTION_EXECUTED_NO_RETURN_STATEMENT: Self = Self(*b"2F005");
+    pub const DUPLICATE_FUNCTION: Self = Self(*b"42723");
+    pub const INVALID_CURSOR_DEFINITION: Self = Self(*b"42P11");
+    pub const INVALID_FUNCTION_DEFINITION: Self = Self(*b"42P13");
+    pub const RAISE_EXCEPTION: Self = Self(*b"P0001");
+    pub const NO_DATA_FOUND: Self = Self(*b"P0002");
+    pub const TOO_MANY_ROWS: Self = Self(*b"P0003");
+    pub const ASSERT_FAILURE: Self = Self(*b"P0004");
     pub const INTERNAL_ERROR: Self = Self(*b"XX000");
     pub const INDEX_CORRUPTED: Self = Self(*b"XX002");
+
+    /// The state with this code: any five digits or capital letters.
+    pub fn from_code(code: &str) -> Option<Self> {
+        let code: [u8; 5] = code.as_bytes().try_into().ok()?;
+        let is_valid = |it: &u8| it.is_ascii_digit() || it.is_ascii_uppercase();
+        code.iter().all(is_valid).then_some(Self(code))
+    }
+
+    /// Those that PL/pgSQL knows by this name, such as `unique_violation`. A few names have two.
+    pub fn named(name: &str) -> impl Iterator<Item = Self> {
+        let all = include_str!("conditions.txt")
+            .lines()
+            .filter_map(|it| it.split_once(' '));
+        all.filter(move |it| it.1 == name)
+            .filter_map(|it| Self::from_code(it.0))
+    }
+
+    /// Whether it is `other`, or stands for the whole class that `other` is in.
+    pub fn covers(self, other: Self) -> bool {
+        self == other || self.0.ends_with(b"000") && self.0[..2] == other.0[..2]
+    }
 
     pub fn code(&self) -> &str {
         str::from_utf8(&self.0).unwrap_or("XX000")
@@ -152,6 +186,8 @@ pub struct Report {
     pub table: Option<String>,
     pub column: Option<String>,
     pub constraint: Option<String>,
+    pub data_type: Option<String>,
+    pub schema: Option<String>,
 }
 
 const RESULT_TYPE_CHANGED: &str = "cached plan must not change result type";
@@ -195,6 +231,8 @@ impl SqlError {
             table: None,
             column: None,
             constraint: None,
+            data_type: None,
+            schema: None,
         }))
     }
 

@@ -53,8 +53,8 @@ pub use constraints::{Check, Constraints, NotNull};
 pub use effort::{Held, check_sendable};
 pub use error::{Provenance, Report, SqlError, SqlState};
 pub use expr::{
-    Advice, Advisory, Arithmetic, Columns, Comparison, Expr, Guarded, Inquiry, Operation, Service,
-    Sharing, Statistic, Test, Volatility,
+    Advice, Advisory, Arithmetic, Columns, Comparison, Expr, Guarded, Inquiry, Operation,
+    RoutineCall, Service, Sharing, Statistic, Test, Volatility,
 };
 pub use float::Float;
 pub use groups::Groups;

@@ -481,3 +481,33 @@ impl Drop for Statement {
         }
     }
 }
+
+/// What [`Transaction::suspend_statement`] has set aside.
+pub struct Suspended {
+    statement: Weak<Statement>,
+    /// The snapshots of its peeks, outermost first.
+    peeks: Vec<crate::snapshot::Snapshot>,
+}
+
+impl Transaction {
+    /// Makes room for statements inside the running one. They are tracked apart from it, and read
+    /// at the transaction's own snapshot even if it is in the middle of a peek.
+    pub fn suspend_statement(&mut self) -> Suspended {
+        let mut peeks = mem::take(&mut self.set_aside);
+        if let Some(own) = peeks.first_mut() {
+            mem::swap(own, &mut self.snapshot);
+            peeks.rotate_left(1);
+        }
+        Suspended {
+            statement: mem::take(&mut self.statement),
+            peeks,
+        }
+    }
+
+    pub fn resume_statement(&mut self, Suspended { statement, peeks }: Suspended) {
+        self.statement = statement;
+        for peek in peeks {
+            self.set_aside.push(mem::replace(&mut self.snapshot, peek));
+        }
+    }
+}

@@ -53,6 +53,11 @@ impl OpenViews {
 }
 
 impl Transaction {
+    /// As [`keep_view`](Self::keep_view), for every table.
+    pub fn keep_whole_view(&mut self, reader: &Reader) -> Option<ReadView> {
+        self.keep_view(reader, &reader.written_tables)
+    }
+
     /// Keeps from `reader` all later writes to `tables`. Nothing may have been written since it was
     /// made. `None` if it ignores the transaction's writes to those anyway.
     pub fn keep_view(&mut self, reader: &Reader, tables: &[TableId]) -> Option<ReadView> {

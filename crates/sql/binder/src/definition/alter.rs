@@ -133,10 +133,17 @@ impl Editor<'_> {
                 )
             }
             Action::Column(name, action) => {
-                return self.alter_column(oid, target_column(&table, name)?, action);
+                let at = target_column(&table, name)?;
+                if let ColumnAction::SetType { .. } = action {
+                    super::trigger::check_retypable(&table, at)?;
+                }
+                return self.alter_column(oid, at, action);
             }
             Action::AddConstraint(constraint) => return self.add_constraint(oid, constraint),
             Action::RenameConstraint(from, to) => return self.rename_constraint(oid, from, to),
+            Action::SetFiring(triggers, firing) => {
+                return self.set_firing(&table, triggers, *firing);
+            }
             Action::ValidateConstraint(name) => return self.validate_constraint(oid, name),
             Action::DeferConstraint(name, deferral) => {
                 return self.defer_constraint(oid, name, *deferral);
@@ -177,7 +184,12 @@ impl Editor<'_> {
     }
 
     /// Gives an object another schema or another name.
-    fn relocate(&mut self, oid: Oid, schema: Option<Oid>, name: Option<&str>) -> Bound<()> {
+    pub(super) fn relocate(
+        &mut self,
+        oid: Oid,
+        schema: Option<Oid>,
+        name: Option<&str>,
+    ) -> Bound<()> {
         let mut object = self.catalog().object(oid).expect("it was found");
         if schema.is_some() && schema == object.schema() {
             return Ok(());
@@ -200,6 +212,10 @@ impl Editor<'_> {
             Object::Schema(it) => Rc::make_mut(it).name.clone_from(&name),
             Object::Role(_) | Object::Setting(_) | Object::DefaultAcl(_) => {
                 unreachable!("it has no owner")
+            }
+            Object::Routine(it) => {
+                let it = Rc::make_mut(it);
+                place(&mut it.schema, &mut it.name);
             }
             Object::View(it) => {
                 let it = Rc::make_mut(it);
@@ -251,6 +267,7 @@ impl Editor<'_> {
         };
         match object {
             Object::UserType(_) => return self.check_type_name(schema, name),
+            Object::Routine(it) => return self.check_routine_name(it, schema, name),
             Object::Sequence(it) if to.is_some() && it.owned_by.is_some() => {
                 return Err(SqlError::unsupported(
                     "moving an owned sequence into another schema",

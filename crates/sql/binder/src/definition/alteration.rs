@@ -424,6 +424,8 @@ fn names_of(catalog: &Catalog, object: &Object) -> Vec<Claim> {
     let within = |scope| vec![Claim::Name(scope, object.name().to_owned())];
     match object {
         Object::Database(_) => within(None),
+        // Overloads take turns too, since each changes what a call of that name may mean.
+        Object::Routine(it) => vec![Claim::Name(Some(it.schema), format!("{}()", it.name))],
         Object::Role(it) => vec![Claim::Name(None, format!("role {}", it.name))],
         Object::Setting(it) => vec![Claim::settings_of(it.role.or(it.database))],
         Object::DefaultAcl(it) => {
@@ -531,6 +533,7 @@ fn essence(table: &Table) -> Table {
     for column in &mut table.columns {
         (column.comment, column.acl) = (None, catalog::Acl::default());
     }
+    table.triggers.iter_mut().for_each(|it| it.comment = None);
     for constraint in &mut table.constraints {
         (constraint.comment, constraint.is_validated) = (None, true);
     }

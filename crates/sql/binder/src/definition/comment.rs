@@ -70,6 +70,7 @@ impl Editor<'_> {
                 Object::Role(it) => &mut Rc::make_mut(it).comment,
                 Object::Schema(it) => &mut Rc::make_mut(it).comment,
                 Object::Table(it) => &mut Rc::make_mut(it).comment,
+                Object::Routine(it) => &mut Rc::make_mut(it).comment,
                 Object::View(it) => &mut Rc::make_mut(it).comment,
                 Object::Sequence(it) => &mut Rc::make_mut(it).comment,
                 Object::UserType(it) => &mut Rc::make_mut(it).comment,

@@ -22,6 +22,7 @@ pub enum Piece {
     Default(usize),
     Constraint(Oid),
     Index(Oid),
+    Trigger(Oid),
 }
 
 pub struct Dependency {
@@ -92,9 +93,15 @@ pub fn dependencies(catalog: &Catalog, object: &Object) -> Vec<Dependency> {
         Object::Table(table) => {
             list.add_columns(table);
             list.add_rules(table);
+            list.add_triggers(table);
         }
         Object::View(view) => list.add_view(view),
         Object::UserType(it) => list.add_type(it),
+        Object::Routine(routine) => list.add(
+            whole,
+            catalog.used_by(routine).map(Part::whole),
+            Tie::Blocks,
+        ),
         Object::Sequence(sequence) => {
             let column = sequence
                 .owned_by
@@ -197,6 +204,21 @@ impl List<'_> {
                 }
                 Rule::PrimaryKey(_) | Rule::Unique(_) => {}
             }
+        }
+    }
+
+    fn add_triggers(&mut self, table: &Table) {
+        for trigger in &table.triggers {
+            let part = Piece::Trigger(trigger.oid).of(table.oid);
+            self.add(part, [Part::whole(table.oid)], Tie::Follows);
+            let columns = trigger.columns_used().into_iter();
+            self.add(
+                part,
+                columns.map(|it| Piece::Column(it).of(table.oid)),
+                Tie::Blocks,
+            );
+            let objects = super::trigger::objects_used(self.catalog, table, trigger);
+            self.add(part, objects.into_iter().map(Part::whole), Tie::Blocks);
         }
     }
 

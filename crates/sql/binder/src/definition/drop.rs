@@ -172,6 +172,16 @@ impl Editor<'_> {
                 quote(&it.name)
             )),
             (_, Object::UserType(it)) => Some(format!("type {}", quote(&it.name))),
+
+            (Piece::Whole, Object::Routine(it)) => Some(format!(
+                "function {}",
+                pg_catalog::Mirror::new(self.names.clone()).routine_name(&it)
+            )),
+            (Piece::Trigger(oid), _) => Some(format!(
+                "trigger {} on {}",
+                catalog.trigger(oid)?.1.name,
+                relation(object)?
+            )),
             (Piece::Whole, _) => relation(object),
             (Piece::Index(oid), _) => relation(oid),
             (Piece::Column(at), _) => column(at),
@@ -212,6 +222,7 @@ fn remove_piece(table: &mut Table, piece: Piece) {
         Piece::Whole => unreachable!("a whole is removed from the catalog"),
         Piece::Column(at) => forget(&mut table.columns[at]),
         Piece::Default(at) => table.columns[at].source = Source::Null,
+        Piece::Trigger(oid) => table.triggers.retain(|it| it.oid != oid),
         Piece::Constraint(oid) => table.constraints.retain(|it| it.oid != oid),
         Piece::Index(oid) => {
             table.indexes.retain(|it| it.oid != oid);

@@ -119,6 +119,7 @@ impl<'a> Editor<'a> {
             [State::UNDEFINED_TABLE, State::DUPLICATE_TABLE],
             [State::UNDEFINED_COLUMN, State::DUPLICATE_COLUMN],
             [State::UNDEFINED_OBJECT, State::DUPLICATE_OBJECT],
+            [State::UNDEFINED_FUNCTION, State::DUPLICATE_FUNCTION],
             [State::INVALID_SCHEMA_NAME, State::DUPLICATE_SCHEMA],
             [State::INVALID_CATALOG_NAME, State::DUPLICATE_DATABASE],
         ];

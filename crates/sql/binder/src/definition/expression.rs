@@ -149,7 +149,7 @@ impl Editor<'_> {
         Mirror::new(self.names.clone())
     }
 
-    fn stored<T>(
+    pub fn stored<T>(
         &self,
         place: &'static str,
         table: Option<&Table>,
@@ -184,7 +184,7 @@ impl Scope<'_> {
     }
 }
 
-/// Whether it is answered at once, and changes nothing.
+/// Whether it is answered at once and changes nothing, or is a user's function.
 fn is_fit_for_checks(service: Service) -> bool {
     use Service::*;
     matches!(
@@ -199,6 +199,7 @@ fn is_fit_for_checks(service: Service) -> bool {
             | Variable
             | Reference(_)
             | Catalog(_)
+            | Routine(_)
     )
 }
 

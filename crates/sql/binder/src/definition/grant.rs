@@ -40,6 +40,22 @@ impl Editor<'_> {
                 .map(|it| self.securable(grant.kind, it))
                 .collect(),
             GrantTarget::AllInSchemas(schemas) => self.all_in(grant.kind, schemas),
+            GrantTarget::Routines(names) => names
+                .iter()
+                .map(|it| self.routine_to_grant_on(it))
+                .collect(),
+            GrantTarget::AllRoutines(kind, schemas) => {
+                self.all_in(grant.kind, schemas).map(|mut all| {
+                    let is_procedure = |kind| kind == catalog::RoutineKind::Procedure;
+                    let own = |oid: &Oid| {
+                        self.catalog()
+                            .routine(*oid)
+                            .is_some_and(|it| is_procedure(it.kind))
+                    };
+                    all.retain(|oid| kind.is_none_or(|kind| is_procedure(kind) == own(oid)));
+                    all
+                })
+            }
             GrantTarget::Future { roles, schemas } => {
                 return self.grant_by_default(grant, roles, schemas);
             }
@@ -319,9 +335,10 @@ fn check_not_built_in(grant: &Grant) -> Bound<()> {
             names.iter().map(|it| &it.name).collect()
         }
         GrantTarget::Named(names) => names.iter().flat_map(|it| &it.schema).collect(),
-        GrantTarget::AllInSchemas(schemas) | GrantTarget::Future { schemas, .. } => {
-            schemas.iter().collect()
-        }
+        GrantTarget::Routines(names) => names.iter().flat_map(|it| &it.name.schema).collect(),
+        GrantTarget::AllRoutines(_, schemas)
+        | GrantTarget::AllInSchemas(schemas)
+        | GrantTarget::Future { schemas, .. } => schemas.iter().collect(),
     };
     match schemas.into_iter().find(|it| SYSTEM_SCHEMAS.contains(&it.as_str())) {
         None => Ok(()),

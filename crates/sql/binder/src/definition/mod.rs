@@ -28,9 +28,11 @@ mod options;
 mod ownership;
 mod retype;
 mod role;
+mod routine;
 mod sequence;
 mod storage;
 mod table;
+mod trigger;
 mod view;
 mod work;
 
@@ -157,6 +159,8 @@ impl Editor<'_> {
             Command::Alter(it) => self.alter(it),
             Command::Drop(it) => self.drop(it),
             Command::Comment(it) => self.comment(it),
+            Command::Routine(it) => self.run_on_routine(it),
+            Command::Trigger(it) => self.run_on_trigger(it),
             Command::Truncate(it) => self.truncate(it),
             Command::Reindex(kind, name) => self.reindex(*kind, name),
             Command::Lock(it) => self.lock(it),

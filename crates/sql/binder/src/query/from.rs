@@ -144,7 +144,10 @@ impl Scope<'_> {
         side: Side,
     ) -> Bound<(Relation, Item)> {
         let (first, called) = (self.level().width, alias.map_or(&name.name, |it| &it.name));
-        if let Some(Query { relation, columns }) = self.with_query(name)? {
+        if let Some(Query { relation, columns }) = self
+            .with_query(name)?
+            .or_else(|| self.transition_table(name))
+        {
             self.forbid_named_lock(called, "a WITH query")?;
             return Ok((relation, Item::new(Some(&name.name), columns, first)));
         }

@@ -33,13 +33,16 @@ impl Scope<'_> {
                 }
                 calls.push(SetCall { call, width: 1 });
             };
-            if let Some(records) = self.records_of_objects(call, definitions, width)? {
+            let defined = self.routine_with_columns(call, definitions)?;
+            if defined.is_none()
+                && let Some(records) = self.records_of_objects(call, definitions, width)?
+            {
                 add_records(records);
                 width += 1;
                 continue;
             }
-            let value = self.bind(call)?;
-            if let Some(Type::Composite(_)) = value.ty {
+            let value = defined.map_or_else(|| self.bind(call), Ok)?;
+            if self.gives_whole_records(&value)? {
                 add_records(self.composite_rows(value, width)?);
                 width += 1;
                 continue;
@@ -70,14 +73,16 @@ impl Scope<'_> {
             calls,
             ordinality,
         }));
-        match outputs
-            .iter()
-            .cloned()
-            .eq((0..relation.width()).map(Expr::Column))
-        {
+        let as_they_are = (0..relation.width()).map(Expr::Column);
+        match outputs.iter().cloned().eq(as_they_are) {
             true => Ok((relation, item)),
             false => Ok((relation.project(outputs), item)),
         }
+    }
+
+    fn gives_whole_records(&mut self, call: &Typed) -> Bound<bool> {
+        Ok(matches!(call.ty, Some(Type::Composite(_)))
+            || self.fields(call)?.is_some_and(|it| it.len() == 1))
     }
 
     /// What gives a call's composite values, as column `source`, and their fields.
@@ -195,6 +200,17 @@ impl Scope<'_> {
         Ok((value.expr, column))
     }
 
+    /// That of the one output of the user's function that is called, if it has a name.
+    fn output_name(&self, call: &Expr) -> Option<&str> {
+        let Expr::Apply(operation, _) = call else {
+            return None;
+        };
+        let routine = self
+            .resolver
+            .routine(catalog::Oid(operation.routine()?.oid))?;
+        Some(&*routine.outputs().next()?.name).filter(|it| !it.is_empty())
+    }
+
     fn function_columns(&mut self, name: &str, value: Typed) -> Bound<(Expr, Vec<ResultColumn>)> {
         let inner = match returns_set(&value.expr) {
             true => value.expr.operands(),
@@ -205,11 +221,13 @@ impl Scope<'_> {
         }
         match self.fields(&value)?.filter(|fields| fields.len() > 1) {
             Some(fields) => Ok((value.expr, fields.into_iter().map(|it| it.1).collect())),
-            None if value.ty == Some(Type::Record) => Err(SqlError::unsupported(
-                "a function in FROM that gives records of unnamed fields",
-            )),
+            None if value.ty == Some(Type::Record) && self.fields(&value)?.is_none() => Err(
+                SqlError::unsupported("a function in FROM that gives records of unnamed fields"),
+            ),
             None => {
-                let name = own_column(&value.expr).unwrap_or(name);
+                let name = own_column(&value.expr)
+                    .or(self.output_name(&value.expr))
+                    .unwrap_or(name);
                 let column = ResultColumn::of(name, &value);
                 Ok((self.settle(value)?.0, vec![column]))
             }

@@ -13,7 +13,7 @@ use crate::scope::{Clause, Scope, Typed};
 use crate::{Bound, ResultColumn};
 
 pub fn returns_set(expr: &Expr) -> bool {
-    matches!(expr, Expr::Apply(Operation::Function(function, _), _) if function.returns_set())
+    matches!(expr, Expr::Apply(operation, _) if operation.returns_set())
 }
 
 pub fn holds_set(expr: &Expr) -> bool {
@@ -30,6 +30,13 @@ pub fn misplaced_set(place: &str) -> SqlError {
 }
 
 impl Scope<'_> {
+    pub(crate) fn admit_set(&self) -> Bound<()> {
+        match self.clause() {
+            Clause::Results | Clause::Sets(_) => Ok(()),
+            other => Err(misplaced_set(other.name())),
+        }
+    }
+
     /// The call of a function, which may return a set only where one may stand.
     pub fn result_of(
         &mut self,
@@ -45,9 +52,8 @@ impl Scope<'_> {
         };
         self.inputs.has_steady_variables |= callee == Operation::Service(Service::Variable);
         let mut result = Typed::new(Expr::Apply(callee, operands), signature.returns);
-        if returns_set(&result.expr) && !matches!(self.clause(), Clause::Results | Clause::Sets(_))
-        {
-            return Err(misplaced_set(self.clause().name()));
+        if returns_set(&result.expr) {
+            self.admit_set()?;
         }
         if signature.columns.len() > 1 {
             let fields = (signature.columns.iter()).map(|it| ResultColumn::new(&it.name, it.ty));

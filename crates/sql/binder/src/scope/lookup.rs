@@ -17,7 +17,7 @@ impl Scope<'_> {
         self.described_column(name).map(|(typed, _)| typed)
     }
 
-    pub fn described_column(&mut self, ColumnName { table, name }: &ColumnName) -> Bound<Found> {
+    pub fn column_of_item(&mut self, ColumnName { table, name }: &ColumnName) -> Bound<Found> {
         // It would be kept as a number, which a table has no longer once it is restored or copied.
         if let (Clause::Stored(place), "tableoid") = (self.clause(), name.as_str()) {
             return Err(SqlError::unsupported(format!("tableoid in {place}")));
@@ -90,6 +90,11 @@ impl Scope<'_> {
 
     /// What `*` or `table.*` stands for.
     pub fn star(&mut self, table: Option<&QualifiedName>) -> Bound<Vec<Found>> {
+        if let Some((name, record)) = table.and_then(|it| Some((it, self.record_variable(it)?))) {
+            return self
+                .fields(&record)?
+                .ok_or_else(|| crate::ValueType::unassigned(&name.name));
+        }
         let (depth, columns) = self.columns_for_star(table)?;
         self.inputs.count_expressions(columns.len())?;
         let read = columns.into_iter().map(|column| self.read(depth, column));
@@ -144,6 +149,9 @@ impl Scope<'_> {
     }
 
     pub fn whole_row(&mut self, table: &QualifiedName) -> Bound<Typed> {
+        if let Some(record) = self.record_variable(table) {
+            return Ok(record);
+        }
         let (depth, _) = self.item(table)?;
         // It would be kept as a list of today's columns, and would lack any that are added.
         if let Clause::Stored(place) = self.clause()

@@ -10,10 +10,9 @@ use crate::Bound;
 pub fn constraints_to_set(set: &SetConstraints, names: &Namespace) -> Bound<Option<Vec<Oid>>> {
     let mut oids = Vec::new();
     for name in &set.names {
-        for constraint in constraints_named(name, names)? {
-            let key = constraint.foreign_key();
-            if key.is_some_and(|key| key.deferral != Deferral::NotDeferrable) {
-                oids.push(constraint.oid);
+        for (oid, deferral) in constraints_named(name, names)? {
+            if deferral != Deferral::NotDeferrable {
+                oids.push(oid);
             } else if set.timing == Timing::Deferred {
                 let message = format!("constraint \"{}\" is not deferrable", name.name);
                 return Err(SqlError::new(SqlState::WRONG_OBJECT_TYPE, message));
@@ -24,14 +23,29 @@ pub fn constraints_to_set(set: &SetConstraints, names: &Namespace) -> Bound<Opti
 }
 
 /// All that have the name, in the first schema where any does.
-fn constraints_named<'n>(name: &QualifiedName, names: &'n Namespace) -> Bound<Vec<&'n Constraint>> {
+fn constraints_named(name: &QualifiedName, names: &Namespace) -> Bound<Vec<(Oid, Deferral)>> {
     let schemas: Vec<_> = match &name.schema {
         Some(schema) => names.catalog.schema_named(schema).into_iter().collect(),
         None => names.schemas().collect(),
     };
     let named_in = |schema: Oid| {
         let tables = names.catalog.tables().filter(|it| it.schema == schema);
-        Vec::from_iter(tables.filter_map(|table| table.constraint_named(&name.name)))
+        let deferral = |it: &Constraint| {
+            it.foreign_key()
+                .map_or(Deferral::NotDeferrable, |key| key.deferral)
+        };
+        Vec::from_iter(tables.flat_map(|table| {
+            let triggers = table
+                .triggers
+                .iter()
+                .filter(|it| it.name == name.name)
+                .filter_map(|it| Some((it.oid, it.deferral?)));
+            triggers.chain(
+                table
+                    .constraint_named(&name.name)
+                    .map(|it| (it.oid, deferral(it))),
+            )
+        }))
     };
     let mut found = schemas.into_iter().map(|schema| named_in(schema.oid));
     found.find(|it| !it.is_empty()).ok_or_else(|| {

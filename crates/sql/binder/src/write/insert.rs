@@ -1,5 +1,6 @@
 //! INSERT and COPY FROM: how the values that are given become a row of the table.
 
+use std::borrow::Cow;
 use std::rc::Rc;
 
 use catalog::{Column, Identity, Privileges, Source, Table};
@@ -39,13 +40,18 @@ impl Scope<'_> {
         self.with(&insert.with, |scope| {
             let subject = scope.subject(&insert.table.name, "insert into")?;
             let (table, targets) = (subject.table.clone(), subject.columns(&insert.columns)?);
-            let (given, filled) = match &insert.source {
-                InsertSource::Values(rows) => scope.listed(insert, rows, &table, &targets)?,
-                InsertSource::Query(query) => scope.queried(insert, query, &table, &targets)?,
-            };
-            let width = match &insert.source {
-                InsertSource::Values(rows) => rows.first().map_or(0, Vec::len),
-                InsertSource::Query(_) => given.width(),
+            let (width, (given, filled)) = match &insert.source {
+                InsertSource::Values(rows) => {
+                    let rows = scope.spread_records(rows)?;
+                    (
+                        rows.first().map_or(0, Vec::len),
+                        scope.listed(insert, &rows, &table, &targets)?,
+                    )
+                }
+                InsertSource::Query(query) => {
+                    let given = scope.queried(insert, query, &table, &targets)?;
+                    (given.0.width(), given)
+                }
             };
             scope.need_on(
                 &subject,
@@ -74,6 +80,39 @@ impl Scope<'_> {
                 &insert.returning,
             )
         })
+    }
+
+    /// With each `record.*` written out as its fields.
+    fn spread_records<'r>(
+        &mut self,
+        rows: &'r [Vec<Expression>],
+    ) -> Bound<Cow<'r, [Vec<Expression>]>> {
+        let spreads =
+            |it: &Expression| matches!(it, Expression::WholeRow(..) | Expression::Field(_, None));
+        if !rows.iter().flatten().any(spreads) {
+            return Ok(rows.into());
+        }
+        self.enter(Clause::Plain("VALUES"));
+        let mut spread = vec![Vec::new(); rows.len()];
+        for (row, values) in rows.iter().zip(&mut spread) {
+            for value in row {
+                let record = match value {
+                    Expression::Field(record, None) => record,
+                    Expression::WholeRow(..) => value,
+                    _ => {
+                        values.push(value.clone());
+                        continue;
+                    }
+                };
+                let bound = self.bind(record)?;
+                let field = |name| Expression::Field(record.clone().into(), Some(name));
+                match self.fields(&bound)? {
+                    Some(fields) => values.extend(fields.into_iter().map(|it| field(it.1.name))),
+                    None => values.push(value.clone()),
+                }
+            }
+        }
+        Ok(spread.into())
     }
 
     /// A column for which every row says DEFAULT is as good as left out, unless another value in

@@ -32,7 +32,12 @@ impl Scope<'_> {
         let found = relation(name, &self.resolver)?;
         self.need_to_find(&found);
         match found {
-            Named::Table(table) => Ok(Subject { table, view: None }),
+            Named::Table(table) => {
+                for trigger in &table.triggers {
+                    self.resolver.routine(trigger.function);
+                }
+                Ok(Subject { table, view: None })
+            }
             Named::View(view) => self.through(&view, verb),
             Named::Sequence(_) => refusal(format!("cannot change sequence \"{}\"", name.name)),
             Named::System(it) if !self.resolver.is_superuser() => {

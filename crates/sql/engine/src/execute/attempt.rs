@@ -14,6 +14,9 @@ use planner::{Basis, Node, Operator, Plan, PlanContext};
 use super::{Context, Executor, Parameters, Run, Stream};
 use crate::{Failure, SessionState};
 
+/// Past this many conflicts over anything but rows, the client gets one.
+pub const MAX_OTHER_CONFLICTS: usize = 256;
+
 /// One run of a statement that may be retried.
 #[derive(Default)]
 pub struct Attempt {
@@ -121,4 +124,29 @@ impl Context<'_> {
     pub(super) fn statement(&self) -> Option<Rc<Statement>> {
         self.run.statement.upgrade()
     }
+}
+
+pub fn may_meet_stale_rows(plan: &Plan) -> bool {
+    plan.plan_context.takes_rows
+        || plan.plan_context.basis == Basis::Snapshot && !plan.written.is_empty()
+}
+
+/// The outcome of a run, or a conflict if it may have come of the rows of two moments.
+pub fn unless_mixed<T>(outcome: Result<T, Failure>, statement: &Statement) -> Result<T, Failure> {
+    match outcome {
+        Err(failure) if failure.cause != crate::Cause::Refused || !is_of_data(&failure) => {
+            Err(failure)
+        }
+        _ if statement.is_mixed() => Err(Failure::mixed_keys()),
+        outcome => outcome,
+    }
+}
+
+/// Whether it may have come of the values that the statement met. The classes are those of
+/// cardinality, data, constraints, views' check options and PL/pgSQL.
+fn is_of_data(failure: &Failure) -> bool {
+    matches!(
+        &failure.error.state.code()[..2],
+        "21" | "22" | "23" | "44" | "P0"
+    )
 }

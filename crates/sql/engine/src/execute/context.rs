@@ -58,6 +58,11 @@ pub struct Run {
     /// Present at the default level, if it takes explicit locks.
     pub(super) locking: Option<Box<Locking>>,
     pub(super) kept: Kept,
+    pub(super) triggers: RefCell<super::trigger::TriggerQueue>,
+    /// Keeps from its reader what its routines and triggers write, from when it starts.
+    view: std::cell::OnceCell<Option<coordinator::ReadView>>,
+    /// Those of the trigger that it is part of.
+    pub(super) transition_tables: Option<Rc<super::trigger::TransitionTables>>,
     pub(super) tuplestore: RefCell<Option<Box<Tuplestore>>>,
     pub(super) after_statement: RefCell<AfterStatementQueue>,
     /// For the client, once the statement ends.
@@ -80,9 +85,19 @@ impl Run {
             definer: None,
             locking: Locking::of(plan_context, txn),
             kept: Kept::default(),
+            triggers: RefCell::default(),
+            view: Default::default(),
+            transition_tables: None,
             tuplestore: RefCell::default(),
             after_statement: RefCell::default(),
             notices: RefCell::default(),
+        }
+    }
+
+    fn keep_view(&self, txn: &mut Transaction) -> Option<coordinator::ReadView> {
+        match self.plan_context.reentry.lends_snapshot {
+            true => txn.keep_whole_view(&self.reader),
+            false => txn.keep_view(&self.reader, &self.plan_context.read),
         }
     }
 
@@ -98,6 +113,9 @@ impl<'a> Context<'a> {
         run: &'a Run,
         txn: &'a mut Transaction,
     ) -> Self {
+        if run.plan_context.reentry.happens {
+            run.view.get_or_init(|| run.keep_view(txn));
+        }
         Self {
             executor,
             session_state,

@@ -43,6 +43,13 @@ pub struct Held {
 }
 
 impl Held {
+    pub(super) fn new(rows: VecDeque<Row>, share: Share) -> Self {
+        Self {
+            rows,
+            _share: share,
+        }
+    }
+
     /// Sends `sink` the next `wanted` rows, or as many as there are, and counts them.
     pub async fn fetch(&mut self, wanted: u64, sink: &mut impl RowSink) -> Result<u64, Failure> {
         let count = wanted.min(self.rows.len() as u64);
@@ -120,10 +127,7 @@ impl Executor {
         txn: &mut Transaction,
     ) -> Result<Held, Failure> {
         self.read_to_end(&mut reading, session_state, txn).await?;
-        Ok(Held {
-            rows: reading.rows.ahead,
-            _share: reading.rows.share,
-        })
+        Ok(Held::new(reading.rows.ahead, reading.rows.share))
     }
 
     async fn read_to_end(

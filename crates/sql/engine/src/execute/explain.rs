@@ -13,7 +13,7 @@ use types::SqlError;
 
 use super::{Context, Executor, Run};
 use crate::interface::Nowhere;
-use crate::{CommandTag, Failure, Invocation, RowSink};
+use crate::{CommandTag, Failure, RowSink, SessionState};
 
 /// What each node has done, by its identity.
 #[derive(Default)]
@@ -52,20 +52,19 @@ impl Executor {
         &self,
         (plan, subject): (&Plan, &Root),
         options: &Explain,
-        invocation: Invocation<'_>,
+        (parameters, session_state): (&super::Parameters, &SessionState),
         txn: &mut Transaction,
         sink: &mut impl RowSink,
     ) -> Result<CommandTag, Failure> {
-        let mirror = (self.mirrors).get(
-            &invocation
-                .session_state
-                .names_in(plan.plan_context.catalog.clone()),
-        );
+        let mirror = (self.mirrors).get(&session_state.names_in(plan.plan_context.catalog.clone()));
         let outline = Outliner::new(&plan.plan_context, &|table, expr| mirror.show(table, expr))
             .outline(subject);
         let outline = outline.ok_or_else(|| SqlError::internal("that has no plan to explain"))?;
         let analysis = match options.analyze {
-            true => Some(self.analyze((plan, subject), invocation, txn).await?),
+            true => Some(
+                self.analyze((plan, subject), (parameters, session_state), txn)
+                    .await?,
+            ),
             false => None,
         };
         let totals = totals(&outline, analysis.as_ref(), options);
@@ -96,16 +95,16 @@ impl Executor {
     async fn analyze(
         &self,
         (plan, subject): (&Plan, &Root),
-        invocation: Invocation<'_>,
+        (parameters, session_state): (&super::Parameters, &SessionState),
         txn: &mut Transaction,
     ) -> Result<Analysis, Failure> {
         txn.start_counting();
         let (start, mut run) = (
             self.host.now(),
-            Run::new(&plan.plan_context, invocation.parameters, txn),
+            Run::new(&plan.plan_context, parameters, txn),
         );
         run.kept.activities = Some(Box::default());
-        let outcome = Context::new(self, invocation.session_state, &run, txn)
+        let outcome = Context::new(self, session_state, &run, txn)
             .run_to_end(subject, &mut Nowhere)
             .await;
         let traffic = txn.stop_counting();

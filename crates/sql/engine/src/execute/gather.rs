@@ -97,10 +97,13 @@ impl Context<'_> {
         };
         let places: Vec<usize> = calls.into_iter().map(place_of).collect();
         let lookups = &self.gatherer.lookups;
-        let width = (distinct
-            .len()
-            .min(MAX_LOOKUPS.saturating_sub(lookups.get())))
-        .max(1);
+        // A routine has the transaction to itself, and may run with another role's rights.
+        let most = if self.run.plan_context.reentry.happens {
+            1
+        } else {
+            MAX_LOOKUPS
+        };
+        let width = (distinct.len().min(most.saturating_sub(lookups.get()))).max(1);
         lookups.update(|count| count + width);
         let found = stream::iter(distinct).map(look_up).buffered(width);
         let found: Result<Vec<T>, _> = found.try_collect().await;

@@ -10,9 +10,11 @@ mod gather;
 mod kept;
 mod locking;
 mod memory;
+mod routine;
 mod services;
 mod stream;
 mod subquery;
+mod trigger;
 mod tuplestore;
 mod utility;
 mod watch;
@@ -24,10 +26,12 @@ use base::Host;
 use coordinator::{Coordinator, Transaction};
 use types::SqlError;
 
-pub use attempt::Attempt;
+pub use attempt::{Attempt, MAX_OTHER_CONFLICTS, may_meet_stale_rows, unless_mixed};
 pub use context::{Context, Parameters, Row, Run};
 pub use cursor::{Held, Reading};
+pub use routine::Calls;
 pub use services::{BlindDraws, Draws, Sequences, Services};
+
 pub use stream::Stream;
 pub use watch::{SavepointNumber, Watches};
 pub use write::{Deferred, LateRows, Loader};
@@ -49,6 +53,7 @@ pub struct Executor {
     pub occupancy: Occupancy,
     pub mirrors: pg_catalog::Mirrors,
     pub settings: Settings,
+    pub routines: routine::Routines,
     /// The hidden key that was last given to a row.
     pub last_row_key: Cell<u128>,
 }
@@ -70,7 +75,17 @@ impl Executor {
         match (&plan.root, statement) {
             (Root::Utility, _) => Box::pin(self.utility(statement, session_state, txn, sink)).await,
             (Root::Explain(subject), Statement::Explain(options)) => {
-                Box::pin(self.explain((plan, subject), options, invocation, txn, sink)).await
+                Box::pin(self.explain(
+                    (plan, subject),
+                    options,
+                    (parameters, session_state),
+                    txn,
+                    sink,
+                ))
+                .await
+            }
+            (_, Statement::Call(_)) => {
+                Box::pin(self.call(plan, parameters, session_state, txn, sink)).await
             }
             (Root::Query(_), Statement::Select(_))
                 if txn.is_speculative()
@@ -94,6 +109,21 @@ impl Executor {
                 })
             }
         }
+    }
+
+    /// The commit timestamp, or `None` if the transaction wrote nothing.
+    pub async fn commit(
+        &self,
+        session_state: &SessionState,
+        txn: Transaction,
+    ) -> Result<Option<base::Timestamp>, Failure> {
+        let draft = session_state.draft.borrow_mut().for_commit();
+        let outcome = self
+            .catalogs
+            .commit(session_state.database_oid, draft, txn)
+            .await;
+        session_state.draft.take();
+        outcome
     }
 
     /// What names mean to `session_state` in `txn`.

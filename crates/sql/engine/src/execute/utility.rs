@@ -16,6 +16,13 @@ impl Executor {
         sink: &mut impl RowSink,
     ) -> Result<CommandTag, Failure> {
         match statement {
+            Statement::Do(body) => Box::pin(self.run_block(body, session_state, txn)).await,
+            Statement::Definition(definition)
+                if let parser::ast::definition::Command::Truncate(truncate) =
+                    &definition.command =>
+            {
+                Box::pin(self.truncate((definition, truncate), session_state, txn, sink)).await
+            }
             Statement::Definition(definition) => {
                 self.define(definition, session_state, txn, sink).await
             }

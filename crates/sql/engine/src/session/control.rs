@@ -260,7 +260,7 @@ impl Session {
         self.state.statements.close_named();
         self.session_state.variables.reset_all();
         self.session_state.variables.commit();
-        self.session_state.last_commit = None;
+        self.session_state.last_commit.set(None);
         self.session_state.sequences.take();
         Ok("DISCARD ALL")
     }

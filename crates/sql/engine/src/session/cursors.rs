@@ -48,6 +48,8 @@ struct Definitions {
 enum Rows {
     Streaming(Box<Reading>),
     Held(Held),
+    /// Those of a cursor that a routine has opened, which ends with its transaction.
+    Lent(Held),
 }
 
 /// Those of the present transaction.
@@ -230,6 +232,25 @@ impl Session {
         Ok(cursor)
     }
 
+    /// Takes over the cursor of this name, if a routine has left one open.
+    pub fn adopt_cursor(&mut self, name: &str) -> Option<Rc<Cursor>> {
+        let (columns, rows) = self.session_state.calls.hand_over(name)?;
+        let cursor = Rc::new(Cursor {
+            definitions: None,
+            stores: Vec::new(),
+            columns,
+            rows: Some(Rows::Lent(rows)).into(),
+            has_outlasted_transaction: Cell::default(),
+            parameter_bytes: 0,
+            position: Cell::default(),
+            is_on_a_row: Cell::default(),
+            _listing: None,
+        });
+        self.cursors.0.retain(|other| other.strong_count() > 0);
+        self.cursors.0.push(Rc::downgrade(&cursor));
+        Some(cursor)
+    }
+
     fn list(&mut self, declare: &Declare) -> Rc<OpenCursor> {
         let listing = Rc::new(OpenCursor {
             name: declare.name.clone(),
@@ -285,7 +306,7 @@ impl Session {
         sink: &mut impl RowSink,
     ) -> Result<u64, Failure> {
         match rows {
-            Rows::Held(held) => held.fetch(wanted, sink).await,
+            Rows::Held(held) | Rows::Lent(held) => held.fetch(wanted, sink).await,
             Rows::Streaming(reading) => {
                 let txn = (self.transaction.as_mut()).expect("a stream ends with its transaction");
                 (self

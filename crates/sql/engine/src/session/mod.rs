@@ -36,7 +36,7 @@ pub use control::Completion;
 pub use cursors::Cursor;
 pub use identity::Login;
 pub use lookahead::Lookahead;
-pub use restore::Checkpoint;
+pub use restore::{Checkpoint, Undo};
 pub use statements::Described;
 
 use crate::variables::Severity;
@@ -48,7 +48,6 @@ use cursors::Cursors;
 use guess::Guess;
 use parser::ast::definition::{Command, Definition};
 use parser::ast::{SessionStatement, Statement};
-use restore::Undo;
 use savepoints::{Recovery, Savepoints};
 use speculation::SpeculationState;
 use statements::Statements;
@@ -111,7 +110,9 @@ impl Session {
             database: database.name,
             database_oid: database.oid,
             connection_id: 0,
-            last_commit: None,
+            last_commit: Default::default(),
+            calls: Default::default(),
+            notices: Default::default(),
             locks: Default::default(),
             locks_charge: engine.memory().room_for_locks().charge().into(),
             shield: Default::default(),
@@ -127,7 +128,7 @@ impl Session {
             declared: Vec::new(),
             stores_in_use: Vec::new(),
             draft: engine.executor().catalogs.sessions.enter(database.oid),
-            block_time: engine.wall_time(),
+            block_time: engine.wall_time().into(),
             statement_time: engine.wall_time(),
             clearance: Default::default(),
             variables,
@@ -188,6 +189,11 @@ impl Session {
     /// The mildest kind of message that the client wants to hear.
     pub fn least_severity(&self) -> Severity {
         self.session_state.variables.least_severity()
+    }
+
+    /// What routines have had to say since this was last called.
+    pub fn take_notices(&self) -> Vec<(Severity, SqlError)> {
+        self.session_state.notices.take()
     }
 
     /// How dates and times are to be shown to the client.
@@ -337,7 +343,9 @@ impl Session {
         (self.transaction, self.predecessor) = (None, None);
         let executor = self.engine.executor();
         let committed = (executor.define_apart(definition, &self.session_state, sink)).await?;
-        self.session_state.last_commit = committed.or(self.session_state.last_commit);
+        self.session_state
+            .last_commit
+            .update(|last| committed.or(last));
         Ok(CommandTag::Plain(definition.tag))
     }
 
@@ -363,7 +371,7 @@ impl Session {
             self.state.block = Block::Implicit;
             self.session_state.variables.open_block();
             self.session_state.effects.begin_block();
-            self.session_state.block_time = self.engine.wall_time();
+            self.session_state.block_time.set(self.engine.wall_time());
         }
     }
 
@@ -394,9 +402,11 @@ impl Session {
     /// Checks that a statement which touches data may run here.
     fn start(&mut self, statement: &Statement) -> Result<(), SqlError> {
         self.refuse_if_failed()?;
-        if matches!(statement, Statement::Definition(_)) {
-            self.session_state.stores_in_use = self.cursors.stores();
-        }
+        // Any statement may call a routine, which may change a table.
+        self.session_state.stores_in_use = self.cursors.stores();
+        self.session_state
+            .calls
+            .begin_statement(self.state.block == Block::Idle);
         match statement {
             Statement::Vacuum(_) => self.refuse_inside_block("VACUUM")?,
             Statement::Definition(it) if let Some(name) = it.stands_alone() => {
@@ -418,7 +428,7 @@ impl Session {
         let is_first = self.state.block == Block::Idle;
         self.open_implicit_block();
         self.session_state.statement_time = match is_first {
-            true => self.session_state.block_time,
+            true => self.session_state.block_time.get(),
             false => self.engine.wall_time(),
         };
     }
@@ -468,10 +478,7 @@ impl Session {
             self.cursors.keep_held();
         }
         self.first_run = None;
-        self.session_state.draws.take();
-        self.session_state.draft.take();
-        self.session_state.last_commit = timestamp.or(self.session_state.last_commit);
-        self.session_state.variables.commit();
+        self.session_state.note_commit(timestamp);
         Ok(())
     }
 

@@ -23,14 +23,12 @@ use types::{SqlError, Value, row};
 use super::restore::{StatementStart, Undo};
 use super::{Cursor, Session};
 use crate::engine::Admitted;
-use crate::execute::Attempt;
+use crate::execute::{Attempt, MAX_OTHER_CONFLICTS, may_meet_stale_rows, unless_mixed};
 use crate::interface::Nowhere;
 use crate::{
     Cause, Charge, CommandTag, Failure, Invocation, Origin, Prepared, ResultColumn, RowSink,
 };
 
-/// Past this many conflicts over anything but rows, the client gets one.
-const MAX_OTHER_CONFLICTS: usize = 256;
 /// A result is too large to hold back once its rows take this fraction of the
 /// memory for its coordinator's clients, or once that, or all holdings' share of it, has run short.
 const HOLDINGS_IN_MEMORY: usize = 16;
@@ -161,13 +159,7 @@ impl Session {
             self.session_state.attempt = Rc::downgrade(&attempt);
             sink.held = (!is_repeat).then(|| self.hold_results(&plan.0, &attempt));
             let outcome = statement.supervise(pin!(run(self, plan, &mut sink))).await;
-            let outcome = match outcome {
-                Err(failure) if failure.cause != Cause::Refused || !is_of_data(&failure) => {
-                    Err(failure)
-                }
-                _ if statement.is_mixed() => Err(Failure::mixed_keys()),
-                outcome => outcome,
-            };
+            let outcome = unless_mixed(outcome, &statement);
             let is_conflict = (outcome.as_ref()).is_err_and(|it| it.cause == Cause::Conflict);
             other_conflicts += usize::from(is_conflict && !statement.is_stale());
             let may_retry = self.session_state.effects.allow_statement_retry();
@@ -320,17 +312,6 @@ impl Session {
             has_dropped_rows: false,
         }
     }
-}
-
-fn may_meet_stale_rows(plan: &Plan) -> bool {
-    plan.plan_context.takes_rows
-        || plan.plan_context.basis == Basis::Snapshot && !plan.written.is_empty()
-}
-
-/// Whether it may have come of the values that the statement met. The classes are those of
-/// cardinality, data, constraints and views' check options.
-fn is_of_data(failure: &Failure) -> bool {
-    matches!(&failure.error.state.code()[..2], "21" | "22" | "23" | "44")
 }
 
 fn too_large_to_repeat() -> SqlError {

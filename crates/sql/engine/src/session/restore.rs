@@ -22,7 +22,7 @@ use crate::{Cause, SessionState};
 
 /// How far back to go, and why.
 #[derive(Clone, Copy)]
-pub(super) enum Undo<'a> {
+pub enum Undo<'a> {
     RetryStatement(&'a StatementStart),
     /// To the savepoint that was set with this state.
     Savepoint(&'a Saved),
@@ -32,7 +32,7 @@ pub(super) enum Undo<'a> {
 
 /// What a point within a transaction keeps of the session. Cheap to clone.
 #[derive(Clone)]
-pub(super) struct Saved {
+pub struct Saved {
     pub number: SavepointNumber,
     /// How many savepoints are in force once the session is back here.
     savepoints: usize,
@@ -42,8 +42,9 @@ pub(super) struct Saved {
 }
 
 /// A session as it was before a statement that may be retried.
-pub(super) struct StatementStart {
+pub struct StatementStart {
     saved: Saved,
+    notices: usize,
     sequences: Rc<Sequences>,
 }
 
@@ -91,19 +92,17 @@ impl Session {
 
     pub(super) fn save_for_statement(&mut self) -> StatementStart {
         self.session_state.effects.begin_statement();
-        let sequences = self.session_state.sequences.borrow().clone();
         let saved = self.save(self.state.savepoints.len());
-        StatementStart { saved, sequences }
+        self.session_state.save_for_statement(saved)
     }
 
     fn save(&mut self, savepoints: usize) -> Saved {
-        Saved {
-            number: self.next_savepoint_number(),
+        let saved = Saved {
             savepoints,
-            variables: self.session_state.variables.clone(),
-            deferred: self.session_state.deferred.get_mut().clone(),
-            draft: self.session_state.draft.borrow_mut().clone(),
-        }
+            ..self.session_state.save()
+        };
+        self.state.savepoints.note_set(saved.number);
+        saved
     }
 
     /// Puts back all that the session itself keeps. Within a transaction, whoever calls this also
@@ -166,15 +165,38 @@ impl Session {
 }
 
 impl SessionState {
-    fn restore(&mut self, undo: Undo<'_>) {
+    /// For a savepoint that is about to be set, by the client or by a routine.
+    pub(crate) fn save(&self) -> Saved {
+        let last = &mut self.watches.borrow_mut().last_savepoint;
+        last.0 += 1;
+        Saved {
+            number: *last,
+            savepoints: 0,
+            variables: self.variables.clone(),
+            deferred: self.deferred.borrow().clone(),
+            draft: self.draft.borrow_mut().clone(),
+        }
+    }
+
+    pub(crate) fn save_for_statement(&self, saved: Saved) -> StatementStart {
+        StatementStart {
+            saved,
+            notices: self.notices.count(),
+            sequences: self.sequences.borrow().clone(),
+        }
+    }
+
+    pub(crate) fn restore(&self, undo: Undo<'_>) {
         let Self {
             variables,
             sequences,
             draws,
             blind_draws,
-            deferred,
+            deferred: _,
             draft,
             watches,
+            calls: _,
+            notices,
             // No rollback undoes these. `effects` knows when that forbids a retry.
             locks: _,
             locks_charge: _,
@@ -198,37 +220,44 @@ impl SessionState {
             connection_id: _,
             activity: _,
         } = self;
-        match undo {
-            Undo::RetryStatement(StatementStart { saved, .. }) | Undo::Savepoint(saved) => {
-                *deferred.get_mut() = saved.deferred.clone();
-                draft.borrow_mut().go_back_to(&saved.draft);
-                watches.get_mut().go_back_to(saved.number);
-            }
-            Undo::RetryTransaction(..) | Undo::Rollback => {
-                deferred.take();
-                draft.take();
-                watches.get_mut().clear();
-            }
-        }
+        self.restore_subtransactional(&undo);
         match undo {
             Undo::RetryStatement(start) => {
-                *variables = start.saved.variables.clone();
-                *sequences.get_mut() = start.sequences.clone();
+                variables.become_again(&start.saved.variables);
+                notices.truncate(start.notices);
+                *sequences.borrow_mut() = start.sequences.clone();
             }
-            Undo::Savepoint(saved) => {
-                variables.go_back_to(&saved.variables);
-            }
+            Undo::Savepoint(saved) => variables.go_back_to(&saved.variables),
             Undo::RetryTransaction(checkpoint, _) => {
-                *variables = checkpoint.variables.clone();
-                *sequences.get_mut() = checkpoint.sequences.clone();
+                variables.become_again(&checkpoint.variables);
+                notices.truncate(0);
+                *sequences.borrow_mut() = checkpoint.sequences.clone();
                 draft.replace(Draft::after(&checkpoint.preparations));
-                draws.get_mut().take_back();
-                watches.get_mut().last_savepoint = checkpoint.savepoints.last_set();
+                draws.borrow_mut().take_back();
+                watches.borrow_mut().last_savepoint = checkpoint.savepoints.last_set();
             }
             Undo::Rollback => {
                 variables.roll_back();
                 draws.take();
                 blind_draws.take();
+            }
+        }
+    }
+
+    /// The part of that which a retry undoes just as a rollback does.
+    fn restore_subtransactional(&self, undo: &Undo<'_>) {
+        match *undo {
+            Undo::RetryStatement(StatementStart { saved, .. }) | Undo::Savepoint(saved) => {
+                *self.deferred.borrow_mut() = saved.deferred.clone();
+                self.draft.borrow_mut().go_back_to(&saved.draft);
+                self.watches.borrow_mut().go_back_to(saved.number);
+                self.calls.close_cursors_since(saved.number);
+            }
+            Undo::RetryTransaction(..) | Undo::Rollback => {
+                self.deferred.take();
+                self.draft.take();
+                self.watches.borrow_mut().clear();
+                self.calls.close_cursors();
             }
         }
     }

@@ -75,6 +75,10 @@ impl Savepoints {
         self.last_set
     }
 
+    pub fn note_set(&mut self, number: SavepointNumber) {
+        self.last_set = number;
+    }
+
     pub fn take_shortage(&mut self) -> Option<SqlError> {
         self.shortage.take().map(|it| it.error.clone())
     }
@@ -131,13 +135,6 @@ impl Session {
     /// A rollback to this one, or to any before it, closes the portals that are opened now.
     pub fn last_savepoint(&self) -> SavepointNumber {
         self.state.savepoints.last_set
-    }
-
-    pub(super) fn next_savepoint_number(&mut self) -> SavepointNumber {
-        let last_set = &mut self.state.savepoints.last_set;
-        last_set.0 += 1;
-        self.session_state.watches.get_mut().last_savepoint = *last_set;
-        *last_set
     }
 
     pub(super) fn set_savepoint(&mut self, name: &str) -> Result<&'static str, Failure> {

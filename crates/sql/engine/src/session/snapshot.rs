@@ -17,10 +17,10 @@ use crate::{Failure, SessionState};
 impl Session {
     /// Readies the block's transaction for a statement. It begins now, if this is its first.
     pub(super) async fn take_snapshot(&mut self) -> Result<(), Failure> {
-        if let Some(transaction) = &self.transaction {
-            transaction.check_settled()?;
-            self.refresh_snapshot().await?;
-            self.raise_fence().await?;
+        if let Some(transaction) = &mut self.transaction {
+            self.session_state
+                .advance_snapshot(self.engine.executor(), transaction)
+                .await?;
         } else {
             (self.session_state.clearance.get_mut()).start(self.engine.host().now());
             let mut transaction = match self.predecessor.take() {
@@ -50,24 +50,6 @@ impl Session {
         self.guess.check_snapshot(transaction)
     }
 
-    /// At the default level, keeps the next statement's reads from being older than the locks so far.
-    ///
-    /// A read can move the snapshot only within its epoch, since its plan is made by then. So if
-    /// definitions have changed, as they do when this very transaction locks a table, it is tried now.
-    async fn raise_fence(&mut self) -> Result<(), Failure> {
-        let transaction = self.transaction.as_mut().expect("it has begun");
-        let epoch = self.engine.coordinator().likely_catalog();
-        if !transaction.begin_statement() || epoch <= transaction.catalog_epoch() {
-            return Ok(());
-        }
-        let catalogs = &self.engine.executor().catalogs;
-        Box::pin(
-            self.session_state
-                .refresh_across_epochs(catalogs, transaction),
-        )
-        .await
-    }
-
     pub(super) fn adopt(&mut self, mut transaction: Transaction) -> &mut Transaction {
         transaction.isolate(self.isolation());
         if self.session_state.variables.named_isolation().is_none() {
@@ -80,13 +62,10 @@ impl Session {
 
     /// At READ COMMITTED, lets the next statement see all that has been acknowledged by now.
     pub(super) async fn refresh_snapshot(&mut self) -> Result<(), Failure> {
-        if let Some(transaction) = &mut self.transaction
-            && transaction.isolation() == Isolation::ReadCommitted
-            && !base::planted!("keep-the-first-statements-snapshot")
-        {
-            Box::pin(transaction.refresh()).await?;
+        match &mut self.transaction {
+            Some(transaction) => refresh(transaction).await,
+            None => Ok(()),
         }
-        Ok(())
     }
 
     pub(super) fn isolation(&self) -> Isolation {
@@ -127,7 +106,34 @@ impl Session {
     }
 }
 
+async fn refresh(txn: &mut Transaction) -> Result<(), Failure> {
+    if txn.isolation() == Isolation::ReadCommitted
+        && !base::planted!("keep-the-first-statements-snapshot")
+    {
+        Box::pin(txn.refresh()).await?;
+    }
+    Ok(())
+}
+
 impl SessionState {
+    /// Readies `txn` for a statement that is not its first. At the default level, that keeps the
+    /// statement's reads from being older than the locks so far.
+    ///
+    /// A read can move the snapshot only within its epoch, since its plan is made by then. So if
+    /// definitions have changed, as they do when this very transaction locks a table, it is tried now.
+    pub(crate) async fn advance_snapshot(
+        &self,
+        executor: &crate::execute::Executor,
+        txn: &mut Transaction,
+    ) -> Result<(), Failure> {
+        txn.check_settled()?;
+        refresh(txn).await?;
+        if !txn.begin_statement() || executor.coordinator.likely_catalog() <= txn.catalog_epoch() {
+            return Ok(());
+        }
+        Box::pin(self.refresh_across_epochs(&executor.catalogs, txn)).await
+    }
+
     /// Moves `txn`'s snapshot to the present, if all that it has read and relied on still holds.
     pub(crate) async fn refresh_across_epochs(
         &self,

@@ -113,7 +113,7 @@ impl Session {
             self.open_implicit_block();
             Rc::make_mut(&mut description).preparation = Some(Preparation {
                 style: self.session_state.variables.style_name(),
-                now: self.session_state.block_time,
+                now: self.session_state.block_time.get(),
             });
         }
         let infers = description.parameters.len() > declared.iter().flatten().count();

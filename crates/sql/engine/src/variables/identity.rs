@@ -183,6 +183,11 @@ impl Variables {
     }
 
     fn take(&self, standing: &Standing, scope: SetScope) -> Result<(), SqlError> {
+        if self.actor().invoker.is_some() {
+            return Err(denied(
+                "cannot set parameter \"role\" within security-definer function",
+            ));
+        }
         if scope == SetScope::Session {
             standing.put_in(Rc::make_mut(&mut self.lasting.borrow_mut()))?;
         }
@@ -202,6 +207,7 @@ impl Variables {
 impl Values {
     pub(super) fn role_name(&self) -> &str {
         match self.get(&table::ROLE) {
+            _ if let Some(definer) = &self.definer => definer,
             NO_ROLE => self.get(&table::USER),
             role => role,
         }

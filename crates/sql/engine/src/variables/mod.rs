@@ -3,6 +3,7 @@
 //! A running statement may read and set them, so they are changed through a shared reference.
 
 mod identity;
+mod routine;
 mod rule;
 mod table;
 
@@ -33,9 +34,13 @@ const ENTRY_BYTES: usize = 64;
 /// How grave a message to the client is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Severity {
+    Debug,
+    Log,
     Notice,
     Warning,
     Error,
+    /// It is mild, but is sent whatever the client has asked for.
+    Info,
     Fatal,
 }
 
@@ -54,6 +59,8 @@ struct Values {
     size_bytes: usize,
     actor: catalog::Actor,
     are_superusers: [bool; 2],
+    /// The name of the current role, inside a `SECURITY DEFINER` routine.
+    definer: Option<Rc<str>>,
     search_path: Rc<[String]>,
     path_hash: u64,
     slow_statement: Option<Duration>,
@@ -171,7 +178,7 @@ pub struct Variables {
     /// What RESET goes back to.
     initial: Rc<Values>,
     /// What a rollback goes back to.
-    committed: Rc<Values>,
+    committed: RefCell<Rc<Values>>,
     /// What a commit keeps: all but the effects of SET LOCAL.
     lasting: RefCell<Rc<Values>>,
     current: RefCell<Rc<Values>>,
@@ -188,7 +195,7 @@ impl Variables {
         let values = Rc::new(values);
         Self {
             initial: values.clone(),
-            committed: values.clone(),
+            committed: values.clone().into(),
             lasting: values.clone().into(),
             current: values.into(),
             access: Access::ReadWrite.into(),
@@ -218,8 +225,7 @@ impl Variables {
     }
 
     fn versions(&self) -> [Rc<Values>; 3] {
-        let (lasting, current) = (self.lasting.borrow(), self.current.borrow());
-        [&self.committed, &*lasting, &*current].map(Rc::clone)
+        [&self.committed, &self.lasting, &self.current].map(|it| it.borrow().clone())
     }
 
     /// States how many clients this coordinator takes. Nothing may have been set yet.
@@ -253,7 +259,8 @@ impl Variables {
             return self.isolation().name().to_owned();
         }
         if variable.name == DEFERRABLE.name {
-            let default = self.committed.get(&DEFAULT_DEFERRABLE);
+            let committed = self.committed.borrow();
+            let default = committed.get(&DEFAULT_DEFERRABLE);
             return self
                 .deferrable()
                 .map_or(default, |it| on_or_off(it))
@@ -351,7 +358,9 @@ impl Variables {
         match &*self.get(&table::LEAST_SEVERITY) {
             "error" => Severity::Error,
             "warning" => Severity::Warning,
-            _ => Severity::Notice,
+            "notice" | "info" => Severity::Notice,
+            "log" => Severity::Log,
+            _ => Severity::Debug,
         }
     }
 
@@ -430,43 +439,64 @@ impl Variables {
         self.access.set(earlier.access());
     }
 
-    pub fn reset_all(&mut self) {
-        *self.lasting.get_mut() = self.initial.clone();
+    pub fn reset_all(&self) {
+        self.lasting.replace(self.initial.clone());
         self.keep_custom_names();
     }
 
     /// Goes back to the lasting values.
-    fn keep_custom_names(&mut self) {
-        let (lasting, current) = (self.lasting.get_mut(), self.current.get_mut());
-        add_custom_names(lasting, current);
-        *current = lasting.clone();
+    fn keep_custom_names(&self) {
+        let (mut lasting, mut current) = (self.lasting.borrow_mut(), self.current.borrow_mut());
+        add_custom_names(&mut lasting, &current);
+        current.clone_from(&lasting);
+    }
+
+    /// Leaves no trace of what has been set since `earlier`.
+    pub fn become_again(&self, earlier: &Self) {
+        let Self {
+            initial: _,
+            committed,
+            lasting,
+            current,
+            access,
+            isolation,
+            is_isolation_named,
+            is_deferrable,
+        } = earlier.clone();
+        self.committed.swap(&committed);
+        self.lasting.swap(&lasting);
+        self.current.swap(&current);
+        self.access.swap(&access);
+        self.isolation.swap(&isolation);
+        self.is_isolation_named.swap(&is_isolation_named);
+        self.is_deferrable.swap(&is_deferrable);
     }
 
     /// Undoes all that has been set since `earlier`.
-    pub fn go_back_to(&mut self, earlier: &Self) {
-        let undone = std::mem::replace(self, earlier.clone())
-            .current
-            .into_inner();
-        if !Rc::ptr_eq(&undone, self.current.get_mut()) {
-            add_custom_names(self.lasting.get_mut(), &undone);
-            add_custom_names(self.current.get_mut(), &undone);
+    pub fn go_back_to(&self, earlier: &Self) {
+        let undone = self.current.borrow().clone();
+        self.become_again(earlier);
+        if !Rc::ptr_eq(&undone, &self.current.borrow()) {
+            add_custom_names(&mut self.lasting.borrow_mut(), &undone);
+            add_custom_names(&mut self.current.borrow_mut(), &undone);
         }
     }
 
-    pub fn open_block(&mut self) {
+    pub fn open_block(&self) {
         self.access.set(self.default_access());
         self.isolation.set(self.default_isolation());
         self.is_deferrable.set(None);
-        (self.is_isolation_named).set(self.current.get_mut().is_isolation_named);
+        (self.is_isolation_named).set(self.current.borrow().is_isolation_named);
     }
 
-    pub fn commit(&mut self) {
-        self.committed = self.lasting.get_mut().clone();
-        *self.current.get_mut() = self.committed.clone();
+    pub fn commit(&self) {
+        let lasting = self.lasting.borrow();
+        self.committed.replace(lasting.clone());
+        self.current.replace(lasting.clone());
     }
 
-    pub fn roll_back(&mut self) {
-        *self.lasting.get_mut() = self.committed.clone();
+    pub fn roll_back(&self) {
+        self.lasting.replace(self.committed.borrow().clone());
         self.keep_custom_names();
         self.commit();
     }

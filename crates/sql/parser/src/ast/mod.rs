@@ -8,6 +8,7 @@ pub mod definition;
 mod expression;
 mod from;
 mod name;
+pub mod plpgsql;
 mod select;
 mod session;
 mod window;
@@ -49,6 +50,9 @@ pub enum Statement {
     Delete(Box<Delete>),
     Merge(Box<Merge>),
     SetConstraints(SetConstraints),
+    Call(Box<Call>),
+    /// With its body, which is in PL/pgSQL.
+    Do(String),
     CopyIn(CopyIn),
     CopyOut(CopyOut),
     Definition(Box<definition::Definition>),
@@ -76,6 +80,8 @@ impl Statement {
             | Self::Execute(_)
             | Self::Select(_)
             | Self::SetConstraints(_)
+            | Self::Call(_)
+            | Self::Do(_)
             | Self::CopyOut(_)
             | Self::Vacuum(_)
             | Self::Analyze(_) => None,

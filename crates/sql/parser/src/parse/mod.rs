@@ -21,6 +21,7 @@ mod from;
 mod merge;
 mod nesting;
 mod node;
+mod plpgsql;
 mod select;
 mod session;
 pub mod spelling;
@@ -33,9 +34,11 @@ use pg_query::NodeEnum;
 use pg_query::protobuf as pg;
 use types::{SqlError, SqlState};
 
+pub use self::definition::routine::parse_standard_body;
 pub use self::dialect::as_it_was_meant;
 pub use self::nesting::MAX_NESTING;
 use self::nesting::too_deep;
+pub use self::plpgsql::parse_plpgsql;
 use crate::ast::{SessionStatement, Statement, TypeName};
 
 /// While it is being parsed, a text takes a kilobyte or more for each of its tokens.
@@ -220,6 +223,8 @@ fn statement(node: NodeEnum, text: &str) -> Parsed<Statement> {
             Statement::SetConstraints(write::set_constraints(set)?)
         }
         NodeEnum::ExplainStmt(it) => Statement::Explain(Box::new(explain::explain(*it, text)?)),
+        NodeEnum::CallStmt(call) => definition::routine::call(*call)?,
+        NodeEnum::DoStmt(block) => definition::routine::anonymous_block(block)?,
         NodeEnum::CopyStmt(copy) => copy::copy(*copy)?,
         NodeEnum::DeclareCursorStmt(declare) => Statement::Declare(cursor::declare(*declare)?),
         NodeEnum::FetchStmt(fetch) => Statement::Cursor(cursor::fetch(fetch)?),

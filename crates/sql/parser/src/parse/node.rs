@@ -134,7 +134,7 @@ pub fn unsupported(node: &NodeEnum) -> SqlError {
     let feature = match node {
         NodeEnum::AStar(_) => "* inside an expression",
         NodeEnum::CollateClause(_) => "COLLATE",
-        NodeEnum::CreateTrigStmt(_) => "CREATE TRIGGER",
+
         NodeEnum::CurrentOfExpr(_) => "WHERE CURRENT OF",
         NodeEnum::MultiAssignRef(_) => "assignment to a list of columns",
         NodeEnum::RangeTableSample(_) => "TABLESAMPLE",

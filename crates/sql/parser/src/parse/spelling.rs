@@ -68,6 +68,7 @@ pub enum Mention {
     /// The `schema.relation` before a column's name.
     Qualifier(QualifiedName),
     Type(QualifiedName),
+    Function(QualifiedName),
     /// A quoted literal that is read as a `regclass`.
     Literal(String),
 }
@@ -381,7 +382,18 @@ impl Reader {
     }
 
     fn note_call(&mut self, call: &Json) {
-        let name = words(&call["funcname"]).pop();
+        let mut names = words(&call["funcname"]);
+        let (tokens, name) = (self.name_at(call, names.len()), names.pop());
+        // The grammar puts those that stand for special syntax in `pg_catalog`.
+        if let Some(name) = name.clone().filter(|_| names != ["pg_catalog"]) {
+            self.note(
+                tokens,
+                Mention::Function(QualifiedName {
+                    schema: names.pop(),
+                    name,
+                }),
+            );
+        }
         if matches!(name.as_deref(), Some("nextval" | "currval" | "setval")) {
             self.note_literal(&call["args"][0]);
         }

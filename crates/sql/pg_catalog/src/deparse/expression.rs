@@ -17,6 +17,8 @@ pub struct Printer<'a> {
     pub(super) mirror: &'a Mirror,
     pub(super) columns: &'a [catalog::Column],
     layout: Layout,
+    /// Whether the expressions read two rows, as [`catalog::Trigger::condition`] does.
+    pub(super) is_of_trigger: bool,
 }
 
 /// With no parentheses around it yet.
@@ -37,6 +39,7 @@ impl Mirror {
             mirror,
             columns,
             layout,
+            is_of_trigger: false,
         }
     }
 }
@@ -106,6 +109,13 @@ impl Printer<'_> {
         let own = self.type_of(expression);
         let ty = own.or(wanted);
         let printed = match expression {
+            Expr::Column(at) if self.is_of_trigger => {
+                let name = quote(&self.columns[*at].name);
+                Printed(format!("{}.{name}", ["old", "new"][at % 2]), Shape::Closed)
+            }
+            Expr::Parameter(row) if self.is_of_trigger => {
+                Printed(["old.*", "new.*"][*row].to_owned(), Shape::Closed)
+            }
             Expr::Column(position) => {
                 let name = quote(&self.columns[*position].name);
                 Printed(name.into(), Shape::Closed)
@@ -169,6 +179,11 @@ impl Printer<'_> {
             (Array(ty), _) => array(ty.element()),
             (Matrix(ty), _) => array(Some(ty)),
             (Subscript | Slice, [array, rest @ ..]) => self.subscript(array, operation, rest),
+            (Service(self::Service::Routine(it)), _)
+                if let Some(routine) = self.mirror.catalog().routine(catalog::Oid(it.oid)) =>
+            {
+                self.routine_call(routine, operands)
+            }
             (Record | Field(_) | Guarded(..) | Subject(_), _) => {
                 self.of_user_type(operation, operands)
             }
@@ -201,6 +216,32 @@ impl Printer<'_> {
             _ => "VALUE".to_owned(),
         };
         Printed(text, Shape::Closed)
+    }
+
+    fn routine_call(&self, routine: &catalog::Routine, operands: &[Expr]) -> Printed {
+        let settled = |place: usize| match operands.get(routine.inputs().count())? {
+            Expr::Constant(Value::Record(it)) => Some(it.fields().get(place)?.ty),
+            _ => None,
+        };
+        let arguments =
+            routine
+                .inputs()
+                .zip(operands)
+                .enumerate()
+                .map(
+                    |(place, (parameter, operand))| match parameter.ty.pattern() {
+                        Pattern::Exactly(ty) => self.argument(operand, Some(ty)),
+                        _ => self.argument(operand, settled(place)),
+                    },
+                );
+        Printed(
+            format!(
+                "{}({})",
+                self.mirror.bare_routine_name(routine),
+                list(arguments)
+            ),
+            Shape::Call,
+        )
     }
 
     fn collated(&self, operand: &Expr, collation: Collation, ty: Option<Type>) -> Printed {

@@ -6,6 +6,7 @@ mod definition;
 mod expression;
 mod key;
 mod parentheses;
+mod routine;
 mod typing;
 mod view;
 
@@ -16,6 +17,7 @@ use types::{Expr, Type};
 
 pub use definition::{action_name, index_columns};
 pub use key::show_key;
+pub use routine::language;
 
 use crate::Mirror;
 
@@ -36,6 +38,8 @@ pub enum Stored {
     Keys(Oid),
     Predicate(Oid),
     DomainDefault(Oid),
+    /// Those of a routine's parameters.
+    Defaults(Oid),
 }
 
 impl fmt::Display for Stored {
@@ -43,6 +47,7 @@ impl fmt::Display for Stored {
         match self {
             Self::Default(table, column) => write!(f, "default {table} {column}"),
             Self::Check(constraint) => write!(f, "check {constraint}"),
+            Self::Defaults(routine) => write!(f, "defaults {routine}"),
             Self::Keys(index) => write!(f, "keys {index}"),
             Self::DomainDefault(domain) => write!(f, "domain {domain}"),
             Self::Predicate(index) => write!(f, "predicate {index}"),
@@ -57,6 +62,7 @@ impl Stored {
         match kind {
             "default" => Some(Self::Default(oid, words.next()?.parse().ok()?)),
             "check" => Some(Self::Check(oid)),
+            "defaults" => Some(Self::Defaults(oid)),
             "keys" => Some(Self::Keys(oid)),
             "domain" => Some(Self::DomainDefault(oid)),
             "predicate" => Some(Self::Predicate(oid)),
@@ -112,6 +118,12 @@ impl Mirror {
                 };
                 Some(self.printer(table, layout).whole(condition, Type::Boolean))
             }
+            Stored::Defaults(oid) => Some(list(
+                self.catalog()
+                    .routine(oid)?
+                    .inputs()
+                    .filter_map(|it| self.parameter_default(it)),
+            )),
             Stored::Keys(oid) => {
                 let (printer, index) = index(oid)?;
                 let keys = index.keys.iter().filter(|key| key.column().is_none());

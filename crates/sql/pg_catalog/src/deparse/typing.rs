@@ -19,6 +19,7 @@ impl Printer<'_> {
             Array(ty) | Matrix(ty) | Store(ty) | Service(types::Service::Reference(ty)) => Some(ty),
             Written(ty) | Guarded(ty, _) | Subject(ty) => Some(ty),
             Field(index) => Some(self.field_of(operands.first()?, index)?.ty),
+            Service(types::Service::Routine(call)) => Some(call.returns),
             Case => {
                 let results = operands.iter().skip(1).step_by(2);
                 self.common_type(results.chain(operands.last()))

@@ -69,6 +69,15 @@ impl Mirror {
                     .any(|it| it.name == *name && it.schema.is_some() && it.schema != *schema);
                 (!has_namesake).then(|| quote(name).into())
             }
+            Mention::Function(QualifiedName { schema, name }) => {
+                // Where the library has the name too, a call may be of either.
+                let is_users = schema.is_none() && types::Function::named(name).is_empty();
+                let routine = self
+                    .catalog()
+                    .routines_named(name)
+                    .find(|it| is_users && view.mentions.contains(&it.oid))?;
+                Some(self.bare_routine_name(routine))
+            }
             Mention::Type(name) => {
                 let (ty, domain) = view.type_spelled(name.schema.as_deref(), &name.name)?;
                 Some(self.type_name(ty, domain))

@@ -43,21 +43,10 @@ impl Mirror {
                 .stored_expression(&Stored::parse(given.text(0)?)?, layout)
                 .into(),
             Inquiry::IndexDefinition => self.index_part(oid?, given.integer(1), layout).into(),
-            Inquiry::ConstraintDefinition
-                if let Some((_, check)) = self.catalog().domain_constraint(oid?) =>
-            {
-                self.domain_check_definition(check, layout).into()
-            }
-            Inquiry::ConstraintDefinition => {
-                let (table, constraint) = self.catalog().constraint(oid?)?;
-                self.constraint_definition(table, constraint, layout).into()
-            }
+            Inquiry::ConstraintDefinition => self.any_constraint(oid?, layout).into(),
             Inquiry::ViewDefinition => {
                 let named = || Some(self.class_written(given.text(0)?).ok()?.oid());
                 self.view_definition(oid.or_else(named)?).into()
-            }
-            Inquiry::FunctionArguments | Inquiry::FunctionResult => {
-                self.signature(inquiry, oid?)?.into()
             }
             Inquiry::RoleName => {
                 let unknown = format!("unknown (OID={})", oid?);
@@ -87,8 +76,44 @@ impl Mirror {
                     .value(Type::Name.array()?)
             }
             Inquiry::DefaultPrivileges => self.default_privileges(given.text(0)?, given.oid(1)?)?,
+            _ => self.describe_routine(inquiry, oid?, layout)?,
+        })
+    }
+
+    fn describe_routine(&self, inquiry: Inquiry, oid: Oid, layout: Layout) -> Option<Value> {
+        Some(match inquiry {
+            Inquiry::FunctionArguments | Inquiry::FunctionIdentity | Inquiry::FunctionResult => {
+                self.signature(inquiry, oid)?.into()
+            }
+            Inquiry::FunctionDefinition => {
+                self.routine_definition(self.catalog().routine(oid)?).into()
+            }
+            Inquiry::FunctionBody => self.standard_body(self.catalog().routine(oid)?).into(),
+            Inquiry::IsFunctionVisible => (self.catalog().routine(oid))
+                .is_none_or(|it| self.is_routine_visible(it))
+                .into(),
+            Inquiry::TriggerDefinition => {
+                let (table, trigger) = self.catalog().trigger(oid)?;
+                self.trigger_definition(table, trigger, layout).into()
+            }
             _ => return None,
         })
+    }
+
+    fn any_constraint(&self, oid: Oid, layout: Layout) -> Option<String> {
+        if let Some((_, check)) = self.catalog().domain_constraint(oid) {
+            return self.domain_check_definition(check, layout);
+        }
+        if let Some((table, constraint)) = self.catalog().constraint(oid) {
+            return Some(self.constraint_definition(table, constraint, layout));
+        }
+        let (_, trigger) = self.catalog().trigger(Oid(oid.0.checked_sub(1)?))?;
+        let deferral = match trigger.deferral? {
+            catalog::Deferral::NotDeferrable => "",
+            catalog::Deferral::InitiallyImmediate => " DEFERRABLE",
+            catalog::Deferral::InitiallyDeferred => " DEFERRABLE INITIALLY DEFERRED",
+        };
+        Some(format!("TRIGGER{deferral}"))
     }
 
     fn type_list(&self, oids: &Value) -> Option<String> {
@@ -152,6 +177,13 @@ impl Mirror {
     }
 
     fn signature(&self, part: Inquiry, function: Oid) -> Option<String> {
+        match (self.catalog().routine(function), part) {
+            (Some(it), Inquiry::FunctionResult) => return self.routine_result(it),
+            (Some(it), _) => {
+                return Some(self.routine_arguments(it, part == Inquiry::FunctionArguments));
+            }
+            (None, _) => {}
+        }
         let function = routines::function(function)?;
         let declaration = function.declaration();
         let name = |pattern: Pattern| self.format_type(Oid(pattern.oid()), None);
@@ -168,6 +200,14 @@ impl Mirror {
         use pg_catalog::{PG_AUTHID, PG_CLASS, PG_CONSTRAINT, PG_DATABASE, PG_NAMESPACE, PG_TYPE};
         let all = self.catalog();
         let comments = [
+            (
+                pg_catalog::PG_PROC,
+                all.routine(oid).and_then(|it| it.comment.as_deref()),
+            ),
+            (
+                pg_catalog::PG_TRIGGER,
+                all.trigger(oid).and_then(|it| it.1.comment.as_deref()),
+            ),
             (
                 PG_AUTHID,
                 all.cluster().role(oid).and_then(|it| it.comment.as_deref()),

@@ -116,7 +116,9 @@ impl Mirror {
                 }));
             }
             (Guarded::Function, _) => {
-                return Ok(routines::name(oid).map(|_| of_built_in(Privileges::EXECUTE)));
+                return Ok(
+                    made(oid).or(routines::name(oid).map(|_| of_built_in(Privileges::EXECUTE)))
+                );
             }
             (_, None) => return Ok(None),
             (Guarded::Sequence, Some(class)) if class.kind() != 'S' => {

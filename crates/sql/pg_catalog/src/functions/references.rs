@@ -39,6 +39,15 @@ impl Mirror {
             Type::RegType => self.format_type(oid, None),
             Type::RegNamespace => self.schema_name(oid).map(|name| quote(name).into()),
             Type::RegRole => self.role_name(oid).map(|name| quote(name).into()),
+            Type::RegProcedure if let Some(it) = self.catalog().routine(oid) => {
+                Some(self.routine_name(it))
+            }
+            Type::RegProc if let Some(it) = self.catalog().routine(oid) => {
+                Some(match self.namespace.routines(None, &it.name).len() {
+                    1 => self.bare_routine_name(it),
+                    _ => self.qualified(it.schema, &it.name),
+                })
+            }
             Type::RegProcedure => routines::name(oid).map(|name| {
                 let arguments = self.argument_names(oid).unwrap_or_default();
                 format!("{}({})", quote(name), arguments.join(","))
@@ -63,7 +72,7 @@ impl Mirror {
             Type::RegNamespace => self.schema_called(&self.name_written(text)?.1),
             Type::RegRole => self.role_called(&self.name_written(text)?.1),
             Type::RegProcedure => self.routine_written(text),
-            _ => match routines::named(&self.name_written(text)?.1)[..] {
+            _ => match self.routines_written(text)?[..] {
                 [only] => Ok(only),
                 [] => Err(absent(SqlState::UNDEFINED_FUNCTION, "function", text)),
                 _ => {
@@ -82,6 +91,20 @@ impl Mirror {
         })
     }
 
+    /// Every overload of a name: the library's, and then the users'.
+    fn routines_written(&self, text: &str) -> Result<Vec<Oid>, SqlError> {
+        let (schema, name) = self.name_written(text)?;
+        let mut all = routines::named(&name);
+        all.retain(|_| schema.as_deref().is_none_or(|it| it == "pg_catalog"));
+        all.extend(
+            self.namespace
+                .routines(schema.as_deref(), &name)
+                .iter()
+                .map(|it| it.oid),
+        );
+        Ok(all)
+    }
+
     /// The routine that is written as `name(type, ...)`.
     fn routine_written(&self, text: &str) -> Result<Oid, SqlError> {
         let parts = (text.trim_end().strip_suffix(')')).and_then(|it| it.split_once('('));
@@ -96,13 +119,21 @@ impl Mirror {
         };
         let arguments = arguments.trim().split_terminator(',');
         let wanted: Vec<_> = arguments.map(str::trim).map(spelling).collect();
-        let mut overloads = routines::named(&self.name_written(name)?.1).into_iter();
+        let mut overloads = self.routines_written(name)?.into_iter();
         let found = overloads.find(|it| self.argument_names(*it).is_none_or(|it| it == wanted));
         found.ok_or_else(|| absent(SqlState::UNDEFINED_FUNCTION, "function", text))
     }
 
     /// `None` for the routine of a type's format, which has only a name.
     fn argument_names(&self, routine: Oid) -> Option<Vec<String>> {
+        if let Some(routine) = self.catalog().routine(routine) {
+            return Some(
+                routine
+                    .inputs()
+                    .map(|it| self.routine_type_name(it.ty))
+                    .collect(),
+            );
+        }
         let types = routines::argument_types(routines::function(routine)?).into_iter();
         types.map(|ty| self.format_type(Oid(ty), None)).collect()
     }

@@ -155,7 +155,8 @@ pub fn rule_oid(view: &catalog::View) -> Oid {
 /// PostgreSQL keeps foreign keys by triggers, so tools look for them only where this holds.
 pub fn has_triggers(mirror: &Mirror, class: Class<'_>) -> bool {
     class.table().is_some_and(|table| {
-        table.foreign_keys().next().is_some()
+        !table.triggers.is_empty()
+            || table.foreign_keys().next().is_some()
             || mirror.catalog().referrers(table.oid).next().is_some()
     })
 }

@@ -67,6 +67,10 @@ fn comments(mirror: &Mirror) -> impl Iterator<Item = (Address, &str)> {
         .chain(mirror.domain_constraints().map(|it| it.1))
         .map(move |it| (whole(PG_CONSTRAINT, it.oid), &it.comment));
     let classes = (mirror.classes()).map(move |it| (whole(PG_CLASS, it.oid()), it.comment()));
+    let routines = (catalog.routines()).map(move |it| (whole(super::PG_PROC, it.oid), &it.comment));
+    let triggers =
+        (mirror.triggers()).map(move |(_, it)| (whole(super::PG_TRIGGER, it.oid), &it.comment));
+    let constraints = constraints.chain(routines).chain(triggers);
     let attributes = mirror.classes().flat_map(Class::attributes);
     (schemas.chain(types).chain(constraints))
         .map(|(address, comment)| (address, comment.as_deref()))
@@ -99,6 +103,7 @@ impl<'a> Dependencies<'a> {
         (mirror.constraints()).for_each(|(table, it)| all.add_constraint(table, it));
         catalog.sequences().for_each(|it| all.add_owner(it));
         catalog.views().for_each(|view| all.add_rule(view));
+        all.add_routines_and_triggers();
         for default in defaults(mirror) {
             let address = (PG_ATTRDEF, default.oid, 0);
             let column = (PG_CLASS, default.table.oid, default.column.number);
@@ -194,6 +199,24 @@ impl<'a> Dependencies<'a> {
         }
     }
 
+    fn add_routines_and_triggers(&mut self) {
+        let (mirror, catalog) = (self.mirror, self.mirror.catalog());
+        for routine in catalog.routines() {
+            for oid in catalog.used_by(routine).chain([routine.schema]) {
+                self.add_object((super::PG_PROC, routine.oid, 0), oid);
+            }
+        }
+        for (table, trigger) in mirror.triggers() {
+            let address = (super::PG_TRIGGER, trigger.oid, 0);
+            self.add_columns(address, table, &[], GOES_TOO);
+            self.add_object(address, trigger.function);
+            trigger
+                .condition
+                .iter()
+                .for_each(|it| self.add_mentions(address, it));
+        }
+    }
+
     fn add_owner(&mut self, sequence: &Sequence) {
         if let Some(owner) = sequence.owned_by
             && let Some(table) = self.mirror.catalog().table(owner.table)
@@ -259,6 +282,7 @@ impl<'a> Dependencies<'a> {
                 .push((dependent, type_address(named), NEEDS_CASCADE));
         }
         let catalog = match (self.mirror.class(oid), self.mirror.type_of(oid)) {
+            _ if self.mirror.catalog().routine(oid).is_some() => super::PG_PROC,
             (Some(_), _) => PG_CLASS,
             (_, Some(_)) => PG_TYPE,
             _ => PG_NAMESPACE,

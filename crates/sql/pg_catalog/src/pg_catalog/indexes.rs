@@ -52,42 +52,14 @@ pub const RELATIONS: &[Definition] = &[
         indexprs text = index.columns().is_none().then(|| Stored::Keys(index.oid).to_string()),
         indpred text = index.predicate.as_ref().map(|_| Stored::Predicate(index.oid).to_string()),
     },
-    relation! {
-        pg_constraint 2606, Catalog |mirror| for (table, domain, it) in all_constraints(mirror) =>
-        oid oid = it.oid,
-        conname name = &it.name,
-        connamespace oid = table.map(|it| it.schema).or(domain.map(|it| it.schema)),
-        contype char = match it.rule {
-            Rule::PrimaryKey(_) => 'p',
-            Rule::Unique(_) => 'u',
-            Rule::Check(_) => 'c',
-            Rule::ForeignKey(_) => 'f',
-        },
-        condeferrable bool = deferral(it) != Deferral::NotDeferrable,
-        condeferred bool = deferral(it) == Deferral::InitiallyDeferred,
-        convalidated bool = it.is_validated,
-        conrelid oid = table.map_or(NO_OID, |it| it.oid),
-        contypid oid = domain.map_or(NO_OID, |it| it.oid),
-        conindid oid = it.index().or(it.foreign_key().map(|key| key.parent_index)).unwrap_or(NO_OID),
-        conparentid oid = NO_OID,
-        confrelid oid = it.foreign_key().map_or(NO_OID, |key| key.parent),
-        confupdtype char = it.foreign_key().map_or(' ', |key| letter(key.on_update)),
-        confdeltype char = it.foreign_key().map_or(' ', |key| letter(key.on_delete)),
-        confmatchtype char = it.foreign_key().map_or(' ', |key| match key.matching {
-            Match::Simple => 's',
-            Match::Full => 'f',
+    Definition {
+        source: crate::Source::Catalog(|it| {
+            CONSTRAINTS.union_of(
+                &[CONSTRAINTS, super::user_routines::TRIGGER_CONSTRAINTS],
+                it,
+            )
         }),
-        conislocal bool = true,
-        coninhcount int4 = 0,
-        connoinherit bool = it.is_no_inherit || !matches!(it.rule, Rule::Check(_)),
-        conkey _int2 = table.and_then(|table| numbers(table, &constrained_columns(table, it))),
-        confkey _int2 = it.foreign_key().and_then(|key| {
-            numbers(mirror.catalog().table(key.parent)?, &key.parent_columns)
-        }),
-        conpfeqop _oid, conppeqop _oid, conffeqop _oid,
-        confdelsetcols _int2 = it.foreign_key().and_then(|key| numbers(table?, &key.set_on_delete)),
-        conexclop _oid,
-        conbin text = matches!(it.rule, Rule::Check(_)).then(|| Stored::Check(it.oid).to_string()),
+        ..CONSTRAINTS
     },
     relation! {
         pg_am 2601, Catalog |_| for (oid, name) in [HEAP, BTREE, HASH] =>
@@ -117,6 +89,44 @@ pub const RELATIONS: &[Definition] = &[
         opfowner oid = catalog::Role::POSTGRES,
     },
 ];
+
+const CONSTRAINTS: Definition = relation! {
+    pg_constraint 2606, Catalog |mirror| for (table, domain, it) in all_constraints(mirror) =>
+    oid oid = it.oid,
+    conname name = &it.name,
+    connamespace oid = table.map(|it| it.schema).or(domain.map(|it| it.schema)),
+    contype char = match it.rule {
+        Rule::PrimaryKey(_) => 'p',
+        Rule::Unique(_) => 'u',
+        Rule::Check(_) => 'c',
+        Rule::ForeignKey(_) => 'f',
+    },
+    condeferrable bool = deferral(it) != Deferral::NotDeferrable,
+    condeferred bool = deferral(it) == Deferral::InitiallyDeferred,
+    convalidated bool = it.is_validated,
+    conrelid oid = table.map_or(NO_OID, |it| it.oid),
+    contypid oid = domain.map_or(NO_OID, |it| it.oid),
+    conindid oid = it.index().or(it.foreign_key().map(|key| key.parent_index)).unwrap_or(NO_OID),
+    conparentid oid = NO_OID,
+    confrelid oid = it.foreign_key().map_or(NO_OID, |key| key.parent),
+    confupdtype char = it.foreign_key().map_or(' ', |key| letter(key.on_update)),
+    confdeltype char = it.foreign_key().map_or(' ', |key| letter(key.on_delete)),
+    confmatchtype char = it.foreign_key().map_or(' ', |key| match key.matching {
+        Match::Simple => 's',
+        Match::Full => 'f',
+    }),
+    conislocal bool = true,
+    coninhcount int4 = 0,
+    connoinherit bool = it.is_no_inherit || !matches!(it.rule, Rule::Check(_)),
+    conkey _int2 = table.and_then(|table| numbers(table, &constrained_columns(table, it))),
+    confkey _int2 = it.foreign_key().and_then(|key| {
+        numbers(mirror.catalog().table(key.parent)?, &key.parent_columns)
+    }),
+    conpfeqop _oid, conppeqop _oid, conffeqop _oid,
+    confdelsetcols _int2 = it.foreign_key().and_then(|key| numbers(table?, &key.set_on_delete)),
+    conexclop _oid,
+    conbin text = matches!(it.rule, Rule::Check(_)).then(|| Stored::Check(it.oid).to_string()),
+};
 
 /// Each with its table, or else its domain.
 fn all_constraints(

@@ -8,6 +8,7 @@ pub mod indexes;
 pub mod pg_type;
 mod roles;
 pub mod routines;
+mod user_routines;
 mod views;
 
 use catalog::Oid;
@@ -24,6 +25,7 @@ pub const RELATIONS: &[&[Definition]] = &[
     indexes::RELATIONS,
     roles::RELATIONS,
     routines::RELATIONS,
+    user_routines::RELATIONS,
     pg_type::RELATIONS,
     views::RELATIONS,
     session::RELATIONS,
@@ -40,7 +42,9 @@ pub const PG_CLASS: Oid = Oid(1259);
 pub const PG_CONSTRAINT: Oid = Oid(2606);
 pub const PG_DATABASE: Oid = Oid(1262);
 pub const PG_NAMESPACE: Oid = Oid(2615);
+pub const PG_PROC: Oid = Oid(1255);
 pub const PG_REWRITE: Oid = Oid(2618);
+pub const PG_TRIGGER: Oid = Oid(2620);
 pub const PG_TYPE: Oid = Oid(1247);
 
 /// What the catalogs write for "none".

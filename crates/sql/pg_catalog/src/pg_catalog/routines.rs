@@ -11,38 +11,50 @@ use super::{FIRST_UNSUNG_OID, NO_OID};
 use crate::relation::{Definition, PG_CATALOG};
 
 const INTERNAL_LANGUAGE: Oid = Oid(12);
+pub const LANGUAGES: [(Oid, &str); 3] = [
+    (INTERNAL_LANGUAGE, "internal"),
+    (Oid(14), "sql"),
+    (Oid(13567), "plpgsql"),
+];
+
+const PROCS: Definition = relation! {
+    pg_proc 1255, Catalog |_| for (oid, name, it) in routines() =>
+    oid oid = oid,
+    proname name = name,
+    pronamespace oid = PG_CATALOG,
+    proowner oid = catalog::Role::POSTGRES,
+    prolang oid = INTERNAL_LANGUAGE,
+    procost float4 = 1.0,
+    prorows float4 = 0.0,
+    provariadic oid = (it.filter(|it| it.declaration().is_variadic))
+        .and_then(|it| argument_types(it).pop())
+        .unwrap_or(0),
+    prosupport regproc = none(),
+    prokind char = if it.is_some_and(|it| operation(it).is_none()) { 'a' } else { 'f' },
+    prosecdef bool = false,
+    proleakproof bool = false,
+    proisstrict bool = it.and_then(operation).is_some_and(Operation::is_strict),
+    proretset bool = it.is_some_and(Function::returns_set),
+    provolatile char = it.map_or('s', volatility),
+    proparallel char = if it.map(volatility) == Some('i') { 's' } else { 'r' },
+    pronargs int2 = it.map_or(0, |it| argument_types(it).len()),
+    pronargdefaults int2 = it.map_or(0, |it| {
+        it.declaration().parameters.iter().flat_map(|it| &it.default).count()
+    }),
+    prorettype oid = it.map_or(Type::Void.oid(), |it| it.declaration().returns.oid()),
+    proargtypes oidvector = it.map(argument_types).unwrap_or_default(),
+    proallargtypes _oid, proargmodes _char, proargnames _text, proargdefaults text,
+    protrftypes _oid,
+    prosrc text = name,
+    probin text, prosqlbody text, proconfig _text, proacl _text,
+};
 
 pub const RELATIONS: &[Definition] = &[
-    relation! {
-        pg_proc 1255, Catalog |_| for (oid, name, it) in routines() =>
-        oid oid = oid,
-        proname name = name,
-        pronamespace oid = PG_CATALOG,
-        proowner oid = catalog::Role::POSTGRES,
-        prolang oid = INTERNAL_LANGUAGE,
-        procost float4 = 1.0,
-        prorows float4 = 0.0,
-        provariadic oid = (it.filter(|it| it.declaration().is_variadic))
-            .and_then(|it| argument_types(it).pop())
-            .unwrap_or(0),
-        prosupport regproc = none(),
-        prokind char = if it.is_some_and(|it| operation(it).is_none()) { 'a' } else { 'f' },
-        prosecdef bool = false,
-        proleakproof bool = false,
-        proisstrict bool = it.and_then(operation).is_some_and(Operation::is_strict),
-        proretset bool = it.is_some_and(Function::returns_set),
-        provolatile char = it.map_or('s', volatility),
-        proparallel char = if it.map(volatility) == Some('i') { 's' } else { 'r' },
-        pronargs int2 = it.map_or(0, |it| argument_types(it).len()),
-        pronargdefaults int2 = it.map_or(0, |it| {
-            it.declaration().parameters.iter().flat_map(|it| &it.default).count()
+    Definition {
+        source: crate::Source::Catalog(|it| {
+            PROCS.union_of(&[PROCS, super::user_routines::PROCS], it)
         }),
-        prorettype oid = it.map_or(Type::Void.oid(), |it| it.declaration().returns.oid()),
-        proargtypes oidvector = it.map(argument_types).unwrap_or_default(),
-        proallargtypes _oid, proargmodes _char, proargnames _text, proargdefaults text,
-        protrftypes _oid,
-        prosrc text = name,
-        probin text, prosqlbody text, proconfig _text, proacl _text,
+        ..PROCS
     },
     relation! {
         pg_operator 2617, Catalog |_| for (oid, it) in all().filter(|(_, it)| it.is_operator()) =>
@@ -63,12 +75,12 @@ pub const RELATIONS: &[Definition] = &[
         oprjoin regproc = none(),
     },
     relation! {
-        pg_language 2612, Catalog |_| for oid in [INTERNAL_LANGUAGE] =>
+        pg_language 2612, Catalog |_| for (oid, name) in LANGUAGES =>
         oid oid = oid,
-        lanname name = "internal",
+        lanname name = name,
         lanowner oid = catalog::Role::POSTGRES,
-        lanispl bool = false,
-        lanpltrusted bool = false,
+        lanispl bool = name == "plpgsql",
+        lanpltrusted bool = oid != INTERNAL_LANGUAGE,
         lanplcallfoid oid = NO_OID,
         laninline oid = NO_OID,
         lanvalidator oid = NO_OID,

@@ -30,6 +30,22 @@ impl Connection<'_> {
         Ok(CommandTag::Plain("DECLARE CURSOR"))
     }
 
+    /// Makes a portal of the cursor that `statement` names, if that is one which a routine has opened.
+    pub(super) fn adopt_cursor(&mut self, statement: &Statement) -> Result<(), SqlError> {
+        use CursorStatement::{Close, Fetch, Move};
+        if let Statement::Cursor(Fetch(name, _) | Move(name, _) | Close(name)) = statement
+            && let Some(cursor) = self.session.adopt_cursor(name)
+        {
+            let portal = Portal {
+                formats: Formats::default(),
+                stage: Stage::Open(cursor),
+                opened_after: self.session.last_savepoint(),
+            };
+            self.progress.portals.open(name, portal)?;
+        }
+        Ok(())
+    }
+
     pub(super) async fn use_cursor(
         &mut self,
         statement: &CursorStatement,
@@ -89,6 +105,7 @@ impl Connection<'_> {
                 (self.fetch(&cursor, Motion::Forward(wanted), &mut rows)).await?
             }
         };
+        self.send_notices();
         match count {
             count if count == wanted => self.output.replies.bare(Bare::PortalSuspended),
             count => (self.output.replies).command_complete(CommandTag::Select(count)),

@@ -29,6 +29,9 @@ impl Connection<'_> {
         let stop = interruption(&self.service.host, &self.seat, timeout);
         let work = self.session.prepare(parse.statement, parse.text, &declared);
         or(contained(&self.service.host, work), stop).await?;
+        if let Some(prepared) = self.session.statement(parse.statement)?.prepared.clone() {
+            self.adopt_cursor(prepared.statement())?;
+        }
         self.output.replies.bare(Bare::ParseComplete);
         Ok(())
     }
@@ -106,7 +109,8 @@ impl Connection<'_> {
                 }
             }
             Stage::Ready(..) | Stage::Open(_) => {
-                return Box::pin(self.execute_in_part(name, &formats, row_limit)).await;
+                let outcome = Box::pin(self.execute_in_part(name, &formats, row_limit)).await;
+                return outcome.inspect_err(|_| self.send_notices());
             }
             Stage::Ran {
                 statement,

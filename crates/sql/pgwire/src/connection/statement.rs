@@ -40,6 +40,7 @@ impl Connection<'_> {
             self.take_turn().await?;
         }
         self.start_queries_before(statement).await?;
+        self.adopt_cursor(statement)?;
         rows.is_of_a_utility |= matches!(statement, Statement::Cursor(_) | Statement::Execute(_));
         let mark = self.output.mark();
         let tag = match statement {
@@ -59,6 +60,7 @@ impl Connection<'_> {
         if tag.is_err() && changes_rows(statement) && self.output.is_unseen_since(mark) {
             self.output.rewind(mark);
         }
+        self.send_notices();
         let tag = tag?;
         // A failure undoes whatever the statement has set.
         if self.session.block() != Block::Idle && !ends_work(statement) {
@@ -92,13 +94,17 @@ impl Connection<'_> {
     /// As in PostgreSQL, this can be cancelled, but the statement's timeout no longer counts.
     async fn check_deferred(&mut self) -> Result<(), Error> {
         let stop = interruption(&self.service.host, &self.seat, None);
-        interruptible(
-            &self.service.host,
-            self.session.check_deferred(),
-            stop,
-            self.input,
-        )
-        .await
+        let checks = self.session.check_deferred();
+        let outcome = interruptible(&self.service.host, checks, stop, self.input).await;
+        self.send_notices();
+        outcome
+    }
+
+    /// A retry of the transaction takes these back with its other replies.
+    pub(super) fn send_notices(&mut self) {
+        for (severity, notice) in self.session.take_notices() {
+            self.output.replies.report(severity, &notice);
+        }
     }
 
     /// Only deferred checks and a wait for a snapshot are interrupted, since this may be a COMMIT.

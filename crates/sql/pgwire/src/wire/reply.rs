@@ -151,6 +151,9 @@ impl Replies {
     /// An error or a notice.
     pub fn report(&mut self, severity: Severity, report: &Report) {
         let (tag, severity) = match severity {
+            Severity::Debug => (b'N', "DEBUG"),
+            Severity::Log => (b'N', "LOG"),
+            Severity::Info => (b'N', "INFO"),
             Severity::Notice => (b'N', "NOTICE"),
             Severity::Warning => (b'N', "WARNING"),
             Severity::Error => (b'E', "ERROR"),
@@ -169,6 +172,7 @@ impl Replies {
             (b't', report.table.as_deref()),
             (b'c', report.column.as_deref()),
             (b'n', report.constraint.as_deref()),
+            (b'd', report.data_type.as_deref()),
             (b'R', report.routine()),
         ];
         self.message(tag, |out| {

@@ -17,6 +17,9 @@ use crate::{Access, CommandTag, Planned, Planner};
 
 impl Planner {
     pub(crate) fn write(&mut self, write: binder::Write) -> Planned<Write> {
+        let catalog = self.catalog().clone();
+        self.plan_context.reentry.add_write(&write, &catalog);
+        let firings = crate::Firings::of(&write).on(&write.table);
         let binder::Write {
             table,
             kind,
@@ -24,47 +27,25 @@ impl Planner {
         } = write;
         self.plan_context.takes_rows |=
             !matches!(&kind, WriteKind::Insert(it) if it.on_conflict.is_none());
+        self.plan_context.targets.push(table.id);
         let draws_keys = matches!(&kind, WriteKind::Insert(it) if it.draws_keys);
         let target = Target::new(&table, self.catalog(), draws_keys);
         let overlap = self.uses.overlap(table.oid);
         self.plan_context.goes_row_by_row |=
             self.locks_between_changes(&kind, returning.as_deref(), overlap);
-        let changing = |choice, assignments| Changing {
-            target: &target,
-            choice,
-            assignments,
-            returning: returning.as_deref(),
+        let must_see_rows = overlap.is_read || firings.is_some();
+        let tag: fn(_) -> _ = match kind {
+            WriteKind::Insert(_) => CommandTag::Insert,
+            WriteKind::Update(..) => CommandTag::Update,
+            WriteKind::Merge(..) => CommandTag::Merge,
+            WriteKind::Delete(_) => CommandTag::Delete,
         };
-        let mut blind_method = None;
-        let (method, tag): (_, fn(_) -> _) = match kind {
-            WriteKind::Insert(insertion) => {
-                let insert = self.insert(*insertion, &table)?;
-                self.plan_context.upserts |= insert.upsert.is_some();
-                if let Some(upsert) = &insert.upsert
-                    && let ([None], Some(resolution)) = (&upsert.arbiters[..], &upsert.resolution)
-                    && resolution.view.is_none()
-                {
-                    let returning = returning.as_deref();
-                    blind_method =
-                        self.mutate_each_proposed(&target, resolution, returning, overlap)?;
-                }
-                (Method::Insert(insert), CommandTag::Insert)
-            }
-            WriteKind::Update(choice, assignments) => {
-                let changing = changing(choice, Some(assignments));
-                blind_method = self.mutate_each_joined(&changing, overlap)?;
-                (self.change(changing, overlap)?, CommandTag::Update)
-            }
-            WriteKind::Merge(rows, merging) => {
-                let rows = self.rows_to_change(&rows)?;
-                (Method::Merge(rows, merging), CommandTag::Merge)
-            }
-            WriteKind::Delete(choice) => {
-                let changing = changing(choice, None);
-                blind_method = self.mutate_each_joined(&changing, overlap)?;
-                (self.change(changing, overlap)?, CommandTag::Delete)
-            }
-        };
+        let (method, blind_method) = self.methods(
+            kind,
+            (&target, returning.as_deref()),
+            overlap,
+            must_see_rows,
+        )?;
         let mut write = Write {
             target,
             method,
@@ -72,10 +53,49 @@ impl Planner {
             returning: returning.map(Into::into),
             tag,
             overlap,
+            firings,
         };
         let blind_method = blind_method.filter(|it| write.may_mutate_blind(&it.mutate));
         write.blind_method = blind_method.map(Box::new);
         Ok(write)
+    }
+
+    /// How the rows are written, and what a blind transaction may try instead.
+    fn methods(
+        &mut self,
+        kind: WriteKind,
+        (target, returning): (&Target, Option<&[Expr]>),
+        overlap: Overlap,
+        must_see_rows: bool,
+    ) -> Planned<(Method, Option<super::MutateEach>)> {
+        let (choice, assignments) = match kind {
+            WriteKind::Insert(insertion) => {
+                let insert = self.insert(*insertion, &target.table)?;
+                self.plan_context.upserts |= insert.upsert.is_some();
+                let mut blind_method = None;
+                if let Some(upsert) = &insert.upsert
+                    && let ([None], Some(resolution)) = (&upsert.arbiters[..], &upsert.resolution)
+                    && resolution.view.is_none()
+                {
+                    blind_method =
+                        self.mutate_each_proposed(target, resolution, returning, overlap)?;
+                }
+                return Ok((Method::Insert(insert), blind_method));
+            }
+            WriteKind::Merge(rows, merging) => {
+                return Ok((Method::Merge(self.rows_to_change(&rows)?, merging), None));
+            }
+            WriteKind::Update(choice, assignments) => (choice, Some(assignments)),
+            WriteKind::Delete(choice) => (choice, None),
+        };
+        let changing = Changing {
+            target,
+            choice,
+            assignments,
+            returning,
+        };
+        let blind_method = self.mutate_each_joined(&changing, overlap)?;
+        Ok((self.change(changing, overlap, must_see_rows)?, blind_method))
     }
 
     /// Whether a locking clause may run on a write's table between two of the rows that it changes.
@@ -116,10 +136,13 @@ impl Planner {
         })
     }
 
-    fn change(&mut self, changing: Changing<'_>, overlap: Overlap) -> Planned<Method> {
-        if !overlap.is_read
-            && let Some(mutate) = self.mutate(&changing, overlap)?
-        {
+    fn change(
+        &mut self,
+        changing: Changing<'_>,
+        overlap: Overlap,
+        must_see_rows: bool,
+    ) -> Planned<Method> {
+        if !must_see_rows && let Some(mutate) = self.mutate(&changing, overlap)? {
             return Ok(Method::Mutate(mutate));
         }
         self.rewrite(changing).map(Method::Rewrite)

@@ -31,6 +31,7 @@ pub use target::{Effects, NewRow, Target};
 pub use upsert::{Claim, Upsert};
 
 use crate::{Access, Binding, CommandTag, Node};
+use crate::{Firings, Reentry};
 
 pub struct Write {
     pub target: Target,
@@ -42,6 +43,8 @@ pub struct Write {
     pub returning: Option<Rc<[Expr]>>,
     pub tag: fn(u64) -> CommandTag,
     pub overlap: Overlap,
+    /// Present if it fires triggers. It then has no [`Method::Mutate`].
+    pub firings: Option<Box<Firings>>,
 }
 
 pub enum Method {
@@ -97,16 +100,36 @@ pub struct Rewrite {
 
 /// COPY FROM.
 pub struct Load {
-    pub target: Target,
+    /// An insert of no rows.
+    pub write: Write,
     pub sent: Vec<ResultColumn>,
     /// A value for each stored column. These read a row that was sent.
     pub completion: Vec<Expr>,
 }
 
 impl Load {
-    pub(crate) fn new(load: binder::Load, catalog: &Catalog) -> Self {
-        Self {
+    pub(crate) fn new(load: binder::Load, reentry: &mut Reentry, catalog: &Catalog) -> Self {
+        let firings = Firings {
+            events: vec![catalog::TriggerEvent::Insert],
+            assigned: Vec::new(),
+        };
+        reentry.add_calls(&load.completion, catalog);
+        reentry.add_table(&load.table, &firings, catalog);
+        let write = Write {
             target: Target::new(&load.table, catalog, load.draws_keys),
+            method: Method::Insert(Insert {
+                given: Given::Listed(Vec::new()),
+                completion: None,
+                upsert: None,
+            }),
+            blind_method: None,
+            returning: None,
+            tag: CommandTag::Copy,
+            overlap: Overlap::default(),
+            firings: firings.on(&load.table),
+        };
+        Self {
+            write,
             sent: load.sent,
             completion: load.completion,
         }

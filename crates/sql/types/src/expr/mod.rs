@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 pub use self::arithmetic::Arithmetic;
 pub(crate) use self::cast::{cast, style};
 pub use self::service::{
-    Advice, Advisory, Guarded, Inquiry, Service, Sharing, Statistic, Volatility,
+    Advice, Advisory, Guarded, Inquiry, RoutineCall, Service, Sharing, Statistic, Volatility,
 };
 use crate::{Collation, Function, Modifier, SqlError, Type, Value};
 
@@ -122,6 +122,22 @@ pub enum Test {
 }
 
 impl Operation {
+    /// The user's routine that it calls, if it calls one.
+    pub fn routine(self) -> Option<RoutineCall> {
+        match self {
+            Self::Service(Service::Routine(call)) => Some(call),
+            _ => None,
+        }
+    }
+
+    pub fn returns_set(self) -> bool {
+        match self {
+            Self::Function(function, _) => function.returns_set(),
+            Self::Service(Service::Routine(call)) => call.returns_set,
+            other => other == Self::Service(Service::TransitionRows),
+        }
+    }
+
     /// Whether a null among its operands always makes it null.
     pub fn is_strict(self) -> bool {
         use Operation::{Arithmetic, Cast, Compare, Cut, Field, Fit, Not, Slice, Subscript};

@@ -58,6 +58,23 @@ pub enum Service {
     RandomUuid,
 
     Statistics(Statistic),
+    /// A function, a procedure or an aggregate that a user has defined.
+    Routine(RoutineCall),
+    /// The set of rows in the running trigger's transition table: the new one, if its operand is true.
+    TransitionRows,
+    TriggerDepth,
+}
+
+/// Its operands are one for each input. If any input is polymorphic, a record of nulls follows that
+/// has their types. Last may come another, with the columns that FROM has defined for the result.
+///
+/// An aggregate has one operand for all its inputs: the array of its group's values, or records.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct RoutineCall {
+    pub oid: u32,
+    pub returns: Type,
+    pub returns_set: bool,
+    pub is_volatile: bool,
 }
 
 /// What is asked of other coordinators or of the shards. `library::statistics` gives each its name in SQL.
@@ -120,6 +137,8 @@ impl Service {
             Self::Statistics(statistic) => statistic.volatility(),
             Self::CheckIndex => Volatility::Volatile,
             Self::Random | Self::RandomUuid => Volatility::Volatile,
+            Self::Routine(call) if call.is_volatile => Volatility::Volatile,
+            Self::Routine(_) | Self::TransitionRows | Self::TriggerDepth => Volatility::Stable,
         }
     }
 }
@@ -174,6 +193,11 @@ pub enum Inquiry {
     Find(Type),
     /// `has_table_privilege` and its like.
     Privilege(Guarded),
+    FunctionDefinition,
+    FunctionIdentity,
+    FunctionBody,
+    IsFunctionVisible,
+    TriggerDefinition,
 }
 
 /// What a question about privileges is asked of.

@@ -16,6 +16,7 @@ pub(super) fn define(library: &mut Library) {
     inquiries(library);
     privileges(library);
     session(library);
+    routines(library);
     constants(library);
     library.function("_pg_char_max_length(oid, int4) -> int4", |a| {
         let is_string = matches!(
@@ -75,10 +76,6 @@ fn inquiries(library: &mut Library) {
         ),
         ("pg_get_viewdef(oid, int4) -> text", ViewDefinition),
         ("pg_get_function_arguments(oid) -> text", FunctionArguments),
-        (
-            "pg_get_function_identity_arguments(oid) -> text",
-            FunctionArguments,
-        ),
         ("pg_get_function_result(oid) -> text", FunctionResult),
         ("pg_get_serial_sequence(text, text) -> text", SerialSequence),
         ("pg_get_userbyid(oid) -> name", RoleName),
@@ -151,6 +148,24 @@ fn privileges(library: &mut Library) {
     }
 }
 
+fn routines(library: &mut Library) {
+    use Inquiry::*;
+    let inquiries = [
+        ("pg_get_functiondef(oid) -> text", FunctionDefinition),
+        (
+            "pg_get_function_identity_arguments(oid) -> text",
+            FunctionIdentity,
+        ),
+        ("pg_get_function_sqlbody(oid) -> text", FunctionBody),
+        ("pg_function_is_visible(oid) -> bool", IsFunctionVisible),
+        ("pg_get_triggerdef(oid, bool?) -> text", TriggerDefinition),
+    ];
+    for (declaration, inquiry) in inquiries {
+        library.service(declaration, Service::Catalog(inquiry));
+    }
+    library.service("pg_trigger_depth() -> int4", Service::TriggerDepth);
+}
+
 fn session(library: &mut Library) {
     library.service("current_setting(text, bool?) -> text", Service::Variable);
     library.service("set_config(text, text, bool) -> text", Service::SetVariable);
@@ -174,14 +189,14 @@ fn constants(library: &mut Library) {
         ("getdatabaseencoding() -> name", "UTF8".into()),
         // All of these are in `pg_catalog`.
         (
-            "pg_function_is_visible pg_operator_is_visible pg_collation_is_visible \
+            "pg_operator_is_visible pg_collation_is_visible \
           pg_opclass_is_visible pg_opfamily_is_visible pg_conversion_is_visible \
           pg_statistics_obj_is_visible(oid) -> bool",
             true.into(),
         ),
         // There is no such object.
         (
-            "pg_get_triggerdef pg_get_ruledef pg_get_partkeydef pg_get_function_sqlbody \
+            "pg_get_ruledef pg_get_partkeydef \
           pg_get_statisticsobjdef pg_get_statisticsobjdef_columns(oid, bool?) -> text",
             Value::Null,
         ),

@@ -98,6 +98,12 @@ impl Pattern {
         found.map(|(name, ..)| *name)
     }
 
+    /// The polymorphic type of this name, such as `anyelement`.
+    pub fn polymorphic(name: &str) -> Option<Self> {
+        let (.., pattern) = PSEUDO_TYPES.iter().find(|it| it.0 == name)?;
+        Some(*pattern).filter(|it| !matches!(it, Self::Any | Self::Printed))
+    }
+
     fn parse(word: &str) -> Self {
         if let Some((_, _, pattern)) = PSEUDO_TYPES.iter().find(|(name, ..)| *name == word) {
             return *pattern;

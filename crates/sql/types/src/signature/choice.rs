@@ -7,8 +7,8 @@ use crate::{Category, Function, Type};
 
 /// An overload, with a pattern for each argument of the call.
 #[derive(Clone)]
-pub(super) struct Candidate {
-    pub function: Function,
+pub(super) struct Candidate<F = Function> {
+    pub function: F,
     pub patterns: Vec<Pattern>,
 }
 
@@ -31,7 +31,9 @@ impl Candidate {
         let patterns = (0..count).map(pattern).collect();
         Some(Self { function, patterns })
     }
+}
 
+impl<F> Candidate<F> {
     fn accepts(&self, arguments: &[Option<Type>]) -> bool {
         let converts = |(pattern, argument): (&Pattern, &Option<Type>)| match (pattern, argument) {
             (Pattern::Exactly(to), Some(from)) => is_implicit(*from, *to),
@@ -52,10 +54,9 @@ impl Candidate {
 }
 
 pub(super) fn choose(
-    mut candidates: Vec<Candidate>,
+    candidates: Vec<Candidate>,
     arguments: &[Option<Type>],
 ) -> Result<Candidate, Failure> {
-    candidates.retain(|candidate| candidate.accepts(arguments));
     // An operator's unknown side is first taken to be like its other side.
     if let [Some(ty), None] | [None, Some(ty)] = *arguments {
         let is_even =
@@ -64,7 +65,16 @@ pub(super) fn choose(
             return Ok(even.clone());
         }
     }
-    let merit = |candidate: &Candidate| {
+    choose_best(candidates, arguments)
+}
+
+/// The same among functions, whoever has defined them.
+pub(super) fn choose_best<F: Clone>(
+    mut candidates: Vec<Candidate<F>>,
+    arguments: &[Option<Type>],
+) -> Result<Candidate<F>, Failure> {
+    candidates.retain(|candidate| candidate.accepts(arguments));
+    let merit = |candidate: &Candidate<F>| {
         let is_preferred = |from: Type, to: Type| {
             from == to || (to.is_preferred() && to.category() == from.category())
         };
@@ -86,8 +96,8 @@ pub(super) fn choose(
 }
 
 /// An unknown is a string if any candidate would have it so, or else what they all would.
-fn guess_categories(candidates: &mut Vec<Candidate>, arguments: &[Option<Type>]) {
-    let kind = |candidate: &Candidate, index: usize| match candidate.patterns[index] {
+fn guess_categories<F: Clone>(candidates: &mut Vec<Candidate<F>>, arguments: &[Option<Type>]) {
+    let kind = |candidate: &Candidate<F>, index: usize| match candidate.patterns[index] {
         Pattern::Exactly(ty) => (ty.category(), ty.is_preferred()),
         _ => (Category::Pseudo, false),
     };
@@ -108,7 +118,7 @@ fn guess_categories(candidates: &mut Vec<Candidate>, arguments: &[Option<Type>])
 }
 
 /// If the known arguments are of one type, the unknown ones may be too.
-fn guess_from_fellows(candidates: &mut Vec<Candidate>, arguments: &[Option<Type>]) {
+fn guess_from_fellows<F>(candidates: &mut Vec<Candidate<F>>, arguments: &[Option<Type>]) {
     let mut known = arguments.iter().flatten();
     if let Some(first) = known.next().filter(|first| known.all(|ty| ty == *first)) {
         candidates.retain(|candidate| candidate.accepts(&vec![Some(*first); arguments.len()]));

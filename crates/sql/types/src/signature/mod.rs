@@ -7,6 +7,7 @@ mod casts;
 mod choice;
 mod missing;
 mod polymorphism;
+mod routines;
 
 pub(crate) use self::casts::conversion;
 pub use self::casts::{Coercion, coercion, common_type};
@@ -14,6 +15,7 @@ use self::choice::{Candidate, Failure, choose};
 pub use self::missing::is_missing_type;
 use self::polymorphism::Ties;
 pub use self::polymorphism::array_of;
+pub use self::routines::{choose_routine, instantiate};
 pub use crate::library::declaration::{Declaration, Parameter, Pattern};
 use crate::{
     AggregateFunction, Array, Expr, Field, Function, Operation, SqlError, SqlState, Type, wire,

@@ -15,7 +15,8 @@ pub fn refuse_if_under_a_cursor(
     let (before, after) = (&settled.before, &settled.alteration.catalog);
     for old in (settled.alteration.changed.iter()).filter_map(|oid| before.table(*oid)) {
         let mut stores = old.indexes.iter().map(|it| it.id).chain([old.id]);
-        if stores.any(|it| session_state.stores_in_use.contains(&it))
+        if stores
+            .any(|it| session_state.stores_in_use.contains(&it) || session_state.calls.is_using(it))
             && (after.table(old.oid)).is_none_or(|new| disturbs(&definition.command, old, new))
         {
             let message = format!(

@@ -29,6 +29,7 @@ impl Executor {
     ) -> Result<CommandTag, Failure> {
         let narrowed =
             (self.without_bygone_tables(&definition.command, session_state, txn)).await?;
+        let narrowed = narrowed.or(with_settings(&definition.command, session_state)?);
         let command = narrowed.as_ref().unwrap_or(&definition.command);
         let mut author = Author::new(
             &self.catalogs,
@@ -176,7 +177,16 @@ fn refuse_if_checks_are_pending(
             alteration.catalog.table(old.oid),
             session_state.deferred.borrow(),
         );
+        let has_same_rows = |new: &Rc<Table>| {
+            new.id == old.id
+                && new
+                    .columns
+                    .iter()
+                    .map(|it| (it.ty, it.presence))
+                    .eq(old.columns.iter().map(|it| (it.ty, it.presence)))
+        };
         if (!new.is_some_and(is_kept) && deferred.awaits(old.oid))
+            || (!new.is_some_and(has_same_rows) && deferred.has_events_of(old.oid))
             || new.is_some_and(|new| new.id != old.id && deferred.is_outdated_by(new))
         {
             let (verb, name) = (definition.tag, &old.name);
@@ -188,6 +198,33 @@ fn refuse_if_checks_are_pending(
     Ok(())
 }
 
+/// A command about a routine, with what it takes from the session's variables filled in.
+fn with_settings(
+    command: &Command,
+    session_state: &SessionState,
+) -> Result<Option<Command>, SqlError> {
+    use parser::ast::definition::{RoutineCommand, RoutineOption};
+    let (Command::Routine(command), variables) = (command, &session_state.variables) else {
+        return Ok(None);
+    };
+    let mut command = command.clone();
+    let options = match &mut *command {
+        RoutineCommand::Create(create) => {
+            create.checks_body =
+                variables.show("check_function_bodies")? == variables::on_or_off(true);
+            &mut create.options
+        }
+        RoutineCommand::Configure(_, options) => options,
+        _ => return Ok(None),
+    };
+    for option in options {
+        if let RoutineOption::SetFromCurrent(name, value) = option {
+            (*value, *name) = (variables.show(name)?, variables::spelling(name)?.to_owned());
+        }
+    }
+    Ok(Some(Command::Routine(command)))
+}
+
 fn request<'a>(step: Step<'a>, session_state: &'a SessionState) -> Request<'a> {
     let is_nowait = matches!(step, Step::Run(Command::Lock(lock)) if lock.is_nowait);
     Request {
@@ -197,7 +234,7 @@ fn request<'a>(step: Step<'a>, session_state: &'a SessionState) -> Request<'a> {
         path: session_state.variables.search_path().into(),
         zone: session_state.variables.style().zone.clone(),
         vintage: session_state.variables.vintage(),
-        now: Some(session_state.block_time),
+        now: Some(session_state.block_time.get()),
         accept_setting: &variables::accept_stored,
         if_held: if is_nowait {
             IfHeld::Fail

@@ -166,7 +166,7 @@ impl Services<'_> {
             let drawing = (self.executor.coordinator).draw_each(counters.collect(), Dating::Recent);
             let (drawn, own) = (drawing.await?, &mut *own.borrow_mut());
             own.note_issued(drawn.since);
-            own.note_issued(self.session_state.last_commit.unwrap_or_default());
+            own.note_issued(self.session_state.last_commit.get().unwrap_or_default());
             for ((sequence, _), share) in wants.iter().zip(&drawn.shares) {
                 (share.run).inspect(|run| own.add(sequence, *run, share.receipt));
             }

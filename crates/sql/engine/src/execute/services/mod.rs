@@ -81,14 +81,14 @@ impl Services<'_> {
         }
         Ok(Some(match service {
             Service::TimeZone => Value::Text(self.session_state.variables.style_name()),
-            Service::Now => Value::TimestampTz(self.session_state.block_time),
+            Service::Now => Value::TimestampTz(self.session_state.block_time.get()),
             Service::StatementTime => Value::TimestampTz(self.session_state.statement_time),
             Service::ClockTime => Value::TimestampTz(time::Timestamp::from_unix(host.wall_clock())),
 
             Service::User => self.role_name(self.current_role()),
             Service::SessionUser => self.role_name(self.session_state.variables.actor().session),
             Service::Database => self.session_state.database.as_str().into(),
-            Service::LastCommit => self.session_state.last_commit.map(bigint).into(),
+            Service::LastCommit => self.session_state.last_commit.get().map(bigint).into(),
 
             Service::ConnectionId => i64::from(self.session_state.connection_id).into(),
             Service::Variable | Service::ChangingVariable => self.variable(operands)?,
@@ -107,6 +107,7 @@ impl Services<'_> {
             Service::CurrentValue => self.current_value(operands)?,
             Service::LastValue => self.last_value()?,
             Service::RowKey => self.row_key(),
+            Service::TriggerDepth => (self.session_state.calls.trigger_depth() as i64).into(),
 
             _ => return Ok(None),
         }))
@@ -177,6 +178,7 @@ impl Context<'_> {
             Service::Snapshot => for_all(bigint(self.run.reader.export_snapshot())),
             Service::SnapshotName => for_all(self.run.reader.export_snapshot().to_string().into()),
             Service::TransactionId => for_all(bigint(self.txn().await.serial())),
+            Service::Routine(call) => Box::pin(self.call_for_each(call, calls)).await,
             Service::SequenceRow => self.sequence_rows(&calls).await,
             Service::Statistics(it) => Box::pin(self.statistics(it, &calls)).await,
             Service::CheckIndex => self.check_indexes(&calls).await,

@@ -80,7 +80,7 @@ impl Services<'_> {
     }
 
     /// `set_config(name, text, is_local)`
-    pub(super) fn set_variable(&self, operands: &[Value]) -> Result<Value, SqlError> {
+    pub(in crate::execute) fn set_variable(&self, operands: &[Value]) -> Result<Value, SqlError> {
         let [Value::Text(name), text, is_local] = operands else {
             let message = "SET requires parameter name";
             return Err(SqlError::new(SqlState::NULL_VALUE_NOT_ALLOWED, message));

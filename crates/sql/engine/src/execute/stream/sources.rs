@@ -6,7 +6,9 @@ use std::rc::Rc;
 use async_trait::async_trait;
 use binder::algebra::SetCall;
 use planner::{ProjectSet, System, Values};
-use types::{Expr, Operation, Rows, SqlError, Value, row};
+use types::{Expr, Operation, SqlError, Value, row};
+
+use crate::execute::trigger::Rows;
 
 use super::{Pace, Pulled, Source, Stream, pick};
 use crate::execute::{Context, Parameters, Row};
@@ -105,10 +107,10 @@ struct Expansion {
 }
 
 /// The function and its arguments, unless this is an ordinary expression, which is its own argument.
-fn parts(call: &SetCall) -> (Option<(types::Function, types::Type)>, &[Expr]) {
+fn parts(call: &SetCall) -> (Option<Operation>, &[Expr]) {
     match &call.call {
-        Expr::Apply(Operation::Function(function, ty), arguments) if function.returns_set() => {
-            (Some((*function, *ty)), arguments)
+        Expr::Apply(operation, arguments) if operation.returns_set() => {
+            (Some(*operation), arguments)
         }
         other => (None, std::slice::from_ref(other)),
     }
@@ -129,22 +131,32 @@ impl Expanding {
 }
 
 impl Expansion {
-    fn new(set: &ProjectSet, row: Row, mut values: &[Value]) -> Result<Self, SqlError> {
-        let start = |call: &SetCall| {
+    async fn new(
+        cx: &Context<'_>,
+        set: &ProjectSet,
+        row: Row,
+        mut values: &[Value],
+    ) -> Result<Self, crate::Failure> {
+        let mut calls = Vec::with_capacity(set.calls.len());
+        for call in &set.calls {
             let (function, arguments) = parts(call);
             let values = (values.split_off(..arguments.len())).expect("each has been evaluated");
             let elements: Rows = match function {
-                Some((function, ty)) if call.width == 1 => function.values(ty, values)?,
-                Some((function, ty)) => function.rows(ty, values)?,
+                Some(Operation::Function(function, ty)) if call.width == 1 => {
+                    function.values(ty, values)?
+                }
+                Some(Operation::Function(function, ty)) => function.rows(ty, values)?,
+                Some(other) if let Some(call) = other.routine() => Box::new(
+                    Box::pin(cx.call(call, values.to_vec()))
+                        .await?
+                        .into_iter()
+                        .map(Ok),
+                ),
+                Some(_) => cx.transition_rows(values[0] == true.into()),
                 None => Box::new(std::iter::once(Ok(values.to_vec()))),
             };
-            Ok(elements.fuse())
-        };
-        let calls = set
-            .calls
-            .iter()
-            .map(start)
-            .collect::<Result<_, SqlError>>()?;
+            calls.push(elements.fuse());
+        }
         let count = 0;
         Ok(Self { row, calls, count })
     }
@@ -194,7 +206,7 @@ impl Source for Expanding {
                 },
                 None => match self.waiting.pop_front() {
                     Some((row, values)) => {
-                        self.current = Some(Expansion::new(&self.set, row, &values)?);
+                        self.current = Some(Expansion::new(cx, &self.set, row, &values).await?);
                     }
                     None => break,
                 },

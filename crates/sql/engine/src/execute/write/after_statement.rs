@@ -24,10 +24,11 @@ pub struct AfterStatementQueue {
     overwritten: HashMap<TableId, HashSet<Key>>,
     /// The rows that its locking clauses pass over.
     pub(super) superseded: HashSet<Key>,
+    pub(super) parked: Option<Box<super::row::Parked>>,
     pub(super) departures: Vec<Departure>,
     /// Those whose parents may be missing.
     pub(super) doubtful: Vec<Link>,
-    bytes: usize,
+    pub(super) bytes: usize,
     share: Share,
 }
 
@@ -38,17 +39,18 @@ pub(super) enum HeldChange {
 }
 
 impl Context<'_> {
-    /// Ends a statement that may have written: sees to its foreign keys, unless they are deferred.
+    /// Ends a statement that may have written: sees to its foreign keys and then its triggers, unless they are deferred.
     pub(in crate::execute) async fn settle(&self) -> Result<(), Failure> {
         let is_settled = |it: &AfterStatementQueue| {
             it.held_back.is_empty() && it.departures.is_empty() && it.doubtful.is_empty()
         };
-        if is_settled(&self.run.after_statement.borrow()) {
+        if is_settled(&self.run.after_statement.borrow()) && self.run.triggers.borrow().is_empty() {
             return Ok(());
         }
         Box::pin(async {
             self.send_held_back().await?;
-            self.keep_references().await
+            self.keep_references().await?;
+            self.fire_waiting().await
         })
         .await
     }

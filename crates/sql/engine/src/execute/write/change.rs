@@ -181,13 +181,16 @@ impl<S: RowSink> Writer<'_, '_, S> {
                 if let Some(assigned) = &rewrite.assigned {
                     let values = row.split_off(row.len() - assigned.len());
                     let joined = row.split_off(self.table().columns.len());
-                    row = self.update(&row, assigned, values)?;
+                    let Some(new) = self.update(&row, assigned, values).await? else {
+                        continue;
+                    };
+                    row = new;
                     if self.write.overlap.is_written {
                         self.cx.touch(&self.table().key_of(&row))?;
                     }
                     row.extend(joined);
-                } else {
-                    self.delete(&row)?;
+                } else if !self.delete(&row).await? {
+                    continue;
                 }
                 self.count(row);
                 self.cx.breathe(1);
@@ -207,27 +210,5 @@ impl<S: RowSink> Writer<'_, '_, S> {
             }
         }
         Ok(())
-    }
-
-    /// Gives the `assigned` columns of a locked row these values, and returns the new row.
-    pub(super) fn update(
-        &mut self,
-        old: &[Value],
-        assigned: &[usize],
-        values: Row,
-    ) -> Result<Row, SqlError> {
-        let (target, mut new) = (&self.write.target, old.to_vec());
-        for (&column, value) in assigned.iter().zip(values) {
-            new[column] = value;
-        }
-        let new = self.cx.services().admit(target, new)?;
-        self.supersede(old)?;
-        target.update(old, new, &mut self.effects)
-    }
-
-    /// Deletes a locked row.
-    pub(super) fn delete(&mut self, old: &[Value]) -> Result<(), SqlError> {
-        self.supersede(old)?;
-        self.write.target.delete(old, &mut self.effects)
     }
 }

@@ -1,4 +1,4 @@
-//! The checks of foreign keys that a transaction has put off, and SET CONSTRAINTS.
+//! The checks of foreign keys and the triggers that a transaction has put off, and SET CONSTRAINTS.
 //!
 //! A check asks only whether a child has no parent now. So one whose cause has since been undone,
 //! or rolled back, simply passes.
@@ -13,6 +13,7 @@ use planner::{Link, PlanContext, Reference};
 use types::SqlError;
 
 use crate::execute::memory::Share;
+use crate::execute::trigger::Firing;
 use crate::execute::{Context, Executor, Parameters, Run};
 use crate::{Charge, CommandTag, Failure, SessionState};
 
@@ -27,6 +28,8 @@ struct State {
     named: HashMap<Oid, Timing>,
     lots: Vec<Rc<Lot>>,
     bytes: usize,
+    firings: imbl::Vector<Rc<(Firing, Charge)>>,
+    firing_bytes: usize,
 }
 
 /// What one statement put off.
@@ -47,7 +50,17 @@ impl Deferred {
     }
 
     pub fn has_checks(&self) -> bool {
-        self.0.as_ref().is_some_and(|state| !state.lots.is_empty())
+        self.0
+            .as_ref()
+            .is_some_and(|state| !state.lots.is_empty() || !state.firings.is_empty())
+    }
+
+    /// Whether a trigger of `table` has yet to fire.
+    pub fn has_events_of(&self, table: Oid) -> bool {
+        self.0
+            .iter()
+            .flat_map(|it| &it.firings)
+            .any(|it| it.0.table.oid == table)
     }
 
     /// Whether a write to `table` has yet to be checked.
@@ -71,9 +84,9 @@ impl Deferred {
             })
     }
 
-    fn puts_off(&self, reference: &Reference) -> bool {
-        let said = |state: &Rc<State>| state.named.get(&reference.oid).copied().or(state.all);
-        match (reference.key.deferral, self.0.as_ref().and_then(said)) {
+    fn puts_off(&self, constraint: Oid, deferral: Deferral) -> bool {
+        let said = |state: &Rc<State>| state.named.get(&constraint).copied().or(state.all);
+        match (deferral, self.0.as_ref().and_then(said)) {
             (Deferral::NotDeferrable, _) => false,
             (_, Some(timing)) => timing == Timing::Deferred,
             (deferral, None) => deferral == Deferral::InitiallyDeferred,
@@ -92,13 +105,16 @@ impl Executor {
         session_state: &SessionState,
         txn: &mut Transaction,
     ) -> Result<(), Failure> {
-        let all = SetConstraints {
-            names: Vec::new(),
-            timing: Timing::Immediate,
-        };
-        self.set_constraints(&all, session_state, txn)
-            .await
-            .map(drop)
+        // A trigger may put off more.
+        while session_state.deferred.borrow().has_checks() {
+            let plan_context = PlanContext::new(&self.names(session_state, txn).await?.catalog);
+            let run = Run::new(&plan_context.into(), &Parameters::default(), txn);
+            let cx = Context::new(self, session_state, &run, txn);
+            let (links, firings) = cx.take_deferred();
+            cx.check(links).await?;
+            cx.fire_deferred(firings).await?;
+        }
+        Ok(())
     }
 
     pub(in crate::execute) async fn set_constraints(
@@ -124,7 +140,8 @@ impl Context<'_> {
     /// Keeps those of `links` whose checks are put off, and returns the others.
     pub(super) fn defer(&self, links: Vec<Link>) -> Result<Vec<Link>, SqlError> {
         let mut deferred = self.session_state.deferred.borrow_mut();
-        let puts_off = |link: &Link| deferred.puts_off(&link.reference);
+        let puts_off =
+            |link: &Link| deferred.puts_off(link.reference.oid, link.reference.key.deferral);
         let (mut later, now): (Vec<_>, Vec<_>) = links.into_iter().partition(puts_off);
         if !later.is_empty() {
             let (state, mut charge) = (deferred.state(), self.executor.memory.charge());
@@ -144,18 +161,68 @@ impl Context<'_> {
 
     /// Sets the timing of these, or else of all, and makes the checks that are no longer put off.
     async fn retime(&self, constraints: Option<&[Oid]>, timing: Timing) -> Result<(), Failure> {
-        let lots = {
+        {
             let mut deferred = self.session_state.deferred.borrow_mut();
             let state = deferred.state();
             match constraints {
                 Some(oids) => state.named.extend(oids.iter().map(|&oid| (oid, timing))),
                 None => (state.all, state.named) = (Some(timing), HashMap::default()),
             }
-            state.bytes = 0;
-            std::mem::take(&mut state.lots)
+        }
+        let (links, firings) = self.take_deferred();
+        let (links, firings) = (self.defer(links)?, self.defer_firings(firings)?);
+        self.check(links).await?;
+        self.fire_deferred(firings).await
+    }
+
+    fn take_deferred(&self) -> (Vec<Link>, Vec<Firing>) {
+        let mut deferred = self.session_state.deferred.borrow_mut();
+        let state = deferred.state();
+        (state.bytes, state.firing_bytes) = (0, 0);
+        let (lots, firings) = (
+            std::mem::take(&mut state.lots),
+            std::mem::take(&mut state.firings),
+        );
+        (
+            self.as_now_defined(lots.iter().flat_map(|lot| &lot.links)),
+            firings.iter().map(|it| it.0.clone()).collect(),
+        )
+    }
+
+    /// Keeps those of `firings` that are put off, and returns the others.
+    pub(in crate::execute) fn defer_firings(
+        &self,
+        firings: Vec<Firing>,
+    ) -> Result<Vec<Firing>, SqlError> {
+        let mut deferred = self.session_state.deferred.borrow_mut();
+        let puts_off = |it: &Firing| {
+            it.definition()
+                .deferral
+                .is_some_and(|deferral| deferred.puts_off(it.trigger, deferral))
         };
-        let links = self.as_now_defined(lots.iter().flat_map(|lot| &lot.links));
-        self.check(self.defer(links)?).await
+        let (later, now): (Vec<_>, Vec<_>) = firings.into_iter().partition(puts_off);
+        for firing in later
+            .into_iter()
+            .filter(|_| !base::planted!("forget-a-deferred-trigger"))
+        {
+            let (state, mut charge) = (deferred.state(), self.executor.memory.charge());
+            state.firing_bytes += firing.size_bytes();
+            self.hold(&mut Share::default(), state.firing_bytes)?;
+            charge.set(firing.size_bytes());
+            state.firings.push_back(Rc::new((firing, charge)));
+        }
+        Ok(now)
+    }
+
+    /// Leaves out those whose triggers have been dropped.
+    async fn fire_deferred(&self, firings: Vec<Firing>) -> Result<(), Failure> {
+        for firing in firings
+            .iter()
+            .filter(|it| self.run.catalog.trigger(it.trigger).is_some())
+        {
+            Box::pin(self.fire(firing)).await?;
+        }
+        Ok(())
     }
 
     /// Leaves out those whose foreign keys have been dropped.

@@ -61,14 +61,11 @@ impl<S: RowSink> Writer<'_, '_, S> {
         if let Some(upsert) = &insert.upsert {
             return Box::pin(self.upsert(upsert, rows)).await;
         }
-        let target = &self.write.target;
+
         for values in rows {
-            let row = self.cx.services().admit(target, values)?;
-            if self.write.overlap.is_written {
-                self.cx.touch(&row.key)?;
+            if let Some(values) = self.insert_row(values).await? {
+                self.count(values);
             }
-            let values = target.insert(row, &[], &mut self.effects.batch)?;
-            self.count(values);
             self.cx.breathe(1);
             if self.is_full() {
                 Box::pin(self.flush()).await?;

@@ -30,6 +30,8 @@ struct Shared<'a> {
     session_state: &'a SessionState,
     run: Run,
     load: Rc<Load>,
+    /// How many rows triggers have kept from being inserted.
+    left_out: std::cell::Cell<u64>,
 }
 
 impl<'a> Loader<'a> {
@@ -44,6 +46,7 @@ impl<'a> Loader<'a> {
             session_state,
             run,
             load,
+            left_out: 0.into(),
         };
         Self {
             shared: Rc::new(shared),
@@ -55,7 +58,7 @@ impl<'a> Loader<'a> {
     }
 
     pub fn table_name(&self) -> &str {
-        &self.shared.load.target.table.name
+        &self.shared.load.write.target.table.name
     }
 
     /// The columns that each row must have.
@@ -69,6 +72,7 @@ impl<'a> Loader<'a> {
         let services = shared.services();
         self.count += 1;
         if self.waiting.0.is_empty()
+            && !shared.run.plan_context.reentry.happens
             && let Ok(values) = services.row_at_once(&shared.load.completion, &sent, &[])
         {
             return shared.add(values, line, &mut self.batch);
@@ -96,7 +100,10 @@ impl<'a> Loader<'a> {
         let (waiting, lines) = mem::take(&mut self.waiting);
         self.waiting_bytes = 0;
         async move {
-            let (cx, table) = (shared.context(txn), &shared.load.target.table);
+            let (cx, table) = (shared.context(txn), &shared.load.write.target.table);
+            if shared.run.plan_context.reentry.happens {
+                return Box::pin(shared.insert_each(&cx, waiting, lines)).await;
+            }
             let rows = cx.evaluate(&shared.load.completion, &waiting, &[]).await?;
             for (values, line) in rows.into_iter().zip(lines) {
                 shared.add(values, line, &mut batch)?;
@@ -112,7 +119,7 @@ impl<'a> Loader<'a> {
     pub async fn finish(mut self, txn: &mut Transaction) -> Result<CommandTag, Failure> {
         self.flush(txn).await?;
         self.shared.context(txn).finish().await?;
-        Ok(CommandTag::Copy(self.count))
+        Ok(CommandTag::Copy(self.count - self.shared.left_out.get()))
     }
 }
 
@@ -131,8 +138,39 @@ impl Shared<'_> {
         Context::new(self.executor, self.session_state, &self.run, txn)
     }
 
+    /// For a table with triggers, or whose defaults or checks call routines.
+    async fn insert_each(
+        &self,
+        cx: &Context<'_>,
+        sent: Vec<Row>,
+        lines: Vec<u64>,
+    ) -> Result<(), Failure> {
+        let mut sink = crate::interface::Nowhere;
+        let mut writer = super::Writer::new(cx, &self.load.write, &self.run.parameters, &mut sink);
+        writer.begin_reentrant().await?;
+        for (sent, line) in sent.into_iter().zip(lines) {
+            let values = cx
+                .evaluate(&self.load.completion, &[sent], &[])
+                .await?
+                .remove(0);
+            let place = |it| {
+                crate::execute::routine::in_context(
+                    it,
+                    format!("COPY {}, line {line}", self.load.write.target.table.name),
+                )
+            };
+            let is_left_out = writer.insert_row(values).await.map_err(place)?.is_none();
+            self.left_out.update(|it| it + u64::from(is_left_out));
+            if writer.is_full() {
+                writer.flush().await?;
+            }
+        }
+        writer.send_all().await?;
+        writer.end_reentrant().await
+    }
+
     fn add(&self, values: Row, line: u64, batch: &mut Batch) -> Result<(), SqlError> {
-        let target = &self.load.target;
+        let target = &self.load.write.target;
         let added =
             (self.services().admit(target, values)).and_then(|row| target.insert(row, &[], batch));
         let place = || format!("COPY {}, line {line}", target.table.name);

@@ -61,8 +61,8 @@ impl<S: RowSink> Writer<'_, '_, S> {
         }
         for (deed, row) in chosen {
             let values = values[deed].next().expect("each row has its values");
-            self.merge_row(&merging.deeds[deed], &row, values)?;
-            self.count += 1;
+            let is_done = self.merge_row(&merging.deeds[deed], &row, values).await?;
+            self.count += u64::from(is_done);
             if self.is_full() {
                 self.flush().await?;
             }
@@ -70,20 +70,23 @@ impl<S: RowSink> Writer<'_, '_, S> {
         Ok(())
     }
 
-    fn merge_row(&mut self, deed: &Deed, row: &[Value], values: Row) -> Result<(), SqlError> {
-        let (target, old) = (&self.write.target, &row[..self.table().columns.len()]);
+    /// Returns whether the deed was done, which a trigger may prevent.
+    async fn merge_row(
+        &mut self,
+        deed: &Deed,
+        row: &[Value],
+        values: Row,
+    ) -> Result<bool, Failure> {
+        let old = &row[..self.table().columns.len()];
         if let Deed::Insert(_) = deed {
-            let batch = &mut self.effects.batch;
-            let row = self.cx.services().admit(target, values)?;
-            return target.insert(row, &[], batch).map(drop);
+            return Ok(self.insert_row(values).await?.is_some());
         }
         self.refuse_if_touched(old)?;
         self.cx.touch(&self.table().key_of(old))?;
         match deed {
-            Deed::Update(columns, _) => drop(self.update(old, columns, values)?),
-            _ => self.delete(old)?,
+            Deed::Update(columns, _) => Ok(self.update(old, columns, values).await?.is_some()),
+            _ => self.delete(old).await,
         }
-        Ok(())
     }
 
     fn refuse_if_touched(&self, row: &[Value]) -> Result<(), SqlError> {

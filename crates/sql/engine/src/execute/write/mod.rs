@@ -17,6 +17,7 @@ mod load;
 mod merge;
 mod pace;
 mod references;
+mod row;
 mod superseded;
 mod upsert;
 
@@ -27,7 +28,6 @@ use std::sync::Arc;
 use catalog::Table;
 use coordinator::{Aim, Change, Isolation, Mode, OwnWrites, TxnError, WriteBasis, Written};
 use planner::{Batch, Effects, Method, Write};
-use types::row;
 
 pub use after_statement::AfterStatementQueue;
 pub use deferred::Deferred;
@@ -48,18 +48,10 @@ impl Context<'_> {
         parameters: &Parameters,
         sink: &mut impl RowSink,
     ) -> Result<(CommandTag, Superseded), Failure> {
-        let mut writer = Writer {
-            cx: self,
-            write,
-            parameters,
-            sink,
-            effects: Effects::default(),
-            arrivals: Vec::new(),
-            to_return: Vec::new(),
-            pace: Pace::default(),
-            count: 0,
-            superseded: Superseded::default(),
-        };
+        let mut writer = Writer::new(self, write, parameters, sink);
+        if self.run.plan_context.reentry.happens {
+            Box::pin(writer.begin_reentrant()).await?;
+        }
         match &write.method {
             Method::Insert(insert) => writer.insert(insert).await?,
             Method::Mutate(mutate) => writer.mutate(mutate, parameters).await?,
@@ -71,6 +63,9 @@ impl Context<'_> {
             self.retain(writer.effects.arrivals.size_bytes())?;
         }
         writer.send_all().await?;
+        if write.firings.is_some() {
+            Box::pin(writer.end_reentrant()).await?;
+        }
         Ok(((write.tag)(writer.count), writer.superseded))
     }
 
@@ -185,10 +180,32 @@ struct Writer<'a, 'c, S> {
     to_return: Vec<Row>,
     pace: Pace,
     count: u64,
+    reentrant: Option<Box<row::Reentrant>>,
     superseded: Superseded,
 }
 
-impl<'a, S: RowSink> Writer<'a, '_, S> {
+impl<'a, 'c, S: RowSink> Writer<'a, 'c, S> {
+    fn new(
+        cx: &'a Context<'c>,
+        write: &'a Write,
+        parameters: &'a Parameters,
+        sink: &'a mut S,
+    ) -> Self {
+        Self {
+            reentrant: None,
+            cx,
+            write,
+            parameters,
+            sink,
+            effects: Effects::default(),
+            arrivals: Vec::new(),
+            to_return: Vec::new(),
+            pace: Pace::default(),
+            count: 0,
+            superseded: Superseded::default(),
+        }
+    }
+
     fn table(&self) -> &'a Rc<Table> {
         &self.write.target.table
     }
@@ -201,6 +218,10 @@ impl<'a, S: RowSink> Writer<'a, '_, S> {
     }
 
     fn holds_back(&self) -> bool {
+        // Its routines must see its changes. Its own reads do not, since it keeps a view.
+        if self.cx.run.plan_context.reentry.is_between_rows {
+            return false;
+        }
         let overlap = self.write.overlap;
         (overlap.is_locked && !self.cx.notes_overwritten(self.table()))
             || (overlap.is_read && self.sees_own_writes())
@@ -219,7 +240,7 @@ impl<'a, S: RowSink> Writer<'a, '_, S> {
         let rows = stream
             .take(self.cx, self.pace.rows.min(self.cx.step_rows()))
             .await?;
-        (self.pace).observe(rows.iter().flatten().map(|it| row::held_bytes(it)));
+        (self.pace).observe(rows.iter().flatten().map(|it| types::row::held_bytes(it)));
         Ok(rows)
     }
 
@@ -264,6 +285,9 @@ impl<'a, S: RowSink> Writer<'a, '_, S> {
     }
 
     async fn send_effects(&mut self) -> Result<(), Failure> {
+        if self.reentrant.is_some() {
+            Box::pin(self.cx.send_parked()).await?;
+        }
         let (cx, batch) = (self.cx, mem::take(&mut self.effects.batch));
         if self.should_stop_holding_back() {
             Box::pin(cx.stop_holding_back(self.table())).await?;

@@ -104,8 +104,13 @@ impl Context<'_> {
         run.definer = Some(today.table(child.oid).unwrap_or(child).owner);
         let mut txn = self.txn().await;
         let inner = Context::new(self.executor, self.session_state, &run, &mut txn);
+        run.triggers.swap(&self.run.triggers);
         inner.write(&write, &run.parameters, &mut Nowhere).await?;
+        run.triggers.swap(&self.run.triggers);
         let after_statement = run.after_statement.take();
+        if write.firings.is_some() {
+            self.retain(after_statement.bytes)?;
+        }
         self.note_departures(after_statement.departures)?;
         Ok(self.doubt(after_statement.doubtful)?)
     }

@@ -66,10 +66,16 @@ impl<S: RowSink> Writer<'_, '_, S> {
         }
         let (mut proposals, mut bytes) = (Vec::new(), 0);
         for (place, values) in rows.into_iter().enumerate() {
-            let row = self.cx.services().admit(&self.write.target, values)?;
+            let Some(row) = self.admit_new(values).await? else {
+                continue;
+            };
             bytes += row.encoded.len();
             proposals.push(Proposal::new(place, row));
-            if bytes >= MAX_PROPOSED_BYTES || proposals.len() >= self.pace.rows {
+            // Triggers fire in the order of the rows, whatever becomes of each.
+            if self.write.firings.is_some()
+                || bytes >= MAX_PROPOSED_BYTES
+                || proposals.len() >= self.pace.rows
+            {
                 self.propose(upsert, mem::take(&mut proposals)).await?;
                 bytes = 0;
             }
@@ -137,8 +143,8 @@ impl<S: RowSink> Writer<'_, '_, S> {
         }
         // These come after the updates, which may vacate keys of theirs that no arbiter judges.
         for winner in winners {
-            let (target, batch) = (&self.write.target, &mut self.effects.batch);
-            let row = target.insert(winner.row, &winner.claimed, batch)?;
+            let row = self.insert_admitted(winner.row, &winner.claimed)?;
+            self.note_inserted(&row).await?;
             outcomes.push((winner.place, row));
             if self.is_full() {
                 self.send_all().await?;
@@ -322,7 +328,7 @@ impl<S: RowSink> Writer<'_, '_, S> {
             if cx.has_touched(&key) {
                 // An earlier proposal is about to change that row, and may take it out of the way.
                 let values = pair.split_off(self.table().columns.len());
-                let row = cx.services().admit(&self.write.target, values)?;
+                let row = Box::pin(cx.admit(&self.write.target, values)).await?;
                 again.push(Proposal::new(place, row));
             } else if passes {
                 cx.touch(&key)?;
@@ -333,7 +339,9 @@ impl<S: RowSink> Writer<'_, '_, S> {
         let values = (cx.evaluate(&resolution.values, &chosen, self.parameters)).await?;
         for ((place, pair), values) in chosen_places.into_iter().zip(chosen).zip(values) {
             let old = &pair[..self.table().columns.len()];
-            let new = self.update(old, &resolution.columns, values)?;
+            let Some(new) = self.update(old, &resolution.columns, values).await? else {
+                continue;
+            };
             cx.touch(&self.table().key_of(&new))?;
             outcomes.push((place, new));
             if self.is_full() {

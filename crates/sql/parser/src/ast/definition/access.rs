@@ -84,6 +84,9 @@ pub struct Grant {
 pub enum GrantTarget {
     Named(Vec<QualifiedName>),
     AllInSchemas(Vec<String>),
+    Routines(Vec<super::RoutineName>),
+    /// `ALL FUNCTIONS`, `ALL PROCEDURES` or, with `None`, `ALL ROUTINES` in these schemas.
+    AllRoutines(Option<catalog::RoutineKind>, Vec<String>),
     /// `ALTER DEFAULT PRIVILEGES`: what these roles will create in these schemas. With no roles it
     /// means the current one, and with no schemas, any.
     Future {

@@ -40,6 +40,7 @@ pub enum Action {
     RenameConstraint(String, String),
     ValidateConstraint(String),
     DeferConstraint(String, Deferral),
+    SetFiring(super::Triggers, catalog::Firing),
     Sequence(Vec<SequenceOption>),
     AddLabel {
         label: String,

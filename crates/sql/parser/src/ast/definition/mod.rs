@@ -2,12 +2,18 @@
 
 mod access;
 mod alter;
+mod routine;
 mod table;
 
 pub use access::{
     CreateRole, Grant, GrantRole, GrantTarget, NamedPrivilege, Password, RoleOptions, Verb,
 };
 pub use alter::{Action, Alter, ColumnAction, LabelPlace, SequenceOption};
+pub use routine::{
+    CreateAggregate, CreateRoutine, CreateTrigger, ParameterDefinition, RoutineBody,
+    RoutineCommand, RoutineName, RoutineOption, TriggerAction, TriggerCommand, Triggers,
+    TypeReference,
+};
 pub use table::{
     ColumnDefinition, ColumnSource, Constraint, ConstraintKind, CreateIndex, CreateTable,
     ForeignKey, IndexKey, Key, Like, LikeParts, StorageOption, TableElement,
@@ -40,6 +46,8 @@ pub enum Command {
     Alter(Alter),
     Drop(Drop),
     Comment(Comment),
+    Routine(Box<RoutineCommand>),
+    Trigger(TriggerCommand),
     Truncate(Truncate),
     Reindex(Kind, QualifiedName),
     Lock(LockTables),

@@ -188,6 +188,7 @@ fn verb(is_grant_and_has_option: (bool, bool), how: i32) -> Verb {
 
 pub fn grant(statement: pg::GrantStmt) -> Parsed<Grant> {
     let (kind, scope) = (securable(statement.objtype())?, statement.targtype());
+    let routines = super::routine::kind(statement.objtype()).flatten();
     let pg::GrantStmt {
         is_grant,
         targtype: _,
@@ -200,13 +201,16 @@ pub fn grant(statement: pg::GrantStmt) -> Parsed<Grant> {
         behavior,
     } = statement;
     let target = match (scope, kind) {
+        (pg::GrantTargetType::AclTargetAllInSchema, Securable::Function) => {
+            GrantTarget::AllRoutines(routines, node::each(objects, node::word)?)
+        }
         (pg::GrantTargetType::AclTargetAllInSchema, _) => {
             GrantTarget::AllInSchemas(node::each(objects, node::word)?)
         }
         (_, Securable::Table | Securable::Sequence) => GrantTarget::Named(relations(objects)?),
-        (_, Securable::Function) if !objects.is_empty() => {
-            return Err(SqlError::unsupported("a privilege on a built-in function"));
-        }
+        (_, Securable::Function) => GrantTarget::Routines(node::each(objects, |it| {
+            super::routine::name(routines, it)
+        })?),
         _ => GrantTarget::Named(node::each(objects, name)?),
     };
     let mut privileges = node::each(privileges, privilege)?;

@@ -79,6 +79,7 @@ fn action(command: pg::AlterTableCmd, table: &str) -> Parsed<Action> {
         (Type::AtDropExpression, _) => {
             Action::Column(name, ColumnAction::DropExpression { if_exists })
         }
+        _ if let Some(action) = super::trigger::set_firing(subtype, &name) => action,
         (_, given) => Action::Column(name, column_action(subtype, given)?),
     })
 }

@@ -7,8 +7,10 @@ mod column;
 mod constraint;
 mod index;
 mod object;
+pub mod routine;
 mod sequence;
 mod table;
+mod trigger;
 mod user_type;
 
 use catalog::Persistence;
@@ -27,6 +29,8 @@ use crate::ast::definition::{
 /// Any statement that is of no other sort, so this refuses what nothing supports.
 pub fn definition(node: NodeEnum, text: &str) -> Parsed<Definition> {
     let command = match node {
+        NodeEnum::CreateFunctionStmt(it) => routine::create(*it, text)?,
+        node if is_of_a_routine_or_trigger(&node) => of_a_routine_or_trigger(node)?,
         NodeEnum::CreatedbStmt(it) => cluster::create_database(it)?,
         NodeEnum::DropdbStmt(it) => cluster::drop_database(it),
         NodeEnum::AlterDatabaseSetStmt(it) => cluster::configure_database(it)?,
@@ -69,15 +73,58 @@ pub fn definition(node: NodeEnum, text: &str) -> Parsed<Definition> {
     Ok(command.into())
 }
 
+/// What it names, if it is one of the statements that take an object of any kind.
+fn object_type(node: &NodeEnum) -> pg::ObjectType {
+    match node {
+        NodeEnum::RenameStmt(it) => it.rename_type(),
+        NodeEnum::AlterObjectSchemaStmt(it) => it.object_type(),
+        NodeEnum::AlterOwnerStmt(it) => it.object_type(),
+        NodeEnum::DropStmt(it) => it.remove_type(),
+        NodeEnum::CommentStmt(it) => it.objtype(),
+        NodeEnum::DefineStmt(it) => it.kind(),
+        NodeEnum::AlterFunctionStmt(it) => it.objtype(),
+        NodeEnum::CreateTrigStmt(_) => pg::ObjectType::ObjectTrigger,
+        _ => pg::ObjectType::Undefined,
+    }
+}
+
+fn is_of_a_routine_or_trigger(node: &NodeEnum) -> bool {
+    let object = object_type(node);
+    object == pg::ObjectType::ObjectTrigger || routine::kind(object).is_some()
+}
+
+fn of_a_routine_or_trigger(node: NodeEnum) -> Parsed<Command> {
+    use crate::ast::definition::Action::{Rename, SetOwner, SetSchema};
+    match (routine::kind(object_type(&node)), node) {
+        (_, NodeEnum::DefineStmt(it)) => routine::create_aggregate(it),
+        (_, NodeEnum::AlterFunctionStmt(it)) => routine::configure(it),
+        (Some(kind), NodeEnum::RenameStmt(it)) => {
+            routine::alter(kind, it.object, Rename(it.newname))
+        }
+        (Some(kind), NodeEnum::AlterObjectSchemaStmt(it)) => {
+            routine::alter(kind, it.object, SetSchema(it.newschema))
+        }
+        (Some(kind), NodeEnum::AlterOwnerStmt(it)) => routine::alter(
+            kind,
+            it.object,
+            SetOwner(role(node::present(it.newowner)?)?),
+        ),
+        (Some(kind), NodeEnum::DropStmt(it)) => routine::drop(kind, it),
+        (Some(kind), NodeEnum::CommentStmt(it)) => routine::comment(kind, *it),
+        (None, NodeEnum::CreateTrigStmt(it)) => trigger::create(*it),
+        (None, NodeEnum::RenameStmt(it)) => trigger::rename(*it),
+        (None, NodeEnum::DropStmt(it)) => trigger::drop(it),
+        (None, NodeEnum::CommentStmt(it)) => trigger::comment(*it),
+        (_, other) => Err(node::unsupported(&other)),
+    }
+}
+
 /// Says what to do in place of the statements that migrations often have.
 fn refusal(statement: &NodeEnum) -> SqlError {
     use NodeEnum::*;
     let hint = match statement {
         CreateExtensionStmt(_) => {
             "There are no extensions. gen_random_uuid() and sha256() need none."
-        }
-        CreateFunctionStmt(_) | CreateTrigStmt(_) | DoStmt(_) | CallStmt(_) => {
-            "There are no stored procedures or triggers. Send the statements from the application."
         }
 
         ListenStmt(_) | NotifyStmt(_) => "Poll a table with FOR UPDATE SKIP LOCKED.",
@@ -116,6 +163,8 @@ impl From<Command> for Definition {
             Command::Alter(alter) => tags(alter.kind).0,
             Command::Drop(drop) => tags(drop.kind).1,
             Command::Comment(_) => "COMMENT",
+            Command::Routine(it) => it.tag(),
+            Command::Trigger(it) => it.tag(),
             Command::Truncate(_) => "TRUNCATE TABLE",
             Command::Reindex(..) => "REINDEX",
             Command::Lock(_) => "LOCK TABLE",

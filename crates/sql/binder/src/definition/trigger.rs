@@ -1,0 +1,287 @@
+//! CREATE, ALTER, COMMENT ON and DROP TRIGGER, and enabling triggers.
+
+use catalog::{
+    Catalog, Firing, Oid, Privileges, Relation, RoutineType, Source, Table, Trigger, TriggerEvent,
+    TriggerLevel, TriggerTiming,
+};
+use parser::ast::Expression;
+use parser::ast::definition::{
+    CreateTrigger, RoutineName, TriggerAction, TriggerCommand, Triggers,
+};
+use parser::ast::plpgsql::Precedence;
+use types::{Expr, Operation, SqlError, SqlState, Type};
+
+use super::editor::Editor;
+use super::refuse;
+use crate::inputs::Inputs;
+use crate::relation::target_column;
+use crate::scope::{Clause, Scope};
+use crate::{Bound, Environment, VariableName};
+
+const OLD: usize = 0;
+const NEW: usize = 1;
+
+impl Editor<'_> {
+    pub fn run_on_trigger(
+        &mut self,
+        TriggerCommand {
+            table,
+            name,
+            action,
+        }: &TriggerCommand,
+    ) -> Bound<()> {
+        if let (Ok(Relation::View(_)), TriggerAction::Create(_)) = (self.relation(table), action) {
+            return Err(SqlError::unsupported("a trigger on a view"));
+        }
+        let table = self.table_named(table);
+        if let TriggerAction::Create(create) = action {
+            return self.create_trigger(&*table?, name, create);
+        }
+        let found = table.and_then(|table| Ok((place_of(&table, name)?, table)));
+        let Some((place, table)) =
+            self.excuse(*action == TriggerAction::Drop { if_exists: true }, found)?
+        else {
+            return Ok(());
+        };
+        self.require_ownership(table.oid)?;
+        if let TriggerAction::Rename(name) = action {
+            check_name(&table, name)?;
+        }
+        self.change_triggers(table.oid, |all| match action {
+            TriggerAction::Rename(name) => all[place].name.clone_from(name),
+            TriggerAction::Comment(text) => all[place].comment.clone_from(text),
+            _ => drop(all.remove(place)),
+        });
+        Ok(())
+    }
+
+    fn change_triggers(&mut self, table: Oid, change: impl FnOnce(&mut Vec<Trigger>)) {
+        self.change_table(table, |_, table| {
+            change(&mut table.triggers);
+            table.triggers.sort_by(|a, b| a.name.cmp(&b.name));
+        });
+    }
+
+    pub fn set_firing(&mut self, table: &Table, triggers: &Triggers, firing: Firing) -> Bound<()> {
+        let has_foreign_keys = table.foreign_keys().next().is_some()
+            || self.catalog().referrers(table.oid).next().is_some();
+        let places = match triggers {
+            Triggers::Named(name) => place_of(table, name).map(|it| it..it + 1)?,
+            Triggers::All if has_foreign_keys => {
+                return Err(SqlError::unsupported("disabling a table's foreign keys")
+                    .with_hint("Use DISABLE TRIGGER USER, which leaves them in force."));
+            }
+            Triggers::User | Triggers::All => 0..table.triggers.len(),
+        };
+        self.change_triggers(table.oid, |all| {
+            all[places].iter_mut().for_each(|it| it.firing = firing)
+        });
+        Ok(())
+    }
+
+    fn create_trigger(&mut self, table: &Table, name: &str, create: &CreateTrigger) -> Bound<()> {
+        self.require(Privileges::TRIGGER, table.oid)?;
+        let function = self.find_routine(&RoutineName {
+            kind: Some(catalog::RoutineKind::Function),
+            name: create.function.clone(),
+            parameters: Some(Vec::new()),
+        })?;
+        self.require(Privileges::EXECUTE, function.oid)?;
+        if function.returns != RoutineType::Trigger {
+            return invalid(format!(
+                "function {} must return type trigger",
+                create.function
+            ));
+        }
+        if create.level == TriggerLevel::Row && create.events.contains(&TriggerEvent::Truncate) {
+            return refuse(
+                SqlState::FEATURE_NOT_SUPPORTED,
+                "TRUNCATE FOR EACH ROW triggers are not supported",
+            );
+        }
+        check_transition_tables(create)?;
+        let old = table
+            .triggers
+            .iter()
+            .find(|it| it.name == name && create.or_replace && it.deferral.is_none());
+        if old.is_none() {
+            check_name(table, name)?;
+        }
+        let trigger = Trigger {
+            oid: old.map_or_else(|| self.new_oid(), |it| it.oid),
+            name: name.to_owned(),
+            function: function.oid,
+            arguments: create.arguments.clone(),
+            timing: create.timing,
+            level: create.level,
+            events: create.events.clone(),
+            columns: create
+                .columns
+                .iter()
+                .map(|it| target_column(table, it))
+                .collect::<Bound<_>>()?,
+            condition: create
+                .condition
+                .as_ref()
+                .map(|it| self.trigger_condition(it, table))
+                .transpose()?,
+            transition_tables: create.transition_tables.clone(),
+            deferral: create.deferral,
+            firing: Firing::Origin,
+            comment: old.and_then(|it| it.comment.clone()),
+        };
+        check_condition(&trigger, table)?;
+        self.change_triggers(table.oid, |all| {
+            all.retain(|it| it.name != name);
+            all.push(trigger);
+        });
+        Ok(())
+    }
+
+    /// As [`Trigger::condition`] has it.
+    fn trigger_condition(&self, condition: &Expression, table: &Table) -> Bound<Expr> {
+        let names = [("old", OLD), ("new", NEW)].map(|(name, slot)| VariableName {
+            label: None,
+            name: name.to_owned(),
+            slot,
+        });
+        let mut inputs = Inputs::of_routine(Environment {
+            names: names.into(),
+            types: vec![Type::Composite(table.oid.of_row_type().0).into(); 2],
+            precedence: Precedence::Variable,
+            ..Environment::default()
+        });
+        let mut scope = Scope::new(&self.names, &mut inputs);
+        let bound = scope
+            .enter(Clause::Stored("trigger WHEN conditions"))
+            .condition("WHEN", condition)?;
+        let positions = Vec::from_iter(table.visible_columns().map(|it| it.0));
+        Ok(by_position(&bound, &inputs.variables, &positions))
+    }
+}
+
+/// Has `expr` read each field by its column's position, which outlasts the dropping of others.
+fn by_position(expr: &Expr, rows: &[usize], positions: &[usize]) -> Expr {
+    match (expr, expr.operands()) {
+        (Expr::Apply(Operation::Field(field), _), [Expr::Parameter(row)]) => {
+            Expr::Column(2 * positions[*field] + rows[*row])
+        }
+        (Expr::Apply(operation, _), all) => Expr::Apply(
+            *operation,
+            all.iter()
+                .map(|it| by_position(it, rows, positions))
+                .collect(),
+        ),
+        (Expr::Parameter(row), _) => Expr::Parameter(rows[*row]),
+        _ => expr.clone(),
+    }
+}
+
+fn check_condition(trigger: &Trigger, table: &Table) -> Bound<()> {
+    let has = |test: &dyn Fn(&Expr) -> bool| {
+        trigger
+            .condition
+            .iter()
+            .any(|it| crate::query::contains(it, &test))
+    };
+    let reads =
+        |row| has(&|part| matches!(part, Expr::Column(it) | Expr::Parameter(it) if it % 2 == row));
+    let is_generated = |part: &Expr| matches!(part, Expr::Column(it) if it % 2 == NEW && matches!(table.columns[it / 2].source, Source::Generated(_)));
+    if trigger.level == TriggerLevel::Statement && (reads(OLD) || reads(NEW)) {
+        invalid("statement trigger's WHEN condition cannot reference column values")
+    } else if trigger.events.contains(&TriggerEvent::Insert) && reads(OLD) {
+        invalid("INSERT trigger's WHEN condition cannot reference OLD values")
+    } else if trigger.events.contains(&TriggerEvent::Delete) && reads(NEW) {
+        invalid("DELETE trigger's WHEN condition cannot reference NEW values")
+    } else if trigger.timing == TriggerTiming::Before && has(&is_generated) {
+        invalid("BEFORE trigger's WHEN condition cannot reference NEW generated columns")
+    } else {
+        Ok(())
+    }
+}
+
+fn check_transition_tables(create: &CreateTrigger) -> Bound<()> {
+    let unsupported = |message| refuse(SqlState::FEATURE_NOT_SUPPORTED, message);
+    match (&create.transition_tables, &create.events[..]) {
+        ([None, None], _) => Ok(()),
+        _ if create.timing == TriggerTiming::Before => {
+            invalid("transition table name can only be specified for an AFTER trigger")
+        }
+        (_, [_, _, ..]) => unsupported(
+            "transition tables cannot be specified for triggers with more than one event",
+        ),
+        (_, [TriggerEvent::Truncate]) => {
+            unsupported("TRUNCATE triggers with transition tables are not supported")
+        }
+        _ if !create.columns.is_empty() => {
+            unsupported("transition tables cannot be specified for triggers with column lists")
+        }
+        ([Some(_), _], [TriggerEvent::Insert]) => {
+            invalid("OLD TABLE can only be specified for a DELETE or UPDATE trigger")
+        }
+        ([_, Some(_)], [TriggerEvent::Delete]) => {
+            invalid("NEW TABLE can only be specified for an INSERT or UPDATE trigger")
+        }
+        ([old, new], _) if old == new => {
+            invalid("OLD TABLE name and NEW TABLE name cannot be the same")
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Refuses to give a column another type while a trigger names it.
+pub fn check_retypable(table: &Table, column: usize) -> Bound<()> {
+    match table
+        .triggers
+        .iter()
+        .any(|it| it.columns_used().contains(&column))
+    {
+        true => refuse(
+            SqlState::FEATURE_NOT_SUPPORTED,
+            "cannot alter type of a column used in a trigger definition",
+        ),
+        false => Ok(()),
+    }
+}
+
+/// The whole objects that a trigger cannot do without, apart from its table.
+pub fn objects_used(catalog: &Catalog, table: &Table, trigger: &Trigger) -> Vec<Oid> {
+    let mentioned = trigger.condition.iter().flat_map(|it| catalog.mentions(it));
+    mentioned
+        .filter(|it| *it != table.oid)
+        .chain([trigger.function])
+        .collect()
+}
+
+fn place_of(table: &Table, name: &str) -> Bound<usize> {
+    table
+        .triggers
+        .iter()
+        .position(|it| it.name == name)
+        .ok_or_else(|| {
+            SqlError::new(
+                SqlState::UNDEFINED_OBJECT,
+                format!(
+                    "trigger \"{name}\" for table \"{}\" does not exist",
+                    table.name
+                ),
+            )
+        })
+}
+
+fn check_name(table: &Table, name: &str) -> Bound<()> {
+    match place_of(table, name) {
+        Ok(_) => refuse(
+            SqlState::DUPLICATE_OBJECT,
+            format!(
+                "trigger \"{name}\" for relation \"{}\" already exists",
+                table.name
+            ),
+        ),
+        Err(_) => Ok(()),
+    }
+}
+
+fn invalid(message: impl Into<String>) -> Bound<()> {
+    refuse(SqlState::INVALID_OBJECT_DEFINITION, message)
+}

@@ -1,0 +1,340 @@
+//! A call of a user's function or aggregate, and CALL.
+
+use catalog::{Column, Extent, Parameter, Privileges, Routine, RoutineKind, RoutineType};
+use parser::ast::{Call, CallArguments, Expression, QualifiedName, TypeName};
+use types::signature::{self, Pattern};
+use types::{
+    Expr, Field, Operation, Record, RoutineCall, Service, SqlError, SqlState, Type, Value,
+};
+
+use super::overloads::{Reading, choose, passed};
+use crate::algebra::Relation;
+use crate::call::wrong_kind;
+use crate::coerce::types_of;
+use crate::query::Views;
+use crate::scope::{Clause, Scope, Typed};
+use crate::{Bound, Derivation, ResultColumn, Work};
+
+/// A call whose arguments have been converted.
+struct Applied {
+    /// As a [`RoutineCall`] has them.
+    operands: Vec<Expr>,
+    returns: Type,
+    outputs: Vec<ResultColumn>,
+}
+
+/// A record of nulls, which carries its fields' types to whoever runs the call.
+fn template(fields: impl Iterator<Item = Field>) -> Bound<Expr> {
+    let fields = Vec::from_iter(fields);
+    let nulls = vec![Value::Null; fields.len()];
+    Ok(Expr::Constant(Record::new(fields.into(), nulls)?.into()))
+}
+
+impl Scope<'_> {
+    /// `None` if the call is the library's to bind.
+    pub(crate) fn routine_call(&mut self, call: &Call) -> Bound<Option<Typed>> {
+        let (name, routines) = (&call.function, self.routines_named(&call.function)?);
+        if routines.is_empty() {
+            return Ok(None);
+        }
+        let written = match &call.arguments {
+            CallArguments::Star => &[][..],
+            CallArguments::All(all) | CallArguments::Distinct(all) => all,
+        };
+        let is_plain = matches!(call.arguments, CallArguments::All(_))
+            && call.filter.is_none()
+            && call.order.is_empty()
+            && call.over.is_none();
+        let arguments = self.bind_all(written)?;
+        let Some(reading) = choose(call, routines, &arguments)? else {
+            if !is_plain || call.is_variadic || signature::is_aggregate(&name.name) {
+                return Ok(None);
+            }
+            return self
+                .plain_call(&name.name, arguments, &call.names)
+                .map(Some);
+        };
+        let routine = reading.routine.clone();
+        let is_listable = matches!(arguments[..], [Typed { ty: Some(ty), .. }] if ty.scalar() == ty && ty != Type::Record);
+        let collation = Derivation::among(&arguments)?;
+        let mut applied = self.apply_routine(&reading, arguments)?;
+        match routine.kind {
+            RoutineKind::Procedure => {
+                return Err(wrong_kind(format!("{name} is a procedure"))
+                    .with_hint("To call a procedure, use CALL."));
+            }
+            RoutineKind::Function if !is_plain => {
+                return Err(wrong_kind(format!(
+                    "{name} is not an aggregate or a window function"
+                )));
+            }
+            RoutineKind::Function if routine.returns == RoutineType::Trigger => {
+                return Err(SqlError::new(
+                    SqlState::FEATURE_NOT_SUPPORTED,
+                    "trigger functions can only be called as triggers",
+                ));
+            }
+            RoutineKind::Function => {}
+            RoutineKind::Aggregate => {
+                let element = if is_listable {
+                    written[0].clone()
+                } else {
+                    Expression::Row(written.to_vec())
+                };
+                let group = self.group_as_array(call, element)?;
+                applied.operands.splice(..routine.inputs().count(), [group]);
+            }
+        }
+        Ok(Some(
+            self.result_of_routine(&routine, applied)?
+                .deriving(collation),
+        ))
+    }
+
+    /// A user's aggregate is folded over an array of its inputs, so it takes every clause that `array_agg` does.
+    fn group_as_array(&mut self, call: &Call, element: Expression) -> Bound<Expr> {
+        let function = QualifiedName {
+            schema: Some("pg_catalog".to_owned()),
+            name: "array_agg".to_owned(),
+        };
+        Ok(self
+            .call(&Call {
+                function,
+                arguments: CallArguments::All(vec![element]),
+                ..call.clone()
+            })?
+            .expr)
+    }
+
+    fn result_of_routine(&mut self, routine: &Routine, applied: Applied) -> Bound<Typed> {
+        if routine.returns_set {
+            self.admit_set()?;
+        }
+        // It may call `set_config`.
+        self.inputs.sets_variables |= routine.is_volatile();
+        let call = RoutineCall {
+            oid: routine.oid.0,
+            returns: applied.returns,
+            returns_set: routine.returns_set,
+            is_volatile: routine.is_volatile(),
+        };
+        let expr = Expr::Apply(Operation::Service(Service::Routine(call)), applied.operands);
+        let modifier = if routine.returns_outputs() {
+            self.record_modifier(applied.outputs)
+        } else {
+            routine.returns.modifier()
+        };
+        Ok(Typed {
+            modifier,
+            ..Typed::new(expr, applied.returns)
+        })
+    }
+
+    fn apply_routine(&mut self, reading: &Reading, arguments: Vec<Typed>) -> Bound<Applied> {
+        let (routine, parameters) = (&*reading.routine, passed(&reading.routine));
+        self.need_to_call(routine);
+        let (mut patterns, mut types) = (reading.patterns.clone(), types_of(&arguments));
+        let mut given = vec![Vec::new(); parameters.len()];
+        (reading.places.iter().zip(arguments)).for_each(|(place, it)| given[*place].push(it));
+        for (parameter, _) in parameters.iter().zip(&given).filter(|it| it.1.is_empty()) {
+            patterns.push(parameter.ty.pattern());
+            types.push(parameter.default.as_ref().and_then(|it| it.1));
+        }
+        let settle = |pattern: Pattern| signature::instantiate(pattern, &patterns, &types);
+        let (mut operands, mut fields) = (Vec::new(), Vec::new());
+        for (place, (parameter, given)) in parameters
+            .iter()
+            .zip(given)
+            .enumerate()
+            .filter(|it| it.1.0.mode.is_input())
+        {
+            let ty = settle(parameter.ty.pattern())?;
+            fields.push(Field::unnamed(place, ty));
+            operands.push(match reading.gathers && place + 1 == parameters.len() {
+                true => {
+                    let elements = given.into_iter().map(|it| self.convert(it, ty.scalar()));
+                    Expr::Apply(Operation::Array(ty), elements.collect::<Bound<_>>()?)
+                }
+                false => self.argument_bound(parameter, ty, given)?,
+            });
+        }
+        if routine.is_polymorphic() {
+            operands.push(template(fields.into_iter())?);
+        }
+        let outputs = routine
+            .outputs()
+            .zip(routine.output_names())
+            .map(|(it, name)| {
+                Ok(ResultColumn {
+                    modifier: it.ty.modifier(),
+                    ..ResultColumn::new(&name, settle(it.ty.pattern())?)
+                })
+            });
+        Ok(Applied {
+            operands,
+            outputs: outputs.collect::<Bound<_>>()?,
+            returns: settle(routine.returns.pattern())?,
+        })
+    }
+
+    fn argument_bound(
+        &mut self,
+        parameter: &Parameter,
+        ty: Type,
+        mut given: Vec<Typed>,
+    ) -> Bound<Expr> {
+        match (given.pop(), &parameter.default) {
+            (Some(row), _) if ty == Type::Record && row.ty.is_some() => Ok(row.expr),
+            (Some(value), _) => self.assign(
+                value,
+                &Column {
+                    modifier: parameter.ty.modifier(),
+                    ..Column::new(&parameter.name, ty)
+                },
+            ),
+            (None, Some((default, Some(from)))) => {
+                self.convert(Typed::new(default.unmarked(), *from), ty)
+            }
+            (None, Some((default, None))) => self.convert(Typed::unknown(default.clone()), ty),
+            (None, None) => unreachable!("the reading has been found to fit"),
+        }
+    }
+
+    /// Even through a view, it is the current role that must be allowed to.
+    fn need_to_call(&mut self, routine: &Routine) {
+        self.mention(routine.oid.0);
+        let what = catalog::Use::Object(routine.oid, Privileges::EXECUTE, Extent::Whole);
+        self.needs.uses.insert(catalog::Need { via: None, what });
+        if !matches!(self.views, Views::Expanding(_)) {
+            self.need(Privileges::USAGE, routine.schema, Extent::Whole);
+        }
+    }
+
+    /// A call in FROM that has a column definition list, if it is of a user's function that returns `record`.
+    pub(crate) fn routine_with_columns(
+        &mut self,
+        call: &Expression,
+        definitions: &[(String, TypeName)],
+    ) -> Bound<Option<Typed>> {
+        let (Expression::Call(call), [_, ..]) = (call, definitions) else {
+            return Ok(None);
+        };
+        let value = self
+            .routine_call(call)?
+            .filter(|it| it.ty == Some(Type::Record) && it.modifier.is_none());
+        let Some(Typed {
+            expr: Expr::Apply(operation, mut operands),
+            ..
+        }) = value
+        else {
+            return Ok(None);
+        };
+        let mut columns = Vec::new();
+        for (name, ty) in definitions {
+            let (ty, modifier) = self.type_named(ty)?;
+            columns.push(ResultColumn {
+                modifier,
+                ..ResultColumn::new(name, ty)
+            });
+        }
+        operands.push(template(columns.iter().map(ResultColumn::field))?);
+        Ok(Some(Typed {
+            modifier: self.record_modifier(columns),
+            ..Typed::new(Expr::Apply(operation, operands), Type::Record)
+        }))
+    }
+
+    /// CALL is bound as a query of one row: the procedure's OID; for each output, the slot of the
+    /// variable that was given for it, or null; and the operands of the call.
+    pub(crate) fn procedure_call(
+        &mut self,
+        call: &Call,
+    ) -> Bound<(Work, Option<Vec<ResultColumn>>)> {
+        let (name, routines) = (&call.function, self.routines_named(&call.function)?);
+        let CallArguments::All(written) = &call.arguments else {
+            return Err(wrong_kind(format!("{name} is not an aggregate function")));
+        };
+        let arguments = self
+            .enter(Clause::Plain("CALL arguments"))
+            .bind_all(written)?;
+        if !self.nested.subqueries.is_empty() {
+            return Err(SqlError::new(
+                SqlState::FEATURE_NOT_SUPPORTED,
+                "cannot use subquery in CALL argument",
+            ));
+        }
+        let reading = choose(call, routines, &arguments).and_then(|it| match it {
+            None => signature::function(&name.to_string(), &types_of(&arguments)).map(|_| None),
+            found => Ok(found),
+        });
+        let reading = reading.map_err(|mut error| {
+            error.message = error.message.replacen("function", "procedure", 1);
+            error
+        })?;
+        let reading = reading
+            .filter(|it| it.routine.kind == RoutineKind::Procedure)
+            .ok_or_else(|| {
+                wrong_kind(format!("{name} is not a procedure"))
+                    .with_hint("To call a function, use SELECT.")
+            })?;
+        let slot = |place| match arguments[reading.places.iter().position(|it| *it == place)?].expr
+        {
+            Expr::Parameter(index) => Some(*self.inputs.variables.get(index)? as i64),
+            _ => None,
+        };
+        let outputs = reading
+            .routine
+            .parameters
+            .iter()
+            .enumerate()
+            .filter(|it| it.1.mode.is_output());
+        let mut row = vec![Expr::Constant(i64::from(reading.routine.oid.0).into())];
+        row.extend(outputs.map(|(place, _)| Expr::Constant(slot(place).into())));
+        let Applied {
+            operands,
+            outputs,
+            returns: _,
+        } = self.apply_routine(&reading, arguments)?;
+        row.extend(operands);
+        Ok((
+            Work::Select(Relation::unit().project(row)),
+            Some(outputs).filter(|it| !it.is_empty()),
+        ))
+    }
+}
+
+/// A query that calls one of an aggregate's functions with all the variables of `environment`.
+pub fn support_call(
+    names: &catalog::Namespace,
+    support: &catalog::Support,
+    environment: super::Environment,
+) -> Bound<crate::BoundStatement> {
+    let written = Vec::from_iter((0..environment.numbered).map(Expression::Parameter));
+    let work = |scope: &mut Scope<'_>| {
+        let arguments = scope.bind_all(&written)?;
+        let value = match support {
+            catalog::Support::BuiltIn(name) => scope.plain_call(name, arguments, &[])?,
+            catalog::Support::Routine(oid) => {
+                let routine = scope
+                    .resolver
+                    .routine(*oid)
+                    .expect("references are whole")
+                    .clone();
+                let reading = Reading {
+                    places: (0..arguments.len()).collect(),
+                    patterns: routine.inputs().map(|it| it.ty.pattern()).collect(),
+                    gathers: false,
+                    routine,
+                };
+                let applied = scope.apply_routine(&reading, arguments)?;
+                scope.result_of_routine(&reading.routine, applied)?
+            }
+        };
+        let column = ResultColumn::of("state", &value);
+        Ok((
+            Work::Select(Relation::unit().project(vec![value.expr])),
+            Some(vec![column]),
+        ))
+    };
+    crate::bind_with(names, crate::inputs::Inputs::of_routine(environment), &work)
+}

@@ -1,0 +1,10 @@
+//! Calls of the routines that users have defined, and the statements inside those.
+
+mod call;
+mod overloads;
+mod types;
+mod variables;
+
+pub use self::types::{ValueType, conversion, declared_type, fields_of, row_type_of};
+pub use call::support_call;
+pub use variables::{Environment, VariableName};

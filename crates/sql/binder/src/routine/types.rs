@@ -1,0 +1,132 @@
+//! The types of a routine's variables, and how a value is converted to be stored in one.
+
+use std::sync::Arc;
+
+use catalog::{Catalog, Column, Namespace, Oid, RoutineType};
+use parser::ast::QualifiedName;
+use parser::ast::definition::TypeReference;
+use types::signature::{self, Coercion};
+use types::{Expr, Field, Modifier, SqlError, SqlState, Type};
+
+use crate::algebra::Relation;
+use crate::inputs::{Inference, Inputs};
+use crate::relation::relation;
+use crate::resolver::Resolver;
+use crate::scope::{Scope, Typed};
+use crate::{Bound, BoundStatement, ResultColumn, Work, bind_with, named_type};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ValueType {
+    pub ty: Type,
+    pub modifier: Option<Modifier>,
+    /// Those of a `record`, once they are known.
+    pub fields: Option<Arc<[Field]>>,
+}
+
+impl From<Type> for ValueType {
+    fn from(ty: Type) -> Self {
+        Self::new(ty, None)
+    }
+}
+
+impl ValueType {
+    pub fn new(ty: Type, modifier: Option<Modifier>) -> Self {
+        // A record's modifier means something only within one statement.
+        let modifier = modifier.filter(|_| ty.scalar() != Type::Record);
+        Self {
+            ty,
+            modifier,
+            fields: None,
+        }
+    }
+
+    pub fn is_row(&self) -> bool {
+        matches!(self.ty, Type::Record | Type::Composite(_))
+    }
+
+    pub fn unassigned(record: &str) -> SqlError {
+        SqlError::new(
+            SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE,
+            format!("record \"{record}\" is not assigned yet"),
+        )
+        .with_detail("The tuple structure of a not-yet-assigned record is indeterminate.")
+    }
+
+    pub fn lacks_field(record: &str, field: &str) -> SqlError {
+        SqlError::new(
+            SqlState::UNDEFINED_COLUMN,
+            format!("record \"{record}\" has no field \"{field}\""),
+        )
+    }
+}
+
+/// The names and the types of the fields of `ty`, if it is a named row type.
+pub fn fields_of(catalog: &Catalog, ty: Type) -> Option<Vec<(String, ValueType)>> {
+    let columns = catalog.row_columns(ty)?.into_iter();
+    Some(
+        columns
+            .map(|it| (it.name, ValueType::new(it.ty, it.modifier)))
+            .collect(),
+    )
+}
+
+/// `name%ROWTYPE`
+pub fn row_type_of(names: &Namespace, name: &QualifiedName) -> Bound<Type> {
+    let oid = relation(name, &Resolver::new(names))?
+        .oid()
+        .map(Oid::of_row_type);
+    let ty = oid
+        .map(|it| Type::Composite(it.0))
+        .filter(|it| names.catalog.row_columns(*it).is_some());
+    ty.ok_or_else(|| SqlError::unsupported("the row type of a sequence or a system relation"))
+}
+
+pub fn declared_type(names: &Namespace, written: &TypeReference) -> Bound<RoutineType> {
+    let (name, column) = match written {
+        TypeReference::OfColumn(name, column) => (name, column),
+        TypeReference::Named(name) => {
+            let is_plain =
+                !name.is_array && matches!(name.schema.as_deref(), None | Some("pg_catalog"));
+            return match RoutineType::pseudo(&name.name).filter(|_| is_plain) {
+                Some(pseudo) => Ok(pseudo),
+                None => {
+                    named_type(names, name).map(|(ty, modifier)| RoutineType::Plain(ty, modifier))
+                }
+            };
+        }
+    };
+    let fields = fields_of(&names.catalog, row_type_of(names, name)?);
+    let found = fields.into_iter().flatten().find(|it| it.0 == *column);
+    found
+        .map(|(_, it)| RoutineType::Plain(it.ty, it.modifier))
+        .ok_or_else(|| {
+            let message = format!(
+                "column \"{column}\" of relation \"{}\" does not exist",
+                name.name
+            );
+            SqlError::new(SqlState::UNDEFINED_COLUMN, message)
+        })
+}
+
+/// A query that converts its one parameter as PL/pgSQL does: as an assignment would, or else by way of text.
+pub fn conversion(names: &Namespace, from: Type, to: &ValueType) -> Bound<BoundStatement> {
+    let work = |scope: &mut Scope<'_>| {
+        let mut value = Typed::new(Expr::Parameter(0), from);
+        if signature::coercion(from, to.ty).is_none_or(|it| it > Coercion::Assignment) {
+            let text = Typed::new(scope.convert(value, Type::Text)?, Type::Text);
+            value = Typed::new(scope.convert(text, to.ty)?, to.ty);
+        }
+        let column = Column {
+            modifier: to.modifier,
+            ..Column::new("value", to.ty)
+        };
+        let relation = Relation::unit().project(vec![scope.assign(value, &column)?]);
+        Ok((
+            Work::Select(relation),
+            Some(vec![ResultColumn::new("value", to.ty)]),
+        ))
+    };
+    let mut inputs = Inputs::new(&[Some(from)], Inference::FirstUse);
+    inputs.parameter_for(0, from);
+    bind_with(names, inputs, &work)
+}

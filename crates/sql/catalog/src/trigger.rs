@@ -1,0 +1,132 @@
+//! A trigger, which is part of its table.
+
+use serde::{Deserialize, Serialize};
+use types::Expr;
+
+use crate::{Deferral, Oid, Table};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Trigger {
+    pub oid: Oid,
+    pub name: String,
+    pub function: Oid,
+    pub arguments: Vec<String>,
+    pub timing: TriggerTiming,
+    pub level: TriggerLevel,
+    pub events: Vec<TriggerEvent>,
+    /// The positions that `UPDATE OF` names. With none, any update fires it.
+    pub columns: Vec<usize>,
+    /// `WHEN`. It reads position `p` of the old row as column `2p`, and of the new row as `2p + 1`.
+    /// The two whole rows are its parameters.
+    pub condition: Option<Expr>,
+    /// What its function calls the transition tables: the old one, and the new.
+    pub transition_tables: [Option<String>; 2],
+    /// Present if it is a constraint trigger.
+    pub deferral: Option<Deferral>,
+    pub firing: Firing,
+    pub comment: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TriggerTiming {
+    Before,
+    After,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TriggerLevel {
+    Row,
+    Statement,
+}
+
+/// In the order in which PostgreSQL prints them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TriggerEvent {
+    Insert,
+    Delete,
+    Update,
+    Truncate,
+}
+
+/// For which `session_replication_role` a trigger fires. That is always `origin` here.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Firing {
+    Origin,
+    Disabled,
+    Replica,
+    Always,
+}
+
+impl TriggerTiming {
+    pub fn word(self) -> &'static str {
+        match self {
+            Self::Before => "BEFORE",
+            Self::After => "AFTER",
+        }
+    }
+}
+
+impl TriggerLevel {
+    pub fn word(self) -> &'static str {
+        match self {
+            Self::Row => "ROW",
+            Self::Statement => "STATEMENT",
+        }
+    }
+}
+
+impl TriggerEvent {
+    pub const ALL: [Self; 4] = [Self::Insert, Self::Delete, Self::Update, Self::Truncate];
+
+    pub fn word(self) -> &'static str {
+        match self {
+            Self::Insert => "INSERT",
+            Self::Delete => "DELETE",
+            Self::Update => "UPDATE",
+            Self::Truncate => "TRUNCATE",
+        }
+    }
+
+    /// Its bit in PostgreSQL's `tgtype`.
+    pub fn bit(self) -> i16 {
+        4 << self as i16
+    }
+}
+
+impl Trigger {
+    /// The positions of the columns that it names.
+    pub fn columns_used(&self) -> Vec<usize> {
+        let mut columns = self.columns.clone();
+        if let Some(condition) = &self.condition {
+            condition.each_column(&mut |it| columns.push(it / 2));
+        }
+        columns
+    }
+}
+
+impl Table {
+    /// Those that `event` fires, in order. An update goes by the columns that it has `assigned`.
+    pub fn triggers_on(
+        &self,
+        event: TriggerEvent,
+        assigned: &[usize],
+    ) -> impl Iterator<Item = &Trigger> {
+        let changes = |column: &usize| {
+            let mut changes = assigned.contains(column);
+            if let crate::Source::Generated(value) = &self.columns[*column].source {
+                value.each_column(&mut |it| changes |= assigned.contains(&it));
+            }
+            changes
+        };
+        self.triggers.iter().filter(move |it| {
+            let is_aimed = event == TriggerEvent::Update && !it.columns.is_empty();
+            matches!(it.firing, Firing::Origin | Firing::Always)
+                && it.events.contains(&event)
+                && (!is_aimed || it.columns.iter().any(changes))
+        })
+    }
+
+    pub fn trigger(&self, oid: Oid) -> Option<&Trigger> {
+        self.triggers.iter().find(|it| it.oid == oid)
+    }
+}

@@ -1,0 +1,182 @@
+//! What a session keeps of the routines that it is running: their depth, and their cursors.
+
+use std::cell::{Cell, OnceCell, RefCell};
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use base::TableId;
+use planner::PlanContext;
+use types::{SqlError, SqlState};
+
+use super::nested::Outcome;
+use crate::execute::memory::Share;
+use crate::execute::trigger::Firing;
+use crate::execute::{Executor, Run, SavepointNumber};
+
+/// Routines and triggers inside one another. PostgreSQL's default stack has room for about as many.
+const MAX_DEPTH: usize = 1000;
+const MAX_CURSORS: usize = 1000;
+
+#[derive(Default)]
+pub struct Calls {
+    stack: RefCell<Vec<Call>>,
+    /// Whether the client's statement is a transaction by itself, which a procedure may then end.
+    is_alone: Cell<bool>,
+    cursors: RefCell<BTreeMap<String, Cursor>>,
+    unnamed_cursors: Cell<u64>,
+    /// What all the rows that they hold take together.
+    held_bytes: OnceCell<Rc<Cell<usize>>>,
+}
+
+struct Call {
+    caller: Option<Rc<PlanContext>>,
+    /// If it is a trigger's, the table that is being written.
+    table: Option<TableId>,
+}
+
+/// Lasts as long as a call.
+pub struct Frame<'a>(&'a Calls);
+
+/// One that PL/pgSQL has opened. It is read whole, and so can move either way.
+pub(super) struct Cursor {
+    pub outcome: Outcome,
+    /// The row that it is on, counted from 1. It may be just before the first, or just after the last.
+    pub position: usize,
+    pub opened_after: SavepointNumber,
+}
+
+impl Drop for Frame<'_> {
+    fn drop(&mut self) {
+        self.0.stack.borrow_mut().pop();
+    }
+}
+
+impl Calls {
+    pub fn begin_statement(&self, is_alone: bool) {
+        self.is_alone.set(is_alone);
+    }
+
+    pub(super) fn is_at_top_and_alone(&self) -> bool {
+        self.is_alone.get() && self.stack.borrow().is_empty()
+    }
+
+    pub(super) fn enter(
+        &self,
+        caller: Option<&Run>,
+        firing: Option<&Firing>,
+    ) -> Result<Frame<'_>, SqlError> {
+        base::effort::pause();
+        let mut stack = self.stack.borrow_mut();
+        if stack.len() >= MAX_DEPTH {
+            return Err(SqlError::new(
+                SqlState::STATEMENT_TOO_COMPLEX,
+                "stack depth limit exceeded",
+            )
+            .with_detail(format!("Routines and triggers may be {MAX_DEPTH} deep.")));
+        }
+        stack.push(Call {
+            caller: caller.map(|it| it.plan_context.clone()),
+            table: firing.map(|it| it.table.id),
+        });
+        Ok(Frame(self))
+    }
+
+    pub fn trigger_depth(&self) -> usize {
+        self.stack
+            .borrow()
+            .iter()
+            .filter(|it| it.table.is_some())
+            .count()
+    }
+
+    /// Whether a statement that is waiting for a routine reads or writes this table or index.
+    pub fn is_using(&self, store: TableId) -> bool {
+        let uses = |it: &Rc<PlanContext>| {
+            it.read.contains(&store)
+                || it.targets.contains(&store)
+                || it.locked.iter().any(|it| it.id == store)
+        };
+        (self.stack.borrow().iter())
+            .any(|it| it.table == Some(store) || it.caller.as_ref().is_some_and(uses))
+    }
+
+    pub(super) fn hold(
+        &self,
+        share: &mut Share,
+        bytes: usize,
+        executor: &Executor,
+    ) -> Result<(), SqlError> {
+        share.resize(bytes, &self.held_bytes, executor)
+    }
+
+    pub(super) fn name_a_cursor(&self) -> String {
+        self.unnamed_cursors.update(|it| it + 1);
+        format!("<unnamed portal {}>", self.unnamed_cursors.get())
+    }
+
+    pub(super) fn open_cursor(&self, name: &str, cursor: Cursor) -> Result<(), SqlError> {
+        let mut cursors = self.cursors.borrow_mut();
+        if cursors.contains_key(name) {
+            return Err(SqlError::new(
+                SqlState::DUPLICATE_CURSOR,
+                format!("cursor \"{name}\" already in use"),
+            ));
+        }
+        if cursors.len() >= MAX_CURSORS {
+            return Err(SqlError::new(
+                SqlState::PROGRAM_LIMIT_EXCEEDED,
+                "this transaction has too many open cursors",
+            ));
+        }
+        cursors.insert(name.to_owned(), cursor);
+        Ok(())
+    }
+
+    pub(super) fn with_cursor<T>(
+        &self,
+        name: &str,
+        work: impl FnOnce(&mut Cursor) -> T,
+    ) -> Result<T, SqlError> {
+        let missing = || {
+            SqlError::new(
+                SqlState::INVALID_CURSOR_NAME,
+                format!("cursor \"{name}\" does not exist"),
+            )
+        };
+        self.cursors
+            .borrow_mut()
+            .get_mut(name)
+            .map(work)
+            .ok_or_else(missing)
+    }
+
+    pub(super) fn close_cursor(&self, name: &str) -> Result<(), SqlError> {
+        self.with_cursor(name, |_| ())?;
+        self.cursors.borrow_mut().remove(name);
+        Ok(())
+    }
+
+    /// Gives a cursor over to the client: its columns, and the rows that it has yet to come to.
+    pub fn hand_over(
+        &self,
+        name: &str,
+    ) -> Option<(Vec<crate::ResultColumn>, crate::execute::Held)> {
+        let Cursor {
+            outcome, position, ..
+        } = self.cursors.borrow_mut().remove(name)?;
+        Some((
+            outcome.columns()?.to_vec(),
+            outcome.rows.held_after(position),
+        ))
+    }
+
+    pub fn close_cursors_since(&self, savepoint: SavepointNumber) {
+        self.cursors
+            .borrow_mut()
+            .retain(|_, it| it.opened_after < savepoint);
+    }
+
+    pub fn close_cursors(&self) {
+        self.cursors.take();
+    }
+}

@@ -1,0 +1,126 @@
+//! Converts a value to the type of a variable or of a result. Rows are converted field by field.
+
+use binder::ValueType;
+use types::{Field, Record, SqlError, SqlState, Type, Value};
+
+use super::nested::Source;
+use super::{Nest, Variable};
+use crate::execute::Row;
+use crate::{Failure, ResultColumn};
+
+/// A value and its type.
+pub(super) type Typed = (Value, Type);
+
+pub(super) fn mismatch(message: impl Into<String>) -> SqlError {
+    SqlError::new(SqlState::DATATYPE_MISMATCH, message)
+}
+
+/// The fields of the record that each row of a statement makes.
+pub(super) fn fields(columns: &[ResultColumn]) -> std::sync::Arc<[Field]> {
+    columns
+        .iter()
+        .map(|it| Field {
+            name: it.name.clone(),
+            ty: it.ty,
+        })
+        .collect()
+}
+
+/// Fails unless a row with `given` fields can be returned as it is.
+pub(super) fn check_structure(
+    given: &[Field],
+    wanted: &[(String, ValueType)],
+    message: &str,
+) -> Result<(), SqlError> {
+    let mut pairs = given.iter().zip(wanted).zip(1..);
+    let detail = match pairs.find(|((given, wanted), _)| given.ty != wanted.1.ty) {
+        Some(((given, wanted), number)) => format!(
+            "Returned type {} does not match expected type {} in column {number}.",
+            given.ty, wanted.1.ty
+        ),
+        None if given.len() == wanted.len() => return Ok(()),
+        None => format!(
+            "Number of returned columns ({}) does not match expected column count ({}).",
+            given.len(),
+            wanted.len()
+        ),
+    };
+    Err(mismatch(message).with_detail(detail))
+}
+
+impl Nest<'_> {
+    pub(super) async fn convert(
+        &mut self,
+        (value, from): Typed,
+        to: &ValueType,
+    ) -> Result<Value, Failure> {
+        match to.modifier.is_none() && (from == to.ty || value.is_null()) {
+            true => Ok(value),
+            false => Box::pin(self.convert_in_earnest((value, from), to)).await,
+        }
+    }
+
+    async fn convert_in_earnest(
+        &mut self,
+        (value, from): Typed,
+        to: &ValueType,
+    ) -> Result<Value, Failure> {
+        match (&value, to.ty) {
+            (Value::Record(_), Type::Record) => return Ok(value),
+            (_, Type::Record) => {
+                return Err(
+                    mismatch("cannot assign non-composite value to a record variable").into(),
+                );
+            }
+            (Value::Record(record), ty)
+                if ty != from
+                    && let Some(fields) = binder::fields_of(&*self.catalog().await?, ty) =>
+            {
+                let row = self
+                    .convert_row(record.fields(), record.values().to_vec(), &fields)
+                    .await?;
+                return self.convert((row, ty), to).await;
+            }
+            _ => {}
+        }
+        let site = self
+            .executor
+            .routines
+            .conversion(from, to, self.txn.catalog_epoch());
+        let source = Source {
+            statement: None,
+            site: &site,
+            variables: &[Variable {
+                value,
+                ty: from.into(),
+            }],
+            bind: &|_, names| binder::conversion(names, from, to),
+            wanted: 1,
+        };
+        Ok(self.run(source).await?.rows.into_value())
+    }
+
+    /// By position. As in PL/pgSQL, values that are left over are dropped, and any that lack are null.
+    pub(super) async fn convert_row(
+        &mut self,
+        given: &[Field],
+        values: Row,
+        wanted: &[(String, ValueType)],
+    ) -> Result<Value, Failure> {
+        let (mut given, mut converted) = (
+            values.into_iter().zip(given.iter().map(|it| it.ty)),
+            Row::with_capacity(wanted.len()),
+        );
+        for (_, ty) in wanted {
+            converted.push(
+                self.convert(given.next().unwrap_or((Value::Null, ty.ty)), ty)
+                    .await?,
+            );
+        }
+        let fields = wanted.iter().map(|(name, it)| Field {
+            name: name.clone(),
+            ty: it.ty,
+        });
+        Ok(Record::new(fields.collect(), converted)?.into())
+    }
+}

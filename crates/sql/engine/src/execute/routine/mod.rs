@@ -1,0 +1,287 @@
+//! Runs functions, procedures and aggregates, at the coordinator, inside the statement that calls them.
+//!
+//! ```text
+//! statement ── Context::call ──> Nest::invoke ──> a body in PL/pgSQL or SQL
+//!                                                   └─ Nest::run ──> statement ── ...
+//! ```
+//!
+//! A [`Nest`] borrows the caller's transaction whole, so nothing else of that statement runs meanwhile.
+//! As in PostgreSQL, each statement of a volatile routine begins as if its client had sent it: it
+//! sees all earlier writes, and its isolation level decides its snapshot. Those of any other routine
+//! read just what the calling statement does, and cannot write.
+
+mod cache;
+mod calls;
+mod convert;
+mod create_as;
+mod nested;
+mod plpgsql;
+mod procedure;
+mod restart;
+mod rows;
+mod sql;
+
+use std::rc::Rc;
+
+use binder::ValueType;
+use catalog::{Catalog, Oid, Privileges, Routine, RoutineKind, RoutineType};
+use coordinator::{Reader, Transaction};
+use futures_lite::FutureExt as _;
+use types::{RoutineCall, SqlError, SqlState, Type, Value, signature};
+
+pub use self::cache::Routines;
+use self::cache::{Code, Compiled};
+pub use self::calls::Calls;
+pub use self::rows::Rows;
+use super::trigger::Firing;
+use super::{Context, Executor, Row, Run};
+use crate::effects::Effect;
+use crate::{Failure, SessionState};
+
+type Running<'a, T> = std::pin::Pin<Box<dyn Future<Output = Result<T, Failure>> + 'a>>;
+
+/// Where the statements of one routine run.
+struct Nest<'a> {
+    executor: &'a Executor,
+    session_state: &'a SessionState,
+    txn: &'a mut Transaction,
+    /// The statement that has called it, unless that is a CALL or a DO.
+    caller: Option<&'a Run>,
+    /// Present unless it is volatile: the caller's.
+    sight: Option<(Reader, Rc<Catalog>)>,
+    firing: Option<&'a Firing>,
+    may_commit: bool,
+}
+
+/// A value, and the type of the place where it is kept.
+#[derive(Clone)]
+struct Variable {
+    value: Value,
+    ty: ValueType,
+}
+
+/// One call of a routine, with every polymorphic type settled.
+struct Invocation {
+    routine: Rc<Routine>,
+    /// That in which it was found.
+    catalog: Rc<Catalog>,
+    /// One for each input.
+    arguments: Row,
+    /// One for each parameter.
+    types: Vec<ValueType>,
+    returns: ValueType,
+    /// The fields of its result, if that is a row and they are known.
+    fields: Option<Vec<(String, ValueType)>>,
+}
+
+impl Variable {
+    /// A `record` has whatever fields its value has.
+    fn new(value: Value, ty: impl Into<ValueType>) -> Self {
+        let mut ty = ty.into();
+        if let (Value::Record(record), Type::Record) = (&value, ty.ty) {
+            ty.fields = Some(record.fields().clone());
+        }
+        Self { value, ty }
+    }
+}
+
+impl Invocation {
+    /// `operands` are those of a [`RoutineCall`].
+    fn new(oid: Oid, mut operands: Row, catalog: &Rc<Catalog>) -> Result<Self, SqlError> {
+        let missing = || {
+            let message = format!("function {oid} does not exist");
+            SqlError::new(SqlState::UNDEFINED_FUNCTION, message)
+        };
+        let routine = catalog.routine(oid).ok_or_else(missing)?.clone();
+        let count = if routine.kind == RoutineKind::Aggregate {
+            1
+        } else {
+            routine.inputs().count()
+        };
+        let mut templates = operands
+            .split_off(count)
+            .into_iter()
+            .filter_map(|it| match it {
+                Value::Record(it) => Some(it.fields().clone()),
+                _ => None,
+            });
+        let given = routine.is_polymorphic().then(|| templates.next()).flatten();
+        let settle = |ty: RoutineType| {
+            let settled = match (ty.pattern(), &given) {
+                (signature::Pattern::Exactly(ty), _) => ty,
+                (wanted, given) => {
+                    let patterns = Vec::from_iter(routine.inputs().map(|it| it.ty.pattern()));
+                    let given =
+                        Vec::from_iter(given.iter().flat_map(|it| it.iter()).map(|it| Some(it.ty)));
+                    signature::instantiate(wanted, &patterns, &given)?
+                }
+            };
+            Ok::<_, SqlError>(ValueType::new(settled, ty.modifier()))
+        };
+        let types = routine
+            .parameters
+            .iter()
+            .map(|it| settle(it.ty))
+            .collect::<Result<Vec<_>, _>>()?;
+        let returns = settle(routine.returns)?;
+        let outputs = (routine.parameters.iter().zip(&types)).filter(|it| it.0.mode.is_output());
+        let fields = match templates.next() {
+            Some(defined) => Some(
+                defined
+                    .iter()
+                    .map(|it| (it.name.clone(), it.ty.into()))
+                    .collect(),
+            ),
+            None if routine.returns_outputs() => Some(
+                routine
+                    .output_names()
+                    .zip(outputs.map(|it| it.1.clone()))
+                    .collect(),
+            ),
+            None => binder::fields_of(catalog, returns.ty),
+        };
+        Ok(Self {
+            routine,
+            catalog: catalog.clone(),
+            arguments: operands,
+            types,
+            returns,
+            fields,
+        })
+    }
+}
+
+impl Context<'_> {
+    /// The result of each of `calls` of a routine that returns no set.
+    pub(super) async fn call_for_each(
+        &self,
+        call: RoutineCall,
+        calls: Vec<Row>,
+    ) -> Result<Vec<Value>, Failure> {
+        let mut results = Vec::with_capacity(calls.len());
+        for operands in calls {
+            results.push(self.call(call, operands).await?.into_value());
+        }
+        Ok(results)
+    }
+
+    /// A row of one value for each that the routine returns.
+    pub(super) async fn call(&self, call: RoutineCall, operands: Row) -> Result<Rows, Failure> {
+        // A default or a check may have made the call, of which the statement's permit says nothing.
+        self.services()
+            .require(Privileges::EXECUTE, Oid(call.oid))?;
+        self.enter(
+            Invocation::new(Oid(call.oid), operands, &self.run.catalog)?,
+            None,
+        )
+        .await
+    }
+
+    /// What a trigger's function returns.
+    pub(super) async fn call_trigger(
+        &self,
+        function: Oid,
+        firing: &Firing,
+    ) -> Result<Value, Failure> {
+        let invocation = Invocation::new(function, Row::new(), &self.run.catalog)?;
+        Ok(self.enter(invocation, Some(firing)).await?.into_value())
+    }
+
+    async fn enter(
+        &self,
+        invocation: Invocation,
+        firing: Option<&Firing>,
+    ) -> Result<Rows, Failure> {
+        let is_volatile = invocation.routine.is_volatile();
+        if is_volatile {
+            self.session_state.effects.note(Effect::CalledVolatile);
+        }
+        let reader = || {
+            self.fenced(&self.run.reader, planner::Purpose::Read)
+                .into_owned()
+        };
+        let mut txn = self.txn().await;
+        let suspended = txn.suspend_statement();
+        let mut nest = Nest {
+            executor: self.executor,
+            session_state: self.session_state,
+            txn: &mut txn,
+            caller: Some(self.run),
+            sight: (!is_volatile).then(|| (reader(), self.run.catalog.clone())),
+            firing,
+            may_commit: false,
+        };
+        let outcome = nest.invoke(invocation).await;
+        txn.resume_statement(suspended);
+        outcome
+    }
+}
+
+impl Nest<'_> {
+    fn invoke(&mut self, invocation: Invocation) -> Running<'_, Rows> {
+        async move {
+            let (routine, variables) = (invocation.routine.clone(), &self.session_state.variables);
+            if routine.traits.is_strict && invocation.arguments.iter().any(Value::is_null) {
+                return Ok(Rows::default());
+            }
+            let _frame = self.session_state.calls.enter(self.caller, self.firing)?;
+            let compiled = self.executor.routines.compiled(
+                &routine,
+                self.txn.catalog_epoch(),
+                &self.executor.memory,
+            )?;
+            // A foreign key's action runs with the rights of its table's owner, and so does what it calls.
+            let definer = Some(routine.owner)
+                .filter(|_| routine.traits.is_security_definer)
+                .or(self.caller.and_then(|it| it.definer));
+            let settings = &routine.traits.settings;
+            if definer.is_none() && settings.is_empty() {
+                return self.run_body(&compiled, invocation).await;
+            }
+            let today = self.session_state.judge_or(&invocation.catalog);
+            let role = definer.map(|it| {
+                today
+                    .cluster()
+                    .role(it)
+                    .ok_or_else(|| Failure::redefined_as(routine.kind.word(), &routine.name))
+            });
+            let outside = variables.enter_routine(role.transpose()?.map(|it| &**it), settings)?;
+            self.may_commit = false;
+            let rows = self.run_body(&compiled, invocation).await?;
+            variables.leave_routine(outside, settings)?;
+            self.txn.set_lock_timeout(variables.timeouts().lock);
+            Ok(rows)
+        }
+        .boxed_local()
+    }
+
+    async fn run_body(
+        &mut self,
+        compiled: &Compiled,
+        invocation: Invocation,
+    ) -> Result<Rows, Failure> {
+        match &compiled.code {
+            Code::PlPgSql(program) => {
+                plpgsql::run(self, program, &compiled.sites, Some(invocation)).await
+            }
+            Code::Sql(statements) => {
+                Box::pin(self.run_sql_body(statements, &compiled.sites, invocation)).await
+            }
+            Code::Aggregate => Box::pin(self.fold(&compiled.sites, invocation)).await,
+        }
+    }
+}
+
+/// Adds a line to what an error says was being done.
+pub(super) fn in_context(mut failure: Failure, line: String) -> Failure {
+    let context = match failure.error.context.take() {
+        Some(inner) => format!("{inner}\n{line}"),
+        None => line,
+    };
+    // It would be taken for a place in the client's own statement.
+    failure.error.position = None;
+    Failure {
+        error: failure.error.with_context(context),
+        ..failure
+    }
+}

@@ -1,0 +1,460 @@
+//! Plans and runs one statement of a routine.
+
+use std::rc::Rc;
+
+use binder::algebra::Relation;
+use binder::{BoundStatement, Description, Environment, Work};
+use catalog::{Catalog, Namespace};
+use coordinator::Isolation;
+use parser::ast::{SessionStatement, SetScope, Statement};
+use planner::Root;
+use types::{Expr, SqlError, SqlState, Type, Value};
+
+use super::cache::{Planned, Site};
+use super::rows::Collector;
+use super::{Nest, Rows, Variable};
+use crate::authorization;
+use crate::catalog::Admission;
+use crate::execute::{Context, Parameters, Row, Run, Services, Stream, may_meet_stale_rows};
+use crate::{CommandTag, Failure, ResultColumn, RowSink, variables};
+
+/// A statement, and all that it takes to plan it.
+#[derive(Clone, Copy)]
+pub(super) struct Source<'a> {
+    /// `None` for a query that nobody has written.
+    pub statement: Option<&'a Statement>,
+    pub site: &'a Site,
+    pub variables: &'a [Variable],
+    /// Is given `statement`, or another to be bound in its place.
+    pub bind: &'a Binder<'a>,
+    /// A query stops once it has given this many rows.
+    pub wanted: usize,
+}
+
+type Binder<'a> = dyn Fn(Option<&Statement>, &Namespace) -> Result<BoundStatement, SqlError> + 'a;
+
+pub(super) struct Outcome {
+    pub description: Rc<Description>,
+    pub rows: Rows,
+    pub tag: CommandTag,
+}
+
+impl Outcome {
+    /// That of no statement at all.
+    pub fn nothing() -> Self {
+        let description = Description {
+            parameters: Vec::new(),
+            columns: None,
+            time_literals: binder::TimeLiterals::Absolute,
+            preparation: None,
+            is_beside_a_migration: false,
+        };
+        Self {
+            description: description.into(),
+            rows: Rows::default(),
+            tag: CommandTag::Plain(""),
+        }
+    }
+
+    /// `None` if the statement returns no rows.
+    pub fn columns(&self) -> Option<&[ResultColumn]> {
+        self.description.columns.as_deref()
+    }
+
+    /// How many rows it has read or written, unless it does neither.
+    pub fn count(&self) -> Option<u64> {
+        use CommandTag::*;
+        match self.tag {
+            Select(count) | Insert(count) | Update(count) | Delete(count) | Merge(count) => {
+                Some(count)
+            }
+            Copy(_) | Fetch(_) | Move(_) | Plain(_) => None,
+        }
+    }
+}
+
+/// That of a statement which calls these values `$1`, `$2` and so on.
+pub(super) fn numbered(variables: &[Variable]) -> Environment {
+    Environment {
+        types: variables.iter().map(|it| it.ty.clone()).collect(),
+        numbered: variables.len(),
+        ..Environment::default()
+    }
+}
+
+fn simple_outputs(bound: &BoundStatement) -> Option<Vec<Expr>> {
+    let is_unit = |it: &Relation| matches!(it, Relation::Values(rows) if rows.len() == 1 && rows[0].is_empty());
+    let is_alone = bound.nested.subqueries.is_empty()
+        && bound.nested.common_tables.is_empty()
+        && !bound.is_explained;
+    match &bound.work {
+        Work::Select(Relation::Project { input, outputs }) if is_alone && is_unit(input) => {
+            Some(outputs.clone())
+        }
+        _ => None,
+    }
+}
+
+impl<'a> Nest<'a> {
+    pub(super) async fn catalog(&self) -> Result<Rc<Catalog>, Failure> {
+        if let Some((_, catalog)) = &self.sight {
+            return Ok(catalog.clone());
+        }
+        let draft = self.session_state.draft.borrow().clone();
+        self.executor
+            .catalogs
+            .visible(self.session_state.database_oid, &draft, self.txn)
+            .await
+    }
+
+    async fn plan(&self, source: Source<'_>) -> Result<Rc<Planned>, Failure> {
+        let (catalog, outlook) = (self.catalog().await?, self.session_state.outlook());
+        let trigger = self
+            .firing
+            .filter(|it| it.transition_tables.is_some())
+            .map(|it| it.trigger);
+        let suits = |it: &Planned| {
+            it.outlook == outlook
+                && it.trigger == trigger
+                && it
+                    .variables
+                    .iter()
+                    .all(|(slot, ty)| source.variables[*slot].ty == *ty)
+        };
+        if let Some(planned) = source.site.find(&catalog, suits) {
+            return Ok(planned);
+        }
+        let (planned, bytes) = base::effort::memory::growth_of(|| {
+            let bound = (source.bind)(
+                source.statement,
+                &self.session_state.names_in(catalog.clone()),
+            )?;
+            let variables = bound
+                .variables
+                .iter()
+                .map(|it| (*it, source.variables[*it].ty.clone()))
+                .collect();
+            let simple = simple_outputs(&bound);
+            let plan = planner::plan(bound, &catalog)?;
+            let is_inert = simple.is_some()
+                && !plan.plan_context.reentry.happens
+                && !plan.plan_context.takes_explicit_locks;
+            let touches_data = !is_inert || matches!(source.statement, Some(Statement::Call(_)));
+            Ok::<_, SqlError>(Rc::new(Planned {
+                plan,
+                outlook,
+                trigger,
+                variables,
+                simple,
+                touches_data,
+            }))
+        });
+        let (planned, mut charge) = (planned?, self.executor.memory.room_for_plans().charge());
+        if charge.try_set(bytes).is_ok() {
+            source.site.keep(&planned, charge);
+        }
+        Ok(planned)
+    }
+
+    pub(super) async fn run(&mut self, source: Source<'_>) -> Result<Outcome, Failure> {
+        let planned = self.plan(source).await?;
+        // Most of a routine's expressions need nothing but its variables.
+        if let Some(outputs) = planned
+            .simple
+            .as_ref()
+            .filter(|it| !planned.touches_data && it.iter().all(Expr::is_pure))
+            && planned.plan.permit.needs().uses.is_empty()
+        {
+            let mut row = Row::new();
+            Expr::evaluate_each(
+                outputs,
+                &Row::new(),
+                &parameters(&planned, source),
+                &mut row,
+            )?;
+            return Ok(Outcome {
+                description: planned.plan.description.clone(),
+                rows: Rows::just(row),
+                tag: CommandTag::Select(1),
+            });
+        }
+        let mut outcome = Box::pin(self.begin_and_run(planned, source)).await;
+        if let Err(failure) = &mut outcome {
+            self.session_state.hide_unreadable(&mut failure.error);
+        }
+        outcome
+    }
+
+    async fn begin_and_run(
+        &mut self,
+        planned: Rc<Planned>,
+        source: Source<'_>,
+    ) -> Result<Outcome, Failure> {
+        self.refuse_if_out_of_place(&planned, source.statement)?;
+        let planned = self.begin(planned, source).await?;
+        if let Some(Statement::Definition(it)) = source.statement
+            && let Some(outcome) = Box::pin(self.create_table_as(it, source)).await?
+        {
+            return Ok(outcome);
+        }
+        match self.txn.isolation() == Isolation::ReadCommitted && may_meet_stale_rows(&planned.plan)
+        {
+            true => Box::pin(self.run_with_restarts(planned, source)).await,
+            false => self.run_once(&planned, source).await,
+        }
+    }
+
+    fn refuse_if_out_of_place(
+        &self,
+        planned: &Planned,
+        statement: Option<&Statement>,
+    ) -> Result<(), SqlError> {
+        let stands_alone = match statement {
+            Some(Statement::Definition(it)) => it.stands_alone(),
+            Some(Statement::Vacuum(_)) => Some("VACUUM"),
+            _ => None,
+        };
+        if let Some(name) = stands_alone {
+            return Err(SqlError::new(
+                SqlState::ACTIVE_SQL_TRANSACTION,
+                format!("{name} cannot be executed from a function"),
+            ));
+        }
+        let writes = statement.and_then(Statement::writes);
+        let locks = (!planned.plan.plan_context.locked.is_empty()).then_some("SELECT FOR UPDATE");
+        let is_utility = matches!(planned.plan.root, Root::Utility)
+            || matches!(statement, Some(Statement::Call(_)));
+        match writes.or(locks).or(is_utility.then_some("this statement")) {
+            Some(name) if self.sight.is_some() => Err(SqlError::new(
+                SqlState::FEATURE_NOT_SUPPORTED,
+                format!("{name} is not allowed in a non-volatile function"),
+            )),
+            _ => writes.map_or(Ok(()), |name| self.session_state.refuse_if_read_only(name)),
+        }
+    }
+
+    /// Has the caller send the changes that it has made so far.
+    pub(super) async fn catch_up(&mut self) -> Result<(), Failure> {
+        match self.caller {
+            Some(run) => {
+                Context::new(self.executor, self.session_state, run, self.txn)
+                    .send_parked()
+                    .await
+            }
+            None => Ok(()),
+        }
+    }
+
+    /// Gives the statement its snapshot, and returns a plan that may run there.
+    pub(super) async fn begin(
+        &mut self,
+        mut planned: Rc<Planned>,
+        source: Source<'_>,
+    ) -> Result<Rc<Planned>, Failure> {
+        let (executor, session_state) = (self.executor, self.session_state);
+        if planned.touches_data {
+            self.catch_up().await?;
+            self.txn
+                .set_lock_timeout(session_state.variables.timeouts().lock);
+            if self.sight.is_none() && !base::planted!("keep-the-callers-snapshot-in-a-routine") {
+                let epoch = self.txn.catalog_epoch();
+                session_state.advance_snapshot(executor, self.txn).await?;
+                if self.txn.catalog_epoch() != epoch {
+                    planned = self.plan(source).await?;
+                }
+            }
+        }
+        if let Some((_, catalog)) = &self.sight
+            && !Rc::ptr_eq(
+                catalog,
+                &executor.names(session_state, self.txn).await?.catalog,
+            )
+        {
+            // It reads as a cursor does, from a snapshot that its transaction has left behind.
+            session_state
+                .authorize(
+                    &planned.plan.permit,
+                    authorization::Planned::Earlier,
+                    &executor.catalogs,
+                    self.txn,
+                )
+                .await?;
+            planned.plan.permit.check(catalog)?;
+            return Ok(planned);
+        }
+        while executor
+            .admit(&planned.plan, session_state, self.txn)
+            .await?
+            == Admission::PlanAgain
+        {
+            if self.sight.is_some() {
+                return Err(Failure::concurrent_definition(None));
+            }
+            planned = self.plan(source).await?;
+        }
+        Ok(planned)
+    }
+
+    fn collector(&self) -> Collector<'a> {
+        Collector {
+            executor: self.executor,
+            session_state: self.session_state,
+            rows: Rows::default(),
+        }
+    }
+
+    pub(super) async fn run_once(
+        &mut self,
+        planned: &Planned,
+        source: Source<'_>,
+    ) -> Result<Outcome, Failure> {
+        let (executor, session_state, plan) = (self.executor, self.session_state, &planned.plan);
+        let (mut sink, parameters) = (self.collector(), parameters(planned, source));
+        let tag = match (&plan.root, source.statement) {
+            (_, Some(Statement::Session(statement))) => {
+                return self.run_session_statement(statement, planned);
+            }
+            (_, Some(Statement::Do(body))) => self.inner().run_block(body).await?,
+            (_, Some(Statement::CopyIn(_) | Statement::CopyOut(_))) => {
+                return Err(
+                    SqlError::unsupported("COPY to or from the client, in a routine,").into(),
+                );
+            }
+            (
+                _,
+                Some(
+                    Statement::Cursor(_)
+                    | Statement::Declare(_)
+                    | Statement::Prepare(_)
+                    | Statement::Execute(_),
+                ),
+            ) => {
+                return Err(SqlError::unsupported(
+                    "an SQL cursor or prepared statement, in a routine,",
+                )
+                .into());
+            }
+            (Root::Utility, Some(statement)) => {
+                Box::pin(executor.utility(statement, session_state, self.txn, &mut sink)).await?
+            }
+            (Root::Explain(subject), Some(Statement::Explain(options))) => {
+                Box::pin(executor.explain(
+                    (plan, subject),
+                    options,
+                    (&parameters, session_state),
+                    self.txn,
+                    &mut sink,
+                ))
+                .await?
+            }
+            (root, _) => {
+                let mut run = Run::new(&plan.plan_context, &parameters, self.txn);
+                if let Some((reader, _)) = &self.sight {
+                    run.reader = reader.clone();
+                }
+                run.transition_tables = self.firing.and_then(|it| it.transition_tables.clone());
+                Context::new(executor, session_state, &run, self.txn)
+                    .run_up_to(source.wanted, root, &mut sink)
+                    .await?
+            }
+        };
+        Ok(Outcome {
+            description: plan.description.clone(),
+            rows: sink.rows,
+            tag,
+        })
+    }
+
+    fn run_session_statement(
+        &self,
+        statement: &SessionStatement,
+        planned: &Planned,
+    ) -> Result<Outcome, Failure> {
+        let (mut description, mut rows) = (planned.plan.description.clone(), Rows::default());
+        let services = Services {
+            executor: self.executor,
+            session_state: self.session_state,
+            catalog: &planned.plan.plan_context.catalog,
+            definer: None,
+            reader: None,
+        };
+        let set = |name: &str, text: Option<String>, scope| {
+            services
+                .set_variable(&[name.into(), text.into(), (scope == SetScope::Local).into()])
+                .map(drop)
+        };
+        match statement {
+            SessionStatement::Set {
+                name,
+                values,
+                scope,
+            } => set(
+                name,
+                values.as_ref().map(|it| variables::join(name, it)),
+                *scope,
+            )?,
+            SessionStatement::Reset(name) => set(name, None, SetScope::Session)?,
+            SessionStatement::Show(name) => {
+                rows = Rows::just(vec![self.session_state.variables.show(name)?.into()]);
+                Rc::make_mut(&mut description).columns = Some(vec![ResultColumn::new(
+                    variables::spelling(name)?,
+                    Type::Text,
+                )]);
+            }
+            SessionStatement::SetTransaction(modes)
+                if let [parser::ast::TransactionMode::Isolation(level)] = modes[..] =>
+            {
+                set(
+                    variables::ISOLATION.name,
+                    Some(level.name().to_owned()),
+                    SetScope::Session,
+                )?;
+            }
+            _ => {
+                return Err(SqlError::unsupported(
+                    "this command about the session or its transaction, in a routine,",
+                )
+                .into());
+            }
+        }
+        Ok(Outcome {
+            description,
+            rows,
+            tag: CommandTag::Plain("SET"),
+        })
+    }
+}
+
+fn parameters(planned: &Planned, source: Source<'_>) -> Parameters {
+    (planned.variables.iter())
+        .map(|(slot, _)| Value::clone(&source.variables[*slot].value))
+        .collect()
+}
+
+impl Context<'_> {
+    async fn run_up_to(
+        &self,
+        wanted: usize,
+        root: &Root,
+        sink: &mut Collector<'_>,
+    ) -> Result<CommandTag, Failure> {
+        let (Root::Query(query), ..usize::MAX) = (root, wanted) else {
+            return self.run_to_end(root, sink).await;
+        };
+        let (mut stream, mut count) = (Stream::open(query, &self.run.parameters), 0);
+        let reading = async {
+            while count < wanted
+                && let Some(rows) = stream.take(self, wanted - count).await?
+            {
+                count += rows.len();
+                sink.rows(rows).await?;
+            }
+            Ok(())
+        };
+        self.check_reads_after_locks(reading.await).await?;
+        drop(stream);
+        self.finish().await?;
+        self.run.send_notices(sink);
+        Ok(CommandTag::Select(count as u64))
+    }
+}

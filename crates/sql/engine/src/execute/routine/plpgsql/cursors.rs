@@ -1,0 +1,129 @@
+//! OPEN, FETCH, MOVE and CLOSE. A cursor's variable holds its name.
+
+use parser::ast::plpgsql::{Direction, Opening, Slot, Sql, Target};
+use types::{SqlError, SqlState, Type};
+
+use super::{Interpreter, null_not_allowed};
+use crate::execute::routine::calls::Cursor;
+use crate::execute::routine::convert::fields;
+use crate::execute::routine::nested::Outcome;
+use crate::{Failure, ResultColumn};
+
+pub(super) fn columns_of(outcome: &Outcome) -> Result<&[ResultColumn], SqlError> {
+    outcome.columns().ok_or_else(|| {
+        SqlError::new(
+            SqlState::INVALID_CURSOR_DEFINITION,
+            "cannot open a query that returns no rows as cursor",
+        )
+    })
+}
+
+impl Interpreter<'_, '_> {
+    pub(super) async fn read_bound_cursor(
+        &mut self,
+        cursor: Slot,
+        arguments: &[Sql],
+    ) -> Result<Outcome, Failure> {
+        let (parameters, query) = self.program.variables[cursor]
+            .cursor
+            .as_ref()
+            .expect("it is bound");
+        for (slot, argument) in parameters.iter().zip(arguments) {
+            let value = self.evaluate(argument).await?;
+            self.declare(*slot).await?;
+            self.store(*slot, value).await?;
+        }
+        self.run_sql(query, usize::MAX).await
+    }
+
+    fn cursor_name(&self, cursor: Slot) -> Result<&str, Failure> {
+        let name = self.variables[cursor].value.as_text();
+        name.ok_or_else(|| {
+            null_not_allowed(format!(
+                "cursor variable \"{}\" is null",
+                self.program.variables[cursor].name
+            ))
+        })
+    }
+
+    pub(super) async fn open(&mut self, cursor: Slot, opening: &Opening) -> Result<(), Failure> {
+        let session_state = self.nest.session_state;
+        let outcome = match opening {
+            Opening::Bound(arguments) => self.read_bound_cursor(cursor, arguments).await?,
+            Opening::For(command) => self.query(command, usize::MAX).await?,
+        };
+        columns_of(&outcome)?;
+        if self.variables[cursor].value.is_null() {
+            self.store(
+                cursor,
+                (session_state.calls.name_a_cursor().into(), Type::Text),
+            )
+            .await?;
+        }
+        let opened_after = session_state.watches.borrow().last_savepoint;
+        Ok(session_state.calls.open_cursor(
+            self.cursor_name(cursor)?,
+            Cursor {
+                outcome,
+                position: 0,
+                opened_after,
+            },
+        )?)
+    }
+
+    async fn distance(&mut self, count: Option<&Sql>) -> Result<i64, Failure> {
+        let Some(count) = count else {
+            return Ok(i64::MAX / 2);
+        };
+        let count = self.evaluate_as(count, Type::Integer).await?.as_integer();
+        count.ok_or_else(|| null_not_allowed("relative or absolute cursor position is null"))
+    }
+
+    pub(super) async fn fetch(
+        &mut self,
+        cursor: Slot,
+        direction: &Direction,
+        targets: &[Target],
+    ) -> Result<(), Failure> {
+        let distance = match direction {
+            Direction::Absolute(count) | Direction::Relative(count) => {
+                self.distance(Some(count)).await?
+            }
+            Direction::Forward(count) => self.distance(count.as_ref()).await?,
+            Direction::Backward(count) => -self.distance(count.as_ref()).await?,
+        };
+        let (fields, row, count) =
+            self.nest
+                .session_state
+                .calls
+                .with_cursor(self.cursor_name(cursor)?, |it| {
+                    let (rows, from) = (it.outcome.rows.as_slice(), it.position as i64);
+                    let end = rows.len() as i64 + 1;
+                    let origin = match direction {
+                        Direction::Absolute(_) if distance < 0 => end,
+                        Direction::Absolute(_) => 0,
+                        _ => from,
+                    };
+                    it.position = (origin + distance).clamp(0, end) as usize;
+                    let row = rows.get(it.position.wrapping_sub(1)).cloned();
+                    let count = match direction {
+                        Direction::Forward(_) | Direction::Backward(_) if distance != 0 => from
+                            .abs_diff(it.position as i64)
+                            .saturating_sub(row.is_none().into()),
+                        _ => row.is_some().into(),
+                    };
+                    (fields(it.outcome.columns().unwrap_or_default()), row, count)
+                })?;
+        self.row_count = count;
+        self.set_found(count > 0);
+        self.assign_row(targets, &fields, row).await
+    }
+
+    pub(super) fn close(&self, cursor: Slot) -> Result<(), Failure> {
+        Ok(self
+            .nest
+            .session_state
+            .calls
+            .close_cursor(self.cursor_name(cursor)?)?)
+    }
+}

@@ -1,0 +1,193 @@
+//! LOOP, WHILE, FOR and FOREACH. A query's rows are all read before its loop begins.
+
+use std::ops::ControlFlow::{self, Break, Continue};
+
+use parser::ast::plpgsql::{Loop, Over, Range, Sql, Target};
+use types::{Array, SqlError, SqlState, Type, Value};
+
+use super::{Flow, Interpreter, null_not_allowed};
+use crate::Failure;
+use crate::execute::routine::convert::{Typed, fields, mismatch};
+use crate::execute::routine::nested::Outcome;
+
+/// How a FOR has ended, and whether it ran its body at all.
+type Ending<'p> = Result<(Flow<'p>, bool), Failure>;
+
+impl<'i> Interpreter<'i, '_> {
+    pub(super) async fn repeat(&mut self, it: &'i Loop) -> Result<Flow<'i>, Failure> {
+        let (flow, has_run) = match &it.over {
+            Over::Nothing | Over::While(_) => loop {
+                if let Over::While(condition) = &it.over
+                    && !self.holds(condition).await?
+                {
+                    return Ok(Flow::Next);
+                }
+                if let Break(flow) = self.round(it).await? {
+                    return Ok(flow);
+                }
+            },
+            Over::Range(range) => self.over_range(it, range).await?,
+            Over::Rows(targets, command) => {
+                let outcome = self.query(command, usize::MAX).await?;
+                self.over_rows(it, targets, outcome).await?
+            }
+            Over::Cursor {
+                row,
+                cursor,
+                arguments,
+            } => {
+                let outcome = self.read_bound_cursor(*cursor, arguments).await?;
+                self.give(*row, Value::Null, Type::Record);
+                self.over_rows(
+                    it,
+                    &[Target {
+                        slot: *row,
+                        path: Vec::new(),
+                    }],
+                    outcome,
+                )
+                .await?
+            }
+            Over::Elements(targets, slice, array) => {
+                self.over_elements(it, targets, *slice, array).await?
+            }
+        };
+        self.set_found(has_run);
+        Ok(flow)
+    }
+
+    async fn round(&mut self, it: &'i Loop) -> Result<ControlFlow<Flow<'i>>, Failure> {
+        let is_own = |label: Option<&str>| label.is_none() || label == it.label.as_deref();
+        Ok(match self.steps(&it.body).await? {
+            Flow::Next => Continue(()),
+            Flow::Continue(label) if is_own(label) => Continue(()),
+            Flow::Exit(label) if is_own(label) => Break(Flow::Next),
+            flow => Break(flow),
+        })
+    }
+
+    async fn bound(&mut self, expression: &Sql, name: &str) -> Result<i64, Failure> {
+        let value = self
+            .evaluate_as(expression, Type::Integer)
+            .await?
+            .as_integer();
+        value.ok_or_else(|| null_not_allowed(format!("{name} of FOR loop cannot be null")))
+    }
+
+    async fn over_range(&mut self, it: &'i Loop, range: &Range) -> Ending<'i> {
+        let (from, to) = (
+            self.bound(&range.from, "lower bound").await?,
+            self.bound(&range.to, "upper bound").await?,
+        );
+        let by = match &range.by {
+            Some(by) => self.bound(by, "BY value").await?,
+            None => 1,
+        };
+        if by <= 0 {
+            return Err(SqlError::invalid_parameter(
+                "BY value of FOR loop must be greater than zero",
+            )
+            .into());
+        }
+        let sign = if range.is_reversed { -1 } else { 1 };
+        for distance in (0..=(to - from) * sign).step_by(by as usize) {
+            self.give(
+                range.counter,
+                (from + distance * sign).into(),
+                Type::Integer,
+            );
+            if let Break(flow) = self.round(it).await? {
+                return Ok((flow, true));
+            }
+        }
+        Ok((Flow::Next, (to - from) * sign >= 0))
+    }
+
+    async fn over_rows(
+        &mut self,
+        it: &'i Loop,
+        targets: &[Target],
+        outcome: Outcome,
+    ) -> Ending<'i> {
+        let (fields, has_rows) = (
+            fields(super::cursors::columns_of(&outcome)?),
+            !outcome.rows.as_slice().is_empty(),
+        );
+        if !has_rows {
+            self.assign_row(targets, &fields, None).await?;
+        }
+        for row in outcome.rows {
+            self.assign_row(targets, &fields, Some(row)).await?;
+            if let Break(flow) = self.round(it).await? {
+                return Ok((flow, true));
+            }
+        }
+        Ok((Flow::Next, has_rows))
+    }
+
+    async fn over_elements(
+        &mut self,
+        it: &'i Loop,
+        targets: &[Target],
+        slice: usize,
+        array: &Sql,
+    ) -> Ending<'i> {
+        let elements = match self.evaluate(array).await? {
+            (Value::Array(array), ty) => slices(&array, ty, slice)?,
+            (Value::Null, _) => {
+                return Err(null_not_allowed("FOREACH expression must not be null"));
+            }
+            (_, ty) => {
+                return Err(mismatch(format!(
+                    "FOREACH expression must yield an array, not type {ty}"
+                ))
+                .into());
+            }
+        };
+        let has_elements = !elements.is_empty();
+        for element in elements {
+            match (targets, &element.0) {
+                ([only], _) => self.assign(only, element).await?,
+                (_, Value::Record(it)) => {
+                    self.assign_row(targets, it.fields(), Some(it.values().to_vec()))
+                        .await?
+                }
+                (_, Value::Null) => self.assign_row(targets, &Default::default(), None).await?,
+                _ => {
+                    return Err(
+                        mismatch("cannot assign non-composite value to a row variable").into(),
+                    );
+                }
+            }
+            if let Break(flow) = self.round(it).await? {
+                return Ok((flow, true));
+            }
+        }
+        Ok((Flow::Next, has_elements))
+    }
+}
+
+/// The parts of `array` that have its last so many dimensions.
+fn slices(array: &Array, ty: Type, dimensions: usize) -> Result<Vec<Typed>, SqlError> {
+    let (all, element) = (array.dimensions(), ty.element().unwrap_or(ty));
+    if dimensions == 0 {
+        return Ok(array
+            .elements()
+            .iter()
+            .map(|it| (it.clone(), element))
+            .collect());
+    }
+    let Some(outer) = all.len().checked_sub(dimensions) else {
+        let message = format!(
+            "slice dimension ({dimensions}) is out of the valid range 0..{}",
+            all.len()
+        );
+        return Err(SqlError::new(SqlState::ARRAY_SUBSCRIPT_ERROR, message));
+    };
+    let parts = array
+        .elements()
+        .chunks(all[outer..].iter().map(|it| it.length).product());
+    parts
+        .map(|it| Ok((Array::new(ty, &all[outer..], it.to_vec())?.into(), ty)))
+        .collect()
+}

@@ -1,0 +1,192 @@
+//! Interprets PL/pgSQL, by walking its tree. Each expression is a query, which [`Nest::run`] plans once.
+
+mod blocks;
+mod cursors;
+mod loops;
+mod messages;
+mod queries;
+mod results;
+mod variables;
+
+use binder::ValueType;
+use futures_lite::FutureExt as _;
+use parser::ast::plpgsql::{Action, Choice, Jump, Program, Slot, Step};
+use types::{SqlError, SqlState};
+
+use super::cache::Site;
+use super::{Invocation, Nest, Rows, Running, Variable, in_context};
+use crate::Failure;
+
+const EFFORT_FOR_A_STEP: usize = 512;
+
+/// One run of a body.
+struct Interpreter<'i, 'n> {
+    nest: &'i mut Nest<'n>,
+    program: &'i Program,
+    sites: &'i [Site],
+    /// `None` for a DO.
+    invocation: Option<&'i Invocation>,
+    /// By slot. A `record` has here the type of what it holds.
+    variables: Vec<Variable>,
+    declared: Vec<ValueType>,
+    /// That of `FOUND`.
+    found: Slot,
+    row_count: u64,
+    results: Rows,
+    /// The errors whose handlers are running, the innermost last.
+    handling: Vec<Failure>,
+    /// Whether the error that is on its way out says already where in this body it arose.
+    is_error_placed: bool,
+}
+
+/// Where to go after a statement.
+enum Flow<'p> {
+    Next,
+    Exit(Option<&'p str>),
+    Continue(Option<&'p str>),
+    Return,
+}
+
+pub(super) async fn run(
+    nest: &mut Nest<'_>,
+    program: &Program,
+    sites: &[Site],
+    invocation: Option<Invocation>,
+) -> Result<Rows, Failure> {
+    let mut interpreter = Interpreter {
+        nest,
+        program,
+        sites,
+        invocation: invocation.as_ref(),
+        variables: Vec::with_capacity(program.variables.len()),
+        declared: Vec::new(),
+        found: invocation.as_ref().map_or(0, |it| it.types.len()),
+        row_count: 0,
+        results: Rows::default(),
+        handling: Vec::new(),
+        is_error_placed: false,
+    };
+    interpreter.take_arguments()?;
+    let flow = interpreter.block(&program.body).await?;
+    if !matches!(flow, Flow::Return) {
+        let outcome = interpreter.leave(None).await;
+        outcome.map_err(|it| in_context(it, interpreter.name()))?;
+    }
+    Ok(interpreter.results)
+}
+
+impl<'i> Interpreter<'i, '_> {
+    fn name(&self) -> String {
+        let Some(invocation) = self.invocation else {
+            return "PL/pgSQL function inline_code_block".to_owned();
+        };
+        let names = self.nest.session_state.names_in(invocation.catalog.clone());
+        format!(
+            "PL/pgSQL function {}",
+            pg_catalog::Mirror::new(names).routine_name(&invocation.routine)
+        )
+    }
+
+    fn place_error(&mut self, failure: Failure, line: usize, doing: &str) -> Failure {
+        match std::mem::replace(&mut self.is_error_placed, true) {
+            true => failure,
+            false => in_context(failure, format!("{} line {line} {doing}", self.name())),
+        }
+    }
+
+    fn steps(&mut self, steps: &'i [Step]) -> Running<'_, Flow<'i>> {
+        async move {
+            // Even an empty loop can be cancelled.
+            base::effort::progress(EFFORT_FOR_A_STEP * (1 + steps.len()));
+            for step in steps {
+                match self.step(step).await {
+                    Ok(Flow::Next) => {}
+                    Ok(flow) => return Ok(flow),
+                    Err(failure) => {
+                        return Err(self.place_error(
+                            failure,
+                            step.line,
+                            &format!("at {}", step.action.name()),
+                        ));
+                    }
+                }
+            }
+            Ok(Flow::Next)
+        }
+        .boxed_local()
+    }
+
+    async fn step(&mut self, step: &'i Step) -> Result<Flow<'i>, Failure> {
+        match &step.action {
+            Action::Block(block) => return Box::pin(self.block(block)).await,
+            Action::Choose(choice) => return self.choose(choice).await,
+            Action::Loop(it) => return Box::pin(self.repeat(it)).await,
+            Action::Exit(jump) => return self.jump(jump, Flow::Exit).await,
+            Action::Continue(jump) => return self.jump(jump, Flow::Continue).await,
+            Action::Return(value) => {
+                return self.leave(value.as_ref()).await.map(|()| Flow::Return);
+            }
+            Action::Assign(target, value) => {
+                let value = self.evaluate(value).await?;
+                self.assign(target, value).await?;
+            }
+            Action::Perform(query) => self.perform(query).await?,
+            Action::Run(command, into) => self.run_command(command, into.as_ref()).await?,
+            Action::ReturnNext(value) => Box::pin(self.add_result(value.as_ref())).await?,
+            Action::ReturnQuery(command) => Box::pin(self.return_query(command)).await?,
+            Action::Raise(raise) => Box::pin(self.raise(raise, step.line)).await?,
+            Action::Reraise => return Err(self.reraise()),
+            Action::Assert(condition, message) => {
+                Box::pin(self.assert(condition, message.as_ref())).await?
+            }
+            Action::Diagnose { is_stacked, items } => {
+                Box::pin(self.diagnose(*is_stacked, items, step)).await?
+            }
+            Action::Open(cursor, opening) => Box::pin(self.open(*cursor, opening)).await?,
+            Action::Fetch(cursor, direction, targets) => {
+                Box::pin(self.fetch(*cursor, direction, targets)).await?
+            }
+            Action::Close(cursor) => self.close(*cursor)?,
+            Action::End { commits, chains } => {
+                Box::pin(self.nest.end_transaction((*commits, *chains))).await?
+            }
+        }
+        Ok(Flow::Next)
+    }
+
+    async fn choose(&mut self, choice: &'i Choice) -> Result<Flow<'i>, Failure> {
+        if let Some((slot, subject)) = &choice.subject {
+            let (value, ty) = self.evaluate(subject).await?;
+            self.give(*slot, value, ty);
+        }
+        for (condition, steps) in &choice.arms {
+            if self.holds(condition).await? {
+                return self.steps(steps).await;
+            }
+        }
+        match &choice.otherwise {
+            Some(steps) => self.steps(steps).await,
+            None if choice.is_case => {
+                Err(SqlError::new(SqlState::CASE_NOT_FOUND, "case not found")
+                    .with_hint("CASE statement is missing ELSE part.")
+                    .into())
+            }
+            None => Ok(Flow::Next),
+        }
+    }
+
+    async fn jump(
+        &mut self,
+        jump: &'i Jump,
+        flow: fn(Option<&'i str>) -> Flow<'i>,
+    ) -> Result<Flow<'i>, Failure> {
+        match &jump.condition {
+            Some(condition) if !self.holds(condition).await? => Ok(Flow::Next),
+            _ => Ok(flow(jump.label.as_deref())),
+        }
+    }
+}
+
+fn null_not_allowed(message: impl Into<String>) -> Failure {
+    SqlError::new(SqlState::NULL_VALUE_NOT_ALLOWED, message).into()
+}

@@ -1,0 +1,261 @@
+//! Expressions, statements of SQL, and EXECUTE.
+
+use binder::{Environment, VariableName};
+use catalog::Namespace;
+use parser::ast::Statement;
+use parser::ast::plpgsql::{Command, Into, Name, Sql};
+use types::{SqlError, SqlState, Type, Value};
+
+use super::{Interpreter, null_not_allowed};
+use crate::execute::routine::cache::{Code, Compiled};
+use crate::execute::routine::convert::{Typed, fields};
+use crate::execute::routine::nested::{Outcome, Source, numbered};
+use crate::execute::routine::{Variable, in_context};
+use crate::{CommandTag, Failure};
+
+fn syntax_error(message: impl std::convert::Into<String>) -> Failure {
+    SqlError::new(SqlState::SYNTAX_ERROR, message).into()
+}
+
+impl Interpreter<'_, '_> {
+    pub(super) async fn run_sql(&mut self, sql: &Sql, wanted: usize) -> Result<Outcome, Failure> {
+        let (program, variables, firing, count) =
+            (self.program, &self.variables, self.nest.firing, self.found);
+        let bind = |other: Option<&Statement>, names: &Namespace| {
+            let visible = Name::chain(&program.names, sql.scope).map(|it| VariableName {
+                label: it.label.clone(),
+                name: it.name.clone(),
+                slot: it.slot,
+            });
+            let environment = Environment {
+                names: visible.collect(),
+                numbered: count,
+                precedence: program.precedence,
+                transition_tables: firing
+                    .map(|it| (it.table.oid, it.definition().transition_tables.clone())),
+                ..numbered(variables)
+            };
+            binder::bind_in(other.unwrap_or(&sql.statement), names, environment)
+        };
+        let source = Source {
+            statement: Some(&sql.statement),
+            site: &self.sites[sql.site],
+            variables,
+            bind: &bind,
+            wanted,
+        };
+        self.nest
+            .run(source)
+            .await
+            .map_err(|failure| match sql.is_expression {
+                true => failure,
+                false => in_context(failure, format!("SQL statement \"{}\"", sql.text)),
+            })
+    }
+
+    pub(super) async fn evaluate(&mut self, expression: &Sql) -> Result<Typed, Failure> {
+        let outcome = self.run_sql(expression, 2).await?;
+        match (
+            outcome.columns().unwrap_or_default(),
+            outcome.rows.as_slice(),
+        ) {
+            ([_], [_, _, ..]) => Err(SqlError::new(
+                SqlState::CARDINALITY_VIOLATION,
+                "query returned more than one row",
+            )
+            .into()),
+            ([only], _) => {
+                let ty = only.ty;
+                Ok((outcome.rows.into_value(), ty))
+            }
+            (all, _) => Err(syntax_error(format!(
+                "query returned {} columns",
+                all.len()
+            ))),
+        }
+    }
+
+    pub(super) async fn evaluate_as(
+        &mut self,
+        expression: &Sql,
+        ty: Type,
+    ) -> Result<Value, Failure> {
+        let value = self.evaluate(expression).await?;
+        self.nest.convert(value, &ty.into()).await
+    }
+
+    pub(super) async fn holds(&mut self, condition: &Sql) -> Result<bool, Failure> {
+        Ok(self.evaluate_as(condition, Type::Boolean).await? == Value::Boolean(true))
+    }
+
+    /// As a client would be shown it, unless it is null.
+    pub(super) async fn show(&mut self, expression: &Sql) -> Result<Option<String>, Failure> {
+        let (value, _) = self.evaluate(expression).await?;
+        Ok((!value.is_null()).then(|| {
+            value
+                .styled(&self.nest.session_state.variables.style())
+                .to_string()
+        }))
+    }
+
+    pub(super) async fn query(
+        &mut self,
+        command: &Command,
+        wanted: usize,
+    ) -> Result<Outcome, Failure> {
+        match command {
+            Command::Static(sql) => self.run_sql(sql, wanted).await,
+            Command::Dynamic(text, arguments) => Box::pin(self.execute(text, arguments)).await,
+        }
+    }
+
+    /// Runs each statement of the text to its end, and returns the outcome of the last.
+    async fn execute(&mut self, text: &Sql, arguments: &[Sql]) -> Result<Outcome, Failure> {
+        let text = self
+            .show(text)
+            .await?
+            .ok_or_else(|| null_not_allowed("query string argument of EXECUTE is null"))?;
+        let (mut variables, mut last) = (Vec::new(), Outcome::nothing());
+        for argument in arguments {
+            let (value, ty) = self.evaluate(argument).await?;
+            variables.push(Variable::new(value, ty));
+        }
+        let compiled = Compiled::new(&text, &self.nest.executor.memory, |it| {
+            parser::parse_stored(it).map(Code::Sql)
+        })?;
+        let Code::Sql(statements) = &compiled.code else {
+            unreachable!("it was parsed as that")
+        };
+        let transition_tables = self
+            .nest
+            .firing
+            .map(|it| (it.table.oid, it.definition().transition_tables.clone()));
+        for (statement, site) in statements.iter().zip(&compiled.sites) {
+            let bind = |other: Option<&Statement>, names: &Namespace| {
+                binder::bind_in(
+                    other.unwrap_or(statement),
+                    names,
+                    Environment {
+                        transition_tables: transition_tables.clone(),
+                        ..numbered(&variables)
+                    },
+                )
+            };
+            let may_commit = std::mem::take(&mut self.nest.may_commit);
+            let mut outcome = self
+                .nest
+                .run(Source {
+                    statement: Some(statement),
+                    site,
+                    variables: &variables,
+                    bind: &bind,
+                    wanted: usize::MAX,
+                })
+                .await;
+            if let (Statement::Call(_), Ok(call)) = (statement, &mut outcome) {
+                match self
+                    .nest
+                    .inner()
+                    .call_procedure(std::mem::take(&mut call.rows))
+                    .await
+                {
+                    Ok(outputs) => {
+                        call.rows = super::Rows::just(outputs.into_iter().map(|it| it.1).collect())
+                    }
+                    Err(failure) => outcome = Err(failure),
+                }
+            }
+            self.nest.may_commit = may_commit;
+            last = outcome.map_err(|it| in_context(it, format!("SQL statement \"{text}\"")))?;
+        }
+        Ok(last)
+    }
+
+    pub(super) async fn perform(&mut self, query: &Sql) -> Result<(), Failure> {
+        self.row_count = self.run_sql(query, usize::MAX).await?.count().unwrap_or(0);
+        self.set_found(self.row_count > 0);
+        Ok(())
+    }
+
+    pub(super) async fn run_command(
+        &mut self,
+        command: &Command,
+        into: Option<&Into>,
+    ) -> Result<(), Failure> {
+        let outcome = self
+            .query(
+                command,
+                into.map_or(usize::MAX, |it| 1 + usize::from(it.is_strict)),
+            )
+            .await?;
+        let is_static = match command {
+            Command::Static(sql) if matches!(*sql.statement, Statement::Call(_)) => {
+                return Box::pin(self.call(sql, outcome)).await;
+            }
+            command => matches!(command, Command::Static(_)),
+        };
+        self.row_count = outcome.count().unwrap_or(0);
+        if is_static && outcome.count().is_some() {
+            self.set_found(self.row_count > 0);
+        }
+        let (into, columns) = match (into, outcome.columns()) {
+            (Some(into), Some(columns)) => (into, fields(columns)),
+            (Some(_), None) => {
+                return Err(syntax_error(
+                    "INTO used with a command that cannot return data",
+                ));
+            }
+            (None, Some(_)) if is_static => {
+                let error = SqlError::new(
+                    SqlState::SYNTAX_ERROR,
+                    "query has no destination for result data",
+                );
+                return Err(error
+                    .with_hint(
+                        "If you want to discard the results of a SELECT, use PERFORM instead.",
+                    )
+                    .into());
+            }
+            (None, _) => return Ok(()),
+        };
+        let is_write =
+            is_static && !matches!(outcome.tag, CommandTag::Select(_) | CommandTag::Plain(_));
+        match outcome.rows.as_slice() {
+            [] if into.is_strict => {
+                Err(SqlError::new(SqlState::NO_DATA_FOUND, "query returned no rows").into())
+            }
+            [_, _, ..] if into.is_strict || is_write => Err(SqlError::new(
+                SqlState::TOO_MANY_ROWS,
+                "query returned more than one row",
+            )
+            .with_hint("Make sure the query returns a single row, or use LIMIT 1.")
+            .into()),
+            _ => {
+                self.assign_row(&into.targets, &columns, outcome.rows.into_iter().next())
+                    .await
+            }
+        }
+    }
+
+    /// Calls a procedure whose arguments have been evaluated, and stores its outputs.
+    async fn call(&mut self, sql: &Sql, call: Outcome) -> Result<(), Failure> {
+        let columns = fields(call.columns().unwrap_or_default());
+        let outputs = self.nest.inner().call_procedure(call.rows).await;
+        for ((slot, value), column) in outputs
+            .map_err(|it| in_context(it, format!("SQL statement \"{}\"", sql.text)))?
+            .into_iter()
+            .zip(&*columns)
+        {
+            let unwritable = || {
+                syntax_error(format!(
+                    "procedure parameter \"{}\" is an output parameter but corresponding argument is not writable",
+                    column.name
+                ))
+            };
+            let slot = slot.filter(|it| !self.program.variables[*it].is_constant);
+            self.store(slot.ok_or_else(unwritable)?, (value, column.ty))
+                .await?;
+        }
+        Ok(())
+    }
+}

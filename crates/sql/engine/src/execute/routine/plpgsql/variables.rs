@@ -1,0 +1,243 @@
+//! Declaring variables, and assigning to them or to their parts.
+
+use std::sync::Arc;
+
+use binder::ValueType;
+use catalog::RoutineType;
+use parser::ast::plpgsql::{DeclaredType, Part, Slot, Target};
+use types::{Expr, Field, Operation, Record, SqlError, Type, Value};
+
+use super::{Interpreter, null_not_allowed};
+use crate::Failure;
+use crate::execute::Row;
+use crate::execute::routine::Variable;
+use crate::execute::routine::convert::{Typed, mismatch};
+
+impl Interpreter<'_, '_> {
+    pub(super) fn take_arguments(&mut self) -> Result<(), Failure> {
+        if let Some(invocation) = self.invocation {
+            let mut arguments = invocation.arguments.iter().cloned();
+            for (parameter, ty) in invocation.routine.parameters.iter().zip(&invocation.types) {
+                let value = parameter
+                    .mode
+                    .is_input()
+                    .then(|| arguments.next())
+                    .flatten();
+                self.variables.push(Variable::new(value.into(), ty.clone()));
+            }
+        }
+        self.variables
+            .push(Variable::new(false.into(), Type::Boolean));
+        if let Some((firing, invocation)) = self.nest.firing.zip(self.invocation) {
+            self.variables.extend(
+                firing
+                    .variables(&invocation.catalog)?
+                    .map(|(value, ty)| Variable::new(value, ty)),
+            );
+        }
+        self.variables.resize(
+            self.program.variables.len(),
+            Variable::new(Value::Null, Type::Record),
+        );
+        self.declared = self
+            .variables
+            .iter()
+            .map(|it| ValueType::new(it.ty.ty, it.ty.modifier))
+            .collect();
+        Ok(())
+    }
+
+    /// Gives a variable both its value and its type.
+    pub(super) fn give(&mut self, slot: Slot, value: Value, ty: impl Into<ValueType>) {
+        self.declared[slot] = ty.into();
+        self.variables[slot] = Variable::new(value, self.declared[slot].clone());
+    }
+
+    pub(super) fn set_found(&mut self, found: bool) {
+        self.variables[self.found].value = found.into();
+    }
+
+    /// Gives a variable its type, and its default or else null.
+    pub(super) async fn declare(&mut self, slot: Slot) -> Result<(), Failure> {
+        let variable = &self.program.variables[slot];
+        let names = self.nest.session_state.names_in(self.nest.catalog().await?);
+        let ty = match &variable.ty {
+            DeclaredType::Named(written) => match binder::declared_type(&names, written)? {
+                RoutineType::Plain(ty, modifier) => ValueType::new(ty, modifier),
+                RoutineType::Cursor => Type::Text.into(),
+                _ => {
+                    return Err(SqlError::unsupported(format!(
+                        "the pseudo-type of variable \"{}\"",
+                        variable.name
+                    ))
+                    .into());
+                }
+            },
+            DeclaredType::RowOf(relation) => binder::row_type_of(&names, relation)?.into(),
+            DeclaredType::Like(other, None) => self.declared[*other].clone(),
+            DeclaredType::Like(other, Some(field)) => {
+                let (mut fields, place) = self
+                    .find_field(*other, &self.variables[*other].ty, field)
+                    .await?;
+                fields.swap_remove(place).1
+            }
+            DeclaredType::Given => unreachable!("no block declares one of these"),
+        };
+        self.give(slot, Value::Null, ty);
+        let value = match &variable.default {
+            Some(default) => self.evaluate(default).await?,
+            None => (Value::Null, self.declared[slot].ty),
+        };
+        self.store(slot, value).await
+    }
+
+    pub(super) async fn store(&mut self, slot: Slot, (value, from): Typed) -> Result<(), Failure> {
+        let value = self
+            .nest
+            .convert((value, from), &self.declared[slot])
+            .await?;
+        let variable = &self.program.variables[slot];
+        match &value {
+            Value::Null if variable.is_not_null => {
+                return Err(null_not_allowed(format!(
+                    "null value cannot be assigned to variable \"{}\" declared NOT NULL",
+                    variable.name
+                )));
+            }
+            Value::Record(_) if self.declared[slot].ty == Type::Record => {
+                self.variables[slot] = Variable::new(value, from)
+            }
+            _ => self.variables[slot].value = value,
+        }
+        Ok(())
+    }
+
+    pub(super) async fn assign(
+        &mut self,
+        Target { slot, path }: &Target,
+        value: Typed,
+    ) -> Result<(), Failure> {
+        if path.is_empty() {
+            return self.store(*slot, value).await;
+        }
+        let whole = self.variables[*slot].clone();
+        let ty = whole.ty.ty;
+        let changed = Box::pin(self.with_part(*slot, whole, path, value)).await?;
+        self.store(*slot, (changed, ty)).await
+    }
+
+    /// `whole`, with `value` at the end of `path`.
+    async fn with_part(
+        &mut self,
+        slot: Slot,
+        whole: Variable,
+        path: &[Part],
+        value: Typed,
+    ) -> Result<Value, Failure> {
+        match path {
+            [] => self.nest.convert(value, &whole.ty).await,
+            [Part::Field(name), rest @ ..] => {
+                let (fields, place) = self.find_field(slot, &whole.ty, name).await?;
+                let mut values = match &whole.value {
+                    Value::Record(record) => record.values().to_vec(),
+                    _ => Row::new(),
+                };
+                values.resize(fields.len(), Value::Null);
+                let part = Variable::new(
+                    std::mem::replace(&mut values[place], Value::Null),
+                    fields[place].1.clone(),
+                );
+                values[place] = Box::pin(self.with_part(slot, part, rest, value)).await?;
+                let field = |(name, it): (_, ValueType)| Field { name, ty: it.ty };
+                Ok(Record::new(fields.into_iter().map(field).collect(), values)?.into())
+            }
+            [Part::Element(subscripts), rest @ ..] => {
+                let ValueType { ty, modifier, .. } = whole.ty;
+                if !matches!(ty, Type::Array(_) | Type::Jsonb) {
+                    return Err(mismatch(format!(
+                        "cannot subscript type {ty} because it does not support subscripting"
+                    ))
+                    .into());
+                }
+                let mut operands = vec![Expr::Constant(whole.value)];
+                for subscript in subscripts {
+                    let subscript = self.evaluate(subscript).await?;
+                    let wanted = if ty == Type::Jsonb && !subscript.1.is_integer() {
+                        Type::Text
+                    } else {
+                        Type::Integer
+                    };
+                    operands.push(Expr::Constant(
+                        self.nest.convert(subscript, &wanted.into()).await?,
+                    ));
+                }
+                let old = match rest.is_empty() || ty == Type::Jsonb {
+                    true => Value::Null,
+                    false => {
+                        Expr::Apply(Operation::Subscript, operands.clone()).evaluate_alone(&[])?
+                    }
+                };
+                // A domain's checks are made when the whole is stored.
+                let part = Variable::new(
+                    old,
+                    ValueType::new(ty.scalar(), modifier.filter(|it| it.as_domain().is_none())),
+                );
+                operands.insert(
+                    1,
+                    Expr::Constant(Box::pin(self.with_part(slot, part, rest, value)).await?),
+                );
+                Ok(Expr::Apply(Operation::Store(ty), operands).evaluate_alone(&[])?)
+            }
+        }
+    }
+
+    /// The fields of `ty`, which is that of a variable or of a part of it, and the place of the one with this name.
+    async fn find_field(
+        &self,
+        slot: Slot,
+        ty: &ValueType,
+        name: &str,
+    ) -> Result<(Vec<(String, ValueType)>, usize), Failure> {
+        let record = &self.program.variables[slot].name;
+        let fields = match (&ty.fields, ty.ty) {
+            (Some(fields), _) => fields
+                .iter()
+                .map(|it| (it.name.clone(), it.ty.into()))
+                .collect(),
+            (None, Type::Record) => return Err(ValueType::unassigned(record).into()),
+            (None, ty) => binder::fields_of(&*self.nest.catalog().await?, ty).unwrap_or_default(),
+        };
+        let place = fields.iter().position(|it| it.0 == name);
+        Ok((
+            fields,
+            place.ok_or_else(|| ValueType::lacks_field(record, name))?,
+        ))
+    }
+
+    /// Puts a row in one record, or its values in several targets. With no row they get nulls.
+    pub(super) async fn assign_row(
+        &mut self,
+        targets: &[Target],
+        fields: &Arc<[Field]>,
+        row: Option<Row>,
+    ) -> Result<(), Failure> {
+        let row = row.unwrap_or_else(|| vec![Value::Null; fields.len()]);
+        if let [Target { slot, path }] = targets
+            && path.is_empty()
+            && self.declared[*slot].is_row()
+        {
+            return self
+                .store(
+                    *slot,
+                    (Record::new(fields.clone(), row)?.into(), Type::Record),
+                )
+                .await;
+        }
+        let mut values = row.into_iter().zip(fields.iter().map(|it| it.ty));
+        for target in targets {
+            self.assign(target, values.next().unwrap_or((Value::Null, Type::Text)))
+                .await?;
+        }
+        Ok(())
+    }
+}

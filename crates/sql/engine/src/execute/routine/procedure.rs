@@ -1,0 +1,197 @@
+//! CALL and DO, and the COMMIT or ROLLBACK that either may have inside it.
+
+use catalog::Oid;
+use coordinator::{Isolation, Transaction};
+use futures_lite::FutureExt as _;
+use parser::ast::plpgsql::Heading;
+use parser::ast::{IsolationLevel, SetScope};
+use planner::Plan;
+use types::{SqlError, SqlState, Value};
+
+use super::cache::{Code, Compiled};
+use super::rows::Collector;
+use super::{Invocation, Nest, Rows, Running, plpgsql};
+use crate::effects::Effect;
+use crate::execute::{Context, Executor, Parameters, Row, Run};
+use crate::session::Undo;
+use crate::variables::{ISOLATION, Moment};
+use crate::{CommandTag, Failure, RowSink, SessionState};
+
+impl Executor {
+    fn nest<'a>(&'a self, session_state: &'a SessionState, txn: &'a mut Transaction) -> Nest<'a> {
+        Nest {
+            executor: self,
+            session_state,
+            txn,
+            caller: None,
+            sight: None,
+            firing: None,
+            may_commit: session_state.calls.is_at_top_and_alone(),
+        }
+    }
+
+    /// Runs a client's CALL.
+    pub(in crate::execute) async fn call(
+        &self,
+        plan: &Plan,
+        parameters: &Parameters,
+        session_state: &SessionState,
+        txn: &mut Transaction,
+        sink: &mut impl RowSink,
+    ) -> Result<CommandTag, Failure> {
+        let mut arguments = Collector {
+            executor: self,
+            session_state,
+            rows: Rows::default(),
+        };
+        let run = Run::new(&plan.plan_context, parameters, txn);
+        Context::new(self, session_state, &run, txn)
+            .run_to_end(&plan.root, &mut arguments)
+            .await?;
+        drop(run);
+        let outputs = self
+            .nest(session_state, txn)
+            .call_procedure(arguments.rows)
+            .await?;
+        if !outputs.is_empty() {
+            sink.restyle(session_state.variables.style());
+            sink.rows(vec![outputs.into_iter().map(|it| it.1).collect()])
+                .await?;
+        }
+        Ok(CommandTag::Plain("CALL"))
+    }
+
+    /// Runs a client's DO.
+    pub(in crate::execute) async fn run_block(
+        &self,
+        body: &str,
+        session_state: &SessionState,
+        txn: &mut Transaction,
+    ) -> Result<CommandTag, Failure> {
+        self.nest(session_state, txn).run_block(body).await
+    }
+}
+
+impl Nest<'_> {
+    /// For a CALL or a DO among its own statements.
+    pub(super) fn inner(&mut self) -> Nest<'_> {
+        Nest {
+            may_commit: self.may_commit,
+            ..self.executor.nest(self.session_state, self.txn)
+        }
+    }
+
+    pub(super) fn run_block<'f>(&'f mut self, body: &'f str) -> Running<'f, CommandTag> {
+        async move {
+            let _frame = self.session_state.calls.enter(None, None)?;
+            let parse =
+                |text: &str| parser::parse_plpgsql(text, &Heading::ANONYMOUS).map(Code::PlPgSql);
+            let compiled = Compiled::new(body, &self.executor.memory, parse)?;
+            let Code::PlPgSql(program) = &compiled.code else {
+                unreachable!("it was parsed as that")
+            };
+            plpgsql::run(self, program, &compiled.sites, None).await?;
+            Ok(CommandTag::Plain("DO"))
+        }
+        .boxed_local()
+    }
+
+    /// Takes the row that a CALL is bound to give. Returns each output, after the slot of its variable.
+    pub(super) async fn call_procedure(
+        &mut self,
+        call: Rows,
+    ) -> Result<Vec<(Option<usize>, Value)>, Failure> {
+        let (catalog, mut call) = (self.catalog().await?, call.into_iter().flatten());
+        let oid = Oid(call
+            .next()
+            .and_then(|it| it.as_integer())
+            .expect("a CALL names its procedure") as u32);
+        let outputs = catalog.routine(oid).map_or(0, |it| it.outputs().count());
+        let slots = Vec::from_iter(
+            call.by_ref()
+                .take(outputs)
+                .map(|it| it.as_integer().map(|it| it as usize)),
+        );
+        let values = match self
+            .invoke(Invocation::new(oid, call.collect(), &catalog)?)
+            .await?
+            .into_value()
+        {
+            Value::Record(record) => record.values().to_vec(),
+            _ => Row::from_iter(slots.iter().map(|_| Value::Null)),
+        };
+        Ok(slots.into_iter().zip(values).collect())
+    }
+
+    /// Ends the transaction, and puts a new one in its place.
+    pub(super) async fn end_transaction(
+        &mut self,
+        (commits, chains): (bool, bool),
+    ) -> Result<(), Failure> {
+        if !self.may_commit || self.txn.savepoints() > 0 {
+            let message = match self.may_commit {
+                true if commits => "cannot commit while a subtransaction is active",
+                true => "cannot roll back while a subtransaction is active",
+                false => "invalid transaction termination",
+            };
+            return Err(SqlError::new(SqlState::INVALID_TRANSACTION_TERMINATION, message).into());
+        }
+        let (executor, session_state) = (self.executor, self.session_state);
+        if commits && session_state.deferred.borrow().has_checks() {
+            executor.check_deferred(session_state, self.txn).await?;
+        }
+        // The session must have some transaction, whatever becomes of this one.
+        let ended = std::mem::replace(self.txn, executor.coordinator.begin_beside_locks().await?);
+        if commits {
+            session_state.deferred.take();
+            session_state.shield.raise();
+            let outcome = executor.commit(session_state, ended).await;
+            session_state.shield.lower();
+            session_state.note_commit(outcome?);
+        } else {
+            ended.roll_back().await;
+            session_state.restore(Undo::Rollback);
+        }
+        session_state.effects.note(Effect::EndedTransaction);
+        self.begin_transaction(chains).await
+    }
+
+    /// No retry can go back past a commit. So unless the client has named a level, what follows runs
+    /// at READ COMMITTED, where each statement is retried by itself.
+    async fn begin_transaction(&mut self, chains: bool) -> Result<(), Failure> {
+        let (host, session_state, variables) = (
+            &self.executor.host,
+            self.session_state,
+            &self.session_state.variables,
+        );
+        if !chains {
+            variables.open_block();
+        }
+        let level = variables
+            .named_isolation()
+            .unwrap_or(IsolationLevel::ReadCommitted);
+        variables.set(
+            ISOLATION.name,
+            Some(level.name()),
+            SetScope::Local,
+            Moment::BeforeQuery,
+        )?;
+        session_state
+            .block_time
+            .set(types::time::Timestamp::from_unix(host.wall_clock()));
+        session_state.clearance.borrow_mut().start(host.now());
+        *self.txn = self.executor.coordinator.begin().await?;
+        self.txn.isolate(match level {
+            IsolationLevel::ReadUncommitted | IsolationLevel::ReadCommitted => {
+                Isolation::ReadCommitted
+            }
+            IsolationLevel::RepeatableRead => Isolation::RepeatableRead,
+            IsolationLevel::Serializable => Isolation::Serializable,
+        });
+        self.txn.join(&session_state.locks);
+        self.txn.forgo_retry();
+        self.txn
+            .act_for([variables.actor().session.0, variables.actor().current.0]);
+        Ok(())
+    }
+}

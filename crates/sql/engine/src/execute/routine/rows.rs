@@ -1,0 +1,112 @@
+//! The rows that a routine holds: those of its queries, and those that it is going to return.
+
+use types::{SqlError, SqlState, Value, row};
+
+use crate::execute::memory::Share;
+use crate::execute::{Executor, Row};
+use crate::{ResultColumn, RowSink, SessionState, Severity};
+
+#[derive(Default)]
+pub struct Rows {
+    all: Vec<Row>,
+    bytes: usize,
+    share: Share,
+}
+
+impl Rows {
+    pub(super) fn push(
+        &mut self,
+        row: Row,
+        executor: &Executor,
+        session_state: &SessionState,
+    ) -> Result<(), SqlError> {
+        self.bytes += row::held_bytes(&row);
+        self.all.push(row);
+        session_state
+            .calls
+            .hold(&mut self.share, self.bytes, executor)
+    }
+
+    /// One row is bounded by the limits on a value.
+    pub(super) fn just(row: Row) -> Self {
+        Self {
+            all: vec![row],
+            ..Self::default()
+        }
+    }
+
+    pub(super) fn as_slice(&self) -> &[Row] {
+        &self.all
+    }
+
+    pub(super) fn held_after(self, count: usize) -> crate::execute::Held {
+        crate::execute::Held::new(self.all.into_iter().skip(count).collect(), self.share)
+    }
+
+    /// The first value of the first row, or else null.
+    pub(super) fn into_value(self) -> Value {
+        self.into_iter().flatten().next().into()
+    }
+}
+
+pub struct IntoRows {
+    rest: std::vec::IntoIter<Row>,
+    _share: Share,
+}
+
+impl IntoIterator for Rows {
+    type Item = Row;
+    type IntoIter = IntoRows;
+
+    fn into_iter(self) -> IntoRows {
+        IntoRows {
+            rest: self.all.into_iter(),
+            _share: self.share,
+        }
+    }
+}
+
+impl Iterator for IntoRows {
+    type Item = Row;
+
+    fn next(&mut self) -> Option<Row> {
+        self.rest.next()
+    }
+}
+
+/// Takes the results of a statement in a routine.
+pub(super) struct Collector<'a> {
+    pub executor: &'a Executor,
+    pub session_state: &'a SessionState,
+    pub rows: Rows,
+}
+
+impl RowSink for Collector<'_> {
+    fn columns(&mut self, _: &[ResultColumn]) {}
+
+    async fn rows(&mut self, rows: Vec<Row>) -> Result<(), SqlError> {
+        (rows.into_iter())
+            .try_for_each(|row| self.rows.push(row, self.executor, self.session_state))
+    }
+
+    fn notice(&mut self, message: String) {
+        self.executor.tell(
+            Severity::Notice,
+            SqlError::new(SqlState::SUCCESSFUL_COMPLETION, message),
+            self.session_state,
+        );
+    }
+
+    fn warning(&mut self, warning: &SqlError) {
+        self.executor
+            .tell(Severity::Warning, warning.clone(), self.session_state);
+    }
+}
+
+impl Executor {
+    pub(super) fn tell(&self, severity: Severity, notice: SqlError, session_state: &SessionState) {
+        if severity >= session_state.variables.least_severity() {
+            session_state.notices.push(severity, notice, &self.memory);
+        }
+    }
+}

@@ -1,0 +1,239 @@
+//! Bodies in SQL, and aggregates.
+
+use binder::{Environment, ValueType};
+use catalog::{Body, Namespace, Routine, Support};
+use parser::ast::Statement;
+use types::{Function, Record, SqlError, SqlState, Type, Value};
+
+use super::cache::Site;
+use super::convert::{Typed, fields};
+use super::nested::{Outcome, Source, numbered};
+use super::{Invocation, Nest, Rows, Variable, in_context};
+use crate::Failure;
+
+/// A standard body looks for its names where it did when it was made.
+fn names_for(routine: &Routine, names: &Namespace) -> Namespace {
+    let Body::Standard { search_path, .. } = &routine.body else {
+        return names.clone();
+    };
+    let schemas = search_path
+        .iter()
+        .filter_map(|it| names.catalog.schema(*it));
+    Namespace {
+        path: std::rc::Rc::from_iter(schemas.map(|it| it.name.clone())).into(),
+        ..names.clone()
+    }
+}
+
+impl Nest<'_> {
+    pub(super) async fn run_sql_body(
+        &mut self,
+        statements: &[Statement],
+        sites: &[Site],
+        mut invocation: Invocation,
+    ) -> Result<Rows, Failure> {
+        let routine = invocation.routine.clone();
+        self.may_commit = false;
+        let types =
+            (routine.parameters.iter().zip(&invocation.types)).filter(|it| it.0.mode.is_input());
+        let variables = Vec::from_iter(
+            invocation
+                .arguments
+                .drain(..)
+                .zip(types)
+                .map(|(value, it)| Variable::new(value, it.1.clone())),
+        );
+        let (is_void, mut last) = (invocation.returns.ty == Type::Void, None);
+        for ((statement, site), number) in statements.iter().zip(sites).zip(1..) {
+            let bind = |other: Option<&Statement>, names: &Namespace| {
+                binder::bind_in(
+                    other.unwrap_or(statement),
+                    &names_for(&routine, names),
+                    Environment::of_inputs(&routine, numbered(&variables).types),
+                )
+            };
+            let wants_one = number == statements.len() && !routine.returns_set && !is_void;
+            let source = Source {
+                statement: Some(statement),
+                site,
+                variables: &variables,
+                bind: &bind,
+                wanted: if wants_one { 1 } else { usize::MAX },
+            };
+            let place = |it| {
+                in_context(
+                    it,
+                    format!("SQL function \"{}\" statement {number}", routine.name),
+                )
+            };
+            last = Some(self.run(source).await.map_err(place)?);
+        }
+        match last {
+            Some(last)
+                if !is_void || matches!(last.columns(), Some([only]) if only.ty == Type::Void) =>
+            {
+                self.results(last, &invocation).await
+            }
+            None if !is_void => Err(wrong_result(&invocation).into()),
+            _ => Ok(Rows::default()),
+        }
+    }
+
+    async fn results(&mut self, last: Outcome, invocation: &Invocation) -> Result<Rows, Failure> {
+        let (given, returns, mut results) = (
+            fields(last.columns().ok_or_else(|| wrong_result(invocation))?),
+            &invocation.returns,
+            Rows::default(),
+        );
+        let is_whole = |ty| {
+            !returns.is_row()
+                || ty == returns.ty
+                || ValueType::from(ty).is_row()
+                    && invocation
+                        .fields
+                        .as_ref()
+                        .is_none_or(|it| it.len() != 1 || it[0].1.ty != ty)
+        };
+        for mut row in last.rows {
+            let value = match (&given[..], &invocation.fields) {
+                ([only], _) if is_whole(only.ty) => {
+                    self.as_result((row.swap_remove(0), only.ty), invocation)
+                        .await?
+                }
+                (_, Some(wanted)) if wanted.len() == given.len() => {
+                    self.convert_row(&given, row, wanted).await?
+                }
+                (_, None) if returns.is_row() => Record::new(given.clone(), row)?.into(),
+                _ => return Err(wrong_result(invocation).into()),
+            };
+            results.push(vec![value], self.executor, self.session_state)?;
+        }
+        Ok(results)
+    }
+
+    /// Converts a value that a routine returns.
+    pub(super) async fn as_result(
+        &mut self,
+        value: Typed,
+        invocation: &Invocation,
+    ) -> Result<Value, Failure> {
+        match (&value.0, &invocation.fields) {
+            (Value::Record(record), Some(wanted)) if record.fields().len() != wanted.len() => {
+                Err(super::convert::mismatch(
+                    "returned record type does not match expected record type",
+                )
+                .into())
+            }
+            (Value::Record(record), Some(wanted)) if invocation.returns.ty == Type::Record => {
+                self.convert_row(record.fields(), record.values().to_vec(), wanted)
+                    .await
+            }
+            _ => self.convert(value, &invocation.returns).await,
+        }
+    }
+
+    /// Runs an aggregate over the array of its group's inputs.
+    pub(super) async fn fold(
+        &mut self,
+        sites: &[Site],
+        invocation: Invocation,
+    ) -> Result<Rows, Failure> {
+        let Body::Aggregate(aggregation) = &invocation.routine.body else {
+            unreachable!("only an aggregate is folded")
+        };
+        let patterns = Vec::from_iter(invocation.routine.inputs().map(|it| it.ty.pattern()));
+        let given = Vec::from_iter(invocation.types.iter().map(|it| Some(it.ty)));
+        let state_type = ValueType::from(types::signature::instantiate(
+            aggregation.state.pattern(),
+            &patterns,
+            &given,
+        )?);
+        let is_strict = match &aggregation.transition {
+            Support::Routine(oid) => self
+                .catalog()
+                .await?
+                .routine(*oid)
+                .is_some_and(|it| it.traits.is_strict),
+            Support::BuiltIn(name) => Function::named(name)
+                .iter()
+                .all(|it| it.operation(Type::Void).is_some_and(|it| it.is_strict())),
+        };
+        let mut state = self
+            .convert(
+                (aggregation.initial.clone().into(), Type::Text),
+                &state_type,
+            )
+            .await?;
+        let mut awaits_first = is_strict && state.is_null();
+        for mut inputs in inputs_of(&invocation.arguments[0]) {
+            if is_strict && inputs.iter().any(|it| it.0.is_null()) {
+                continue;
+            }
+            if std::mem::take(&mut awaits_first) && !inputs.is_empty() {
+                state = self.convert(inputs.swap_remove(0), &state_type).await?;
+                continue;
+            }
+            let mut arguments = vec![Variable::new(state, state_type.clone())];
+            for (input, ty) in inputs.into_iter().zip(&invocation.types) {
+                arguments.push(Variable::new(self.convert(input, ty).await?, ty.clone()));
+            }
+            state = self
+                .call_support(&aggregation.transition, &sites[0], &arguments)
+                .await?;
+        }
+        if let Some(finish) = &aggregation.finish {
+            state = self
+                .call_support(finish, &sites[1], &[Variable::new(state, state_type)])
+                .await?;
+        }
+        Ok(Rows::just(vec![state]))
+    }
+
+    async fn call_support(
+        &mut self,
+        support: &Support,
+        site: &Site,
+        variables: &[Variable],
+    ) -> Result<Value, Failure> {
+        let bind = |_: Option<&Statement>, names: &Namespace| {
+            binder::support_call(names, support, numbered(variables))
+        };
+        Ok(self
+            .run(Source {
+                statement: None,
+                site,
+                variables,
+                bind: &bind,
+                wanted: 1,
+            })
+            .await?
+            .rows
+            .into_value())
+    }
+}
+
+/// An aggregate of one plain input is given an array of those, and any other one of records.
+fn inputs_of(group: &Value) -> impl Iterator<Item = Vec<Typed>> {
+    group.as_array().into_iter().flat_map(|array| {
+        array
+            .elements()
+            .iter()
+            .map(|element| match (element, array.ty().scalar()) {
+                (Value::Record(it), Type::Record) => it
+                    .values()
+                    .iter()
+                    .cloned()
+                    .zip(it.fields().iter().map(|it| it.ty))
+                    .collect(),
+                (_, ty) => vec![(element.clone(), ty)],
+            })
+    })
+}
+
+fn wrong_result(invocation: &Invocation) -> SqlError {
+    let message = format!(
+        "return type mismatch in function declared to return {}",
+        invocation.returns.ty
+    );
+    SqlError::new(SqlState::INVALID_FUNCTION_DEFINITION, message)
+}

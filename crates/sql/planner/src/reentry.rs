@@ -1,0 +1,186 @@
+//! Tells whether other statements may run in the middle of one: those of its routines and triggers.
+
+use binder::algebra::{CommonTableBody, Nested};
+use binder::{Deed, Work, WriteKind};
+use catalog::{Catalog, Oid, Table, TriggerEvent, TriggerLevel, TriggerTiming};
+use types::Expr;
+
+#[derive(Clone, Copy, Default)]
+pub struct Reentry {
+    /// Whether it calls any routine or fires any trigger. If not, the rest are false too.
+    pub happens: bool,
+    /// Whether any of those is `STABLE` or `IMMUTABLE`, and so reads as of this statement's start.
+    pub lends_snapshot: bool,
+    /// Whether any is volatile and runs between its rows, and so must see those written so far.
+    pub is_between_rows: bool,
+    /// Whether any is volatile.
+    pub has_effects: bool,
+}
+
+impl Reentry {
+    /// That of a statement's queries. Each of its writes adds its own.
+    pub(crate) fn of_queries(work: &mut Work, nested: &mut Nested, catalog: &Catalog) -> Self {
+        let (mut reentry, mut unseen) = (Self::default(), Vec::from_iter(work.relation_mut()));
+        unseen.extend(nested.subqueries.iter_mut().map(|it| &mut it.relation));
+        unseen.extend(
+            nested
+                .common_tables
+                .iter_mut()
+                .map(|it| match &mut it.body {
+                    CommonTableBody::Query(query) => query,
+                    CommonTableBody::Write(write) => write.source_mut(),
+                }),
+        );
+        while let Some(relation) = unseen.pop() {
+            reentry.add_calls(relation.exprs_mut().into_iter().map(|it| &*it), catalog);
+            unseen.extend(relation.inputs_mut());
+        }
+        reentry
+    }
+
+    pub(crate) fn add(&mut self, other: Self) {
+        let Self {
+            happens,
+            lends_snapshot,
+            is_between_rows,
+            has_effects,
+        } = other;
+        self.happens |= happens;
+        self.lends_snapshot |= lends_snapshot;
+        self.is_between_rows |= is_between_rows;
+        self.has_effects |= has_effects;
+    }
+
+    fn add_routine(&mut self, oid: Oid, is_between_rows: bool, catalog: &Catalog) {
+        let is_volatile = catalog.routine(oid).is_none_or(|it| it.is_volatile());
+        self.add(Self {
+            happens: true,
+            lends_snapshot: !is_volatile,
+            is_between_rows: is_volatile && is_between_rows,
+            has_effects: is_volatile,
+        });
+    }
+
+    pub(crate) fn add_calls<'e>(
+        &mut self,
+        exprs: impl IntoIterator<Item = &'e Expr>,
+        catalog: &Catalog,
+    ) {
+        let mut unseen = Vec::from_iter(exprs);
+        while let Some(expr) = unseen.pop() {
+            unseen.extend(expr.operands());
+            if let Expr::Apply(operation, _) = expr
+                && let Some(call) = operation.routine()
+            {
+                self.add_routine(Oid(call.oid), true, catalog);
+            }
+        }
+    }
+
+    pub(crate) fn add_table(&mut self, table: &Table, firings: &Firings, catalog: &Catalog) {
+        if firings.events != [TriggerEvent::Delete] {
+            self.add_calls(
+                table.row_rules.checks.iter().map(|it| &it.condition),
+                catalog,
+            );
+        }
+        for it in firings
+            .events
+            .iter()
+            .flat_map(|it| table.triggers_on(*it, &firings.assigned))
+        {
+            self.add_routine(
+                it.function,
+                (it.timing, it.level) == (TriggerTiming::Before, TriggerLevel::Row),
+                catalog,
+            );
+            self.add_calls(&it.condition, catalog);
+        }
+    }
+
+    pub(crate) fn add_write(&mut self, write: &binder::Write, catalog: &Catalog) {
+        let mut exprs = Vec::from_iter(write.returning.iter().flatten());
+        match &write.kind {
+            WriteKind::Insert(insertion) => {
+                exprs.extend(&insertion.completion);
+                for it in insertion.on_conflict.iter().flat_map(|it| &it.resolution) {
+                    exprs.extend(
+                        it.values
+                            .iter()
+                            .chain(&it.filter)
+                            .chain(it.view.iter().map(|it| &it.1)),
+                    );
+                }
+            }
+            WriteKind::Update(choice, assignments) => {
+                exprs.extend(assignments.iter().map(|it| &it.value).chain(&choice.filter))
+            }
+            WriteKind::Delete(choice) => exprs.extend(&choice.filter),
+            WriteKind::Merge(_, merging) => {
+                exprs.push(&merging.choice);
+                for deed in &merging.deeds {
+                    if let Deed::Insert(values) | Deed::Update(_, values) = deed {
+                        exprs.extend(values);
+                    }
+                }
+            }
+        }
+        self.add_calls(exprs, catalog);
+        self.add_table(&write.table, &Firings::of(write), catalog);
+    }
+}
+
+/// What a write may do to its table, as far as triggers care.
+#[derive(Clone, Default)]
+pub struct Firings {
+    /// In the order in which their `BEFORE STATEMENT` triggers fire.
+    pub events: Vec<TriggerEvent>,
+    /// The columns that any part of it updates.
+    pub assigned: Vec<usize>,
+}
+
+impl Firings {
+    pub(crate) fn of(write: &binder::Write) -> Self {
+        let (mut inserts, mut deletes, mut assigned) = (false, false, Vec::new());
+        match &write.kind {
+            WriteKind::Insert(insertion) => {
+                let resolution = insertion.on_conflict.iter().flat_map(|it| &it.resolution);
+                (inserts, assigned) =
+                    (true, resolution.flat_map(|it| it.columns.clone()).collect());
+            }
+            WriteKind::Update(_, assignments) => {
+                assigned.extend(assignments.iter().map(|it| it.column))
+            }
+            WriteKind::Delete(_) => deletes = true,
+            WriteKind::Merge(_, merging) => merging.deeds.iter().for_each(|deed| match deed {
+                Deed::Insert(_) => inserts = true,
+                Deed::Update(columns, _) => assigned.extend(columns),
+                Deed::Delete => deletes = true,
+            }),
+        }
+        let events = [
+            (inserts, TriggerEvent::Insert),
+            (!assigned.is_empty(), TriggerEvent::Update),
+            (deletes, TriggerEvent::Delete),
+        ];
+        Self {
+            events: events
+                .into_iter()
+                .filter(|it| it.0)
+                .map(|it| it.1)
+                .collect(),
+            assigned,
+        }
+    }
+
+    /// `None` unless any of them fires a trigger of `table`.
+    pub(crate) fn on(self, table: &Table) -> Option<Box<Self>> {
+        let mut fired = self
+            .events
+            .iter()
+            .flat_map(|it| table.triggers_on(*it, &self.assigned));
+        let fires = fired.next().is_some();
+        drop(fired);
+        fires.then(|| self.into())
+    }
+}

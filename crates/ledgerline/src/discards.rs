@@ -78,6 +78,10 @@ fn line(discard: &Discard) -> Value {
         let terms =
             terms.map(|(column, it)| json!({ "column": column + 1, "amount": it.to_string() }));
         line["add"] = terms.collect();
+        for (column, time) in addition.stamps() {
+            line["set"][(column + 1).to_string()] =
+                (!time.is_null()).then(|| time.to_string()).into();
+        }
     }
     line
 }

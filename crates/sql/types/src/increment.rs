@@ -3,7 +3,10 @@
 //! Whatever subset of the granted increments commits, and in whatever order, each column stays
 //! between two [`Bounds`]: all the losses alone, and all the gains alone. If every constraint on a
 //! column allows one unbroken range of values, a mutation that succeeds at both bounds succeeds
-//! anywhere between them.
+//! anywhere between them. A linear constraint on several columns, as `balance >= held` is, must be tried at
+//! each *corner*: every mixture of its columns' bounds.
+//!
+//! An increment may also *stamp* its row with a time, as in `updated_at = now()`. The last commit's stays.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -15,7 +18,10 @@ use crate::{
     Padding, SqlError, Type, Value,
 };
 
-/// Amounts to add to some columns of a row.
+/// No constraint is tried at the corners of more columns than this.
+const MAX_JOINT_COLUMNS: usize = 4;
+
+/// Amounts to add to some columns of a row, and times to put in others.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Increment {
     terms: SmallVec<[Term; 1]>,
@@ -25,6 +31,7 @@ pub struct Increment {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Term {
     column: usize,
+    /// Anything but a number is a stamp, and replaces the column's value.
     amount: Value,
 }
 
@@ -57,7 +64,24 @@ pub enum Reservation {
 impl Increment {
     /// The place of each column that it adds to, and the amount.
     pub fn terms(&self) -> impl Iterator<Item = (usize, &Value)> {
-        self.terms.iter().map(|term| (term.column, &term.amount))
+        let sums = self.terms.iter().filter(|term| !term.is_stamp());
+        sums.map(|term| (term.column, &term.amount))
+    }
+
+    /// The place of each column that it stamps, and the time.
+    pub fn stamps(&self) -> impl DoubleEndedIterator<Item = (usize, &Value)> {
+        let stamps = self.terms.iter().filter(|term| term.is_stamp());
+        stamps.map(|term| (term.column, &term.amount))
+    }
+
+    /// One that does nothing but one of those.
+    #[must_use]
+    pub fn only_stamping(&self, column: usize, time: &Value) -> Self {
+        let amount = time.clone();
+        Self {
+            terms: [Term { column, amount }].into(),
+            padding: self.padding.clone(),
+        }
     }
 
     /// About how much memory it takes.
@@ -92,6 +116,12 @@ impl Increment {
             if new.is_nan() {
                 return None;
             }
+            if assignment.only_stamps() {
+                return Some(Term {
+                    column,
+                    amount: new,
+                });
+            }
             let may_round = assignment.target.1.is_some();
             if may_round && assignment.unfitted().evaluate(row, parameters).ok()? != new {
                 return None;
@@ -122,7 +152,10 @@ impl Increment {
         for (column, field) in row::fields(&self.padding.fill(row)?).enumerate() {
             let field = field?;
             let mut terms = (self.terms.iter()).filter(|it| it.column == column && chosen(it));
-            let apply = |sum: Value, term: &Term| operator.apply(Type::BigInt, &sum, &term.amount);
+            let apply = |sum: Value, term: &Term| match term.is_stamp() {
+                true => Ok(term.amount.clone()),
+                false => operator.apply(Type::BigInt, &sum, &term.amount),
+            };
             match terms.next() {
                 Some(first) => shifted.push(&terms.try_fold(apply(field.value()?, first)?, apply)?),
                 None => shifted.copy(field),
@@ -136,12 +169,17 @@ impl Term {
     fn is_loss(&self) -> bool {
         match &self.amount {
             Value::Numeric(amount) => *amount < 0.into(),
-            amount => *amount < Value::Integer(0),
+            Value::Integer(amount) => *amount < 0,
+            _ => false,
         }
     }
 
     fn is_gain(&self) -> bool {
-        !self.is_loss()
+        !self.is_loss() && !self.is_stamp()
+    }
+
+    fn is_stamp(&self) -> bool {
+        !matches!(self.amount, Value::Integer(_) | Value::Numeric(_))
     }
 }
 
@@ -157,8 +195,14 @@ impl Bounds {
     /// Judges an [additive](Mutation::is_additive) mutation. `row` is what has committed so far.
     pub fn judge(&self, row: &[u8], mutation: &Mutation, parameters: &[Value]) -> Reservation {
         let here = Increment::of(mutation, row, parameters);
-        let mut elsewhere = [&self.low, &self.high]
-            .into_iter()
+        let corners = match mutation.has_joint_check() && self.low != self.high {
+            true => self.corners(mutation),
+            false => Some(Vec::new()),
+        };
+        let Some(corners) = corners else {
+            return Reservation::Irregular;
+        };
+        let mut elsewhere = ([&self.low, &self.high].into_iter().chain(&corners))
             .filter(|bound| **bound != row)
             .map(|bound| Increment::of(mutation, bound, parameters));
         match here {
@@ -167,7 +211,8 @@ impl Bounds {
             }
             // With two columns, each bound could fail for a column of its own.
             Err(error)
-                if mutation.assignments().len() == 1
+                if mutation.additions().count() == 1
+                    && corners.is_empty()
                     && elsewhere.all(|it| it.is_err_and(|it| it.message == error.message)) =>
             {
                 Reservation::Doomed(error)
@@ -175,6 +220,28 @@ impl Bounds {
             Ok(None) => Reservation::Irregular,
             here => Reservation::Uncertain(here.err()),
         }
+    }
+
+    /// The corners other than the bounds themselves. `None` if they are too many.
+    fn corners(&self, mutation: &Mutation) -> Option<Vec<Bytes>> {
+        let decode = |bound| row::decode(&mutation.padding.fill(bound).ok()?).ok();
+        let (low, high) = (decode(&self.low)?, decode(&self.high)?);
+        let is_checked = |column| mutation.checks().any(|it| reads(column, it));
+        let varying = (0..low.len().min(high.len())).filter(|&it| low[it] != high[it]);
+        let varying = Vec::from_iter(varying.filter(|&it| is_checked(it)));
+        let corner = |highs: usize| {
+            let mut row = low.clone();
+            for (_, &column) in varying
+                .iter()
+                .enumerate()
+                .filter(|it| highs >> it.0 & 1 == 1)
+            {
+                row[column] = high[column].clone();
+            }
+            row::encode(&row)
+        };
+        let count = varying.len() * usize::from(!base::planted!("judge-only-at-the-bounds"));
+        (count <= MAX_JOINT_COLUMNS).then(|| (1..(1 << count) - 1).map(corner).collect())
     }
 
     pub fn reserve(&mut self, increment: &Increment) -> Result<(), SqlError> {
@@ -212,21 +279,27 @@ impl Bounds {
 }
 
 impl Mutation {
-    /// Whether it does no more than add to columns whose constraints each allow one range.
+    /// Whether it does no more than add to columns whose constraints each allow one range, and stamp
+    /// some that have none.
     pub fn is_additive(&self) -> bool {
-        let (None, Action::Update { constraints, .. }) = (&self.filter, &self.action) else {
-            return false;
+        let is_fit = |it: &Assignment| match it.only_stamps() {
+            true => !self.checks().any(|check| reads(it.column, check)),
+            false => {
+                it.only_adds()
+                    && self
+                        .checks()
+                        .all(|check| allows_one_range(it.column, check))
+            }
         };
-        self.assignments().iter().all(|assignment| {
-            let allows = |check: &Check| allows_one_range(assignment.column, &check.condition);
-            assignment.only_adds() && constraints.checks.iter().all(allows)
-        })
+        self.filter.is_none()
+            && self.additions().count() > 0
+            && self.assignments().iter().all(is_fit)
     }
 
-    /// Whether it is an update of none but reservable columns.
+    /// Whether it is an update of none but reservable columns, apart from its stamps.
     pub fn is_reservable(&self) -> bool {
         let is_reservable = |it: &Assignment| self.reservable.contains(&it.column);
-        !self.assignments().is_empty() && self.assignments().iter().all(is_reservable)
+        self.additions().count() > 0 && self.additions().all(is_reservable)
     }
 
     /// Whether it only adds to such columns and shows nothing of its row, and so needs no turn there.
@@ -234,16 +307,37 @@ impl Mutation {
         self.is_reservable() && self.echo == Echo::Nothing && self.is_additive()
     }
 
-    /// Whether two versions of a row differ only in reservable columns, so that an addition which
-    /// was meant for one may be made to the other.
+    /// Whether two versions of a row differ only in reservable columns and those that it stamps, so
+    /// that an addition which was meant for one may be made to the other.
     pub fn may_pass(&self, old: &[u8], new: &[u8]) -> Result<bool, SqlError> {
         let (old, new) = (self.padding.fill(old)?, self.padding.fill(new)?);
         for (column, (old, new)) in row::fields(&old).zip(row::fields(&new)).enumerate() {
-            if old? != new? && !self.reservable.contains(&column) {
+            let stamps = |it: &Assignment| it.column == column && it.only_stamps();
+            if old? != new?
+                && !self.reservable.contains(&column)
+                && !self.assignments().iter().any(stamps)
+            {
                 return Ok(false);
             }
         }
         Ok(true)
+    }
+
+    /// Its assignments that are no stamps.
+    fn additions(&self) -> impl Iterator<Item = &Assignment> {
+        self.assignments().iter().filter(|it| !it.only_stamps())
+    }
+
+    fn checks(&self) -> impl Iterator<Item = &Expr> {
+        let checks: &[Check] = match &self.action {
+            Action::Update { constraints, .. } => &constraints.checks,
+            Action::Delete => &[],
+        };
+        checks.iter().map(|it| &it.condition)
+    }
+
+    fn has_joint_check(&self) -> bool {
+        self.checks().any(is_joint)
     }
 
     fn assignments(&self) -> &[Assignment] {
@@ -267,6 +361,13 @@ impl Assignment {
         }
     }
 
+    fn only_stamps(&self) -> bool {
+        matches!(
+            self.target.0,
+            Type::Date | Type::Timestamp | Type::TimestampTz
+        ) && !self.value.reads_columns()
+    }
+
     /// A cast of the statement's own would be a limit that other mutations know nothing of.
     fn only_adds(&self) -> bool {
         let Expr::Apply(Operation::Arithmetic(operator, _), operands) = self.unfitted() else {
@@ -288,22 +389,37 @@ impl Assignment {
 }
 
 fn allows_one_range(column: usize, condition: &Expr) -> bool {
-    let is_limit = |own: &Expr, limit: &Expr| is_column(column, own) && !limit.reads_columns();
     match (condition, condition.operands()) {
         (Expr::Apply(Operation::And, _), all) => all.iter().all(|it| allows_one_range(column, it)),
-        (Expr::Apply(Operation::Compare(how), _), [a, b]) if is_limit(a, b) || is_limit(b, a) => {
-            *how != Comparison::NotEqual
+        (Expr::Apply(Operation::Compare(how), _), sides) if *how != Comparison::NotEqual => {
+            sides.iter().all(|it| is_linear(column, it))
         }
         _ => !reads(column, condition),
     }
 }
 
-/// Whether `expr` is the column, perhaps widened to be compared with a numeric.
-fn is_column(column: usize, expr: &Expr) -> bool {
-    let own = Expr::Column(column);
+/// Whether `expr` is a sum, in which the column occurs only as a term.
+fn is_linear(column: usize, expr: &Expr) -> bool {
+    use Arithmetic::{Add, Subtract};
     match expr {
-        Expr::Apply(Operation::Cast(Type::Numeric), operands) => *operands == [own],
-        _ => *expr == own,
+        Expr::Column(_) => true,
+        Expr::Apply(
+            Operation::Cast(Type::Numeric) | Operation::Arithmetic(Add | Subtract, _),
+            all,
+        ) => all.iter().all(|it| is_linear(column, it)),
+        _ => !reads(column, expr),
+    }
+}
+
+/// Whether one of the conditions that make up `condition` may read two columns.
+fn is_joint(condition: &Expr) -> bool {
+    fn mentions(expr: &Expr) -> usize {
+        let within: usize = expr.operands().iter().map(mentions).sum();
+        within + usize::from(matches!(expr, Expr::Column(_)))
+    }
+    match condition {
+        Expr::Apply(Operation::And, all) => all.iter().any(is_joint),
+        _ => mentions(condition) > 1,
     }
 }
 

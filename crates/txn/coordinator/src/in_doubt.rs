@@ -30,7 +30,8 @@ where
 /// Whether one snapshot sees each of some writers. The oracle's answer holds for that snapshot for ever.
 #[derive(Default)]
 pub struct Verdicts {
-    is_visible: HashMap<Ticket, bool>,
+    /// The commit timestamp of each that it sees.
+    seen: HashMap<Ticket, Option<Timestamp>>,
 }
 
 impl Verdicts {
@@ -41,14 +42,10 @@ impl Verdicts {
         oracle: &oracle::Client,
         snapshot: Timestamp,
     ) -> Result<Self, TxnError> {
-        let (mut is_visible, mut unknown) = (HashMap::default(), Vec::new());
+        let (mut seen, mut unknown) = (HashMap::default(), Vec::new());
         for edit in in_doubt.flat_map(|doubt| &doubt.edits) {
-            let known = self.is_visible.get(&edit.ticket).copied();
-            if is_visible
-                .insert(edit.ticket, known == Some(true))
-                .is_none()
-                && known.is_none()
-            {
+            let known = self.seen.get(&edit.ticket).copied();
+            if seen.insert(edit.ticket, known.flatten()).is_none() && known.is_none() {
                 unknown.push(edit.ticket);
             }
         }
@@ -58,22 +55,22 @@ impl Verdicts {
             {
             }
             for (ticket, answer) in unknown.iter().zip(oracle.ask(&unknown, snapshot).await?) {
-                is_visible.insert(*ticket, is_seen(answer, snapshot)?);
+                seen.insert(*ticket, seen_at(answer, snapshot)?);
             }
         }
-        Ok(Self { is_visible })
+        Ok(Self { seen })
     }
 
     pub fn settle(&self, doubt: InDoubtRow) -> Result<Option<Bytes>, TxnError> {
-        Ok(doubt.settle(|ticket| self.is_visible[&ticket])?)
+        Ok(doubt.settle(|ticket| self.seen[&ticket])?)
     }
 }
 
-fn is_seen(answer: Answer, snapshot: Timestamp) -> Result<bool, TxnError> {
+fn seen_at(answer: Answer, snapshot: Timestamp) -> Result<Option<Timestamp>, TxnError> {
     match answer {
-        Answer::Committed(at) => Ok(at <= snapshot),
-        Answer::Aborted | Answer::NotBySnapshot => Ok(false),
-        Answer::Forgotten if base::planted!("take-forgotten-for-aborted") => Ok(false),
+        Answer::Committed(at) => Ok((at <= snapshot).then_some(at)),
+        Answer::Aborted | Answer::NotBySnapshot => Ok(None),
+        Answer::Forgotten if base::planted!("take-forgotten-for-aborted") => Ok(None),
         Answer::Forgotten => {
             base::rare!("txn: a reader finds that a writer is forgotten");
             Err(TxnError::Interrupted(Interruption::Forgotten))

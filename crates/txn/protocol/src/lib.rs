@@ -194,6 +194,8 @@ pub struct Caller {
 pub struct InDoubtRow {
     pub before: Option<Bytes>,
     pub edits: Vec<Edit>,
+    /// The [stamps](Increment::stamps) in `before` that may have committed after an edit, and when.
+    pub stamps: Vec<(Timestamp, Increment)>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -209,13 +211,23 @@ pub enum Effect {
 }
 
 impl InDoubtRow {
-    /// The row, given which of its writers the snapshot sees.
-    pub fn settle(self, sees: impl Fn(Ticket) -> bool) -> Result<Option<Bytes>, SqlError> {
-        let mut seen = self.edits.into_iter().filter(|edit| sees(edit.ticket));
-        seen.try_fold(self.before, |row, edit| match edit.effect {
-            Effect::Replace(new) => Ok(new),
-            Effect::Add(increment) => row.map(|row| increment.add_to(&row)).transpose(),
-        })
+    /// The row, given the commit timestamps of those of its writers that the snapshot sees.
+    pub fn settle(
+        self,
+        seen_at: impl Fn(Ticket) -> Option<Timestamp>,
+    ) -> Result<Option<Bytes>, SqlError> {
+        let seen = (self.edits.into_iter()).filter_map(|it| Some((seen_at(it.ticket)?, it.effect)));
+        let stamps = (self.stamps.into_iter()).map(|(at, it)| (at, Effect::Add(it)));
+        let mut effects = Vec::from_iter(stamps.chain(seen));
+        if !base::planted!("stamp-in-order-of-arrival") {
+            effects.sort_by_key(|(at, _)| *at);
+        }
+        effects
+            .into_iter()
+            .try_fold(self.before, |row, (_, effect)| match effect {
+                Effect::Replace(new) => Ok(new),
+                Effect::Add(increment) => row.map(|row| increment.add_to(&row)).transpose(),
+            })
     }
 
     pub fn size_bytes(&self) -> usize {

@@ -39,6 +39,7 @@ mod snapshots;
 mod spills;
 mod splits;
 mod stage;
+mod stamps;
 mod timestamps;
 mod unstored;
 mod watches;

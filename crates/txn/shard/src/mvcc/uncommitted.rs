@@ -98,7 +98,25 @@ impl Uncommitted {
         let before = stored.map(catch_up).transpose()?;
         Ok(match edits.is_empty() {
             true => Found::Certain(before),
-            false => Found::InDoubt(InDoubtRow { before, edits }),
+            false => Found::InDoubt(InDoubtRow {
+                before,
+                edits,
+                stamps: last_stamps(&committed),
+            }),
         })
     }
+}
+
+/// For each column, the last of these additions' stamps.
+fn last_stamps(committed: &[(Timestamp, Increment)]) -> Vec<(Timestamp, Increment)> {
+    let (mut columns, mut stamps) = (Vec::new(), Vec::new());
+    for (at, increment) in committed.iter().rev() {
+        for (column, time) in increment.stamps().rev() {
+            if !columns.contains(&column) {
+                columns.push(column);
+                stamps.push((*at, increment.only_stamping(column, time)));
+            }
+        }
+    }
+    stamps
 }

@@ -64,6 +64,7 @@ impl Writer<'_> {
             Ok(Found::InDoubt(InDoubtRow {
                 before: Some(row),
                 edits,
+                ..
             })) => (row, edits),
             _ => return false,
         };

@@ -21,7 +21,7 @@ pub fn is_alike(leader: &Leader, columns: ColumnSet, readers: [Caller; 2], key: 
     }
 }
 
-fn spares(InDoubtRow { before, edits }: &InDoubtRow, columns: ColumnSet) -> bool {
+fn spares(InDoubtRow { before, edits, .. }: &InDoubtRow, columns: ColumnSet) -> bool {
     let before = before.as_deref();
     edits.iter().all(|edit| match &edit.effect {
         Effect::Replace(after) => columns.are_alike(before, after.as_deref()),

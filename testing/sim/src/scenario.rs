@@ -105,6 +105,7 @@ pub fn draw_limits(random: &Random, settings: &mut Settings) -> Limits {
         frame_bytes,
         piece_bytes,
         batch_requests: random.pick(&[usize::MAX, usize::MAX, 0, 1, 3]),
+        hot_parent_uses: random.pick(&[1, 2, Limits::default().hot_parent_uses]),
     }
 }
 

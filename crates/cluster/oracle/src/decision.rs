@@ -48,6 +48,8 @@ pub struct Decision {
     /// The serializable transactions that have read what this one writes. If this one commits,
     /// those that are undecided are aborted.
     pub watchers: Vec<Ticket>,
+    /// The transactions that hold some of this one's locks for it. It is aborted if any has ended.
+    pub proxies: SmallVec<[Ticket; 2]>,
     /// The committed entry that holds each participant's prepare.
     pub positions: SmallVec<[(GroupId, Position); 4]>,
 }

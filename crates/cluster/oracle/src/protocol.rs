@@ -87,6 +87,7 @@ pub struct Commit {
 pub struct Conflicts {
     pub reads: Option<Reads>,
     pub watchers: Vec<Ticket>,
+    pub proxies: smallvec::SmallVec<[Ticket; 2]>,
 }
 
 /// Counts for nothing until the entry is known to be committed.

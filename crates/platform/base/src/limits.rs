@@ -19,6 +19,8 @@ pub struct Limits {
     pub piece_bytes: usize,
     /// At most this many requests wait together with no task of their own.
     pub batch_requests: usize,
+    /// A parent row is hot once this many blind transactions have locked it in a tenth of a second.
+    pub hot_parent_uses: u32,
 }
 
 impl Default for Limits {
@@ -27,6 +29,7 @@ impl Default for Limits {
             frame_bytes: MAX_FRAME_BYTES,
             piece_bytes: MAX_FRAME_BYTES / 32,
             batch_requests: 1 << 16,
+            hot_parent_uses: 48,
         }
     }
 }

@@ -20,7 +20,7 @@ pub struct Prepare {
 }
 
 /// What a shard that has prepared needs the oracle to know.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Prepared {
     /// The latest commit or snapshot that the shard has seen. Only an oracle that has been given up
     /// can issue a lower timestamp afterwards.

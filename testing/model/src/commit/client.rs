@@ -135,6 +135,7 @@ impl<F: FnMut(Step, State)> Stepper<'_, F> {
             }
             Request::Read(shard) | Request::Peek(shard) => self.read(client, request, shard, reply),
             Request::Draw => self.draw(client, reply),
+            Request::UseProxy => self.use_proxy(client, reply),
             Request::Show => {}
         }
     }

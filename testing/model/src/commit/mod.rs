@@ -43,6 +43,8 @@ pub enum Request {
     Fused(usize),
     /// Takes a timestamp, to which the locks of all later `Fused` requests are backdated.
     Backdate,
+    /// Relies on the lock that the other writer, its proxy, has prepared on row 0.
+    UseProxy,
     Watch(usize),
     Draw,
     Commit,
@@ -86,6 +88,7 @@ pub enum Fault {
     SkipTheLeaseProof,
     PeekPastAPreparedRow,
     TakeTheProofForASnapshot,
+    OutliveTheProxy,
     BackdateOverACommit,
     BackdateOverARelease,
     ForgetAnEarlierLeadersReleases,

@@ -51,6 +51,10 @@ impl<F: FnMut(Step, State)> Stepper<'_, F> {
                 FORGOTTEN => fault != Fault::IgnoreAForgottenRival,
                 outcome => is_commit(outcome) && fault != Fault::IgnoreRivals,
             };
+        let mut rounds = self.scenario.programs[client].iter();
+        let has_proxy = rounds.any(|it| it.contains(&Request::UseProxy));
+        let has_lost_proxy =
+            has_proxy && primary.decisions[other] != 0 && fault != Fault::OutliveTheProxy;
         self.step(
             Step::Deliver {
                 client,
@@ -58,8 +62,11 @@ impl<F: FnMut(Step, State)> Stepper<'_, F> {
                 at,
             },
             |it| {
-                if has_rival_won {
+                if has_rival_won || has_lost_proxy {
                     return it.primary.append(client, ABORTED);
+                }
+                if has_proxy && it.shards[0].leader.lock.holder != bit(other) {
+                    it.broken = Broken::Orphaned;
                 }
                 if me.watchers != 0
                     && primary.decisions[other] == 0

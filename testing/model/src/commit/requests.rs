@@ -367,6 +367,20 @@ impl<F: FnMut(Step, State)> Stepper<'_, F> {
         }
     }
 
+    pub(super) fn use_proxy(&mut self, client: usize, reply: u8) {
+        let (request, at) = (Request::UseProxy, At::Current);
+        if self.state.clients[1 - client].round > 0 {
+            self.step(
+                Step::Answer {
+                    client,
+                    request,
+                    at,
+                },
+                |it| it.clients[client].answered |= reply,
+            );
+        }
+    }
+
     pub(super) fn draw(&mut self, client: usize, reply: u8) {
         let epoch = usize::from(self.state.clients[client].epoch);
         for (at, _, first, _) in self.leaders(SEQUENCE) {

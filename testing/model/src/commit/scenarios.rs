@@ -50,6 +50,14 @@ const LEDGER: Program = &[
 const BACKDATED: Program = &[&[Backdate], &[Draw, Proof], &[Fused(0)], &[Commit]];
 /// Is shown a number while it holds row 0, and then rolls back.
 const BARRIER: Program = &[&[Add(0)], &[Draw, Proof], &[Proof, Show]];
+/// Prepares, and is ended only by an abort in the oracle's log.
+const PROXY: Program = &[&[Fused(0)]];
+const CHILD: Program = &[
+    &[Backdate],
+    &[Draw, Proof],
+    &[UseProxy, Fused(1)],
+    &[Commit],
+];
 const SERIAL_INSERT: Program = &[
     &[Draw, Proof],
     &[Add(1), Proof, Show],
@@ -107,6 +115,7 @@ pub fn small() -> Vec<(String, Scenario)> {
         ("a-watch-and-a-writer", Scenario { oracle_fails: false, ..stormy([SKEW_0, ONE_ROW, NOBODY, NOBODY]) }),
         ("backdated-locks", Scenario { alters: true, ..calm([BACKDATED, BACKDATED, NOBODY, NOBODY]) }),
         ("a-backdated-lock-and-a-rollback", Scenario { fragile: 0b01, ..calm([BACKDATED, BARRIER, NOBODY, NOBODY]) }),
+        ("a-child-and-its-proxy", stormy([CHILD, PROXY, NOBODY, NOBODY])),
         ("a-new-schema", Scenario { alters: true, ..calm([LEDGER, ONE_ROW, NOBODY, NOBODY]) }),
     ])
 }
@@ -177,6 +186,8 @@ pub fn faulty() -> Vec<(String, Scenario)> {
         ("BackdateOverARelease", Scenario { fault: BackdateOverARelease, ..barrier }),
         ("ForgetAnEarlierLeadersReleases", Scenario { fault: ForgetAnEarlierLeadersReleases, fragile: 0b01, ..barrier }),
         ("BackdateBesideTheDraw", calm(twice(BACKDATES_BESIDE_THE_DRAW))),
+        ("OutliveTheProxy", Scenario { fault: OutliveTheProxy, ..calm([CHILD, PROXY, NOBODY, NOBODY]) }),
+        ("TrustAnUnpreparedProxy", calm([CHILD, &[&[Add(0)]], NOBODY, NOBODY])),
         ("DrawBeforeTheLock", calm(twice(DRAWS_FIRST))),
         ("ProveTheEpochBesideTheDraw", Scenario { programs: twice(PROVES_BESIDE_THE_DRAW), ..ledgers }),
         ("CommitOnAnEarlierPrepare", calm([PREPARES_ONLY_EARLY, NOBODY, NOBODY, NOBODY])),

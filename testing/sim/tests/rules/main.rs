@@ -28,6 +28,7 @@ mod locked_rows;
 mod locks;
 mod oracle_log;
 mod privileges;
+mod proxies;
 mod reads;
 mod refreshes;
 mod rewinds;

@@ -90,11 +90,18 @@ impl Client {
             above,
             reads,
             watchers,
+            proxies,
             positions,
         } = decision;
-        let named = watchers.len() + reads.as_ref().map_or(0, |it| it.rivals.len());
-        let has_conflicts = reads.is_some() || !watchers.is_empty();
-        let conflicts = has_conflicts.then(|| Box::new(Conflicts { reads, watchers }));
+        let named = watchers.len() + proxies.len() + reads.as_ref().map_or(0, |it| it.rivals.len());
+        let has_conflicts = reads.is_some() || named > 0;
+        let conflicts = has_conflicts.then(|| {
+            Box::new(Conflicts {
+                reads,
+                watchers,
+                proxies,
+            })
+        });
         let clearance = above.0.saturating_sub(ticket.0.0);
         let commit = Commit {
             planned,

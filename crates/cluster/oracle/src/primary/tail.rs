@@ -118,6 +118,10 @@ impl Step<'_> {
             return Ok(Record::ABORT);
         }
         let conflicts = commit.conflicts.as_deref();
+        let mut proxies = conflicts.iter().flat_map(|it| &it.proxies);
+        if proxies.any(|it| self.outcome(*it).is_some()) && !base::planted!("outlive-a-proxy") {
+            return Ok(Record::ABORT);
+        }
         if let Some(reads) = conflicts.and_then(|it| it.reads.as_ref()) {
             if self.has_rival_won(reads) {
                 return Ok(Record::INVALIDATED);

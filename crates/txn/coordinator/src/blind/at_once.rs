@@ -24,6 +24,7 @@ use smallvec::SmallVec;
 use tokio::sync::oneshot;
 
 use super::flight::{Call, Flight, Share};
+use super::proxies::Proxies;
 use super::{BlindError, conclude, refuse_new_schema};
 use crate::Coordinator;
 use crate::commit::outcome_of;
@@ -47,6 +48,7 @@ pub struct Committer {
     /// The flights that have prepared at all of their shards in this turn.
     prepared: Rc<Gathering<usize>>,
     is_sweeping: Cell<bool>,
+    proxies: Rc<Proxies>,
 }
 
 impl Committer {
@@ -62,6 +64,7 @@ impl Committer {
                 replies: Replies::default(),
                 prepared: Gathering::start(host, decide),
                 is_sweeping: Cell::default(),
+                proxies: Proxies::new(&coordinator.0),
             }
         });
         let this = committer.clone();
@@ -102,7 +105,8 @@ impl Committer {
         }
     }
 
-    fn launch(self: &Rc<Self>, flight: Flight) {
+    fn launch(self: &Rc<Self>, mut flight: Flight) {
+        flight.delegate(&self.proxies);
         let place = self.flights.borrow_mut().insert(flight);
         self.scatter(place);
         if !self.is_sweeping.replace(true) {
@@ -202,8 +206,9 @@ impl Committer {
                         _ => BlindError::NeedsSnapshot,
                     }));
                 }
+                let deadline = flight.deadline;
                 self.coordinator
-                    .run_in_order(flight.queued, flight.deadline);
+                    .run_in_order(flight.into_queued(), deadline);
             }
         }
     }

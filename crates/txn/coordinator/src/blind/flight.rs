@@ -1,5 +1,6 @@
 //! The record of one blind transaction that is being committed at once.
 
+use std::rc::Rc;
 use std::time::Duration;
 
 use base::{Instant, SlotRange, TxnId};
@@ -10,6 +11,7 @@ use rpc::Link;
 use smallvec::SmallVec;
 use tokio::sync::oneshot;
 
+use super::proxies::{Delegated, Proxies};
 use crate::commit::{KEEP_ALIVE_TIMEOUT, note_prepared};
 use crate::commit_queue::Queued;
 use crate::coordinator::Shared;
@@ -35,6 +37,7 @@ pub struct Flight {
     /// Each with the place of its change.
     echoes: Vec<(usize, Bytes)>,
     is_kept_alive: bool,
+    delegated: SmallVec<[Delegated; 1]>,
 }
 
 /// What it has asked of one shard.
@@ -71,7 +74,26 @@ impl Flight {
             unanswered: 0,
             echoes: Vec::new(),
             is_kept_alive: false,
+            delegated: SmallVec::new(),
         }
+    }
+
+    /// Leaves the locks on hot parents to their proxies.
+    pub fn delegate(&mut self, proxies: &Rc<Proxies>) {
+        self.delegated = proxies.delegate(&mut self.queued.job.blind, self.since);
+        for Delegated { proxy, .. } in &self.delegated {
+            if !self.decision.proxies.contains(&proxy.ticket) {
+                self.decision.proxies.push(proxy.ticket);
+                note_prepared(&mut self.decision, proxy.prepared.clone());
+            }
+        }
+    }
+
+    /// The transaction with all of its locks, to be run in order.
+    pub fn into_queued(mut self) -> Queued {
+        let blind = &mut self.queued.job.blind;
+        self.delegated.into_iter().for_each(|it| it.put_back(blind));
+        self.queued
     }
 
     pub fn enter(&mut self, next: Phase, now: Instant) {

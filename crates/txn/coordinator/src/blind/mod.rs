@@ -19,6 +19,7 @@
 mod at_once;
 mod flight;
 mod in_order;
+mod proxies;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -26,7 +27,7 @@ use std::time::Duration;
 use base::{Key, SlotRange, Timestamp};
 use bytes::Bytes;
 use oracle::{CatalogEpoch, Stamp};
-use protocol::{Backdated, Change, WriteBasis, Written};
+use protocol::{Backdated, Change, Mode, WriteBasis, Written};
 use types::Echo;
 
 pub(crate) use self::at_once::Committer;
@@ -125,7 +126,10 @@ impl Blind {
 
     /// Adds a round, and answers it as expected. A change whose row comes back is answered with
     /// [`Written::Mutated`] all the same. Fails if that makes too many changes, or two to one row.
-    pub(crate) fn gather(&mut self, changes: Vec<(Key, Change)>) -> Result<Vec<Written>, TxnError> {
+    pub(crate) fn gather(
+        &mut self,
+        mut changes: Vec<(Key, Change)>,
+    ) -> Result<Vec<Written>, TxnError> {
         let earlier = || self.rounds.iter().flatten();
         let size = |(key, change): &(Key, Change)| key.as_bytes().len() + change.size_bytes();
         let bytes: usize = changes.iter().map(size).sum();
@@ -149,6 +153,11 @@ impl Blind {
         let written = written.ok_or(NEEDS_SNAPSHOT)?;
         self.room_bytes -= bytes;
         self.echoes += changes.iter().filter(|it| is_echoed(&it.1)).count();
+        if !changes.iter().all(|(_, change)| change.is_key_share()) {
+            let kept = || self.rounds.iter().flatten().filter(|it| keeps_its_row(&it.1));
+            let is_kept = |key: &Key| kept().any(|it| it.0 == *key);
+            changes.retain(|(key, change)| !(change.is_key_share() && is_kept(key)));
+        }
         self.rounds.push(changes);
         Ok(written)
     }
@@ -172,6 +181,11 @@ fn conclude(
         Err(TxnError::OutcomeUnknown) => Err(BlindError::OutcomeUnknown(echoes)),
         Err(_) => Err(BlindError::NeedsSnapshot),
     }
+}
+
+/// Whether it leaves a row that nobody else can delete, so that a child needs no lock on that.
+fn keeps_its_row(change: &Change) -> bool {
+    change.mode() == Mode::NoKeyUpdate
 }
 
 fn is_echoed(change: &Change) -> bool {

@@ -50,7 +50,7 @@ impl Table {
         } else {
             &fields[..]
         };
-        let key = key::encode(index.id, keyed);
+        let key = key::encode_placed(index.id, keyed, index.placed_by);
         self.check_entry_size(index, &key)?;
         Ok(Some(Entry {
             key,

@@ -23,6 +23,10 @@ pub struct Index {
     /// Storage parameters, as `name=value`.
     pub options: Vec<String>,
     pub comment: Option<String>,
+    /// Which value of an entry picks its shard: one of its keys, or after those the first of its row's.
+    /// It is 0 if the index is unique.
+    #[serde(default)]
+    pub placed_by: usize,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

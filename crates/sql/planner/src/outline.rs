@@ -324,17 +324,27 @@ fn join(method: &str, kind: JoinKind) -> String {
 
 fn shards(access: &Access) -> String {
     match most_shards(access) {
-        _ if access.ways.iter().any(|way| way.fixed.is_empty()) => "all".to_owned(),
+        _ if access
+            .ways
+            .iter()
+            .any(|way| way.fixed.len() <= access.placed_by) =>
+        {
+            "all".to_owned()
+        }
         None => "one for each element".to_owned(),
         Some(count) => at_most(count),
     }
 }
 
-/// How many values the key's first column may have, if that is known.
+/// How many values the column that picks the shard may have, if that is known.
 fn most_shards(access: &Access) -> Option<usize> {
-    match access.has_one_value(0) {
+    match access.has_one_value(access.placed_by) {
         true => Some(1),
-        false => (access.ways.iter().map(|way| way.fixed.first()?.count())).sum(),
+        false => (access
+            .ways
+            .iter()
+            .map(|way| way.fixed.get(access.placed_by)?.count()))
+        .sum(),
     }
 }
 

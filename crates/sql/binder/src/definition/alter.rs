@@ -178,7 +178,9 @@ impl Editor<'_> {
                 Ok(())
             }
             _ => self.change_table(table.oid, |_, table| {
-                alter_options(Kind::Index, &mut index_mut(table, oid).options, action)
+                let index = index_mut(table, oid);
+                alter_options(Kind::Index, &mut index.options, action)?;
+                super::placement::check_unmoved(index)
             }),
         }
     }

@@ -68,6 +68,7 @@ impl Editor<'_> {
         }
         let included = key.included.iter().map(|name| key_column(&table, name));
         let mut index = Index {
+            placed_by: 0,
             oid: self.new_oid(),
             name: String::new(),
             id: self.new_storage(),
@@ -82,6 +83,7 @@ impl Editor<'_> {
         };
         check_key_count(&index)?;
         options::set(Kind::Index, &mut index.options, &key.options)?;
+        super::placement::locality(&index)?;
         self.attach_key(oid, index, name, rule)
     }
 

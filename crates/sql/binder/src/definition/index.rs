@@ -48,6 +48,7 @@ impl Editor<'_> {
             method: create.method,
             options: Vec::new(),
             comment: None,
+            placed_by: 0,
         };
         check_key_count(&index)?;
         if index.method == IndexMethod::Hash && (index.is_unique() || index.keys.len() > 1) {
@@ -56,6 +57,7 @@ impl Editor<'_> {
             ));
         }
         options::set(Kind::Index, &mut index.options, &create.options)?;
+        index.placed_by = super::placement::placed_by(&table, &index)?;
         let key_names = (create.keys.iter()).map(|key| self.written_key_name(&key.value));
         let key_names = key_names.collect::<Bound<_>>()?;
         let name =

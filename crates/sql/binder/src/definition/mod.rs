@@ -26,6 +26,7 @@ mod index;
 mod naming;
 mod options;
 mod ownership;
+mod placement;
 mod retype;
 mod role;
 mod routine;

@@ -1,6 +1,6 @@
 //! What PostgreSQL lets a definition say of how things are stored and sorted. All that is accepted
-//! here is kept and shown, and none of it can change an answer. Ledgerline adds one option of its
-//! own, for columns.
+//! here is kept and shown, and none of it can change an answer. Ledgerline adds two options of its
+//! own: `reservable` for columns, and `local` for indexes.
 
 use parser::ast::definition::{Kind, StorageOption};
 use types::{Collation, SqlError, SqlState, Type};
@@ -17,7 +17,7 @@ const TABLE_OPTIONS: [&str; 7] = [
     "vacuum_index_cleanup",
     "vacuum_truncate",
 ];
-const INDEX_OPTIONS: [&str; 2] = ["deduplicate_items", "fillfactor"];
+const INDEX_OPTIONS: [&str; 3] = ["deduplicate_items", "fillfactor", "local"];
 
 pub const RESERVABLE: &str = "reservable";
 

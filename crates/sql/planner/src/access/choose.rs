@@ -37,6 +37,7 @@ impl Access {
         Self {
             storage,
             types: key.iter().map(|column| column.ty).collect(),
+            placed_by: 0,
             ways,
         }
     }

@@ -1,8 +1,8 @@
 //! Which keys of a table, or of an index, a filter can match.
 //!
 //! Conditions fix the key's leading columns, each to a list of values, and may bound the column
-//! after those. With every column fixed that names whole keys. With the first fixed it names spans
-//! that each lie in one shard. Otherwise every shard must be asked. An OR gives several such ways.
+//! after those. With every column fixed that names whole keys. With the one that picks the shard fixed, it
+//! names spans that each lie in one shard. Otherwise every shard must be asked. An OR gives several such ways.
 
 mod choose;
 mod reach;
@@ -21,7 +21,9 @@ use crate::expr::{all_of, conjuncts};
 pub struct Access {
     pub storage: TableId,
     /// Of the columns that make a key.
-    types: Vec<Type>,
+    types: Box<[Type]>,
+    /// Which of those picks the shard.
+    pub(crate) placed_by: usize,
     pub(crate) ways: Vec<Way>,
 }
 

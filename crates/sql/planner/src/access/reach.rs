@@ -59,7 +59,9 @@ impl Access {
         let mut keys = Vec::new();
         for way in &self.ways {
             let prefixes = self.prefixes(way, parameters)?;
-            keys.extend(paced(&prefixes).map(|it| key::encode(self.storage, it)));
+            keys.extend(
+                paced(&prefixes).map(|it| key::encode_placed(self.storage, it, self.placed_by)),
+            );
         }
         keys.sort_unstable();
         keys.dedup();
@@ -93,7 +95,7 @@ impl Access {
             keys.start = keys.start.max(within.start);
             keys.end = keys.end.min(within.end);
         }
-        let slot = prefix.first().map(key::slot);
+        let slot = prefix.get(self.placed_by).map(key::slot);
         Span { keys, slot }
     }
 }

@@ -150,7 +150,11 @@ fn span(way: &Way, store: &Store, filter: &[Expr]) -> (f64, f64, f64) {
         Bound::Like(_) => 0.01,
         Bound::NotNull => 0.9,
     };
-    let shards = if way.fixed.is_empty() { SHARDS } else { 1.0 };
+    let shards = if way.fixed.len() <= store.placed_by {
+        SHARDS
+    } else {
+        1.0
+    };
     let passed = rows * way.bounds.iter().map(bounded).product::<f64>();
     (rows.max(FEW_ROWS), shards * SPAN_COST, passed)
 }

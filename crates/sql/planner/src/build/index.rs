@@ -65,6 +65,7 @@ impl Planner {
         key.extend(KeyColumn::of_table(table, first));
         Store {
             id: index.id,
+            placed_by: index.placed_by,
             index: Some(place),
             layout: key.iter().map(|it| it.id).collect(),
             naming: if index.is_unique() {

@@ -36,6 +36,8 @@ pub(super) struct Store {
     pub naming: usize,
     /// How many of those it was declared with.
     pub declared: usize,
+    /// Which of them picks the shard.
+    pub placed_by: usize,
     pub entries: f64,
 }
 
@@ -81,6 +83,7 @@ impl Planner {
             key: KeyColumn::of_table(table, first).collect(),
             naming: table.key.len(),
             declared: table.key.len(),
+            placed_by: 0,
             entries: TABLE_ROWS,
         };
         let (mut paths, mut conditional) = (
@@ -182,7 +185,8 @@ impl Planner {
     /// Meets a demand from the rows of one store.
     pub(super) fn read(&mut self, task: &Task<'_>, store: &Store, mut demand: Demand) -> Built {
         let mut conditions = std::mem::take(&mut demand.conditions);
-        let access = Access::over(store.id, &store.key[..store.naming], &mut conditions);
+        let mut access = Access::over(store.id, &store.key[..store.naming], &mut conditions);
+        access.placed_by = store.placed_by;
         if access.names_whole_keys() && (0..store.naming).all(|it| access.has_one_value(it)) {
             demand.order.clear();
         }

@@ -329,6 +329,7 @@ mod tests {
             keys: Vec::new(),
             included: Vec::new(),
             predicate: Some(Expr::Column(0).cast(Type::Text, Type::Boolean)),
+            placed_by: 0,
             uniqueness: Uniqueness::NotUnique,
             state,
             method: IndexMethod::Btree,

@@ -52,6 +52,14 @@ pub fn encode<'a>(table: TableId, values: impl IntoIterator<Item = &'a Value>) -
     Key::new(table, &bytes, slot)
 }
 
+/// The same, but in the slot of the value at `placed_by`.
+pub fn encode_placed(table: TableId, values: &[Value], placed_by: usize) -> Key {
+    match placed_by {
+        0 => encode(table, values),
+        _ => Key::new(table, &columns(values), slot(&values[placed_by])),
+    }
+}
+
 /// The primary-key values of `key`. Each equals the original, but may be shown differently: a
 /// numeric comes back without its trailing zeros.
 pub fn decode(key: &Key) -> Result<Vec<Value>, SqlError> {

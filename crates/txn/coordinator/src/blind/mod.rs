@@ -154,7 +154,12 @@ impl Blind {
         self.room_bytes -= bytes;
         self.echoes += changes.iter().filter(|it| is_echoed(&it.1)).count();
         if !changes.iter().all(|(_, change)| change.is_key_share()) {
-            let kept = || self.rounds.iter().flatten().filter(|it| keeps_its_row(&it.1));
+            let kept = || {
+                self.rounds
+                    .iter()
+                    .flatten()
+                    .filter(|it| keeps_its_row(&it.1))
+            };
             let is_kept = |key: &Key| kept().any(|it| it.0 == *key);
             changes.retain(|(key, change)| !(change.is_key_share() && is_kept(key)));
         }

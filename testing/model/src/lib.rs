@@ -7,6 +7,7 @@
 //! | [`row`] | one row's additions and spills, through elections, handovers and splits |
 //! | [`hot_row`] | how a row passes between writers and adders |
 //! | [`refresh`] | a snapshot that moves |
+//! | [`pipeline`] | a client's transactions that commit together |
 //! | [`split`] | how a row passes from one shard to another |
 //! | [`members`] | the part of Raft that is ours |
 //! | [`recovery`] | a forced recovery from a copy that is behind |
@@ -20,6 +21,7 @@ pub mod commit;
 mod decision_tests;
 pub mod hot_row;
 pub mod members;
+pub mod pipeline;
 pub mod recovery;
 pub mod refresh;
 pub mod row;

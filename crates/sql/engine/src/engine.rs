@@ -15,7 +15,7 @@ use types::{Array, SqlError, SqlState, Type, Value, wire};
 use crate::catalog::Occupancy;
 use crate::catalog::{Admission, Catalogs, Draft};
 use crate::execute::{Executor, Reading, Run};
-use crate::lift::lift;
+use crate::lift::{Lifted, lift};
 use crate::prepared::{StatementCache, kept_bytes, script};
 use crate::{
     Cause, CommandTag, Description, Failure, Invocation, Loader, Memory, Origin, Prepared,
@@ -41,6 +41,7 @@ pub struct Settings {
     pub max_all_held_bytes: usize,
     /// The most memory that one database's definitions may take, on each thread.
     pub max_catalog_bytes: usize,
+    pub templates: crate::Templates,
 }
 
 impl Default for Settings {
@@ -50,6 +51,10 @@ impl Default for Settings {
             max_held_bytes: 1 << 30,
             max_all_held_bytes: 2 << 30,
             max_catalog_bytes: 1 << 30,
+            templates: match cfg!(debug_assertions) {
+                true => crate::Templates::Check,
+                false => crate::Templates::Follow,
+            },
         }
     }
 }
@@ -114,6 +119,15 @@ impl Engine {
         Box::pin(self.prepare_long(text.into(), declared)).await
     }
 
+    /// The same, if they have been parsed lately.
+    pub(crate) fn recall(
+        &self,
+        text: &str,
+        declared: &[Option<Type>],
+    ) -> Option<Rc<[Rc<Prepared>]>> {
+        self.statements.borrow().recall(text, declared)
+    }
+
     async fn prepare_long(
         &self,
         text: Arc<str>,
@@ -156,19 +170,28 @@ impl Engine {
 
     /// The statements of a simple query, with their literals lifted out if that can be done.
     pub async fn prepare_simple(&self, text: &str) -> Result<Rc<[SimpleStatement]>, SqlError> {
-        let lifted = || {
-            // Lifting may pause, so the cache is borrowed only afterwards.
-            let statements = lift(text)?.into_iter();
-            let mut cache = self.statements.borrow_mut();
-            statements.map(|it| cache.prepare_lifted(it)).collect()
-        };
-        if text.len() <= MAX_SHORT_TEXT_BYTES
-            && let Some(statements) = lifted()
-        {
+        if let Some(statements) = self.lifted(text, StatementCache::prepare_lifted) {
             return Ok(statements);
         }
         let script = self.prepare(text, &[]).await?;
         Ok(script.iter().map(SimpleStatement::plain).collect())
+    }
+
+    /// The same, if statements of their shapes have been parsed lately.
+    pub(crate) fn recall_simple(&self, text: &str) -> Option<Rc<[SimpleStatement]>> {
+        self.lifted(text, |cache, lifted| cache.recall_lifted(lifted))
+    }
+
+    fn lifted(
+        &self,
+        text: &str,
+        prepare: impl Fn(&mut StatementCache, Lifted<'_>) -> Option<SimpleStatement>,
+    ) -> Option<Rc<[SimpleStatement]>> {
+        (text.len() <= MAX_SHORT_TEXT_BYTES).then_some(())?;
+        // Lifting may pause, so the cache is borrowed only afterwards.
+        let statements = lift(text)?.into_iter();
+        let mut cache = self.statements.borrow_mut();
+        statements.map(|it| prepare(&mut cache, it)).collect()
     }
 
     /// The role called `name`, with every change that was acknowledged before this call.
@@ -507,6 +530,17 @@ fn meets_a_gate(plan: &Plan) -> bool {
 fn misreads_parameters(invocation: Invocation<'_>, plan: &Plan) -> bool {
     matches!(invocation.origin, Origin::Bound(described) if described.is_beside_a_migration
         && !reads_alike(described, &plan.description))
+}
+
+/// The invocation's parameters as `plan` takes them, if that is all that its client was told it is.
+pub(crate) fn parameters_if_suited(
+    plan: &Plan,
+    invocation: Invocation<'_>,
+) -> Option<Arc<[Value]>> {
+    match invocation.origin {
+        Origin::Bound(described) if !suits_its_client(&plan.description, described) => None,
+        _ => parameters_for(plan, invocation),
+    }
 }
 
 /// The invocation's parameters as `plan` takes them, if it can.

@@ -33,6 +33,7 @@ mod memory;
 mod notices;
 mod prepared;
 mod session;
+mod template_check;
 mod track_record;
 mod variables;
 
@@ -41,7 +42,7 @@ pub use ::catalog::POSTGRES_VERSION;
 pub use ::catalog::{Role, Verifier};
 pub use binder::{Description, ResultColumn};
 pub use engine::{Engine, Settings, have_one_shape};
-pub use execute::{LateRows, Loader};
+pub use execute::{LateRows, Loader, Unexpected};
 pub use failure::{Cause, Failure};
 pub use interface::{Audience, Invocation, Origin, Outlook, RowSink, SessionState};
 pub use memory::{Charge, Memory};
@@ -49,6 +50,8 @@ pub use parser::ast;
 pub use planner::CommandTag;
 pub use prepared::{Prepared, SimpleStatement};
 pub use session::{
-    Block, Checkpoint, Completion, Cursor, Described, Login, Lookahead, SavepointNumber, Session,
+    Block, Checkpoint, Completion, Cursor, Described, Login, Lookahead, Pipeline, PipelineOutcome,
+    SavepointNumber, Session, Templated,
 };
+pub use template_check::{TEMPLATE_DIFFERS, Templates};
 pub use variables::{Reported, Severity};

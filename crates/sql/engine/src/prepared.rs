@@ -121,6 +121,20 @@ impl SimpleStatement {
         }
     }
 
+    fn lifted(script: &Script, literals: Vec<Value>, original: &str) -> Option<Self> {
+        match &**script {
+            // SELECT INTO is a definition, which can have no parameters.
+            [prepared] if matches!(prepared.statement, Statement::Definition(_)) => None,
+            [prepared] if literals.is_empty() => Some(Self::plain(prepared)),
+            [prepared] => Some(Self {
+                prepared: prepared.clone(),
+                literals: literals.into(),
+                original: Some(original.into()),
+            }),
+            _ => None,
+        }
+    }
+
     pub fn origin(&self) -> Origin<'_> {
         let original = self.original.as_deref();
         original.map_or(Origin::Nowhere, Origin::Lifted)
@@ -160,6 +174,18 @@ impl StatementCache {
         self.get_or_parse(key, text, parse).transpose()
     }
 
+    /// What [`prepare`](Self::prepare) has given lately. This parses nothing, so it needs little stack.
+    pub fn recall(&self, text: &str, declared: &[Option<Type>]) -> Option<Script> {
+        let key = (text.to_owned(), declared.to_vec(), Inference::FirstUse);
+        self.young.get(&key).cloned()
+    }
+
+    /// Likewise, for [`prepare_lifted`](Self::prepare_lifted).
+    pub fn recall_lifted(&self, lifted: Lifted<'_>) -> Option<SimpleStatement> {
+        let key = (lifted.shape, lifted.declared, Inference::EachUse);
+        SimpleStatement::lifted(self.young.get(&key)?, lifted.literals, lifted.original)
+    }
+
     /// `None` if the statement must be parsed as it was written.
     pub fn prepare_lifted(&mut self, lifted: Lifted<'_>) -> Option<SimpleStatement> {
         let original = lifted.original;
@@ -170,21 +196,8 @@ impl StatementCache {
             Ok(parse(shape).unwrap_or_default())
         };
         let key = (lifted.shape, lifted.declared, Inference::EachUse);
-        let [prepared] = &*self.get_or_parse(key, original, parse_shape).ok()?? else {
-            return None;
-        };
-        // SELECT INTO is a definition, which can have no parameters.
-        if matches!(prepared.statement, Statement::Definition(_)) {
-            return None;
-        }
-        Some(match lifted.literals.is_empty() {
-            true => SimpleStatement::plain(prepared),
-            false => SimpleStatement {
-                prepared: prepared.clone(),
-                literals: lifted.literals.into(),
-                original: Some(original.into()),
-            },
-        })
+        let script = self.get_or_parse(key, original, parse_shape).ok()??;
+        SimpleStatement::lifted(&script, lifted.literals, original)
     }
 
     /// `None` if it is not cached, and its `original` text is too costly to parse on this thread.

@@ -25,8 +25,19 @@ impl TrackRecord {
         self.upserts.get()
     }
 
+    /// Whether the next would be worth a try. Asking this does not count as one.
+    pub fn is_trusted(&self) -> bool {
+        self.doubt.get() <= Self::MAX_DOUBT
+    }
+
     pub fn is_worth_a_try(&self) -> bool {
-        self.doubt.replace(self.doubt.get().saturating_sub(1)) <= Self::MAX_DOUBT
+        let is_trusted = self.is_trusted();
+        self.note_try();
+        is_trusted
+    }
+
+    pub fn note_try(&self) {
+        self.doubt.update(|it| it.saturating_sub(1));
     }
 
     pub fn note_miss(&self) {

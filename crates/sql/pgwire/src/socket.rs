@@ -4,6 +4,7 @@
 //!
 //! Once its client has logged in, each half is charged for its buffer, unless that is small.
 
+use std::collections::VecDeque;
 use std::future::{pending, poll_fn};
 use std::io;
 use std::mem::{self, MaybeUninit};
@@ -43,6 +44,7 @@ pub fn split(stream: Box<dyn Stream>, hang_up: HangUp) -> (Input, Output) {
         reader,
         hang_up,
         framer: Framer::default(),
+        peeked: VecDeque::new(),
         charge: Charge::default(),
     };
     let output = Output {
@@ -65,6 +67,8 @@ pub struct Input {
     reader: ReadHalf<Box<dyn Stream>>,
     hang_up: HangUp,
     framer: Framer,
+    /// Batches that have been cut from the buffer ahead of their turn.
+    peeked: VecDeque<Batch>,
     charge: Charge,
 }
 
@@ -95,6 +99,13 @@ impl Input {
     /// The batch is charged for until the next is asked for. `on_pipeline` is called as soon as a
     /// message of the extended protocol is whole, though that is held back for the rest of its batch.
     pub async fn read_batch(&mut self, on_pipeline: impl Fn()) -> Result<Batch, Error> {
+        if let Some(batch) = self.peeked.pop_front() {
+            if batch.starts_with_a_pipeline() {
+                on_pipeline();
+            }
+            return Ok(batch);
+        }
+        self.peeked.shrink_to_fit();
         self.framer.shrink(IDLE_BUFFER_BYTES);
         loop {
             if self.framer.starts_with_a_pipeline() {
@@ -110,6 +121,20 @@ impl Input {
                 None => self.read(READ_BYTES).await?,
             }
         }
+    }
+
+    /// The batch that would be read after `skipped` others, if it has arrived.
+    pub fn peek_batch(&mut self, skipped: usize) -> Option<Batch> {
+        if skipped == self.peeked.len() {
+            // A fault in the framing is met again when its turn comes.
+            self.peeked.push_back(self.framer.take_batch().ok()??);
+        }
+        self.peeked.get(skipped).cloned()
+    }
+
+    /// Drops batches that have been peeked at.
+    pub fn skip_batches(&mut self, count: usize) {
+        self.peeked.drain(..count);
     }
 
     /// Resolves if the client goes away. What it sends meanwhile is kept.
@@ -209,6 +234,11 @@ impl Output {
         if let Some(length) = self.replies.bytes.len().checked_sub(reply_bytes) {
             self.replies.bytes.truncate(length);
         }
+    }
+
+    /// Takes back what follows `mark`, but not a gap that is just there.
+    pub fn take_back_tag(&mut self, mark: Mark) {
+        self.take_back_unsent(self.replies.bytes.len() - mark.length);
     }
 
     pub fn leave_gap(&mut self, gap: Gap) {

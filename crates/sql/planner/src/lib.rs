@@ -27,6 +27,7 @@ mod picks;
 mod planner;
 mod reentry;
 mod tag;
+mod template;
 mod tree;
 mod write;
 
@@ -46,6 +47,7 @@ pub use picks::Picks;
 pub use planner::{CommonBody, CommonTable, PlanContext, Planner, Subquery};
 pub use reentry::{Firings, Reentry};
 pub use tag::CommandTag;
+pub use template::{Template, WritePlace};
 pub use write::*;
 
 type Planned<T> = Result<T, types::SqlError>;
@@ -63,6 +65,7 @@ pub struct Plan {
     pub is_blind: bool,
     pub early: Early,
     pub picks: Option<Picks>,
+    pub template: Option<Template>,
 }
 
 #[expect(clippy::large_enum_variant, reason = "a plan has only one")]
@@ -106,7 +109,7 @@ pub fn plan(mut statement: BoundStatement, catalog: &Rc<Catalog>) -> Planned<Pla
         true => Root::Explain(root.into()),
         false => root,
     };
-    Ok(Plan {
+    let mut plan = Plan {
         description: Rc::new(statement.description),
         written,
         used: used.into_iter().collect(),
@@ -116,7 +119,10 @@ pub fn plan(mut statement: BoundStatement, catalog: &Rc<Catalog>) -> Planned<Pla
         root,
         plan_context: Rc::new(plan_context),
         permit: statement.permit,
-    })
+        template: None,
+    };
+    plan.template = Template::of(&plan);
+    Ok(plan)
 }
 
 fn written_by(root: &Root, plan_context: &PlanContext) -> Vec<Rc<Table>> {

@@ -13,6 +13,7 @@ mod locked_audits;
 mod locks;
 mod migrations;
 mod payments;
+mod pipelines;
 mod postings;
 mod savepoints;
 mod sizes;
@@ -50,6 +51,7 @@ pub const BILLS: &[Bill] = &[
     locked_audits::LOCKED_AUDITS,
     default_level::DEFAULT_LEVEL,
     postings::POSTINGS,
+    pipelines::PIPELINES,
 ];
 
 /// How a sideshow is named and made.

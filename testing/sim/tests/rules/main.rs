@@ -18,6 +18,7 @@ mod early;
 mod escrow;
 mod flat;
 mod grey;
+mod groups;
 mod handovers;
 mod hard_cases;
 mod heavy;

@@ -14,6 +14,7 @@ mod routine;
 mod services;
 mod stream;
 mod subquery;
+mod template;
 mod trigger;
 mod tuplestore;
 mod utility;
@@ -33,6 +34,7 @@ pub use routine::Calls;
 pub use services::{BlindDraws, Draws, Sequences, Services};
 
 pub use stream::Stream;
+pub use template::{Follower, Unexpected};
 pub use watch::{SavepointNumber, Watches};
 pub use write::{Deferred, LateRows, Loader};
 

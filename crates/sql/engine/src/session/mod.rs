@@ -19,6 +19,7 @@ mod savepoints;
 mod snapshot;
 mod speculation;
 mod statements;
+mod templates;
 
 use std::rc::Rc;
 use std::sync::Arc;
@@ -38,6 +39,7 @@ pub use identity::Login;
 pub use lookahead::Lookahead;
 pub use restore::{Checkpoint, Undo};
 pub use statements::Described;
+pub use templates::{Pipeline, PipelineOutcome, Templated};
 
 use crate::variables::Severity;
 use crate::{
@@ -256,6 +258,11 @@ impl Session {
     /// The statements of a query, to be run once.
     pub async fn parse(&self, text: &str) -> Result<Rc<[SimpleStatement]>, SqlError> {
         self.engine.prepare_simple(text).await
+    }
+
+    /// The same, if statements of their shapes have been parsed lately.
+    pub fn parse_at_once(&self, text: &str) -> Option<Rc<[SimpleStatement]>> {
+        self.engine.recall_simple(text)
     }
 
     /// In a failed block, refuses any statement but one that ends it, or its failure.

@@ -56,11 +56,11 @@ pub struct Speculation {
 }
 
 /// A statement that has been answered provisionally.
-struct Answer {
-    plan: Rc<Plan>,
-    tag: CommandTag,
+pub struct Answer {
+    pub plan: Rc<Plan>,
+    pub tag: CommandTag,
     /// How many rounds of changes had been gathered by its end.
-    rounds: usize,
+    pub rounds: usize,
 }
 
 impl SpeculationState {
@@ -189,27 +189,42 @@ impl SpeculationState {
                 *echoes = Some(known);
                 return Err(TxnError::OutcomeUnknown.into());
             }
-            Err(BlindError::TimedOut) if !has_timeout && retries < MAX_BLIND_RETRIES => {
-                base::rare!("sql: a blind transaction is tried blind again");
-                Self::Reopened(retries + 1)
-            }
             Err(BlindError::Overtaken) if retries < MAX_BACKDATING_RETRIES => {
                 match Box::pin(make_ready_to_draw_again(engine, session_state)).await {
                     true => Self::Reopened(retries + 1),
                     false => Self::Ordinary,
                 }
             }
-            Err(BlindError::Mispredicted) => {
-                speculation.track_record.note_miss();
-                Self::Ordinary
+            Err(BlindError::Round(..)) if has_drawn => Self::Ordinary,
+            Err(error) => {
+                let retries = (!has_timeout).then_some(retries);
+                Self::after(error, answers, &speculation.track_record, retries)
             }
-            Err(BlindError::Round(round, error)) if !has_drawn => {
-                Self::replaying(answers, round, error)
-            }
-            Err(_) => Self::Ordinary,
         };
         *self = Self::Lost(next.into());
         Err(Failure::needs_snapshot())
+    }
+
+    /// How to run a transaction again whose blind commit has left no trace. `retries` is
+    /// `None` if it may not be tried blind again.
+    pub fn after(
+        error: BlindError,
+        answers: &[Answer],
+        track_record: &TrackRecord,
+        retries: Option<u32>,
+    ) -> Self {
+        match (error, retries) {
+            (BlindError::TimedOut, Some(times @ ..MAX_BLIND_RETRIES)) => {
+                base::rare!("sql: a blind transaction is tried blind again");
+                Self::Reopened(times + 1)
+            }
+            (BlindError::Mispredicted, _) => {
+                track_record.note_miss();
+                Self::Ordinary
+            }
+            (BlindError::Round(round, error), _) => Self::replaying(answers, round, error),
+            _ => Self::Ordinary,
+        }
     }
 
     /// How to tell the client that one round has failed. Rows are not kept, so a statement that

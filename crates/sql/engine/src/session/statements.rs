@@ -10,8 +10,8 @@ use types::{Operation, Service, SqlError, SqlState, Type, Value};
 
 use super::guess::Guess;
 use super::speculation::SpeculationState;
-use super::{Block, Session, control};
-use crate::execute::Services;
+use super::{Block, Session, Templated, control};
+use crate::execute::{Services, Unexpected};
 use crate::{Charge, Description, Failure, Prepared, ResultColumn};
 use binder::{Preparation, TimeLiterals};
 use catalog::Namespace;
@@ -46,7 +46,7 @@ impl Described {
 /// Copied on write, so that a checkpoint costs nothing unless names change after it.
 #[derive(Clone, Default)]
 pub struct Statements {
-    unnamed: Option<Rc<Described>>,
+    pub(super) unnamed: Option<Rc<Described>>,
     named: Rc<HashMap<Rc<str>, Rc<Described>>>,
     named_bytes: usize,
     named_held_bytes: usize,
@@ -145,6 +145,37 @@ impl Session {
         let statement = Rc::new(statement);
         let outcome = self.state.statements.insert(name, statement.clone());
         Ok(outcome.map_err(|error| self.note_refusal(&statement, error))?)
+    }
+
+    /// What [`prepare`](Self::prepare) would keep as the unnamed statement, if `txn` goes on to commit.
+    pub fn prepare_at_once(
+        &self,
+        txn: &Templated,
+        text: &str,
+        declared: &[Option<Type>],
+    ) -> Result<Rc<Described>, Unexpected> {
+        let script = self.engine.recall(text, declared);
+        let [prepared] = &*script.ok_or(Unexpected)? else {
+            return Err(Unexpected);
+        };
+        Unexpected::unless(Templated::may_have(prepared))?;
+        let description = match prepared.statement() {
+            Statement::Session(it) => describe_unbound(declared, control::columns(it)?),
+            _ => {
+                let plan = (self.engine).ready_plan(prepared, &self.session_state, txn.epoch);
+                plan.ok_or(Unexpected)?.description.clone()
+            }
+        };
+        Ok(Rc::new(Described {
+            prepared: Some(prepared.clone()),
+            description,
+            size_bytes: text.len(),
+            charge: Charge::default(),
+        }))
+    }
+
+    pub fn unnamed_statement(&self) -> Option<Rc<Described>> {
+        self.state.statements.unnamed.clone()
     }
 
     /// Whether any definition has begun or ended since its transaction's snapshot, which it keeps.

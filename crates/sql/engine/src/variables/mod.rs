@@ -308,7 +308,7 @@ impl Variables {
         self.access.get()
     }
 
-    fn default_access(&self) -> Access {
+    pub fn default_access(&self) -> Access {
         (self.current.borrow().modes).map_or(Access::ReadWrite, |(access, _)| access)
     }
 
@@ -499,6 +499,11 @@ impl Variables {
         self.lasting.replace(self.committed.borrow().clone());
         self.keep_custom_names();
         self.commit();
+    }
+
+    /// Whether there is surely nothing to [`report`](Self::report).
+    pub fn has_reported(&self, Reported(reported): &Reported) -> bool {
+        (reported.as_ref()).is_some_and(|known| Rc::ptr_eq(known, &self.current.borrow()))
     }
 
     pub fn report(&self, Reported(reported): &mut Reported, mut report: impl FnMut(&str, &str)) {

@@ -161,7 +161,7 @@ impl Connection<'_> {
         }
     }
 
-    fn rows_of_portal<'f>(&self, formats: &'f Formats, row_limit: usize) -> Rows<'f> {
+    pub(super) fn rows_of_portal<'f>(&self, formats: &'f Formats, row_limit: usize) -> Rows<'f> {
         // Without a limit no row is held back.
         let charge = match row_limit {
             usize::MAX => Charge::default(),
@@ -189,7 +189,7 @@ fn is_read_in_part(statement: &Described, row_limit: usize) -> bool {
     row_limit < usize::MAX && statement.prepared.as_deref().is_some_and(is_query)
 }
 
-fn declared_type(oid: u32) -> Result<Option<Type>, SqlError> {
+pub(super) fn declared_type(oid: u32) -> Result<Option<Type>, SqlError> {
     match oid {
         0 | UNKNOWN_OID => Ok(None),
         _ => Oid(oid)
@@ -214,7 +214,7 @@ fn reading_bytes(bind: &Bind<'_>, types: &[Type]) -> usize {
     types.iter().zip(&bind.parameters).map(cost).sum()
 }
 
-fn read_parameters(
+pub(super) fn read_parameters(
     bind: &Bind<'_>,
     types: &[Type],
     style: &Style,
@@ -241,7 +241,11 @@ fn read_parameters(
     Ok(parameters)
 }
 
-fn describe_rows(columns: Option<&[ResultColumn]>, formats: &Formats, replies: &mut Replies) {
+pub(super) fn describe_rows(
+    columns: Option<&[ResultColumn]>,
+    formats: &Formats,
+    replies: &mut Replies,
+) {
     match columns {
         Some(columns) => replies.row_description(columns, formats),
         None => replies.bare(Bare::NoData),

@@ -6,10 +6,12 @@
 mod answer;
 mod cursor;
 mod extended;
+mod pipeline;
 mod portal;
 mod retry;
 mod simple;
 mod statement;
+mod template;
 
 use std::cell::Cell;
 use std::convert::Infallible;
@@ -27,6 +29,7 @@ use crate::error::Error;
 use crate::service::{Seat, Service};
 use crate::socket::{Input, Output, chargeable};
 use crate::wire::{Batch, Frame, Request};
+use pipeline::Window;
 use portal::Portals;
 use retry::{Attempt, Place};
 use simple::Query;
@@ -44,6 +47,7 @@ pub struct Connection<'a> {
     session: Session,
     reported: Reported,
     progress: Progress,
+    window: Window,
     /// How long the running step took in the earlier runs of its transaction that it failed.
     time_spent: Duration,
     /// The client has been told that we are ready, and has begun no pipeline since. As in
@@ -119,6 +123,7 @@ impl<'a> Connection<'a> {
             session,
             reported,
             progress,
+            window: Window::default(),
             time_spent: Duration::ZERO,
             is_idle: Cell::new(true),
             charge: memory.charge(),
@@ -165,6 +170,11 @@ impl<'a> Connection<'a> {
             effort::spend(EFFORT_FOR_A_STEP);
             if effort::is_slice_spent() {
                 Box::pin(self.service.host.give_way()).await;
+            }
+            if self.may_follow_templates() && self.follow_templates().await? {
+                // What has committed must never be run again.
+                attempt = Attempt::default();
+                continue;
             }
             self.note_start(&mut attempt);
             self.note_step(&mut attempt);

@@ -13,8 +13,19 @@ use crate::wire::{Bare, Formats};
 
 #[derive(Clone)]
 pub struct Query {
-    statements: Rc<[SimpleStatement]>,
+    pub statements: Rc<[SimpleStatement]>,
     pub next: usize,
+}
+
+impl Query {
+    /// What follows the next statement.
+    pub fn rest(&self) -> Option<Self> {
+        let next = self.next + 1;
+        (next < self.statements.len()).then(|| Self {
+            statements: self.statements.clone(),
+            next,
+        })
+    }
 }
 
 impl Connection<'_> {
@@ -37,15 +48,11 @@ impl Connection<'_> {
     }
 
     pub(super) async fn continue_query(&mut self, query: Query) -> Result<(), Error> {
-        let Query { statements, next } = query;
-        if statements.len() > 1 {
+        if query.statements.len() > 1 {
             self.session.open_implicit_block();
         }
-        let (statement, next) = (&statements[next], next + 1);
-        self.progress.query = (next < statements.len()).then(|| Query {
-            statements: statements.clone(),
-            next,
-        });
+        let statement = &query.statements[query.next];
+        self.progress.query = query.rest();
         let call = Call {
             prepared: &statement.prepared,
             origin: statement.origin(),

@@ -63,6 +63,11 @@ impl Batch {
         self.frames.len()
     }
 
+    /// Whether the next message is one that no client waits on.
+    pub fn starts_with_a_pipeline(&self) -> bool {
+        self.tags().next().is_some_and(continues_a_batch)
+    }
+
     /// The tag of each message that is left.
     pub fn tags(&self) -> impl Iterator<Item = u8> {
         let mut frames = &self.frames[..];

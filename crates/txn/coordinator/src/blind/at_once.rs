@@ -206,6 +206,9 @@ impl Committer {
                         _ => BlindError::NeedsSnapshot,
                     }));
                 }
+                if flight.queued.job.blind.is_group() && !base::planted!("queue-as-a-group") {
+                    return flight.queued.answer(Err(BlindError::NeedsSnapshot));
+                }
                 let deadline = flight.deadline;
                 self.coordinator
                     .run_in_order(flight.into_queued(), deadline);

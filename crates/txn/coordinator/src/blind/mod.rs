@@ -18,6 +18,7 @@
 
 mod at_once;
 mod flight;
+mod group;
 mod in_order;
 mod proxies;
 
@@ -31,6 +32,7 @@ use protocol::{Backdated, Change, Mode, WriteBasis, Written};
 use types::Echo;
 
 pub(crate) use self::at_once::Committer;
+pub use self::group::Group;
 use crate::{CancelFlag, Coordinator, Interruption, Transaction, TxnError};
 
 /// The most rows that a blind transaction changes.
@@ -39,6 +41,7 @@ const MAX_CHANGES: usize = 256;
 const NEEDS_SNAPSHOT: TxnError = TxnError::Interrupted(Interruption::NeedsSnapshot);
 
 /// The changes of a whole transaction, each of which is expected to find its row.
+#[derive(Clone)]
 pub struct Blind {
     /// The schema that they were planned for.
     catalog: CatalogEpoch,
@@ -50,6 +53,7 @@ pub struct Blind {
     room_bytes: usize,
     upserts: Upserts,
     backdated: Option<Backdated>,
+    is_group: bool,
 }
 
 /// What a blind transaction expects `ON CONFLICT DO UPDATE` to do.
@@ -125,11 +129,14 @@ impl Blind {
     }
 
     /// Adds a round, and answers it as expected. A change whose row comes back is answered with
-    /// [`Written::Mutated`] all the same. Fails if that makes too many changes, or two to one row.
-    pub(crate) fn gather(
-        &mut self,
-        mut changes: Vec<(Key, Change)>,
-    ) -> Result<Vec<Written>, TxnError> {
+    /// [`Written::Mutated`] all the same.
+    pub(crate) fn gather(&mut self, changes: Vec<(Key, Change)>) -> Result<Vec<Written>, TxnError> {
+        let written = changes.iter().filter_map(|it| predict(&it.1)).collect();
+        self.add_round(changes).map(|()| written)
+    }
+
+    /// Fails if that makes too many changes, or two to one row, or if an answer cannot be predicted.
+    pub fn add_round(&mut self, mut changes: Vec<(Key, Change)>) -> Result<(), TxnError> {
         let earlier = || self.rounds.iter().flatten();
         let size = |(key, change): &(Key, Change)| key.as_bytes().len() + change.size_bytes();
         let bytes: usize = changes.iter().map(size).sum();
@@ -138,19 +145,14 @@ impl Blind {
         {
             return Err(NEEDS_SNAPSHOT);
         }
-        let predict = |(place, (key, change)): (usize, &(Key, Change))| {
+        let is_predicted = |(place, (key, change)): (usize, &(Key, Change))| {
             let clashes = |other: &(Key, Change)| other.0 == *key && !other.1.is_key_share();
-            match change {
-                Change::Lock(_) => is_parents_lock(change).then_some(Written::Locked(None)),
-                _ if earlier().chain(&changes[..place]).any(clashes) => None,
-                Change::Insert(_) | Change::InsertOrFind(..) => Some(Written::Inserted),
-                Change::Mutate(it, _) => (it.echo != Echo::Before).then_some(Written::Mutated),
-                Change::Put(_) => Some(Written::Mutated),
-                Change::Remove(_) => None,
-            }
+            predict(change).is_some()
+                && (is_parents_lock(change) || !earlier().chain(&changes[..place]).any(clashes))
         };
-        let written: Option<Vec<_>> = changes.iter().enumerate().map(predict).collect();
-        let written = written.ok_or(NEEDS_SNAPSHOT)?;
+        if !changes.iter().enumerate().all(is_predicted) {
+            return Err(NEEDS_SNAPSHOT);
+        }
         self.room_bytes -= bytes;
         self.echoes += changes.iter().filter(|it| is_echoed(&it.1)).count();
         if !changes.iter().all(|(_, change)| change.is_key_share()) {
@@ -164,7 +166,17 @@ impl Blind {
             changes.retain(|(key, change)| !(change.is_key_share() && is_kept(key)));
         }
         self.rounds.push(changes);
-        Ok(written)
+        Ok(())
+    }
+}
+
+fn predict(change: &Change) -> Option<Written> {
+    match change {
+        Change::Lock(_) => is_parents_lock(change).then_some(Written::Locked(None)),
+        Change::Insert(_) | Change::InsertOrFind(..) => Some(Written::Inserted),
+        Change::Mutate(it, _) => (it.echo != Echo::Before).then_some(Written::Mutated),
+        Change::Put(_) => Some(Written::Mutated),
+        Change::Remove(_) => None,
     }
 }
 
@@ -234,18 +246,29 @@ impl Coordinator {
 
     /// Starts a speculative transaction under that schema. Whatever it would read fails.
     pub fn speculate(&self, upserts: Upserts) -> Transaction {
-        let (timestamp, catalog) = (Timestamp::ZERO, self.likely_catalog());
+        self.speculate_from(self.begin_blind(self.likely_catalog(), upserts))
+    }
+
+    /// The same, for one that has gathered `blind` already.
+    pub fn speculate_from(&self, blind: Blind) -> Transaction {
+        let (timestamp, catalog) = (Timestamp::ZERO, blind.catalog);
         let mut transaction =
             Transaction::new(&self.0, Stamp::new(timestamp, catalog), WriteBasis::Blind);
         transaction.snapshot.is_readable = false;
-        transaction.gathered = Some(Blind {
+        transaction.gathered = Some(blind);
+        transaction
+    }
+
+    /// Starts to gather changes that are planned for the schema of that epoch.
+    pub fn begin_blind(&self, catalog: CatalogEpoch, upserts: Upserts) -> Blind {
+        Blind {
             catalog,
             rounds: Vec::with_capacity(4),
             echoes: 0,
             room_bytes: self.0.host.limits().piece_bytes,
             upserts,
             backdated: None,
-        });
-        transaction
+            is_group: false,
+        }
     }
 }

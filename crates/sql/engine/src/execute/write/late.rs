@@ -31,7 +31,7 @@ pub(in crate::execute) enum Field {
 
 impl Field {
     /// What `output` will be, for the row at `key`.
-    pub(super) fn new(
+    pub(in crate::execute) fn new(
         table: &Rc<Table>,
         key: &Key,
         echo: usize,

@@ -1,0 +1,129 @@
+//! Commits the transactions that have arrived whole and follow templates, several at a time.
+//!
+//! Their answers are written first, and taken back unless the commit succeeds. Several that are
+//! refused together are tried again in halves, so only a lone transaction ever meets an error, and
+//! does so on the plain path. Nothing else of the client's runs until the commit has ended.
+
+use base::effort;
+use engine::{Pipeline, PipelineOutcome};
+use futures_lite::future::poll_once;
+
+use super::Connection;
+use super::template::Position;
+use crate::error::Error;
+
+/// How many transactions a connection may commit together. It halves at a refusal, and then grows.
+#[derive(Clone, Copy)]
+pub struct Window(usize);
+
+impl Window {
+    const MAX: usize = 128;
+
+    fn after_a_commit_of(self, count: usize) -> Self {
+        Self((self.0 + count.div_ceil(4)).min(Self::MAX))
+    }
+}
+
+impl Default for Window {
+    fn default() -> Self {
+        Self(Self::MAX / 4)
+    }
+}
+
+impl Connection<'_> {
+    /// Whether the next step may begin a transaction that follows templates.
+    pub(super) fn may_follow_templates(&self) -> bool {
+        let progress = &self.progress;
+        let begins = || matches!(progress.batch.tags().next(), Some(b'P' | b'B'));
+        self.session.may_follow_templates()
+            && !progress.has_failed
+            && (progress.query.is_some() || !progress.is_preparing && begins())
+            && !self.seat.is_cancelled()
+    }
+
+    /// Returns false if the next transaction must take the plain path.
+    pub(super) async fn follow_templates(&mut self) -> Result<bool, Error> {
+        let mark = self.output.mark();
+        let Some((pipeline, count, end)) = self.gather_all() else {
+            return Ok(false);
+        };
+        if let Err(error) = self.take_turn().await {
+            self.output.rewind(mark);
+            let Error::Statement(failure) = error else {
+                return Err(error);
+            };
+            self.seat.stop_again(failure.error);
+            return Ok(false);
+        }
+        let unnamed = end.unnamed_statement.clone();
+        match self.session.commit_pipeline(pipeline, unnamed).await {
+            PipelineOutcome::Committed(echoes) => {
+                self.window = self.window.after_a_commit_of(count);
+                self.skip_to(end);
+                self.output.fill_gaps(Some(&echoes)).map_err(Error::Fatal)?;
+            }
+            // An error for the first would tell the client that the others were not run.
+            PipelineOutcome::Unknown(_, error) if count > 1 => {
+                base::rare!("postgres: the outcome of several transactions is unknown");
+                self.output.rewind(mark);
+                if !base::planted!("blame-the-first-of-a-group") {
+                    return Err(Error::Fatal(error));
+                }
+                self.fail(error);
+            }
+            PipelineOutcome::Unknown(echoes, error) => {
+                self.output.take_back_tag(end.before_commit);
+                self.skip_to(end);
+                self.output.fill_gaps(Some(&echoes)).map_err(Error::Fatal)?;
+                self.fail(error);
+            }
+            PipelineOutcome::Refused => {
+                base::rare!("postgres: several transactions are refused together");
+                self.output.rewind(mark);
+                self.window = Window(count / 2);
+            }
+            PipelineOutcome::Failed => {
+                self.output.rewind(mark);
+                // Nothing interrupts a blind commit, so it may have outlived its client.
+                return poll_once(self.input.closed()).await.map_or(Ok(false), Err);
+            }
+        }
+        Ok(true)
+    }
+
+    /// With how many they are, and where the last ends.
+    fn gather_all(&mut self) -> Option<(Pipeline, usize, Position)> {
+        let (mut pipeline, mut count) = (None, 1);
+        let mut end = self.gather(self.position(), &mut pipeline)?;
+        while count < self.window.0
+            && self.has_more_after(&end)
+            && !effort::is_slice_spent()
+            && let Some(next) = self.gather(end.clone(), &mut pipeline)
+        {
+            (end, count) = (next, count + 1);
+        }
+        Some((pipeline?, count, end))
+    }
+
+    fn has_more_after(&mut self, end: &Position) -> bool {
+        end.query.is_some()
+            || end.batch.tags().nth(1).is_some()
+            || self.input.peek_batch(end.batches_ahead).is_some()
+    }
+
+    fn skip_to(&mut self, end: Position) {
+        let Position {
+            batches_ahead,
+            batch,
+            query,
+            owes_ready,
+            unnamed_statement: _,
+            before_commit: _,
+        } = end;
+        self.input.skip_batches(batches_ahead);
+        let progress = &mut self.progress;
+        (progress.batch, progress.query, progress.owes_ready) = (batch, query, owes_ready);
+        (progress.is_preparing, progress.tag_bytes) = (false, 0);
+        progress.portals.close_all_but_held();
+    }
+}

@@ -1,0 +1,245 @@
+//! Reads ahead through a client's messages, and answers whole transactions by their templates.
+//!
+//! This changes nothing but the output, so at the first message that is [`Unexpected`] its answers
+//! are taken back, and the transaction is left for the plain path.
+
+use std::rc::Rc;
+use std::sync::Arc;
+
+use base::effort::{self, Fault};
+use engine::{Block, CommandTag, Described, Origin, Pipeline, Templated, Unexpected};
+use types::Value;
+
+use super::Connection;
+use super::answer::{Rows, Shape};
+use super::extended::{declared_type, describe_rows, read_parameters};
+use super::simple::Query;
+use super::statement::Call;
+use crate::socket::Mark;
+use crate::wire::{Bare, Batch, Bind, Formats, Frame, Parse, Request, Target};
+
+/// A longer message is mostly data, whose memory the plain path counts.
+const MAX_MESSAGE_BYTES: usize = 8 << 10;
+const EFFORT_FOR_A_MESSAGE: usize = 256;
+
+/// A place among the messages that have arrived.
+#[derive(Clone)]
+pub struct Position {
+    /// How many batches after the running one it is in.
+    pub batches_ahead: usize,
+    pub batch: Batch,
+    pub query: Option<Query>,
+    pub owes_ready: bool,
+    pub unnamed_statement: Option<Rc<Described>>,
+    /// Where the answers end if the last transaction's commit fails.
+    pub before_commit: Mark,
+}
+
+/// The unnamed portal.
+struct Bound {
+    statement: Rc<Described>,
+    parameters: Arc<[Value]>,
+    formats: Formats,
+}
+
+/// One transaction that is being read.
+struct Reading {
+    at: Position,
+    txn: Templated,
+    portal: Option<Bound>,
+}
+
+#[derive(PartialEq, Eq)]
+enum Step {
+    GoesOn,
+    Commits,
+}
+
+impl Connection<'_> {
+    pub(super) fn position(&self) -> Position {
+        Position {
+            batches_ahead: 0,
+            batch: self.progress.batch.clone(),
+            query: self.progress.query.clone(),
+            owes_ready: self.progress.owes_ready,
+            unnamed_statement: self.session.unnamed_statement(),
+            before_commit: self.output.mark(),
+        }
+    }
+
+    /// Answers the transaction at `start`, adds it to `pipeline`, and returns where it ends.
+    pub(super) fn gather(
+        &mut self,
+        start: Position,
+        pipeline: &mut Option<Pipeline>,
+    ) -> Option<Position> {
+        let mark = self.output.mark();
+        let gathered = effort::within(effort::SLICE, || {
+            let Reading { at, txn, .. } = self.read_transaction(start, pipeline.as_ref())?;
+            match pipeline {
+                Some(pipeline) => pipeline.push(txn)?,
+                None => *pipeline = Some(Pipeline::new(txn)?),
+            }
+            Ok::<_, Unexpected>(at)
+        });
+        match gathered {
+            Ok(Ok(end)) => return Some(end),
+            Err(Fault::Bug(bug)) if bug.starts_with(engine::TEMPLATE_DIFFERS) => panic!("{bug}"),
+            Ok(Err(Unexpected)) | Err(_) => self.output.rewind(mark),
+        }
+        None
+    }
+
+    fn read_transaction(
+        &mut self,
+        at: Position,
+        earlier: Option<&Pipeline>,
+    ) -> Result<Reading, Unexpected> {
+        let (txn, portal) = (self.session.begin_templated(earlier), None);
+        let mut reading = Reading { at, txn, portal };
+        loop {
+            effort::spend(EFFORT_FOR_A_MESSAGE);
+            let step = if let Some(query) = reading.at.query.take() {
+                self.read_statement(&mut reading, query)?
+            } else if let Some(frame) = reading.at.batch.next() {
+                self.read_message(&mut reading, &frame)?
+            } else {
+                Unexpected::unless(earlier.is_some())?;
+                self.read_next_batch(&mut reading)?
+            };
+            Unexpected::unless(!self.output.is_full())?;
+            if step == Step::Commits {
+                return Ok(reading);
+            }
+        }
+    }
+
+    fn read_next_batch(&mut self, reading: &mut Reading) -> Result<Step, Unexpected> {
+        let Reading { at, txn, portal } = reading;
+        Unexpected::unless(txn.block == Block::Idle && portal.is_none())?;
+        at.batch = self.input.peek_batch(at.batches_ahead).ok_or(Unexpected)?;
+        at.batches_ahead += 1;
+        if std::mem::take(&mut at.owes_ready) {
+            Unexpected::unless(self.session.has_reported(&self.reported))?;
+            self.output.replies.ready(Block::Idle);
+        }
+        Ok(Step::GoesOn)
+    }
+
+    fn read_message(&mut self, reading: &mut Reading, frame: &Frame) -> Result<Step, Unexpected> {
+        Unexpected::unless(!frame.is_dropped && frame.body.len() <= MAX_MESSAGE_BYTES)?;
+        reading.at.owes_ready |= frame.awaits_ready();
+        match Request::decode(frame)? {
+            Request::Bind(bind) => self.read_bind(reading, bind)?,
+            Request::Describe(Target::Portal("")) => {
+                let portal = reading.portal.as_ref().ok_or(Unexpected)?;
+                let columns = portal.statement.description.columns.as_deref();
+                describe_rows(columns, &portal.formats, &mut self.output.replies);
+            }
+            Request::Execute {
+                portal: "",
+                row_limit,
+            } => return self.read_execute(reading, row_limit),
+            Request::Sync if reading.txn.block == Block::Implicit => return Ok(Step::Commits),
+            Request::Sync | Request::Flush => {}
+            Request::Parse(parse) => self.read_parse(reading, &parse)?,
+            Request::Query(text) => {
+                let statements = self.session.parse_at_once(text);
+                let statements = statements.filter(|it| !it.is_empty()).ok_or(Unexpected)?;
+                let next = 0;
+                reading.at.query = Some(Query { statements, next });
+                (reading.at.unnamed_statement, reading.portal) = (None, None);
+            }
+            _ => return Err(Unexpected),
+        }
+        reading.at.before_commit = self.output.mark();
+        Ok(Step::GoesOn)
+    }
+
+    fn read_parse(&mut self, reading: &mut Reading, parse: &Parse<'_>) -> Result<(), Unexpected> {
+        Unexpected::unless(parse.statement.is_empty())?;
+        let declared = parse.parameter_oids.iter().map(|&oid| declared_type(oid));
+        let declared = declared.collect::<Result<Vec<_>, _>>()?;
+        let statement = (self.session).prepare_at_once(&reading.txn, parse.text, &declared)?;
+        reading.at.unnamed_statement = Some(statement);
+        self.output.replies.bare(Bare::ParseComplete);
+        Ok(())
+    }
+
+    fn read_bind(&mut self, reading: &mut Reading, bind: Bind<'_>) -> Result<(), Unexpected> {
+        let statement = match bind.statement {
+            "" => reading.at.unnamed_statement.as_ref().ok_or(Unexpected)?,
+            name => self.session.statement(name)?,
+        };
+        let is_likely = (statement.prepared.as_deref()).is_some_and(Templated::may_have);
+        Unexpected::unless(is_likely && bind.portal.is_empty())?;
+        let types = &statement.description.parameters;
+        reading.portal = Some(Bound {
+            parameters: read_parameters(&bind, types, &reading.txn.style)?,
+            statement: statement.clone(),
+            formats: bind.result_formats.clone(),
+        });
+        if let Some(columns) = &statement.description.columns {
+            bind.result_formats.check_count(columns.len(), "columns")?;
+        }
+        self.output.replies.bare(Bare::BindComplete);
+        Ok(())
+    }
+
+    fn read_execute(&mut self, reading: &mut Reading, limit: usize) -> Result<Step, Unexpected> {
+        let portal = reading.portal.take().ok_or(Unexpected)?;
+        let call = Call {
+            prepared: portal.statement.prepared.as_ref().ok_or(Unexpected)?,
+            origin: Origin::Bound(&portal.statement.description),
+            parameters: &portal.parameters,
+        };
+        let rows = |it: &Self| it.rows_of_portal(&portal.formats, limit);
+        let tag = self.follow(&mut reading.txn, call, rows)?;
+        let (before_tag, commits) = (self.output.mark(), reading.txn.block == Block::Idle);
+        self.output.replies.command_complete(tag);
+        // A client that streams rows may read no error behind their tag.
+        reading.at.before_commit = match commits || portal.statement.description.columns.is_some() {
+            true => before_tag,
+            false => self.output.mark(),
+        };
+        Ok(if commits { Step::Commits } else { Step::GoesOn })
+    }
+
+    /// Reads the next statement of a simple query.
+    fn read_statement(&mut self, reading: &mut Reading, query: Query) -> Result<Step, Unexpected> {
+        let (statement, formats) = (&query.statements[query.next], Formats::default());
+        let call = Call {
+            prepared: &statement.prepared,
+            origin: statement.origin(),
+            parameters: &statement.literals,
+        };
+        let rows = |it: &Self| Rows::undescribed(&formats, it.session.output_style());
+        let tag = self.follow(&mut reading.txn, call, rows)?;
+        reading.at.before_commit = self.output.mark();
+        self.output.replies.command_complete(tag);
+        reading.at.query = query.rest();
+        Ok(match (reading.txn.block, &reading.at.query) {
+            (Block::Idle, _) | (Block::Implicit, None) => Step::Commits,
+            _ => Step::GoesOn,
+        })
+    }
+
+    /// Writes all that the statement has to say, but for its tag.
+    fn follow<'f>(
+        &mut self,
+        txn: &mut Templated,
+        call: Call<'_>,
+        rows: impl FnOnce(&Self) -> Rows<'f>,
+    ) -> Result<CommandTag, Unexpected> {
+        let statement = (call.prepared, call.origin);
+        let (tag, late, description) =
+            (self.session).follow_template(txn, statement, call.parameters)?;
+        if let Some(columns) = description.as_ref().and_then(|it| it.columns.as_ref()) {
+            let mut rows = rows(self);
+            rows.columns(columns, &mut self.output.replies);
+            self.output.leave_gap(rows.gap(late).ok_or(Unexpected)?);
+            Unexpected::unless(rows.into_held().is_none())?;
+        }
+        Ok(tag)
+    }
+}

@@ -1,0 +1,137 @@
+//! Tells which blind statements can follow a *template*: a fixed list of writes, each of which makes
+//! its keys and rows from the parameters alone.
+//!
+//! A blind transaction bets that every write finds its rows. On that bet `EXISTS (SELECT FROM w)` is
+//! true of any write `w` of the statement's WITH, so it only says which write comes first.
+
+use binder::algebra::SubqueryKind;
+use types::{Expr, Operation, Service};
+
+use crate::expr::conjuncts;
+use crate::{
+    CommonBody, Given, Insert, Method, Mutate, Node, Operator, Picks, Plan, PlanContext, Root,
+    Write,
+};
+
+/// A statement with more writes, or more rows in one, gains little from a template.
+const MAX_WRITES: usize = 16;
+const MAX_LISTED_ROWS: usize = 32;
+/// A template is followed on its thread's own stack, so its expressions must be shallow.
+const MAX_EXPRESSION_BYTES: usize = 4 << 10;
+
+pub struct Template {
+    /// In the order in which the executor would run them.
+    pub writes: Vec<WritePlace>,
+}
+
+/// Where one of a statement's writes is in its plan.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum WritePlace {
+    Root,
+    CommonTable(usize),
+}
+
+impl WritePlace {
+    pub fn write_in(self, plan: &Plan) -> Option<&Write> {
+        match (self, &plan.root) {
+            (Self::Root, Root::Write(write)) => Some(write),
+            (Self::Root, _) => None,
+            (Self::CommonTable(index), _) => match &plan.plan_context.common_tables[index].body {
+                CommonBody::Write(write) => Some(write),
+                CommonBody::Query(_) => None,
+            },
+        }
+    }
+}
+
+impl Template {
+    pub(crate) fn of(plan: &Plan) -> Option<Self> {
+        let common_tables = 0..plan.plan_context.common_tables.len();
+        (plan.is_blind && common_tables.len() < MAX_WRITES).then_some(())?;
+        let mut template = Self { writes: Vec::new() };
+        match &plan.picks {
+            Some(Picks { tables, .. }) => (tables.iter())
+                .try_for_each(|&index| template.add(WritePlace::CommonTable(index), plan))?,
+            None => template.add(WritePlace::Root, plan)?,
+        }
+        for unread in common_tables.rev() {
+            template.add(WritePlace::CommonTable(unread), plan)?;
+        }
+        Some(template)
+    }
+
+    /// Adds a write, after those that it depends on.
+    fn add(&mut self, place: WritePlace, plan: &Plan) -> Option<()> {
+        if self.writes.contains(&place) {
+            return Some(());
+        }
+        let (write, plan_context) = (place.write_in(plan)?, &*plan.plan_context);
+        needs_only_parameters(write, plan_context).then_some(())?;
+        if let Method::Mutate(mutate) = &write.method {
+            for condition in mutate.guard.iter().flat_map(conjuncts) {
+                let index = common_table_tested_by(condition, plan_context)?;
+                self.add(WritePlace::CommonTable(index), plan)?;
+            }
+        }
+        self.writes.push(place);
+        Some(())
+    }
+}
+
+fn needs_only_parameters(write: &Write, plan_context: &PlanContext) -> bool {
+    let is_self_contained = |it: &Mutate| it.hoisted.iter().all(|(_, expr)| is_at_hand(expr));
+    let is_method_fit = match &write.method {
+        Method::Insert(Insert {
+            given: Given::Listed(rows),
+            completion,
+            upsert: _,
+        }) => {
+            let checks = write.target.table.row_rules.checks.iter();
+            let exprs = rows.iter().chain(completion).flatten();
+            let mut updates = write.blind_method.iter().map(|it| &it.mutate);
+            (rows.len() == 1 || rows.len() <= MAX_LISTED_ROWS && !plan_context.goes_row_by_row)
+                && exprs.chain(checks.map(|it| &it.condition)).all(is_at_hand)
+                && updates.all(|it| it.guard.is_none() && is_self_contained(it))
+        }
+        Method::Mutate(mutate) => is_self_contained(mutate),
+        _ => false,
+    };
+    is_method_fit
+        && !(write.overlap.is_read || write.overlap.is_locked)
+        && write.returning.iter().flat_map(|it| &**it).all(is_at_hand)
+}
+
+/// Whether `expr` waits for nothing, changes nothing, and is the same before any lock as after it.
+fn is_at_hand(expr: &Expr) -> bool {
+    use Service::{Database, Now, Random, RandomUuid, RowKey, SessionUser, TimeZone, User};
+    let is_remote = |operation| match operation {
+        Operation::Service(
+            Database | Now | Random | RandomUuid | RowKey | SessionUser | TimeZone | User,
+        ) => false,
+        Operation::Service(_) | Operation::Subquery(_) => true,
+        _ => false,
+    };
+    expr.size_bytes() <= MAX_EXPRESSION_BYTES && !expr.contains(&is_remote)
+}
+
+/// The common table of which `condition` only asks whether it has a row.
+fn common_table_tested_by(condition: &Expr, plan_context: &PlanContext) -> Option<usize> {
+    let Expr::Apply(Operation::Subquery(index), operands) = condition else {
+        return None;
+    };
+    let subquery = &plan_context.subqueries[*index];
+    (subquery.kind == SubqueryKind::Exists && operands.is_empty()).then_some(())?;
+    common_table_shown_by(&subquery.node)
+}
+
+fn common_table_shown_by(node: &Node) -> Option<usize> {
+    match &node.operator {
+        Operator::CommonRows(rows) if rows.arguments.is_empty() && rows.columns.is_empty() => {
+            Some(rows.index)
+        }
+        Operator::Project(it) if it.outputs.iter().all(|it| matches!(it, Expr::Constant(_))) => {
+            common_table_shown_by(&it.input)
+        }
+        _ => None,
+    }
+}

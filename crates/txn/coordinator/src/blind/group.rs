@@ -1,0 +1,125 @@
+//! Commits a run of one client's blind transactions as one, which is a *group*.
+//!
+//! A group has one ticket, one message to each shard and one decision, so all of it commits or none.
+//! That is a history which the client could have had anyway: each transaction succeeds, in order, with
+//! no other in between. A group is only tried at once. If it fails it has left no trace, and says
+//! nothing of any one transaction. In order it would hold one transaction's locks while it queued for
+//! the next one's, and so could deadlock where its client could not.
+
+use base::{HashMap, Key};
+use protocol::Change;
+use types::Echo;
+
+use super::Blind;
+
+const MAX_CHANGES: usize = 1024;
+
+/// One or more blind transactions, in order.
+pub struct Group {
+    merged: Blind,
+    /// Empty until there is a second transaction.
+    uses: HashMap<Key, Use>,
+    changes: usize,
+}
+
+/// What a change does with its row. Only changes of one kind may meet at a row.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Use {
+    KeyShare,
+    Write,
+    /// It may join an escrow, which takes one addition from each blind commit.
+    Addition,
+}
+
+impl Use {
+    fn of(change: &Change) -> Self {
+        match change {
+            Change::Mutate(it, _) if it.echo == Echo::Nothing && it.is_additive() => Self::Addition,
+            _ if change.is_key_share() => Self::KeyShare,
+            _ => Self::Write,
+        }
+    }
+}
+
+impl Group {
+    pub fn new(first: Blind) -> Self {
+        Self {
+            changes: first.changes().count(),
+            merged: first,
+            uses: HashMap::default(),
+        }
+    }
+
+    /// How many rows its transactions send back.
+    pub fn echoes(&self) -> usize {
+        self.merged.echoes
+    }
+
+    /// Returns false, and stays as it was, if `next` cannot go with the others.
+    pub fn push(&mut self, next: Blind) -> bool {
+        if self.uses.is_empty() {
+            self.uses.reserve(16 * self.changes);
+            note_uses(&mut self.uses, &self.merged);
+        }
+        let clashes = |(key, change): &(Key, Change)| {
+            (self.uses.get(key)).is_some_and(|&it| it == Use::Addition || it != Use::of(change))
+        };
+        let size = |(key, change): &(Key, Change)| key.as_bytes().len() + change.size_bytes();
+        let (changes, bytes) = (next.changes().count(), next.changes().map(size).sum());
+        if next.catalog != self.merged.catalog
+            || self.changes + changes > MAX_CHANGES
+            || self.merged.room_bytes < bytes
+            || self.merged.is_backdated()
+            || next.is_backdated()
+            || next.changes().any(clashes)
+        {
+            return false;
+        }
+        note_uses(&mut self.uses, &next);
+        let Blind {
+            rounds,
+            echoes,
+            catalog: _,
+            room_bytes: _,
+            upserts: _,
+            is_group: _,
+            backdated: _,
+        } = next;
+        self.changes += changes;
+        match base::planted!("merge-a-group-backwards") {
+            true => drop(self.merged.rounds.splice(..0, rounds)),
+            false => self.merged.rounds.extend(rounds),
+        }
+        self.merged.echoes += echoes;
+        self.merged.room_bytes -= bytes;
+        self.merged.is_group = true;
+        true
+    }
+
+    pub fn into_blind(self) -> Blind {
+        self.merged
+    }
+}
+
+fn note_uses(uses: &mut HashMap<Key, Use>, blind: &Blind) {
+    for (key, change) in blind.changes() {
+        let kind = Use::of(change);
+        let known = uses.entry(key.clone()).or_insert(kind);
+        if *known != kind {
+            // Nothing may follow a mixture either.
+            *known = Use::Addition;
+        }
+    }
+}
+
+impl Blind {
+    /// Whether it stands for several transactions.
+    pub fn is_group(&self) -> bool {
+        self.is_group
+    }
+
+    /// In the order in which they take effect.
+    pub fn changes(&self) -> impl Iterator<Item = &(Key, Change)> {
+        self.rounds.iter().flatten()
+    }
+}

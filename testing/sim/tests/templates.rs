@@ -1,0 +1,245 @@
+//! A client gets the same bytes whether or not its transactions follow templates and commit together.
+
+use std::time::Duration;
+
+use engine::Templates;
+use pgclient::{BIGINT, Connection, Format};
+use postgres_protocol::message::frontend;
+use sim::{Cluster, Layout, Protocol, Request};
+use simhost::{Conditions, Random, Sim, Stream};
+
+const SCHEMA: &str = "
+    CREATE TABLE accounts (id bigint PRIMARY KEY, balance bigint CHECK (balance >= 0), at date);
+    CREATE TABLE transfers (id bigint PRIMARY KEY, payer bigint REFERENCES accounts,
+        amount int CHECK (amount <> 13), twice int GENERATED ALWAYS AS (2 * amount) STORED,
+        token text UNIQUE, author text DEFAULT current_user);
+    CREATE INDEX ON transfers (payer, amount);
+    CREATE TABLE totals (id bigint PRIMARY KEY, total numeric);
+    CREATE TABLE notes (id bigint, tag uuid DEFAULT gen_random_uuid());
+    INSERT INTO accounts SELECT generate_series(0, 199), 300;
+    INSERT INTO totals SELECT generate_series(0, 199), 0";
+const CONTENTS: &str = "SELECT id, balance FROM accounts ORDER BY 1; TABLE transfers ORDER BY 1;
+    TABLE totals ORDER BY 1; SELECT id FROM notes ORDER BY 1;
+    SELECT ledgerline.check_index('transfers_payer_amount_idx')";
+
+/// In these, `$1` and `$2` are accounts, `$3` is an amount and `$4` is an id.
+const TEMPLATED: [&[&str]; 8] = [
+    &[
+        "BEGIN ISOLATION LEVEL READ COMMITTED",
+        "INSERT INTO transfers VALUES ($4, $1, $3) ON CONFLICT (id) DO NOTHING",
+        "UPDATE accounts SET balance = balance - $3 WHERE id = $1 AND balance >= $3 RETURNING balance",
+        "UPDATE accounts SET balance = balance + $3, at = now() WHERE id = $2 RETURNING id, balance::text",
+        "COMMIT",
+    ],
+    &["WITH request AS (
+            INSERT INTO transfers VALUES ($4, $1, $3) ON CONFLICT DO NOTHING RETURNING 7 / (amount - 9)
+        ), debit AS (
+            UPDATE accounts SET balance = balance - $3 WHERE id = $1 AND EXISTS (SELECT FROM request)
+            RETURNING balance
+        )
+        UPDATE accounts SET balance = balance + $3 WHERE id = $2 AND EXISTS (SELECT 1 FROM debit)
+        RETURNING balance"],
+    &[
+        "START TRANSACTION",
+        "UPDATE accounts SET balance = balance - $3 WHERE id = $1",
+        "UPDATE accounts SET balance = balance + $3 WHERE id = $2",
+        "INSERT INTO transfers (id, payer, amount, token) \
+         VALUES ($4, $1, $3, 't' || $3), (10000 * $3 + $4, $2, 1, NULL) RETURNING *",
+        "COMMIT",
+    ],
+    &["INSERT INTO totals VALUES ($1, $3) \
+       ON CONFLICT (id) DO UPDATE SET total = totals.total + excluded.total RETURNING *"],
+    &["WITH credit AS (UPDATE accounts SET balance = balance + $3 WHERE id = $1 RETURNING balance),
+        note AS (INSERT INTO notes VALUES ($4) RETURNING id) SELECT * FROM note, credit"],
+    &["UPDATE accounts SET balance = 200 + $3 WHERE id IN ($1, $2) RETURNING 'set'"],
+    &["WITH debit AS (UPDATE totals SET total = 0 WHERE id = nullif($1, 3) RETURNING 1)
+        UPDATE accounts SET balance = 99 WHERE id = $2 AND EXISTS (SELECT FROM debit)"],
+    &["DELETE FROM totals WHERE id = $2 RETURNING total"],
+];
+const OTHERS: [&[&str]; 7] = [
+    &["SELECT balance FROM accounts WHERE id = $1"],
+    &["BEGIN", "DELETE FROM totals WHERE id = $1", "ROLLBACK"],
+    &["BEGIN READ ONLY", "INSERT INTO notes VALUES ($4)", "COMMIT"],
+    &["INSERT INTO notes VALUES ($4)", "COMMIT"],
+    &["BEGIN", "BEGIN", "INSERT INTO notes VALUES ($4)", "COMMIT"],
+    &["BEGIN", "SET application_name = one", "COMMIT"],
+    &["RESET application_name"],
+];
+const PROTOCOLS: [Protocol; 4] = [
+    Protocol::Simple,
+    Protocol::Extended,
+    Protocol::Prepared,
+    Protocol::Binary,
+];
+
+/// A client that keeps every message as it came.
+struct Driver {
+    connection: Connection<Stream>,
+    protocol: Protocol,
+    row_limit: i32,
+    /// The statements of the simple query that has yet to be ended.
+    query: Vec<String>,
+    syncs: usize,
+}
+
+impl Driver {
+    async fn start(sim: &Sim, templates: Templates) -> (Cluster, Self) {
+        let mut layout = Layout::default();
+        layout.settings.sql.templates = templates;
+        let cluster = Cluster::start(sim, &layout).await;
+        let mut client = cluster.connect(0).await.unwrap();
+        client.execute(SCHEMA).await.unwrap();
+        let mut connection = Connection::new(cluster.dial(0).unwrap());
+        frontend::startup_message([("user", "ledgerline")], connection.outgoing()).unwrap();
+        for (number, sql) in Self::statements().enumerate() {
+            frontend::parse(&number.to_string(), sql, [BIGINT; 4], connection.outgoing()).unwrap();
+        }
+        let mut driver = Self {
+            connection,
+            protocol: Protocol::Prepared,
+            row_limit: 0,
+            query: Vec::new(),
+            syncs: 1,
+        };
+        driver.answers().await;
+        (cluster, driver)
+    }
+
+    fn statements() -> impl Iterator<Item = &'static str> {
+        TEMPLATED.into_iter().chain(OTHERS).flatten().copied()
+    }
+
+    fn queue(&mut self, sql: &str, values: [i64; 4]) {
+        let connection = &mut self.connection;
+        let name = match self.protocol {
+            Protocol::Simple => return self.query.push(Request::new(sql, values).inlined()),
+            Protocol::Prepared => {
+                (Self::statements().position(|it| it == sql).unwrap()).to_string()
+            }
+            Protocol::Extended | Protocol::Binary => {
+                frontend::parse("", sql, [BIGINT; 4], connection.outgoing()).unwrap();
+                String::new()
+            }
+        };
+        let bound = match self.protocol {
+            Protocol::Binary => {
+                connection.bind("", &name, Format::Binary, values.map(i64::to_be_bytes))
+            }
+            _ => connection.bind("", &name, Format::Text, values.map(|it| it.to_string())),
+        };
+        bound.unwrap();
+        frontend::describe(b'P', "", connection.outgoing()).unwrap();
+        frontend::execute("", self.row_limit, connection.outgoing()).unwrap();
+    }
+
+    fn sync(&mut self) {
+        let (query, outgoing) = (std::mem::take(&mut self.query), self.connection.outgoing());
+        match self.protocol {
+            Protocol::Simple => frontend::query(&query.join("; "), outgoing).unwrap(),
+            _ => frontend::sync(outgoing),
+        }
+        self.syncs += 1;
+    }
+
+    /// Ends the pipeline, and sends it.
+    async fn answers(&mut self) -> Vec<String> {
+        self.sync();
+        let mut answers = Vec::new();
+        while self.syncs > 0 {
+            let (tag, body) = self.connection.next_frame().await.unwrap();
+            answers.push(format!("{} {}", tag as char, body.escape_ascii()));
+            self.syncs -= usize::from(tag == b'Z');
+        }
+        answers
+    }
+
+    async fn run(&mut self, query: &str) -> Vec<String> {
+        self.protocol = Protocol::Simple;
+        self.query.push(query.to_owned());
+        self.answers().await
+    }
+
+    /// Queues transactions that meet absent rows, repeats, overdrafts and each other.
+    fn queue_at_random(&mut self, random: &Random) {
+        self.protocol = random.pick(&PROTOCOLS);
+        self.row_limit = random.pick(&[0, 0, 0, 1, 2]);
+        let (syncs, accounts) = (random.pick(&[0.0, 0.5, 1.0]), random.pick(&[8, 202]));
+        for _ in 0..random.within(1..=12) {
+            let values = [accounts, accounts, 150, 5000].map(|most| random.within(1..=most) as i64);
+            let form = match random.chance(0.9) {
+                true => random.pick(&TEMPLATED),
+                false => random.pick(&OTHERS),
+            };
+            form.iter().for_each(|sql| self.queue(sql, values));
+            if random.chance(syncs) {
+                self.sync();
+            }
+        }
+    }
+}
+
+fn transcript(seed: u64, templates: Templates) -> Vec<Vec<String>> {
+    let (sim, random) = (Sim::new(seed), Random::new(seed));
+    sim.run(async {
+        let ((_cluster, mut driver), mut all) = (Driver::start(&sim, templates).await, Vec::new());
+        for _ in 0..100 {
+            driver.queue_at_random(&random);
+            all.push(driver.answers().await);
+            all.push(driver.run("ROLLBACK").await);
+        }
+        all.push(driver.run(CONTENTS).await);
+        all
+    })
+}
+
+#[test]
+fn random_pipelines_get_the_same_answers_and_leave_the_same_rows() {
+    for seed in 0..8 {
+        let [found, expected] =
+            [Templates::Check, Templates::Ignore].map(|it| transcript(seed, it));
+        for (place, (found, expected)) in found.iter().zip(&expected).enumerate() {
+            let difference = found.iter().zip(expected).find(|(a, b)| a != b);
+            assert!(
+                found == expected,
+                "seed {seed}, exchange {place}: {difference:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_pipeline_of_sixteen_takes_the_hops_of_one_in_every_form_and_protocol() {
+    const HOP: Duration = Duration::from_millis(4);
+    for (form, protocol) in TEMPLATED
+        .iter()
+        .flat_map(|it| PROTOCOLS.map(|how| (it, how)))
+    {
+        let sim = Sim::new(0);
+        sim.run(async {
+            let (cluster, mut driver) = Driver::start(&sim, Templates::Check).await;
+            cluster.network.set_conditions(Conditions {
+                latency: HOP..=HOP,
+                ..Conditions::default()
+            });
+            for member in cluster.members() {
+                member.drive().set_latency(Duration::ZERO..=Duration::ZERO);
+            }
+            driver.protocol = protocol;
+            // The first is planned as it runs, and the network may deliver any in parts.
+            let mut took = Duration::MAX;
+            for numbers in [20..36, 36..52, 52..68, 68..84] {
+                for number in numbers {
+                    let values = [number, 100 + number, number, number];
+                    form.iter().for_each(|sql| driver.queue(sql, values));
+                    driver.sync();
+                }
+                let began = sim.now();
+                let answers = driver.answers().await;
+                took = took.min(sim.now() - began);
+                assert!(!answers.iter().any(|it| it.starts_with('E')), "{answers:?}");
+            }
+            // One takes nine, and two more if no ticket is at hand.
+            assert!(took < 12 * HOP, "{protocol:?} {form:?} took {took:?}");
+        });
+    }
+}

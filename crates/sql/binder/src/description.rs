@@ -27,7 +27,7 @@ pub struct Description {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum TimeLiterals {
     Absolute,
-    /// The session's time zone.
+    /// The session's time zone, and its order of day and month.
     Zoned,
     /// That and the clock, as for `'today'`.
     Relative,
@@ -46,6 +46,7 @@ impl TimeLiterals {
         match ty.scalar() {
             _ if time::needs_clock(ty, text) => Self::Relative,
             Type::TimestampTz | Type::Composite(_) => Self::Zoned,
+            _ if time::needs_order(ty, text) => Self::Zoned,
             _ => Self::Absolute,
         }
     }

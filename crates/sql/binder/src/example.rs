@@ -19,6 +19,7 @@ const SCHEMA: &str = "
 pub fn bound(text: &str) -> Result<BoundStatement, SqlError> {
     let mut names = Namespace {
         zone: types::time::Zone::UTC,
+        dates: Default::default(),
         now: None,
         catalog: Catalog::new(Database::LEDGERLINE).into(),
         path: SearchPath::default(),

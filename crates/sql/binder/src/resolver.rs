@@ -248,6 +248,7 @@ impl Resolver {
     pub fn style(&self) -> Style {
         Style {
             zone: self.names.zone.clone(),
+            dates: self.names.dates,
             now: self.names.now,
             ..Style::default()
         }

@@ -12,6 +12,7 @@ pub struct Namespace {
     pub actor: Actor,
     /// That of a literal which names none.
     pub zone: types::time::Zone,
+    pub dates: types::time::DateOrder,
     /// What the literal `'now'` means, if that is settled. Otherwise it is read as a plan runs.
     pub now: Option<types::time::Timestamp>,
 }

@@ -233,6 +233,7 @@ impl SessionState {
 
     /// The second half of that alone, for an error that a routine may catch.
     pub(crate) fn hide_unreadable(&self, error: &mut SqlError) {
+        error.schema = self.schema_at_fault(error).or(error.schema.take());
         if error
             .provenance
             .take()
@@ -240,6 +241,19 @@ impl SessionState {
         {
             error.detail = None;
         }
+    }
+
+    /// That of the table whose constraint `error` says was broken.
+    fn schema_at_fault(&self, error: &SqlError) -> Option<String> {
+        let name = error
+            .table
+            .as_ref()
+            .filter(|_| error.state.code().starts_with("23"))?;
+        let catalog = self.clearance.borrow().judge.clone()?;
+        let shown = (error.provenance.as_ref()).and_then(|it| catalog.table(Oid(it.table_oid)));
+        let schema =
+            (error.schema_oid.map(Oid)).or(shown.filter(|it| it.name == *name).map(|it| it.schema));
+        Some(catalog.schema(schema?)?.name.clone())
     }
 
     fn may_read(&self, shown: &Provenance) -> bool {

@@ -463,10 +463,8 @@ impl Engine {
         let declared: Vec<_> = described.parameters.iter().copied().map(Some).collect();
         let mut names = self.executor.names(invocation.session_state, txn).await?;
         if let Some(preparation) = &described.preparation {
-            (names.zone, names.now) = (
-                Style::named(&preparation.style)?.zone,
-                Some(preparation.now),
-            );
+            let Style { zone, dates, .. } = Style::named(&preparation.style)?;
+            (names.zone, names.dates, names.now) = (zone, dates, Some(preparation.now));
         }
         let plan = plan_afresh(invocation.prepared, &declared, &names, txn)?;
         // A COPY tells its client of its columns each time that it runs.

@@ -71,6 +71,7 @@ impl Workspace {
                 path: SearchPath::default(),
                 actor: Actor::default(),
                 zone: Zone::UTC,
+                dates: Default::default(),
                 now: None,
             },
             first_free: Oid(20_000),

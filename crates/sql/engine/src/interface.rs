@@ -108,6 +108,7 @@ impl SessionState {
     pub(crate) fn names_in(&self, catalog: Rc<Catalog>) -> Namespace {
         Namespace {
             zone: self.variables.style().zone.clone(),
+            dates: self.variables.style().dates,
             now: None,
             catalog,
             actor: self.variables.actor(),

@@ -15,6 +15,7 @@ mod admission;
 mod authentication;
 mod connection;
 mod copy;
+mod encoding;
 mod error;
 pub mod fuzz;
 mod negotiation;

@@ -183,6 +183,9 @@ pub struct Report {
     pub position: Option<u32>,
     /// What was being done, such as a line of `COPY`.
     pub context: Option<String>,
+    /// From this `schema` is found, once the error is about to be shown. No shard knows it.
+    #[serde(skip)]
+    pub schema_oid: Option<u32>,
     pub table: Option<String>,
     pub column: Option<String>,
     pub constraint: Option<String>,
@@ -228,6 +231,7 @@ impl SqlError {
             hint: None,
             position: None,
             context: None,
+            schema_oid: None,
             table: None,
             column: None,
             constraint: None,
@@ -291,8 +295,28 @@ impl SqlError {
         self
     }
 
+    /// As much of a line or a value of `COPY` as PostgreSQL quotes.
+    pub const MAX_QUOTED_BYTES: usize = 100;
+
+    /// Ends its context with the start of the text that was being read.
+    pub fn quoting(mut self, text: &[u8]) -> Self {
+        let text = String::from_utf8_lossy(&text[..text.len().min(2 * Self::MAX_QUOTED_BYTES)]);
+        let (shown, rest) = text.split_at(text.floor_char_boundary(Self::MAX_QUOTED_BYTES));
+        let (place, more) = (
+            self.context.take().unwrap_or_default(),
+            if rest.is_empty() { "" } else { "..." },
+        );
+        self.with_context(format!("{place}: \"{shown}{more}\""))
+    }
+
     pub fn with_table(mut self, table: impl Into<String>) -> Self {
         self.table = Some(table.into());
+        self
+    }
+
+    /// An error that [shows its table's values](Self::with_detail_from) has no need of this.
+    pub fn in_schema(mut self, oid: u32) -> Self {
+        self.schema_oid = Some(oid);
         self
     }
 

@@ -101,7 +101,7 @@ fn what_would_not_be_honoured_is_refused() {
     let server = Server::shared();
     let mut client = server.connect();
     for request in [
-        "SET client_encoding = latin1",
+        "SET client_encoding = sjis",
         "SET standard_conforming_strings = off",
         "SET bytea_output = escape",
     ] {

@@ -81,6 +81,7 @@ impl Editor<'_> {
     fn moment(&self, text: &str) -> Bound<Timestamp> {
         let style = Style {
             zone: self.names.zone.clone(),
+            dates: self.names.dates,
             ..Style::default()
         };
         match wire::parse_in(Type::TimestampTz, text, &style)? {

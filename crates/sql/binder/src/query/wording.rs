@@ -186,6 +186,7 @@ impl Uses {
                 )
             });
             TimeLiterals::of(*ty, spelling) != TimeLiterals::Relative
+                && !types::time::needs_order(*ty, spelling)
                 && read.is_ok_and(|it| it == *value)
         };
         (self.readings.iter()).all(|it| is_served(it, "UTC") && is_served(it, "UTC+3"))

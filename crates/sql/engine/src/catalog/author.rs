@@ -37,6 +37,7 @@ pub struct Request<'a> {
     pub connected_to: Oid,
     pub path: SearchPath,
     pub zone: Zone,
+    pub dates: types::time::DateOrder,
     pub vintage: types::Vintage,
     /// What the literal `'now'` means in it, for good.
     pub now: Option<types::time::Timestamp>,
@@ -56,6 +57,7 @@ impl Request<'_> {
             catalog,
             path: self.path.clone(),
             zone: self.zone.clone(),
+            dates: self.dates,
             now: self.now,
             actor: self.actor,
         }

@@ -459,6 +459,7 @@ impl Catalogs {
             connected_to: database,
             path: SearchPath::default(),
             zone: Zone::UTC,
+            dates: Default::default(),
             vintage: types::Vintage::New,
             now: None,
             accept_setting: &|_, _| Err(SqlError::internal("a build sets nothing")),

@@ -93,5 +93,6 @@ pub fn duplicate_in(table: &Table, index: &Index, values: &[Value]) -> SqlError 
             values.join(", ")
         ))
         .with_table(&table.name)
+        .in_schema(table.schema.0)
         .with_constraint(&index.name)
 }

@@ -148,6 +148,11 @@ impl Session {
         Ok(change.tag)
     }
 
+    /// That in which its client speaks.
+    pub fn encoding(&self) -> types::wire::Encoding {
+        self.session_state.variables.encoding()
+    }
+
     /// Readies an error for the client, before the session [`fail`](Self::fail)s.
     pub fn review(&self, error: &mut SqlError) {
         self.session_state.review(error);

@@ -14,7 +14,8 @@ use std::time::Duration;
 
 use parser::ast::{Access, IsolationLevel, SetScope};
 use pg_catalog::Setting;
-use types::time::{IntervalStyle, Style};
+use types::time::{DateOrder, IntervalStyle, Style};
+use types::wire::Encoding;
 use types::{SqlError, SqlState, Vintage};
 
 pub use identity::Identity;
@@ -66,6 +67,7 @@ struct Values {
     slow_statement: Option<Duration>,
     style: Rc<Style>,
     style_name: Arc<str>,
+    encoding: Encoding,
     timeouts: Timeouts,
     vintage: Vintage,
     /// Those with which a block begins. `None` until any variable is set.
@@ -102,6 +104,10 @@ impl Values {
                 let hint = format!("Set default_{name}.");
                 return Err(SqlError::unsupported(feature).with_hint(hint));
             }
+            if name == table::DATE_STYLE.name {
+                // As in PostgreSQL, a client's style does not build on its role's or its database's.
+                values.set(&name, table::DATE_STYLE.default)?;
+            }
             values.set(&name, &text)?;
         }
         Ok(values)
@@ -113,6 +119,9 @@ impl Values {
     }
 
     fn set(&mut self, name: &str, text: &str) -> Result<(), SqlError> {
+        if (name, text) == (table::DATE_STYLE.name, rule::SAME_ORDER) {
+            return Ok(());
+        }
         let size_of = |text: &str| name.len() + text.len();
         let replaced = self.texts.get(name).map_or(0, |text| size_of(text));
         let size_bytes = self.size_bytes - replaced + size_of(text);
@@ -156,14 +165,32 @@ impl Values {
             self.search_path = names.filter_map(expand).collect();
             self.path_hash = xxhash_rust::xxh3::xxh3_64(self.search_path.join(",").as_bytes());
         }
-        if name == table::TIME_ZONE.name || name == table::INTERVAL_STYLE.name {
-            let intervals = match self.get(&table::INTERVAL_STYLE) {
-                "iso_8601" => IntervalStyle::Iso8601,
-                _ => IntervalStyle::Postgres,
-            };
-            self.style_name = Style::name(self.get(&table::TIME_ZONE), intervals).into();
-            self.style = Style::named(&self.style_name)?.into();
+        if name == table::ENCODING.name {
+            self.encoding = Encoding::named(text).unwrap_or_default();
         }
+        if [
+            table::TIME_ZONE.name,
+            table::INTERVAL_STYLE.name,
+            table::DATE_STYLE.name,
+        ]
+        .contains(&name)
+        {
+            self.restyle()?;
+        }
+        Ok(())
+    }
+
+    fn restyle(&mut self) -> Result<(), SqlError> {
+        let dates = match self.get(&table::DATE_STYLE) {
+            rule::DAY_FIRST => DateOrder::DayFirst,
+            _ => DateOrder::MonthFirst,
+        };
+        let intervals = match self.get(&table::INTERVAL_STYLE) {
+            "iso_8601" => IntervalStyle::Iso8601,
+            _ => IntervalStyle::Postgres,
+        };
+        self.style_name = Style::name(self.get(&table::TIME_ZONE), intervals, dates).into();
+        self.style = Style::named(&self.style_name)?.into();
         Ok(())
     }
 }
@@ -297,6 +324,10 @@ impl Variables {
     /// How dates and times are shown.
     pub fn style(&self) -> Rc<Style> {
         self.current.borrow().style.clone()
+    }
+
+    pub fn encoding(&self) -> Encoding {
+        self.current.borrow().encoding
     }
 
     /// See [`Style::name`].

@@ -155,12 +155,9 @@ fn label(text: &str) -> String {
 }
 
 fn encoding(name: &str) -> Option<&'static str> {
-    match &*name.replace(|c: char| !c.is_ascii_alphanumeric(), "") {
-        "utf8" | "unicode" => Some("UTF8"),
-        // This asks for no conversion, and is what psql sends under the C locale.
-        "sqlascii" => Some("SQL_ASCII"),
-        _ => None,
-    }
+    // This asks for no conversion, and is what psql sends under the C locale.
+    let is_plain = name.replace(|c: char| !c.is_ascii_alphanumeric(), "") == "sqlascii";
+    (wire::Encoding::named(name).map(wire::Encoding::name)).or(is_plain.then_some("SQL_ASCII"))
 }
 
 /// The names in a list such as `"$user", public`.
@@ -168,10 +165,21 @@ pub fn names(list: &str) -> Option<Vec<String>> {
     types::identifier::split(list, ',')
 }
 
-/// Dates are printed only in the ISO style, and read with the month before the day.
+pub const DAY_FIRST: &str = "ISO, DMY";
+/// A `DateStyle` that leaves the order of day and month as it is.
+pub const SAME_ORDER: &str = "ISO";
+
+/// Dates are printed only in the ISO style.
 fn date_style(style: &str) -> Option<&'static str> {
-    let is_honoured = |word: &str| matches!(word.trim(), "iso" | "mdy" | "us" | "default");
-    style.split(',').all(is_honoured).then_some("ISO, MDY")
+    style.split(',').try_fold(SAME_ORDER, |earlier, word| {
+        let named = match word.trim() {
+            "iso" => earlier,
+            "mdy" | "us" | "noneuro" | "noneuropean" | "default" => "ISO, MDY",
+            "dmy" | "euro" | "european" => DAY_FIRST,
+            _ => return None,
+        };
+        [SAME_ORDER, named].contains(&earlier).then_some(named)
+    })
 }
 
 type Units = &'static [(&'static str, u32)];

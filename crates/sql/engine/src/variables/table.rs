@@ -62,6 +62,8 @@ pub const DEFAULT_ISOLATION: Variable = variable(
     "repeatable read",
     Rule::Isolation,
 );
+pub const ENCODING: Variable = variable("client_encoding", "UTF8", Rule::Encoding);
+pub const DATE_STYLE: Variable = variable("DateStyle", "ISO, MDY", Rule::DateStyle);
 pub const TIME_ZONE: Variable = variable("TimeZone", "UTC", Rule::Zone);
 pub const INTERVAL_STYLE: Variable = variable(
     "IntervalStyle",
@@ -78,8 +80,8 @@ const LOCALES: Rule = Rule::Only(&["C", "POSIX", "C.UTF-8", "C.utf8"]);
 /// Those that a client is told of when it connects, and whenever they change.
 pub static REPORTED: &[Variable] = &[
     variable("application_name", "", Rule::Label),
-    variable("client_encoding", "UTF8", Rule::Encoding),
-    variable("DateStyle", "ISO, MDY", Rule::DateStyle),
+    ENCODING,
+    DATE_STYLE,
     DEFAULT_READ_ONLY,
     variable("in_hot_standby", "off", Rule::Fact),
     variable("integer_datetimes", "on", Rule::Fact),

@@ -22,6 +22,7 @@ mod merge;
 mod nesting;
 mod node;
 mod plpgsql;
+mod position;
 mod select;
 mod session;
 pub mod spelling;
@@ -59,8 +60,14 @@ type Parsed<T> = Result<T, SqlError>;
 /// Every statement in `text`, or the first reason why one cannot be run.
 pub fn parse(text: &str) -> Parsed<Vec<Statement>> {
     check_cost(text)?;
-    let text = &*dialect::respelled(text);
-    let tree = run_grammar(text).map_err(|error| hide_password(error, text))?;
+    let (written, text) = (text, &*dialect::respelled(text));
+    let tree = run_grammar(text).map_err(|mut error| {
+        // A place in another spelling would point the client at the wrong word.
+        if text == written && error.state == SqlState::SYNTAX_ERROR {
+            error.position = effort::on_thread_stack(|| position::of_error(text));
+        }
+        hide_password(error, text)
+    })?;
     let statements = tree.protobuf.stmts.into_iter();
     let convert = |raw| {
         let pg::RawStmt {
@@ -78,7 +85,11 @@ pub fn parse(text: &str) -> Parsed<Vec<Statement>> {
 
 /// [`parse`], for a text that a running statement has come upon, such as a view's.
 pub fn parse_stored(text: &str) -> Parsed<Vec<Statement>> {
-    elsewhere_if_long(text, parse)
+    elsewhere_if_long(text, parse).map_err(|mut error| {
+        // The client would look for it in its own statement.
+        error.position = None;
+        error
+    })
 }
 
 /// The grammar can take a thousand times a text's length in memory, so longer ones take turns.

@@ -17,6 +17,7 @@ pub fn show_key(catalog: &Rc<Catalog>, table: &Table, index: &Index, key: &Key) 
         catalog: catalog.clone(),
         path: SearchPath::default(),
         zone: Zone::UTC,
+        dates: Default::default(),
         now: None,
     };
     let mirror = Mirror::new(names);

@@ -122,7 +122,9 @@ impl<S: Shape> RowSink for Answer<'_, S> {
     }
 
     fn rows_later(&mut self, rows: LateRows) -> Result<(), SqlError> {
-        let gap = self.shape.gap(rows).ok_or_else(cannot_wait)?;
+        // A row that cannot be converted must fail its statement before that commits.
+        let is_safe = self.output.replies.encoding == types::wire::Encoding::Utf8;
+        let gap = (self.shape.gap(rows).filter(|_| is_safe)).ok_or_else(cannot_wait)?;
         self.output.leave_gap(gap);
         Ok(())
     }
@@ -244,7 +246,7 @@ impl Shape for Rows<'_> {
             (self.types.clone(), self.formats.clone(), self.style.clone());
         Some(Box::new(move |echoes, replies| {
             for row in rows.resolve(echoes)? {
-                replies.data_row(&row, &types, &formats, &style);
+                replies.data_row(&row, &types, &formats, &style)?;
             }
             Ok(())
         }))
@@ -274,6 +276,7 @@ impl Shape for Rows<'_> {
                 ..
             } if held.bytes.len() < *room_bytes => {
                 charge.try_set(chargeable(held.bytes.len()))?;
+                held.encoding = replies.encoding;
                 held
             }
             Destination::Portal { .. } => {
@@ -282,7 +285,6 @@ impl Shape for Rows<'_> {
                     .with_hint("Fetch without a row limit, or use LIMIT or COPY."));
             }
         };
-        replies.data_row(row, &self.types, self.formats, &self.style);
-        Ok(())
+        replies.data_row(row, &self.types, self.formats, &self.style)
     }
 }

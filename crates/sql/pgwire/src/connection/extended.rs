@@ -16,6 +16,7 @@ use super::Connection;
 use super::answer::Rows;
 use super::portal::{Portal, Stage};
 use super::statement::{Call, contained, interruption};
+use crate::encoding::Conversion;
 use crate::error::Error;
 use crate::socket::chargeable;
 use crate::wire::{Bare, Bind, Formats, Parse, Replies, Target, split_messages, violation};
@@ -53,7 +54,8 @@ impl Connection<'_> {
             room = self.service.engine.memory().charge();
             Box::pin(room.await_room(&self.service.host, bytes)).await?;
         }
-        let reading = async { read_parameters(&bind, types, &style) };
+        let conversion = Conversion::From(self.output.replies.encoding);
+        let reading = async { read_parameters(&bind, types, &style, conversion) };
         let parameters = contained(&self.service.host, reading).await?;
         let formats = bind.result_formats;
         if let Some(columns) = self.progress.portals.columns_of(&statement) {
@@ -221,6 +223,7 @@ pub(super) fn read_parameters(
     bind: &Bind<'_>,
     types: &[Type],
     style: &Style,
+    conversion: Conversion,
 ) -> Result<Arc<[Value]>, SqlError> {
     let (given, needed) = (bind.parameters.len(), types.len());
     bind.parameter_formats.check_count(given, "parameters")?;
@@ -237,7 +240,9 @@ pub(super) fn read_parameters(
     let mut parameters: Arc<[Value]> = repeat_n(Value::Null, needed).collect();
     for (index, value) in Arc::make_mut(&mut parameters).iter_mut().enumerate() {
         if let Some(bytes) = bind.parameters[index] {
-            *value = wire::read(types[index], bind.parameter_formats.of(index), bytes, style)
+            let (ty, format) = (types[index], bind.parameter_formats.of(index));
+            *value = (conversion.value(ty, format, bytes))
+                .and_then(|bytes| wire::read(ty, format, &bytes, style))
                 .map_err(|error| error.with_context(format!("parameter ${}", index + 1)))?;
         }
     }

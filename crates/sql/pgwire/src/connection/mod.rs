@@ -222,6 +222,7 @@ impl<'a> Connection<'a> {
     }
 
     async fn step(&mut self) -> Result<(), Error> {
+        self.output.replies.encoding = self.session.encoding();
         if let Some(query) = self.progress.query.take() {
             return self.continue_query(query).await;
         }
@@ -243,7 +244,12 @@ impl<'a> Connection<'a> {
         if frame.is_dropped && frame.tag != b'd' {
             return Err(self.service.engine.memory().exhausted().into());
         }
-        match Request::decode(frame)? {
+        let conversion = crate::encoding::Conversion::From(self.output.replies.encoding);
+        let converted = conversion
+            .is_needed()
+            .then(|| conversion.frame(frame))
+            .transpose()?;
+        match Request::decode(converted.as_ref().unwrap_or(frame))? {
             Request::Query(text) => self.start_query(text).await?,
             Request::Parse(parse) => self.parse(&parse).await?,
             Request::Bind(bind) => self.bind(bind).await?,
@@ -281,6 +287,7 @@ impl<'a> Connection<'a> {
     fn say_ready(&mut self) {
         self.close_portals_if_idle();
         let replies = &mut self.output.replies;
+        replies.encoding = self.session.encoding();
         let report = |name: &str, text: &str| replies.parameter_status(name, text);
         self.session.report_variables(&mut self.reported, report);
         replies.ready(self.session.block());

@@ -220,7 +220,7 @@ impl Connection<'_> {
         prepared: &Prepared,
         options: &[CopyOption],
     ) -> Result<CommandTag, Error> {
-        let dialect = Dialect::new(options, Direction::In)?;
+        let dialect = Dialect::new(options, Direction::In)?.for_client(self.session.encoding());
         let host = &self.service.host;
         let stop = interruption(host, &self.seat, self.time_left());
         self.session.open_implicit_block();
@@ -252,7 +252,7 @@ impl Connection<'_> {
         options: &[CopyOption],
     ) -> Result<CommandTag, Error> {
         let mut encoder = copy::Encoder::new(
-            Dialect::new(options, Direction::Out)?,
+            Dialect::new(options, Direction::Out)?.for_client(self.session.encoding()),
             self.session.output_style(),
         );
         let tag = self.run_on_data(call, &mut encoder).await?;

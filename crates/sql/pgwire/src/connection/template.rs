@@ -9,12 +9,14 @@ use std::sync::Arc;
 use base::effort::{self, Fault};
 use engine::{Block, CommandTag, Described, Origin, Pipeline, Templated, Unexpected};
 use types::Value;
+use types::wire::Encoding;
 
 use super::Connection;
 use super::answer::{Rows, Shape};
 use super::extended::{declared_type, describe_rows, read_parameters};
 use super::simple::Query;
 use super::statement::Call;
+use crate::encoding::Conversion;
 use crate::socket::Mark;
 use crate::wire::{Bare, Batch, Bind, Formats, Frame, Parse, Request, Target};
 
@@ -95,6 +97,8 @@ impl Connection<'_> {
         at: Position,
         earlier: Option<&Pipeline>,
     ) -> Result<Reading, Unexpected> {
+        // Only the plain path converts text.
+        Unexpected::unless(self.session.encoding() == Encoding::Utf8)?;
         let (txn, portal) = (self.session.begin_templated(earlier), None);
         let mut reading = Reading { at, txn, portal };
         loop {
@@ -175,7 +179,12 @@ impl Connection<'_> {
         Unexpected::unless(is_likely && bind.portal.is_empty())?;
         let types = &statement.description.parameters;
         reading.portal = Some(Bound {
-            parameters: read_parameters(&bind, types, &reading.txn.style)?,
+            parameters: read_parameters(
+                &bind,
+                types,
+                &reading.txn.style,
+                Conversion::From(Encoding::Utf8),
+            )?,
             statement: statement.clone(),
             formats: bind.result_formats.clone(),
         });

@@ -3,11 +3,13 @@
 use bytes::{Buf, BytesMut};
 use engine::ResultColumn;
 use types::time::Style;
+use types::wire::Format;
 use types::{SqlError, SqlState, Value, wire};
 
 use super::csv::{NullRule, Quoting};
 use super::dialect::{Header, Layout};
 use super::{Dialect, Record, bad_format, binary, csv, text};
+use crate::encoding::Conversion;
 
 /// A longer row is refused with 54000. This must allow the text of any row that can be stored, in
 /// which escapes can turn one byte into seven, and numbers are padded with zeros.
@@ -49,6 +51,8 @@ pub struct Decoder {
     search: LineSearch,
     record: Record,
     lines_read: u64,
+    /// The start of the last line, for errors to quote.
+    excerpt: Vec<u8>,
 }
 
 /// How far the search for the end of a line has come, so that no byte is searched twice.
@@ -97,6 +101,7 @@ impl Decoder {
             search: LineSearch::default(),
             record: Record::default(),
             lines_read: 0,
+            excerpt: Vec::new(),
         })
     }
 
@@ -142,6 +147,14 @@ impl Decoder {
         error.with_context(format!("COPY {}, line {line}", self.table))
     }
 
+    /// Adds the last line's text to an error that has been [located](Self::locate) there.
+    pub fn quote_line(&self, error: SqlError) -> SqlError {
+        match self.dialect.layout {
+            Layout::Binary => error,
+            Layout::Text | Layout::Csv => error.quoting(&self.excerpt),
+        }
+    }
+
     /// Fills the record, if there is a row to fill it with.
     fn read_record(&mut self) -> Result<bool, SqlError> {
         let found = match self.dialect.layout {
@@ -170,6 +183,12 @@ impl Decoder {
             let last_line = text::before_marker(line).filter(|_| has_end && !is_csv);
             let (line, is_last) = (last_line.unwrap_or(line), last_line.is_some());
             let is_header = self.stage == Stage::Header;
+            let converted = self.conversion().text(line)?;
+            let (line, shown) = (
+                &*converted,
+                converted.strip_suffix(b"\r").unwrap_or(&converted),
+            );
+            shown[..shown.len().min(2 * SqlError::MAX_QUOTED_BYTES)].clone_into(&mut self.excerpt);
             self.record.clear();
             match is_csv {
                 true if is_header && self.dialect.header == Header::Present => {}
@@ -267,24 +286,48 @@ impl Decoder {
         }
     }
 
+    /// As in PostgreSQL, too few fields are noticed only once those that there are have been read.
+    /// A file with another delimiter thus shows its whole line as the first column's value.
     fn values(&self, line: u64) -> Result<Vec<Value>, SqlError> {
-        let count = self.record.fields.len();
-        if count != self.columns.len() {
-            let message = match self.columns.get(count) {
-                Some(column) => format!("missing data for column \"{}\"", column.name),
-                None => "extra data after last expected column".to_owned(),
-            };
-            return Err(self.locate(bad_format(message), line));
+        let misshapen = |message| self.quote_line(self.locate(bad_format(message), line));
+        if self.record.fields.len() > self.columns.len() {
+            return Err(misshapen(
+                "extra data after last expected column".to_owned(),
+            ));
         }
-        let mut values = Vec::with_capacity(count);
+        let (mut values, format) = (
+            Vec::with_capacity(self.columns.len()),
+            self.dialect.format(),
+        );
         for (field, column) in self.record.fields().zip(&self.columns) {
-            let (ty, format) = (column.ty, self.dialect.format());
-            let read = |bytes| wire::read_for(ty, column.modifier, format, bytes, &self.style);
-            values.push(field.map_or(Ok(Value::Null), read).map_err(|error| {
-                let (table, column) = (&self.table, &column.name);
-                error.with_context(format!("COPY {table}, line {line}, column {column}"))
+            let read = |bytes: &[u8]| {
+                wire::read_for(column.ty, column.modifier, format, bytes, &self.style)
+            };
+            let value = match (field, format) {
+                (None, _) => Ok(Value::Null),
+                (Some(bytes), Format::Text) => read(bytes),
+                (Some(bytes), Format::Binary) => {
+                    (self.conversion().value(column.ty, format, bytes)).and_then(|it| read(&it))
+                }
+            };
+            values.push(value.map_err(|error| {
+                let place = format!("COPY {}, line {line}, column {}", self.table, column.name);
+                match field.filter(|_| format == Format::Text) {
+                    Some(text) => error.with_context(place).quoting(text),
+                    None => error.with_context(place),
+                }
             })?);
         }
-        Ok(values)
+        match self.columns.get(values.len()) {
+            Some(column) => Err(misshapen(format!(
+                "missing data for column \"{}\"",
+                column.name
+            ))),
+            None => Ok(values),
+        }
+    }
+
+    fn conversion(&self) -> Conversion {
+        Conversion::From(self.dialect.encoding())
     }
 }

@@ -2,7 +2,7 @@
 
 use engine::ResultColumn;
 use engine::ast::{CopyOption, CopyOptionValue};
-use types::wire::{self, Format};
+use types::wire::{self, Encoding, Format};
 use types::{SqlError, SqlState, Type, Value};
 
 use crate::wire::Direction;
@@ -35,6 +35,7 @@ pub struct Dialect {
     pub force_not_null: ColumnSet,
     /// Columns in which the null marker means null even in quotes.
     pub force_null: ColumnSet,
+    encoding: Option<Encoding>,
 }
 
 pub enum ColumnSet {
@@ -89,13 +90,26 @@ impl Dialect {
             force_quote: column_set(given("force_quote"))?,
             force_not_null: column_set(given("force_not_null"))?,
             force_null: column_set(given("force_null"))?,
+            encoding: given("encoding").map(encoding).transpose()?,
         };
-        given("encoding").map_or(Ok(()), check_encoding)?;
         if dialect.header == Header::Matching && direction == Direction::Out {
             return Err(SqlError::unsupported("HEADER MATCH in COPY TO"));
         }
         dialect.check_unambiguous()?;
         Ok(dialect)
+    }
+
+    /// As in PostgreSQL, the binary format is always in the client's encoding.
+    pub fn for_client(self, client: Encoding) -> Self {
+        let named = self.encoding.filter(|_| self.layout != Layout::Binary);
+        Self {
+            encoding: named.or(Some(client)),
+            ..self
+        }
+    }
+
+    pub fn encoding(&self) -> Encoding {
+        self.encoding.unwrap_or_default()
     }
 
     pub fn format(&self) -> Format {
@@ -148,11 +162,9 @@ fn check_applies(name: &str, layout: Layout, direction: Direction) -> Result<(),
         .ok_or_else(|| SqlError::unsupported(feature()))
 }
 
-fn check_encoding(option: &CopyOption) -> Result<(), SqlError> {
-    match &*text(option)?.to_ascii_lowercase() {
-        "utf8" | "utf-8" | "unicode" => Ok(()),
-        other => Err(SqlError::unsupported(format_args!("encoding \"{other}\""))),
-    }
+fn encoding(option: &CopyOption) -> Result<Encoding, SqlError> {
+    let name = text(option)?;
+    Encoding::named(name).ok_or_else(|| SqlError::unsupported(format_args!("encoding \"{name}\"")))
 }
 
 fn layout(option: &CopyOption) -> Result<Layout, SqlError> {

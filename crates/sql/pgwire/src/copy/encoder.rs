@@ -9,6 +9,7 @@ use types::{SqlError, Type, Value};
 
 use super::dialect::{Header, Layout};
 use super::{Dialect, binary, csv, text};
+use crate::encoding::Conversion;
 use crate::wire::{Bare, Direction, Formats, Replies, put_fields};
 
 pub struct Encoder {
@@ -53,7 +54,7 @@ impl Encoder {
                 .collect();
             self.types = vec![Type::Text; names.len()];
             self.force_quote = vec![false; names.len()];
-            replies.copy_data(|out| self.put_line(&names, out));
+            self.refusal = replies.copy_data(|out| self.put_line(&names, out)).err();
         }
         self.types = columns.iter().map(|column| column.ty).collect();
         self.force_quote = force_quote;
@@ -70,24 +71,27 @@ impl Encoder {
                     &self.types,
                     &Formats::all(Format::Binary),
                     &self.style,
-                );
+                    self.dialect.encoding(),
+                )
             }
             Layout::Text | Layout::Csv => self.put_line(row, out),
-        });
-        Ok(())
+        })
     }
 
     pub fn finish(self, replies: &mut Replies) -> Result<(), SqlError> {
         self.refusal.map_or(Ok(()), Err)?;
         if self.dialect.layout == Layout::Binary {
-            replies.copy_data(|out| out.extend(self.prefix.iter().chain(binary::TRAILER)));
+            replies.copy_data(|out| {
+                out.extend(self.prefix.iter().chain(binary::TRAILER));
+                Ok(())
+            })?;
         }
         replies.bare(Bare::CopyDone);
         Ok(())
     }
 
-    fn put_line(&mut self, row: &[Value], out: &mut Vec<u8>) {
-        let (dialect, field) = (&self.dialect, &mut self.field);
+    fn put_line(&mut self, row: &[Value], out: &mut Vec<u8>) -> Result<(), SqlError> {
+        let (dialect, written) = (&self.dialect, &mut self.field);
         for (index, value) in row.iter().enumerate() {
             if index > 0 {
                 out.push(dialect.delimiter);
@@ -96,8 +100,9 @@ impl Encoder {
                 out.extend_from_slice(dialect.null.as_bytes());
                 continue;
             }
-            field.clear();
-            wire::write(value, self.types[index], Format::Text, &self.style, field);
+            written.clear();
+            wire::write(value, self.types[index], Format::Text, &self.style, written);
+            let field = &*Conversion::To(dialect.encoding()).text(written)?;
             if dialect.layout == Layout::Text {
                 text::put_field(field, dialect, out);
             } else if self.force_quote[index] || csv::needs_quotes(field, dialect) {
@@ -107,5 +112,6 @@ impl Encoder {
             }
         }
         out.push(b'\n');
+        Ok(())
     }
 }

@@ -70,7 +70,7 @@ impl<'a> Source<'a> {
             let Some(Row { line, values }) = self.read_row().await? else {
                 return Ok(false);
             };
-            loader.push(values, line)?;
+            (loader.push(values, line)).map_err(|error| self.decoder.quote_line(error))?;
         }
         Ok(true)
     }

@@ -133,7 +133,7 @@ fn an_error_says_which_line_and_column() {
     assert_eq!(error.state, SqlState::INVALID_TEXT_REPRESENTATION);
     assert_eq!(
         error.context.as_deref(),
-        Some("COPY notes, line 2, column id")
+        Some("COPY notes, line 2, column id: \"two\"")
     );
 }
 

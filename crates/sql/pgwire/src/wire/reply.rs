@@ -1,14 +1,16 @@
 //! What the server says, encoded straight into a buffer.
 
+use std::borrow::Cow;
 use std::io::Write;
 
 use bytes::{Buf, BufMut, Bytes};
 use engine::{Block, CommandTag, ResultColumn, Severity};
 use types::time::Style;
-use types::wire::{self, Format};
-use types::{Report, Type, Value};
+use types::wire::{self, Encoding, Format};
+use types::{Report, SqlError, Type, Value};
 
 use super::Formats;
+use crate::encoding::{Conversion, as_near_as_possible};
 
 /// The messages that have no body, by their tags.
 #[derive(Clone, Copy)]
@@ -35,6 +37,8 @@ pub enum Direction {
 #[derive(Default)]
 pub struct Replies {
     pub bytes: Vec<u8>,
+    /// That of the client.
+    pub encoding: Encoding,
 }
 
 impl Replies {
@@ -88,9 +92,10 @@ impl Replies {
     }
 
     pub fn parameter_status(&mut self, name: &str, text: &str) {
+        let encoding = self.encoding;
         self.message(b'S', |out| {
             put_string(out, name);
-            put_string(out, text);
+            put_string_in(encoding, out, text);
         });
     }
 
@@ -117,10 +122,11 @@ impl Replies {
     }
 
     pub fn row_description(&mut self, columns: &[ResultColumn], formats: &Formats) {
+        let encoding = self.encoding;
         self.message(b'T', |out| {
             out.put_u16(columns.len() as u16);
             for (index, column) in columns.iter().enumerate() {
-                put_string(out, &column.name);
+                put_string_in(encoding, out, &column.name);
                 let (relation, number) = column.origin.map_or((0, 0), |it| (it.0.0, it.1));
                 out.put_u32(relation);
                 out.put_i16(number);
@@ -132,8 +138,17 @@ impl Replies {
         });
     }
 
-    pub fn data_row(&mut self, row: &[Value], types: &[Type], formats: &Formats, style: &Style) {
-        self.message(b'D', |out| put_fields(out, row, types, formats, style));
+    pub fn data_row(
+        &mut self,
+        row: &[Value],
+        types: &[Type],
+        formats: &Formats,
+        style: &Style,
+    ) -> Result<(), SqlError> {
+        let encoding = self.encoding;
+        self.try_message(b'D', |out| {
+            put_fields(out, row, types, formats, style, encoding)
+        })
     }
 
     pub fn copy_response(&mut self, direction: Direction, format: Format, columns: usize) {
@@ -144,8 +159,11 @@ impl Replies {
         });
     }
 
-    pub fn copy_data(&mut self, data: impl FnOnce(&mut Vec<u8>)) {
-        self.message(b'd', data);
+    pub fn copy_data(
+        &mut self,
+        data: impl FnOnce(&mut Vec<u8>) -> Result<(), SqlError>,
+    ) -> Result<(), SqlError> {
+        self.try_message(b'd', data)
     }
 
     /// An error or a notice.
@@ -169,21 +187,33 @@ impl Replies {
             (b'H', report.hint.as_deref()),
             (b'P', position.as_deref()),
             (b'W', report.context.as_deref()),
+            (b's', report.schema.as_deref()),
             (b't', report.table.as_deref()),
             (b'c', report.column.as_deref()),
             (b'n', report.constraint.as_deref()),
             (b'd', report.data_type.as_deref()),
             (b'R', report.routine()),
         ];
+        let encoding = self.encoding;
         self.message(tag, |out| {
             for (code, text) in fields {
                 if let Some(text) = text {
                     out.push(code);
-                    put_string(out, text);
+                    put_string_in(encoding, out, text);
                 }
             }
             out.push(0);
         });
+    }
+
+    fn try_message(
+        &mut self,
+        tag: u8,
+        body: impl FnOnce(&mut Vec<u8>) -> Result<(), SqlError>,
+    ) -> Result<(), SqlError> {
+        let (start, mut outcome) = (self.bytes.len(), Ok(()));
+        self.message(tag, |out| outcome = body(out));
+        outcome.inspect_err(|_| self.bytes.truncate(start))
     }
 
     fn message(&mut self, tag: u8, body: impl FnOnce(&mut Vec<u8>)) {
@@ -226,16 +256,23 @@ pub fn put_fields(
     types: &[Type],
     formats: &Formats,
     style: &Style,
-) {
+    encoding: Encoding,
+) -> Result<(), SqlError> {
     out.put_u16(row.len() as u16);
     for (index, (value, ty)) in row.iter().zip(types).enumerate() {
-        match value {
-            Value::Null => out.put_i32(-1),
-            _ => put_sized(out, 0, |out| {
-                wire::write(value, *ty, formats.of(index), style, out)
-            }),
+        if value.is_null() {
+            out.put_i32(-1);
+            continue;
+        }
+        let (start, format) = (out.len(), formats.of(index));
+        put_sized(out, 0, |out| wire::write(value, *ty, format, style, out));
+        let written = &out[start + size_of::<u32>()..];
+        if let Cow::Owned(converted) = Conversion::To(encoding).value(*ty, format, written)? {
+            out.truncate(start);
+            put_sized(out, 0, |out| out.extend(converted));
         }
     }
+    Ok(())
 }
 
 /// Puts the length of `body`, plus `extra`, and then `body`.
@@ -247,9 +284,17 @@ fn put_sized(out: &mut Vec<u8>, extra: usize, body: impl FnOnce(&mut Vec<u8>)) {
     out[start - size_of::<u32>()..start].copy_from_slice(&length.to_be_bytes());
 }
 
-/// A NUL inside would end the string early, and the client would misread all that follows.
 fn put_string(out: &mut Vec<u8>, text: &str) {
-    out.extend(text.bytes().filter(|&byte| byte != 0));
+    put_string_in(Encoding::Utf8, out, text);
+}
+
+/// A NUL inside would end the string early, and the client would misread all that follows.
+fn put_string_in(encoding: Encoding, out: &mut Vec<u8>, text: &str) {
+    out.extend(
+        as_near_as_possible(encoding, text)
+            .iter()
+            .filter(|byte| **byte != 0),
+    );
     out.push(0);
 }
 

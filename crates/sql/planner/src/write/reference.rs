@@ -162,6 +162,7 @@ impl Reference {
             ),
         };
         (SqlError::new(SqlState::FOREIGN_KEY_VIOLATION, message).with_table(child))
+            .in_schema(self.child.schema.0)
             .with_constraint(name)
     }
 }

@@ -24,8 +24,8 @@ mod zone;
 pub(crate) use self::convert::convert;
 pub use self::date::{Date, Time};
 pub(crate) use self::extract::Field;
-pub use self::input::needs_clock;
 pub(crate) use self::input::parse;
+pub use self::input::{needs_clock, needs_order};
 pub use self::interval::{Interval, IntervalStyle};
 use self::modifier::IntervalFields;
 pub(crate) use self::picture::{to_char, to_date, to_timestamp};
@@ -46,23 +46,42 @@ const DAYS_IN_MONTH: i64 = 30;
 pub struct Style {
     pub zone: Zone,
     pub intervals: IntervalStyle,
+    pub dates: DateOrder,
     /// What `now` and `today` mean: the start of the transaction, if there is one.
     pub now: Option<Timestamp>,
 }
 
+/// How a date such as `01/02/2031` is read. One that starts with its year is read alike in either.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum DateOrder {
+    #[default]
+    MonthFirst,
+    DayFirst,
+}
+
 /// What [`Style::name`] puts before the zone.
+const DAY_FIRST: &str = "dmy ";
 const ISO_8601: &str = "iso_8601 ";
 
 impl Style {
-    /// The one text by which expressions are told of a session's zone and style of intervals.
-    pub fn name(zone: &str, intervals: IntervalStyle) -> String {
+    /// The one text by which expressions are told of a session's zone and styles.
+    pub fn name(zone: &str, intervals: IntervalStyle, dates: DateOrder) -> String {
+        let dates = if dates == DateOrder::DayFirst {
+            DAY_FIRST
+        } else {
+            ""
+        };
         match intervals {
-            IntervalStyle::Postgres => zone.to_owned(),
-            IntervalStyle::Iso8601 => format!("{ISO_8601}{zone}"),
+            IntervalStyle::Postgres => format!("{dates}{zone}"),
+            IntervalStyle::Iso8601 => format!("{dates}{ISO_8601}{zone}"),
         }
     }
 
     pub fn named(name: &str) -> Result<Self, SqlError> {
+        let (name, dates) = match name.strip_prefix(DAY_FIRST) {
+            Some(rest) => (rest, DateOrder::DayFirst),
+            None => (name, DateOrder::MonthFirst),
+        };
         let (zone, intervals) = match name.strip_prefix(ISO_8601) {
             Some(zone) => (zone, IntervalStyle::Iso8601),
             None => (name, IntervalStyle::Postgres),
@@ -70,6 +89,7 @@ impl Style {
         Ok(Self {
             zone: Zone::named(zone)?,
             intervals,
+            dates,
             now: None,
         })
     }

@@ -5,6 +5,7 @@
 
 mod binary;
 pub(crate) mod bytea;
+mod encoding;
 mod input;
 mod output;
 
@@ -12,6 +13,7 @@ use std::io::Write;
 
 use base::effort;
 
+pub use self::encoding::Encoding;
 pub use self::input::parse_in;
 pub(crate) use self::input::{byte_of_char, char_of_byte, given_char};
 use crate::effort::BYTE;

@@ -233,6 +233,7 @@ fn request<'a>(step: Step<'a>, session_state: &'a SessionState) -> Request<'a> {
         connected_to: session_state.database_oid,
         path: session_state.variables.search_path().into(),
         zone: session_state.variables.style().zone.clone(),
+        dates: session_state.variables.style().dates,
         vintage: session_state.variables.vintage(),
         now: Some(session_state.block_time.get()),
         accept_setting: &variables::accept_stored,

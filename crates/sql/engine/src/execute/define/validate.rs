@@ -26,10 +26,15 @@ impl Context<'_> {
         {
             return Ok(());
         }
+        let schema = table.schema.0;
         let (table, column) = (&table.name, &table.columns[column].name);
         let message = format!("column \"{column}\" of relation \"{table}\" contains null values");
         let error = SqlError::new(SqlState::NOT_NULL_VIOLATION, message);
-        Err(error.with_table(table).with_column(column).into())
+        Err(error
+            .in_schema(schema)
+            .with_table(table)
+            .with_column(column)
+            .into())
     }
 
     /// Fails if the value that old rows are to have in `column` makes one too large to be restored. Most
@@ -74,12 +79,17 @@ impl Context<'_> {
                     )
                     .await? =>
             {
+                let schema = table.schema.0;
                 let (table, name) = (&table.name, &constraint.name);
                 let message = format!(
                     "check constraint \"{name}\" of relation \"{table}\" is violated by some row"
                 );
                 let error = SqlError::new(SqlState::CHECK_VIOLATION, message);
-                Err(error.with_table(table).with_constraint(name).into())
+                Err(error
+                    .in_schema(schema)
+                    .with_table(table)
+                    .with_constraint(name)
+                    .into())
             }
             _ => Ok(()),
         }

@@ -104,7 +104,8 @@ impl<'a> Loader<'a> {
             if shared.run.plan_context.reentry.happens {
                 return Box::pin(shared.insert_each(&cx, waiting, lines)).await;
             }
-            let rows = cx.evaluate(&shared.load.completion, &waiting, &[]).await?;
+            let rows = cx.evaluate(&shared.load.completion, &waiting, &[]).await;
+            let rows = rows.map_err(|failure| shared.locate(failure, &waiting, &lines))?;
             for (values, line) in rows.into_iter().zip(lines) {
                 shared.add(values, line, &mut batch)?;
                 if batch.is_full(cx.batch_rows()) {
@@ -167,6 +168,41 @@ impl Shared<'_> {
         }
         writer.send_all().await?;
         writer.end_reentrant().await
+    }
+
+    /// Finds the line and the column at which completing `rows` has failed, by trying each alone.
+    fn locate(&self, failure: Failure, rows: &[Row], lines: &[u64]) -> Failure {
+        let Load {
+            write,
+            sent,
+            completion,
+            ..
+        } = &*self.load;
+        let (target, services) = (&write.target, self.services());
+        for (row, line) in rows.iter().zip(lines) {
+            let fails_so = |it| {
+                services
+                    .evaluate_at_once(it, row, &[])
+                    .is_err_and(|it| it == failure.error)
+            };
+            let Some(column) = completion
+                .iter()
+                .position(fails_so)
+                .map(|it| &target.table.columns[it].name)
+            else {
+                continue;
+            };
+            let place = format!("COPY {}, line {line}", target.table.name);
+            let error = match sent.iter().position(|it| it.name == *column) {
+                Some(field) => (failure
+                    .error
+                    .with_context(format!("{place}, column {column}")))
+                .quoting(row[field].to_string().as_bytes()),
+                None => failure.error.with_context(place),
+            };
+            return Failure { error, ..failure };
+        }
+        failure
     }
 
     fn add(&self, values: Row, line: u64, batch: &mut Batch) -> Result<(), SqlError> {

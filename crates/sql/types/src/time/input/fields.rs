@@ -1,13 +1,13 @@
 //! Decides which token of a date or time is the year, the month, the zone and so on.
 //!
 //! Tokens are taken from left to right, and each fills the first field that suits it. Where that
-//! leaves a doubt, the month comes first, then the day, then the year.
+//! leaves a doubt, the session's [`DateOrder`] decides, and the year comes last.
 
 use super::tokens::{self, Kind, Pair, Token, fraction_micros, leading_number};
 use super::{Flaw, require};
 use crate::time::calendar::{Civil, JULIAN_2000, MONTHS, WEEKDAYS};
 use crate::time::zone::Offset;
-use crate::time::{DAY, SECOND, Time, Timestamp, Zone};
+use crate::time::{DAY, DateOrder, SECOND, Time, Timestamp, Zone};
 use crate::wire::split_digits;
 
 const MAX_FIELD: i64 = i32::MAX as i64;
@@ -88,12 +88,13 @@ pub(super) fn is_relative(word: &str) -> bool {
     )
 }
 
-pub(super) fn read(tokens: &[Token], wanted: Wanted) -> Result<Fields, Flaw> {
+pub(super) fn read(tokens: &[Token], wanted: Wanted, order: DateOrder) -> Result<Fields, Flaw> {
     // A time may come after a day, which is then checked and dropped.
     let has_day = matches!(tokens, [first, second, ..] if first.kind == Kind::Joined
         && (second.kind == Kind::Clock || tokens[tokens.len() - 1].kind == Kind::Joined));
     let mut reader = Reader {
         wanted,
+        order,
         expects_day: wanted == Wanted::Day || has_day,
         ..Reader::default()
     };
@@ -136,6 +137,7 @@ pub(super) fn offset(text: &str, is_west: bool) -> Result<Offset, Flaw> {
 #[derive(Default)]
 struct Reader {
     wanted: Wanted,
+    order: DateOrder,
     expects_day: bool,
     /// A keyword that says what the next token is.
     announced: Option<Keyword>,
@@ -280,6 +282,7 @@ impl Reader {
             (Some(_), None, None) if digits.len() == 3 && (1..=366).contains(&number) => {
                 &mut self.day_of_year
             }
+            (None, None, None) if !is_long && self.order == DateOrder::DayFirst => &mut self.day,
             (None, None, None) if !is_long => &mut self.month,
             (Some(_), None, None) | (None, None, Some(_)) => &mut self.month,
             (None, Some(_), None) if !(is_long && self.is_month_named) => &mut self.day,

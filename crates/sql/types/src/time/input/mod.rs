@@ -7,7 +7,7 @@ mod tokens;
 
 use self::fields::{Fields, Special, Wanted};
 use super::zone::Offset;
-use super::{Date, Interval, IntervalFields, Style, Time, Zone};
+use super::{Date, DateOrder, Interval, IntervalFields, Style, Time, Zone};
 use crate::{Category, SqlError, SqlState, Type, Value};
 
 /// Why some text is no date, time or interval.
@@ -57,7 +57,7 @@ pub(crate) fn parse(ty: Type, text: &str, style: &Style) -> Result<Value, SqlErr
     if ty == Type::Interval {
         return parse_interval(text, IntervalFields::ALL).map(Value::Interval);
     }
-    let fields = read_fields(ty, text).map_err(|flaw| flaw.report(ty, text))?;
+    let fields = read_fields(ty, text, style.dates).map_err(|flaw| flaw.report(ty, text))?;
     let now = || {
         let message = format!("\"{text}\" has no meaning outside a transaction");
         (style.now).ok_or_else(|| SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, message))
@@ -93,6 +93,18 @@ pub fn needs_clock(ty: Type, text: &str) -> bool {
         })
 }
 
+/// Whether `text`, as a `ty` or an array of it, may mean another day in each [`DateOrder`].
+pub fn needs_order(ty: Type, text: &str) -> bool {
+    let starts_short = |part: &str| {
+        let number = part.trim_start_matches(|it: char| !it.is_ascii_digit());
+        matches!(crate::wire::split_digits(number).0.len(), 1 | 2)
+    };
+    matches!(
+        ty.scalar(),
+        Type::Date | Type::Timestamp | Type::TimestampTz
+    ) && text.split([',', '{']).any(starts_short)
+}
+
 pub(super) fn parse_interval(text: &str, fields: IntervalFields) -> Result<Interval, SqlError> {
     let sum = match tokens::split(text, |tokens| interval::read(tokens, fields)) {
         Err(Flaw::Syntax) => iso_interval::read(text),
@@ -107,10 +119,10 @@ pub(super) fn parse_offset(text: &str) -> Option<Offset> {
     fields::offset(text.strip_prefix(['+', '-'])?, text.starts_with('-')).ok()
 }
 
-fn read_fields(ty: Type, text: &str) -> Result<Fields, Flaw> {
+fn read_fields(ty: Type, text: &str, order: DateOrder) -> Result<Fields, Flaw> {
     let wanted = match ty {
         Type::Time => Wanted::Time,
         _ => Wanted::Day,
     };
-    tokens::split(text, |tokens| fields::read(tokens, wanted))
+    tokens::split(text, |tokens| fields::read(tokens, wanted, order))
 }

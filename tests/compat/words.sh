@@ -72,3 +72,24 @@ survives() {
   wait $wallet
   holds 'count(*) >= 50 AND NOT EXISTS (SELECT FROM discrepancies) FROM transfers'
 }
+
+# Waits until a command succeeds.
+eventually() {
+  local deadline=$((SECONDS + 90))
+  until "$@"; do
+    ((SECONDS < deadline)) || return 1
+    sleep 0.2
+  done
+}
+
+# Runs a server until the calling shell ends.
+serve() {
+  "$@" &
+  served=$!
+  trap 'kill "$served"' EXIT
+}
+
+spare_port() { python3 -c 'import socket; print(socket.create_server(("127.0.0.1", 0)).getsockname()[1])'; }
+fetch() { curl --silent --fail --noproxy '*' --max-time 30 "$@"; }
+nodes() { ledgerline status --dir "$CLUSTER" --json | jq --raw-output ".nodes | $1"; }
+http_address() { nodes ".[] | select(.name == \"$1\").http_address"; }

@@ -25,3 +25,13 @@ pub fn split(address: &Address) -> (&str, &str) {
 pub fn is_wildcard(address: &Address) -> bool {
     matches!(split(address).0, "0.0.0.0" | "[::]")
 }
+
+/// Where others reach a port that is opened at `listen`, by a node that they know as `advertised`.
+pub fn reachable(listen: Address, advertised: &Address) -> Address {
+    match is_wildcard(&listen) {
+        true => format!("{}:{}", split(advertised).0, split(&listen).1)
+            .as_str()
+            .into(),
+        false => listen,
+    }
+}

@@ -75,7 +75,7 @@ pub struct StatusArgs {
     target: Target,
     // It gives output that a script can parse. It is off because people read tables more easily.
     // Turn it on in scripts. The gain was not measured, and no journal entry covers it.
-    /// Print JSON
+    /// Print JSON, and succeed whatever its `health` says
     #[arg(long)]
     json: bool,
     // It shows the rows that a large cluster's summary leaves out. It is off because they would
@@ -89,14 +89,21 @@ pub struct StatusArgs {
 pub fn status(args: StatusArgs) -> anyhow::Result<()> {
     let status = args.target.ask(async |admin| Ok(admin.status().await?))?;
     if args.json {
-        return say(serde_json::to_string_pretty(&status)?);
+        let mut document = serde_json::to_value(&status)?;
+        document["health"] = serde_json::to_value(status.health())?;
+        return say(format_args!("{document:#}"));
     }
     let detail = if args.all {
         Detail::Full
     } else {
         Detail::Brief
     };
-    say(status::render(&status, detail))
+    say(status::render(&status, detail))?;
+    anyhow::ensure!(
+        status.health() != node::Health::Unavailable,
+        "the cluster is unavailable"
+    );
+    Ok(())
 }
 
 #[derive(clap::Args)]

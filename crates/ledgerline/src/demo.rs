@@ -85,6 +85,8 @@ async fn open(nodes: &mut Foreground, cores: usize, seconds: Option<u32>) -> any
     };
     say(format_args!(
         "Loaded {accounts} accounts, each kept in three copies.\n\n\
+         Watch it in a browser, at {console}\n\n  \
+         role: ledgerline    password: {password}\n\n\
          Join in from another terminal:\n\n  \
          eval \"$({program} local env --dir {dir})\" && psql\n  \
          SELECT * FROM accounts ORDER BY balance DESC LIMIT 5;\n  \
@@ -93,6 +95,13 @@ async fn open(nodes: &mut Foreground, cores: usize, seconds: Option<u32>) -> any
          Ctrl-C ends the demo.\n",
         accounts = HumanCount(load.accounts as u64),
         program = std::env::current_exe()?.display(),
+        console = nodes.cluster.console().unwrap_or_default(),
+        password = nodes
+            .cluster
+            .operator()
+            .map(|it| it.password())
+            .transpose()?
+            .unwrap_or_default(),
         dir = dir.display(),
         clients = options.clients,
     ))?;

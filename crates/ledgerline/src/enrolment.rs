@@ -3,6 +3,7 @@
 use std::cell::OnceCell;
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use std::{env, fs};
 
@@ -53,6 +54,7 @@ pub struct Args {
 pub struct Enrolled {
     pub credentials: Credentials,
     applicant: Applicant,
+    authenticator: OnceLock<Arc<pgwire::Authenticator>>,
 }
 
 impl Args {
@@ -81,6 +83,7 @@ impl Args {
         Ok(Some(Enrolled {
             credentials: Credentials::of_node(&applicant.folder, lifetime)?,
             applicant,
+            authenticator: OnceLock::new(),
         }))
     }
 
@@ -203,8 +206,14 @@ impl Enrolled {
         }
     }
 
-    /// What a coordinator checks its clients' passwords with.
-    pub fn authenticator(&self) -> pgwire::Authenticator {
+    /// What a coordinator checks its clients' passwords with, on any of its ports.
+    pub fn authenticator(&self) -> Arc<pgwire::Authenticator> {
+        self.authenticator
+            .get_or_init(|| self.read_authenticator().into())
+            .clone()
+    }
+
+    fn read_authenticator(&self) -> pgwire::Authenticator {
         let read = |name| files::read_secret(&self.applicant.folder.join(name));
         let first = read(files::VERIFIER).inspect_err(|error| {
             tracing::warn!("the superuser's first password will not be accepted: {error}");

@@ -202,10 +202,14 @@ async fn run_in_foreground(dir: Option<PathBuf>, args: &ShapeArgs) -> anyhow::Re
 
 fn announce(cluster: &Cluster, dir: &Path, how_to_stop: &str) -> anyhow::Result<()> {
     let (dir, shape) = (dir.display(), cluster.shape());
+    let console = cluster
+        .console()
+        .map_or(String::new(), |it| format!("watch:    {it}\n  "));
     say(format_args!(
         "serving SQL on {}{}{}\n\n  \
          connect:  eval \"$(ledgerline local env --dir {dir})\" && psql\n  \
          inspect:  ledgerline status --dir {dir}\n  \
+         {console}\
          stop:     {how_to_stop}",
         cluster.sql_addresses().join(" and "),
         match shape.is_public {
@@ -287,6 +291,7 @@ fn status_json(cluster: &Cluster) -> String {
             "dir": seen.node.dir.to_string_lossy(),
             "ports": seen.node.ports(),
             "sql_address": seen.node.sql_address(),
+            "http_address": seen.node.http_address(),
             "primary": seen.is_primary(),
         })
     });

@@ -50,7 +50,7 @@ impl SqlPort {
         let greet = move |socket, from| greet(socket, from, credentials.clone(), seats.clone());
         Ok(Self::Secure {
             door: Door::open_with(bind, address, HANDSHAKE_GRACE, greet)?,
-            authenticator: Arc::new(node.authenticator()),
+            authenticator: node.authenticator(),
             credentials: node.credentials,
         })
     }

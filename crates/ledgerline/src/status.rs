@@ -6,7 +6,7 @@
 use bytesize::ByteSize;
 use node::{ClusterStatus, GroupStatus, NodeState, NodeStatus, Role, ShardStatus, Standing};
 
-use crate::output::{cell, counted, table};
+use crate::output::{cell, table};
 
 /// With more nodes or shards than this, a brief status lists only the remarkable ones.
 const MAX_LISTED_IN_FULL: usize = 32;
@@ -51,17 +51,7 @@ fn verdict(status: &ClusterStatus) -> String {
     let count = |is_so: fn(&&ShardStatus) -> bool| shards.iter().filter(is_so).count();
     let up = nodes.iter().filter(|it| it.state == NodeState::Up).count();
     let led = count(|shard| shard.group.leader.is_some());
-    // A child that has lost its rows has a leader, and serves nothing.
-    let is_any_waiting = count(|shard| shard.group.waiting.is_some()) > 0;
-    let health = if !status.established {
-        "being founded"
-    } else if led < shards.len() || is_any_waiting || status.oracle.leader.is_none() {
-        "unavailable"
-    } else if nodes.iter().any(|it| !is_well(it) && !is_emptied(it)) {
-        "serving, with less to spare"
-    } else {
-        "healthy"
-    };
+    let health = status.health();
     let under_way = [
         (count(|shard| shard.moving.is_some()), "moving"),
         (count(|shard| shard.splitting.is_some()), "splitting"),
@@ -77,24 +67,11 @@ fn verdict(status: &ClusterStatus) -> String {
     )
 }
 
-fn is_well(node: &NodeStatus) -> bool {
-    node.state == NodeState::Up
-        && node.sick.is_none()
-        && node.cannot_reach.is_empty()
-        && node.warnings.iter().all(|it| !it.is_urgent)
-}
-
-/// Whether the cluster has finished doing without this node.
-/// Only shards' replicas are counted, and an oracle that holds nothing is removed at once.
-fn is_emptied(node: &NodeStatus) -> bool {
-    node.standing != Standing::Active && node.role == Role::Data && node.replicas == 0
-}
-
 fn state(node: &NodeStatus) -> String {
     match node.standing {
         Standing::Active if node.sick.is_some() => format!("{}, sick", node.state),
         Standing::Active => node.state.to_string(),
-        Standing::Draining if is_emptied(node) => format!("{}, drained", node.state),
+        Standing::Draining if node.is_emptied() => format!("{}, drained", node.state),
         standing => format!("{}, {standing}", node.state),
     }
 }
@@ -156,7 +133,7 @@ fn census(nodes: &[NodeStatus]) -> String {
 
 /// The oracles, and the nodes that are not as they should be.
 fn remarkable_nodes(nodes: &[NodeStatus]) -> String {
-    let is_ordinary = |it: &NodeStatus| is_well(it) && it.standing == Standing::Active;
+    let is_ordinary = |it: &NodeStatus| it.is_well() && it.standing == Standing::Active;
     let remarkable = nodes
         .iter()
         .filter(|it| it.role == Role::Oracle || !is_ordinary(it));
@@ -220,26 +197,7 @@ fn group_table(status: &ClusterStatus) -> String {
 
 /// A line for each thing that is waiting or under way, if any is.
 pub fn notes(status: &ClusterStatus, detail: Detail) -> Option<String> {
-    let waits = |name: &str, why: &Option<String>| Some(format!("{name} waits: {}", why.as_ref()?));
-    let changes = status.shards.iter().flat_map(|shard| {
-        let changes = shard.moving.iter().chain(&shard.splitting);
-        changes.map(|change| format!("shard {} is {change}", shard.id))
-    });
-    let kinds: [Vec<_>; 7] = [
-        status.nodes.iter().flat_map(warnings).collect(),
-        status.nodes.iter().filter_map(sickness).collect(),
-        status.nodes.iter().filter_map(cut_links).collect(),
-        status
-            .nodes
-            .iter()
-            .filter_map(|it| waits(&it.name, &it.waiting))
-            .collect(),
-        groups(status)
-            .filter_map(|(name, it, _)| waits(&name, &it.waiting))
-            .collect(),
-        status.nodes.iter().filter_map(departure).collect(),
-        changes.collect(),
-    ];
+    let kinds = status.remarks();
     let kinds = kinds.iter().filter(|lines| !lines.is_empty());
     let kinds = kinds.map(|lines| match detail {
         Detail::Brief => lines[..lines.len().min(MAX_REMARKS)].join("\n") + &more(lines.len()),
@@ -247,46 +205,6 @@ pub fn notes(status: &ClusterStatus, detail: Detail) -> Option<String> {
     });
     let text = kinds.collect::<Vec<_>>().join("\n");
     (!text.is_empty()).then_some(text)
-}
-
-fn warnings(node: &NodeStatus) -> impl Iterator<Item = String> {
-    node.warnings
-        .iter()
-        .map(|it| format!("{} {}", node.name, it.text))
-}
-
-fn sickness(node: &NodeStatus) -> Option<String> {
-    Some(format!("{} {}", node.name, node.sick.as_ref()?))
-}
-
-fn cut_links(node: &NodeStatus) -> Option<String> {
-    let (name, peers) = (&node.name, node.cannot_reach.join(", "));
-    (!peers.is_empty())
-        .then(|| format!("{name} cannot reach {peers}; check the network between them"))
-}
-
-fn departure(node: &NodeStatus) -> Option<String> {
-    let (name, left) = (&node.name, counted(node.replicas, "replica"));
-    let next = format!("to be rid of it, run `ledgerline node remove {name}`");
-    Some(match (node.standing, is_emptied(node)) {
-        (Standing::Active | Standing::Removed, _) => return None,
-        _ if node.role == Role::Oracle => format!(
-            "{name} is being replaced; `ledgerline node remove {name}` says what it waits for"
-        ),
-        (Standing::Evicted, _) => format!(
-            "{name} is evicted, and what it held has too few copies until another {} node takes its \
-             place; start one, under a new name and address",
-            node.role
-        ),
-        (Standing::Draining, false) => format!("{name} is being drained, with {left} to go"),
-        (Standing::Draining, true) => format!("{name} is drained; {next}"),
-        (Standing::Lost, false) => {
-            format!("{name} is given up for lost, with {left} still to make again elsewhere")
-        }
-        (Standing::Lost, true) => {
-            format!("{name} is lost, and all that it held has been made again; {next}")
-        }
-    })
 }
 
 /// Follows a list that was cut short, of which there were `count` in all.

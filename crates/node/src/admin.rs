@@ -47,6 +47,17 @@ impl Admin {
         }
     }
 
+    /// The same, with the same connections, but it also tries these `oracles`.
+    pub fn knowing(&self, oracles: Vec<Address>) -> Self {
+        let mut seeds = [self.seeds.clone(), oracles].concat();
+        seeds.sort();
+        seeds.dedup();
+        Self {
+            seeds,
+            ..self.clone()
+        }
+    }
+
     /// Waits until one of the oracles has let this process in, or none is going to, and says which.
     /// The port of one that is flooded takes longer over that than any request waits.
     pub async fn await_turn(&self) -> bool {

@@ -37,7 +37,7 @@ pub use budget::Budget;
 pub use config::{Config, Settings, StartError};
 pub use front::Front;
 pub use placement::{
-    ClusterStatus, GroupStatus, NodeState, NodeStatus, Refusal, Role, ShardStatus, Standing,
-    Unavailable,
+    ClusterStatus, GroupStatus, Health, NodeState, NodeStatus, Refusal, Role, ShardStatus,
+    Standing, Unavailable,
 };
 pub use shard::{Discard, Fate};

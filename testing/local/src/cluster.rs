@@ -142,6 +142,15 @@ impl Cluster {
     }
 
     /// One `host:port` for each coordinator.
+    /// The address of the first web console.
+    pub fn console(&self) -> Option<String> {
+        let mut coordinators = self.nodes.iter().filter(|it| it.role == Role::Coordinator);
+        Some(format!(
+            "http://{}/",
+            coordinators.find_map(LocalNode::http_address)?
+        ))
+    }
+
     pub fn sql_addresses(&self) -> Vec<String> {
         let addresses = self.nodes.iter().filter_map(LocalNode::sql_address);
         addresses.map(|address| address.to_string()).collect()
@@ -252,6 +261,11 @@ impl Cluster {
         command.args(["--listen", node.address().as_str()]);
         command.args(["--advertise", node.advertised_address().as_str()]);
         command.args(["--join", &join.collect::<Vec<_>>().join(",")]);
+        // As a variable, it means nothing to an earlier release.
+        command.envs(
+            node.http_address()
+                .map(|it| ("LEDGERLINE_HTTP_LISTEN", it.to_string())),
+        );
         if let Some(port) = node.sql_port {
             let host = match self.shape.is_public {
                 true => Ipv4Addr::UNSPECIFIED,

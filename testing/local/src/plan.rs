@@ -70,6 +70,7 @@ pub struct LocalNode {
     /// Where other nodes look for it.
     pub advertised_port: u16,
     pub sql_port: Option<u16>,
+    pub http_port: Option<u16>,
 }
 
 impl LocalNode {
@@ -85,7 +86,11 @@ impl LocalNode {
         self.sql_port.map(loopback)
     }
 
-    /// Every port that it listens on.
+    pub fn http_address(&self) -> Option<Address> {
+        self.http_port.map(loopback)
+    }
+
+    /// The ports on which it listens for nodes and for SQL clients.
     pub fn ports(&self) -> Vec<u16> {
         std::iter::once(self.port).chain(self.sql_port).collect()
     }
@@ -115,6 +120,8 @@ struct Seat {
     port: u16,
     advertised_port: u16,
     sql_port: Option<u16>,
+    /// `None` if an earlier release planned it.
+    http_port: Option<u16>,
     /// It is kept in the plan, so that no newcomer is given its folder.
     removed: bool,
 }
@@ -153,7 +160,14 @@ impl Plan {
     /// Plans one more node, and returns its name. A coordinator's SQL port follows the others', if
     /// that one is free.
     pub fn add(&mut self, role: Role) -> Result<(String, Reservation), Error> {
-        let ports_of = |seat: &Seat| [Some(seat.port), Some(seat.advertised_port), seat.sql_port];
+        let ports_of = |seat: &Seat| {
+            [
+                Some(seat.port),
+                Some(seat.advertised_port),
+                seat.sql_port,
+                seat.http_port,
+            ]
+        };
         let own: Vec<_> = self.seats.iter().flat_map(ports_of).flatten().collect();
         let last_sql_port = self.seats.iter().filter_map(|seat| seat.sql_port).max();
         let reservation = Reservation::choose(self.ports_for(1) + 1, last_sql_port, &own)?;
@@ -172,8 +186,8 @@ impl Plan {
 
     fn ports_for(&self, nodes: usize) -> usize {
         match self.wiring {
-            Wiring::Direct => nodes,
-            Wiring::Relayed => 2 * nodes,
+            Wiring::Direct => 2 * nodes,
+            Wiring::Relayed => 3 * nodes,
         }
     }
 
@@ -184,8 +198,9 @@ impl Plan {
             role,
             number: self.seats.iter().filter(|seat| seat.role == role).count() + 1,
             port,
-            advertised_port: ports.start - 1,
+            advertised_port: ports.start - 2,
             sql_port,
+            http_port: Some(ports.start - 1),
             removed: false,
         });
     }
@@ -216,6 +231,7 @@ impl Plan {
             port: seat.port,
             advertised_port: seat.advertised_port,
             sql_port: seat.sql_port,
+            http_port: seat.http_port,
         });
         let mut nodes: Vec<_> = nodes.collect();
         nodes.sort_by_key(|node| node.role);

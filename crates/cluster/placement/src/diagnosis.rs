@@ -1,5 +1,6 @@
 //! Turns a survey into a status.
 
+mod health;
 mod prognosis;
 mod words;
 
@@ -8,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use base::{Address, GroupId};
 use multiraft::{ReplicaStatus, TERMS_LEAPT, Wait};
 
+pub use self::health::Health;
 pub use self::prognosis::{Finding, Prognosis};
 pub use self::words::offer_old_copies;
 use self::words::{advise, describe, explain, list};

@@ -40,7 +40,7 @@ mod vitals;
 
 pub use admission::{Membership, Refusal};
 pub use client::{Client, enrol};
-pub use diagnosis::{Finding, Prognosis, offer_old_copies};
+pub use diagnosis::{Finding, Health, Prognosis, offer_old_copies};
 pub use feed::Feed;
 pub use incarnation::{Bulletin, Gap, Incarnation};
 pub use layout::{MAX_SHARDS, REPLICAS};

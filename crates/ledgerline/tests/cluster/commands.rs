@@ -46,6 +46,7 @@ async fn local_start_returns_when_every_coordinator_serves_and_status_describes_
         "dir": cluster.dir().join("coordinator-2"),
         "ports": [cluster.nodes()[7].port, port],
         "sql_address": format!("127.0.0.1:{port}"),
+        "http_address": cluster.nodes()[7].http_address().unwrap(),
         "primary": false,
     });
     assert_eq!(nodes[7], last);

@@ -20,6 +20,7 @@ mod internals;
 mod large;
 mod login;
 mod manual;
+mod monitoring;
 mod operating;
 mod oracles;
 mod privileges;

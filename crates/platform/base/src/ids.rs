@@ -91,6 +91,16 @@ impl GroupId {
     pub const POSITIONS: Self = Self(5);
     const FIRST_SHARD: u32 = 16;
 
+    /// What `ledgerline status` calls it.
+    pub fn name(self) -> String {
+        match (self, self.shard()) {
+            (_, Some(shard)) => format!("shard {shard}"),
+            (Self::ORACLE, _) => "oracle".into(),
+            (Self::MAP, _) => "map".into(),
+            _ => format!("group {self}"),
+        }
+    }
+
     /// The shard that this group holds, if it holds one.
     pub fn shard(self) -> Option<ShardId> {
         self.0.checked_sub(Self::FIRST_SHARD).map(ShardId)

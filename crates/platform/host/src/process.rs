@@ -71,8 +71,19 @@ pub fn end() -> ! {
     exit(0)
 }
 
+static LOGS_LAST_WORDS: AtomicBool = AtomicBool::new(false);
+
+/// Has [`halt`] say why in the log's own format, and not on a line that starts with `error:`.
+pub fn log_last_words() {
+    LOGS_LAST_WORDS.store(true, Ordering::Relaxed);
+}
+
 /// Says why, and ends the process as a crash would.
 pub fn halt(reason: &str) -> ! {
+    if LOGS_LAST_WORDS.load(Ordering::Relaxed) {
+        tracing::error!("{reason}");
+        exit(1)
+    }
     // The disk may be full, and there is nowhere else to say so.
     let _ = io::stderr().write_all(format!("error: {reason}\n").as_bytes());
     exit(1)

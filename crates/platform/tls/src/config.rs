@@ -119,6 +119,8 @@ pub(crate) struct Configs {
     /// One for each [`Purpose`].
     pub calling: [Arc<ClientConfig>; Purpose::ALL.len()],
     pub sql: SqlServer,
+    /// It shows what `sql` does.
+    pub https: Arc<ServerConfig>,
     /// What `sql` shows, if that is not the node's own.
     pub for_sql: Option<Identity>,
     pub expiries: Vec<Expiry>,
@@ -156,6 +158,7 @@ impl Configs {
                 config.alpn_protocols = vec![purpose.protocol().to_vec()];
                 Arc::new(config)
             }),
+            https: finish(sql.clone(), &[b"http/1.1"]),
             sql: SqlServer {
                 config: finish(sql, &[b"postgresql"]),
                 end_point: shown.claims.end_point.as_deref().map(Arc::from),

@@ -150,6 +150,15 @@ impl Credentials {
         called
     }
 
+    /// Shakes hands with a browser, or another client of HTTP.
+    pub async fn answer_https<S: AsyncRead + AsyncWrite + Unpin>(
+        &self,
+        socket: S,
+    ) -> io::Result<Stream<S>> {
+        let config = lock(&self.0.configs).https.clone();
+        Stream::handshake(socket, Session::server(config)?).await
+    }
+
     /// Shakes hands with a caller of the internal port.
     pub async fn answer<S: AsyncRead + AsyncWrite + Unpin>(
         &self,

@@ -1,15 +1,12 @@
 //! Watches what runs out: the room on a node's disk, and its certificates.
 
-use std::cell::OnceCell;
-use std::rc::Rc;
 use std::time::Duration;
 
-use base::Host;
 use node::Node;
 use placement::{DiskSpace, Vitals, Warning};
 use tls::{Credentials, Expiry};
 
-use crate::Setup;
+use crate::{Monitor, Setup};
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// A warning that still stands is logged again after this many looks.
@@ -19,20 +16,23 @@ const FILLING: (u64, u64) = (10, 64 << 30);
 /// It is nearly full below these. One compaction may need more.
 const NEARLY_FULL: (u64, u64) = (5, 512 << 20);
 
-pub async fn watch(host: Host, setup: Setup, started: Rc<OnceCell<Node>>) {
-    let mut logged = Vec::new();
-    for look in 0u64.. {
-        let vitals = setup.vitals();
-        for warning in &vitals.warnings {
-            if look % REMINDER_LOOKS == 0 || !logged.contains(warning) {
-                tracing::warn!("this node {}", warning.text);
+impl Monitor {
+    pub(crate) async fn watch_vitals(&self) {
+        let mut logged = Vec::new();
+        for look in 0u64.. {
+            let vitals = self.setup.vitals();
+            for warning in &vitals.warnings {
+                if look % REMINDER_LOOKS == 0 || !logged.contains(warning) {
+                    tracing::warn!("this node {}", warning.text);
+                }
             }
+            logged.clone_from(&vitals.warnings);
+            let _unheard = self
+                .node
+                .ask(async |node: Node| node.reporter().note_vitals(vitals))
+                .await;
+            self.host.sleep(LOOK_EVERY).await;
         }
-        logged.clone_from(&vitals.warnings);
-        if let Some(node) = started.get() {
-            node.reporter().note_vitals(vitals);
-        }
-        host.sleep(LOOK_EVERY).await;
     }
 }
 
@@ -60,7 +60,7 @@ impl Setup {
             is_urgent: expiry.has_passed(),
         });
         Vitals {
-            http_address: None,
+            http_address: self.http_address.clone(),
             disk,
             warnings: of_certificates.chain(disk.and_then(lack_of_room)).collect(),
         }

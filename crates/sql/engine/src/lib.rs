@@ -32,6 +32,7 @@ mod lift;
 mod memory;
 mod notices;
 mod prepared;
+mod readiness;
 mod session;
 mod template_check;
 mod track_record;

@@ -31,7 +31,8 @@ pub const RELATIONS: &[Definition] = &[
         name text = setting.name,
         setting text = &setting.current,
         unit text = setting.unit,
-        category text, short_desc text, extra_desc text,
+        // postgres_exporter takes no null for a description.
+        category text, short_desc text = "", extra_desc text,
         context text = if setting.is_settable { "user" } else { "internal" },
         vartype text = setting.kind,
         source text = match &setting.current {

@@ -115,6 +115,18 @@ impl Service {
         ));
     }
 
+    pub fn recorder(&self) -> &stats::Recorder {
+        self.engine.recorder()
+    }
+
+    /// Why a client would be better off at another coordinator, if it would.
+    pub async fn readiness(&self) -> Result<(), &'static str> {
+        match self.seats.is_draining.load(Ordering::SeqCst) {
+            true => Err("it is shutting down"),
+            false => self.engine.readiness().await,
+        }
+    }
+
     pub fn seats(&self) -> Arc<Seats> {
         self.seats.clone()
     }

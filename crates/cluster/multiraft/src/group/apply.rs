@@ -64,7 +64,10 @@ impl Contents {
             return Ok(Self::Useless);
         };
         if applied.index < log.base().index {
-            tracing::warn!(group = %id, "the store is older than the start of the log");
+            tracing::warn!(
+                group = id.name(),
+                "the store is older than the start of the log"
+            );
             return Ok(Self::Useless);
         }
         if !log.contains(applied) {

@@ -75,7 +75,10 @@ impl Group {
         if !self.could_go_on_alone() || self.own_member().is_none() || term >= MAX_COUNT {
             return false;
         }
-        tracing::warn!(group = %self.id, "an operator has made this replica the only copy");
+        tracing::warn!(
+            group = self.id.name(),
+            "an operator has made this replica the only copy"
+        );
         self.raft.become_follower(term, INVALID_ID);
         self.follow_raft();
         let last = self.log().last();

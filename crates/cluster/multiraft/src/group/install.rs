@@ -62,7 +62,11 @@ impl Group {
     /// The snapshot is durable: fits the log to it and puts it to use.
     pub(super) fn finish_install(&mut self, position: Position) {
         base::rare!("replica: a snapshot was installed");
-        tracing::info!(group = %self.id, position.index, "installed a snapshot");
+        tracing::info!(
+            group = self.id.name(),
+            position.index,
+            "installed a snapshot"
+        );
         if self.log().contains(position) {
             self.raft.raft_log.commit_to(position.index);
         } else {
@@ -110,7 +114,10 @@ impl Group {
         let digest = count.map(|count| before.then(count, &chunk.records));
         let is_right = |it: &Digest| *it == chunk.digest || base::planted!("join-two-shipments");
         let Some(digest) = digest.filter(is_right) else {
-            tracing::warn!(group = %self.id, "a snapshot differs from what was sent, and is dropped");
+            tracing::warn!(
+                group = self.id.name(),
+                "a snapshot differs from what was sent, and is dropped"
+            );
             self.contents = Contents::Useless;
             return Receipt::Refused;
         };

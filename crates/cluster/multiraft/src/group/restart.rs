@@ -218,7 +218,10 @@ impl Group {
         }
         self.recovery.heartbeats_ignored += 1;
         if self.recovery.heartbeats_ignored >= MAX_HEARTBEATS_IGNORED {
-            tracing::warn!(group = %self.id, "the other replicas have gone on without some commits");
+            tracing::warn!(
+                group = self.id.name(),
+                "the other replicas have gone on without some commits"
+            );
             self.recovery.committed = None;
             self.weigh_reports();
         }
@@ -241,7 +244,10 @@ impl Group {
         if !self.recovery.is_unproven() {
             return Ok(());
         }
-        tracing::warn!(group = %self.id, "an operator vouched for this replica's disk");
+        tracing::warn!(
+            group = self.id.name(),
+            "an operator vouched for this replica's disk"
+        );
         self.recovery.is_vouched_for = true;
         self.weigh_reports();
         if base::planted!("vouch-for-a-half-caught-up-replica") {

@@ -302,7 +302,10 @@ impl Variables {
             let shown = self.shown(variable);
             Setting {
                 name: variable.name,
-                kind: variable.rule.kind(),
+                kind: match variable.rule {
+                    Rule::Fact if shown.parse::<u32>().is_ok() => "integer",
+                    rule => rule.kind(),
+                },
                 unit: variable.rule.unit(),
                 is_settable: !matches!(variable.rule, Rule::Fact),
                 current: variable.rule.in_unit(&shown),

@@ -60,6 +60,22 @@ pub const RELATIONS: &[Definition] = &[
         ..INDEXES
     },
     relation! {
+        pg_statio_user_tables 12223, Catalog |mirror| for it in mirror.catalog().tables() =>
+        relid oid = it.oid,
+        schemaname name = mirror.schema_name(it.schema),
+        relname name = &it.name,
+        heap_blks_read int8, heap_blks_hit int8, idx_blks_read int8, idx_blks_hit int8,
+        toast_blks_read int8, toast_blks_hit int8, tidx_blks_read int8, tidx_blks_hit int8,
+    },
+    relation! {
+        pg_stat_bgwriter 12263, Catalog |_mirror| for () in [()] =>
+        checkpoints_timed int8 = 0, checkpoints_req int8 = 0,
+        checkpoint_write_time float8 = 0.0, checkpoint_sync_time float8 = 0.0,
+        buffers_checkpoint int8 = 0, buffers_clean int8 = 0, maxwritten_clean int8 = 0,
+        buffers_backend int8 = 0, buffers_backend_fsync int8 = 0, buffers_alloc int8 = 0,
+        stats_reset timestamptz = types::time::Timestamp(0),
+    },
+    relation! {
         pg_stat_database 12230, Statistics(Need::Counts) |seen| for (database, (it, rows)) in seen.mirror.catalog().cluster().databases().map(|it| (it, seen.database(it.oid))) =>
         datid oid = database.oid,
         datname name = &database.name,

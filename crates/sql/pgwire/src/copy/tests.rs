@@ -155,7 +155,10 @@ fn lines_may_end_with_a_carriage_return_alone_if_the_first_does() {
 fn in_csv_an_end_marker_with_no_end_of_line_is_data() {
     assert_eq!(decode(CSV, "1,a\n\\.\n").unwrap(), [row(1, Some("a"))]);
     let error = decode(CSV, "1,a\n\\.").unwrap_err();
-    assert_eq!(error.message, "missing data for column \"note\"");
+    assert_eq!(
+        error.message,
+        r#"invalid input syntax for type bigint: "\.""#
+    );
 }
 
 #[test]

@@ -205,6 +205,18 @@ fn constants(library: &mut Library) {
     for (declaration, answer) in constants {
         library.function(declaration, move |_| Ok(answer.clone()));
     }
+    // Monitoring tools apply these to the rows of views that are empty here.
+    for declaration in [
+        "pg_current_wal_lsn() -> text",
+        "pg_lsn(text) -> text",
+        "pg_wal_lsn_diff(text, text) -> numeric",
+    ] {
+        library.function(declaration, |_| {
+            Err::<Value, _>(crate::SqlError::unsupported(
+                "a position in PostgreSQL's write-ahead log",
+            ))
+        });
+    }
     library.function("pg_encoding_to_char(int4) -> name", |a| {
         Ok(if a.integer(0)? == UTF8 { "UTF8" } else { "" })
     });

@@ -1,0 +1,85 @@
+// @ts-check
+// Logs in, and keeps the page up to date.
+
+import { showActivity, showNoActivity } from "./activity.js";
+import { showCluster, showVerdict } from "./cluster.js";
+import { showLoad } from "./load.js";
+import { byId, show } from "./page.js";
+
+const CLUSTER_PAUSE_MS = 1000;
+/** Each look at the activity asks every shard and every coordinator. */
+const ACTIVITY_PAUSE_MS = 2000;
+const TIMEOUT_MS = 12000;
+
+/** @param {string} name @param {object} [body] @returns {Promise<any>} */
+async function call(name, body) {
+  const headers = { Authorization: `Bearer ${sessionStorage.token ?? ""}`, "Content-Type": "application/json" };
+  const response = await fetch(`api/${name}`, { method: body ? "POST" : "GET", headers, body: JSON.stringify(body), signal: AbortSignal.timeout(TIMEOUT_MS) });
+  if (response.status === 401 && name !== "login") startAfresh();
+  if (!response.ok) throw new Error((await response.text()).trim());
+  return response.json();
+}
+
+/** Shows the console, or without a token the login. @param {string} token @returns {void} */
+function enter(token) {
+  sessionStorage.token = token;
+  byId("login").hidden = token !== "";
+  byId("console").hidden = byId("logout").hidden = byId("who").hidden = token === "";
+}
+
+/** Leaves nothing on the page of what the last role saw. @returns {void} */
+function startAfresh() {
+  sessionStorage.clear();
+  location.reload();
+}
+
+/** @returns {Promise<void>} */
+async function logIn() {
+  const form = /** @type {HTMLFormElement} */ (byId("login"));
+  show("refusal");
+  await call("login", Object.fromEntries(new FormData(form))).then(enter, (error) => show("refusal", error.message));
+  form.password.value = "";
+}
+
+/** @param {string} name @param {number} pause @param {(answer: any) => void} draw @param {(why: string) => void} excuse @returns {Promise<never>} */
+async function follow(name, pause, draw, excuse) {
+  for (;;) {
+    const isIn = Boolean(sessionStorage.token);
+    if (isIn) await call(name).then(draw).catch((error) => excuse(error.message));
+    await new Promise((wake) => setTimeout(wake, isIn ? pause : 100));
+  }
+}
+
+/** @param {import("./cluster.js").Cluster & {user: string, load: import("./load.js").Load}} overview @returns {void} */
+function showOverview(overview) {
+  byId("console").classList.remove("stale");
+  show("who", overview.user);
+  showCluster(overview);
+  showLoad(overview.load);
+}
+
+/** @param {string} why @returns {void} */
+function showNoOverview(why) {
+  byId("console").classList.add("stale");
+  showVerdict("bad", "This coordinator does not answer", "What follows is out of date. Open the console of another.", [why]);
+}
+
+/** @param {MouseEvent} event @returns {Promise<void>} */
+async function signal({ target }) {
+  if (!(target instanceof HTMLButtonElement) || !confirm(`${target.textContent} ${target.dataset.pid}? Its transaction will fail.`)) return;
+  await call("signal", { pid: Number(target.dataset.pid), signal: target.dataset.signal }).catch((error) => alert(error.message));
+}
+
+byId("login").addEventListener("submit", (event) => {
+  event.preventDefault();
+  logIn();
+});
+byId("logout").addEventListener("click", () => call("logout", {}).finally(startAfresh));
+byId("lasting").addEventListener("click", signal);
+
+const node = await call("node");
+show("where", node.name);
+enter(sessionStorage.token ?? "");
+if (!sessionStorage.token && !node.is_secure) await logIn();
+follow("cluster", CLUSTER_PAUSE_MS, showOverview, showNoOverview);
+follow("activity", ACTIVITY_PAUSE_MS, showActivity, showNoActivity);

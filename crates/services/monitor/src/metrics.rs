@@ -1,0 +1,366 @@
+//! A node's metrics. Nothing is kept for them: each scrape reads what the node counts anyway.
+
+use std::fmt;
+use std::time::Duration;
+
+use node::{ClusterStatus, Node, NodeState, Role};
+use placement::{DiskSpace, Health, Report};
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet, text};
+use prometheus_client::metrics::MetricType;
+use prometheus_client::registry::Registry;
+use rustix::time::{ClockId, clock_gettime};
+use stats::{Histogram, Load, State, Topic};
+use tls::Expiry;
+
+use crate::Monitor;
+
+pub const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+#[derive(Debug)]
+struct Readings {
+    name: String,
+    role: Role,
+    started: Duration,
+    is_ready: bool,
+    disk: Option<DiskSpace>,
+    expiries: Vec<Expiry>,
+    /// Absent until the node has started.
+    report: Option<Report>,
+    /// A coordinator's.
+    load: Option<Load>,
+    /// An oracle's.
+    cluster: Option<ClusterStatus>,
+}
+
+impl Monitor {
+    pub(crate) async fn metrics(&self) -> String {
+        let question = async |node: Node| match node.front() {
+            Some(front) => (
+                node.reporter().report(),
+                Some(front.threads.ask(Topic::Load).await.load),
+            ),
+            None => (node.reporter().report(), None),
+        };
+        let is_ready = self.readiness().await.is_ok();
+        let (report, load) = self.node.ask(question).await.ok().unzip();
+        let cluster = self
+            .events
+            .last_status()
+            .filter(|_| self.setup.role == Role::Oracle);
+        let mut registry = Registry::default();
+        registry.register_collector(Box::new(Readings {
+            name: self.setup.name.clone(),
+            role: self.setup.role,
+            started: self.started,
+            is_ready,
+            disk: self.setup.disk_space(),
+            expiries: self.setup.expiries(),
+            report,
+            load: load.flatten(),
+            cluster: cluster.as_deref().cloned(),
+        }));
+        let mut page = String::new();
+        text::encode(&mut page, &registry).expect("a string has room");
+        page
+    }
+}
+
+impl Collector for Readings {
+    fn encode(&self, encoder: DescriptorEncoder) -> fmt::Result {
+        let page = &mut Page(encoder);
+        self.of_process(page)?;
+        self.report
+            .iter()
+            .try_for_each(|it| of_replicas(it, page))?;
+        self.load.iter().try_for_each(|it| of_load(it, page))?;
+        self.cluster.iter().try_for_each(|it| of_cluster(it, page))
+    }
+}
+
+impl Readings {
+    fn of_process(&self, page: &mut Page) -> fmt::Result {
+        // The library leaves a label's value as it is given.
+        let name = self.name.replace('\\', "\\\\").replace('"', "\\\"");
+        let identity = [
+            ("node", name),
+            ("role", self.role.to_string()),
+            ("version", env!("CARGO_PKG_VERSION").into()),
+        ];
+        page.gauges(
+            "ledgerline_node_info",
+            "Which node this is",
+            [(identity, 1.0)],
+        )?;
+        page.gauge(
+            "ledgerline_ready",
+            "Whether /readyz succeeds",
+            Some(self.is_ready.into()),
+        )?;
+        page.gauge(
+            "ledgerline_disk_free_bytes",
+            "Room left for the node's folder",
+            self.disk.map(|it| it.free_bytes as f64),
+        )?;
+        page.gauge(
+            "ledgerline_disk_size_bytes",
+            "Size of that file system",
+            self.disk.map(|it| it.total_bytes as f64),
+        )?;
+        let ends = self
+            .expiries
+            .iter()
+            .map(|it| ([("file", it.file.into())], it.unix_seconds() as f64));
+        page.gauges(
+            "ledgerline_certificate_expiry_timestamp_seconds",
+            "When each certificate ends",
+            ends,
+        )?;
+
+        let processor =
+            Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
+        page.counters(
+            "process_cpu_seconds",
+            "Processor time used",
+            [([], processor.as_secs_f64())],
+        )?;
+        page.gauge(
+            "process_resident_memory_bytes",
+            "Memory in use",
+            resident_bytes(),
+        )?;
+        page.gauge(
+            "process_start_time_seconds",
+            "When the node started",
+            Some(self.started.as_secs_f64()),
+        )
+    }
+}
+
+fn resident_bytes() -> Option<f64> {
+    let sizes = std::fs::read_to_string("/proc/self/statm").ok()?;
+    let pages: f64 = sizes.split(' ').nth(1)?.parse().ok()?;
+    Some(pages * rustix::param::page_size() as f64)
+}
+
+fn of_replicas(report: &Report, page: &mut Page) -> fmt::Result {
+    page.gauge(
+        "ledgerline_sick",
+        "Whether it is too slow or too cut off to lead",
+        Some(report.sickness.is_some().into()),
+    )?;
+    page.gauge(
+        "ledgerline_unreachable_peers",
+        "Nodes that it cannot reach directly",
+        Some(report.unreachable.len() as f64),
+    )?;
+    let replicas = || {
+        report
+            .replicas
+            .iter()
+            .map(|it| ([("group", it.group.name())], it))
+    };
+    let led = replicas().map(|(group, it)| (group, it.leader.is_some().into()));
+    page.gauges(
+        "ledgerline_group_has_leader",
+        "Whether its replica knows of a leader",
+        led,
+    )?;
+    let terms = replicas().map(|(group, it)| (group, it.term.0 as f64));
+    page.gauges(
+        "ledgerline_group_term",
+        "The Raft term, which each election raises",
+        terms,
+    )?;
+    let shards = || {
+        report
+            .shards
+            .iter()
+            .map(|it| ([("shard", it.shard.to_string())], it))
+    };
+    page.gauges(
+        "ledgerline_shard_bytes",
+        "Size of the newest rows",
+        shards().map(|(shard, it)| (shard, it.bytes as f64)),
+    )?;
+    let rates = shards().filter_map(|(shard, it)| Some((shard, it.requests_per_second?.into())));
+    page.gauges(
+        "ledgerline_shard_requests_per_second",
+        "Load on each shard that it leads",
+        rates,
+    )
+}
+
+fn of_load(load: &Load, page: &mut Page) -> fmt::Result {
+    let outcomes = [
+        ("commit", load.commits.count()),
+        ("rollback", load.rollbacks),
+    ];
+    let outcomes = outcomes.map(|(outcome, count)| ([("outcome", outcome.into())], count as f64));
+    page.counters(
+        "ledgerline_transactions",
+        "Transactions that have ended",
+        outcomes,
+    )?;
+    page.counters(
+        "ledgerline_fast_path_commits",
+        "Commits of blind transactions",
+        [([], load.fast_commits as f64)],
+    )?;
+    page.counters(
+        "ledgerline_retries",
+        "Transactions run again, unseen by clients",
+        [([], load.retries as f64)],
+    )?;
+    // A series that is absent until its first error has no increase, and so would raise no alert.
+    let mut errors = load.errors.clone();
+    for code in ["40001", "40003", "40P01", "XX000"] {
+        errors.entry(code.into()).or_default();
+    }
+    let errors = errors
+        .into_iter()
+        .map(|(code, count)| ([("sqlstate", code)], count as f64));
+    page.counters(
+        "ledgerline_errors",
+        "Errors that clients were told of",
+        errors,
+    )?;
+    page.histogram(
+        "ledgerline_transaction_duration_seconds",
+        "From first statement to commit",
+        &load.commits,
+    )?;
+    page.histogram(
+        "ledgerline_statement_duration_seconds",
+        "Time taken by each statement",
+        &load.statements,
+    )?;
+    let sessions = State::ALL.map(|it| {
+        (
+            [("state", it.name().into())],
+            load.sessions.get(&it).map_or(0.0, |count| *count as f64),
+        )
+    });
+    page.gauges("ledgerline_sessions", "Connected clients", sessions)?;
+    let oldest = load.oldest_transaction.as_secs_f64();
+    page.gauge(
+        "ledgerline_oldest_transaction_seconds",
+        "Age of the oldest open transaction",
+        Some(oldest),
+    )
+}
+
+fn of_cluster(cluster: &ClusterStatus, page: &mut Page) -> fmt::Result {
+    let health = cluster.health();
+    page.gauge(
+        "ledgerline_cluster_available",
+        "Whether the oracle and all shards serve",
+        Some(health.is_available().into()),
+    )?;
+    page.gauge(
+        "ledgerline_cluster_healthy",
+        "Whether all nodes are well too",
+        Some((health == Health::Healthy).into()),
+    )?;
+    let states = [NodeState::Up, NodeState::Waiting, NodeState::Down];
+    let kinds = [Role::Oracle, Role::Data, Role::Coordinator]
+        .into_iter()
+        .flat_map(|role| states.map(|state| (role, state)));
+    let counts = kinds.map(|kind @ (role, state)| {
+        let count = cluster
+            .nodes
+            .iter()
+            .filter(|it| (it.role, it.state) == kind)
+            .count();
+        (
+            [("role", role.to_string()), ("state", state.to_string())],
+            count as f64,
+        )
+    });
+    page.gauges("ledgerline_cluster_nodes", "Nodes of the cluster", counts)?;
+    let shards = || cluster.shards.iter();
+    page.gauge(
+        "ledgerline_cluster_shards",
+        "Shards of the cluster",
+        Some(shards().count() as f64),
+    )?;
+    let (stopped, moving) = (
+        shards().filter(|it| !it.group.serves()).count(),
+        shards().filter(|it| it.moving.is_some()).count(),
+    );
+    page.gauge(
+        "ledgerline_cluster_shards_unavailable",
+        "Those that do not serve",
+        Some(stopped as f64),
+    )?;
+    page.gauge(
+        "ledgerline_cluster_shards_moving",
+        "Those that are being moved",
+        Some(moving as f64),
+    )
+}
+
+struct Page<'a>(DescriptorEncoder<'a>);
+
+/// A value, with its labels.
+type Sample<const LABELS: usize> = ([(&'static str, String); LABELS], f64);
+
+impl Page<'_> {
+    fn gauge(&mut self, name: &str, help: &str, value: Option<f64>) -> fmt::Result {
+        self.gauges(name, help, value.map(|it| ([], it)))
+    }
+
+    fn gauges<const LABELS: usize>(
+        &mut self,
+        name: &str,
+        help: &str,
+        samples: impl IntoIterator<Item = Sample<LABELS>>,
+    ) -> fmt::Result {
+        let mut family = self
+            .0
+            .encode_descriptor(name, help, None, MetricType::Gauge)?;
+        samples
+            .into_iter()
+            .try_for_each(|(labels, value)| match LABELS {
+                0 => family.encode_gauge(&value),
+                _ => family.encode_family(&labels)?.encode_gauge(&value),
+            })
+    }
+
+    fn counters<const LABELS: usize>(
+        &mut self,
+        name: &str,
+        help: &str,
+        samples: impl IntoIterator<Item = Sample<LABELS>>,
+    ) -> fmt::Result {
+        let mut family = self
+            .0
+            .encode_descriptor(name, help, None, MetricType::Counter)?;
+        samples
+            .into_iter()
+            .try_for_each(|(labels, value)| match LABELS {
+                0 => family.encode_counter::<NoLabelSet, _, f64>(&value, None),
+                _ => family
+                    .encode_family(&labels)?
+                    .encode_counter::<NoLabelSet, _, f64>(&value, None),
+            })
+    }
+
+    fn histogram(&mut self, name: &str, help: &str, histogram: &Histogram) -> fmt::Result {
+        // The library takes the largest number for infinity.
+        let buckets = Vec::from_iter(
+            histogram
+                .buckets()
+                .map(|(end, count)| (end.min(f64::MAX), count)),
+        );
+        let mut family = self
+            .0
+            .encode_descriptor(name, help, None, MetricType::Histogram)?;
+        family.encode_histogram::<NoLabelSet>(
+            histogram.total().as_secs_f64(),
+            histogram.count(),
+            &buckets,
+            None,
+        )
+    }
+}

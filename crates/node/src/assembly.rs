@@ -236,7 +236,7 @@ impl Assembly {
         }
     }
 
-    async fn data(self, disk: Disk, identity: Option<Identity>) -> Result<Node, StartError> {
+    async fn data(self, mut disk: Disk, identity: Option<Identity>) -> Result<Node, StartError> {
         let Self {
             host,
             config,
@@ -252,6 +252,7 @@ impl Assembly {
         host.spawn(saved_positions.keep_up(host.clone(), reporter.clone()));
 
         let id = placement.membership().node;
+        disk.store = rowcache::over(host, disk.store, config.settings.rows.clone());
         let store = disk.store.clone();
         incarnation.note_replicas();
         let replicas = self.replicas(id, disk);

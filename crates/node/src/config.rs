@@ -31,6 +31,7 @@ pub struct Settings {
     pub replica: multiraft::Settings,
     pub oracle: oracle::Settings,
     pub placement: placement::Settings,
+    pub rows: rowcache::Settings,
     pub shard: shard::Settings,
     pub history: shard::gc::Settings,
     pub sql: engine::Settings,

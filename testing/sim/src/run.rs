@@ -46,6 +46,8 @@ pub struct Summary {
 /// A node's failed assertion comes out as a panic.
 pub fn run_seed(sim: &Sim, only: Option<Fault>, bill: Option<Bill>) -> Result<Summary, Violation> {
     let mut scenario = Scenario::draw(sim.random());
+    let sizes = Random::new(sim.seed().rotate_left(40) ^ 5);
+    scenario::vary_row_cache(&sizes, &mut scenario.layout.settings);
     let plot = Random::new(sim.seed().rotate_left(16) ^ 1);
     let only = only.or(scenario::draw_ambush(&plot).filter(|_| bill.is_none()));
     if only == Some(Fault::Disaster) {

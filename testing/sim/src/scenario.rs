@@ -146,6 +146,13 @@ pub fn vary_node(random: &Random, settings: &mut Settings) {
     }
 }
 
+/// Mostly so small that extents split, meet wide rows and are evicted.
+pub fn vary_row_cache(random: &Random, Settings { rows, .. }: &mut Settings) {
+    rows.max_bytes = random.pick(&[rows.max_bytes, 1500, 6000, 50_000]);
+    rows.extent_rows = random.pick(&[rows.extent_rows, 1, 3, 10, 40]);
+    rows.max_row_bytes = random.pick(&[rows.max_row_bytes, 60, 200, 2000]);
+}
+
 /// Each setting is production's, or small enough for a short run to reach.
 fn draw_settings(random: &Random) -> Settings {
     fn vary<T: Clone>(random: &Random, setting: &mut T, others: &[T]) {
@@ -159,6 +166,7 @@ fn draw_settings(random: &Random) -> Settings {
         replica,
         oracle,
         placement: _,
+        rows: _,
         shard,
         history,
         sql,

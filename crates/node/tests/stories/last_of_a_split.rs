@@ -195,7 +195,7 @@ fn a_node_that_missed_a_split_of_its_own_shard_is_enough_for_both_halves() {
 
 #[test]
 fn a_child_that_is_sent_its_rows_again_gives_way_to_a_child_of_its_own() {
-    tell_catching(&["forget-an-order-as-rows-arrive"], async |cluster| {
+    tell(async |cluster| {
         start(cluster).await;
         let child = split_without_one(cluster, CHILDREN).await;
         let next = split_onto(cluster, child, DATA).await;

@@ -1,5 +1,7 @@
 //! How keys that nobody needs any more leave the store, without a write for each.
 
+use base::TableId;
+
 use crate::Space;
 
 /// Says which of a group's keys are garbage. The store drops them as and when it suits it.
@@ -15,6 +17,11 @@ pub trait CompactionFilter: Send + Sync {
     /// Whether a key is dropped because another group has taken it over. Its value is then no
     /// part of history, since that group may yet take it back.
     fn has_moved(&self, _space: Space, _key: &[u8]) -> bool {
+        false
+    }
+
+    /// Whether it drops a whole table's rows. Its successor will not, once the store shows none of them.
+    fn purges(&self, _table: TableId) -> bool {
         false
     }
 }

@@ -6,12 +6,14 @@
 //! what the bytes mean, nor of any real file.
 
 mod compaction_filter;
+mod keys;
 mod log;
 mod store;
 
 use std::rc::Rc;
 
 pub use compaction_filter::CompactionFilter;
+pub use keys::{compare, split_stamp};
 pub use log::{Durability, Entry, Log, LogChange, Recovered};
 pub use store::{Batch, Change, SharedStore, Space, Store, Stretch, View, Visitor};
 

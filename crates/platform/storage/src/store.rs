@@ -4,18 +4,18 @@ use std::ops::{ControlFlow, Range};
 use std::rc::Rc;
 use std::sync::Arc;
 
-use base::{Direction, GroupId, LocalFuture};
+use base::{Direction, GroupId, Host, Key, LocalFuture, Timestamp};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{CompactionFilter, DiskError};
+use crate::{CompactionFilter, DiskError, split_stamp};
 
 /// Keys that are used alike, kept together.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Space {
     /// The newest version of each row.
     Latest,
-    /// The versions that those replaced.
+    /// The versions that those replaced. A key is the row's, followed by the timestamp of the replacement.
     History,
     /// The rest of a group's replicated state.
     State,
@@ -48,6 +48,25 @@ pub trait View {
 
     /// Visits the keys of `stretch`. The visitor may read from the same view.
     fn walk(&self, stretch: Stretch<'_>, visitor: &mut Visitor<'_>) -> Result<(), DiskError>;
+
+    /// The first of a row's keys in [`Space::History`] whose timestamp is above `after`, and its value.
+    /// No row's key may begin with another's.
+    fn first_replaced_after(
+        &self,
+        group: GroupId,
+        row: &[u8],
+        after: Timestamp,
+    ) -> Result<Option<(Timestamp, Bytes)>, DiskError> {
+        let [start, end] =
+            [after.0.saturating_add(1), u64::MAX].map(|it| [row, &it.to_be_bytes()].concat());
+        let mut first = None;
+        let mut take_first = |key: &[u8], value: &[u8]| {
+            first = split_stamp(key).map(|(_, at)| (at, Bytes::copy_from_slice(value)));
+            ControlFlow::Break(())
+        };
+        self.scan(group, Space::History, &start, Some(&end), &mut take_first)?;
+        Ok(first)
+    }
 
     /// Walks upwards.
     fn scan(
@@ -83,6 +102,29 @@ pub trait Store: View {
     /// Applies `batch`, all or none. It is visible at once, and durable only after a flush.
     fn write(&self, batch: &Batch) -> Result<(), DiskError>;
 
+    /// Brings these rows into the processor's cache, faster than reading them one by one would.
+    fn prefetch(&self, _group: GroupId, _keys: &[&[u8]]) {}
+
+    /// Whether reading this row might wait for the disk. Asking never does.
+    fn needs_disk(&self, _group: GroupId, _key: &[u8]) -> bool {
+        true
+    }
+
+    /// Reads these rows on another thread, so that reading them soon afterwards does not wait for the disk.
+    fn load(
+        &self,
+        host: &Host,
+        group: GroupId,
+        keys: Vec<Key>,
+    ) -> LocalFuture<'static, Result<(), DiskError>> {
+        let store = self.share();
+        Box::pin(host.offload(move || {
+            let store = store();
+            (keys.iter())
+                .try_for_each(|key| store.get(group, Space::Latest, key.as_bytes()).map(drop))
+        }))
+    }
+
     /// False while flushes are far behind. A writer that carries on regardless will be blocked.
     fn has_room(&self) -> bool;
 
@@ -96,6 +138,12 @@ pub trait Store: View {
 
     /// The store as it is now, whatever is written later. Only a [`CompactionFilter`] can change it.
     fn freeze(&self) -> Box<dyn View + Send + Sync>;
+
+    /// The same for less, on the thread that writes the group of `stretch`. Only that group may be read,
+    /// and the first so many `keys` of `stretch` may be quicker to walk.
+    fn freeze_for(&self, _stretch: Stretch<'_>, _keys: usize) -> Box<dyn View + Send + Sync> {
+        self.freeze()
+    }
 
     /// Makes every batch written before this call durable.
     fn flush(&self) -> LocalFuture<'static, Result<(), DiskError>>;

@@ -2,9 +2,16 @@
 
 use std::ops::RangeInclusive;
 
-use crate::stage::{Alice, Bank, Bob, Teller, tell};
+use crate::stage::{Alice, Bank, Bob, Teller, tell_with};
 
 const MANY_TRANSFERS: usize = 1000;
+
+/// With no room for rows in memory, where reading them would not be counted.
+fn tell(story: impl AsyncFn(&Bank)) {
+    let mut settings = node::Settings::default();
+    settings.rows.max_bytes = 0;
+    tell_with(settings, &[], story);
+}
 
 async fn transfer_to_and_fro(bank: &Bank<'_>, transfers: usize) {
     let mut teller = bank.teller().await;

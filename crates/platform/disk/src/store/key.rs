@@ -1,8 +1,6 @@
 //! Keys as the store keeps them: `space ++ group ++ key` in memory, and the same without its first
 //! byte in RocksDB, where each space is a column family.
 
-use std::cmp::Ordering;
-
 use base::{Direction, GroupId};
 use smallvec::SmallVec;
 use storage::{Space, Stretch};
@@ -87,16 +85,4 @@ pub fn filed(full: &[u8]) -> &[u8] {
 /// A key of RocksDB's as its group knows it.
 pub fn bare(filed: &[u8]) -> &[u8] {
     &filed[PREFIX_BYTES - 1..]
-}
-
-/// The usual order, a word at a time: keys are too short to repay a call of `memcmp`.
-#[inline]
-pub fn compare(mut left: &[u8], mut right: &[u8]) -> Ordering {
-    while let (Some(a), Some(b)) = (left.split_first_chunk(), right.split_first_chunk()) {
-        if a.0 != b.0 {
-            return u64::from_be_bytes(*a.0).cmp(&u64::from_be_bytes(*b.0));
-        }
-        (left, right) = (a.1, b.1);
-    }
-    left.iter().cmp(right)
 }

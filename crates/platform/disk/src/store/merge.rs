@@ -6,8 +6,9 @@ use std::collections::binary_heap::PeekMut;
 use std::sync::Arc;
 
 use base::Direction;
+use storage::compare;
 
-use super::key::{Prefix, Span, compare};
+use super::key::{Prefix, Span};
 use super::run::{Run, Update, Updates};
 
 /// Yields, in order, the newest update of each key that no later run has cleared.

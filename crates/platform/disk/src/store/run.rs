@@ -8,8 +8,9 @@ use std::sync::OnceLock;
 
 use hashbrown::HashTable;
 use rustc_hash::FxBuildHasher;
+use storage::compare;
 
-use super::key::{Prefix, Span, compare};
+use super::key::{Prefix, Span};
 
 /// Each update begins with the lengths of its key and its value.
 const HEADER_BYTES: usize = 2 * size_of::<u32>();

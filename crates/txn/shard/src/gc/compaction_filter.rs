@@ -74,6 +74,10 @@ impl CompactionFilter for Garbage {
         }
     }
 
+    fn purges(&self, table: TableId) -> bool {
+        self.purging.contains_key(&table)
+    }
+
     fn has_moved(&self, space: Space, key: &[u8]) -> bool {
         let slot = versions::slot_of(space, key);
         (self.slots.zip(slot)).is_some_and(|(held, slot)| !held.contains(slot))

@@ -216,3 +216,39 @@ fn share(part: &[u8], slots: SlotRange) -> Result<Option<Vec<u8>>, Malformed> {
             .is_some_and(|row_locks| !row_locks.is_empty());
     Ok(is_any.then(|| codec::encode(&part)))
 }
+
+#[cfg(test)]
+mod tests {
+    use base::{GroupId, ShardId, Slot, Term};
+    use protocol::{Child, Route};
+
+    use super::super::parcel::{Attempt, Position};
+    use super::*;
+
+    /// A crash keeps the batch of a child's first parcel, and not the save that would have followed.
+    fn orders_left_by_a_crash() -> usize {
+        let sim = simhost::Sim::new(0);
+        let store = sim.machine("child").disk().store;
+        let (mut state, mut batch) = (Replicated::new(GroupId(16)), Batch::default());
+        let (shard, slots) = (ShardId(7), SlotRange::only(Slot(9)));
+        let (route, replicas) = (Route { shard, slots }, Vec::new());
+        state.holding.relinquish(Child { route, replicas });
+        state.save(&mut batch);
+        let (term, number) = (Term(1), 0);
+        let (from, items) = (
+            Position::start(Attempt { term, number }),
+            Default::default(),
+        );
+        state.receive(&Parcel { from, items }, &mut batch).unwrap();
+        store.write(&batch).unwrap();
+        state.load(&*store).unwrap();
+        state.holding.children.len()
+    }
+
+    #[test]
+    fn an_order_to_relinquish_outlives_a_crash_as_the_rows_begin_to_arrive() {
+        assert_eq!(orders_left_by_a_crash(), 1);
+        base::probe::plant(Some("forget-an-order-as-rows-arrive"));
+        assert_eq!(orders_left_by_a_crash(), 0);
+    }
+}

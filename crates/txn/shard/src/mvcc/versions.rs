@@ -11,7 +11,7 @@
 //! In both timestamps, a large transaction's start stands for its commit: see [`super::spills`].
 
 use std::collections::BTreeSet;
-use std::ops::{ControlFlow, Deref};
+use std::ops::Deref;
 
 use base::{GroupId, Key, Slot, TableId, Timestamp};
 use bytes::Bytes;
@@ -71,7 +71,7 @@ pub fn slot_of(space: Space, key: &[u8]) -> Option<Slot> {
 
 /// When the version under a key of `Space::History` was replaced.
 pub fn replaced_at(key: &[u8]) -> Option<Timestamp> {
-    Some(Timestamp(u64::from_be_bytes(*key.last_chunk()?)))
+    storage::split_stamp(key).map(|(_, stamp)| stamp)
 }
 
 pub fn key(stored: &[u8]) -> Result<Key, DiskError> {
@@ -227,15 +227,7 @@ impl Versions<'_> {
         key: &[u8],
         stamp: Timestamp,
     ) -> Result<Option<(Timestamp, Version)>, DiskError> {
-        let start = [key, &stamp.0.saturating_add(1).to_be_bytes()].concat();
-        let end = [key, &[u8::MAX; TIMESTAMP_BYTES]].concat();
-        let mut first = None;
-        let mut take_first = |key: &[u8], stored: &[u8]| {
-            first = replaced_at(key).map(|at| (at, Bytes::copy_from_slice(stored)));
-            ControlFlow::Break(())
-        };
-        let Self { store, group } = self;
-        store.scan(group, Space::History, &start, Some(&end), &mut take_first)?;
+        let first = self.store.first_replaced_after(self.group, key, stamp)?;
         let decode = |(at, stored)| Ok((at, Version::decode(&stored)?));
         first.map(decode).transpose()
     }

@@ -60,7 +60,8 @@ pub async fn scan(leader: Rc<Leader>, mut request: Scan) -> Result<Page, Refusal
     let (txn, view) = (request.caller.txn, leader.read_view(request.caller));
     let has_view = view.is_some();
     let capture = Capture {
-        store: leader.node.store.freeze(),
+        store: (leader.node.store)
+            .freeze_for(stretch(leader.group(), &request), settings.page_rows),
         group: leader.group(),
         slots: leader.slots,
         visibility,
@@ -83,6 +84,16 @@ pub async fn scan(leader: Rc<Leader>, mut request: Scan) -> Result<Page, Refusal
         return Err(Refusal::AskAgain);
     }
     Ok(page?)
+}
+
+fn stretch(group: GroupId, scan: &Scan) -> Stretch<'_> {
+    Stretch {
+        group,
+        space: Space::Latest,
+        start: &scan.span.start,
+        end: Some(&scan.span.end),
+        direction: scan.direction,
+    }
 }
 
 /// All that a page is read from, as of one instant.
@@ -239,18 +250,11 @@ impl Walk<'_> {
         })))
     }
 
-    fn walk(&mut self, Scan { span, .. }: &Scan) -> Result<(), Stop> {
-        if span.is_empty() {
+    fn walk(&mut self, scan: &Scan) -> Result<(), Stop> {
+        if scan.span.is_empty() {
             return Ok(());
         }
         let Versions { store, group } = self.versions;
-        let stretch = Stretch {
-            group,
-            space: Space::Latest,
-            start: &span.start,
-            end: Some(&span.end),
-            direction: self.direction,
-        };
         let mut result = Ok(());
         let mut visit = |key: &[u8], stored: &[u8]| -> ControlFlow<()> {
             result = self.committed(key, stored);
@@ -260,7 +264,9 @@ impl Walk<'_> {
                 Break(())
             }
         };
-        store.walk(stretch, &mut visit).map_err(Stop::Disk)?;
+        store
+            .walk(stretch(group, scan), &mut visit)
+            .map_err(Stop::Disk)?;
         result?;
         self.inserted_before(None)
     }

@@ -1,0 +1,150 @@
+//! Every row of one range of one table's keys: a B-tree of two levels.
+
+use std::ops::ControlFlow;
+
+use base::Direction;
+use smallvec::SmallVec;
+use storage::Visitor;
+
+use crate::leaf::{self, Leaf};
+use crate::{Bound, Row, TABLE_BYTES};
+
+#[derive(Clone)]
+pub struct Extent {
+    pub start: Bound,
+    /// It is excluded.
+    pub end: Bound,
+    /// Every key of the range has the same first bytes, this many.
+    shared_bytes: usize,
+    /// The next eight of each leaf's first key, so that a search seldom touches another leaf.
+    heads: Vec<u64>,
+    leaves: Vec<Leaf>,
+    rows: usize,
+    leaf_bytes: usize,
+}
+
+impl Extent {
+    pub fn new(start: Bound, end: Bound, leaves: Vec<Leaf>) -> Self {
+        assert!(start < end);
+        let shared_bytes = start.iter().zip(&end).take_while(|(a, b)| a == b).count();
+        let shared_bytes = shared_bytes.max(TABLE_BYTES);
+        Self {
+            start,
+            end,
+            shared_bytes,
+            heads: Vec::from_iter(leaves.iter().map(|it| head(it.first_key(), shared_bytes))),
+            rows: leaves.iter().map(Leaf::len).sum(),
+            leaf_bytes: leaves.iter().map(Leaf::size_bytes).sum(),
+            leaves,
+        }
+    }
+
+    pub fn rows(&self) -> usize {
+        self.rows
+    }
+
+    /// With its place in its group's list.
+    pub fn size_bytes(&self) -> usize {
+        2 * size_of::<Self>() + self.start.len() + self.end.len() + self.leaf_bytes
+    }
+
+    /// That of the last leaf that starts by `key`, or else of the first. `key` is within the range.
+    fn place_of(&self, key: &[u8]) -> usize {
+        let head = head(key, self.shared_bytes);
+        let mut after = self.heads.partition_point(|it| *it <= head);
+        if self.heads[..after].last() == Some(&head) {
+            let tied = self.heads[..after].partition_point(|it| *it < head);
+            after = tied + self.leaves[tied..after].partition_point(|it| it.first_key() <= key);
+        }
+        after.saturating_sub(1)
+    }
+
+    pub fn leaf_of(&self, key: &[u8]) -> Option<&Leaf> {
+        self.leaves.get(self.place_of(key))
+    }
+
+    pub fn get(&self, key: &[u8]) -> Option<&[u8]> {
+        let leaf = self.leaf_of(key)?;
+        Some(leaf.row(leaf.find(key)?).1)
+    }
+
+    /// With no value, deletes the key.
+    pub fn set(&mut self, key: &[u8], value: Option<&[u8]>) {
+        let place = self.place_of(key);
+        if let (Some(leaf), Some(value)) = (self.leaves.get_mut(place), value)
+            && leaf.overwrite(key, value)
+        {
+            return;
+        }
+        let old = place..self.leaves.len().min(place + 1);
+        let others = self.leaves[old.clone()].iter().flat_map(Leaf::rows);
+        let mut rows: SmallVec<[Row<'_>; leaf::MAX_ROWS + 1]> =
+            others.filter(|it| it.0 != key).collect();
+        if let Some(value) = value {
+            rows.insert(rows.partition_point(|it| it.0 < key), (key, value));
+        }
+        let mut new = SmallVec::<[Leaf; 2]>::new();
+        Leaf::pack(&rows, &mut new);
+        self.rows += rows.len();
+        drop(rows);
+        self.leaf_bytes += new.iter().map(Leaf::size_bytes).sum::<usize>();
+        let heads = new.iter().map(|it| head(it.first_key(), self.shared_bytes));
+        self.heads.splice(old.clone(), heads);
+        for leaf in self.leaves.splice(old, new) {
+            self.rows -= leaf.len();
+            self.leaf_bytes -= leaf.size_bytes();
+        }
+    }
+
+    /// `None` if it has but one leaf.
+    pub fn halves(&self) -> Option<[Self; 2]> {
+        let (left, right) = self.leaves.split_at(self.leaves.len().div_ceil(2));
+        let middle = Bound::from_slice(right.first()?.first_key());
+        Some([
+            Self::new(self.start.clone(), middle.clone(), left.to_vec()),
+            Self::new(middle, self.end.clone(), right.to_vec()),
+        ])
+    }
+
+    /// Up to `count` rows, spread evenly.
+    pub fn sample(&self, count: usize) -> impl Iterator<Item = Row<'_>> {
+        let step = self.leaves.len().div_ceil(count).max(1);
+        self.leaves.iter().step_by(step).map(|leaf| leaf.row(0))
+    }
+
+    /// Visits the rows from `start` to `end`, which is a part of the range and is not empty.
+    pub fn walk(
+        &self,
+        (start, end): (&[u8], &[u8]),
+        direction: Direction,
+        visitor: &mut Visitor<'_>,
+    ) -> ControlFlow<()> {
+        let (first, after) = match end < &self.end[..] {
+            true => (
+                self.place_of(start),
+                self.leaves.len().min(self.place_of(end) + 1),
+            ),
+            false => (self.place_of(start), self.leaves.len()),
+        };
+        let mut places = first..after;
+        while let Some(place) = direction.next(&mut places) {
+            let is_inner = place > first && place + 1 < after;
+            let mut rows = self.leaves[place].rows();
+            while let Some((key, value)) = direction.next(&mut rows) {
+                if is_inner || (start..end).contains(&key) {
+                    visitor(key, value)?;
+                }
+            }
+        }
+        ControlFlow::Continue(())
+    }
+}
+
+/// Padded with zeros, so that a lesser key never has a greater head.
+fn head(key: &[u8], shared_bytes: usize) -> u64 {
+    let rest = &key[shared_bytes..];
+    u64::from_be_bytes(match rest.first_chunk() {
+        Some(whole) => *whole,
+        None => std::array::from_fn(|place| rest.get(place).copied().unwrap_or(0)),
+    })
+}

@@ -1,0 +1,114 @@
+//! A few neighbouring rows, in order, in one allocation with no slack.
+//!
+//! ```text
+//! count | a byte of each key's hash | where each key and value ends | key, value, key, value, ...
+//! ```
+//!
+//! A value of the same length is overwritten in place. Any other change makes a new leaf. Copies share
+//! their memory until one is written to.
+
+use std::sync::Arc;
+
+use crate::{Row, hash};
+
+pub const MAX_ROWS: usize = 32;
+/// A leaf of several rows splits beyond this.
+const MAX_BYTES: usize = 4 << 10;
+/// So that every offset fits in 16 bits.
+pub const MAX_ROW_BYTES: usize = 16 << 10;
+
+const TAGS_AT: usize = 1;
+const OFFSETS_AT: usize = TAGS_AT + MAX_ROWS;
+
+/// It has at least one row.
+#[derive(Clone)]
+pub struct Leaf(Arc<[u8]>);
+
+fn tag(key: &[u8]) -> u8 {
+    hash(key) as u8
+}
+
+pub fn fits(rows: usize, bytes: usize) -> bool {
+    rows == 1 || rows <= MAX_ROWS && bytes <= MAX_BYTES
+}
+
+impl Leaf {
+    /// Adds as many leaves as `rows` need, halving them until they fit.
+    pub fn pack(rows: &[Row<'_>], leaves: &mut impl Extend<Self>) {
+        let row_bytes = rows
+            .iter()
+            .map(|(key, value)| key.len() + value.len())
+            .sum();
+        if rows.is_empty() {
+            return;
+        } else if !fits(rows.len(), row_bytes) {
+            let (left, right) = rows.split_at(rows.len() / 2);
+            Self::pack(left, leaves);
+            return Self::pack(right, leaves);
+        }
+        let mut end = OFFSETS_AT + size_of::<u16>() * (2 * rows.len() + 1);
+        let mut leaf: Arc<[u8]> = std::iter::repeat_n(0, end + row_bytes).collect();
+        let bytes = Arc::make_mut(&mut leaf);
+        bytes[0] = rows.len() as u8;
+        for (place, (key, _)) in rows.iter().enumerate() {
+            bytes[TAGS_AT + place] = tag(key);
+        }
+        let pieces = rows.iter().flat_map(|(key, value)| [*key, *value]);
+        for (number, piece) in std::iter::once(&[][..]).chain(pieces).enumerate() {
+            bytes[end..][..piece.len()].copy_from_slice(piece);
+            end += piece.len();
+            let offset = u16::try_from(end).expect("no row is wider than the limit");
+            bytes[OFFSETS_AT..].as_chunks_mut().0[number] = offset.to_le_bytes();
+        }
+        leaves.extend([Self(leaf)]);
+    }
+
+    pub fn len(&self) -> usize {
+        self.0[0].into()
+    }
+
+    /// With its counts, the allocator's rounding, and its place in an extent.
+    pub fn size_bytes(&self) -> usize {
+        self.0.len() + self.0.len() / 8 + 48
+    }
+
+    /// Where a row's key starts, where its value starts, and where that ends.
+    #[inline]
+    fn offsets(&self, place: usize) -> [usize; 3] {
+        let offsets = &self.0[OFFSETS_AT..].as_chunks().0[2 * place..][..3];
+        [0, 1, 2].map(|it| u16::from_le_bytes(offsets[it]).into())
+    }
+
+    #[inline]
+    pub fn row(&self, place: usize) -> Row<'_> {
+        let [start, middle, end] = self.offsets(place);
+        (&self.0[start..middle], &self.0[middle..end])
+    }
+
+    pub fn rows(&self) -> impl DoubleEndedIterator<Item = Row<'_>> {
+        (0..self.len()).map(|place| self.row(place))
+    }
+
+    pub fn first_key(&self) -> &[u8] {
+        self.row(0).0
+    }
+
+    /// The places whose keys hash like `key`.
+    pub fn candidates(&self, key: &[u8]) -> impl Iterator<Item = usize> + use<'_> {
+        memchr::memchr_iter(tag(key), &self.0[TAGS_AT..][..self.len()])
+    }
+
+    pub fn find(&self, key: &[u8]) -> Option<usize> {
+        self.candidates(key).find(|place| self.row(*place).0 == key)
+    }
+
+    /// Succeeds if `key` has a value of the same length.
+    pub fn overwrite(&mut self, key: &[u8], value: &[u8]) -> bool {
+        let offsets = self.find(key).map(|place| self.offsets(place));
+        let Some([_, start, end]) = offsets.filter(|it| it[2] - it[1] == value.len()) else {
+            return false;
+        };
+        Arc::make_mut(&mut self.0)[start..end].copy_from_slice(value);
+        true
+    }
+}

@@ -1,0 +1,187 @@
+//! The cache as a [`Store`]. Each group has a lock, for which its thread seldom has a rival.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use base::{GroupId, HashMap, LocalFuture, Timestamp};
+use bytes::Bytes;
+use parking_lot::Mutex;
+use storage::{
+    Batch, CompactionFilter, DiskError, SharedStore, Space, Store, Stretch, View, Visitor,
+};
+use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
+
+use crate::Settings;
+use crate::budget::Budget;
+use crate::group::Group;
+use crate::pinned::Pinned;
+
+/// Each group nominates the least used of this many extents for an eviction.
+const CANDIDATES: usize = 4;
+
+/// What all threads share.
+pub struct Cache {
+    pub budget: Arc<Budget>,
+    groups: Mutex<BTreeMap<GroupId, Arc<Mutex<Group>>>>,
+    /// It holds each group at most once.
+    loader: UnboundedSender<GroupId>,
+}
+
+impl Cache {
+    pub fn new(settings: Settings) -> (Arc<Self>, UnboundedReceiver<GroupId>) {
+        let (loader, calls) = mpsc::unbounded_channel();
+        let (budget, groups) = (Budget::new(settings).into(), Mutex::default());
+        (
+            Arc::new(Self {
+                budget,
+                groups,
+                loader,
+            }),
+            calls,
+        )
+    }
+
+    pub fn group(&self, id: GroupId) -> Arc<Mutex<Group>> {
+        let new = || Arc::new(Group::new(id, self.budget.clone(), self.loader.clone()).into());
+        self.groups.lock().entry(id).or_insert_with(new).clone()
+    }
+
+    /// Until the cache is within its memory. The caller holds no group's lock.
+    pub fn evict(&self) {
+        while self.budget.is_exceeded() {
+            let groups = Vec::from_iter(self.groups.lock().values().cloned());
+            let nominees = (groups.iter())
+                .filter_map(|group| Some((group.lock().residents.nominate(CANDIDATES)?, group)));
+            let Some(((_, start), group)) = nominees.min_by_key(|((hits, _), _)| *hits) else {
+                return;
+            };
+            base::rare!("rowcache: an extent is evicted");
+            let evicted = group.lock().residents.evict(&start);
+            drop(evicted);
+        }
+    }
+}
+
+/// One thread's handle.
+pub struct CachedStore {
+    cache: Arc<Cache>,
+    beneath: Rc<dyn Store>,
+    /// Those that this thread has used, to be found without a lock that all threads take.
+    groups: RefCell<HashMap<GroupId, Arc<Mutex<Group>>>>,
+}
+
+impl CachedStore {
+    pub fn new(cache: Arc<Cache>, beneath: Rc<dyn Store>) -> Self {
+        let groups = RefCell::default();
+        Self {
+            cache,
+            beneath,
+            groups,
+        }
+    }
+
+    fn with<T>(&self, id: GroupId, act: impl FnOnce(&mut Group) -> T) -> T {
+        let mut groups = self.groups.borrow_mut();
+        act(&mut groups
+            .entry(id)
+            .or_insert_with(|| self.cache.group(id))
+            .lock())
+    }
+}
+
+impl View for CachedStore {
+    fn get(&self, group: GroupId, space: Space, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
+        if space != Space::Latest {
+            return self.beneath.get(group, space, key);
+        } else if let Some(known) = self.with(group, |it| it.get(key)) {
+            return Ok(known);
+        }
+        let value = self.beneath.get(group, space, key)?;
+        self.with(group, |it| match value {
+            Some(_) => it.note_missed_row(key),
+            None => it.note_missed_absence(key),
+        });
+        Ok(value)
+    }
+
+    fn walk(&self, stretch: Stretch<'_>, visitor: &mut Visitor<'_>) -> Result<(), DiskError> {
+        self.beneath.walk(stretch, visitor)
+    }
+
+    fn first_replaced_after(
+        &self,
+        group: GroupId,
+        row: &[u8],
+        after: Timestamp,
+    ) -> Result<Option<(Timestamp, Bytes)>, DiskError> {
+        self.beneath.first_replaced_after(group, row, after)
+    }
+}
+
+impl Store for CachedStore {
+    fn share(&self) -> SharedStore {
+        let (cache, beneath) = (self.cache.clone(), self.beneath.share());
+        Box::new(move || Rc::new(Self::new(cache, beneath())))
+    }
+
+    fn write(&self, batch: &Batch) -> Result<(), DiskError> {
+        self.beneath.write(batch)?;
+        let mut rows = batch
+            .changes()
+            .filter(|it| it.1 == Space::Latest)
+            .peekable();
+        while let Some(&(id, ..)) = rows.peek() {
+            self.with(id, |group| {
+                while let Some((.., change)) = rows.next_if(|it| it.0 == id) {
+                    group.apply(change);
+                }
+            });
+        }
+        self.cache.evict();
+        Ok(())
+    }
+
+    fn prefetch(&self, group: GroupId, keys: &[&[u8]]) {
+        self.with(group, |it| it.prefetch(keys));
+    }
+
+    fn needs_disk(&self, group: GroupId, key: &[u8]) -> bool {
+        !self.with(group, |it| it.knows(key))
+    }
+
+    fn has_room(&self) -> bool {
+        self.beneath.has_room()
+    }
+
+    fn has_room_to_spare(&self) -> bool {
+        self.beneath.has_room_to_spare()
+    }
+
+    fn sift(&self, group: GroupId, compaction_filter: Arc<dyn CompactionFilter>) {
+        self.beneath.sift(group, compaction_filter.clone());
+        self.with(group, |it| it.sift(compaction_filter));
+    }
+
+    fn freeze(&self) -> Box<dyn View + Send + Sync> {
+        self.beneath.freeze()
+    }
+
+    fn freeze_for(&self, stretch: Stretch<'_>, keys: usize) -> Box<dyn View + Send + Sync> {
+        let (beneath, group) = (self.beneath.freeze_for(stretch, keys), stretch.group);
+        if stretch.space != Space::Latest {
+            return beneath;
+        }
+        let extents = self.with(group, |it| it.pin(stretch, keys));
+        Box::new(Pinned {
+            beneath,
+            group,
+            extents,
+        })
+    }
+
+    fn flush(&self) -> LocalFuture<'static, Result<(), DiskError>> {
+        self.beneath.flush()
+    }
+}

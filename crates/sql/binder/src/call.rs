@@ -29,8 +29,9 @@ impl Scope<'_> {
             return self.window_call(call, over);
         }
         let function = &call.function;
-        let name = function.name.as_str();
-        let schema = match function.schema.as_deref() {
+        let extension = self.extension_function(function);
+        let name = extension.as_deref().unwrap_or(&function.name);
+        let schema = match function.schema.as_deref().filter(|_| extension.is_none()) {
             None => Schema::Postgres,
             Some("information_schema") if name.starts_with("_pg_") => Schema::Postgres,
             Some(schema)
@@ -91,7 +92,7 @@ impl Scope<'_> {
             return Ok(answer);
         }
         // A cast may be written as a call.
-        if let (Some(to), [value]) = (Type::from_catalog_name(name), &arguments[..])
+        if let (Some(to), [value]) = (Type::built_in(name), &arguments[..])
             && value
                 .ty
                 .is_none_or(|from| signature::coercion(from, to).is_some())

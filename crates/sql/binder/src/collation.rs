@@ -158,6 +158,8 @@ impl Scope<'_> {
 
     fn locale_for(&self, function: Function, collation: Derivation) -> Bound<Locale> {
         let named = match collation {
+            // An extension's function follows the database, whatever its arguments say.
+            _ if function.declaration().extension.is_some() => None,
             Derivation::None => None,
             Derivation::Implicit(it) | Derivation::Explicit(it) => it.locale(),
             Derivation::Conflict => return Err(indeterminate(function.name())),

@@ -54,7 +54,7 @@ impl Scope<'_> {
 
     pub fn apply_operator(&mut self, name: &str, operands: Vec<Typed>) -> Bound<Typed> {
         progress(EFFORT_FOR_A_NODE);
-        let signature = signature::operator(name, &types_of(&operands))?;
+        let signature = self.operator(name, &types_of(&operands))?;
         let collation = Derivation::among(&operands)?;
         let operands = self.convert_arguments(operands, &signature)?;
         let expr = Expr::Apply(self.collated(signature.callee, collation)?, operands);
@@ -63,7 +63,7 @@ impl Scope<'_> {
 
     /// Two operands as `=` would take them.
     fn comparable(&mut self, operands: Vec<Typed>) -> Bound<(Vec<Expr>, Type)> {
-        let signature = signature::operator("=", &types_of(&operands))?;
+        let signature = self.operator("=", &types_of(&operands))?;
         Derivation::among(&operands)?.check_comparable()?;
         Ok((
             self.convert_arguments(operands, &signature)?,
@@ -181,7 +181,7 @@ impl Scope<'_> {
         fixed.insert(0, needle.clone());
         match signature::common_type("IN", &types_of(&fixed)) {
             Ok(common) if fixed.len() > 2 && common.element().is_none() => {
-                let compared = signature::operator("=", &[needle.ty, Some(common)])?.parameters[0];
+                let compared = self.operator("=", &[needle.ty, Some(common)])?.parameters[0];
                 Derivation::among(&fixed)?.check_comparable()?;
                 let mut operands = vec![self.convert(needle.clone(), compared)?];
                 for candidate in fixed.drain(1..) {

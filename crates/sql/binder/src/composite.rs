@@ -79,7 +79,7 @@ impl Scope<'_> {
         let element = right
             .ty
             .map(|ty| ty.element().ok_or_else(|| wrong("array on right side")));
-        let signature = signature::operator(operator, &[left.ty, element.transpose()?])?;
+        let signature = self.operator(operator, &[left.ty, element.transpose()?])?;
         let test = match self.collated(signature.callee, Derivation::among([&left, &right])?)? {
             _ if signature.returns != Type::Boolean => {
                 return Err(wrong("operator to yield boolean"));

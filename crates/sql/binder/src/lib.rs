@@ -20,6 +20,7 @@ pub mod definition;
 mod description;
 pub mod example;
 mod expression;
+mod extension;
 mod inputs;
 mod needs;
 mod query;

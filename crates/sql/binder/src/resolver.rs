@@ -170,6 +170,18 @@ impl Resolver {
             .collect()
     }
 
+    /// Its OID and the name of its schema, if it has been created.
+    pub fn extension(&self, name: &str) -> Option<(Oid, &str)> {
+        let found = self.names.catalog.extension_named(name)?;
+        self.note(found.oid, Depth::Definition);
+        Some((
+            found.oid,
+            found
+                .schema
+                .map_or(Some("pg_catalog"), |it| self.schema_name(it))?,
+        ))
+    }
+
     pub fn schema_name(&self, oid: Oid) -> Option<&str> {
         let schema = self.names.catalog.schema(oid)?;
         self.note(oid, Depth::Definition);

@@ -28,7 +28,7 @@ pub fn resolve_type(resolver: &Resolver, written: &TypeName) -> Bound<(Type, Opt
         return Err(catalog::denied_for("schema", schema));
     }
     let is_built_in = matches!(schema.as_deref(), None | Some("pg_catalog"));
-    let built_in = Type::from_catalog_name(name).filter(|_| is_built_in);
+    let built_in = Type::built_in(name).filter(|_| is_built_in);
     let made = |name| resolver.type_named(schema.as_deref(), name);
     let array = |(ty, domain): FullType| Some((array_of(ty).ok()?, domain));
     let ty = (built_in.map(|it| (it, None)))

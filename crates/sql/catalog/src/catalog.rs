@@ -7,8 +7,8 @@ use imbl::{OrdMap, OrdSet};
 use types::{Expr, Locale, Operation, Type, Value};
 
 use crate::{
-    Cluster, Constraint, DefaultAcl, ForeignKey, Gate, Index, Object, Oid, Routine, Schema,
-    Sequence, Table, Trigger, UserType, View,
+    Cluster, Constraint, DefaultAcl, Extension, ForeignKey, Gate, Index, Object, Oid, Routine,
+    Schema, Sequence, Table, Trigger, UserType, View,
 };
 
 /// Listings are in the order of [`Oid`]s.
@@ -19,6 +19,7 @@ pub struct Catalog {
     objects: OrdMap<Oid, Object>,
     gates: OrdMap<Oid, Gate>,
     schemas: OrdMap<String, Oid>,
+    extensions: OrdMap<String, Oid>,
     /// By schema and name.
     relations: OrdMap<(Oid, String), Oid>,
     /// Likewise.
@@ -117,6 +118,7 @@ impl Catalog {
             objects: OrdMap::new(),
             gates: OrdMap::new(),
             schemas: OrdMap::new(),
+            extensions: OrdMap::new(),
             relations: OrdMap::new(),
             user_types: OrdMap::new(),
             routines: OrdSet::new(),
@@ -153,6 +155,7 @@ impl Catalog {
 
     accessors! {
         Schema: schemas, schema;
+        Extension: extensions, extension;
         Table: tables, table;
         View: views, view;
         Sequence: sequences, sequence;
@@ -253,6 +256,10 @@ impl Catalog {
                 return elements.flat_map(|it| self.mentions(&it)).collect();
             }
             Expr::Constant(Value::Array(array)) => owner_of(array.ty()),
+            Expr::Constant(Value::Caseless(_)) => owner_of(Type::Citext),
+            Expr::Apply(..) if let Some(name) = expr.extension() => {
+                self.extension_named(name).map(|it| it.oid)
+            }
             Expr::Apply(Operation::Guarded(ty, domain), _) => self.type_owner(*ty, Some(*domain)),
 
             Expr::Apply(Operation::Service(types::Service::Routine(call)), _) => {
@@ -334,6 +341,10 @@ impl Catalog {
         self.schema(*self.schemas.get(name)?)
     }
 
+    pub fn extension_named(&self, name: &str) -> Option<&Rc<Extension>> {
+        self.extension(*self.extensions.get(name)?)
+    }
+
     pub fn relation_in(&self, schema: Oid, name: &str) -> Option<Relation<'_>> {
         self.relation(*self.relations.get(&(schema, name.to_owned()))?)
     }
@@ -358,6 +369,7 @@ impl Catalog {
             Object::Database(it) => return drop(self.cluster.databases.insert(oid, it.clone())),
             Object::Role(it) => return drop(self.cluster.roles.insert(oid, it.clone())),
             Object::Setting(it) => return drop(self.cluster.settings.insert(oid, it.clone())),
+            Object::Extension(it) => drop(self.extensions.insert(it.name.clone(), oid)),
             Object::Schema(schema) => drop(self.schemas.insert(schema.name.clone(), oid)),
             Object::UserType(it) => drop(self.user_types.insert((it.schema, it.name.clone()), oid)),
             Object::Table(table) => {
@@ -384,6 +396,7 @@ impl Catalog {
         parts(&object).for_each(|part| give_up(&mut self.holders, &part, oid));
         match &object {
             Object::Routine(it) => drop(self.routines.remove(&(it.name.clone(), it.schema, oid))),
+            Object::Extension(it) => give_up(&mut self.extensions, &it.name, oid),
             Object::Schema(schema) => give_up(&mut self.schemas, &schema.name, oid),
             Object::UserType(it) => {
                 give_up(&mut self.user_types, &(it.schema, it.name.clone()), oid)

@@ -2,14 +2,19 @@
 //!
 //! An entry's row is the indexed values, then the key of the table's row. Its key is the same, but
 //! for an entry that must be unique: that stops after the indexed values, so that two rows which
-//! clash want the same key.
+//! clash want the same key. An entry of an inverted index has one term in place of the values.
 
 use base::Key;
 use bytes::Bytes;
+use types::terms::Terms;
 use types::{SqlError, SqlState, Value, key, row};
 
 use crate::table::MAX_KEY_BYTES;
 use crate::{Index, Table, Uniqueness};
+
+/// A row's entries in an inverted index are all in memory at once.
+const MAX_ENTRY_BYTES_OF_A_ROW: usize = 8 << 20;
+const ENTRY_OVERHEAD_BYTES: usize = 64;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Entry {
@@ -28,8 +33,55 @@ impl Table {
         columns.any(|column| !old[column].is_identical(&new[column]))
     }
 
-    /// The entry that one of its rows has in one of its [`indexes`](Self::indexes), if it has one.
+    /// All that one of its rows has in one of its [`indexes`](Self::indexes), in the order of their terms.
+    pub fn entries(&self, index: &Index, values: &[Value]) -> Result<Vec<Entry>, SqlError> {
+        if !index.is_inverted() {
+            return Ok(Vec::from_iter(self.entry(index, values)?));
+        }
+        let terms = self.terms(index, values)?.into_iter();
+        Ok(terms
+            .map(|term| self.term_entry(index, term, values))
+            .collect())
+    }
+
+    /// Those under which an inverted index lists a row.
+    pub fn terms(&self, index: &Index, values: &[Value]) -> Result<Terms, SqlError> {
+        let mut terms = Terms::new();
+        if (index.predicate.as_ref()).map_or(Ok(true), |it| it.holds(values, &[]))? {
+            for (place, key) in index.keys.iter().enumerate() {
+                terms.extend(
+                    key.term_class()
+                        .terms(place, &key.value.evaluate(values, &[])?),
+                );
+            }
+        }
+        let size =
+            terms.len() * (ENTRY_OVERHEAD_BYTES + 2 * self.key_of(values).primary_key().len());
+        if size > MAX_ENTRY_BYTES_OF_A_ROW {
+            let message = format!(
+                "a row's entries in index \"{}\" take {size} bytes, maximum is {MAX_ENTRY_BYTES_OF_A_ROW}",
+                index.name
+            );
+            return Err(
+                SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message).with_table(&self.name)
+            );
+        }
+        Ok(terms)
+    }
+
+    pub fn term_entry(&self, index: &Index, term: i64, values: &[Value]) -> Entry {
+        let owner = self.key.iter().map(|&column| values[column].clone());
+        let fields = Vec::from_iter([Value::Integer(term)].into_iter().chain(owner));
+        Entry {
+            key: key::encode(index.id, &fields),
+            row: row::encode(&fields),
+            is_unique: false,
+        }
+    }
+
+    /// The entry that one of its rows has in an ordered index, if it has one.
     pub fn entry(&self, index: &Index, values: &[Value]) -> Result<Option<Entry>, SqlError> {
+        assert!(!index.is_inverted(), "a row has many entries there");
         if let Some(predicate) = &index.predicate
             && !predicate.holds(values, &[])?
         {
@@ -62,7 +114,12 @@ impl Table {
     /// The key of the row that an entry stands for, given the entry's row.
     pub fn owner_of(&self, index: &Index, entry: &[u8]) -> Result<Key, SqlError> {
         let fields = row::decode(entry)?;
-        Ok(key::encode(self.id, fields.iter().skip(index.keys.len())))
+        let indexed = if index.is_inverted() {
+            1
+        } else {
+            index.keys.len()
+        };
+        Ok(key::encode(self.id, fields.iter().skip(indexed)))
     }
 
     fn check_entry_size(&self, index: &Index, key: &Key) -> Result<(), SqlError> {

@@ -2,6 +2,7 @@
 
 use base::TableId;
 use serde::{Deserialize, Serialize};
+use types::terms::Class;
 use types::{Direction, Expr, Nulls, Type};
 
 use crate::Oid;
@@ -38,7 +39,7 @@ pub struct IndexKey {
     pub nulls: Nulls,
     /// Unless it is its type's own. Every collation orders text by its bytes.
     pub collation: Option<String>,
-    /// As declared. Every class that is accepted orders values as their type does.
+    /// Unless it is the default. In an ordered index, every class orders values as their type does.
     pub operator_class: Option<String>,
 }
 
@@ -65,14 +66,28 @@ pub enum IndexState {
     Ready,
 }
 
-/// As declared. Either is stored in order.
+/// As declared. `Gin` and `Gist` are [inverted](Index::is_inverted), and the others are stored in order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum IndexMethod {
     Btree,
     Hash,
+    Brin,
+    Gin,
+    Gist,
 }
 
 impl IndexKey {
+    /// How an inverted index takes its values apart.
+    pub fn term_class(&self) -> Class {
+        match (self.operator_class.as_deref(), self.ty) {
+            (Some("jsonb_path_ops"), _) => Class::Paths,
+            (Some(_), _) => Class::Trigrams,
+            (None, Type::Jsonb) => Class::PathsAndKeys,
+            (None, Type::Array(_)) => Class::Elements,
+            (None, _) => Class::Whole,
+        }
+    }
+
     pub fn column(&self) -> Option<usize> {
         match self.value {
             Expr::Column(position) => Some(position),
@@ -89,6 +104,20 @@ impl IndexKey {
 impl Index {
     pub fn is_unique(&self) -> bool {
         self.uniqueness != Uniqueness::NotUnique
+    }
+
+    /// Whether a row has an entry for each of its [terms](types::terms), in place of one for its values.
+    pub fn is_inverted(&self) -> bool {
+        matches!(self.method, IndexMethod::Gin | IndexMethod::Gist)
+    }
+
+    /// The name of that which gives `key` its operator class, if any does.
+    pub fn extension_for(&self, key: &IndexKey) -> Option<&'static str> {
+        match key.term_class() {
+            Class::Trigrams if self.is_inverted() => Some("pg_trgm"),
+            Class::Whole if self.is_inverted() => Some("btree_gin"),
+            _ => None,
+        }
     }
 
     /// Whether a query may use it.

@@ -82,6 +82,7 @@ impl Catalog {
                 | Object::Role(_)
                 | Object::Setting(_)
                 | Object::DefaultAcl(_)
+                | Object::Extension(_)
                 | Object::Schema(_) => Substance::Nominal,
             },
         })

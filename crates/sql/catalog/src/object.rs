@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 use types::Type;
 
 use crate::{
-    Acl, Database, DefaultAcl, Grant, Privileges, Role, Routine, Sequence, Setting, Table,
-    UserType, View,
+    Acl, Database, DefaultAcl, Extension, Grant, Privileges, Role, Routine, Sequence, Setting,
+    Table, UserType, View,
 };
 
 /// Names an object for life. No two in a cluster share one, but for each database's `public`.
@@ -95,6 +95,7 @@ pub enum Object {
     View(Rc<View>),
     Sequence(Rc<Sequence>),
     Routine(Rc<Routine>),
+    Extension(Rc<Extension>),
     #[serde(rename = "Enum")]
     UserType(Rc<UserType>),
 }
@@ -107,6 +108,7 @@ impl Object {
             Self::Setting(setting) => setting.oid,
             Self::DefaultAcl(default) => default.oid,
             Self::Schema(schema) => schema.oid,
+            Self::Extension(extension) => extension.oid,
             Self::Table(table) => table.oid,
             Self::View(view) => view.oid,
             Self::Sequence(sequence) => sequence.oid,
@@ -122,6 +124,7 @@ impl Object {
             Self::Setting(setting) => &setting.name,
             Self::DefaultAcl(_) => "",
             Self::Schema(schema) => &schema.name,
+            Self::Extension(extension) => &extension.name,
             Self::Table(table) => &table.name,
             Self::View(view) => &view.name,
             Self::Sequence(sequence) => &sequence.name,
@@ -138,6 +141,7 @@ impl Object {
             Self::Setting(it) => Rc::as_ptr(it).addr(),
             Self::DefaultAcl(it) => Rc::as_ptr(it).addr(),
             Self::Schema(it) => Rc::as_ptr(it).addr(),
+            Self::Extension(it) => Rc::as_ptr(it).addr(),
             Self::Table(it) => Rc::as_ptr(it).addr(),
             Self::View(it) => Rc::as_ptr(it).addr(),
             Self::Sequence(it) => Rc::as_ptr(it).addr(),
@@ -151,6 +155,7 @@ impl Object {
         match self {
             Self::Database(_) | Self::Role(_) | Self::Setting(_) | Self::Schema(_) => None,
             Self::DefaultAcl(default) => default.schema,
+            Self::Extension(extension) => extension.schema,
             Self::Table(table) => Some(table.schema),
             Self::View(view) => Some(view.schema),
             Self::Sequence(sequence) => Some(sequence.schema),
@@ -190,5 +195,5 @@ macro_rules! wrap {
 }
 
 wrap!(
-    Routine, Database, DefaultAcl, Role, Setting, Schema, View, Sequence, UserType
+    Routine, Database, DefaultAcl, Extension, Role, Setting, Schema, View, Sequence, UserType
 );

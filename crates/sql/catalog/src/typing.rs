@@ -21,6 +21,7 @@ impl Object {
                 Form::Domain(domain) => (domain.ty, Some(Modifier::domain(it.oid.0))),
             },
             Self::Table(_) | Self::View(_) => rows,
+            Self::Extension(it) if it.name == "citext" => (Type::Citext, None),
             _ => return None,
         })
     }
@@ -30,7 +31,14 @@ impl Catalog {
     /// The user type, table or view that has this name as a type.
     pub fn type_in(&self, schema: Oid, name: &str) -> Option<Object> {
         let made = self.user_type_in(schema, name).map(|it| it.oid);
-        let oid = made.or_else(|| Some(self.relation_in(schema, name)?.oid()))?;
+        let made = made.or_else(|| Some(self.relation_in(schema, name)?.oid()));
+        let oid = made.or_else(|| {
+            Some(
+                self.extension_named(name)
+                    .filter(|it| it.schema == Some(schema))?
+                    .oid,
+            )
+        })?;
         self.object(oid).filter(|it| it.own_type().is_some())
     }
 
@@ -55,6 +63,7 @@ impl Catalog {
     pub fn type_owner(&self, ty: Type, modifier: Option<Modifier>) -> Option<Oid> {
         match (self.domain_of(ty, modifier), ty.scalar()) {
             (Some((domain, _)), _) => Some(domain.oid),
+            (None, Type::Citext) => Some(self.extension_named("citext")?.oid),
             (None, Type::Enum(oid) | Type::Composite(oid)) => self.object_behind(Oid(oid)),
             _ => None,
         }

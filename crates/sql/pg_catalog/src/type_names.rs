@@ -15,7 +15,11 @@ const MAX_NAME_BYTES: usize = 63;
 impl Mirror {
     pub(crate) fn types(&self) -> impl Iterator<Item = FullType> {
         let made = self.catalog().objects().filter_map(Object::own_type);
-        let scalars = Type::ALL.into_iter().map(|it| (it, None)).chain(made);
+        let scalars = Type::ALL
+            .into_iter()
+            .filter(|it| *it != Type::Citext)
+            .map(|it| (it, None))
+            .chain(made);
         scalars.flat_map(|it| [it].into_iter().chain(array_of(it)))
     }
 
@@ -48,7 +52,7 @@ impl Mirror {
     pub(crate) fn type_named(&self, schema: Option<&str>, name: &str) -> Option<FullType> {
         self.find(schema, |schema| {
             if schema == PG_CATALOG {
-                return Some((Type::from_catalog_name(name)?, None));
+                return Some((Type::built_in(name)?, None));
             }
             let made = |name| self.catalog().type_in(schema, name)?.own_type();
             let stems = (1..=name.len()).map_while(|length| {

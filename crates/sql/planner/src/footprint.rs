@@ -40,7 +40,9 @@ impl Plan {
                     None => read.table.oid.0,
                 }),
                 // Of two ways to the same rows, the first is the usual one.
-                Operator::Choice(_) | Operator::Probe(_) => nodes.push(operator.inputs()[0]),
+                Operator::Choice(_) | Operator::Probe(_) | Operator::Inverted(_) => {
+                    nodes.push(operator.inputs()[0])
+                }
                 _ => nodes.extend(operator.inputs()),
             }
         }

@@ -49,6 +49,7 @@ macro_rules! operators {
 operators!(
     Read,
     Fetch,
+    Inverted,
     Choice,
     Probe,
     System,
@@ -113,6 +114,25 @@ pub struct Fetch {
     pub hoisted: Vec<Binding>,
     pub selection: Arc<Selection>,
     pub purpose: Purpose,
+}
+
+/// Fetches the rows that an inverted index lists for all of some conditions.
+pub struct Inverted {
+    pub searches: Vec<TermSearch>,
+    /// Its input gives the keys that are listed under the term in `slot`.
+    pub fetch: Node,
+    pub slot: usize,
+    /// The same rows, for when the index would list too many.
+    pub otherwise: Node,
+}
+
+/// What one condition asks of one key of an inverted index.
+pub struct TermSearch {
+    pub place: usize,
+    pub class: types::terms::Class,
+    pub test: types::terms::Test,
+    /// These read no columns.
+    pub operands: Vec<Expr>,
 }
 
 /// One of two ways to the same rows, the first of which is open only to some parameters.
@@ -333,6 +353,7 @@ impl Operator {
             | Self::CommonRows(_)
             | Self::WorkingRows(_) => Vec::new(),
             Self::Fetch(it) => vec![&it.input],
+            Self::Inverted(it) => vec![&it.fetch, &it.otherwise],
             Self::Choice(it) => vec![&it.then, &it.otherwise],
             Self::Probe(it) => vec![&it.direct, &it.whole],
             Self::Filter(it) => vec![&it.input],
@@ -361,6 +382,7 @@ impl Operator {
             Self::Read(it) => values(&it.hoisted).chain(&it.guard).collect(),
             Self::Fetch(it) => values(&it.hoisted).collect(),
             Self::Choice(it) => vec![&it.condition],
+            Self::Inverted(it) => it.searches.iter().flat_map(|it| &it.operands).collect(),
             Self::Probe(it) => it.key.iter().chain(&it.values).collect(),
             Self::System(it) => it.key.iter().collect(),
             Self::Values(it) => it.rows.iter().flatten().collect(),

@@ -96,7 +96,7 @@ impl<'a> Outliner<'a> {
             inputs.extend(self.common_table(rows.index));
         }
         let mut outline = self.operator(&node.operator).over(inputs);
-        if let Operator::Choice(_) | Operator::Probe(_) = node.operator {
+        if let Operator::Choice(_) | Operator::Probe(_) | Operator::Inverted(_) = node.operator {
             outline.round_trips = outline.inputs[0].round_trips;
         }
         outline.identity = Some(node.identity());
@@ -127,7 +127,7 @@ impl<'a> Outliner<'a> {
 
     fn operator(&self, operator: &Operator) -> Outline {
         let kind = match operator {
-            Operator::Read(read) => return self.read(read),
+            Operator::Read(read) => return term_scan(read).unwrap_or_else(|| self.read(read)),
             Operator::Fetch(fetch) => {
                 let filter = fetch
                     .selection
@@ -162,6 +162,7 @@ impl<'a> Outliner<'a> {
             Operator::Sort(it) if limit_of(&it.selection).is_some() => "Top-N Sort",
             Operator::Sort(_) => "Sort",
             Operator::Choice(_) => "Choose by Parameters",
+            Operator::Inverted(_) => "Inverted Index If Selective",
             Operator::Probe(_) => "Hash If Repeated",
             Operator::Values(_) => "Values",
             Operator::WorkingRows(_) => "Working Table Scan",
@@ -181,6 +182,7 @@ impl<'a> Outliner<'a> {
 
     fn read(&self, read: &Read) -> Outline {
         let (table, index) = (&read.table, read.index.map(|it| &read.table.indexes[it]));
+
         let mut stored: Vec<_> = (index
             .iter()
             .flat_map(|it| &it.keys)
@@ -353,4 +355,13 @@ fn at_most(count: usize) -> String {
         1 => "one".to_owned(),
         _ => format!("at most {count}"),
     }
+}
+
+/// That of a read of an inverted index.
+fn term_scan(read: &Read) -> Option<Outline> {
+    let index = Some(&read.table.indexes[read.index?]).filter(|it| it.is_inverted())?;
+    Some(Outline {
+        index: Some(index.name.clone()),
+        ..Outline::of("Term Scan", 1).on(&read.table.name)
+    })
 }

@@ -102,6 +102,7 @@ impl SqlState {
     pub const INDETERMINATE_DATATYPE: Self = Self(*b"42P18");
     pub const INVALID_RECURSION: Self = Self(*b"42P19");
     pub const STRING_DATA_LENGTH_MISMATCH: Self = Self(*b"22026");
+    pub const EXTERNAL_ROUTINE_INVOCATION_EXCEPTION: Self = Self(*b"39000");
     pub const WINDOWING_ERROR: Self = Self(*b"42P20");
     pub const COLLATION_MISMATCH: Self = Self(*b"42P21");
     pub const INDETERMINATE_COLLATION: Self = Self(*b"42P22");

@@ -50,6 +50,8 @@ pub enum Type {
     Composite(u32),
     Bit,
     Varbit,
+    /// It has a name only where its extension has been created.
+    Citext,
 }
 
 /// What an array holds: any type but another array. See [`Type::array`] and [`Type::element`].
@@ -144,6 +146,7 @@ entries! {
     Void         2278 0    "void"         "void"                        4  Pseudo;
     Bit          1560 1561 "bit"          "bit"                         -1 Bits;
     Varbit       1562 1563 "varbit"       "bit varying"                 -1 Bits;
+    Citext       13900 13901 "citext"     "citext"                      -1 String;
 }
 
 impl Type {
@@ -200,6 +203,11 @@ impl Type {
             Some(element) => named(element)?.ty.array(),
             None => Some(named(name)?.ty),
         }
+    }
+
+    /// Likewise, among those of the schema `pg_catalog`.
+    pub fn built_in(name: &str) -> Option<Self> {
+        Self::from_catalog_name(name).filter(|it| it.scalar() != Self::Citext)
     }
 
     /// The size in a row description: -1 if it varies.

@@ -38,6 +38,7 @@ pub enum Value {
     Label(Label),
     Array(Arc<Array>),
     Record(Arc<Record>),
+    Caseless(Caseless),
 }
 
 /// The derived form of a byte string has the same encoding, but goes a byte at a time.
@@ -64,6 +65,16 @@ const _: () = assert!(size_of::<Value>() == 32);
 /// A `char(n)`, whose trailing blanks are shown but not compared.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Padded(pub Arc<str>);
+
+/// A `citext`, which is shown as it was written, and compared in lower case.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Caseless(pub Arc<str>);
+
+impl Caseless {
+    pub(crate) fn folded(&self) -> impl Iterator<Item = char> {
+        self.0.chars().map(|it| crate::Locale::Utf8.to_lower(it))
+    }
+}
 
 /// What is ordered by a number and shown by a name: an enum's rank and label, or the OID and the
 /// name of a `regclass` or its like.
@@ -107,6 +118,7 @@ macro_rules! ordered_by {
 pub(crate) use ordered_by;
 
 ordered_by!(Padded, |left, right| left.trimmed().cmp(right.trimmed()));
+ordered_by!(Caseless, |left, right| left.folded().cmp(right.folded()));
 ordered_by!(Label, |left, right| left.number.cmp(&right.number));
 
 impl Value {
@@ -131,6 +143,7 @@ impl Value {
             _ if self != other => false,
             (Self::Label(left), Self::Label(right)) => left.name == right.name,
             (Self::Padded(left), Self::Padded(right)) => left.0 == right.0,
+            (Self::Caseless(left), Self::Caseless(right)) => left.0 == right.0,
             (Self::Real(left) | Self::Double(left), Self::Real(right) | Self::Double(right)) => {
                 left.0.to_bits() == right.0.to_bits()
             }
@@ -146,7 +159,9 @@ impl Value {
         size_of::<Self>()
             + match self {
                 Self::Numeric(numeric) => numeric.heap_bytes(),
-                Self::Text(text) | Self::Padded(Padded(text)) => text.len(),
+                Self::Text(text) | Self::Padded(Padded(text)) | Self::Caseless(Caseless(text)) => {
+                    text.len()
+                }
                 Self::Bytes(bytes) => bytes.len(),
                 Self::Jsonb(jsonb) => jsonb.heap_bytes(),
                 Self::Label(label) => label.name.len(),

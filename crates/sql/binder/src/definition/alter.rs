@@ -212,6 +212,7 @@ impl Editor<'_> {
         match &mut object {
             Object::Database(it) => Rc::make_mut(it).name.clone_from(&name),
             Object::Schema(it) => Rc::make_mut(it).name.clone_from(&name),
+            Object::Extension(it) => Rc::make_mut(it).schema = schema,
             Object::Role(_) | Object::Setting(_) | Object::DefaultAcl(_) => {
                 unreachable!("it has no owner")
             }
@@ -268,8 +269,10 @@ impl Editor<'_> {
             };
         };
         match object {
-            Object::UserType(_) => return self.check_type_name(schema, name),
             Object::Routine(it) => return self.check_routine_name(it, schema, name),
+            Object::UserType(_) | Object::Extension(_) => {
+                return self.check_type_name(schema, name);
+            }
             Object::Sequence(it) if to.is_some() && it.owned_by.is_some() => {
                 return Err(SqlError::unsupported(
                     "moving an owned sequence into another schema",

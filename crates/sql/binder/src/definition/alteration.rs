@@ -433,6 +433,10 @@ fn names_of(catalog: &Catalog, object: &Object) -> Vec<Claim> {
             vec![Claim::default_acl(database, it.role, it.schema, it.kind)]
         }
         Object::Schema(_) => within(Some(catalog.database())),
+        Object::Extension(it) => vec![Claim::Name(
+            Some(catalog.database()),
+            format!("extension {}", it.name),
+        )],
         Object::UserType(it) => within(Some(it.schema)),
         _ => (Relation::all_in(object).into_iter())
             .map(|it| Claim::Name(Some(it.schema()), it.name().to_owned()))

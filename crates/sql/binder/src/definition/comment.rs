@@ -22,6 +22,17 @@ impl Editor<'_> {
         }: &Comment,
     ) -> Bound<()> {
         let text = text.clone();
+        let plpgsql = catalog::AvailableExtension::PLPGSQL;
+        // Older dumps give it the comment that it has.
+        if (subject, &*name.name, text.as_deref())
+            == (
+                &Subject::Whole(Kind::Extension),
+                plpgsql.name,
+                Some(plpgsql.comment),
+            )
+        {
+            return Ok(());
+        }
         match subject {
             Subject::Whole(Kind::Role) => {
                 self.require_charge_of(self.find(Kind::Role, name)?, "comment on")?
@@ -61,13 +72,18 @@ impl Editor<'_> {
                 return Ok(());
             }
         };
-        let oid = self.find(kind, name)?;
+        self.comment_on_whole(self.find(kind, name)?, text);
+        Ok(())
+    }
+
+    fn comment_on_whole(&mut self, oid: catalog::Oid, text: Option<String>) {
         if let Some(Relation::Index(table, _)) = self.catalog().relation(oid) {
             self.change_table(table.oid, |_, it| index_mut(it, oid).comment = text);
         } else if let Some(mut object) = self.catalog().object(oid) {
             *match &mut object {
                 Object::Database(it) => &mut Rc::make_mut(it).comment,
                 Object::Role(it) => &mut Rc::make_mut(it).comment,
+                Object::Extension(it) => &mut Rc::make_mut(it).comment,
                 Object::Schema(it) => &mut Rc::make_mut(it).comment,
                 Object::Table(it) => &mut Rc::make_mut(it).comment,
                 Object::Routine(it) => &mut Rc::make_mut(it).comment,
@@ -80,7 +96,6 @@ impl Editor<'_> {
             } = text;
             self.put(object);
         }
-        Ok(())
     }
 }
 

@@ -187,6 +187,11 @@ impl List<'_> {
             let part = kept.unwrap_or(part);
             self.add(part, [whole], Tie::Follows);
             self.add(part, columns(table.oid, &index.included), Tie::Follows);
+            let extensions = index
+                .keys
+                .iter()
+                .filter_map(|it| self.catalog.extension_for(index, it));
+            self.add(part, extensions.map(Part::whole), Tie::Blocks);
             (index.expressions()).for_each(|it| self.add_expression(part, it, Tie::Follows));
         }
         for constraint in &table.constraints {

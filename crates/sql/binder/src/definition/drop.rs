@@ -166,6 +166,7 @@ impl Editor<'_> {
         };
         let described = || match (piece, catalog.object(object)?) {
             (Piece::Whole, Object::Schema(it)) => Some(format!("schema {}", it.name)),
+            (Piece::Whole, Object::Extension(it)) => Some(format!("extension {}", it.name)),
             (Piece::Column(at), Object::UserType(it)) => Some(format!(
                 "column {} of composite type {}",
                 it.attributes()?[at].name,

@@ -235,6 +235,13 @@ impl<'a> Editor<'a> {
         match kind {
             Kind::Schema => self.schema_named(&name.name),
             Kind::Role => self.role_named(&name.name),
+            Kind::Extension => match self.catalog().extension_named(&name.name) {
+                Some(extension) => Ok(extension.oid),
+                None if name.name == "plpgsql" => Err(SqlError::unsupported(
+                    "changing or dropping the extension \"plpgsql\"",
+                )),
+                None => missing(SqlState::UNDEFINED_OBJECT),
+            },
             Kind::Database => match self.catalog().cluster().database_named(&name.name) {
                 Some(database) => Ok(database.oid),
                 None => missing(SqlState::INVALID_CATALOG_NAME),

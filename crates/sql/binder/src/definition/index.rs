@@ -27,11 +27,12 @@ impl Editor<'_> {
                 (None, _) => None,
             };
             keys.push(IndexKey {
+                value,
+                ty,
                 collation: options::collation(collation, ty)?,
                 direction: key.direction,
                 nulls: key.nulls,
-                operator_class: options::operator_class(key.operator_class.as_deref(), ty)?,
-                ..key_on(value, ty)?
+                operator_class: key.operator_class.clone(),
             });
         }
         let included = create.included.iter().map(|it| key_column(&table, it));
@@ -50,12 +51,7 @@ impl Editor<'_> {
             comment: None,
             placed_by: 0,
         };
-        check_key_count(&index)?;
-        if index.method == IndexMethod::Hash && (index.is_unique() || index.keys.len() > 1) {
-            return Err(SqlError::unsupported(
-                "a hash index that is unique or has several keys",
-            ));
-        }
+        self.settle_keys(&mut index)?;
         options::set(Kind::Index, &mut index.options, &create.options)?;
         index.placed_by = super::placement::placed_by(&table, &index)?;
         let key_names = (create.keys.iter()).map(|key| self.written_key_name(&key.value));
@@ -73,6 +69,27 @@ impl Editor<'_> {
             self.awaited_index = Some(found.oid);
         }
         Ok(())
+    }
+
+    /// Checks that an index's method can take its keys.
+    pub fn settle_keys(&self, index: &mut Index) -> Bound<()> {
+        check_key_count(index)?;
+        if index.is_inverted() {
+            return self.settle_classes(index);
+        }
+        for key in &mut index.keys {
+            key.operator_class = options::operator_class(key.operator_class.as_deref(), key.ty)?;
+            key_on(key.value.clone(), key.ty)?;
+        }
+        match index.method {
+            IndexMethod::Hash if index.is_unique() || index.keys.len() > 1 => Err(
+                SqlError::unsupported("a hash index that is unique or has several keys"),
+            ),
+            IndexMethod::Brin if index.is_unique() => {
+                Err(SqlError::unsupported("a brin index that is unique"))
+            }
+            _ => Ok(()),
+        }
     }
 
     fn name_by_keys(&self, table: &Table, index: &Index, keys: Vec<String>) -> String {

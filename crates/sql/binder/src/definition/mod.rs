@@ -20,6 +20,7 @@ mod drop;
 mod editor;
 mod enumeration;
 mod expression;
+mod extension;
 mod foreign_key;
 mod grant;
 mod index;
@@ -150,6 +151,7 @@ impl Editor<'_> {
             Command::CreateDatabase(create) => self.create_database(create),
             Command::Configure(it) => self.configure(it),
             Command::CreateSchema(it) => self.create_schema(it),
+            Command::CreateExtension(it) => self.create_extension(it),
             Command::CreateTable(it) => self.create_table(it),
             Command::CreateIndex(it) => self.create_index(it, IndexState::Ready),
             Command::CreateSequence(it) => self.create_sequence(it),

@@ -17,7 +17,16 @@ const TABLE_OPTIONS: [&str; 7] = [
     "vacuum_index_cleanup",
     "vacuum_truncate",
 ];
-const INDEX_OPTIONS: [&str; 3] = ["deduplicate_items", "fillfactor", "local"];
+const INDEX_OPTIONS: [&str; 8] = [
+    "autosummarize",
+    "buffering",
+    "deduplicate_items",
+    "fastupdate",
+    "fillfactor",
+    "gin_pending_list_limit",
+    "local",
+    "pages_per_range",
+];
 
 pub const RESERVABLE: &str = "reservable";
 

@@ -19,7 +19,7 @@ const CATEGORIES: [&str; 5] = ["currency", "kind", "state", "status", "type"];
 pub fn placed_by(table: &Table, index: &Index) -> Bound<usize> {
     Ok(match locality(index)? {
         Some(true) => index.keys.len(),
-        None if !index.is_unique() => {
+        None if !index.is_unique() && !index.is_inverted() => {
             (index.keys.iter().take_while(|it| would_funnel(table, it))).count()
         }
         Some(false) | None => 0,
@@ -37,6 +37,7 @@ pub fn locality(index: &Index) -> Bound<Option<bool>> {
     };
     match types::wire::parse(Type::Boolean, text).map(|it| it == true.into()) {
         Ok(true) if index.is_unique() => Err(SqlError::unsupported("a unique index that is local")),
+        Ok(true) if index.is_inverted() => Err(SqlError::unsupported("a GIN index that is local")),
         Ok(is_local) => Ok(Some(is_local)),
         Err(_) => {
             let message = format!("invalid value for boolean option \"local\": {text}");

@@ -11,7 +11,6 @@ use super::column::check_storable;
 use super::editor::Editor;
 use super::expression::columns_read;
 use super::foreign_key::check_types;
-use super::index::key_on;
 use super::{options, refuse, sequence};
 use crate::Bound;
 
@@ -145,8 +144,9 @@ impl Editor<'_> {
             for key in index.keys.iter_mut().filter(|key| reads(&key.value)) {
                 (key.value, key.ty) =
                     self.index_key(&self.respell(&key.value, old, key.ty)?, &new)?;
-                key_on(key.value.clone(), key.ty)?;
-                options::operator_class(key.operator_class.as_deref(), key.ty)?;
+            }
+            if was.iter().any(reads) {
+                self.settle_keys(index)?;
             }
             if let Some(predicate) = index.predicate.as_mut().filter(|it| reads(it)) {
                 *predicate = self.predicate(&self.respell(predicate, old, Type::Boolean)?, &new)?;

@@ -50,9 +50,8 @@ impl Scope<'_> {
             if !is_plain || call.is_variadic || signature::is_aggregate(&name.name) {
                 return Ok(None);
             }
-            return self
-                .plain_call(&name.name, arguments, &call.names)
-                .map(Some);
+            let name = self.extension_function(name).unwrap_or(name.name.clone());
+            return self.plain_call(&name, arguments, &call.names).map(Some);
         };
         let routine = reading.routine.clone();
         let is_listable = matches!(arguments[..], [Typed { ty: Some(ty), .. }] if ty.scalar() == ty && ty != Type::Record);

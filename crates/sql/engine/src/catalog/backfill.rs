@@ -34,15 +34,14 @@ impl Catalogs {
     ) -> Result<(), Failure> {
         let (mut batches, mut bytes) = (vec![Vec::new()], 0);
         for values in rows {
-            let Some(entry) = table.entry(index, values)? else {
-                continue;
-            };
-            bytes += entry.key.as_bytes().len() + entry.row.len();
-            let batch = batches.last_mut().expect("there is one");
-            batch.push((table.key_of(values), entry));
-            if bytes >= MAX_BATCH_BYTES || batch.len() >= self.batch_rows {
-                batches.push(Vec::new());
-                bytes = 0;
+            for entry in table.entries(index, values)? {
+                bytes += entry.key.as_bytes().len() + entry.row.len();
+                let batch = batches.last_mut().expect("there is one");
+                batch.push((table.key_of(values), entry));
+                if bytes >= MAX_BATCH_BYTES || batch.len() >= self.batch_rows {
+                    batches.push(Vec::new());
+                    bytes = 0;
+                }
             }
         }
         let nobody = Sponsor::default();
@@ -77,21 +76,29 @@ impl Catalogs {
         if !base::planted!("backfill-from-an-old-snapshot") {
             txn.refresh().await?;
         }
-        let rows = txn
-            .get(&Vec::from_iter(wanted.iter().map(|it| it.0.clone())))
-            .await?;
+        // A row may have many entries, and is read once for them all.
+        let mut keys = Vec::from_iter(wanted.iter().map(|it| it.0.clone()));
+        keys.dedup();
+        let mut current = base::HashMap::default();
+        for (key, row) in keys.iter().zip(txn.get(&keys).await?) {
+            let entries = row
+                .map(|row| table.entries(index, &table.decode(&row)?))
+                .transpose()?;
+            current.extend(
+                entries
+                    .into_iter()
+                    .flatten()
+                    .map(|it| ((key.clone(), it.key.clone()), it)),
+            );
+        }
         let (mut held, mut entries) = (Vec::new(), base::HashMap::<Key, Bytes>::default());
         let mut changes = Vec::new();
-        for ((wanted, found), row) in wanted.iter().zip(found).zip(rows) {
+        for (wanted, found) in wanted.iter().zip(found) {
             if found == Written::Skipped {
                 held.push(wanted.clone());
                 continue;
             }
-            let entry = match row {
-                Some(row) => table.entry(index, &table.decode(&row)?)?,
-                None => None,
-            };
-            let Some(entry) = entry.filter(|it| it.key == wanted.1.key) else {
+            let Some(entry) = current.remove(&(wanted.0.clone(), wanted.1.key.clone())) else {
                 base::rare!("sql: a row has changed under a backfill");
                 continue;
             };

@@ -163,7 +163,12 @@ fn operator(operation: pg::AExpr) -> Parsed<Expression> {
         rexpr_list_end: _,
         location: _,
     } = operation;
-    let name = built_in(name)?;
+    let name = node::qualified_name(node::each(name, node::word)?)?;
+    // An extension's operators are in its schema.
+    let name = match name.schema.as_deref() {
+        None | Some("pg_catalog") => name.name,
+        Some(schema) => format!("{schema}.{}", name.name),
+    };
     let mut operands = Vec::from_iter(optional(lexpr)?);
     match node::required(rexpr)? {
         NodeEnum::List(list) => operands.extend(node::each(list.items, expression)?),

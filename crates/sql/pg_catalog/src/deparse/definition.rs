@@ -33,9 +33,16 @@ impl Mirror {
             Layout::Pretty => self.table_name(table),
         };
         let (name, method) = (quote(&index.name), indexes::method(index.method).1);
-        let keys = list(
-            (index.keys.iter()).map(|key| self.index_key(table, key, layout) + &order(table, key)),
-        );
+        let keys = list((index.keys.iter()).map(|key| {
+            self.index_key(table, key, layout)
+                + &order(
+                    table,
+                    key,
+                    index
+                        .extension_for(key)
+                        .and_then(|it| self.extension_qualifier(it)),
+                )
+        }));
         let mut text =
             format!("CREATE {unique}INDEX {name} ON {table_name} USING {method} ({keys})");
         text += &included(table, index);
@@ -188,19 +195,19 @@ fn included(table: &Table, index: &Index) -> String {
     }
 }
 
-/// All that follows a key's value, where it is not the default.
-fn order(table: &Table, key: &IndexKey) -> String {
+/// All that follows a key's value, where it is not the default. `schema` is that of its operator class, if it needs one.
+fn order(table: &Table, key: &IndexKey, schema: Option<String>) -> String {
     let inherited = key
         .column()
         .and_then(|it| table.columns[it].collation.as_ref());
     let collation = key.collation.iter().filter(|it| Some(*it) != inherited);
     let collation = collation.map(|name| format!(" COLLATE {}", quote(name)));
-    let class = key
-        .operator_class
-        .iter()
-        .filter(|it| it.contains("pattern"));
+    let (class, schema) = (
+        key.operator_class.iter(),
+        schema.map_or(String::new(), |it| it + "."),
+    );
     collation
-        .chain(class.map(|class| format!(" {class}")))
+        .chain(class.map(|class| format!(" {schema}{class}")))
         .collect::<String>()
         + match (key.direction, key.nulls) {
             (Direction::Ascending, Nulls::Last) => "",

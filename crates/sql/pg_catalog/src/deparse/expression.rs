@@ -309,7 +309,16 @@ impl Printer<'_> {
 
     fn comparison(&self, symbol: &str, operands: &[Expr]) -> Printed {
         let ty = self.compared_as(operands);
-        self.infix(symbol, Shape::Operator, operands, |_| ty)
+        let symbol = self.operator(symbol, (ty == Some(Type::Citext)).then_some("citext"));
+        self.infix(&symbol, Shape::Operator, operands, |_| ty)
+    }
+
+    /// An operator as it must be written, given the extension that it is from.
+    fn operator(&self, symbol: &str, extension: Option<&str>) -> String {
+        let schema = extension.and_then(|it| self.mirror.extension_qualifier(it));
+        schema.map_or(symbol.to_owned(), |schema| {
+            format!("OPERATOR({schema}.{symbol})")
+        })
     }
 
     fn membership(&self, needle: &Expr, test: Comparison, word: &str, list: &[Expr]) -> Printed {
@@ -329,9 +338,14 @@ impl Printer<'_> {
     }
 
     fn quantified(&self, value: &Expr, test: Test, word: &str, array: &Expr) -> Printed {
+        let is_caseless = self.type_of(value) == Some(Type::Citext);
         let symbol = match test {
-            Test::Compare(comparison) => comparison.symbol(),
-            Test::Function(function) => function.name(),
+            Test::Compare(comparison) => {
+                self.operator(comparison.symbol(), is_caseless.then_some("citext"))
+            }
+            Test::Function(function) => {
+                self.operator(function.name(), function.declaration().extension)
+            }
         };
         let ty = match self.type_of(array).and_then(Type::element) {
             Some(Type::Varchar | Type::Name | Type::Char) => Some(Type::Text),
@@ -452,7 +466,8 @@ impl Printer<'_> {
                 Printed(format!("{name} {operand}"), Shape::Operator)
             }
             _ if function.is_operator() => {
-                self.infix(name, Shape::of_operator(name), operands, wanted)
+                let symbol = self.operator(name, function.declaration().extension);
+                self.infix(&symbol, Shape::of_operator(name), operands, wanted)
             }
             _ => {
                 let operands = operands.iter().enumerate();
@@ -463,6 +478,11 @@ impl Printer<'_> {
                 let text = match (is_keyword, &arguments[..]) {
                     (true, "") => name.to_ascii_uppercase(),
                     (true, _) => format!("{}({arguments})", name.to_ascii_uppercase()),
+                    _ if let Some(schema) = (function.declaration().extension)
+                        .and_then(|it| self.mirror.extension_qualifier(it)) =>
+                    {
+                        format!("{schema}.{name}({arguments})")
+                    }
                     (false, _) => format!("{}({arguments})", quote(name)),
                 };
                 Printed(text, Shape::Call)

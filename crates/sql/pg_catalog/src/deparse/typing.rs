@@ -76,6 +76,7 @@ fn type_of_constant(value: &Value) -> Option<Type> {
         Value::Real(_) => Type::Real,
         Value::Double(_) => Type::Double,
         Value::Padded(_) => Type::Bpchar,
+        Value::Caseless(_) => Type::Citext,
         Value::Bytes(_) => Type::Bytea,
         Value::Uuid(_) => Type::Uuid,
         Value::Inet(_) => Type::Inet,
@@ -110,5 +111,7 @@ pub(super) fn written(function: Function, operands: &[Expr]) -> &[Expr] {
         declaration.with_zone,
     ];
     let added = added.into_iter().filter(|is_added| *is_added).count();
-    &operands[..operands.len().saturating_sub(added)]
+    &operands[..operands
+        .len()
+        .saturating_sub(added + declaration.implied.len())]
 }

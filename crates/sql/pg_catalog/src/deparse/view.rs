@@ -69,6 +69,18 @@ impl Mirror {
                     .any(|it| it.name == *name && it.schema.is_some() && it.schema != *schema);
                 (!has_namesake).then(|| quote(name).into())
             }
+            Mention::Function(QualifiedName { schema: None, name })
+                if let Some(schema) = self.extension_schema_in(view, name) =>
+            {
+                Some(format!("{schema}.{name}"))
+            }
+            // A cast may be written as a call.
+            Mention::Function(name)
+                if let Some((ty, domain)) =
+                    view.type_spelled(name.schema.as_deref(), &name.name) =>
+            {
+                Some(self.type_name(ty, domain))
+            }
             Mention::Function(QualifiedName { schema, name }) => {
                 // Where the library has the name too, a call may be of either.
                 let is_users = schema.is_none() && types::Function::named(name).is_empty();
@@ -84,6 +96,18 @@ impl Mirror {
             }
             Mention::Literal(text) => self.requote(view.literal(text, Type::RegClass)?),
         }
+    }
+
+    /// The schema that a view's call of an extension's function needs here, if any.
+    fn extension_schema_in(&self, view: &View, function: &str) -> Option<String> {
+        let has = |name: &str| !types::Function::named(name).is_empty();
+        let mut extensions = view
+            .mentions
+            .iter()
+            .filter_map(|it| self.catalog().extension(*it));
+        let own =
+            extensions.find(|it| !has(function) && has(&format!("{}.{function}", it.name)))?;
+        self.extension_qualifier(&own.name)
     }
 
     /// A literal that names what this one did, if it is a `regclass` or its like.

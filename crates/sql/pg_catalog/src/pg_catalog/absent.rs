@@ -12,20 +12,12 @@ pub const RELATIONS: &[Definition] = &[
         amprocnum int2, amproc regproc
     },
     relation! {
-        pg_available_extensions 12081: name name, default_version text, installed_version text,
-        comment text
-    },
-    relation! {
         pg_conversion 2607: oid oid, conname name, connamespace oid, conowner oid,
         conforencoding int4, contoencoding int4, conproc regproc, condefault bool
     },
     relation! {
         pg_event_trigger 3466: oid oid, evtname name, evtevent name, evtowner oid, evtfoid oid,
         evtenabled char, evttags _text
-    },
-    relation! {
-        pg_extension 3079: oid oid, extname name, extowner oid, extnamespace oid,
-        extrelocatable bool, extversion text, extconfig _oid, extcondition _text
     },
     relation! {
         pg_foreign_data_wrapper 2328: oid oid, fdwname name, fdwowner oid, fdwhandler oid,

@@ -5,6 +5,7 @@ use catalog::{Constraint, Oid, Rule, Sequence, Source, Table, View};
 use types::Expr;
 
 use super::classes::{defaults, rule_oid};
+use super::extensions::PG_EXTENSION;
 use super::indexes::constrained_columns;
 use super::{PG_ATTRDEF, PG_CLASS, PG_CONSTRAINT, PG_DATABASE, PG_NAMESPACE, PG_REWRITE, PG_TYPE};
 use crate::class::Class;
@@ -18,6 +19,7 @@ type Address = (Oid, Oid, i16);
 const NEEDS_CASCADE: char = 'n';
 const GOES_TOO: char = 'a';
 const IS_PART: char = 'i';
+const IS_MEMBER: char = 'e';
 
 pub const RELATIONS: &[Definition] = &[
     relation! {
@@ -72,11 +74,18 @@ fn comments(mirror: &Mirror) -> impl Iterator<Item = (Address, &str)> {
         (mirror.triggers()).map(move |(_, it)| (whole(super::PG_TRIGGER, it.oid), &it.comment));
     let constraints = constraints.chain(routines).chain(triggers);
     let attributes = mirror.classes().flat_map(Class::attributes);
-    (schemas.chain(types).chain(constraints))
-        .map(|(address, comment)| (address, comment.as_deref()))
-        .chain(classes)
-        .chain(attributes.map(|it| ((PG_CLASS, it.class.oid(), it.number), it.comment)))
-        .filter_map(|(address, comment)| Some((address, comment?)))
+    (schemas
+        .chain(types)
+        .chain(
+            catalog
+                .extensions()
+                .map(move |it| (whole(PG_EXTENSION, it.oid), &it.comment)),
+        )
+        .chain(constraints))
+    .map(|(address, comment)| (address, comment.as_deref()))
+    .chain(classes)
+    .chain(attributes.map(|it| ((PG_CLASS, it.class.oid(), it.number), it.comment)))
+    .filter_map(|(address, comment)| Some((address, comment?)))
 }
 
 /// A composite type's own OID is that of its class.
@@ -111,6 +120,15 @@ impl<'a> Dependencies<'a> {
             all.add_mentions(address, default.value);
         }
         catalog.user_types().for_each(|it| all.add_type(it));
+        for it in catalog.extensions() {
+            all.found.extend(it.schema.map(|schema| {
+                (
+                    (PG_EXTENSION, it.oid, 0),
+                    (PG_NAMESPACE, schema, 0),
+                    NEEDS_CASCADE,
+                )
+            }));
+        }
         for object in catalog.objects() {
             let Some(own) = object.own_type() else {
                 continue;
@@ -119,7 +137,10 @@ impl<'a> Dependencies<'a> {
             all.found.extend(
                 crate::type_names::array_of(own).map(|it| (address(it), address(own), IS_PART)),
             );
-            if mirror.class(object.oid()).is_some() {
+            if let catalog::Object::Extension(it) = object {
+                all.found
+                    .push((address(own), (PG_EXTENSION, it.oid, 0), IS_MEMBER));
+            } else if mirror.class(object.oid()).is_some() {
                 all.found
                     .push((address(own), (PG_CLASS, object.oid(), 0), IS_PART));
             }
@@ -284,6 +305,7 @@ impl<'a> Dependencies<'a> {
         let catalog = match (self.mirror.class(oid), self.mirror.type_of(oid)) {
             _ if self.mirror.catalog().routine(oid).is_some() => super::PG_PROC,
             (Some(_), _) => PG_CLASS,
+            _ if self.mirror.catalog().extension(oid).is_some() => PG_EXTENSION,
             (_, Some(_)) => PG_TYPE,
             _ => PG_NAMESPACE,
         };

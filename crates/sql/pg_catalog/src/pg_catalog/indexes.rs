@@ -17,6 +17,9 @@ type Method = (Oid, &'static str);
 pub const HEAP: Method = (Oid(2), "heap");
 const BTREE: Method = (Oid(403), "btree");
 const HASH: Method = (Oid(405), "hash");
+const GIST: Method = (Oid(783), "gist");
+const GIN: Method = (Oid(2742), "gin");
+const BRIN: Method = (Oid(3580), "brin");
 
 pub const RELATIONS: &[Definition] = &[
     relation! {
@@ -62,7 +65,7 @@ pub const RELATIONS: &[Definition] = &[
         ..CONSTRAINTS
     },
     relation! {
-        pg_am 2601, Catalog |_| for (oid, name) in [HEAP, BTREE, HASH] =>
+        pg_am 2601, Catalog |_| for (oid, name) in [HEAP, BTREE, HASH, GIST, GIN, BRIN] =>
         oid oid = oid,
         amname name = name,
         amhandler regproc = routines::none(),
@@ -77,7 +80,7 @@ pub const RELATIONS: &[Definition] = &[
         opcowner oid = catalog::Role::POSTGRES,
         opcfamily oid = class.oid,
         opcintype oid = class.ty.map_or(NO_OID.0, Type::oid),
-        opcdefault bool = !class.name.contains("pattern"),
+        opcdefault bool = !["pattern", "_path", "trgm"].iter().any(|it| class.name.contains(it)),
         opckeytype oid = NO_OID,
     },
     relation! {
@@ -146,6 +149,9 @@ pub fn method(method: IndexMethod) -> Method {
     match method {
         IndexMethod::Btree => BTREE,
         IndexMethod::Hash => HASH,
+        IndexMethod::Gist => GIST,
+        IndexMethod::Gin => GIN,
+        IndexMethod::Brin => BRIN,
     }
 }
 
@@ -198,7 +204,15 @@ fn operator_classes() -> &'static [OperatorClass] {
             .map(|ty| (format!("{}_pattern_ops", ty.catalog_name()), Some(ty)));
         let generic = ["array_ops", "enum_ops"].map(|name| (name.to_owned(), None));
         let named = plain.chain(patterns).chain(generic);
-        let all = named.flat_map(|class| [BTREE, HASH].map(|(method, _)| (method, class.clone())));
+        let all = named
+            .flat_map(|class| [BTREE, HASH, GIN, BRIN].map(|(method, _)| (method, class.clone())));
+        let inverted = [
+            (GIN, "jsonb_path_ops", Type::Jsonb),
+            (GIN, "gin_trgm_ops", Type::Text),
+            (GIST, "gist_trgm_ops", Type::Text),
+        ];
+        let all = all
+            .chain(inverted.map(|((method, _), name, ty)| (method, (name.to_owned(), Some(ty)))));
         let class = |((method, (name, ty)), oid)| OperatorClass {
             oid: Oid(oid),
             method,

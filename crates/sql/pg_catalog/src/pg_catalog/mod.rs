@@ -4,6 +4,7 @@ mod absent;
 mod classes;
 mod databases;
 mod dependencies;
+pub mod extensions;
 pub mod indexes;
 pub mod pg_type;
 mod roles;
@@ -22,6 +23,7 @@ pub const RELATIONS: &[&[Definition]] = &[
     classes::RELATIONS,
     databases::RELATIONS,
     dependencies::RELATIONS,
+    extensions::RELATIONS,
     indexes::RELATIONS,
     roles::RELATIONS,
     routines::RELATIONS,

@@ -95,7 +95,7 @@ fn casts() -> impl Iterator<Item = (Type, Type, Coercion)> {
     let pairs = Type::ALL
         .into_iter()
         .flat_map(|from| Type::ALL.map(|to| (from, to)));
-    let pairs = pairs.filter(|(from, to)| from != to);
+    let pairs = pairs.filter(|(from, to)| from != to && ![from, to].contains(&&Type::Citext));
     pairs.filter_map(|(from, to)| Some((from, to, signature::coercion(from, to)?)))
 }
 

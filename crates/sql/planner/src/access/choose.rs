@@ -183,7 +183,8 @@ impl KeyColumn {
         if let Expr::Apply(Operation::Function(function, _), operands) = condition
             && let [subject, pattern] = &operands[..]
         {
-            let is_like = function.name() == "~~" && self.ty != Type::Bpchar;
+            let is_like =
+                function.name() == "~~" && !matches!(self.ty, Type::Bpchar | Type::Citext);
             return (is_like && self.is(subject) && !pattern.reads_columns())
                 .then(|| Bound::Like(pattern.clone()));
         }

@@ -91,7 +91,7 @@ fn in_terms_of(computed: &[(Id, Expr)], expr: &Expr, provisos: &mut Vec<Expr>) -
 }
 
 /// The provisos on which what is `asked` is the same as what is `stored`, if it can be.
-fn matched(stored: &Expr, asked: &Expr) -> Option<Vec<Expr>> {
+pub(super) fn matched(stored: &Expr, asked: &Expr) -> Option<Vec<Expr>> {
     match (stored, asked) {
         // Other values that are equal may give different results, as do a month and 30 days.
         (Expr::Constant(Value::Text(_) | Value::Integer(_) | Value::Label(_)), _)
@@ -115,7 +115,7 @@ fn matched(stored: &Expr, asked: &Expr) -> Option<Vec<Expr>> {
 
 /// The provisos on which one of the conditions implies `predicate`. One that then says no more than
 /// the predicate does is removed.
-fn implied(predicate: &Expr, conditions: &mut Vec<Expr>) -> Option<Vec<Expr>> {
+pub(super) fn implied(predicate: &Expr, conditions: &mut Vec<Expr>) -> Option<Vec<Expr>> {
     let same =
         (conditions.iter().enumerate()).find_map(|(at, it)| Some((at, matched(predicate, it)?)));
     if let Some((place, provisos)) = same {

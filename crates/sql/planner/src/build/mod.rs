@@ -8,6 +8,7 @@ mod estimate;
 mod graph;
 mod group;
 mod index;
+mod inverted;
 mod join;
 mod lock;
 mod order;

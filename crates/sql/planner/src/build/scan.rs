@@ -75,22 +75,15 @@ impl Planner {
     }
 
     fn best_path(&mut self, task: &Task<'_>) -> Built {
-        let (table, first, need) = (&task.scan.table, task.scan.first, &task.demand.need);
-        let rows = Store {
-            id: table.id,
-            index: None,
-            layout: (first..first + table.columns.len()).collect(),
-            key: KeyColumn::of_table(table, first).collect(),
-            naming: table.key.len(),
-            declared: table.key.len(),
-            placed_by: 0,
-            entries: TABLE_ROWS,
-        };
+        let (table, need, rows) = (&task.scan.table, &task.demand.need, task.scan.rows());
         let (mut paths, mut conditional) = (
             vec![self.read(task, &rows, task.demand.clone())],
             Vec::new(),
         );
-        for index in (0..table.indexes.len()).filter(|&it| table.indexes[it].is_readable()) {
+        let readable = (0..table.indexes.len()).filter(|&it| table.indexes[it].is_readable());
+        let (inverted, ordered): (Vec<_>, Vec<_>) =
+            readable.partition(|&it| table.indexes[it].is_inverted());
+        for index in ordered {
             match self
                 .by_index(task, index)
                 .map(|(built, provisos)| (built, all_of(provisos)))
@@ -127,7 +120,9 @@ impl Planner {
             };
             best = self.built(choice, layout.clone(), estimate);
         }
-        best
+        inverted
+            .into_iter()
+            .fold(best, |best, it| self.or_by_inverted_index(task, it, best))
     }
 
     /// Finds the keys for each arm of an OR by whatever suits that arm, and then fetches the rows.
@@ -246,6 +241,20 @@ impl Planner {
 }
 
 impl Scan {
+    pub(super) fn rows(&self) -> Store {
+        let (table, first) = (&self.table, self.first);
+        Store {
+            id: table.id,
+            index: None,
+            layout: (first..first + table.columns.len()).collect(),
+            key: KeyColumn::of_table(table, first).collect(),
+            naming: table.key.len(),
+            declared: table.key.len(),
+            placed_by: 0,
+            entries: TABLE_ROWS,
+        }
+    }
+
     pub(super) fn key(&self) -> Vec<Id> {
         self.table.key.iter().map(|it| self.first + it).collect()
     }

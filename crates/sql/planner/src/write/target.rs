@@ -165,6 +165,12 @@ impl Target {
         }
         let mut placing = Placing::from_round(usize::from(!self.draws_keys));
         for index in &self.table.indexes {
+            if index.is_inverted() {
+                self.relist(index, [None, Some(&row.values)], batch)?
+                    .into_iter()
+                    .for_each(|it| placing.add(Some(it), batch));
+                continue;
+            }
             let entry = self.entry_to_add(index, &row.values)?;
             let unclaimed = entry.filter(|entry| !claimed.contains(&entry.key));
             placing.add(unclaimed, batch);
@@ -218,6 +224,13 @@ impl Target {
         }
         let mut placing = Placing::from_round(usize::from(moves));
         for index in &self.table.indexes {
+            if index.is_inverted() {
+                let added = self.relist(index, [Some(old), Some(new)], &mut effects.batch)?;
+                added
+                    .into_iter()
+                    .for_each(|it| placing.add(Some(it), &mut effects.arrivals));
+                continue;
+            }
             let (before, after) = (
                 self.entry_to_remove(index, old)?,
                 self.entry_to_add(index, new)?,
@@ -249,11 +262,40 @@ impl Target {
     /// Likewise.
     pub fn follow_deletion(&self, old: &[Value], effects: &mut Effects) -> Result<(), SqlError> {
         for index in &self.table.indexes {
-            remove(self.entry_to_remove(index, old)?, &mut effects.batch);
+            match index.is_inverted() {
+                true => drop(self.relist(index, [Some(old), None], &mut effects.batch)?),
+                false => remove(self.entry_to_remove(index, old)?, &mut effects.batch),
+            }
         }
         let departures = (self.children.iter()).filter_map(|child| child.departure(old, None));
         effects.departures.extend(departures);
         Ok(())
+    }
+
+    /// Removes from an inverted index the entries that only a row's old version has, and returns
+    /// those that only its new one has.
+    fn relist(
+        &self,
+        index: &Index,
+        [old, new]: [Option<&[Value]>; 2],
+        batch: &mut Batch,
+    ) -> Result<Vec<Entry>, SqlError> {
+        let entries =
+            |row: Option<&[Value]>| row.map_or(Ok(Vec::new()), |it| self.table.entries(index, it));
+        let before = match entries(old) {
+            Err(_) if index.state != IndexState::Ready => Vec::new(),
+            before => before?,
+        };
+        // One that is not yet kept up removes just what an ordered index would.
+        let after = entries(new.filter(|_| index.state != IndexState::DeleteOnly))?;
+        let rows = |all: &[Entry]| base::HashSet::from_iter(all.iter().map(|it| it.row.clone()));
+        let (had, has) = (rows(&before), rows(&after));
+        (before.into_iter().filter(|it| !has.contains(&it.row)))
+            .for_each(|it| remove(Some(it), batch));
+        Ok(after
+            .into_iter()
+            .filter(|it| !had.contains(&it.row))
+            .collect())
     }
 
     fn entry_to_add(&self, index: &Index, row: &[Value]) -> Result<Option<Entry>, SqlError> {

@@ -76,10 +76,10 @@ pub(crate) fn cast(value: &Value, to: Type, style: &Style) -> Result<Value, SqlE
             wire::parse(to, text.trimmed())?
         }
         // A cast spells a boolean out, where output gives only its first letter.
-        (Value::Boolean(truth), Type::Text | Type::Varchar | Type::Bpchar) => {
+        (Value::Boolean(truth), Type::Text | Type::Citext | Type::Varchar | Type::Bpchar) => {
             wire::parse(to, &truth.to_string())?
         }
-        (Value::Inet(inet), Type::Text | Type::Varchar | Type::Bpchar) => {
+        (Value::Inet(inet), Type::Text | Type::Citext | Type::Varchar | Type::Bpchar) => {
             wire::parse(to, &inet.in_full())?
         }
         (Value::Boolean(truth), Type::Integer) => i64::from(*truth).into(),
@@ -125,6 +125,7 @@ pub(crate) fn cast(value: &Value, to: Type, style: &Style) -> Result<Value, SqlE
 fn from_integer(integer: i64, to: Type) -> Result<Value, SqlError> {
     Ok(match to {
         Type::Boolean => (integer != 0).into(),
+        Type::Bit => (integer & 1).to_string().into(),
         Type::Numeric => Numeric::from(i128::from(integer)).into(),
         Type::Real => Value::Real(Float((integer as f32).into())),
         Type::Double => (integer as f64).into(),

@@ -63,6 +63,8 @@ pub enum Service {
     /// The set of rows in the running trigger's transition table: the new one, if its operand is true.
     TransitionRows,
     TriggerDepth,
+    /// As many as its operand says.
+    RandomBytes,
 }
 
 /// Its operands are one for each input. If any input is polymorphic, a record of nulls follows that
@@ -136,7 +138,7 @@ impl Service {
 
             Self::Statistics(statistic) => statistic.volatility(),
             Self::CheckIndex => Volatility::Volatile,
-            Self::Random | Self::RandomUuid => Volatility::Volatile,
+            Self::Random | Self::RandomUuid | Self::RandomBytes => Volatility::Volatile,
             Self::Routine(call) if call.is_volatile => Volatility::Volatile,
             Self::Routine(_) | Self::TransitionRows | Self::TriggerDepth => Volatility::Stable,
         }

@@ -108,6 +108,39 @@ impl Jsonb {
         self.0.bytes as usize
     }
 
+    /// Visits each scalar with its path, which `descend` makes of the keys above it. Arrays add nothing to a path.
+    pub(crate) fn each_scalar(
+        &self,
+        path: u64,
+        descend: &dyn Fn(u64, &str) -> u64,
+        visit: &mut dyn FnMut(u64, Value),
+    ) {
+        match self.node() {
+            Node::Null => visit(path, Value::Null),
+            Node::String(text) => visit(path, Value::Text(text.clone())),
+            Node::Number(number) => visit(path, number.clone().into()),
+            Node::Boolean(truth) => visit(path, (*truth).into()),
+            Node::Array(elements) => elements
+                .iter()
+                .for_each(|it| it.each_scalar(path, descend, visit)),
+            Node::Object(members) => (members.iter())
+                .for_each(|(key, it)| it.each_scalar(descend(path, key), descend, visit)),
+        }
+    }
+
+    /// What `?` finds: an object's keys, an array's strings, or a string itself.
+    pub(crate) fn names(&self) -> Vec<Value> {
+        let string = |it: &Self| match it.node() {
+            Node::String(text) => Some(Value::Text(text.clone())),
+            _ => None,
+        };
+        match self.node() {
+            Node::Object(members) => members.iter().map(|it| Value::Text(it.0.clone())).collect(),
+            Node::Array(elements) => elements.iter().filter_map(string).collect(),
+            _ => Vec::from_iter(string(self)),
+        }
+    }
+
     /// The form in stored rows, which is the text.
     pub fn to_bytes(&self) -> Vec<u8> {
         let print = |jsonb: &Self| {

@@ -35,6 +35,7 @@ pub(super) fn push(value: &Value, bytes: &mut Buffer) {
     match value {
         Value::Real(number) => tagged(REAL, &number.rank().to_be_bytes(), &[]),
         Value::Double(number) => tagged(DOUBLE, &number.rank().to_be_bytes(), &[]),
+        Value::Caseless(text) => push_text(&String::from_iter(text.folded()), bytes),
         Value::Padded(text) => push_text(text.trimmed(), bytes),
         Value::Bytes(raw) => {
             let escaped = raw.iter().flat_map(|&byte| match byte {

@@ -166,7 +166,9 @@ impl Value {
 
     pub fn as_text(&self) -> Option<&str> {
         match self {
-            Self::Text(text) | Self::Padded(Padded(text)) => Some(text),
+            Self::Text(text)
+            | Self::Padded(Padded(text))
+            | Self::Caseless(crate::Caseless(text)) => Some(text),
             _ => None,
         }
     }

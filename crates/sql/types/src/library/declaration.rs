@@ -65,6 +65,10 @@ pub struct Declaration {
     pub with_now: bool,
     pub with_zone: bool,
     pub within_group: bool,
+    /// The extension that it belongs to, if any.
+    pub extension: Option<&'static str>,
+    /// Operands that follow those that are written.
+    pub implied: Vec<crate::Expr>,
     /// Whose rules it follows, if it depends on a locale. See [`super::Function::in_locale`].
     pub locale: Option<Locale>,
     /// Names it in messages and stored expressions, whatever else the library gains.
@@ -155,6 +159,8 @@ pub(super) fn parse(text: &str) -> Vec<Declaration> {
             is_variadic: written.last().is_some_and(|it| it.contains("...")),
             returns,
             columns: columns.clone(),
+            extension: None,
+            implied: Vec::new(),
             with_types: notes.contains("types"),
             with_now: notes.contains("now"),
             with_zone: notes.contains("zone"),

@@ -18,6 +18,7 @@ pub(crate) mod declaration;
 mod documents;
 mod domains;
 mod enums;
+pub(crate) mod extensions;
 mod formatting;
 mod function;
 mod like;
@@ -67,6 +68,7 @@ const FAMILIES: &[fn(&mut Library)] = &[
     statistics::define,
     strings::define,
     times::define,
+    extensions::define,
 ];
 
 /// The longest text that an expression may build, so that a short query cannot exhaust a shard.
@@ -89,6 +91,9 @@ pub(crate) struct Library {
     twins: HashMap<Function, Function>,
     by_name: HashMap<String, Vec<Function>>,
     by_fingerprint: HashMap<u32, Function>,
+    /// What is said of each function that is declared from now on.
+    extension: Option<&'static str>,
+    implied: Vec<crate::Expr>,
 }
 
 struct Definition {
@@ -184,11 +189,32 @@ impl Library {
         self.add(declaration, &Body::Collect(finish));
     }
 
+    /// What `define` declares belongs to an extension, and is [named](Function::named) `extension.function`.
+    pub fn extension(&mut self, name: &'static str, define: fn(&mut Self)) {
+        self.extension = Some(name);
+        define(self);
+        self.extension = None;
+    }
+
+    /// What `define` declares is given `operands` too, after those that are written.
+    pub fn implying(&mut self, operands: Vec<crate::Expr>, define: impl FnOnce(&mut Self)) {
+        self.implied = operands;
+        define(self);
+        self.implied.clear();
+    }
+
     fn add(&mut self, text: &str, body: &Body) {
-        for declaration in declaration::parse(text) {
+        for mut declaration in declaration::parse(text) {
+            (declaration.extension, declaration.implied) = (self.extension, self.implied.clone());
             let name = declaration.name.clone();
             let function = self.register(declaration, body.clone());
-            self.by_name.entry(name).or_default().push(function);
+            let qualified = self.extension.map(|it| format!("{it}.{name}"));
+            // Operators, and the overloads for `citext`, compete with those that are built in.
+            let is_open = !name.starts_with(char::is_alphabetic)
+                || matches!(self.extension, None | Some("citext"));
+            for name in qualified.into_iter().chain(is_open.then_some(name)) {
+                self.by_name.entry(name).or_default().push(function);
+            }
         }
     }
 

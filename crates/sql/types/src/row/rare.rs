@@ -29,6 +29,7 @@ pub(super) const ARRAY: u8 = 26;
 const RECORD: u8 = 27;
 const INET: u8 = 28;
 const JSONB_IN_PARTS: u8 = 29;
+const CASELESS: u8 = 30;
 
 /// Writes one part of an array or a record.
 type Push = fn(&mut RowWriter, &Value);
@@ -48,6 +49,7 @@ pub(super) fn write(value: &Value, row: &mut RowWriter) {
     match value {
         Value::Real(Float(number)) => field(REAL, &(*number as f32).to_le_bytes()),
         Value::Double(Float(number)) => field(DOUBLE, &number.to_le_bytes()),
+        Value::Caseless(text) => field(CASELESS, text.0.as_bytes()),
         Value::Padded(Padded(text)) => field(PADDED, text.as_bytes()),
         Value::Bytes(bytes) => field(BYTES, bytes),
         Value::Uuid(bytes) => field(UUID, bytes),
@@ -95,6 +97,7 @@ pub(super) fn read(Field { tag, payload }: Field<'_>, levels: usize) -> Option<V
         REAL => Value::Real(Float(f32::from_le_bytes(payload.try_into().ok()?).into())),
         DOUBLE => f64::from_le_bytes(payload.try_into().ok()?).into(),
         PADDED => Value::Padded(Padded(str::from_utf8(payload).ok()?.into())),
+        CASELESS => Value::Caseless(crate::Caseless(str::from_utf8(payload).ok()?.into())),
         BYTES => payload.into(),
         UUID => Value::Uuid(payload.try_into().ok()?),
         INET => Value::Inet(Inet::from_bytes(payload)?),

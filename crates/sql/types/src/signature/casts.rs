@@ -48,7 +48,7 @@ fn listed(from: Type, to: Type) -> Option<Coercion> {
     Some(match (from, to) {
         (Text | Varchar | Bpchar, Text | Varchar | Bpchar | Name) | (Name | Char, Text) => Implicit,
         (Text | Varchar | Bpchar, Char) => Assignment,
-        (Text | Varchar, RegClass) => Implicit,
+        (Text | Varchar, RegClass) | (Type::Citext, Text | Varchar) => Implicit,
         (Boolean | Char, Integer) | (Integer, Boolean | Char) => Explicit,
         (SmallInt | Integer | BigInt | Oid, _) if is_oid(to) => Implicit,
         (_, Oid) if is_oid(from) => Implicit,

@@ -22,9 +22,11 @@ const FUNCTIONS: &str = "
     ts_rank ts_rank_cd ts_stat ts_token_type tsmultirange tsrange tstzmultirange tstzrange
     txid_current_if_assigned txid_current_snapshot txid_status unistr upper_inc upper_inf
     websearch_to_tsquery xml_is_well_formed xml_is_well_formed_content xml_is_well_formed_document
-    xmlagg xmlcomment xpath xpath_exists";
+    xmlagg xmlcomment xpath xpath_exists
+    armor dearmor decrypt decrypt_iv encrypt encrypt_iv set_limit strict_word_similarity";
 
-const OPERATORS: &str = "@@ @? <-> -|- &< &> ~<~ ~<=~ ~>=~ ~>~ *= *<> *< *<= *> *>=";
+const OPERATORS: &str =
+    "@@ @? <<% %>> <<<-> <->>> <-> -|- &< &> ~<~ ~<=~ ~>=~ ~>~ *= *<> *< *<= *> *>=";
 
 const INET_OPERATORS: &str = "+ - & | ~";
 
@@ -40,7 +42,7 @@ fn is_among(list: &str, name: &str) -> bool {
 }
 
 pub(super) fn is_function(name: &str) -> bool {
-    (["pg_", "lo_"].iter()).any(|it| name.starts_with(it))
+    (["pg_", "lo_", "pgp_"].iter()).any(|it| name.starts_with(it))
         || name.contains("_to_xml")
         || is_among(FUNCTIONS, name)
 }

@@ -115,8 +115,12 @@ fn choose_function(name: &str, arguments: &[Option<Type>]) -> Result<Candidate, 
             list(arguments)
         )));
     }
-    choose(candidates(name, arguments), arguments)
-        .map_err(|failure| failure.in_call(name, arguments))
+    choose(candidates(name, arguments), arguments).map_err(|failure| {
+        failure.in_call(
+            Function::named(name).first().map_or(name, |it| it.name()),
+            arguments,
+        )
+    })
 }
 
 fn complete<Callee>(
@@ -142,6 +146,7 @@ fn complete<Callee>(
             text,
         )?));
     }
+    extra.extend_from_slice(&declaration.implied);
     if declaration.with_types {
         let oids = parameters.iter().map(|ty| i64::from(ty.oid()).into());
         extra.push(Expr::Constant(

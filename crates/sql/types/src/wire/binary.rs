@@ -23,6 +23,7 @@ pub(super) fn read(ty: Type, mut bytes: &[u8]) -> Result<Value, SqlError> {
         Type::Text
         | Type::Varchar
         | Type::Bpchar
+        | Type::Citext
         | Type::Name
         | Type::Json
         | Type::Enum(_)
@@ -161,7 +162,9 @@ pub(super) fn write(value: &Value, ty: Type, out: &mut impl BufMut) {
             out.put_slice(&bits::to_binary(text))
         }
         Value::Text(text) if ty == Type::Char => out.put_u8(byte_of_char(text)),
-        Value::Text(text) | Value::Padded(Padded(text)) => out.put_slice(text.as_bytes()),
+        Value::Text(text)
+        | Value::Padded(Padded(text))
+        | Value::Caseless(crate::Caseless(text)) => out.put_slice(text.as_bytes()),
         Value::Real(Float(number)) => out.put_f32(*number as f32),
         Value::Double(Float(number)) => out.put_f64(*number),
         Value::Bytes(bytes) => out.put_slice(bytes),

@@ -23,6 +23,7 @@ pub fn parse_in(ty: Type, text: &str, style: &Style) -> Result<Value, SqlError> 
         | Type::RegNamespace
         | Type::RegRole => text.into(),
         Type::Bpchar => Value::Padded(Padded(text.into())),
+        Type::Citext => Value::Caseless(crate::Caseless(text.into())),
         Type::Name => text[..text.floor_char_boundary(MAX_NAME_BYTES)].into(),
         Type::Char => given_char(byte_of_char(text))?,
         Type::Bytea => bytea::parse(text)?.into(),

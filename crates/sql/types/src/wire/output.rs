@@ -26,7 +26,9 @@ impl Value {
             Self::Boolean(truth) => f.write_str(if *truth { "t" } else { "f" }),
             Self::Integer(integer) => fmt::Display::fmt(integer, f),
             Self::Numeric(numeric) => fmt::Display::fmt(numeric, f),
-            Self::Text(text) | Self::Padded(Padded(text)) => f.write_str(text),
+            Self::Text(text)
+            | Self::Padded(Padded(text))
+            | Self::Caseless(crate::Caseless(text)) => f.write_str(text),
             Self::Real(Float(number)) => float::write(*number as f32, f32::DIGITS as i32, f),
             Self::Double(Float(number)) => float::write(*number, f64::DIGITS as i32, f),
             Self::Bytes(bytes) => write!(f, "\\x{}", hex::encode(bytes)),

@@ -67,10 +67,8 @@ impl Context<'_> {
         let (reader, mut count) = (&self.run.reader, 0);
         let mut rows = TableRows::any(reader, table, None);
         while let Some(rows) = rows.next().await? {
-            let entries = rows
-                .iter()
-                .filter_map(|row| table.entry(index, row).transpose());
-            let entries = entries.collect::<Result<Vec<_>, _>>()?;
+            let entries = rows.iter().map(|row| table.entries(index, row));
+            let entries = entries.collect::<Result<Vec<_>, _>>()?.concat();
             let keys: Vec<_> = entries.iter().map(|it| it.key.clone()).collect();
             for (entry, found) in entries.iter().zip(reader.get(&keys).await?) {
                 if found.as_ref() != Some(&entry.row) {

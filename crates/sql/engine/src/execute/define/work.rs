@@ -171,7 +171,7 @@ impl Context<'_> {
             changes.extend(row.oversize_mark());
             changes.push((row.key, Change::Insert(row.encoded)));
             for index in &table.indexes {
-                changes.extend(entry(table, index, &row.values)?);
+                changes.extend(entries_of(table, index, &row.values)?);
             }
             self.breathe(1);
         }
@@ -183,8 +183,11 @@ impl Context<'_> {
         while let Some(rows) = rows.next().await? {
             let mut entries = Vec::new();
             for row in &rows {
-                entries.extend(entry(table, index, row)?);
+                entries.extend(entries_of(table, index, row)?);
                 self.breathe(1);
+                if entries.len() > rows.len().max(self.batch_rows()) {
+                    self.insert_all(table, std::mem::take(&mut entries)).await?;
+                }
             }
             self.insert_all(table, entries).await?;
         }
@@ -216,9 +219,14 @@ impl Context<'_> {
     }
 }
 
-fn entry(table: &Table, index: &Index, row: &Row) -> Result<Option<(Key, Change)>, SqlError> {
+fn entries_of(
+    table: &Table,
+    index: &Index,
+    row: &Row,
+) -> Result<impl Iterator<Item = (Key, Change)>, SqlError> {
     Ok(table
-        .entry(index, row)?
+        .entries(index, row)?
+        .into_iter()
         .map(|it| (it.key, Change::Insert(it.row))))
 }
 

@@ -103,6 +103,7 @@ impl Services<'_> {
 
             Service::Random => ((host.random() >> 11) as f64 / (1_u64 << 53) as f64).into(),
             Service::RandomUuid => random_uuid(host),
+            Service::RandomBytes => random_bytes(host, &operands[0])?,
 
             Service::CurrentValue => self.current_value(operands)?,
             Service::LastValue => self.last_value()?,
@@ -251,6 +252,18 @@ fn random_uuid(host: &Host) -> Value {
     bytes[6] = bytes[6] & 0x0f | 0x40;
     bytes[8] = bytes[8] & 0x3f | 0x80;
     Value::Uuid(bytes)
+}
+
+fn random_bytes(host: &Host, count: &Value) -> Result<Value, SqlError> {
+    let bytes = std::iter::repeat_with(|| host.random().to_le_bytes()).flatten();
+    match count.as_integer() {
+        None => Ok(Value::Null),
+        Some(count @ 1..=1024) => Ok(Vec::from_iter(bytes.take(count as usize)).into()),
+        Some(_) => Err(SqlError::new(
+            types::SqlState::EXTERNAL_ROUTINE_INVOCATION_EXCEPTION,
+            "Length not in range",
+        )),
+    }
 }
 
 fn unanswered() -> SqlError {

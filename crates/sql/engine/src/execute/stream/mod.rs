@@ -7,6 +7,7 @@
 mod common;
 mod frame;
 mod gathered;
+mod inverted;
 mod join;
 mod lock;
 mod lookup;
@@ -77,6 +78,15 @@ impl Stream {
             surplus: VecDeque::new(),
             last_asked: 0,
             gauge: Gauge::default(),
+        }
+    }
+
+    /// One that gives `rows` in place of the node's own.
+    fn of_rows(node: &Node, rows: VecDeque<Row>) -> Self {
+        Self {
+            state: State::Ended,
+            surplus: rows,
+            ..Self::open(node, &Parameters::default())
         }
     }
 
@@ -180,6 +190,7 @@ fn source(node: &Node, parameters: &Parameters) -> Box<dyn Source> {
     match &node.operator {
         Operator::Read(it) => Box::new(read::Reading::new(it, parameters)),
         Operator::Fetch(it) => Box::new(read::Fetching::new(it, parameters)),
+        Operator::Inverted(it) => Box::new(inverted::Searching::new(it, parameters)),
         Operator::Choice(it) => Box::new(passing::Choosing::new(it, parameters)),
         Operator::Probe(it) => Box::new(probe::Probing::new(it, parameters)),
         Operator::System(it) => Box::new(sources::Describing::new(it, parameters)),

@@ -226,6 +226,14 @@ impl Fetching {
             is_bound: false,
         }
     }
+
+    /// Fetches the rows of these keys, and not of its input's.
+    pub fn of_keys(self, keys: VecDeque<Row>) -> Self {
+        Self {
+            keys: Stream::of_rows(&self.fetch.input, keys),
+            ..self
+        }
+    }
 }
 
 #[async_trait(?Send)]

@@ -35,6 +35,7 @@ pub enum Command {
     CreateDatabase(CreateDatabase),
     Configure(Configure),
     CreateSchema(CreateSchema),
+    CreateExtension(CreateExtension),
     CreateTable(CreateTable),
     CreateIndex(CreateIndex),
     CreateSequence(CreateSequence),
@@ -65,6 +66,7 @@ pub enum Command {
 pub enum Kind {
     Database,
     Role,
+    Extension,
     Schema,
     Table,
     Index,
@@ -79,6 +81,7 @@ impl Kind {
         match self {
             Self::Database => "database",
             Self::Role => "role",
+            Self::Extension => "extension",
             Self::Schema => "schema",
             Self::Table => "table",
             Self::Index => "index",
@@ -128,6 +131,14 @@ pub struct CreateSchema {
     /// `None` if it is named after its owner.
     pub name: Option<String>,
     pub owner: Role,
+    pub if_not_exists: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct CreateExtension {
+    pub name: String,
+    pub schema: Option<String>,
+    pub version: Option<String>,
     pub if_not_exists: bool,
 }
 

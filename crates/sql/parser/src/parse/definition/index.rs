@@ -63,6 +63,9 @@ fn method(name: &str) -> Parsed<IndexMethod> {
     match name {
         "btree" => Ok(IndexMethod::Btree),
         "hash" => Ok(IndexMethod::Hash),
+        "brin" => Ok(IndexMethod::Brin),
+        "gin" => Ok(IndexMethod::Gin),
+        "gist" => Ok(IndexMethod::Gist),
         _ => Err(
             SqlError::unsupported(format!("the index method \"{name}\""))
                 .with_hint("Use btree, or leave the index out: answers never depend on one."),

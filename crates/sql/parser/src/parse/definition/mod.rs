@@ -36,6 +36,8 @@ pub fn definition(node: NodeEnum, text: &str) -> Parsed<Definition> {
         NodeEnum::AlterDatabaseSetStmt(it) => cluster::configure_database(it)?,
         NodeEnum::AlterRoleSetStmt(it) => cluster::configure_role(it)?,
         NodeEnum::CreateSchemaStmt(it) => object::create_schema(it)?,
+        NodeEnum::CreateExtensionStmt(it) => object::create_extension(it)?,
+        NodeEnum::AlterExtensionStmt(it) => object::update_extension(it)?,
         NodeEnum::CreateStmt(it) => table::create(it)?,
         NodeEnum::CreateTableAsStmt(it) => table::create_as(*it)?,
         NodeEnum::IndexStmt(it) => index::create(*it)?,
@@ -123,10 +125,6 @@ fn of_a_routine_or_trigger(node: NodeEnum) -> Parsed<Command> {
 fn refusal(statement: &NodeEnum) -> SqlError {
     use NodeEnum::*;
     let hint = match statement {
-        CreateExtensionStmt(_) => {
-            "There are no extensions. gen_random_uuid() and sha256() need none."
-        }
-
         ListenStmt(_) | NotifyStmt(_) => "Poll a table with FOR UPDATE SKIP LOCKED.",
         _ => return node::unsupported(statement),
     };
@@ -138,6 +136,7 @@ impl From<Command> for Definition {
         let tags = |kind| match kind {
             Kind::Database => ("ALTER DATABASE", "DROP DATABASE"),
             Kind::Role => ("ALTER ROLE", "DROP ROLE"),
+            Kind::Extension => ("ALTER EXTENSION", "DROP EXTENSION"),
             Kind::Schema => ("ALTER SCHEMA", "DROP SCHEMA"),
             Kind::Table => ("ALTER TABLE", "DROP TABLE"),
             Kind::Index => ("ALTER INDEX", "DROP INDEX"),
@@ -153,6 +152,7 @@ impl From<Command> for Definition {
             }
             Command::Configure(_) => "ALTER ROLE",
             Command::CreateSchema(_) => "CREATE SCHEMA",
+            Command::CreateExtension(_) => "CREATE EXTENSION",
             Command::CreateTable(it) if it.is_from_query() => "CREATE TABLE AS",
             Command::CreateTable(_) => "CREATE TABLE",
             Command::CreateIndex(_) => "CREATE INDEX",
@@ -190,6 +190,7 @@ fn kind(verb: &str, object: pg::ObjectType) -> Parsed<Kind> {
     Ok(match object {
         Object::ObjectDatabase => Kind::Database,
         Object::ObjectRole => Kind::Role,
+        Object::ObjectExtension => Kind::Extension,
         Object::ObjectSchema => Kind::Schema,
         Object::ObjectTable => Kind::Table,
         Object::ObjectIndex => Kind::Index,

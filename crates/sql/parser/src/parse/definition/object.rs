@@ -4,7 +4,9 @@ use pg_query::NodeEnum;
 use pg_query::protobuf as pg;
 
 use super::{behavior, kind, name, relation, role, words};
-use crate::ast::definition::{Command, Comment, CreateSchema, CreateView, Drop, Role, Subject};
+use crate::ast::definition::{
+    Alter, Command, Comment, CreateExtension, CreateSchema, CreateView, Drop, Kind, Role, Subject,
+};
 use crate::parse::{Parsed, grammar_error, node, refuse, spelling, syntax_error};
 
 pub fn create_schema(statement: pg::CreateSchemaStmt) -> Parsed<Command> {
@@ -19,6 +21,45 @@ pub fn create_schema(statement: pg::CreateSchemaStmt) -> Parsed<Command> {
         name: node::non_empty(schemaname),
         owner: authrole.map_or(Ok(Role::Current), role)?,
         if_not_exists,
+    }))
+}
+
+pub fn create_extension(statement: pg::CreateExtensionStmt) -> Parsed<Command> {
+    let pg::CreateExtensionStmt {
+        extname: name,
+        if_not_exists,
+        options,
+    } = statement;
+    let (mut schema, mut version) = (None, None);
+    for (option, value) in node::each(options, node::option)? {
+        let slot = match &*option {
+            "schema" => &mut schema,
+            "new_version" => &mut version,
+            // No extension needs another, so CASCADE changes nothing.
+            _ => continue,
+        };
+        if slot.replace(node::word(node::present(value)?)?).is_some() {
+            return Err(super::redundant_options());
+        }
+    }
+    Ok(Command::CreateExtension(CreateExtension {
+        name,
+        schema,
+        version,
+        if_not_exists,
+    }))
+}
+
+/// Each has one version, so there is never anything to do.
+pub fn update_extension(
+    pg::AlterExtensionStmt { extname, options }: pg::AlterExtensionStmt,
+) -> Parsed<Command> {
+    refuse([(!options.is_empty(), "choosing an extension's version")])?;
+    Ok(Command::Alter(Alter {
+        kind: Kind::Extension,
+        name: super::bare(extname),
+        if_exists: false,
+        actions: Vec::new(),
     }))
 }
 

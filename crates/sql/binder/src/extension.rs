@@ -1,0 +1,80 @@
+//! Which names an extension has made visible.
+
+use parser::ast::QualifiedName;
+use types::signature::{self, Signature};
+use types::{Function, Operation, SqlError, SqlState, Type};
+
+use crate::Bound;
+use crate::query::Views;
+use crate::scope::Scope;
+
+impl Scope<'_> {
+    /// What the library calls the extension's function that has this name, if there is one in sight.
+    pub fn extension_function(
+        &self,
+        QualifiedName { schema, name }: &QualifiedName,
+    ) -> Option<String> {
+        if matches!(schema.as_deref(), None | Some("pg_catalog"))
+            && !Function::named(name).is_empty()
+        {
+            return None;
+        }
+        catalog::AvailableExtension::ALL
+            .iter()
+            .find_map(|available| {
+                let known_as = match (available.name, &**name) {
+                    // It was pgcrypto's before it was built in, and is still there too.
+                    ("pgcrypto", "gen_random_uuid") => name.clone(),
+                    (extension, _) => format!("{extension}.{name}"),
+                };
+                Function::named(&known_as).first()?;
+                self.finds_extension(available.name, schema.as_deref())
+                    .then_some(known_as)
+            })
+    }
+
+    /// Whether an extension is in `schema`, or else on the search path.
+    fn finds_extension(&self, name: &str, schema: Option<&str>) -> bool {
+        let Some((oid, home)) = self.resolver.extension(name) else {
+            return false;
+        };
+        let is_found = match schema {
+            _ if let Views::Expanding(view) = &self.views => view.mentions.contains(&oid),
+            _ if self.resolver.is_closed(home) => false,
+            Some(schema) => schema == home,
+            None => {
+                home == "pg_catalog" || self.resolver.path().names().iter().any(|it| it == home)
+            }
+        };
+        if is_found {
+            self.mention(oid.0);
+        }
+        is_found
+    }
+
+    /// Resolves an operator, whose `name` may have a schema before it.
+    pub fn operator(&self, name: &str, operands: &[Option<Type>]) -> Bound<Signature<Operation>> {
+        let (schema, symbol) = name
+            .rsplit_once('.')
+            .map_or((None, name), |(schema, it)| (Some(schema), it));
+        let signature = signature::operator(symbol, operands)?;
+        let extension = signature.function.declaration().extension;
+        if extension.map_or(schema.is_none(), |it| self.finds_extension(it, schema)) {
+            return Ok(signature);
+        }
+        // As in PostgreSQL, a `citext` whose operators are out of sight is compared as text.
+        if schema.is_none() && operands.contains(&Some(Type::Citext)) {
+            let as_text =
+                |ty: &Option<Type>| ty.map(|it| if it == Type::Citext { Type::Text } else { it });
+            return self.operator(symbol, &Vec::from_iter(operands.iter().map(as_text)));
+        }
+        let types = operands
+            .iter()
+            .map(|it| it.map_or("unknown".to_owned(), |it| it.to_string()));
+        let message = format!(
+            "operator does not exist: {}",
+            Vec::from_iter(types).join(&format!(" {name} "))
+        );
+        Err(SqlError::new(SqlState::UNDEFINED_FUNCTION, message))
+    }
+}

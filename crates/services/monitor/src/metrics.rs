@@ -37,10 +37,10 @@ impl Monitor {
     pub(crate) async fn metrics(&self) -> String {
         let question = async |node: Node| match node.front() {
             Some(front) => (
-                node.reporter().report(),
-                Some(front.threads.ask(Topic::Load).await.load),
+                node.reporter().report().await,
+                Some(front.statistics().ask(Topic::Load).await.load),
             ),
-            None => (node.reporter().report(), None),
+            None => (node.reporter().report().await, None),
         };
         let is_ready = self.readiness().await.is_ok();
         let (report, load) = self.node.ask(question).await.ok().unzip();

@@ -1,4 +1,4 @@
-//! The shards of one data node: opens their replicas, and tells them what the map wants.
+//! The shards of one of a data node's cores: opens their replicas, and tells them what the map wants.
 
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -6,9 +6,8 @@ use std::rc::Rc;
 use base::{HashMap, Host, ShardId, Slot, SlotRange, codec};
 use multiraft::{GroupSpec, Replicas};
 use placement::{Bulletin, ClusterMap, ShardInfo, ShardReport};
-use protocol::{BulkLane, Router};
-use protocol::{Child, Route};
-use rpc::Server;
+use protocol::{BulkLane, Child, Router};
+use rpc::{Links, Server};
 use storage::Store;
 use tokio::sync::Semaphore;
 
@@ -29,23 +28,17 @@ pub fn forced_recovery_commands(
     next: Option<&ShardInfo>,
     losses: usize,
 ) -> Vec<Vec<u8>> {
-    let relinquish = next.map(|next| {
-        let (shard, slots) = (next.id, next.slots);
-        let replicas = next.holders().map(|id| map.node(id).address.clone());
-        Command::Split(Step::Relinquish(Child {
-            route: Route { shard, slots },
-            replicas: replicas.collect(),
-        }))
-    });
+    let relinquish = next.map(|next| Command::Split(Step::Relinquish(Child::of(map, next))));
     let commands = relinquish
         .into_iter()
         .chain((0..losses).map(|_| Command::ForcedRecovery));
     commands.map(|command| codec::encode(&command)).collect()
 }
 
-/// What all the leaders on a data node share.
+/// What all the leaders on one of a data node's cores share.
 pub struct DataNode {
     pub host: Host,
+    pub links: Links,
     pub store: Rc<dyn Store>,
     pub replicas: Replicas,
     pub oracle: oracle::Client,
@@ -76,13 +69,14 @@ impl Shards {
         host: &Host,
         replicas: &Replicas,
         store: Rc<dyn Store>,
-        server: &Server,
+        (links, server): (&Links, &Server),
         (router, oracle, bulletin): (Router, oracle::Client, Bulletin),
         settings: Settings,
     ) -> Self {
         let footprint = NodeFootprint::new(settings.max_locked_bytes, settings.max_waiting_bytes);
         let node = DataNode {
             host: host.clone(),
+            links: links.clone(),
             store,
             replicas: replicas.clone(),
             oracle,
@@ -126,9 +120,9 @@ impl Shards {
 
     /// Has `parent` hand the upper part of its slots to `child`, whose group must be established.
     /// Only a leader acts, so this is to be repeated until a report shows how it ended.
-    pub fn split_off(&self, parent: ShardId, child: &ShardInfo) {
+    pub fn split_off(&self, parent: ShardId, child: Child) {
         if let Some(replica) = self.replica(parent) {
-            replica.split_off(self.node.router.introduce(child));
+            replica.split_off(child);
         }
     }
 

@@ -23,7 +23,13 @@ const CONTENTS: &str = "SELECT id, balance FROM accounts ORDER BY 1; TABLE trans
     SELECT ledgerline.check_index('transfers_payer_amount_idx')";
 
 /// In these, `$1` and `$2` are accounts, `$3` is an amount and `$4` is an id.
-const TEMPLATED: [&[&str]; 8] = [
+const TEMPLATED: [&[&str]; 9] = [
+    &[
+        "BEGIN",
+        "UPDATE accounts SET balance = balance - $3 WHERE id = $1 AND balance > 50",
+        "UPDATE accounts SET balance = balance + $3 WHERE id = $2",
+        "COMMIT",
+    ],
     &[
         "BEGIN ISOLATION LEVEL READ COMMITTED",
         "INSERT INTO transfers VALUES ($4, $1, $3) ON CONFLICT (id) DO NOTHING",
@@ -164,10 +170,11 @@ impl Driver {
         self.protocol = random.pick(&PROTOCOLS);
         self.row_limit = random.pick(&[0, 0, 0, 1, 2]);
         let (syncs, accounts) = (random.pick(&[0.0, 0.5, 1.0]), random.pick(&[8, 202]));
+        let favourite = random.pick(&TEMPLATED);
         for _ in 0..random.within(1..=12) {
             let values = [accounts, accounts, 150, 5000].map(|most| random.within(1..=most) as i64);
             let form = match random.chance(0.9) {
-                true => random.pick(&TEMPLATED),
+                true => random.pick(&[favourite, favourite, random.pick(&TEMPLATED)]),
                 false => random.pick(&OTHERS),
             };
             form.iter().for_each(|sql| self.queue(sql, values));

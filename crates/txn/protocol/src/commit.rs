@@ -37,13 +37,15 @@ impl Verb for Prepare {
 }
 
 /// All of a blind transaction's [`Write`](crate::Write)s at one shard, and its [`Prepare`]. These go
-/// to every shard at once, in no order, so waiting for a lock could make a deadlock. They wait for none.
+/// to every shard at once, in no order, so waiting for a lock could make a deadlock. They queue for none.
 #[derive(Serialize, Deserialize)]
 pub struct Fused<Changes = Vec<(Key, Change)>> {
     /// Its start is also its ticket.
     pub txn: TxnId,
     pub changes: Changes,
     pub backdated: Option<Backdated>,
+    /// Whether it stands for several transactions, and so may change a row more than once.
+    pub is_group: bool,
 }
 
 /// Says that some locks must count as held since before their transaction drew its numbers. They are

@@ -292,5 +292,6 @@ fn request<'a, T, Changes: FromIterator<T>>(
         txn: flight.txn,
         changes: here.map(take).collect(),
         backdated: flight.queued.job.blind.backdated_in(route.slots),
+        is_group: flight.queued.job.blind.is_group(),
     }
 }

@@ -27,8 +27,10 @@ pub struct Group {
 enum Use {
     KeyShare,
     Write,
-    /// It may join an escrow, which takes one addition from each blind commit.
+    /// It may join an escrow.
     Addition,
+    /// One transaction has changes of two kinds there.
+    Mixture,
 }
 
 impl Use {
@@ -62,7 +64,7 @@ impl Group {
             note_uses(&mut self.uses, &self.merged);
         }
         let clashes = |(key, change): &(Key, Change)| {
-            (self.uses.get(key)).is_some_and(|&it| it == Use::Addition || it != Use::of(change))
+            (self.uses.get(key)).is_some_and(|&it| it != Use::of(change))
         };
         let size = |(key, change): &(Key, Change)| key.as_bytes().len() + change.size_bytes();
         let (changes, bytes) = (next.changes().count(), next.changes().map(size).sum());
@@ -106,8 +108,7 @@ fn note_uses(uses: &mut HashMap<Key, Use>, blind: &Blind) {
         let kind = Use::of(change);
         let known = uses.entry(key.clone()).or_insert(kind);
         if *known != kind {
-            // Nothing may follow a mixture either.
-            *known = Use::Addition;
+            *known = Use::Mixture;
         }
     }
 }

@@ -153,6 +153,7 @@ impl Proxy {
         let (txn, slots) = (TxnId(ticket.0), SlotRange::only(parent.slot()));
         let since = Timestamp(ticket.0.0.saturating_sub(SPARE_LIFE.as_nanos() as u64));
         let verb = Fused {
+            is_group: false,
             txn,
             changes: vec![(parent.clone(), Change::KEY_SHARE)],
             backdated: Some(Backdated { since, count: 1 }),

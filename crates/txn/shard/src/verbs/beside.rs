@@ -9,13 +9,13 @@ use protocol::{Edit, Effect, Found, InDoubtRow, WriteBasis};
 use types::{Bounds, Reservation};
 
 use super::write::Writer;
-use crate::locks::{Adder, Adding};
+use crate::locks::Adding;
 
 impl Writer<'_> {
     /// Whether the newest version is of the row that the statement means. On a snapshot's write basis,
     /// only reservable columns may have changed since, and none if a stale row has the statement retried.
     pub(super) fn is_meant(&self, key: &Key, adding: Adding<'_>) -> bool {
-        if adding.adder == Adder::Committing {
+        if self.write_basis == WriteBasis::Blind {
             return true;
         }
         if self.leader.check_horizon(self.caller.snapshot).is_err() {

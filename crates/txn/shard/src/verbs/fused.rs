@@ -7,6 +7,7 @@ use protocol::{
     Caller, Fused, OnConflict, Prepare, Principals, Progress, Refusal, Write, WriteBasis, Written,
 };
 
+use super::patience::outwait_elders;
 use super::prepare::{Preparing, prepare};
 use super::write::{IfLocked, write_rows};
 use crate::leader::Leader;
@@ -17,8 +18,12 @@ pub async fn fused(
         txn,
         changes,
         backdated,
+        is_group,
     }: Fused,
 ) -> Result<(Vec<Written>, Preparing), Refusal> {
+    if is_group {
+        outwait_elders(&leader, txn, &changes).await?;
+    }
     let write = Write {
         caller: Caller {
             txn,
@@ -56,7 +61,7 @@ pub async fn fused(
             )
         }
         None => {
-            let wrote = write_rows(&leader, write, IfLocked::Refuse, backdated).await?;
+            let wrote = write_rows(&leader, write, IfLocked::Refuse, backdated, is_group).await?;
             (wrote.progress, wrote.written)
         }
     };

@@ -15,6 +15,7 @@ mod fused;
 mod holders;
 mod identity;
 mod keep_alive;
+mod patience;
 mod prepare;
 mod read;
 mod reserve;

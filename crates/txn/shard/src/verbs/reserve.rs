@@ -36,6 +36,8 @@ impl Writer<'_> {
             {
                 return None;
             }
+            // It may add to the row again. Its prepare, which follows at once, makes one of them all.
+            WriteBasis::Blind if self.is_group => Adder::Beside,
             WriteBasis::Blind => Adder::Committing,
             WriteBasis::Newest | WriteBasis::Snapshot if is_reservable => Adder::Beside,
             WriteBasis::Newest | WriteBasis::Snapshot | WriteBasis::Peek | WriteBasis::Standing => {
@@ -44,7 +46,7 @@ impl Writer<'_> {
         };
         let is_possible = mutation.echo == Echo::Nothing
             && mutation.is_additive()
-            && (adder == Adder::Committing || self.may_reserve_more());
+            && (self.write_basis == WriteBasis::Blind || self.may_reserve_more());
         is_possible.then_some(Adding {
             mutation,
             parameters,
@@ -69,6 +71,9 @@ impl Writer<'_> {
         if self.add_again(key, &change) {
             base::rare!("shard: a transaction adds to a row twice");
             return Ok(Written::Mutated);
+        }
+        if self.if_locked == IfLocked::Refuse {
+            return Err(Refusal::Busy);
         }
         let (participant, locks) = (self.participant, &self.leader.locks);
         let before = locks.borrow().held(participant.txn, key);

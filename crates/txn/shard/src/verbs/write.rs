@@ -54,11 +54,13 @@ pub(super) struct Writer<'a> {
     pub has_met_newer: Cell<bool>,
     /// Those of its changes that are backdated, from the one that it is making.
     backdated: Cell<Option<Backdated>>,
+    /// See [`protocol::Fused::is_group`].
+    pub is_group: bool,
 }
 
 pub async fn write(leader: Rc<Leader>, request: Write) -> Result<Wrote, Refusal> {
     let if_locked = IfLocked::Wait(request.on_conflict);
-    write_rows(&leader, request, if_locked, None).await
+    write_rows(&leader, request, if_locked, None, false).await
 }
 
 pub async fn write_rows(
@@ -66,6 +68,7 @@ pub async fn write_rows(
     mut request: Write,
     if_locked: IfLocked,
     backdated: Option<Backdated>,
+    is_group: bool,
 ) -> Result<Wrote, Refusal> {
     let participant = find_or_enlist(leader, request.caller, request.write_basis)
         .map_err(|lost| leader.refusals.recall(request.caller, 1).unwrap_or(lost))?;
@@ -82,8 +85,9 @@ pub async fn write_rows(
         return Ok(wrote(participant.first_answer(progress).await?, true));
     }
     participant.describe(&mut request);
-    let writer = Writer::new((leader, &participant), progress, &mut request, if_locked);
+    let mut writer = Writer::new((leader, &participant), progress, &mut request, if_locked);
     writer.backdated.set(backdated);
+    writer.is_group = is_group;
     let outcome = match request.savepoints {
         Some(_) => Box::pin(writer.change_rows_under_a_savepoint(request.changes)).await,
         None => writer.change_rows(request.changes).await,
@@ -190,6 +194,7 @@ impl<'a> Writer<'a> {
             // An earlier leader may have made some of the changes.
             has_met_newer: (!participant.state().last_write.rows.is_empty()).into(),
             backdated: Cell::default(),
+            is_group: false,
         }
     }
 

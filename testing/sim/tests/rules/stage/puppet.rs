@@ -149,6 +149,7 @@ impl<'a> Puppet<'a> {
 
     pub fn fused(&self, account: Account, amount: i64) -> Fused {
         Fused {
+            is_group: false,
             backdated: None,
             txn: self.id,
             changes: vec![self.change(account, amount)],

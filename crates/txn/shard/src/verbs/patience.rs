@@ -1,0 +1,55 @@
+//! Has a group wait for the older commits that hold its rows, before it takes any at this shard.
+//!
+//! A group has so many rows that it would often find one busy. While it waits it holds nothing here
+//! and is in no queue, so to everyone else its message is only late. Waits go only from younger to
+//! older, and so make no cycle.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use base::{Key, TxnId};
+use protocol::{Change, Refusal};
+
+use crate::leader::Leader;
+use crate::locks::participant::{Participant, Stage};
+
+/// Many times what a commit takes. Meanwhile the group holds its rows at other shards.
+const MAX_WAIT: Duration = Duration::from_millis(100);
+
+pub async fn outwait_elders(
+    leader: &Leader,
+    txn: TxnId,
+    changes: &[(Key, Change)],
+) -> Result<(), Refusal> {
+    let elder = || -> Option<Rc<Participant>> {
+        let locks = leader.locks.borrow();
+        let written = changes.iter().filter(|(_, change)| !change.is_key_share());
+        let mut holders = written.filter_map(|(key, _)| locks.sole_writer(key));
+        let elder = holders.find(|it| it.txn < txn && awaits_its_outcome(it));
+        elder.cloned()
+    };
+    if elder().is_none() {
+        return Ok(());
+    }
+    base::rare!("shard: a group waits for an older commit");
+    let waiting = async {
+        while let Some(elder) = elder() {
+            let has_ended = || !awaits_its_outcome(&elder);
+            elder.changed.wait_until(has_ended).await;
+        }
+    };
+    let waited = Box::pin(leader.node.host.timeout(MAX_WAIT, waiting)).await;
+    // If another shard has refused it meanwhile, nobody would finish it here.
+    let is_given_up = leader.finished.contains(txn) && !base::planted!("prepare-an-ended-group");
+    match waited.is_err() || is_given_up {
+        true => Err(Refusal::Busy),
+        false => Ok(()),
+    }
+}
+
+fn awaits_its_outcome(holder: &Participant) -> bool {
+    matches!(
+        holder.stage(),
+        Stage::Preparing { .. } | Stage::Prepared { .. }
+    )
+}

@@ -52,7 +52,7 @@ pub struct Follower<'a> {
 struct Outcome {
     count: u64,
     /// `None` if nothing shows them.
-    rows: Option<Vec<Vec<Field>>>,
+    rows: Option<SmallVec<[Vec<Field>; 1]>>,
 }
 
 impl Follower<'_> {
@@ -85,11 +85,11 @@ impl Follower<'_> {
             return answer.ok_or(Unexpected);
         };
         let row = (picks.outputs.iter()).map(|&(index, column)| picked[index][column].clone());
-        Ok((CommandTag::Select(1), LateRows(vec![row.collect()])))
+        Ok((CommandTag::Select(1), LateRows([row.collect()].into())))
     }
 
     fn write(&mut self, write: &Write, is_shown: bool) -> Result<Outcome, Unexpected> {
-        let (count, rows) = (0, is_shown.then(Vec::new));
+        let (count, rows) = (0, is_shown.then(SmallVec::new));
         let mut outcome = Outcome { count, rows };
         match &write.method {
             Method::Insert(insert) => self.insert(write, insert, &mut outcome)?,
@@ -224,6 +224,9 @@ impl Follower<'_> {
     }
 
     fn gather(&mut self, batch: Batch) -> Result<(), Unexpected> {
+        if batch.is_empty() {
+            return Ok(());
+        }
         let (mut rounds, _parents_are_locked) = batch.into_rounds();
         Ok(rounds.try_for_each(|round| self.blind.add_round(round))?)
     }

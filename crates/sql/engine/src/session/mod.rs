@@ -331,7 +331,7 @@ impl Session {
             parameters,
             session_state: &self.session_state,
         };
-        self.engine.execute(invocation, transaction, sink).await
+        Box::pin(self.engine.execute(invocation, transaction, sink)).await
     }
 
     /// The rows that the last blind commit brought back, for the [`LateRows`](crate::LateRows) of its

@@ -135,7 +135,7 @@ impl SpeculationState {
         invocation.session_state.has_read_clock.set(false);
         (invocation.session_state.blind_draws.borrow_mut())
             .expect(&invocation.prepared.track_record.forecast);
-        let tag = engine.execute(invocation, transaction, sink).await?;
+        let tag = Box::pin(engine.execute(invocation, transaction, sink)).await?;
         if invocation.session_state.has_read_clock.get() {
             // That time may be meant to follow a lock, and none is taken until the commit.
             return Err(Failure::needs_snapshot());

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use base::HashMap;
 use coordinator::{Isolation, Transaction};
+use smallvec::SmallVec;
 use types::{Operation, Service, SqlError, SqlState, Type, Value};
 
 use super::guess::Guess;
@@ -47,7 +48,8 @@ impl Described {
 #[derive(Clone, Default)]
 pub struct Statements {
     pub(super) unnamed: Option<Rc<Described>>,
-    named: Rc<HashMap<Rc<str>, Rc<Described>>>,
+    /// A short name is kept in place, which spares each Bind a cache miss.
+    named: Rc<HashMap<SmallVec<[u8; 16]>, Rc<Described>>>,
     named_bytes: usize,
     named_held_bytes: usize,
 }
@@ -58,7 +60,7 @@ impl Statements {
             self.unnamed = Some(statement);
             return Ok(());
         }
-        if self.named.contains_key(name) {
+        if self.named.contains_key(name.as_bytes()) {
             let message = format!("prepared statement \"{name}\" already exists");
             return Err(SqlError::new(
                 SqlState::DUPLICATE_PREPARED_STATEMENT,
@@ -73,7 +75,7 @@ impl Statements {
         }
         self.named_bytes = named_bytes;
         self.named_held_bytes += statement.held_bytes();
-        Rc::make_mut(&mut self.named).insert(name.into(), statement);
+        Rc::make_mut(&mut self.named).insert(name.as_bytes().into(), statement);
         Ok(())
     }
 
@@ -261,7 +263,7 @@ impl Session {
                 .as_ref()
                 .ok_or_else(|| missing("unnamed prepared statement does not exist".to_owned())),
             _ => named
-                .get(name)
+                .get(name.as_bytes())
                 .ok_or_else(|| missing(format!("prepared statement \"{name}\" does not exist"))),
         }
     }
@@ -293,7 +295,7 @@ impl Session {
         let statements = &mut self.state.statements;
         if name.is_empty() {
             statements.unnamed = None;
-        } else if let Some(closed) = Rc::make_mut(&mut statements.named).remove(name) {
+        } else if let Some(closed) = Rc::make_mut(&mut statements.named).remove(name.as_bytes()) {
             statements.named_bytes -= closed.size_bytes;
             statements.named_held_bytes -= closed.held_bytes();
         }
@@ -314,7 +316,7 @@ impl Session {
         }
         let plan = match self.guess_plan(prepared) {
             Some(plan) => plan,
-            None => self.plan_to_describe(prepared).await?,
+            None => Box::pin(self.plan_to_describe(prepared)).await?,
         };
         Ok((plan.description.clone(), Some(plan)))
     }

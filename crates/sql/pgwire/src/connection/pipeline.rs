@@ -11,6 +11,7 @@ use futures_lite::future::poll_once;
 use super::Connection;
 use super::template::Position;
 use crate::error::Error;
+use crate::wire::Batch;
 
 /// How many transactions a connection may commit together. It halves at a refusal, and then grows.
 #[derive(Clone, Copy)]
@@ -125,5 +126,9 @@ impl Connection<'_> {
         (progress.batch, progress.query, progress.owes_ready) = (batch, query, owes_ready);
         (progress.is_preparing, progress.tag_bytes) = (false, 0);
         progress.portals.close_all_but_held();
+        // It has nothing left to commit, so it is not worth a step.
+        if progress.batch.is_only_a_sync() {
+            (progress.batch, progress.owes_ready) = (Batch::default(), true);
+        }
     }
 }

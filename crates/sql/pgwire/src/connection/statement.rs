@@ -209,9 +209,9 @@ impl Connection<'_> {
             parameters,
         } = call;
         let lookahead = self.progress.lookahead();
-        // Pinned here, since each wrapper that took it by value would copy it, and hold it twice.
+        // Boxed, since the futures around it are copied whole at every step, even one that runs nothing.
         let work =
-            pin!((self.session).execute(prepared, origin, parameters, lookahead, &mut answer));
+            Box::pin((self.session).execute(prepared, origin, parameters, lookahead, &mut answer));
         interruptible_past(&shield, &self.service.host, work, stop, self.input).await
     }
 

@@ -77,7 +77,13 @@ impl Connection<'_> {
     ) -> Option<Position> {
         let mark = self.output.mark();
         let gathered = effort::within(effort::SLICE, || {
-            let Reading { at, txn, .. } = self.read_transaction(start, pipeline.as_ref())?;
+            let mut reading = Reading {
+                at: start,
+                txn: self.session.begin_templated(pipeline.as_ref()),
+                portal: None,
+            };
+            self.read_transaction(&mut reading, pipeline.as_ref())?;
+            let Reading { at, txn, .. } = reading;
             match pipeline {
                 Some(pipeline) => pipeline.push(txn)?,
                 None => *pipeline = Some(Pipeline::new(txn)?),
@@ -94,26 +100,24 @@ impl Connection<'_> {
 
     fn read_transaction(
         &mut self,
-        at: Position,
+        reading: &mut Reading,
         earlier: Option<&Pipeline>,
-    ) -> Result<Reading, Unexpected> {
+    ) -> Result<(), Unexpected> {
         // Only the plain path converts text.
         Unexpected::unless(self.session.encoding() == Encoding::Utf8)?;
-        let (txn, portal) = (self.session.begin_templated(earlier), None);
-        let mut reading = Reading { at, txn, portal };
         loop {
             effort::spend(EFFORT_FOR_A_MESSAGE);
             let step = if let Some(query) = reading.at.query.take() {
-                self.read_statement(&mut reading, query)?
+                self.read_statement(reading, query)?
             } else if let Some(frame) = reading.at.batch.next() {
-                self.read_message(&mut reading, &frame)?
+                self.read_message(reading, &frame)?
             } else {
                 Unexpected::unless(earlier.is_some())?;
-                self.read_next_batch(&mut reading)?
+                self.read_next_batch(reading)?
             };
             Unexpected::unless(!self.output.is_full())?;
             if step == Step::Commits {
-                return Ok(reading);
+                return Ok(());
             }
         }
     }
@@ -133,8 +137,9 @@ impl Connection<'_> {
     fn read_message(&mut self, reading: &mut Reading, frame: &Frame) -> Result<Step, Unexpected> {
         Unexpected::unless(!frame.is_dropped && frame.body.len() <= MAX_MESSAGE_BYTES)?;
         reading.at.owes_ready |= frame.awaits_ready();
-        match Request::decode(frame)? {
-            Request::Bind(bind) => self.read_bind(reading, bind)?,
+        // By reference, since a request is large and few are Binds.
+        match *Request::decode(frame).as_ref().or(Err(Unexpected))? {
+            Request::Bind(ref bind) => self.read_bind(reading, bind)?,
             Request::Describe(Target::Portal("")) => {
                 let portal = reading.portal.as_ref().ok_or(Unexpected)?;
                 let columns = portal.statement.description.columns.as_deref();
@@ -146,7 +151,7 @@ impl Connection<'_> {
             } => return self.read_execute(reading, row_limit),
             Request::Sync if reading.txn.block == Block::Implicit => return Ok(Step::Commits),
             Request::Sync | Request::Flush => {}
-            Request::Parse(parse) => self.read_parse(reading, &parse)?,
+            Request::Parse(ref parse) => self.read_parse(reading, parse)?,
             Request::Query(text) => {
                 let statements = self.session.parse_at_once(text);
                 let statements = statements.filter(|it| !it.is_empty()).ok_or(Unexpected)?;
@@ -170,7 +175,7 @@ impl Connection<'_> {
         Ok(())
     }
 
-    fn read_bind(&mut self, reading: &mut Reading, bind: Bind<'_>) -> Result<(), Unexpected> {
+    fn read_bind(&mut self, reading: &mut Reading, bind: &Bind<'_>) -> Result<(), Unexpected> {
         let statement = match bind.statement {
             "" => reading.at.unnamed_statement.as_ref().ok_or(Unexpected)?,
             name => self.session.statement(name)?,
@@ -180,7 +185,7 @@ impl Connection<'_> {
         let types = &statement.description.parameters;
         reading.portal = Some(Bound {
             parameters: read_parameters(
-                &bind,
+                bind,
                 types,
                 &reading.txn.style,
                 Conversion::From(Encoding::Utf8),

@@ -68,6 +68,10 @@ impl Batch {
         self.tags().next().is_some_and(continues_a_batch)
     }
 
+    pub fn is_only_a_sync(&self) -> bool {
+        matches!(*self.frames, [b'S', 0, 0, 0, 4])
+    }
+
     /// The tag of each message that is left.
     pub fn tags(&self) -> impl Iterator<Item = u8> {
         let mut frames = &self.frames[..];

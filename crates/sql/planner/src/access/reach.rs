@@ -73,6 +73,10 @@ impl Access {
         let mut prefixes = SmallVec::from_buf([Prefix::new()]);
         for (candidates, &ty) in way.fixed.iter().zip(&self.types) {
             let values = candidates.values(ty, parameters)?;
+            if let ([prefix], [value]) = (&mut prefixes[..], &values[..]) {
+                prefix.push(value.clone());
+                continue;
+            }
             let longer =
                 |prefix: &Prefix, value: &Value| prefix.iter().chain([value]).cloned().collect();
             prefixes = (prefixes.iter())

@@ -129,6 +129,11 @@ fn put(value: &Value, ty: Type, format: Format, style: &Style, out: &mut Vec<u8>
 
 /// Checks that a client's bytes are UTF-8 without a NUL.
 pub fn utf8(bytes: &[u8]) -> Result<&str, SqlError> {
+    if let Ok(text) = str::from_utf8(bytes)
+        && !bytes.contains(&0)
+    {
+        return Ok(text);
+    }
     let valid = bytes.utf8_chunks().next().map_or("", |chunk| chunk.valid());
     let bad = &bytes[valid.find('\0').unwrap_or(valid.len())..];
     let promised_length = match bad.first().map(|byte| byte.leading_ones()) {

@@ -98,7 +98,7 @@ impl Context<'_> {
             rows.insert(index, row);
         }
         let field = |(index, column): &(usize, usize)| rows[index][*column].clone();
-        Ok(LateRows(vec![picks.outputs.iter().map(field).collect()]))
+        Ok(LateRows([picks.outputs.iter().map(field).collect()].into()))
     }
 
     /// Runs the writes of WITH that nothing has read, the last first, as PostgreSQL does.

@@ -5,6 +5,7 @@ use std::rc::Rc;
 use base::Key;
 use bytes::Bytes;
 use catalog::Table;
+use smallvec::SmallVec;
 use types::{Expr, SqlError, Type, Value, key};
 
 use crate::execute::Row;
@@ -15,7 +16,7 @@ const MAX_USES_OF_A_LONG_COLUMN: usize = 3;
 const MAX_KNOWN_BYTES: usize = 1 << 10;
 
 #[derive(Default)]
-pub struct LateRows(pub(in crate::execute) Vec<Vec<Field>>);
+pub struct LateRows(pub(in crate::execute) SmallVec<[Vec<Field>; 1]>);
 
 #[derive(Clone)]
 pub(in crate::execute) enum Field {
@@ -82,7 +83,7 @@ impl LateRows {
     }
 
     /// The rows, given all that the commit has brought back.
-    pub fn resolve(&self, echoes: &[Bytes]) -> Result<Vec<Row>, SqlError> {
+    pub fn resolve(&self, echoes: &[Bytes]) -> Result<SmallVec<[Row; 1]>, SqlError> {
         let missing = || SqlError::internal("a commit brought back too few rows");
         let resolve = |field: &Field| match field {
             Field::Known(value) => Ok(value.clone()),

@@ -20,6 +20,19 @@ Nothing counted statements. The budget was 3% of the main job, which is meant to
 
 None of the rejected designs was built, so none has a measurement.
 
+## What it costs a transfer
+
+One profile of all the servers of a local cluster, at 8,000 idempotent transfers a second on a busy machine, without LTO and with no console open, had 9,017 samples:
+
+| | samples | share |
+|---|---|---|
+| counting statements and transactions | 30 | 0.3% |
+| sampling hot keys | 13 | 0.1% |
+| the monitor's threads, whose work does not grow with the load | 34 | 0.4% |
+| reading the clock, for any purpose | 47 | 0.5% |
+
+That misses what is inlined into callers, and any harm to the caches. No build without the counts was timed against it.
+
 ## What it costs elsewhere
 
 - A table's counts miss the rows that `WITH`, triggers and cascades write.

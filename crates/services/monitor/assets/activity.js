@@ -77,7 +77,7 @@ function statements(rows) {
     ["Mean", "number", (it) => [span(it.mean / 1000)]],
     ["Longest", "number", (it) => [span(it.longest / 1000)]],
     ["Round trips", "number", (it) => [number(it.round_trips / (it.calls || 1))]],
-    ["Fast path", "number", (it) => [percent(it.fast_path_calls, it.calls)]],
+    ["Fast path", "number", (it) => [it.round_trips || it.fast_path_calls ? percent(it.fast_path_calls, it.calls) : "–"]],
     ["Errors", "number", (it) => [number(it.errors)]],
   ]);
 }

@@ -11,6 +11,7 @@ import { byId, element, number, percent, show, small, span } from "./page.js";
  * @property {number} fast_commits
  * @property {number} retries
  * @property {number} errors
+ * @property {Record<string, number>} errors_by_code
  * @property {Record<string, number>} sessions
  * @property {(number | null)[]} bounds Where each bucket of `latencies` ends, in seconds.
  * @property {number[]} latencies
@@ -19,6 +20,9 @@ import { byId, element, number, percent, show, small, span } from "./page.js";
 
 /** A chart spans the first of these that holds all the points, in seconds. */
 const WINDOWS = [10, 30, 60, 120, 300];
+
+/** @type {Record<string, string>} */
+const ERRORS = { 23505: "duplicate keys", 23514: "refusals by a CHECK", 40001: "conflicts", "40P01": "deadlocks", 57014: "timeouts or cancels" };
 
 /** @type {Point[]} */
 let points = [];
@@ -29,6 +33,7 @@ let last;
 export function showLoad(load) {
   const point = last && between(last, load);
   points = [...points, ...(point ? [point] : [])].filter((it) => load.at - it.at <= Math.max(...WINDOWS));
+  const code = last && commonestError(last, load);
   last = load;
   const now = points.at(-1);
   const sessions = Object.values(load.sessions).reduce((sum, count) => sum + count, 0);
@@ -36,7 +41,7 @@ export function showLoad(load) {
     "figures",
     figure("Commits a second", now && number(now.commits), now && `${percent(now.fast, now.commits)} on the fast path`),
     figure("Latency, p99", now?.commits ? span(now.p99) : undefined, now?.commits ? `median ${span(now.p50)}` : undefined),
-    figure("Errors a second", now && number(now.errors), "seen by clients"),
+    figure("Errors a second", now && number(now.errors), code ? `mostly ${ERRORS[code] ?? code}` : "seen by clients"),
     figure("Retries a second", now && number(now.retries), "unseen by clients"),
     figure("Sessions", number(sessions), `${number(load.sessions.Active ?? 0)} active`),
   );
@@ -56,6 +61,12 @@ function between(old, load) {
   const rate = (name) => Math.max(0, load[name] - old[name]) / seconds;
   const [p50, p99] = [0.5, 0.99].map((share) => quantile(share, counts, load.bounds));
   return { at: load.at, commits: rate("commits"), fast: rate("fast_commits"), retries: rate("retries"), errors: rate("errors"), p50, p99 };
+}
+
+/** @param {Load} old @param {Load} load @returns {string | undefined} */
+function commonestError(old, load) {
+  const rises = Object.entries(load.errors_by_code).map(([code, count]) => ({ code, rise: count - (old.errors_by_code[code] ?? 0) }));
+  return rises.filter((it) => it.rise > 0).sort((one, other) => other.rise - one.rise)[0]?.code;
 }
 
 /** @param {number} share @param {number[]} counts @param {(number | null)[]} bounds @returns {number} */

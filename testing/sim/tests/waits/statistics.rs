@@ -220,3 +220,50 @@ fn sizes_follow_the_rows() {
         assert_eq!(pair.second(sizes).await, "3 0 t t");
     });
 }
+
+#[test]
+fn a_statement_that_leaves_the_fast_path_says_why() {
+    let pay = "UPDATE accounts SET balance = balance + 1 WHERE id = 1";
+    let cases: [(&[&str], &str, &str); _] = [
+        (&[pay, "SELECT balance FROM accounts WHERE id = 1"], "", ""),
+        (&["BEGIN", pay, "COMMIT"], "UPDATE", "one round trip"),
+        (
+            &[&format!(
+                "BEGIN; {pay}; SELECT count(*) FROM accounts; COMMIT"
+            )],
+            "SELECT",
+            "is a query",
+        ),
+        (
+            &[&format!("BEGIN; {pay}; SAVEPOINT s; COMMIT")],
+            "SAVEPOINT",
+            "comes between",
+        ),
+        (
+            &[&format!("BEGIN; {pay}000; COMMIT")],
+            "COMMIT",
+            "was missing",
+        ),
+        (
+            &["INSERT INTO accounts SELECT max(id) + 1 FROM accounts"],
+            "INSERT",
+            "rows of a query",
+        ),
+    ];
+    for (requests, culprit, words) in cases {
+        tell(SCHEMA, async |pair| {
+            let mut client = session(pair, "SELECT pg_stat_statements_reset()").await;
+            for request in requests.repeat(3) {
+                client.execute(request).await.unwrap();
+            }
+            let reasons = format!(
+                "SELECT slow_path_reason FROM ledgerline.statements WHERE query LIKE '{culprit}%' AND slow_path_reason IS NOT NULL"
+            );
+            let found = pair.second(&reasons).await;
+            assert!(
+                found.contains(words) && words.is_empty() == (found == "SELECT 0"),
+                "{requests:?}: {found}"
+            );
+        });
+    }
+}

@@ -40,6 +40,7 @@ impl Monitor {
                 "fast_commits": load.fast_commits,
                 "retries": load.retries,
                 "errors": load.errors.values().sum::<u64>(),
+                "errors_by_code": load.errors,
                 "sessions": load.sessions,
                 "bounds": bounds,
                 "latencies": latencies,

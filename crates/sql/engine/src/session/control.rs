@@ -36,6 +36,8 @@ impl Session {
         sink: &mut impl RowSink,
     ) -> Result<Completion, Failure> {
         if !matches!(statement, SessionStatement::Commit(_)) && self.is_provisional() {
+            self.activity()
+                .leave_fast_path(super::slow_path::INTERRUPTS);
             return Err(Failure::needs_snapshot());
         }
         match statement {

@@ -16,6 +16,7 @@ mod lookahead;
 mod restart;
 mod restore;
 mod savepoints;
+mod slow_path;
 mod snapshot;
 mod speculation;
 mod statements;
@@ -303,6 +304,7 @@ impl Session {
             self.speculation_state
                 .consider(&self.engine, prepared, &self.session_state);
         }
+        self.explain_slow_start(prepared, lookahead);
         let invocation = Invocation {
             prepared,
             origin,

@@ -17,6 +17,7 @@ use futures_lite::future::zip;
 use parser::ast::IsolationLevel;
 use planner::Plan;
 
+use super::slow_path;
 use crate::forecast::Forecast;
 use crate::track_record::TrackRecord;
 use crate::{CommandTag, Engine, Failure, Invocation, Prepared, RowSink, SessionState};
@@ -130,14 +131,28 @@ impl SpeculationState {
         let transaction = &mut speculation.transaction;
         let epoch = transaction.catalog_epoch();
         let plan = engine.ready_plan(invocation.prepared, invocation.session_state, epoch);
-        let plan = (plan.filter(|it| it.is_blind)).ok_or_else(Failure::needs_snapshot)?;
+        let activity = &invocation.session_state.activity;
+        let plan = match plan {
+            Some(plan) if plan.is_blind => plan,
+            other => {
+                activity.leave_fast_path(slow_path::of_plan(other.as_deref()));
+                return Err(Failure::needs_snapshot());
+            }
+        };
         sink.withhold();
         invocation.session_state.has_read_clock.set(false);
         (invocation.session_state.blind_draws.borrow_mut())
             .expect(&invocation.prepared.track_record.forecast);
-        let tag = Box::pin(engine.execute(invocation, transaction, sink)).await?;
+        let tag = Box::pin(engine.execute(invocation, transaction, sink))
+            .await
+            .inspect_err(|failure| {
+                if failure.error == Failure::needs_snapshot().error {
+                    activity.leave_fast_path(slow_path::NEEDS_AN_ANSWER);
+                }
+            })?;
         if invocation.session_state.has_read_clock.get() {
             // That time may be meant to follow a lock, and none is taken until the commit.
+            activity.leave_fast_path(slow_path::READS_THE_CLOCK);
             return Err(Failure::needs_snapshot());
         }
         let rounds = transaction.gathered().map_or(0, Blind::rounds);
@@ -179,6 +194,11 @@ impl SpeculationState {
         if has_drawn && matches!(outcome, Ok(_) | Err(BlindError::OutcomeUnknown(_))) {
             let draws = session_state.blind_draws.take();
             Box::pin(draws.keep_used(engine.host(), engine.coordinator())).await;
+        }
+        if let Err(error) = &outcome {
+            session_state
+                .activity
+                .leave_fast_path(slow_path::of_commit(error));
         }
         let next = match outcome {
             Ok(commit) => {

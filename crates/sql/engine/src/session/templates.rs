@@ -243,6 +243,8 @@ impl Session {
                 PipelineOutcome::Unknown(echoes, Failure::from(TxnError::OutcomeUnknown).error)
             }
             Err(error) => {
+                self.activity()
+                    .leave_fast_path(super::slow_path::of_commit(&error));
                 self.activity().retry();
                 if is_group && !matches!(error, BlindError::TimedOut) {
                     return PipelineOutcome::Refused;

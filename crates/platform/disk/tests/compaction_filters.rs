@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use base::GroupId;
+use base::{GroupId, Timestamp};
 use disk::Folder;
 use futures_lite::future::block_on;
 use storage::{Batch, CompactionFilter, Disk, Space};
@@ -144,4 +144,51 @@ fn keys_that_have_moved_are_dropped_though_they_are_less_than_half() {
 
     disk.store.sift(SIFTED, Arc::new(TwoInFive));
     await_shrinking(folder.path(), full * 3 / 4);
+}
+
+/// It names no key, so only whole segments can go.
+struct Horizon(u64);
+
+impl CompactionFilter for Horizon {
+    fn drops(&self, _: Space, _: &[u8], _: &[u8]) -> bool {
+        false
+    }
+
+    fn history_horizon(&self) -> Timestamp {
+        Timestamp(self.0)
+    }
+}
+
+#[test]
+fn a_segment_goes_whole_once_the_horizon_has_passed_its_end() {
+    let folder = TempDir::new().unwrap();
+    let open = || disk::open(&Folder::claim(folder.path()).unwrap(), 64 << 20).unwrap();
+    let disk = open();
+    for stamps in [1..=1000, 1001..=2000, 2001..=3000_u64] {
+        let mut batch = Batch::default();
+        for (stamp, group) in stamps.flat_map(|it| [(it, SIFTED), (it, SPARED)]) {
+            batch.put(
+                group,
+                Space::History,
+                &[b"row", &stamp.to_be_bytes()],
+                &[&[7; 1000]],
+            );
+        }
+        disk.store.write(&batch).unwrap();
+        block_on(disk.store.flush()).unwrap();
+    }
+    let full = table_bytes(folder.path());
+    let oldest = |disk: &Disk| {
+        let first = |group| {
+            disk.store
+                .first_replaced_after(group, b"row", Timestamp::ZERO)
+        };
+        [SIFTED, SPARED].map(|group| first(group).unwrap().unwrap().0.0)
+    };
+
+    disk.store.sift(SIFTED, Arc::new(Horizon(2000)));
+    await_shrinking(folder.path(), full * 9 / 10);
+    assert_eq!(oldest(&disk), [1001, 1]);
+    drop(disk);
+    assert_eq!(oldest(&open()), [1001, 1]);
 }

@@ -195,8 +195,9 @@ type Model = BTreeMap<(GroupId, Space, Vec<u8>), Vec<u8>>;
 const GROUPS: [GroupId; 2] = [GroupId(255), GroupId(256)];
 const KEYS: [&[u8]; 4] = [&[], &[0], &[7], &[255, 255]];
 
-fn assert_matches(view: &dyn View, model: &Model) {
-    for (group, space) in GROUPS.iter().flat_map(|g| Space::ALL.map(|s| (*g, s))) {
+fn assert_matches(views: [&dyn View; 2], model: &Model) {
+    let groups = GROUPS.into_iter().zip(views);
+    for ((group, view), space) in groups.flat_map(|it| Space::ALL.map(|space| (it, space))) {
         let mut rows = Rows::new();
         for key in KEYS {
             let expected = model.get(&(group, space, key.to_vec()));
@@ -240,15 +241,15 @@ proptest! {
             if changes.len() % 3 == 0 {
                 block_on(disk.store.flush()).unwrap();
             }
-            assert_matches(&*disk.store, &model);
-            views.push((disk.store.freeze(), model.clone()));
+            assert_matches([&*disk.store; 2], &model);
+            views.push((GROUPS.map(|it| disk.store.freeze(it)), model.clone()));
         }
         for (view, then) in views {
-            assert_matches(&*view, &then);
+            assert_matches([&*view[0], &*view[1]], &then);
         }
         block_on(disk.store.flush()).unwrap();
         drop(disk);
-        assert_matches(&*open(folder.path()).unwrap().store, &model);
+        assert_matches([&*open(folder.path()).unwrap().store; 2], &model);
     }
 }
 
@@ -297,7 +298,7 @@ fn reads_and_frozen_views_match_a_map_while_full_buffers_wait_their_turn() {
         if round % 301 == 0 {
             assert_matches_spread(&*disk.store, &model);
         } else if round % 499 == 0 {
-            views.push((disk.store.freeze(), model.clone()));
+            views.push((disk.store.freeze(GROUP), model.clone()));
         }
     }
     for (view, then) in views {
@@ -337,7 +338,7 @@ fn a_view_frozen_after_the_very_first_flush_outlasts_compaction() {
     let disk = open(folder.path()).unwrap();
     put(&disk, Space::Latest, "alice", "100");
     block_on(disk.store.flush()).unwrap();
-    let view = disk.store.freeze();
+    let view = disk.store.freeze(GROUP);
     let mut batch = Batch::default();
     batch.delete(GROUP, Space::Latest, &[b"alice"]);
     // More files than the store takes before it waits for compaction.

@@ -9,7 +9,7 @@ use std::sync::Mutex;
 use std::time::Duration;
 use std::{env, fs, thread};
 
-use base::{Direction, GroupId};
+use base::{Direction, GroupId, Timestamp};
 use disk::Folder;
 use fastrand::Rng;
 use futures_lite::future::block_on;
@@ -28,10 +28,6 @@ fn open(path: &Path, memory_bytes: usize) -> Disk {
     disk::open(&Folder::claim(path).unwrap(), memory_bytes).unwrap()
 }
 
-fn places() -> impl Iterator<Item = (GroupId, Space)> {
-    (GROUPS.into_iter()).flat_map(|group| Space::ALL.map(|space| (group, space)))
-}
-
 /// Keys of any length up to three words, many of them prefixes of others.
 fn draw_key(random: &mut Rng) -> Vec<u8> {
     let mut key = vec![7; random.usize(..24)];
@@ -39,12 +35,21 @@ fn draw_key(random: &mut Rng) -> Vec<u8> {
     key
 }
 
+/// No key of [`draw_key`] begins so.
+fn draw_row(random: &mut Rng) -> [u8; 2] {
+    [9, random.u8(..40)]
+}
+
+fn stamped(row: [u8; 2], stamp: u64) -> Vec<u8> {
+    [&row[..], &stamp.to_be_bytes()].concat()
+}
+
 #[derive(Clone, Default)]
 struct Twin(BTreeMap<(GroupId, Space), BTreeMap<Vec<u8>, Vec<u8>>>);
 
 impl Twin {
     /// Applies the batch that `seed` stands for, and returns it.
-    fn draw_batch(&mut self, seed: u64) -> Batch {
+    fn draw_batch(&mut self, seed: u64, now: u64) -> Batch {
         let (mut batch, random) = (Batch::default(), &mut Rng::with_seed(seed));
         for _ in 0..random.usize(..60) {
             let (group, space) = (GROUPS[random.usize(..2)], Space::ALL[random.usize(..4)]);
@@ -65,11 +70,62 @@ impl Twin {
                 }
             }
         }
+        self.draw_history(now, random, &mut batch);
         batch
     }
 
-    fn assert_matches(&self, view: &dyn View, random: &mut Rng) {
-        for (group, space) in places() {
+    /// Most keys bear the time `now`, and so go to segments. Some come late, again, or are taken back.
+    fn draw_history(&mut self, now: u64, random: &mut Rng, batch: &mut Batch) {
+        let (group, row) = (GROUPS[random.usize(..2)], draw_row(random));
+        let rows = self.0.entry((group, Space::History)).or_default();
+        let late = stamped(row, random.u64(..=now));
+        let old = rows
+            .range(late.clone()..)
+            .next()
+            .map_or(late.clone(), |it| it.0.clone());
+        let key = match random.usize(..100) {
+            0..2 => {
+                rows.remove(&old);
+                return batch.delete(group, Space::History, &[&old]);
+            }
+            2..6 => old,
+            6..10 => late,
+            _ => stamped(row, now),
+        };
+        let value = random.u32(..).to_be_bytes().repeat(random.usize(..200));
+        batch.put(group, Space::History, &[&key], &[&value]);
+        rows.insert(key, value);
+    }
+
+    fn assert_matches(&self, views: [&dyn View; 2], random: &mut Rng) {
+        for (group, view) in GROUPS.into_iter().zip(views) {
+            self.assert_keys_match(group, view, random);
+            let history = self
+                .0
+                .get(&(group, Space::History))
+                .cloned()
+                .unwrap_or_default();
+            let stamps = history.keys().filter_map(|key| storage::split_stamp(key));
+            let now = stamps
+                .filter(|it| it.0.starts_with(&[9]))
+                .map(|it| it.1.0)
+                .max();
+            for _ in 0..100 {
+                let (row, after) = (draw_row(random), random.u64(..=now.unwrap_or(0)));
+                let found = view
+                    .first_replaced_after(group, &row, Timestamp(after))
+                    .unwrap();
+                let found = found.map(|(at, value)| (stamped(row, at.0), value.to_vec()));
+                let expected = history
+                    .range(stamped(row, after + 1)..stamped(row, u64::MAX))
+                    .next();
+                assert!(found.as_ref().map(|(key, value)| (key, value)) == expected);
+            }
+        }
+    }
+
+    fn assert_keys_match(&self, group: GroupId, view: &dyn View, random: &mut Rng) {
+        for space in Space::ALL {
             let rows = self.0.get(&(group, space)).cloned().unwrap_or_default();
             for key in (0..50).map(|_| draw_key(random)) {
                 let found = view.get(group, space, &key).unwrap();
@@ -148,19 +204,20 @@ proptest! {
     fn every_view_matches_the_twin(steps in steps(), seed: u64, memory_bits in 20..28usize) {
         let (folder, random) = (TempDir::new().unwrap(), &mut Rng::with_seed(seed));
         let mut disk = open(folder.path(), 1usize << memory_bits);
-        let (mut twin, mut views) = (Twin::default(), Vec::new());
+        let (mut twin, mut views, mut now) = (Twin::default(), Vec::new(), 0);
         for step in steps.into_iter().chain([Step::Reopen, Step::Read]) {
             match step {
                 Step::Write { batches } => for _ in 0..batches {
-                    disk.store.write(&twin.draw_batch(random.u64(..))).unwrap();
+                    now += 1;
+                    disk.store.write(&twin.draw_batch(random.u64(..), now)).unwrap();
                 },
-                Step::Read => twin.assert_matches(&*disk.store, random),
-                Step::Freeze => views.push((disk.store.freeze(), twin.clone())),
+                Step::Read => twin.assert_matches([&*disk.store; 2], random),
+                Step::Freeze => views.push((GROUPS.map(|it| disk.store.freeze(it)), twin.clone())),
                 Step::BeginFlush => drop(disk.store.flush()),
                 Step::Flush => block_on(disk.store.flush()).unwrap(),
                 Step::Reopen => {
                     block_on(disk.store.flush()).unwrap();
-                    views.drain(..).for_each(|(view, then)| then.assert_matches(&*view, random));
+                    views.drain(..).for_each(|([a, b], then)| then.assert_matches([&*a, &*b], random));
                     drop(disk);
                     disk = open(folder.path(), 1usize << memory_bits);
                 }
@@ -185,9 +242,10 @@ fn batches_kept(disk: &Disk) -> u64 {
 fn write_until_killed(folder: &Path) -> ! {
     let (disk, mut twin) = (open(folder, VICTIM_MEMORY_BYTES), Twin::default());
     let mut count = batches_kept(&disk);
+    (1..=count).for_each(|seed| drop(twin.draw_batch(seed, seed)));
     loop {
         count += 1;
-        let mut batch = twin.draw_batch(count);
+        let mut batch = twin.draw_batch(count, count);
         for space in Space::ALL {
             batch.put(COUNTER, space, &[], &[&count.to_be_bytes()]);
         }
@@ -232,9 +290,9 @@ fn a_killed_process_leaves_whole_batches_and_all_that_was_flushed() {
         let disk = open(folder.path(), VICTIM_MEMORY_BYTES);
         let kept = batches_kept(&disk);
         assert!(kept >= flushed);
-        (count + 1..=kept).for_each(|seed| drop(twin.draw_batch(seed)));
+        (count + 1..=kept).for_each(|seed| drop(twin.draw_batch(seed, seed)));
         count = kept;
-        twin.assert_matches(&*disk.store, random);
+        twin.assert_matches([&*disk.store; 2], random);
         if half_taken == 5 {
             return;
         }

@@ -5,9 +5,9 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use base::{Direction, GroupId, Host, KeySpan, TableId};
+use base::{GroupId, Host, KeySpan, TableId};
 use smallvec::SmallVec;
-use storage::{CompactionFilter, DiskError, Space, Store, Stretch, View};
+use storage::{CompactionFilter, DiskError, Space, Store, View};
 use tokio::sync::Semaphore;
 use tokio::sync::mpsc::UnboundedReceiver;
 
@@ -55,15 +55,8 @@ impl Loader {
             let Some(job) = self.cache.group(group).lock().next_job(prefers_survey) else {
                 return;
             };
-            let rows = Stretch {
-                group,
-                space: Space::Latest,
-                start: &[],
-                end: None,
-                direction: Direction::Ascending,
-            };
             let reader = Reader {
-                view: (self.store).freeze_for(rows, self.cache.budget.settings.extent_rows),
+                view: self.store.freeze(group),
                 cache: self.cache.clone(),
                 group,
             };

@@ -164,8 +164,8 @@ impl Store for CachedStore {
         self.with(group, |it| it.sift(compaction_filter));
     }
 
-    fn freeze(&self) -> Box<dyn View + Send + Sync> {
-        self.beneath.freeze()
+    fn freeze(&self, group: GroupId) -> Box<dyn View + Send + Sync> {
+        self.beneath.freeze(group)
     }
 
     fn freeze_for(&self, stretch: Stretch<'_>, keys: usize) -> Box<dyn View + Send + Sync> {

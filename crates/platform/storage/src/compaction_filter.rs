@@ -1,6 +1,6 @@
 //! How keys that nobody needs any more leave the store, without a write for each.
 
-use base::TableId;
+use base::{TableId, Timestamp};
 
 use crate::Space;
 
@@ -18,6 +18,11 @@ pub trait CompactionFilter: Send + Sync {
     /// part of history, since that group may yet take it back.
     fn has_moved(&self, _space: Space, _key: &[u8]) -> bool {
         false
+    }
+
+    /// It drops every key of [`Space::History`] that bears an earlier time than this.
+    fn history_horizon(&self) -> Timestamp {
+        Timestamp::ZERO
     }
 
     /// Whether it drops a whole table's rows. Its successor will not, once the store shows none of them.

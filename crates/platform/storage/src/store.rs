@@ -136,13 +136,13 @@ pub trait Store: View {
     /// Replaces the group's compaction filter, until the store is closed.
     fn sift(&self, group: GroupId, compaction_filter: Arc<dyn CompactionFilter>);
 
-    /// The store as it is now, whatever is written later. Only a [`CompactionFilter`] can change it.
-    fn freeze(&self) -> Box<dyn View + Send + Sync>;
+    /// One group as it is now, whatever is written later. Only a [`CompactionFilter`] can change it.
+    fn freeze(&self, group: GroupId) -> Box<dyn View + Send + Sync>;
 
-    /// The same for less, on the thread that writes the group of `stretch`. Only that group may be read,
-    /// and the first so many `keys` of `stretch` may be quicker to walk.
-    fn freeze_for(&self, _stretch: Stretch<'_>, _keys: usize) -> Box<dyn View + Send + Sync> {
-        self.freeze()
+    /// The same, on the thread that writes the group. The first so many `keys` of `stretch` may be
+    /// quicker to walk.
+    fn freeze_for(&self, stretch: Stretch<'_>, _keys: usize) -> Box<dyn View + Send + Sync> {
+        self.freeze(stretch.group)
     }
 
     /// Makes every batch written before this call durable.

@@ -77,7 +77,14 @@ impl StoreState {
         for space in Space::REPLICATED {
             let rows = self.current.spaces.get(&(group, space)).cloned();
             for (key, value) in rows.iter().flatten() {
-                if !compaction_filter.drops(space, key, value) || !is_taken() {
+                let is_garbage = compaction_filter.drops(space, key, value);
+                // A real store drops whole segments by the horizon alone.
+                let stamp = storage::split_stamp(key).filter(|_| space == Space::History);
+                assert!(
+                    is_garbage
+                        || stamp.is_none_or(|it| it.1 >= compaction_filter.history_horizon())
+                );
+                if !is_garbage || !is_taken() {
                     continue;
                 }
                 for contents in [&mut self.current, &mut self.flushed, &mut self.sampled] {
@@ -138,6 +145,7 @@ impl View for Contents {
 
 /// Contents whose reads are added to their drive's count, less what has been sifted since.
 struct Frozen {
+    group: GroupId,
     contents: Contents,
     reads: Arc<AtomicU64>,
     sifted: Sifted,
@@ -148,6 +156,7 @@ struct Frozen {
 impl Frozen {
     /// Tells whether a key and its value have been taken.
     fn losses(&self, group: GroupId, space: Space) -> impl Fn(&[u8], &[u8]) -> bool {
+        assert_eq!(group, self.group, "another group was frozen");
         let compaction_filter = self.compactions.since(self.earlier_compactions, group);
         let compaction_filter = compaction_filter.filter(|_| Space::REPLICATED.contains(&space));
         move |key, value| {
@@ -189,7 +198,7 @@ impl View for Handle {
     fn walk(&self, stretch: Stretch<'_>, visitor: &mut Visitor<'_>) -> Result<(), DiskError> {
         self.check(DiskFault::Unreadable)?;
         // A copy, because a visitor that halts takes the power away under this scan.
-        self.freeze().walk(stretch, visitor)
+        self.freeze(stretch.group).walk(stretch, visitor)
     }
 }
 
@@ -258,9 +267,10 @@ impl Store for Handle {
         }
     }
 
-    fn freeze(&self) -> Box<dyn View + Send + Sync> {
+    fn freeze(&self, group: GroupId) -> Box<dyn View + Send + Sync> {
         let device = &self.device;
         Box::new(Frozen {
+            group,
             contents: device.store.borrow().contents(),
             reads: device.store_reads.clone(),
             sifted: device.sifted.clone(),

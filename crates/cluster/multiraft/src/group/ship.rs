@@ -112,7 +112,7 @@ impl Group {
         let courier = Courier {
             context: self.context.clone(),
             link: self.context.links.bulk_to(&to.address).direct(),
-            view: self.context.disk.store.freeze().into(),
+            view: self.context.disk.store.freeze(self.id).into(),
             label: Label {
                 group: self.id,
                 from: self.context.node,

@@ -4,10 +4,12 @@ use std::collections::BTreeMap;
 use std::ffi::CStr;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use base::GroupId;
+use base::{GroupId, Timestamp};
 use rocksdb::compaction_filter_factory::{CompactionFilterContext, CompactionFilterFactory};
 use rocksdb::{CompactionDecision, Options};
 use storage::{CompactionFilter, Space};
+
+use super::key::Family;
 
 type ByGroup = BTreeMap<GroupId, Arc<dyn CompactionFilter>>;
 
@@ -19,6 +21,10 @@ impl CompactionFilters {
         self.by_group().insert(group, filter);
     }
 
+    pub fn history_horizon(&self, group: GroupId) -> Timestamp {
+        (self.by_group().get(&group)).map_or(Timestamp::ZERO, |it| it.history_horizon())
+    }
+
     /// The compaction filters as they are now.
     pub fn filter(&self, space: Space) -> Filter {
         let by_group = self.by_group().clone();
@@ -26,8 +32,10 @@ impl CompactionFilters {
     }
 
     /// Adds the filter to the options of a space's column family.
-    pub fn fit(&self, space: Space, mut options: Options) -> Options {
-        if Space::REPLICATED.contains(&space) {
+    pub fn fit(&self, family: Family, mut options: Options) -> Options {
+        if let Family::Space(space) = family
+            && Space::REPLICATED.contains(&space)
+        {
             options.set_compaction_filter_factory(Factory(self.clone(), space));
         }
         options

@@ -1,88 +1,87 @@
-//! Keys as the store keeps them: `space ++ group ++ key` in memory, and the same without its first
-//! byte in RocksDB, where each space is a column family.
+//! Keys as RocksDB has them: `group ++ key` in the column family of a space, and `number ++ key` in
+//! that of the [segments](super::segments).
 
-use base::{Direction, GroupId};
+use base::{GroupId, Timestamp};
 use smallvec::SmallVec;
-use storage::{Space, Stretch};
+use storage::Space;
 
-const PREFIX_BYTES: usize = 1 + size_of::<GroupId>();
+pub type FiledKey = SmallVec<[u8; 64]>;
 
-pub type FullKey = SmallVec<[u8; 64]>;
+/// From the first, included, to the second, excluded, or to the end.
+pub type Keys<'a> = (&'a [u8], Option<&'a [u8]>);
+pub const ALL_KEYS: Keys<'_> = (&[], None);
 
-/// What all of one group's keys in one space begin with.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Prefix([u8; PREFIX_BYTES]);
+#[derive(Clone, Copy)]
+pub enum Family {
+    Space(Space),
+    Segments,
+    /// Its one value lists the segments.
+    Manifest,
+}
+
+impl Family {
+    pub fn all() -> impl Iterator<Item = Self> {
+        (Space::ALL.map(Self::Space).into_iter()).chain([Self::Segments, Self::Manifest])
+    }
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Space(Space::Latest) => "latest",
+            Self::Space(Space::History) => "history",
+            Self::Space(Space::State) => "state",
+            Self::Space(Space::Local) => "local",
+            Self::Segments => "segments",
+            Self::Manifest => "manifest",
+        }
+    }
+}
+
+/// Where in RocksDB some of a group's keys lie together.
+#[derive(Clone, Copy)]
+pub enum Prefix {
+    Space(GroupId, Space),
+    Segment(u64),
+}
 
 impl Prefix {
-    pub fn new(group: GroupId, space: Space) -> Self {
-        let mut bytes = [space as u8; PREFIX_BYTES];
-        bytes[1..].copy_from_slice(&group.0.to_be_bytes());
-        Self(bytes)
-    }
-
-    pub fn of(key: &[u8]) -> Self {
-        Self(*key.first_chunk().expect("a full key has a prefix"))
-    }
-
-    pub fn space(self) -> Space {
-        Space::ALL[usize::from(self.0[0])]
-    }
-
-    pub fn join(self, key: &[u8]) -> FullKey {
-        let mut full = FullKey::from_slice(&self.0);
-        full.extend_from_slice(key);
-        full
-    }
-
-    /// The first key above all those with this prefix.
-    fn end(self) -> FullKey {
-        let [_, group @ ..] = self.0;
-        let next = u32::from_be_bytes(group).checked_add(1);
-        let next = GroupId(next.expect("no group has the largest id"));
-        Self::new(next, self.space()).join(&[])
-    }
-}
-
-/// The full keys of one scan.
-pub struct Span {
-    pub prefix: Prefix,
-    pub start: FullKey,
-    pub end: FullKey,
-    pub direction: Direction,
-}
-
-impl Span {
-    pub fn of(
-        Stretch {
-            group,
-            space,
-            start,
-            end,
-            direction,
-        }: Stretch<'_>,
-    ) -> Self {
-        Self {
-            direction,
-            ..Self::new(Prefix::new(group, space), start, end)
+    pub fn family(self) -> Family {
+        match self {
+            Self::Space(_, space) => Family::Space(space),
+            Self::Segment(_) => Family::Segments,
         }
     }
 
-    pub fn new(prefix: Prefix, start: &[u8], end: Option<&[u8]>) -> Self {
-        Self {
-            direction: Direction::Ascending,
-            prefix,
-            start: prefix.join(start),
-            end: end.map_or_else(|| prefix.end(), |end| prefix.join(end)),
-        }
+    pub fn join(self, key: &[u8]) -> FiledKey {
+        let mut filed = match self {
+            Self::Space(group, _) => FiledKey::from_slice(&group.0.to_be_bytes()),
+            Self::Segment(number) => FiledKey::from_slice(&number.to_be_bytes()),
+        };
+        filed.extend_from_slice(key);
+        filed
+    }
+
+    pub fn bounds(self, (start, end): Keys<'_>) -> [FiledKey; 2] {
+        let next = || match self {
+            Self::Space(group, space) => Self::Space(GroupId(group.0 + 1), space),
+            Self::Segment(number) => Self::Segment(number + 1),
+        };
+        [
+            self.join(start),
+            end.map_or_else(|| next().join(&[]), |end| self.join(end)),
+        ]
     }
 }
 
-/// A full key as RocksDB has it.
-pub fn filed(full: &[u8]) -> &[u8] {
-    &full[1..]
+/// Of a key in the history.
+pub fn stamp_of(key: &[u8]) -> Timestamp {
+    storage::split_stamp(key).map_or(Timestamp::ZERO, |(_, stamp)| stamp)
 }
 
-/// A key of RocksDB's as its group knows it.
-pub fn bare(filed: &[u8]) -> &[u8] {
-    &filed[PREFIX_BYTES - 1..]
+/// A key's first bytes, padded with zeros. Most comparisons need no more, and a lesser key's is never greater.
+#[inline]
+pub fn abbreviate(key: &[u8]) -> u128 {
+    u128::from_be_bytes(match key.first_chunk() {
+        Some(whole) => *whole,
+        None => std::array::from_fn(|place| key.get(place).copied().unwrap_or(0)),
+    })
 }

@@ -1,52 +1,103 @@
-//! Reads consecutive runs as if they were one.
+//! Reads consecutive runs as if they were one, through a tree of losers (Knuth, 5.4.1).
 
-use std::cmp::Ordering;
-use std::collections::BinaryHeap;
-use std::collections::binary_heap::PeekMut;
+use std::hint::select_unpredictable;
 use std::sync::Arc;
 
 use base::Direction;
 use storage::compare;
 
-use super::key::{Prefix, Span};
+use super::key::{ALL_KEYS, Keys, abbreviate};
 use super::run::{Run, Update, Updates};
 
 /// Yields, in order, the newest update of each key that no later run has cleared.
 pub struct Merge<'a> {
-    /// Oldest first, as are their sources.
-    runs: &'a [Arc<Run>],
-    sources: Vec<Updates<'a>>,
-    heads: BinaryHeap<Head<'a>>,
-    last_key: &'a [u8],
-    has_clears: bool,
+    direction: Direction,
+    /// Oldest first.
+    sources: Vec<Source<'a>>,
+    /// The source that lost at each inner node, and at 0 the one that won them all. The children of
+    /// node `n` are `2n` and `2n + 1`, and the sources are the nodes beyond these.
+    tree: Vec<usize>,
+    /// The rank and the key that were yielded last.
+    last: Option<(u128, &'a [u8])>,
 }
 
-/// The next update of one run.
-struct Head<'a> {
-    update: Update<'a>,
-    place: usize,
-    direction: Direction,
+struct Source<'a> {
+    /// A lesser one comes sooner.
+    rank: u128,
+    next: Option<Update<'a>>,
+    rest: Updates<'a>,
+}
+
+impl Source<'_> {
+    #[inline]
+    fn advance(&mut self, direction: Direction) {
+        self.next = direction.next(&mut self.rest);
+        self.rank = self.next.map_or(u128::MAX, |it| match direction {
+            Direction::Ascending => abbreviate(it.key),
+            Direction::Descending => !abbreviate(it.key),
+        });
+    }
 }
 
 impl<'a> Merge<'a> {
-    pub fn new(runs: &'a [Arc<Run>], span: Option<&'a Span>) -> Self {
-        let mut sources: Vec<_> = runs.iter().map(|run| run.updates(span)).collect();
-        let heads = sources.iter_mut().enumerate();
-        let direction = span.map_or(Direction::Ascending, |span| span.direction);
-        let heads = heads.filter_map(|(place, source)| {
-            let update = direction.next(source)?;
-            Some(Head {
-                update,
-                place,
-                direction,
-            })
+    pub fn new(runs: &'a [Arc<Run>], keys: Keys<'_>, direction: Direction) -> Self {
+        let runs = &runs[runs.iter().rposition(|it| it.clears).unwrap_or(0)..];
+        let sources = runs.iter().filter_map(|run| {
+            let mut source = Source {
+                rank: 0,
+                next: None,
+                rest: run.updates(keys),
+            };
+            source.advance(direction);
+            source.next.is_some().then_some(source)
         });
-        Self {
-            runs,
-            heads: heads.collect(),
+        let sources = Vec::from_iter(sources);
+        let mut merge = Self {
+            direction,
+            tree: vec![0; sources.len()],
             sources,
-            last_key: &[],
-            has_clears: runs.iter().any(|run| !run.cleared().is_empty()),
+            last: None,
+        };
+        if !merge.tree.is_empty() {
+            merge.tree[0] = merge.play(1);
+        }
+        merge
+    }
+
+    pub fn all(runs: &'a [Arc<Run>]) -> Self {
+        Self::new(runs, ALL_KEYS, Direction::Ascending)
+    }
+
+    /// Fills in the losers at and below `node`, and returns the winner.
+    fn play(&mut self, node: usize) -> usize {
+        if let Some(source) = node.checked_sub(self.tree.len()) {
+            return source;
+        }
+        let (left, right) = (self.play(2 * node), self.play(2 * node + 1));
+        self.contest(node, left, right)
+    }
+
+    #[inline]
+    fn contest(&mut self, node: usize, one: usize, other: usize) -> usize {
+        let (ours, theirs) = (self.sources[one].rank, self.sources[other].rank);
+        let wins = if ours == theirs {
+            self.wins_tie(one, other)
+        } else {
+            ours < theirs
+        };
+        self.tree[node] = select_unpredictable(wins, other, one);
+        select_unpredictable(wins, one, other)
+    }
+
+    /// Of two updates of one key, the newer wins.
+    #[cold]
+    fn wins_tie(&self, one: usize, other: usize) -> bool {
+        match (self.sources[one].next, self.sources[other].next) {
+            (Some(ours), Some(theirs)) => {
+                let order = self.direction.orient(compare(ours.key, theirs.key));
+                order.then(other.cmp(&one)).is_lt()
+            }
+            (ours, _) => ours.is_some(),
         }
     }
 }
@@ -54,63 +105,37 @@ impl<'a> Merge<'a> {
 impl<'a> Iterator for Merge<'a> {
     type Item = Update<'a>;
 
+    #[inline]
     fn next(&mut self) -> Option<Update<'a>> {
         loop {
-            let mut head = self.heads.peek_mut()?;
-            let Head {
-                update,
-                place,
-                direction,
-            } = *head;
-            match direction.next(&mut self.sources[place]) {
-                Some(next) => head.update = next,
-                None => drop(PeekMut::pop(head)),
+            let mut winner = *self.tree.first()?;
+            let source = &mut self.sources[winner];
+            let (rank, update) = (source.rank, source.next?);
+            source.advance(self.direction);
+            let mut node = (self.tree.len() + winner) / 2;
+            while node > 0 {
+                winner = self.contest(node, winner, self.tree[node]);
+                node /= 2;
             }
-            let is_newest = std::mem::replace(&mut self.last_key, update.key) != update.key;
-            let is_cleared = || clears(&self.runs[place + 1..], Prefix::of(update.key));
-            if is_newest && !(self.has_clears && is_cleared()) {
+            self.tree[0] = winner;
+            if self.last.replace((rank, update.key)) != self.last {
                 return Some(update);
             }
         }
     }
 }
 
-pub fn clears(runs: &[Arc<Run>], prefix: Prefix) -> bool {
-    runs.iter().any(|run| run.cleared().contains(&prefix))
+pub fn clears(runs: &[Arc<Run>]) -> bool {
+    runs.iter().any(|run| run.clears)
 }
 
-/// Each prefix that any of `runs` clears, in order.
-pub fn cleared(runs: &[Arc<Run>]) -> Vec<Prefix> {
-    let mut cleared: Vec<_> = runs.iter().flat_map(|run| run.cleared()).copied().collect();
-    cleared.sort_unstable();
-    cleared.dedup();
-    cleared
+pub fn size_bytes(runs: &[Arc<Run>]) -> usize {
+    runs.iter().map(|run| run.size_bytes()).sum()
 }
 
 pub fn into_one(runs: &[Arc<Run>]) -> Run {
-    Run::as_large_as(runs.iter().map(Arc::as_ref)).filled(cleared(runs), Merge::new(runs, None))
+    let mut run = Run::new(runs[0].space, size_bytes(runs));
+    run.clears = clears(runs);
+    run.fill(Merge::all(runs));
+    run
 }
-
-/// The greatest has the key that comes first, and of those is the newest.
-impl Ord for Head<'_> {
-    fn cmp(&self, other: &Self) -> Ordering {
-        (self
-            .direction
-            .orient(compare(other.update.key, self.update.key)))
-        .then(self.place.cmp(&other.place))
-    }
-}
-
-impl PartialOrd for Head<'_> {
-    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
-        Some(self.cmp(other))
-    }
-}
-
-impl PartialEq for Head<'_> {
-    fn eq(&self, other: &Self) -> bool {
-        self.cmp(other).is_eq()
-    }
-}
-
-impl Eq for Head<'_> {}

@@ -1,60 +1,67 @@
 //! The store: recent writes in runs of our own, over RocksDB's files.
 //!
 //! Inserting a key into RocksDB's write buffer misses the processor's cache a dozen times, which is
-//! more than all the rest of a write costs. So that buffer is never used. The node's thread fills a
-//! small [`Run`], which is a hash table. Another thread sorts and merges those, touching memory only
-//! in order, and a third writes them out as table files for RocksDB to read and compact.
+//! more than all the rest of a write costs. So that buffer is never used. A serving thread appends to
+//! a small [run](run::Run) for each space of each group. Another thread sorts and merges those,
+//! touching memory only in order, and a third writes them back in bulk, as table files for RocksDB to
+//! read. RocksDB compacts those too, apart from the [`segments`] of old versions.
 //!
-//! A run holds whole batches, and a flush takes the oldest runs, all or none. So a crash leaves the
-//! store as it was after some whole batch. A flush first waits for the log, so that no power cut
-//! leaves rows here whose commands are not there.
+//! A flush takes all groups' runs between two batches, all or none. So a crash leaves the store as it
+//! was after some whole batch. A flush first waits for the log, so that no power cut leaves rows here
+//! whose commands are not there.
 
 mod backlog;
 mod compaction_filters;
+mod cursor;
 mod database;
+mod draft;
 mod frozen;
 mod intake;
 mod key;
 mod merge;
 mod options;
+mod pressure;
 mod run;
+mod segments;
 mod sifter;
+mod stack;
 
-use std::iter;
+use std::cell::RefCell;
 use std::path::Path;
 use std::rc::Rc;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
-use std::thread::{self, JoinHandle};
+use std::sync::Arc;
 
-use base::{GroupId, LocalFuture};
+use base::{GroupId, HashMap, LocalFuture, Timestamp};
 use bytes::Bytes;
 use rocksdb::ReadOptions;
 use storage::{
-    Batch, Change, CompactionFilter, DiskError, SharedStore, Space, Store, Stretch, View, Visitor,
+    Batch, CompactionFilter, DiskError, SharedStore, Space, Store, Stretch, View, Visitor,
 };
 
-use self::backlog::Backlog;
+use self::backlog::{Backlog, Layers, Recent, SharedRecent};
 use self::database::Database;
 use self::frozen::Frozen;
 use self::intake::Intake;
 use self::key::Prefix;
 use self::options::Tuning;
-use self::run::{Run, Update};
+use self::run::{Size, Update};
 use self::sifter::Sifter;
+use self::stack::Stack;
 use crate::failure::failure;
 use crate::log::Barrier;
 use crate::worker::{Work, Worker};
 
-/// The run being filled stays in the processor's cache, and a scan can sort it in a moment.
-const FULL_RUN_BYTES: usize = 128 << 10;
-
-pub struct RocksStore(Arc<Shared>);
+/// One thread's handle.
+pub struct RocksStore {
+    shared: Arc<Shared>,
+    /// Those that this thread has used, to be found without a lock that all threads take.
+    groups: RefCell<HashMap<GroupId, SharedRecent>>,
+}
 
 struct Shared {
     database: Arc<Database>,
-    filling: Mutex<Run>,
     backlog: Arc<Backlog>,
-    merger: Option<JoinHandle<()>>,
+    merger: Worker<(SharedRecent, Space)>,
     flusher: Worker<()>,
     _sifter: Sifter,
     /// Kept, so that each read need not allocate its own.
@@ -63,123 +70,156 @@ struct Shared {
 
 impl RocksStore {
     pub fn open(path: &Path, memory_bytes: usize, log: Barrier) -> Result<Self, DiskError> {
-        let tuning = Tuning::new(memory_bytes);
-        let database = Arc::new(Database::open(path, &tuning)?);
-        let intake = Intake::open(path, database.clone(), &tuning)?;
-        let backlog = Arc::new(Backlog::new(tuning.flush_bytes));
-        let flusher = Worker::start("flush", Flusher(backlog.clone(), intake, log));
-        let flusher = flusher.map_err(|error| failure(path, error))?;
-        let sifter = Sifter::start(database.clone()).map_err(|error| failure(path, error))?;
-        let (merger, merged) = (thread::Builder::new().name("merge".into()), backlog.clone());
-        let merger = merger.spawn(move || merged.keep_merging());
-        Ok(Self(Arc::new(Shared {
+        let (tuning, failed) = (Tuning::new(memory_bytes), |error| failure(path, error));
+        let (database, flush_bytes) =
+            (Arc::new(Database::open(path, &tuning)?), tuning.flush_bytes);
+        let intake = Intake::open(path, database.clone(), tuning)?;
+        let backlog = Arc::new(Backlog::new(flush_bytes, intake.manifest.groups.clone()));
+        Ok(Self::new(Arc::new(Shared {
+            _sifter: Sifter::start(database.clone(), intake.reaper.clone()).map_err(failed)?,
+            merger: Worker::start("merge", Merger(backlog.clone())).map_err(failed)?,
+            flusher: Worker::start("flush", Flusher(backlog.clone(), intake, log))
+                .map_err(failed)?,
             database,
-            filling: Mutex::default(),
             backlog,
-            merger: Some(merger.map_err(|error| failure(path, error))?),
-            flusher,
-            _sifter: sifter,
             read_options: ReadOptions::default(),
         })))
     }
-}
 
-impl Shared {
-    fn filling(&self) -> MutexGuard<'_, Run> {
-        self.filling.lock().unwrap_or_else(PoisonError::into_inner)
+    fn new(shared: Arc<Shared>) -> Self {
+        let groups = RefCell::default();
+        Self { shared, groups }
     }
 
-    /// Hands over whatever is in the run that is being filled.
-    fn seal(&self) {
-        let mut filling = self.filling();
-        if filling.is_empty() {
-            return;
+    fn recent(&self, group: GroupId) -> SharedRecent {
+        let new = || self.shared.backlog.group(group);
+        self.groups
+            .borrow_mut()
+            .entry(group)
+            .or_insert_with(new)
+            .clone()
+    }
+
+    fn seal(&self, recent: &SharedRecent, stack: &mut Stack) {
+        stack.seal();
+        if stack.ask_for_merge() {
+            drop(
+                self.shared
+                    .merger
+                    .submit((recent.clone(), stack.filling().space)),
+            );
         }
-        let next = Run::as_large_as(iter::once(&*filling));
-        if self.backlog.push(std::mem::replace(&mut filling, next)) {
-            // If it fails, so does the next write.
-            drop(self.flusher.submit(()));
+    }
+
+    fn frozen(&self, group: GroupId, spaces: &[Space]) -> Frozen {
+        let recent = self.recent(group);
+        let Recent { stacks, segments } = &mut *recent.lock();
+        let mut layers = Layers {
+            group,
+            runs: Default::default(),
+            segments: segments.clone(),
+        };
+        for &space in spaces {
+            self.seal(&recent, &mut stacks[space as usize]);
+            layers.runs[space as usize] = stacks[space as usize].seal().to_vec();
         }
-    }
-
-    fn frozen(&self) -> Frozen {
-        self.seal();
-        Frozen::new(self.backlog.read(<[_]>::to_vec), self.database.clone())
-    }
-}
-
-impl Drop for Shared {
-    fn drop(&mut self) {
-        self.backlog.close();
-        drop(self.merger.take().map(JoinHandle::join));
+        Frozen::new(layers, self.shared.database.clone())
     }
 }
 
 impl View for RocksStore {
     fn get(&self, group: GroupId, space: Space, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
-        let (key, filling) = (Prefix::new(group, space).join(key), self.0.filling());
-        let recent = self.0.backlog.read(|sealed| {
-            let runs = iter::once(&*filling).chain(sealed.iter().rev().map(Arc::as_ref));
-            run::find(runs, &key).map(|update| update.value.map(Bytes::copy_from_slice))
-        });
-        recent.map_or_else(|| self.0.database.get(&self.0.read_options, &key), Ok)
+        if space == Space::History {
+            return self.frozen(group, &[space]).get(group, space, key);
+        }
+        if let Some(value) = self.recent(group).lock().stacks[space as usize].find(key) {
+            return Ok(value.map(Bytes::copy_from_slice));
+        }
+        (self.shared.database).get(&self.shared.read_options, Prefix::Space(group, space), key)
     }
 
     fn walk(&self, stretch: Stretch<'_>, visitor: &mut Visitor<'_>) -> Result<(), DiskError> {
-        self.0.frozen().walk(stretch, visitor)
+        self.frozen(stretch.group, &[stretch.space])
+            .walk(stretch, visitor)
+    }
+
+    fn first_replaced_after(
+        &self,
+        group: GroupId,
+        row: &[u8],
+        after: Timestamp,
+    ) -> Result<Option<(Timestamp, Bytes)>, DiskError> {
+        (self.frozen(group, &[Space::History])).first_replaced_after(group, row, after)
     }
 }
 
 impl Store for RocksStore {
     fn share(&self) -> SharedStore {
-        let shared = self.0.clone();
-        Box::new(move || Rc::new(Self(shared)))
+        let shared = self.shared.clone();
+        Box::new(move || Rc::new(Self::new(shared)))
     }
 
     fn write(&self, batch: &Batch) -> Result<(), DiskError> {
-        let mut filling = self.0.filling();
-        for (group, space, change) in batch.changes() {
-            let prefix = Prefix::new(group, space);
-            let (key, value) = match change {
-                Change::Put { key, value } => (&prefix.join(key), Some(value)),
-                Change::Delete { key } => (&prefix.join(key), None),
-                Change::Clear => {
-                    filling.clear(prefix);
-                    continue;
-                }
-            };
-            filling.set(Update { key, value });
+        let backlog = &self.shared.backlog;
+        let (no_flush, mut changes) = (backlog.hold_off_flushes(), batch.changes().peekable());
+        // It is counted before any merge can take it off again.
+        let sizes = batch
+            .changes()
+            .filter_map(|(.., it)| Update::of(it).map(Update::size));
+        let mut must_flush = (backlog.pressure).note_write(sizes.fold(Size::default(), Size::plus));
+        while let Some(&(group, ..)) = changes.peek() {
+            let recent = self.recent(group);
+            let stacks = &mut recent.lock().stacks;
+            while let Some((_, space, change)) = changes.next_if(|it| it.0 == group) {
+                stacks[space as usize].apply(change);
+            }
+            for stack in stacks.iter_mut().filter(|it| it.is_full()) {
+                self.seal(&recent, stack);
+            }
+            must_flush |= stacks.iter().any(Stack::is_crowded) && backlog.pressure.want_flush();
         }
-        let is_full = filling.size_bytes() >= FULL_RUN_BYTES;
-        drop(filling);
-        if is_full {
-            self.0.seal();
+        if must_flush {
+            // If it fails, so does the next write.
+            drop(self.flush());
         }
-        self.0.backlog.wait_for_room()
+        drop(no_flush);
+        backlog.pressure.wait_for_room()
     }
 
     fn has_room(&self) -> bool {
-        self.0.backlog.has_room()
+        self.shared.backlog.pressure.has_room()
     }
 
     fn has_room_to_spare(&self) -> bool {
-        self.0.backlog.has_room_to_spare()
+        self.shared.backlog.pressure.has_room_to_spare()
     }
 
     fn sift(&self, group: GroupId, compaction_filter: Arc<dyn CompactionFilter>) {
-        self.0
-            .database
-            .compaction_filters
-            .set(group, compaction_filter);
+        (self.shared.database.compaction_filters).set(group, compaction_filter);
     }
 
-    fn freeze(&self) -> Box<dyn View + Send + Sync> {
-        Box::new(self.0.frozen())
+    fn freeze(&self, group: GroupId) -> Box<dyn View + Send + Sync> {
+        Box::new(self.frozen(group, &Space::ALL))
     }
 
     fn flush(&self) -> LocalFuture<'static, Result<(), DiskError>> {
-        self.0.seal();
-        self.0.flusher.submit(())
+        self.shared.flusher.submit(())
+    }
+}
+
+struct Merger(Arc<Backlog>);
+
+impl Work for Merger {
+    type Request = (SharedRecent, Space);
+
+    fn perform(
+        &mut self,
+        requests: &mut dyn Iterator<Item = Self::Request>,
+    ) -> Result<(), DiskError> {
+        requests
+            .take(1)
+            .for_each(|(recent, space)| self.0.merge(&recent, space));
+        Ok(())
     }
 }
 
@@ -192,6 +232,6 @@ impl Work for Flusher {
         // One flush answers everyone who asked before it began.
         requests.for_each(drop);
         let Self(backlog, intake, sync_log) = self;
-        backlog.flush(|runs| sync_log().and_then(|()| intake.file(runs)))
+        backlog.flush(|groups| sync_log().and_then(|()| intake.file(groups)))
     }
 }

@@ -10,8 +10,12 @@ use rocksdb::{
 };
 use storage::Space;
 
+use super::key::Family;
+
 /// A node that restarts must apply again what it had not flushed.
 const MAX_FLUSH_BYTES: usize = 256 << 20;
+/// Less of a group's history is not worth a file of its own.
+const MIN_SEGMENT_BYTES: usize = 1 << 20;
 /// RocksDB keeps one of these for flushes of its own, which leaves two compactions.
 const BACKGROUND_JOBS: i32 = 3;
 const FILTER_BITS_PER_KEY: f64 = 10.0;
@@ -27,6 +31,7 @@ pub struct Tuning {
     cache: Cache,
     /// How much gathers in runs before it is flushed.
     pub flush_bytes: usize,
+    pub min_segment_bytes: usize,
 }
 
 impl Tuning {
@@ -36,6 +41,7 @@ impl Tuning {
         Self {
             cache: Cache::new_hyper_clock_cache(memory_bytes - 2 * flush_bytes, any_block_size),
             flush_bytes,
+            min_segment_bytes: MIN_SEGMENT_BYTES.min(flush_bytes / 32),
         }
     }
 
@@ -54,15 +60,20 @@ impl Tuning {
         options
     }
 
-    /// For a space, and the files that compaction makes in it.
-    pub fn family(&self, space: Space) -> Options {
+    /// For a family, and the files that compaction makes in it.
+    pub fn family(&self, family: Family) -> Options {
         use DBCompressionType::{None, Snappy};
 
         let mut options = Options::default();
         options.set_level_zero_file_num_compaction_trigger(FILES_IN_A_COMPACTION);
         // The first few gigabytes are rewritten too often to be worth compressing.
         options.set_compression_per_level(&[None, None, None, Snappy]);
-        let mut table = self.table(space);
+        if let Family::Segments = family {
+            options.set_disable_auto_compactions(true);
+            // Or a file that is taken in twice would go to level 0, where none can be deleted.
+            options.set_level_compaction_dynamic_level_bytes(false);
+        }
+        let mut table = self.table(family);
         table.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
         table.set_partition_filters(true);
         table.set_metadata_block_size(INDEX_BLOCK_BYTES);
@@ -71,21 +82,21 @@ impl Tuning {
     }
 
     /// For the files that a flush makes. Every read looks in each, so their filters are in one piece.
-    pub fn fresh_file(&self, space: Space) -> Options {
+    pub fn fresh_file(&self, family: Family) -> Options {
         let mut options = Options::default();
         options.set_compression_type(DBCompressionType::None);
-        options.set_block_based_table_factory(&self.table(space));
+        options.set_block_based_table_factory(&self.table(family));
         options
     }
 
-    fn table(&self, space: Space) -> BlockBasedOptions {
+    fn table(&self, family: Family) -> BlockBasedOptions {
         let mut table = BlockBasedOptions::default();
         table.set_block_cache(&self.cache);
         table.set_block_size(BLOCK_BYTES);
         table.set_cache_index_and_filter_blocks(true);
         table.set_top_level_index_pinning_tier(BlockBasedTablePinningTier::All);
         table.set_unpartitioned_pinning_tier(BlockBasedTablePinningTier::FlushAndSimilar);
-        if matches!(space, Space::Latest | Space::State) {
+        if matches!(family, Family::Space(Space::Latest | Space::State)) {
             table.set_bloom_filter(FILTER_BITS_PER_KEY, false);
             table.set_data_block_index_type(DataBlockIndexType::BinaryAndHash);
         }

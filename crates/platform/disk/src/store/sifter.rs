@@ -1,5 +1,5 @@
 //! A thread that has RocksDB compact the stretches of keys that are largely waste: garbage, and
-//! values that newer files have replaced.
+//! values that newer files have replaced. It also has spent segments deleted.
 //!
 //! RocksDB compacts only where writes push it to, so a quiet node or a dropped table would keep its
 //! waste for ever. Each round cuts a space into a fixed number of stretches and samples each, so
@@ -17,6 +17,8 @@ use storage::Space;
 
 use super::compaction_filters::Filter;
 use super::database::Database;
+use super::key::Family;
+use super::segments::Reaper;
 
 const ROUND_EVERY: Duration = Duration::from_secs(5);
 /// A store is quiet when it has not been flushed for this long.
@@ -46,12 +48,12 @@ const MAX_RUN_BYTES: u64 = 512 << 20;
 pub struct Sifter(Option<(mpsc::Sender<()>, JoinHandle<()>)>);
 
 impl Sifter {
-    pub fn start(database: Arc<Database>) -> io::Result<Self> {
+    pub fn start(database: Arc<Database>, reaper: Arc<Reaper>) -> io::Result<Self> {
         let (line, closed) = mpsc::channel();
         let is_open_after =
             move |pause| closed.recv_timeout(pause) == Err(RecvTimeoutError::Timeout);
         let thread = thread::Builder::new().name("sifter".into());
-        let thread = thread.spawn(move || go_round(&database, is_open_after))?;
+        let thread = thread.spawn(move || go_round(&database, &reaper, is_open_after))?;
         Ok(Self(Some((line, thread))))
     }
 }
@@ -65,11 +67,12 @@ impl Drop for Sifter {
     }
 }
 
-fn go_round(database: &Database, is_open_after: impl Fn(Duration) -> bool) {
+fn go_round(database: &Database, reaper: &Reaper, is_open_after: impl Fn(Duration) -> bool) {
     perf::set_perf_stats(PerfStatsLevel::EnableCount);
     let (mut flushes, mut flushed_at) = (0, Instant::now());
     let (mut ended, mut took) = (Instant::now(), Duration::ZERO);
     while is_open_after(ROUND_EVERY) {
+        reaper.reap();
         let (began, sequence) = (Instant::now(), database.rocks.latest_sequence_number());
         if sequence != flushes {
             (flushes, flushed_at) = (sequence, began);
@@ -81,7 +84,7 @@ fn go_round(database: &Database, is_open_after: impl Fn(Duration) -> bool) {
         for space in Space::REPLICATED {
             let survey = Survey {
                 rocks: &database.rocks,
-                family: database.family(space),
+                family: database.family(Family::Space(space)),
                 filter: database.compaction_filters.filter(space),
                 tolerance: match (space, is_quiet) {
                     (Space::Latest, true) => AUDITS_TOLERANCE,

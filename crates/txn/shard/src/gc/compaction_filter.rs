@@ -74,6 +74,13 @@ impl CompactionFilter for Garbage {
         }
     }
 
+    fn history_horizon(&self) -> Timestamp {
+        match self.slots.is_some() && self.kept.is_empty() {
+            true => self.row_horizon,
+            false => Timestamp::ZERO,
+        }
+    }
+
     fn purges(&self, table: TableId) -> bool {
         self.purging.contains_key(&table)
     }

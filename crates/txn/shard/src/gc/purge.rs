@@ -195,7 +195,7 @@ impl Replica {
         &self,
         job: impl FnOnce(StoredRows) -> Result<T, DiskError> + Send + 'static,
     ) -> T {
-        let (store, group) = (self.node.store.freeze(), self.shard.into());
+        let (store, group) = (self.node.store.freeze(self.shard.into()), self.shard.into());
         let (host, rows) = (&self.node.host, StoredRows { store, group });
         if base::planted!("purge-on-the-serving-thread") {
             return host.or_halt(job(rows));

@@ -70,7 +70,7 @@ impl Leader {
             is_stale: Cell::default(),
         });
         self.locks.borrow_mut().watch(watch.clone());
-        let (frozen, group) = (self.node.store.freeze(), self.group());
+        let (frozen, group) = (self.node.store.freeze(self.group()), self.group());
         let spillers: Vec<_> = self.spills.borrow().open().collect();
         let (max_bytes, oldest_spiller) = (settings.spill_bytes, spillers.first().copied());
         let latest = self.node.host.offload(move || {

@@ -58,7 +58,7 @@ impl Replica {
     pub(super) async fn later_than(&self, cut: Timestamp, slots: SlotRange, from: Cursor) -> Page {
         let (node, group) = (&self.node, self.shard.into());
         let walk = Walk {
-            store: node.store.freeze(),
+            store: node.store.freeze(group),
             spills: node.host.or_halt(Spills::load(&*node.store, group)),
             group,
             slots,

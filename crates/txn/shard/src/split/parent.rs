@@ -338,7 +338,7 @@ impl SplitAttempt {
 
 /// Reads the next page off this thread, and waits for the turn to send it.
 pub(super) async fn read_page(node: &DataNode, mut pages: Pages) -> (Vec<u8>, Pages) {
-    let frozen = node.store.freeze();
+    let frozen = node.store.freeze(pages.group);
     let read = node.host.offload(move || (pages.read(&*frozen), pages));
     let (items, pages) = read.await;
     let items = node.host.or_halt(items);

@@ -106,7 +106,7 @@ impl Backlog {
 
 /// A walk through a parent's store.
 pub struct Pages {
-    group: GroupId,
+    pub group: GroupId,
     held: SlotRange,
     child_slots: SlotRange,
     /// The child that the rows have been kept for, if they were split off earlier.

@@ -79,7 +79,7 @@ impl Leader {
         base::rare!("shard: spilled rows are undone");
         let spans = || self.spills.borrow().open.get(&txn).cloned();
         while let Some(spans) = spans() {
-            let (frozen, group) = (self.node.store.freeze(), self.group());
+            let (frozen, group) = (self.node.store.freeze(self.group()), self.group());
             let (slots, settings) = (self.slots, self.node.settings.clone());
             let wanted = self.rows_awaited_from(txn);
             let page = self.node.host.offload(move || {

@@ -137,7 +137,7 @@ async fn scan(
     slots: SlotRange,
     span: KeySpan,
 ) -> Result<(Judge, Finding), Refusal> {
-    let (frozen, group) = (leader.node.store.freeze(), leader.group());
+    let (frozen, group) = (leader.node.store.freeze(leader.group()), leader.group());
     let (held, most) = (leader.slots, leader.node.settings.page_rows.max(1));
     let oldest_spiller = leader.spills.borrow().open().next();
     let walk = move || {

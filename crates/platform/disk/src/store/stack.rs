@@ -1,0 +1,135 @@
+//! The runs of one space of one group that RocksDB does not have yet, and which of them to merge.
+
+use std::sync::Arc;
+use std::{iter, mem};
+
+use storage::{Change, Space};
+
+use super::run::{self, Run, Update};
+
+/// A reader can sort or index a run of this size in a moment.
+const FULL_RUN_BYTES: usize = 128 << 10;
+/// A run is merged with the newer ones once they are this many times its size.
+const MERGE_RATIO: usize = 7;
+/// A run of this size is left alone until the flush.
+pub const LARGE_RUN_BYTES: usize = 4 << 20;
+/// With this many runs a flush is due, however small they are.
+const MAX_RUNS: usize = 128;
+
+pub struct Stack {
+    filling: Run,
+    /// Oldest first.
+    sealed: Vec<Arc<Run>>,
+    /// How many of the oldest are being flushed.
+    flushing: usize,
+    is_merge_asked: bool,
+}
+
+impl Stack {
+    pub fn new(space: Space) -> Self {
+        Self {
+            filling: Run::new(space, 0),
+            sealed: Vec::new(),
+            flushing: 0,
+            is_merge_asked: false,
+        }
+    }
+
+    #[inline]
+    pub fn apply(&mut self, change: Change<'_>) {
+        match Update::of(change) {
+            Some(update) => self.filling.set(update),
+            None => {
+                self.seal();
+                self.filling.clears = true;
+            }
+        }
+    }
+
+    pub fn filling(&self) -> &Run {
+        &self.filling
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.filling.size_bytes() >= FULL_RUN_BYTES
+    }
+
+    pub fn is_crowded(&self) -> bool {
+        self.sealed.len() - self.flushing >= MAX_RUNS
+    }
+
+    /// Not for the history, whose runs are read in order.
+    pub fn find(&self, key: &[u8]) -> Option<Option<&[u8]>> {
+        assert_ne!(self.filling.space, Space::History);
+        let sealed = self.sealed.iter().rev().map(Arc::as_ref);
+        run::find(
+            iter::once(&self.filling).chain(sealed),
+            self.filling.space,
+            key,
+        )
+    }
+
+    /// Returns every run, oldest first.
+    pub fn seal(&mut self) -> &[Arc<Run>] {
+        if !self.filling.is_empty() {
+            let next = Run::new(
+                self.filling.space,
+                usize::from(self.is_full()) * FULL_RUN_BYTES,
+            );
+            let mut run = mem::replace(&mut self.filling, next);
+            run.shrink();
+            self.sealed.push(run.into());
+        }
+        &self.sealed
+    }
+
+    /// Says whether the caller must now have the merger [ask](Self::take_due_merge) what is due.
+    #[must_use]
+    pub fn ask_for_merge(&mut self) -> bool {
+        self.due_merge().is_some() && !mem::replace(&mut self.is_merge_asked, true)
+    }
+
+    pub fn take_due_merge(&mut self) -> Option<Vec<Arc<Run>>> {
+        let first = self.due_merge();
+        self.is_merge_asked = first.is_some();
+        Some(self.sealed[first?..].to_vec())
+    }
+
+    /// The place of the oldest run that is due to be merged with all the newer ones.
+    fn due_merge(&self) -> Option<usize> {
+        let (mut newer_bytes, mut due) = (0, None);
+        for place in (self.flushing..self.sealed.len()).rev() {
+            let bytes = self.sealed[place].size_bytes().max(1);
+            if bytes >= LARGE_RUN_BYTES {
+                break;
+            }
+            if newer_bytes >= MERGE_RATIO * bytes {
+                due = Some(place);
+            }
+            newer_bytes += bytes;
+        }
+        due
+    }
+
+    /// Fails if a flush has taken the `old` runs meanwhile.
+    pub fn replace(&mut self, old: &[Arc<Run>], merged: &Arc<Run>) -> bool {
+        let is_first = |place: &usize| Arc::ptr_eq(&self.sealed[*place], &old[0]);
+        let first = (self.flushing..self.sealed.len()).find(is_first);
+        let replace = |first| {
+            drop(
+                self.sealed
+                    .splice(first..first + old.len(), [merged.clone()]),
+            )
+        };
+        first.map(replace).is_some()
+    }
+
+    pub fn begin_flush(&mut self) -> Vec<Arc<Run>> {
+        self.flushing = self.seal().len();
+        self.sealed.clone()
+    }
+
+    pub fn end_flush(&mut self) {
+        self.sealed.drain(..mem::take(&mut self.flushing));
+    }
+}

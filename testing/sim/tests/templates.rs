@@ -138,6 +138,10 @@ impl Driver {
         frontend::execute("", self.row_limit, connection.outgoing()).unwrap();
     }
 
+    fn queue_all(&mut self, form: &[&str], values: [i64; 4]) {
+        form.iter().for_each(|sql| self.queue(sql, values));
+    }
+
     fn sync(&mut self) {
         let (query, outgoing) = (std::mem::take(&mut self.query), self.connection.outgoing());
         match self.protocol {
@@ -177,7 +181,7 @@ impl Driver {
                 true => random.pick(&[favourite, favourite, random.pick(&TEMPLATED)]),
                 false => random.pick(&OTHERS),
             };
-            form.iter().for_each(|sql| self.queue(sql, values));
+            self.queue_all(form, values);
             if random.chance(syncs) {
                 self.sync();
             }
@@ -237,7 +241,7 @@ fn a_pipeline_of_sixteen_takes_the_hops_of_one_in_every_form_and_protocol() {
             for numbers in [20..36, 36..52, 52..68, 68..84] {
                 for number in numbers {
                     let values = [number, 100 + number, number, number];
-                    form.iter().for_each(|sql| driver.queue(sql, values));
+                    driver.queue_all(form, values);
                     driver.sync();
                 }
                 let began = sim.now();
@@ -249,4 +253,59 @@ fn a_pipeline_of_sixteen_takes_the_hops_of_one_in_every_form_and_protocol() {
             assert!(took < 12 * HOP, "{protocol:?} {form:?} took {took:?}");
         });
     }
+}
+
+#[test]
+fn a_sync_is_answered_though_a_later_statement_waits() {
+    let sim = Sim::new(0);
+    sim.run(async {
+        let (cluster, mut driver) = Driver::start(&sim, Templates::Check).await;
+        let mut rival = cluster.connect(0).await.unwrap();
+        rival.execute("BEGIN; DELETE FROM totals").await.unwrap();
+        driver.queue_all(TEMPLATED[0], [1, 2, 5, 1]);
+        driver.sync();
+        driver.queue_all(TEMPLATED[0], [3, 4, 5, 2]);
+        driver.queue_all(OTHERS[1], [1; 4]);
+        // Only the first is awaited.
+        driver.syncs -= 1;
+        let answers = sim
+            .host()
+            .timeout(Duration::from_millis(500), driver.answers())
+            .await;
+        assert_eq!(answers.unwrap().last().unwrap(), "Z I");
+    });
+}
+
+/// From reading a pipeline of so many transactions until their changes have been sent, to shards that
+/// never get them.
+fn allocations(form: &[&str], count: i64) -> u64 {
+    let sim = Sim::new(0);
+    let (cluster, mut driver) = sim.run(Driver::start(&sim, Templates::Follow));
+    driver.queue_all(form, [1, 2, 5, 1]);
+    sim.run(driver.answers());
+    let data_nodes = cluster.data_nodes.iter().map(|it| &**it);
+    (cluster.network).isolate(&cluster.coordinators[0], data_nodes);
+    (20..20 + count).for_each(|it| driver.queue_all(form, [it, 100 + it, 5, it]));
+    let host = sim.host();
+    let run = || {
+        assert!(
+            sim.run(host.timeout(Duration::from_millis(5), driver.answers()))
+                .is_err()
+        )
+    };
+    allocation_counter::measure(run).count_total
+}
+
+#[test]
+fn a_transfer_takes_few_allocations_to_gather() {
+    let each = |form| (allocations(form, 31) - allocations(form, 1)) / 30;
+    // The second and the third also write two indexes, and lock a parent.
+    let (found, most) = ([0, 1, 2].map(|it| each(TEMPLATED[it])), [13, 43, 32]);
+    assert!(
+        found
+            .iter()
+            .zip(most)
+            .all(|(found, most)| (1..=most).contains(found)),
+        "{found:?}"
+    );
 }

@@ -69,6 +69,8 @@ struct Progress {
     has_failed: bool,
     /// The batch ends in a message that is answered by saying so.
     owes_ready: bool,
+    /// The output holds the end of an earlier batch, for which the client may be waiting.
+    owes_flush: bool,
     /// The last message was a Parse, a Bind or a Describe, none of which runs anything.
     is_preparing: bool,
     /// The length of the last reply, if that is the tag of a write that has returned rows.
@@ -162,7 +164,8 @@ impl<'a> Connection<'a> {
         let mut attempt = Attempt::default();
         while self.progress.has_steps() {
             // A tag that may have to be taken back waits for one more step.
-            if self.output.is_full() && self.progress.tag_bytes == 0 {
+            let is_full = self.output.is_full() && self.progress.tag_bytes == 0;
+            if std::mem::take(&mut self.progress.owes_flush) || is_full {
                 let flush = self.seat.unless_expelled(self.output.flush());
                 Box::pin(announced(&self.service.host, flush)).await?;
             }

@@ -84,6 +84,8 @@ impl Connection<'_> {
                 self.window = Window(count / 2);
             }
             PipelineOutcome::Failed => {
+                // A group has timed out, and each half of it might take as long.
+                self.window = if count > 1 { Window(1) } else { self.window };
                 self.output.rewind(mark);
                 // Nothing interrupts a blind commit, so it may have outlived its client.
                 return poll_once(self.input.closed()).await.map_or(Ok(false), Err);
@@ -130,5 +132,6 @@ impl Connection<'_> {
         if progress.batch.is_only_a_sync() {
             (progress.batch, progress.owes_ready) = (Batch::default(), true);
         }
+        progress.owes_flush = batches_ahead > 0 && progress.has_steps();
     }
 }

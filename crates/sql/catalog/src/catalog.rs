@@ -33,6 +33,7 @@ pub struct Catalog {
     /// About how much memory each stored definition takes, and all of them.
     weights: OrdMap<Oid, usize>,
     weight_bytes: usize,
+    pub interpreter: crate::Interpreter,
 }
 
 /// The things whose names must differ within a schema.
@@ -126,6 +127,7 @@ impl Catalog {
             references: OrdSet::new(),
             weights: OrdMap::new(),
             weight_bytes: 0,
+            interpreter: Default::default(),
         };
         catalog.put(Object::Schema(Schema::public().into()));
         catalog

@@ -4,13 +4,15 @@
 //! for an entry that must be unique: that stops after the indexed values, so that two rows which
 //! clash want the same key. An entry of an inverted index has one term in place of the values.
 
+use std::rc::Rc;
+
 use base::Key;
 use bytes::Bytes;
 use types::terms::Terms;
 use types::{SqlError, SqlState, Value, key, row};
 
 use crate::table::MAX_KEY_BYTES;
-use crate::{Index, Table, Uniqueness};
+use crate::{Catalog, Index, Table, Uniqueness};
 
 /// A row's entries in an inverted index are all in memory at once.
 const MAX_ENTRY_BYTES_OF_A_ROW: usize = 8 << 20;
@@ -34,24 +36,36 @@ impl Table {
     }
 
     /// All that one of its rows has in one of its [`indexes`](Self::indexes), in the order of their terms.
-    pub fn entries(&self, index: &Index, values: &[Value]) -> Result<Vec<Entry>, SqlError> {
+    pub fn entries(
+        &self,
+        index: &Index,
+        values: &[Value],
+        catalog: &Rc<Catalog>,
+    ) -> Result<Vec<Entry>, SqlError> {
         if !index.is_inverted() {
-            return Ok(Vec::from_iter(self.entry(index, values)?));
+            return Ok(Vec::from_iter(self.entry(index, values, catalog)?));
         }
-        let terms = self.terms(index, values)?.into_iter();
+        let terms = self.terms(index, values, catalog)?.into_iter();
         Ok(terms
             .map(|term| self.term_entry(index, term, values))
             .collect())
     }
 
     /// Those under which an inverted index lists a row.
-    pub fn terms(&self, index: &Index, values: &[Value]) -> Result<Terms, SqlError> {
+    pub fn terms(
+        &self,
+        index: &Index,
+        values: &[Value],
+        catalog: &Rc<Catalog>,
+    ) -> Result<Terms, SqlError> {
         let mut terms = Terms::new();
-        if (index.predicate.as_ref()).map_or(Ok(true), |it| it.holds(values, &[]))? {
+        if (index.predicate.as_ref()).map_or(Ok(true), |it| {
+            catalog.compute(it, values).map(|it| it == true.into())
+        })? {
             for (place, key) in index.keys.iter().enumerate() {
                 terms.extend(
                     key.term_class()
-                        .terms(place, &key.value.evaluate(values, &[])?),
+                        .terms(place, &catalog.compute(&key.value, values)?),
                 );
             }
         }
@@ -80,16 +94,21 @@ impl Table {
     }
 
     /// The entry that one of its rows has in an ordered index, if it has one.
-    pub fn entry(&self, index: &Index, values: &[Value]) -> Result<Option<Entry>, SqlError> {
+    pub fn entry(
+        &self,
+        index: &Index,
+        values: &[Value],
+        catalog: &Rc<Catalog>,
+    ) -> Result<Option<Entry>, SqlError> {
         assert!(!index.is_inverted(), "a row has many entries there");
         if let Some(predicate) = &index.predicate
-            && !predicate.holds(values, &[])?
+            && catalog.compute(predicate, values)? != true.into()
         {
             return Ok(None);
         }
         let mut fields = Vec::with_capacity(index.keys.len() + self.key.len());
         for key in &index.keys {
-            fields.push(key.value.evaluate(values, &[])?);
+            fields.push(catalog.compute(&key.value, values)?);
         }
         let is_unique = match index.uniqueness {
             Uniqueness::NotUnique => false,

@@ -21,6 +21,7 @@ mod constraint;
 mod entry;
 mod extension;
 mod index;
+mod interpreter;
 mod meaning;
 mod namespace;
 mod object;
@@ -45,6 +46,7 @@ pub use constraint::{Constraint, Deferral, ForeignKey, Match, ReferentialAction,
 pub use entry::Entry;
 pub use extension::{AvailableExtension, Extension};
 pub use index::{Index, IndexKey, IndexMethod, IndexState, Uniqueness};
+pub use interpreter::Interpreter;
 pub use meaning::{Depth, Meaning};
 pub use namespace::{Namespace, SearchPath};
 pub use object::{Object, Oid, Schema};

@@ -83,18 +83,24 @@ impl Engine {
             true => types::Locale::C,
             false => types::Locale::Utf8,
         };
-        let catalogs = Catalogs::new(host, &coordinator, &settings, first_locale);
+
         let statements = StatementCache::new(memory.clone());
         Self {
             host: host.clone(),
-            executor: Rc::new(Executor {
+            executor: Rc::new_cyclic(|itself| Executor {
+                catalogs: Catalogs::new(
+                    host,
+                    &coordinator,
+                    &settings,
+                    first_locale,
+                    Executor::interpreter(itself.clone()),
+                ),
                 host: host.clone(),
                 memory,
                 occupancy: Occupancy::new(host, &coordinator),
                 coordinator,
                 placement,
                 recorder,
-                catalogs,
                 mirrors: pg_catalog::Mirrors::default(),
                 settings,
                 last_row_key: Default::default(),

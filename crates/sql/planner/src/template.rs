@@ -48,6 +48,10 @@ impl Template {
     pub(crate) fn of(plan: &Plan) -> Option<Self> {
         let common_tables = 0..plan.plan_context.common_tables.len();
         (plan.is_blind && common_tables.len() < MAX_WRITES).then_some(())?;
+        // A routine may run for any time, so it needs a statement that can be paused and cancelled.
+        let calls = plan.plan_context.reentry.happens
+            || plan.written.iter().any(|it| it.computes_by_routines());
+        (!calls).then_some(())?;
         let mut template = Self { writes: Vec::new() };
         match &plan.picks {
             Some(Picks { tables, .. }) => (tables.iter())

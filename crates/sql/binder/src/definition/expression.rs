@@ -55,7 +55,7 @@ impl Editor<'_> {
         let value = self.stored(place, Some(table), |it| {
             it.source_of(value, &table.columns[at])
         })?;
-        immutable(value, "generation expression")
+        immutable(self.catalog(), value, "generation expression")
     }
 
     /// What `USING` makes of a row of `table`, for `column`.
@@ -104,7 +104,7 @@ impl Editor<'_> {
             Expr::Apply(Operation::Written(_), mut operands) => operands.remove(0),
             other => other,
         };
-        Ok((immutable(value, "index expression")?, ty))
+        Ok((immutable(self.catalog(), value, "index expression")?, ty))
     }
 
     /// What a key, as it was written, adds to the name of its index.
@@ -121,7 +121,7 @@ impl Editor<'_> {
         let predicate = self.stored("index predicates", Some(table), |it| {
             it.condition("WHERE", condition)
         })?;
-        immutable(predicate, "index predicate")
+        immutable(self.catalog(), predicate, "index predicate")
     }
 
     /// The value of a column of an enum or of its arrays, with `label` spelled as it now is.
@@ -207,8 +207,8 @@ pub fn quote_literal(text: &str) -> String {
     format!("'{}'", text.replace('\'', "''"))
 }
 
-fn immutable(expr: Expr, what: &str) -> Bound<Expr> {
-    if !expr.is_pure() {
+fn immutable(catalog: &catalog::Catalog, expr: Expr, what: &str) -> Bound<Expr> {
+    if !catalog.is_immutable(&expr) {
         let message = format!("functions in {what} must be marked IMMUTABLE");
         return refuse(SqlState::INVALID_OBJECT_DEFINITION, message);
     }

@@ -42,7 +42,7 @@ impl Scope<'_> {
                 continue;
             }
             let value = defined.map_or_else(|| self.bind(call), Ok)?;
-            if self.gives_whole_records(&value)? {
+            if !definitions.is_empty() || self.gives_whole_records(&value)? {
                 add_records(self.composite_rows(value, width)?);
                 width += 1;
                 continue;
@@ -93,15 +93,21 @@ impl Scope<'_> {
         };
         let fields = self.fields(&whole)?.into_iter().flatten();
         let fields = fields.map(|(field, column)| {
+            // Only a column definition list can ask for more than the call has seen to.
+            let asked = self
+                .resolver
+                .base_modifier(column.ty, column.modifier)
+                .filter(|_| value.ty == Some(Type::Record) && !column.ty.scalar().is_row());
             (
-                field.expr,
+                crate::coerce::fit(field.expr, column.ty, asked),
                 ResultColumn {
                     origin: None,
                     ..column
                 },
             )
         });
-        Ok((self.function_columns("", value)?.0, fields.collect()))
+        let fields = fields.collect();
+        Ok((self.function_columns("", value)?.0, fields))
     }
 
     /// If a call makes records of JSON objects: what gives those, as column `source`, and the records' fields.

@@ -263,7 +263,9 @@ impl Scope<'_> {
             ));
         }
         let reading = choose(call, routines, &arguments).and_then(|it| match it {
-            None => signature::function(&name.to_string(), &types_of(&arguments)).map(|_| None),
+            None if !signature::is_aggregate(&name.name) => {
+                signature::function(&name.to_string(), &types_of(&arguments)).map(|_| None)
+            }
             found => Ok(found),
         });
         let reading = reading.map_err(|mut error| {

@@ -5,6 +5,8 @@
 //! those values must lock the same entry to remove it. So it has either committed, and the second
 //! read shows that, or it comes afterwards, and removes what is written here.
 
+use std::rc::Rc;
+
 use base::Key;
 use bytes::Bytes;
 use catalog::{Entry, Index, Table};
@@ -23,18 +25,20 @@ pub const BATCHES_AT_ONCE: usize = 4;
 /// A row's key, and the entry that it had when it was last seen.
 type Wanted = (Key, Entry);
 
+/// An index, its table, and the catalog that has them.
+pub(super) type Subject<'a> = (&'a Rc<catalog::Catalog>, &'a Rc<Table>, &'a Index);
+
 impl Catalogs {
     /// Afterwards each of `rows` has its entry, whatever has become of it.
     pub(super) async fn backfill(
         &self,
-        table: &Table,
-        index: &Index,
+        subject @ (catalog, table, index): Subject<'_>,
         rows: &[Vec<Value>],
         sponsor: &Sponsor,
     ) -> Result<(), Failure> {
         let (mut batches, mut bytes) = (vec![Vec::new()], 0);
         for values in rows {
-            for entry in table.entries(index, values)? {
+            for entry in table.entries(index, values, catalog)? {
                 bytes += entry.key.as_bytes().len() + entry.row.len();
                 let batch = batches.last_mut().expect("there is one");
                 batch.push((table.key_of(values), entry));
@@ -48,12 +52,11 @@ impl Catalogs {
         for together in batches.chunks(BATCHES_AT_ONCE) {
             let attempts = together
                 .iter()
-                .map(|it| self.enter(table, index, it, IfHeld::Skip, &nobody));
+                .map(|it| self.enter(subject, it, IfHeld::Skip, &nobody));
             // It holds no other lock while it waits, so only its sponsor's can make a deadlock.
             for held in try_join_all(attempts).await?.concat() {
                 base::rare!("sql: a backfill waits for one entry");
-                self.enter(table, index, &[held], IfHeld::Wait, sponsor)
-                    .await?;
+                self.enter(subject, &[held], IfHeld::Wait, sponsor).await?;
             }
         }
         Ok(())
@@ -62,8 +65,7 @@ impl Catalogs {
     /// Writes the entries in one transaction, but for those that it returns, which others hold.
     async fn enter(
         &self,
-        table: &Table,
-        index: &Index,
+        (catalog, table, index): Subject<'_>,
         wanted: &[Wanted],
         if_held: IfHeld,
         sponsor: &Sponsor,
@@ -82,7 +84,7 @@ impl Catalogs {
         let mut current = base::HashMap::default();
         for (key, row) in keys.iter().zip(txn.get(&keys).await?) {
             let entries = row
-                .map(|row| table.entries(index, &table.decode(&row)?))
+                .map(|row| table.entries(index, &table.decode(&row)?, catalog))
                 .transpose()?;
             current.extend(
                 entries

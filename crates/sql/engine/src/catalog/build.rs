@@ -13,7 +13,6 @@
 //! So is one whose statement has failed.
 
 use std::future::pending;
-use std::rc::Rc;
 use std::time::Duration;
 
 use base::{Generation, Key, KeySpan, TableId, Timestamp};
@@ -381,7 +380,7 @@ impl Catalogs {
         sponsor.shield.lower();
         match index.state {
             IndexState::Backfilling => {
-                self.backfill_the_rest(build, (table, index), sponsor, failures)
+                self.backfill_the_rest(build, (&catalog, table, index), sponsor, failures)
                     .await?
             }
             _ => {
@@ -403,7 +402,7 @@ impl Catalogs {
     async fn backfill_the_rest(
         &self,
         build: Build,
-        (table, index): (&Rc<Table>, &Index),
+        subject @ (_, table, _): super::backfill::Subject<'_>,
         sponsor: &Sponsor,
         failures: &mut u32,
     ) -> Result<(), Failure> {
@@ -429,7 +428,7 @@ impl Catalogs {
             let is_full = waiting.len() >= BATCHES_AT_ONCE * self.batch_rows;
             if is_last || is_full || waiting_bytes >= MAX_WAITING_BYTES {
                 waiting_bytes = 0;
-                self.backfill(table, index, &waiting, sponsor).await?;
+                self.backfill(subject, &waiting, sponsor).await?;
                 let Some(last) = waiting.drain(..).next_back().filter(|_| !is_last) else {
                     return Ok(());
                 };

@@ -29,6 +29,7 @@ pub struct Catalogs {
     pub(super) oids: Rc<Oids>,
     /// That of the built-in databases.
     first_locale: Locale,
+    interpreter: catalog::Interpreter,
     /// How many rows one step of an index's build takes on.
     pub(super) batch_rows: usize,
     pub(super) max_weight_bytes: usize,
@@ -60,6 +61,7 @@ impl Catalogs {
         coordinator: &Coordinator,
         settings: &Settings,
         first_locale: Locale,
+        interpreter: catalog::Interpreter,
     ) -> Self {
         let sessions = Rc::new(Sessions::default());
         let catalogs = Self {
@@ -69,6 +71,7 @@ impl Catalogs {
             coordinator: coordinator.clone(),
             oids: Rc::default(),
             first_locale,
+            interpreter,
             batch_rows: settings.max_batch_rows,
             max_weight_bytes: settings.max_catalog_bytes,
             databases: Rc::default(),
@@ -232,7 +235,8 @@ impl Catalogs {
 
     async fn load(&self, database: Oid, txn: &Transaction) -> Result<Loaded, Failure> {
         let last = (self.databases.borrow().get(&database)).and_then(|it| it.last.clone());
-        let last = last.unwrap_or_else(|| Loaded::empty(database, self.first_locale));
+        let last =
+            last.unwrap_or_else(|| Loaded::empty(database, self.first_locale, &self.interpreter));
         // Boxed, so that its size is not paid by every statement's future.
         Box::pin(last.move_to(&txn.reader().detached())).await
     }

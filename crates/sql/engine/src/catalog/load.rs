@@ -27,9 +27,11 @@ pub struct Loaded {
 }
 
 impl Loaded {
-    pub fn empty(database: Oid, first_locale: Locale) -> Self {
+    pub fn empty(database: Oid, first_locale: Locale, interpreter: &catalog::Interpreter) -> Self {
+        let mut catalog = Catalog::founded(database, first_locale);
+        catalog.interpreter = interpreter.clone();
         Self {
-            catalog: Catalog::founded(database, first_locale).into(),
+            catalog: catalog.into(),
             first_locale,
             revisions: OrdMap::new(),
             bookmarks: Default::default(),

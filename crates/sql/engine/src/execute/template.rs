@@ -193,7 +193,7 @@ impl Follower<'_> {
             let is_to_lock = arbiter.is_none() && upsert.resolution.is_some();
             let mode = is_to_lock.then_some(Mode::NoKeyUpdate);
             for (row, claimed) in rows.iter_mut() {
-                if let Some((key, entry)) = Upsert::claim(&write.target.table, arbiter, row)? {
+                if let Some((key, entry)) = Upsert::claim(&write.target, arbiter, row)? {
                     claimed.push(key.clone());
                     batch.add(0, key, Change::InsertOrFind(entry, mode));
                 }

@@ -95,20 +95,16 @@ struct State {
     savepoints: Savepoints,
 }
 
-impl Session {
-    /// A session whose variables start from, and are reset to, the settings of its database and its
-    /// role, and over those `parameters`.
-    pub async fn log_in(
-        engine: Engine,
-        user: &str,
-        database: &str,
-        parameters: &[(String, String)],
-    ) -> Result<Self, SqlError> {
-        let shared = engine.executor().catalogs.for_login().await?;
-        let (login, database, variables) = identity::admit(&shared, user, database, parameters)?;
-        let occupant = engine.executor().occupancy.enter(database.oid).await;
-        let session_state = SessionState {
-            activity: stats::Activity::new(engine.recorder(), login.oid.0, database.oid.0),
+impl SessionState {
+    pub(crate) fn new(
+        executor: &crate::execute::Executor,
+        login: Rc<catalog::Role>,
+        database: catalog::Database,
+        variables: crate::variables::Variables,
+    ) -> Self {
+        let now = types::time::Timestamp::from_unix(executor.host.wall_clock());
+        Self {
+            activity: stats::Activity::new(&executor.recorder, login.oid.0, database.oid.0),
             login,
             database: database.name,
             database_oid: database.oid,
@@ -117,7 +113,7 @@ impl Session {
             calls: Default::default(),
             notices: Default::default(),
             locks: Default::default(),
-            locks_charge: engine.memory().room_for_locks().charge().into(),
+            locks_charge: executor.memory.room_for_locks().charge().into(),
             shield: Default::default(),
             effects: Default::default(),
             attempt: Default::default(),
@@ -130,12 +126,28 @@ impl Session {
             watches: Default::default(),
             declared: Vec::new(),
             stores_in_use: Vec::new(),
-            draft: engine.executor().catalogs.sessions.enter(database.oid),
-            block_time: engine.wall_time().into(),
-            statement_time: engine.wall_time(),
+            draft: executor.catalogs.sessions.enter(database.oid),
+            block_time: now.into(),
+            statement_time: now,
             clearance: Default::default(),
             variables,
-        };
+        }
+    }
+}
+
+impl Session {
+    /// A session whose variables start from, and are reset to, the settings of its database and its
+    /// role, and over those `parameters`.
+    pub async fn log_in(
+        engine: Engine,
+        user: &str,
+        database: &str,
+        parameters: &[(String, String)],
+    ) -> Result<Self, SqlError> {
+        let shared = engine.executor().catalogs.for_login().await?;
+        let (login, database, variables) = identity::admit(&shared, user, database, parameters)?;
+        let occupant = engine.executor().occupancy.enter(database.oid).await;
+        let session_state = SessionState::new(engine.executor(), login, database, variables);
         let state = State {
             block: Block::Idle,
             statements: Statements::default(),

@@ -26,6 +26,7 @@ impl Planner {
         let (index, first) = (&task.scan.table.indexes[place], task.scan.first);
         let named = |expr: &Expr| renumber(&expr.unmarked(), |position| first + position);
         let (mut demand, mut provisos) = (task.demand.clone(), Vec::new());
+        demand.conditions.extend(task.calling.iter().cloned());
         for part in index.predicate.iter().flat_map(conjuncts) {
             provisos.extend(implied(&named(part), &mut demand.conditions)?);
         }
@@ -34,14 +35,15 @@ impl Planner {
             (index.keys.iter().zip(&store.layout)).filter(|(key, _)| key.column().is_none());
         let computed: Vec<_> = computed.map(|(key, &id)| (id, named(&key.value))).collect();
         let all_provisos = std::cell::RefCell::new(provisos);
-        let (mut below, rest) = demand.split(|expr| {
+        let (mut below, mut rest) = demand.split(|expr| {
             let mut provisos = Vec::new();
             let expr = in_terms_of(&computed, expr, &mut provisos);
-            reads_only(&expr, &|id| store.layout.contains(&id)).then(|| {
+            (expr.is_pure() && reads_only(&expr, &|id| store.layout.contains(&id))).then(|| {
                 all_provisos.borrow_mut().extend(provisos);
                 expr
             })
         });
+        rest.conditions.retain(Expr::is_pure);
         let is_enough = below.columns.iter().all(|id| store.layout.contains(id));
         let built = if is_enough {
             let built = self.read(task, &store, below);

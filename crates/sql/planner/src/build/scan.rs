@@ -23,6 +23,8 @@ pub(super) struct Task<'a> {
     pub demand: Demand,
     pub hoisted: Vec<Binding>,
     pub guards: Vec<Expr>,
+    /// Conditions that call immutable routines. They are met later, but an index may serve them too.
+    pub calling: Vec<Expr>,
 }
 
 /// Rows or entries, as they are stored.
@@ -48,16 +50,21 @@ impl Planner {
             !by.reads_columns() || fixed.any(|(id, _)| *by == Expr::Column(id))
         };
         demand.order.retain(|it| !is_fixed(&it.by));
-        let (mut hoisted, mut guards) = (Vec::new(), Vec::new());
+        let (mut hoisted, mut guards, mut calling) = (Vec::new(), Vec::new(), Vec::new());
+        let indexes_calls = scan.table.computes_by_routines();
         guards.extend(demand.conditions.extract_if(.., |it| !it.reads_columns()));
         for condition in &mut demand.conditions {
             let (mut shipped, mut bindings) = (condition.clone(), Vec::new());
             self.hoist(&mut shipped, &mut bindings);
             if shipped.is_pure() {
                 *condition = shipped;
-                bindings.retain(|it| !hoisted.contains(it));
-                hoisted.extend(bindings);
+            } else if indexes_calls && self.catalog().is_immutable(&shipped) {
+                calling.push(shipped);
+            } else {
+                continue;
             }
+            bindings.retain(|it| !hoisted.contains(it));
+            hoisted.extend(bindings);
         }
         let (demand, rest) = demand.split(|it| it.is_pure().then(|| it.clone()));
         let built = self.best_path(&Task {
@@ -65,6 +72,7 @@ impl Planner {
             demand,
             hoisted,
             guards,
+            calling,
         });
         self.meet(built, rest)
     }

@@ -108,7 +108,7 @@ pub struct Load {
 }
 
 impl Load {
-    pub(crate) fn new(load: binder::Load, reentry: &mut Reentry, catalog: &Catalog) -> Self {
+    pub(crate) fn new(load: binder::Load, reentry: &mut Reentry, catalog: &Rc<Catalog>) -> Self {
         let firings = Firings {
             events: vec![catalog::TriggerEvent::Insert],
             assigned: Vec::new(),

@@ -14,6 +14,7 @@ use super::{Batch, Departure, Link, Reference};
 /// A table that is written to, with the foreign keys at both of its ends.
 pub struct Target {
     pub table: Rc<Table>,
+    pub(super) catalog: Rc<Catalog>,
     parents: Vec<Rc<Reference>>,
     children: Vec<Rc<Reference>>,
     /// Whether each new row's key is drawn by a default, so that no rival wants it too.
@@ -47,13 +48,14 @@ pub struct Effects {
 }
 
 impl Target {
-    pub(super) fn new(table: &Rc<Table>, catalog: &Catalog, draws_keys: bool) -> Self {
+    pub(super) fn new(table: &Rc<Table>, catalog: &Rc<Catalog>, draws_keys: bool) -> Self {
         let parents = (table.foreign_keys())
             .filter_map(|(constraint, _)| Reference::new(table, constraint, catalog));
         let children = (catalog.referrers(table.oid))
             .filter_map(|(child, constraint, _)| Reference::new(child, constraint, catalog));
         Self {
             table: table.clone(),
+            catalog: catalog.clone(),
             parents: parents.map(Rc::new).collect(),
             children: children.map(Rc::new).collect(),
             draws_keys,
@@ -61,9 +63,10 @@ impl Target {
     }
 
     /// One whose foreign keys are somebody else's business.
-    pub fn unrelated(table: &Rc<Table>) -> Self {
+    pub fn unrelated(table: &Rc<Table>, catalog: &Rc<Catalog>) -> Self {
         Self {
             table: table.clone(),
+            catalog: catalog.clone(),
             parents: Vec::new(),
             children: Vec::new(),
             draws_keys: true,
@@ -136,7 +139,7 @@ impl Target {
     ) -> Result<NewRow, SqlError> {
         for (position, column) in self.table.columns.iter().enumerate() {
             if let Source::Generated(expr) = &column.source {
-                values[position] = expr.evaluate(&values[..], &[])?;
+                values[position] = self.catalog.compute(expr, &values)?;
             }
         }
         let catalog::AdmittedRow {
@@ -280,8 +283,11 @@ impl Target {
         [old, new]: [Option<&[Value]>; 2],
         batch: &mut Batch,
     ) -> Result<Vec<Entry>, SqlError> {
-        let entries =
-            |row: Option<&[Value]>| row.map_or(Ok(Vec::new()), |it| self.table.entries(index, it));
+        let entries = |row: Option<&[Value]>| {
+            row.map_or(Ok(Vec::new()), |it| {
+                self.table.entries(index, it, &self.catalog)
+            })
+        };
         let before = match entries(old) {
             Err(_) if index.state != IndexState::Ready => Vec::new(),
             before => before?,
@@ -301,7 +307,7 @@ impl Target {
     fn entry_to_add(&self, index: &Index, row: &[Value]) -> Result<Option<Entry>, SqlError> {
         match index.state {
             IndexState::DeleteOnly => Ok(None),
-            _ => self.table.entry(index, row),
+            _ => self.table.entry(index, row, &self.catalog),
         }
     }
 
@@ -309,7 +315,7 @@ impl Target {
     /// the build, and it must be possible to mend it. After that it may have one from an earlier
     /// version, which must not outlive it.
     fn entry_to_remove(&self, index: &Index, row: &[Value]) -> Result<Option<Entry>, SqlError> {
-        match self.table.entry(index, row) {
+        match self.table.entry(index, row, &self.catalog) {
             Err(_) if index.state != IndexState::Ready => Ok(None),
             entry => entry,
         }
@@ -378,7 +384,10 @@ mod tests {
             options: Vec::new(),
             comment: None,
         });
-        let target = Target::unrelated(&Rc::new(table));
+        let target = Target::unrelated(
+            &Rc::new(table),
+            &Catalog::new(catalog::Database::LEDGERLINE).into(),
+        );
         (target.delete(&["neither".into()], &mut Effects::default())).is_ok()
     }
 

@@ -29,14 +29,17 @@ impl Upsert {
 
     /// What `row` wants in an arbiter, unless it can meet no other row there.
     pub fn claim(
-        table: &Table,
+        target: &super::Target,
         arbiter: Option<&Index>,
         row: &NewRow,
     ) -> Result<Option<Claim>, SqlError> {
         let Some(index) = arbiter else {
             return Ok(Some((row.key.clone(), row.encoded.clone())));
         };
-        let entry = table.entry(index, &row.values)?.filter(|it| it.is_unique);
+        let entry = target
+            .table
+            .entry(index, &row.values, &target.catalog)?
+            .filter(|it| it.is_unique);
         Ok(entry.map(|entry| (entry.key, entry.row)))
     }
 }

@@ -9,11 +9,40 @@ use sha2::{Digest, Sha224, Sha256, Sha384, Sha512};
 
 use super::{Answer, Arguments, Library, check_size, strings};
 use crate::wire::{self, bytea};
-use crate::{Array, Service, SqlError, Value};
+use crate::{Array, Service, SqlError, Type, Value};
 
 const BASE64_LINE: usize = 76;
 
+/// A value as the protocol's binary format has it.
+fn define_binary_forms(library: &mut Library) {
+    library.function("int2send(int2) -> bytea", |a| {
+        binary_form(a, Type::SmallInt)
+    });
+    library.function("int4send(int4) -> bytea", |a| binary_form(a, Type::Integer));
+    library.function("int8send(int8) -> bytea", |a| binary_form(a, Type::BigInt));
+    library.function("uuid_send(uuid) -> bytea", |a| binary_form(a, Type::Uuid));
+    library.function("numeric_send(numeric) -> bytea", |a| {
+        binary_form(a, Type::Numeric)
+    });
+    library.function("timestamptz_send(timestamptz) -> bytea", |a| {
+        binary_form(a, Type::TimestampTz)
+    });
+}
+
+fn binary_form(a: &Arguments<'_>, ty: Type) -> Answer<Vec<u8>> {
+    let mut bytes = Vec::new();
+    wire::write(
+        a.read(0, Some)?,
+        ty,
+        wire::Format::Binary,
+        &Default::default(),
+        &mut bytes,
+    );
+    Ok(bytes)
+}
+
 pub(super) fn define(library: &mut Library) {
+    define_binary_forms(library);
     library.function("length octet_length(bytea) -> int4", |a| {
         Ok(a.bytes(0)?.len() as i64)
     });

@@ -20,6 +20,38 @@ use crate::{Bound, declared_type};
 
 impl Editor<'_> {
     pub fn run_on_routine(&mut self, command: &RoutineCommand) -> Bound<()> {
+        let before = self.catalog().clone();
+        self.change_routines(command)?;
+        self.rebuild_indexes_that_call(&before);
+        Ok(())
+    }
+
+    /// PostgreSQL leaves an index wrong when its function changes. Here that would strand its entries.
+    fn rebuild_indexes_that_call(&mut self, before: &catalog::Catalog) {
+        let after = self.catalog().clone();
+        let is_alike = |oid: &Oid| match (before.routine(*oid), after.routine(*oid)) {
+            (Some(a), Some(b)) => {
+                (&a.name, a.schema, &a.body, &a.traits, &a.parameters)
+                    == (&b.name, b.schema, &b.body, &b.traits, &b.parameters)
+            }
+            (_, new) => new.is_none(),
+        };
+        let changed = Vec::from_iter(self.touched.iter().copied().filter(|it| !is_alike(it)));
+        let is_outdated =
+            |index: &catalog::Index| changed.iter().any(|it| after.may_call(index, *it));
+        for table in after
+            .tables()
+            .filter(|it| it.indexes.iter().any(is_outdated))
+        {
+            self.change_table(table.oid, |editor, table| {
+                for index in table.indexes.iter_mut().filter(|it| is_outdated(it)) {
+                    (index.id, index.state) = (editor.new_storage(), catalog::IndexState::Ready);
+                }
+            });
+        }
+    }
+
+    fn change_routines(&mut self, command: &RoutineCommand) -> Bound<()> {
         match command {
             RoutineCommand::Create(create) => self.create_routine(create),
             RoutineCommand::CreateAggregate(create) => self.create_aggregate(create),

@@ -67,7 +67,9 @@ impl Context<'_> {
         let (reader, mut count) = (&self.run.reader, 0);
         let mut rows = TableRows::any(reader, table, None);
         while let Some(rows) = rows.next().await? {
-            let entries = rows.iter().map(|row| table.entries(index, row));
+            let entries = rows
+                .iter()
+                .map(|row| table.entries(index, row, &self.run.catalog));
             let entries = entries.collect::<Result<Vec<_>, _>>()?.concat();
             let keys: Vec<_> = entries.iter().map(|it| it.key.clone()).collect();
             for (entry, found) in entries.iter().zip(reader.get(&keys).await?) {

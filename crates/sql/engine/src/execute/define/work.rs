@@ -165,13 +165,13 @@ impl Context<'_> {
     }
 
     async fn store_rows(&self, table: &Rc<Table>, rows: Vec<Row>) -> Result<(), Failure> {
-        let (target, mut changes) = (Target::unrelated(table), Vec::new());
+        let (target, mut changes) = (Target::unrelated(table, &self.run.catalog), Vec::new());
         for values in rows {
             let row = self.admit(&target, values).await?;
             changes.extend(row.oversize_mark());
             changes.push((row.key, Change::Insert(row.encoded)));
             for index in &table.indexes {
-                changes.extend(entries_of(table, index, &row.values)?);
+                changes.extend(self.entries_of(table, index, &row.values)?);
             }
             self.breathe(1);
         }
@@ -183,7 +183,7 @@ impl Context<'_> {
         while let Some(rows) = rows.next().await? {
             let mut entries = Vec::new();
             for row in &rows {
-                entries.extend(entries_of(table, index, row)?);
+                entries.extend(self.entries_of(table, index, row)?);
                 self.breathe(1);
                 if entries.len() > rows.len().max(self.batch_rows()) {
                     self.insert_all(table, std::mem::take(&mut entries)).await?;
@@ -192,6 +192,16 @@ impl Context<'_> {
             self.insert_all(table, entries).await?;
         }
         Ok(())
+    }
+
+    fn entries_of(
+        &self,
+        table: &Table,
+        index: &Index,
+        row: &Row,
+    ) -> Result<impl Iterator<Item = (Key, Change)>, SqlError> {
+        let entries = table.entries(index, row, &self.run.catalog)?.into_iter();
+        Ok(entries.map(|it| (it.key, Change::Insert(it.row))))
     }
 
     /// Into storage that is new, so that any clash is between two of the table's rows.
@@ -217,17 +227,6 @@ impl Context<'_> {
         }
         Ok(())
     }
-}
-
-fn entries_of(
-    table: &Table,
-    index: &Index,
-    row: &Row,
-) -> Result<impl Iterator<Item = (Key, Change)>, SqlError> {
-    Ok(table
-        .entries(index, row)?
-        .into_iter()
-        .map(|it| (it.key, Change::Insert(it.row))))
 }
 
 fn table_in(catalog: &Catalog, oid: Oid) -> &Rc<Table> {

@@ -22,6 +22,10 @@ pub struct Calls {
     stack: RefCell<Vec<Call>>,
     /// Whether the client's statement is a transaction by itself, which a procedure may then end.
     is_alone: Cell<bool>,
+    /// Whether a procedure has begun the transaction, and it has touched no data yet.
+    is_transaction_new: Cell<bool>,
+    /// See [`confined`](super::confined).
+    are_confined: Cell<bool>,
     cursors: RefCell<BTreeMap<String, Cursor>>,
     unnamed_cursors: Cell<u64>,
     /// What all the rows that they hold take together.
@@ -54,6 +58,20 @@ impl Drop for Frame<'_> {
 impl Calls {
     pub fn begin_statement(&self, is_alone: bool) {
         self.is_alone.set(is_alone);
+        self.is_transaction_new.set(false);
+    }
+
+    /// Returns what it was before.
+    pub(super) fn set_transaction_new(&self, is_new: bool) -> bool {
+        self.is_transaction_new.replace(is_new)
+    }
+
+    pub(super) fn confine(&self) {
+        self.are_confined.set(true);
+    }
+
+    pub fn are_confined(&self) -> bool {
+        self.are_confined.get()
     }
 
     pub(super) fn is_at_top_and_alone(&self) -> bool {

@@ -12,6 +12,7 @@
 
 mod cache;
 mod calls;
+pub(super) mod confined;
 mod convert;
 mod create_as;
 mod nested;
@@ -168,8 +169,10 @@ impl Context<'_> {
     /// A row of one value for each that the routine returns.
     pub(super) async fn call(&self, call: RoutineCall, operands: Row) -> Result<Rows, Failure> {
         // A default or a check may have made the call, of which the statement's permit says nothing.
-        self.services()
-            .require(Privileges::EXECUTE, Oid(call.oid))?;
+        if !self.session_state.calls.are_confined() {
+            self.services()
+                .require(Privileges::EXECUTE, Oid(call.oid))?;
+        }
         self.enter(
             Invocation::new(Oid(call.oid), operands, &self.run.catalog)?,
             None,
@@ -192,7 +195,8 @@ impl Context<'_> {
         invocation: Invocation,
         firing: Option<&Firing>,
     ) -> Result<Rows, Failure> {
-        let is_volatile = invocation.routine.is_volatile();
+        let is_volatile =
+            invocation.routine.is_volatile() && !self.session_state.calls.are_confined();
         if is_volatile {
             self.session_state.effects.note(Effect::CalledVolatile);
         }

@@ -191,6 +191,20 @@ impl<'a> Nest<'a> {
         source: Source<'_>,
     ) -> Result<Outcome, Failure> {
         self.refuse_if_out_of_place(&planned, source.statement)?;
+        if self.session_state.calls.are_confined() {
+            super::confined::check_plan(&planned.plan)?;
+            return self.run_once(&planned, source).await;
+        }
+        if self.session_state.calls.set_transaction_new(false)
+            && self.txn.savepoints() == 0
+            && let Some(Statement::Session(SessionStatement::SetTransaction(modes))) =
+                source.statement
+            && let [parser::ast::TransactionMode::Isolation(level)] = modes[..]
+        {
+            return Box::pin(self.begin_at(level))
+                .await
+                .map(|()| Outcome::nothing());
+        }
         let planned = self.begin(planned, source).await?;
         if let Some(Statement::Definition(it)) = source.statement
             && let Some(outcome) = Box::pin(self.create_table_as(it, source)).await?

@@ -3,12 +3,14 @@
 use catalog::Oid;
 use coordinator::{Isolation, Transaction};
 use futures_lite::FutureExt as _;
+use parser::ast::Statement;
 use parser::ast::plpgsql::Heading;
 use parser::ast::{IsolationLevel, SetScope};
 use planner::Plan;
 use types::{SqlError, SqlState, Value};
 
 use super::cache::{Code, Compiled};
+use super::nested::{Outcome, Source};
 use super::rows::Collector;
 use super::{Invocation, Nest, Rows, Running, plpgsql};
 use crate::effects::Effect;
@@ -96,6 +98,16 @@ impl Nest<'_> {
         .boxed_local()
     }
 
+    /// As [`run`](Self::run), which of a CALL only evaluates the arguments.
+    pub(super) async fn run_or_call(&mut self, source: Source<'_>) -> Result<Outcome, Failure> {
+        let mut outcome = self.run(source).await?;
+        if let Some(Statement::Call(_)) = source.statement {
+            let outputs = self.inner().call_procedure(outcome.rows).await?;
+            outcome.rows = Rows::just(outputs.into_iter().map(|it| it.1).collect());
+        }
+        Ok(outcome)
+    }
+
     /// Takes the row that a CALL is bound to give. Returns each output, after the slot of its variable.
     pub(super) async fn call_procedure(
         &mut self,
@@ -170,6 +182,15 @@ impl Nest<'_> {
         let level = variables
             .named_isolation()
             .unwrap_or(IsolationLevel::ReadCommitted);
+        session_state
+            .block_time
+            .set(types::time::Timestamp::from_unix(host.wall_clock()));
+        self.begin_at(level).await
+    }
+
+    /// Replaces a transaction that has done nothing.
+    pub(super) async fn begin_at(&mut self, level: IsolationLevel) -> Result<(), Failure> {
+        let (session_state, variables) = (self.session_state, &self.session_state.variables);
         variables.set(
             ISOLATION.name,
             Some(level.name()),
@@ -177,9 +198,10 @@ impl Nest<'_> {
             Moment::BeforeQuery,
         )?;
         session_state
-            .block_time
-            .set(types::time::Timestamp::from_unix(host.wall_clock()));
-        session_state.clearance.borrow_mut().start(host.now());
+            .clearance
+            .borrow_mut()
+            .start(self.executor.host.now());
+        session_state.calls.set_transaction_new(true);
         *self.txn = self.executor.coordinator.begin().await?;
         self.txn.isolate(match level {
             IsolationLevel::ReadUncommitted | IsolationLevel::ReadCommitted => {

@@ -66,7 +66,7 @@ impl Nest<'_> {
                     format!("SQL function \"{}\" statement {number}", routine.name),
                 )
             };
-            last = Some(self.run(source).await.map_err(place)?);
+            last = Some(self.run_or_call(source).await.map_err(place)?);
         }
         match last {
             Some(last)

@@ -165,10 +165,11 @@ impl Context<'_> {
         service: Service,
         calls: Vec<Row>,
     ) -> Result<Vec<Value>, Failure> {
-        if self.run.reader.is_early() {
+        if self.session_state.calls.are_confined() {
+            super::routine::confined::check_service(service)?;
+        } else if self.run.reader.is_early() {
             return Err(Failure::needs_snapshot());
-        }
-        if self.run.reader.is_speculative() {
+        } else if self.run.reader.is_speculative() {
             return match service {
                 Service::NextValue => self.next_values_blind(&calls).await,
                 _ => Err(Failure::needs_snapshot()),

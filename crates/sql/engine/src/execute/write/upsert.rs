@@ -173,7 +173,8 @@ impl<S: RowSink> Writer<'_, '_, S> {
         };
         let mut retaken = HashSet::default();
         for proposal in proposals.iter_mut().filter(|it| it.obstacle.is_none()) {
-            let Some((key, row)) = Upsert::claim(self.table(), arbiter, &proposal.row)? else {
+            let Some((key, row)) = Upsert::claim(&self.write.target, arbiter, &proposal.row)?
+            else {
                 continue;
             };
             // The shard knows nothing yet of the changes that are held back.
@@ -226,7 +227,7 @@ impl<S: RowSink> Writer<'_, '_, S> {
             unsettled.extend(proposal.claimed.iter().cloned());
             if unsettled.contains(&obstacle.key) {
                 for arbiter in &upsert.arbiters {
-                    let claim = Upsert::claim(self.table(), arbiter.as_ref(), &proposal.row)?;
+                    let claim = Upsert::claim(&self.write.target, arbiter.as_ref(), &proposal.row)?;
                     contested.extend(claim.map(|(key, _)| key));
                 }
             } else if let (Some(_), Some(index), Some(entry)) =
@@ -287,7 +288,8 @@ impl<S: RowSink> Writer<'_, '_, S> {
             };
             let mut row = row.map(|row| table.decode(&row)).transpose()?;
             if let (Some(index), Some(values)) = (obstacle.arbiter, &row)
-                && (table.entry(index, values)?).is_none_or(|entry| entry.key != obstacle.key)
+                && (table.entry(index, values, &self.cx.run.catalog)?)
+                    .is_none_or(|entry| entry.key != obstacle.key)
                 && !base::planted!("update-a-row-that-left-the-key")
             {
                 row = None;

@@ -89,6 +89,10 @@ impl Reader<'_> {
     fn directives(&mut self) -> Parsed<Precedence> {
         let mut precedence = Precedence::Neither;
         while self.eat("#") {
+            // It would only add to the detail of an error.
+            if self.eat("print_strict_params") && (self.eat("on") || self.eat("off")) {
+                continue;
+            }
             if !self.eat("variable_conflict") {
                 return Err(types::SqlError::unsupported(format!("#{}", self.peek())));
             }

@@ -142,9 +142,9 @@ impl Interpreter<'_, '_> {
                 )
             };
             let may_commit = std::mem::take(&mut self.nest.may_commit);
-            let mut outcome = self
+            let outcome = self
                 .nest
-                .run(Source {
+                .run_or_call(Source {
                     statement: Some(statement),
                     site,
                     variables: &variables,
@@ -152,19 +152,6 @@ impl Interpreter<'_, '_> {
                     wanted: usize::MAX,
                 })
                 .await;
-            if let (Statement::Call(_), Ok(call)) = (statement, &mut outcome) {
-                match self
-                    .nest
-                    .inner()
-                    .call_procedure(std::mem::take(&mut call.rows))
-                    .await
-                {
-                    Ok(outputs) => {
-                        call.rows = super::Rows::just(outputs.into_iter().map(|it| it.1).collect())
-                    }
-                    Err(failure) => outcome = Err(failure),
-                }
-            }
             self.nest.may_commit = may_commit;
             last = outcome.map_err(|it| in_context(it, format!("SQL statement \"{text}\"")))?;
         }

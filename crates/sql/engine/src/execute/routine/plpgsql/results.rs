@@ -35,7 +35,16 @@ impl Interpreter<'_, '_> {
                     .into()),
                     _ => {}
                 }
-                self.nest.as_result(value, invocation).await?
+                match (
+                    self.nest.as_result(value, invocation).await?,
+                    &invocation.fields,
+                ) {
+                    (Value::Null, Some(fields)) if invocation.routine.returns_set => {
+                        Record::new(result_fields(invocation), vec![Value::Null; fields.len()])?
+                            .into()
+                    }
+                    (result, _) => result,
+                }
             }
             None => self.outputs(invocation)?,
         };

@@ -10,10 +10,11 @@ use simhost::{Conditions, Sim};
 
 const HOP: Duration = Duration::from_millis(4);
 const RUNS: i64 = 9;
-const SCHEMA: [&str; 5] = [
+const SCHEMA: [&str; 6] = [
     include_str!("../../../bench/quillpay/schema.sql"),
     include_str!("../../../bench/quillpay/ledger.sql"),
     include_str!("../../../bench/quillpay/wallet.sql"),
+    include_str!("../../../bench/quillpay/function.sql"),
     "INSERT INTO accounts SELECT generate_series(1, 1000), 1000000",
     WALLETS,
 ];
@@ -72,7 +73,7 @@ enum Pace {
 }
 
 /// Each form, with its hops.
-const TABLE: [(&str, &[&str], Pace, u32); 12] = [
+const TABLE: [(&str, &[&str], Pace, u32); 13] = [
     ("point read", &[READ], Pace::Whole, 4),
     ("one update", &[DEBIT], Pace::Whole, 9),
     (
@@ -83,6 +84,12 @@ const TABLE: [(&str, &[&str], Pace, u32); 12] = [
     ),
     ("guarded", &GUARDED, Pace::Whole, 9),
     ("idempotent", &[IDEMPOTENT], Pace::Whole, 9),
+    (
+        "function",
+        &["SELECT transfer($3, $1, $2, 5)"],
+        Pace::Whole,
+        9,
+    ),
     (
         "interactive",
         &[BEGIN, DEBIT, CREDIT, RECORD, COMMIT],

@@ -207,3 +207,24 @@ async fn a_dump_of_everything_is_restored_into_a_new_cluster() {
         "kept\n"
     );
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn routines_and_triggers_are_restored() {
+    let cluster = TestCluster::start().await;
+    let schema = "CREATE SCHEMA s; SET search_path = s;
+        CREATE FUNCTION twice(n numeric DEFAULT 1) RETURNS numeric IMMUTABLE STRICT RETURN 2 * n;
+        CREATE TABLE t (n numeric DEFAULT twice() CHECK (twice(n) < 100));
+        CREATE INDEX ON t (twice(n));
+        CREATE FUNCTION times(numeric, numeric) RETURNS numeric LANGUAGE sql AS 'SELECT $1 * $2';
+        CREATE AGGREGATE product(numeric) (SFUNC = times, STYPE = numeric, INITCOND = 1);
+        CREATE VIEW v AS SELECT twice(product(n)) FROM t;
+        CREATE PROCEDURE add(numeric) BEGIN ATOMIC INSERT INTO t VALUES (twice($1)); END;
+        CREATE FUNCTION bump() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = s
+            AS 'BEGIN NEW.n := NEW.n + TG_ARGV[0]::int; RETURN NEW; END';
+        CREATE TRIGGER bump BEFORE INSERT ON t FOR EACH ROW WHEN (NEW.n > 0) EXECUTE FUNCTION bump(3);
+        REVOKE EXECUTE ON PROCEDURE add FROM PUBLIC;
+        CALL add(1)";
+    output(&mut psql(&cluster, "postgres", schema));
+    let query = "CALL s.add(2); TABLE s.v; SELECT proacl FROM pg_proc WHERE proname = 'add'";
+    assert_restores(&cluster, "--no-sync", ["postgres", "copy"], query);
+}

@@ -10,6 +10,7 @@
 
 use std::fmt::Write;
 
+use smallvec::SmallVec;
 use types::{Type, Value};
 
 /// The rest of a statement's literals stay in its shape. Parameters travel with every key.
@@ -120,7 +121,12 @@ fn first_statement(text: &str) -> Option<Lifted<'_>> {
             Token::Symbol => LEADING_SYMBOLS.contains(&token.as_bytes()[0]),
             Token::Word if stage == Stage::Tail && is_among(token, &SPOILERS) => return None,
             Token::Word => {
-                stage = stage.after(token);
+                stage = match stage {
+                    Stage::Start if is_among(token, &["select"]) && is_lone_call(rest) => {
+                        Stage::Lifting
+                    }
+                    _ => stage.after(token),
+                };
                 is_among(token, &LEADING_WORDS)
             }
             Token::QuotedName | Token::Number | Token::String => false,
@@ -128,6 +134,36 @@ fn first_statement(text: &str) -> Option<Lifted<'_>> {
     }
     lifted.original = &text[..text.len() - rest.len()];
     Some(lifted)
+}
+
+/// Whether the rest of a SELECT is one call of a user's function, and perhaps its alias.
+fn is_lone_call(mut rest: &str) -> bool {
+    let is_users = |name: &str| {
+        types::Function::named(name).is_empty() && types::identifier::quote(name) == name
+    };
+    // What stands outside its parentheses, with a `w` for each word.
+    let (mut outline, mut depth, mut name) = (SmallVec::<[u8; 8]>::new(), 0, "");
+    while let Some((kind, length)) = first_token(rest.as_bytes())
+        && !rest.starts_with(';')
+        && outline.len() < 8
+    {
+        let token;
+        (token, rest) = rest.split_at(length);
+        depth -= i32::from(token == ")");
+        match kind {
+            Token::Space | Token::Comment => {}
+            _ if depth != 0 => {}
+            Token::Word | Token::QuotedName => {
+                name = if outline.contains(&b'(') { name } else { token };
+                outline.push(b'w');
+            }
+            _ => outline.push(token.as_bytes()[0]),
+        }
+        depth += i32::from(token == "(");
+    }
+    let outline = outline.strip_prefix(b"w.").unwrap_or(&outline);
+    matches!(outline, b"w()" | b"w()w" | b"w()ww")
+        && is_users(&name.trim_matches('"').to_ascii_lowercase())
 }
 
 fn literal(kind: Token, token: &str) -> Option<(Value, Option<Type>)> {
@@ -226,6 +262,22 @@ mod tests {
             "INSERT INTO t VALUES ( $1 , $2 ) [7] []",
         ];
         assert_eq!(shapes(script), expected);
+    }
+
+    #[test]
+    fn a_select_list_is_lifted_only_if_it_is_one_call_of_a_users_function() {
+        assert_eq!(
+            shapes("SELECT s.pay(1, f('a')) AS n"),
+            ["SELECT s.pay( $1 , f( $2 )) AS n [1] [a]"]
+        );
+        for list in [
+            "pay(1), 2",
+            "pay(a + 1) FROM t GROUP BY a + 1",
+            "abs(1)",
+            "coalesce(1)",
+        ] {
+            assert!(lift(&format!("SELECT {list}")).is_none(), "{list}");
+        }
     }
 
     #[test]

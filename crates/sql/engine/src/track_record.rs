@@ -12,6 +12,8 @@ use crate::forecast::Forecast;
 #[derive(Default)]
 pub struct TrackRecord {
     doubt: Cell<u8>,
+    /// How many tries are passed over after the next in which its routine needs a snapshot.
+    rest: Cell<u8>,
     /// Each miss tries the other outcome, so that the commoner one is mostly expected.
     upserts: Cell<Upserts>,
     pub forecast: Rc<Forecast>,
@@ -20,6 +22,7 @@ pub struct TrackRecord {
 impl TrackRecord {
     const DOUBT_OF_A_MISS: u8 = 3;
     const MAX_DOUBT: u8 = 16;
+    const MAX_REST: u8 = 127;
 
     pub fn upserts(&self) -> Upserts {
         self.upserts.get()
@@ -40,9 +43,19 @@ impl TrackRecord {
         self.doubt.update(|it| it.saturating_sub(1));
     }
 
+    /// Whether a routine can be blind shows only as it runs. One that never can is seldom run twice.
+    pub fn note_routine(&self, was_blind: bool) {
+        if was_blind {
+            return self.rest.update(|it| it / 2);
+        }
+        self.doubt.set(Self::MAX_DOUBT + self.rest.get());
+        self.rest.update(|it| Self::MAX_REST.min(2 * it + 1));
+    }
+
     pub fn note_miss(&self) {
         let raised = self.doubt.get() + Self::DOUBT_OF_A_MISS;
-        self.doubt.set(raised.min(2 * Self::MAX_DOUBT));
+        self.doubt
+            .update(|it| raised.min(2 * Self::MAX_DOUBT).max(it));
         self.upserts.update(|it| match it {
             Upserts::Update => Upserts::Insert,
             Upserts::Insert => Upserts::Update,

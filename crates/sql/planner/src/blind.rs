@@ -2,10 +2,14 @@
 //!
 //! Most statements of a payment only write rows that they name by key.
 
+use binder::algebra::Relation;
 use catalog::Table;
-use types::{Echo, Expr, Operation, Type};
+use coordinator::{IfHeld, Mode};
+use types::{Echo, Expr, Operation, Output, RoutineCall, Type};
 
-use crate::{CommonBody, Given, Keys, Method, Mutate, PlanContext, Root, Write};
+use crate::{
+    CommonBody, Given, Keys, Method, Mutate, Operator, Plan, PlanContext, Read, Root, Write,
+};
 
 /// Whether it reads no table, and what it writes need not depend on any row that it writes.
 pub(crate) fn is_blind_statement(root: &Root, plan_context: &PlanContext) -> bool {
@@ -24,10 +28,75 @@ pub(crate) fn is_blind_statement(root: &Root, plan_context: &PlanContext) -> boo
     let spared = Vec::from_iter(spared.map(|it| it.target.table.id));
     let mut needed =
         (plan_context.read.iter()).chain(plan_context.locked.iter().map(|table| &table.id));
-    !writes.is_empty()
-        && !plan_context.reentry.happens
+    // A routine's statements are judged as they come. One that ran between a write's rows could not see them.
+    let may_write = match plan_context.reentry.happens {
+        true => writes.is_empty() && plan_context.reentry.has_effects,
+        false => !writes.is_empty(),
+    };
+    may_write
         && needed.all(|id| spared.contains(id))
         && writes.iter().all(|write| is_blind(write, writes.len()))
+}
+
+/// The call, if a query is only `SELECT f(..)`. Its result can then wait for a blind commit.
+pub(crate) fn lone_call(query: &Relation) -> Option<(RoutineCall, Vec<Expr>)> {
+    let Relation::Project { input, outputs } = query else {
+        return None;
+    };
+    match (&**input, &outputs[..]) {
+        (Relation::Values(rows), [Expr::Apply(operation, operands)])
+            if *rows == [[]] && operands.iter().all(Expr::is_pure) =>
+        {
+            Some((
+                operation.routine().filter(|it| !it.returns_set)?,
+                operands.clone(),
+            ))
+        }
+        _ => None,
+    }
+}
+
+impl Plan {
+    /// Whether it is a query that neither reads, locks nor writes any table, though its routines may.
+    pub fn is_without_tables(&self) -> bool {
+        let it = &self.plan_context;
+        matches!(self.root, Root::Query(_))
+            && it.read.is_empty()
+            && it.locked.is_empty()
+            && !it.has_writes()
+    }
+
+    /// Its read, if all that it does is wait for the locks of rows that it names, and give each of those.
+    pub fn lone_lock(&self) -> Option<(&Read, Mode)> {
+        let Root::Query(node) = &self.root else {
+            return None;
+        };
+        let is_plain = |exprs: &[Expr]| exprs.iter().all(|it| !matches!(it, Expr::Apply(..)));
+        let node = match &node.operator {
+            Operator::Project(it)
+                if node
+                    .operator
+                    .exprs()
+                    .iter()
+                    .all(|it| !matches!(it, Expr::Apply(..))) =>
+            {
+                &it.input
+            }
+            _ => node,
+        };
+        let Operator::Read(read) = &node.operator else {
+            return None;
+        };
+        let gives_each = read.guard.is_none()
+            && read.hoisted.is_empty()
+            && read.selection.filter.is_none()
+            && matches!(&read.selection.output, Output::Rows { columns, order, limit: None } if is_plain(columns) && (order.is_empty() || read.direction.is_some()));
+        let lock = read
+            .lock
+            .filter(|it| it.mode > Mode::KeyShare && it.if_held == IfHeld::Wait)?;
+        (gives_each && read.index.is_none() && !self.plan_context.has_writes())
+            .then_some((read, lock.mode))
+    }
 }
 
 fn is_blind(write: &Write, writes: usize) -> bool {

@@ -63,6 +63,8 @@ pub struct Plan {
     pub permit: Rc<Permit>,
     /// Whether it can be part of a blind transaction.
     pub is_blind: bool,
+    /// The routine and its operands, if it is only `SELECT f(..)`.
+    pub lone_call: Option<(types::RoutineCall, Vec<types::Expr>)>,
     pub early: Early,
     pub picks: Option<Picks>,
     pub template: Option<Template>,
@@ -85,9 +87,10 @@ pub fn plan(mut statement: BoundStatement, catalog: &Rc<Catalog>) -> Planned<Pla
         explicit_locks::are_taken(&mut statement.work, &mut statement.nested);
     let mut reentry = Reentry::of_queries(&mut statement.work, &mut statement.nested, catalog);
     let slots = statement.description.parameters.len()..statement.slots;
-    let picks = match &statement.work {
-        Work::Select(query) => Picks::of(query, &statement.nested),
-        _ => None,
+    let (picks, lone_call) = match &statement.work {
+        Work::Select(query) if reentry.happens => (None, blind::lone_call(query)),
+        Work::Select(query) => (Picks::of(query, &statement.nested), None),
+        _ => (None, None),
     };
     let mut planner = Planner::new(catalog, statement.nested, slots, uses)?;
     let root = match statement.work {
@@ -116,6 +119,7 @@ pub fn plan(mut statement: BoundStatement, catalog: &Rc<Catalog>) -> Planned<Pla
         is_blind: blind::is_blind_statement(&root, &plan_context),
         early: Early::of(&root, &plan_context),
         picks,
+        lone_call,
         root,
         plan_context: Rc::new(plan_context),
         permit: statement.permit,

@@ -58,6 +58,8 @@ impl Failure {
 pub struct Replies {
     pub succeeded: Vec<Reply>,
     pub failure: Option<Failure>,
+    /// The message of each notice and warning.
+    pub notices: Vec<String>,
     unfinished: Reply,
 }
 
@@ -75,6 +77,12 @@ impl Replies {
             Message::RowDescription(description) => {
                 let names = description.fields().map(|it| Ok(it.name().to_owned()));
                 self.unfinished.columns = names.collect().expect(SOUND);
+            }
+            Message::NoticeResponse(notice) => {
+                let text = notice.fields().find(|it| Ok(it.type_() == b'M'));
+                let text = text.expect(SOUND).expect(SOUND);
+                self.notices
+                    .push(String::from_utf8_lossy(text.value_bytes()).into());
             }
             Message::DataRow(row) => self
                 .unfinished

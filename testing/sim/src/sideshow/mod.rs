@@ -15,6 +15,7 @@ mod migrations;
 mod payments;
 mod pipelines;
 mod postings;
+mod routines;
 mod savepoints;
 mod sizes;
 mod troupe;
@@ -52,6 +53,7 @@ pub const BILLS: &[Bill] = &[
     default_level::DEFAULT_LEVEL,
     postings::POSTINGS,
     pipelines::PIPELINES,
+    routines::ROUTINES,
 ];
 
 /// How a sideshow is named and made.

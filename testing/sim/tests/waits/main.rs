@@ -20,6 +20,7 @@ mod queues;
 mod range_locks;
 mod rechecks;
 mod rival_definitions;
+mod routines;
 mod sequences;
 mod sorted_batches;
 mod statistics;

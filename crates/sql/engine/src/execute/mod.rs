@@ -96,6 +96,14 @@ impl Executor {
                 let run = Run::new(&plan.plan_context, parameters, txn);
                 Box::pin(Context::new(self, session_state, &run, txn).run_picks(picks, sink)).await
             }
+            (Root::Query(_), Statement::Select(_))
+                if txn.is_speculative()
+                    && let Some(call) = &plan.lone_call =>
+            {
+                let run = Run::new(&plan.plan_context, parameters, txn);
+                Box::pin(Context::new(self, session_state, &run, txn).run_lone_call(call, sink))
+                    .await
+            }
             (root, _) => {
                 let run = Run::new(&plan.plan_context, parameters, txn);
                 let cx = Context::new(self, session_state, &run, txn);

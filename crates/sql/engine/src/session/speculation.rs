@@ -143,19 +143,30 @@ impl SpeculationState {
         invocation.session_state.has_read_clock.set(false);
         (invocation.session_state.blind_draws.borrow_mut())
             .expect(&invocation.prepared.track_record.forecast);
-        let tag = Box::pin(engine.execute(invocation, transaction, sink))
-            .await
-            .inspect_err(|failure| {
-                if failure.error == Failure::needs_snapshot().error {
-                    activity.leave_fast_path(slow_path::NEEDS_AN_ANSWER);
-                }
-            })?;
+        let (calls, record) = (
+            plan.plan_context.reentry.happens,
+            &invocation.prepared.track_record,
+        );
+        if calls && !speculation.answers.is_empty() && !record.is_worth_a_try() {
+            return Err(Failure::needs_snapshot());
+        }
+        let outcome = Box::pin(engine.execute(invocation, transaction, sink)).await;
+        let rounds = transaction.gathered().map_or(0, Blind::rounds);
+        if calls {
+            record.note_routine(
+                outcome.is_ok() && rounds > 0 && !invocation.session_state.has_read_clock.get(),
+            );
+        }
+        let tag = outcome.inspect_err(|failure| {
+            if failure.error == Failure::needs_snapshot().error {
+                activity.leave_fast_path(slow_path::NEEDS_AN_ANSWER);
+            }
+        })?;
         if invocation.session_state.has_read_clock.get() {
             // That time may be meant to follow a lock, and none is taken until the commit.
             activity.leave_fast_path(slow_path::READS_THE_CLOCK);
             return Err(Failure::needs_snapshot());
         }
-        let rounds = transaction.gathered().map_or(0, Blind::rounds);
         speculation.answers.push(Answer { plan, tag, rounds });
         Ok(Some(tag))
     }
@@ -251,7 +262,10 @@ impl SpeculationState {
     /// came before it and returned some must be run again.
     fn replaying(answers: &[Answer], round: usize, error: TxnError) -> Self {
         let (earlier, later) = answers.split_at(answers.partition_point(|it| it.rounds <= round));
-        if (earlier.iter()).any(|it| it.plan.description.columns.is_some()) {
+        // A routine may catch the error, and says where it arose.
+        let is_a_routines = later[0].plan.plan_context.reentry.happens
+            && !base::planted!("fail-a-routine-from-outside");
+        if is_a_routines || (earlier.iter()).any(|it| it.plan.description.columns.is_some()) {
             return Self::Ordinary;
         }
         let plan = &later[0].plan;

@@ -118,7 +118,8 @@ impl Flight {
         if blind.echoes > 0 {
             let changes = blind.rounds.iter().flatten().enumerate();
             let here = changes.filter(|(_, (key, _))| route.slots.contains(key.slot()));
-            let echo = |((place, _), it): ((usize, _), &Written)| Some((place, it.row()?.clone()));
+            let echo =
+                |((place, _), it): ((usize, _), &Written)| Some((place, super::echo_in(it)?));
             self.echoes.extend(here.zip(written).filter_map(echo));
         }
         self.unanswered -= 1;

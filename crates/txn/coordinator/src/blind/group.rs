@@ -86,7 +86,9 @@ impl Group {
             upserts: _,
             is_group: _,
             backdated: _,
+            has_row_locks,
         } = next;
+        self.merged.has_row_locks |= has_row_locks;
         self.changes += changes;
         match base::planted!("merge-a-group-backwards") {
             true => drop(self.merged.rounds.splice(..0, rounds)),

@@ -36,7 +36,7 @@ impl Coordinator {
         let (transaction, written) = writing.await??;
         let committed = transaction.commit_checked(async |_| refuse_new_schema());
         let committed = committed.await.and_then(|at| at.ok_or(NEEDS_SNAPSHOT));
-        let echoes = written.iter().filter_map(Written::row).cloned();
+        let echoes = written.iter().filter_map(super::echo_in);
         conclude(committed, echoes.collect())
     }
 

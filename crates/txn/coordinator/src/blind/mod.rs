@@ -28,7 +28,7 @@ use std::time::Duration;
 use base::{Key, SlotRange, Timestamp};
 use bytes::Bytes;
 use oracle::{CatalogEpoch, Stamp};
-use protocol::{Backdated, Change, Mode, WriteBasis, Written};
+use protocol::{Aim, Backdated, Change, IfHeld, Mode, WriteBasis, Written};
 use types::Echo;
 
 pub(crate) use self::at_once::Committer;
@@ -54,6 +54,8 @@ pub struct Blind {
     upserts: Upserts,
     backdated: Option<Backdated>,
     is_group: bool,
+    /// If so, it might have to wait for a proxy that it had itself brought about.
+    has_row_locks: bool,
 }
 
 /// What a blind transaction expects `ON CONFLICT DO UPDATE` to do.
@@ -131,7 +133,8 @@ impl Blind {
     /// Adds a round, and answers it as expected. A change whose row comes back is answered with
     /// [`Written::Mutated`] all the same.
     pub(crate) fn gather(&mut self, changes: Vec<(Key, Change)>) -> Result<Vec<Written>, TxnError> {
-        let written = changes.iter().filter_map(|it| predict(&it.1)).collect();
+        let written =
+            Option::from_iter(changes.iter().map(|it| predict(&it.1))).ok_or(NEEDS_SNAPSHOT)?;
         self.add_round(changes).map(|()| written)
     }
 
@@ -146,8 +149,12 @@ impl Blind {
             return Err(NEEDS_SNAPSHOT);
         }
         let is_predicted = |(place, (key, change)): (usize, &(Key, Change))| {
-            let clashes = |other: &(Key, Change)| other.0 == *key && !other.1.is_key_share();
-            predict(change).is_some()
+            let clashes = |other: &(Key, Change)| {
+                other.0 == *key
+                    && !other.1.is_key_share()
+                    && !(is_row_lock(&other.1) && matches!(change, Change::Mutate(..)))
+            };
+            (predict(change).is_some() || is_row_lock(change))
                 && (is_parents_lock(change) || !earlier().chain(&changes[..place]).any(clashes))
         };
         if !changes.iter().enumerate().all(is_predicted) {
@@ -205,6 +212,16 @@ fn keeps_its_row(change: &Change) -> bool {
     change.mode() == Mode::NoKeyUpdate
 }
 
+/// As `FOR UPDATE` takes. The commit fails if the row is missing, and its contents are not used.
+fn is_row_lock(change: &Change) -> bool {
+    matches!(change, Change::Lock(it) if it.mode > Mode::KeyShare && (it.aim, it.if_held) == (Aim::Row, IfHeld::Wait))
+}
+
+/// The row that a change has sent back for a RETURNING.
+fn echo_in(written: &Written) -> Option<Bytes> {
+    written.row().filter(|_| written.has_changed_row()).cloned()
+}
+
 fn is_echoed(change: &Change) -> bool {
     matches!(change, Change::Mutate(it, _) if it.echo == Echo::Row)
 }
@@ -221,6 +238,15 @@ impl Transaction {
     /// What it has gathered so far, if it is speculative.
     pub fn gathered(&self) -> Option<&Blind> {
         self.gathered.as_ref()
+    }
+
+    /// Has it lock rows that it expects to exist, but will not look at.
+    pub fn lock_unseen(&mut self, keys: Vec<Key>, mode: Mode) -> Result<(), TxnError> {
+        let blind = self.gathered.as_mut().expect("it is speculative");
+        blind.has_row_locks = true;
+        // A round for each, so that any waiting is done in this order.
+        keys.into_iter()
+            .try_for_each(|key| blind.add_round(vec![(key, Change::lock(mode, Aim::Row))]))
     }
 
     /// Has all that it has gathered so far count as locked from when `since` was issued.
@@ -269,6 +295,7 @@ impl Coordinator {
             upserts,
             backdated: None,
             is_group: false,
+            has_row_locks: false,
         }
     }
 }

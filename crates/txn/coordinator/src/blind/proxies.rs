@@ -73,6 +73,9 @@ impl Proxies {
     /// Takes out of `blind` the locks that proxies hold.
     pub fn delegate(self: &Rc<Self>, blind: &mut Blind, now: Instant) -> SmallVec<[Delegated; 1]> {
         let (mut delegated, mut place) = (SmallVec::new(), 0);
+        if blind.has_row_locks {
+            return delegated;
+        }
         for (round, changes) in blind.rounds.iter_mut().enumerate() {
             changes.retain(|(key, change)| {
                 let backdated = blind.backdated.as_mut().filter(|it| place < it.count);

@@ -60,6 +60,8 @@ impl Exchange {
 pub fn attempts(conversations: &[Conversation]) -> Vec<Attempt<'_>> {
     let mut linked = Linked::default();
     let exchanges = conversations.iter().flat_map(|it| &it.exchanges);
+    (exchanges.clone().filter(|it| it.sql.contains("LANGUAGE")))
+        .for_each(|it| linked.learn_routines(&Words::of(&it.sql)));
     (exchanges.flat_map(Exchange::statements)).for_each(|it| linked.learn(&it));
     // A session's advisory lock is held beyond the commit, until it is unlocked.
     let belong_together = |one: &Exchange, next: &Exchange| {
@@ -102,7 +104,17 @@ impl<'a> Attempt<'a> {
     }
 
     pub fn level(&self) -> Level {
-        let has = |word| self.steps.iter().any(|it| it.words.has(word));
+        let sets = self
+            .earlier
+            .iter()
+            .rev()
+            .filter(|it| it.sql.starts_with("SET default_transaction_isolation"));
+        let default = sets
+            .flat_map(Exchange::successes)
+            .next()
+            .filter(|_| !self.steps.iter().any(|it| it.words.has("isolation")));
+        let has =
+            |word| (self.steps.iter().map(|it| &it.words).chain(&default)).any(|it| it.has(word));
         match (has("serializable"), has("committed")) {
             (true, _) => Level::Serializable,
             (_, true) => Level::ReadCommitted,

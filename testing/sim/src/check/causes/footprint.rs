@@ -42,9 +42,13 @@ pub struct Footprint {
     rows: Option<Vec<RangeInclusive<i64>>>,
 }
 
-/// Tables that have had an index, a foreign key or a view, through which any of their rows may collide.
 #[derive(Default)]
-pub struct Linked(BTreeSet<String>);
+pub struct Linked {
+    /// Those that have had an index, a foreign key, a view or a routine, through which any of their rows may collide.
+    tables: BTreeSet<String>,
+    /// Each may write any of those tables.
+    routines: BTreeSet<String>,
+}
 
 /// A statement in lower case, cut into names, numbers and single signs.
 pub struct Words(Vec<String>);
@@ -154,14 +158,27 @@ impl Linked {
     pub fn learn(&mut self, statement: &Words) {
         let links = ["index", "references", "unique", "view"];
         if statement.access() == Access::Define && links.iter().any(|it| statement.has(it)) {
-            self.0.extend(statement.tables());
+            self.tables.extend(statement.tables());
+        }
+    }
+
+    /// Takes a whole script, since a routine's body has semicolons of its own.
+    pub fn learn_routines(&mut self, script: &Words) {
+        let made = script.0.array_windows().filter(|[verb, kind, _]| {
+            verb == "create" && (kind == "function" || kind == "procedure")
+        });
+        for [.., name] in made {
+            self.routines.insert(name.clone());
+            self.tables.extend(script.tables());
         }
     }
 
     pub fn footprint(&self, statement: &Words) -> Footprint {
-        let (access, mut tables) = (statement.access(), statement.tables());
-        if tables.iter().any(|it| self.0.contains(it)) {
-            tables.extend(self.0.iter().cloned());
+        let calls = self.routines.iter().any(|it| statement.has(it));
+        let least = if calls { Access::Write } else { Access::Read };
+        let (access, mut tables) = (statement.access().max(least), statement.tables());
+        if calls || tables.iter().any(|it| self.tables.contains(it)) {
+            tables.extend(self.tables.iter().cloned());
             let rows = None;
             return Footprint {
                 access,

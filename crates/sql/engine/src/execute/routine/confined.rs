@@ -8,7 +8,7 @@ use std::rc::{Rc, Weak};
 use std::task::{Poll, Waker};
 
 use catalog::{Catalog, Database, Interpreter};
-use planner::{Plan, Root};
+use planner::Plan;
 use types::{Expr, Service, SqlError, Value};
 
 use crate::SessionState;
@@ -76,13 +76,13 @@ fn not_immutable() -> SqlError {
 
 pub(super) fn check_plan(plan: &Plan) -> Result<(), SqlError> {
     let it = &plan.plan_context;
-    let is_inert = it.read.is_empty() && !it.has_writes() && matches!(plan.root, Root::Query(_));
+
     let names_a_relation = plan
         .permit
         .needs()
         .objects()
         .any(|oid| it.catalog.relation(oid).is_some());
-    (is_inert && !names_a_relation)
+    (plan.is_without_tables() && !names_a_relation)
         .then_some(())
         .ok_or_else(not_immutable)
 }

@@ -3,6 +3,7 @@
 use binder::ValueType;
 use types::{Field, Record, SqlError, SqlState, Type, Value};
 
+use super::blind::Needed;
 use super::nested::Source;
 use super::{Nest, Variable};
 use crate::execute::Row;
@@ -92,10 +93,12 @@ impl Nest<'_> {
             site: &site,
             variables: &[Variable {
                 value,
+                late: None,
                 ty: from.into(),
             }],
             bind: &|_, names| binder::conversion(names, from, to),
             wanted: 1,
+            needed: Needed::Now,
         };
         Ok(self.run(source).await?.rows.into_value())
     }

@@ -10,6 +10,7 @@
 //! sees all earlier writes, and its isolation level decides its snapshot. Those of any other routine
 //! read just what the calling statement does, and cannot write.
 
+mod blind;
 mod cache;
 mod calls;
 pub(super) mod confined;
@@ -58,6 +59,8 @@ struct Nest<'a> {
 #[derive(Clone)]
 struct Variable {
     value: Value,
+    /// If present, this stands in for the value until a blind commit.
+    late: Option<Box<crate::execute::write::Field>>,
     ty: ValueType,
 }
 
@@ -73,6 +76,8 @@ struct Invocation {
     returns: ValueType,
     /// The fields of its result, if that is a row and they are known.
     fields: Option<Vec<(String, ValueType)>>,
+    /// Whether its caller can wait for a blind commit to learn the result.
+    may_return_late: bool,
 }
 
 impl Variable {
@@ -82,11 +87,19 @@ impl Variable {
         if let (Value::Record(record), Type::Record) = (&value, ty.ty) {
             ty.fields = Some(record.fields().clone());
         }
-        Self { value, ty }
+        Self {
+            value,
+            late: None,
+            ty,
+        }
     }
 }
 
 impl Invocation {
+    fn may_return_late_as(&self, ty: Type) -> bool {
+        self.may_return_late && self.returns == ty.into() && !self.returns.is_row()
+    }
+
     /// `operands` are those of a [`RoutineCall`].
     fn new(oid: Oid, mut operands: Row, catalog: &Rc<Catalog>) -> Result<Self, SqlError> {
         let missing = || {
@@ -94,10 +107,9 @@ impl Invocation {
             SqlError::new(SqlState::UNDEFINED_FUNCTION, message)
         };
         let routine = catalog.routine(oid).ok_or_else(missing)?.clone();
-        let count = if routine.kind == RoutineKind::Aggregate {
-            1
-        } else {
-            routine.inputs().count()
+        let count = match routine.kind {
+            RoutineKind::Aggregate => 1,
+            _ => routine.inputs().count(),
         };
         let mut templates = operands
             .split_off(count)
@@ -148,6 +160,7 @@ impl Invocation {
             types,
             returns,
             fields,
+            may_return_late: false,
         })
     }
 }
@@ -168,16 +181,16 @@ impl Context<'_> {
 
     /// A row of one value for each that the routine returns.
     pub(super) async fn call(&self, call: RoutineCall, operands: Row) -> Result<Rows, Failure> {
+        self.enter(self.invocation(call, operands)?, None).await
+    }
+
+    fn invocation(&self, call: RoutineCall, operands: Row) -> Result<Invocation, SqlError> {
         // A default or a check may have made the call, of which the statement's permit says nothing.
         if !self.session_state.calls.are_confined() {
             self.services()
                 .require(Privileges::EXECUTE, Oid(call.oid))?;
         }
-        self.enter(
-            Invocation::new(Oid(call.oid), operands, &self.run.catalog)?,
-            None,
-        )
-        .await
+        Invocation::new(Oid(call.oid), operands, &self.run.catalog)
     }
 
     /// What a trigger's function returns.

@@ -10,6 +10,7 @@ use parser::ast::{SessionStatement, SetScope, Statement};
 use planner::Root;
 use types::{Expr, SqlError, SqlState, Type, Value};
 
+use super::blind::Needed;
 use super::cache::{Planned, Site};
 use super::rows::Collector;
 use super::{Nest, Rows, Variable};
@@ -29,6 +30,7 @@ pub(super) struct Source<'a> {
     pub bind: &'a Binder<'a>,
     /// A query stops once it has given this many rows.
     pub wanted: usize,
+    pub needed: Needed,
 }
 
 type Binder<'a> = dyn Fn(Option<&Statement>, &Namespace) -> Result<BoundStatement, SqlError> + 'a;
@@ -158,6 +160,15 @@ impl<'a> Nest<'a> {
 
     pub(super) async fn run(&mut self, source: Source<'_>) -> Result<Outcome, Failure> {
         let planned = self.plan(source).await?;
+        if planned
+            .variables
+            .iter()
+            .any(|(slot, _)| source.variables[*slot].late.is_some())
+            && let outcome = pass_on_late(&planned, source)
+            && (outcome.is_some() || !base::planted!("use-a-late-value-early"))
+        {
+            return outcome.ok_or_else(Failure::needs_snapshot);
+        }
         // Most of a routine's expressions need nothing but its variables.
         if let Some(outputs) = planned
             .simple
@@ -205,13 +216,21 @@ impl<'a> Nest<'a> {
                 .await
                 .map(|()| Outcome::nothing());
         }
+        self.check_blind(&planned.plan, source.needed)?;
         let planned = self.begin(planned, source).await?;
         if let Some(Statement::Definition(it)) = source.statement
             && let Some(outcome) = Box::pin(self.create_table_as(it, source)).await?
         {
             return Ok(outcome);
         }
-        match self.txn.isolation() == Isolation::ReadCommitted && may_meet_stale_rows(&planned.plan)
+        if self.txn.is_speculative()
+            && let Some(outcome) = self.lock_unseen(&planned.plan, &parameters(&planned, source))?
+        {
+            return Ok(outcome);
+        }
+        match !self.txn.is_speculative()
+            && self.txn.isolation() == Isolation::ReadCommitted
+            && may_meet_stale_rows(&planned.plan)
         {
             true => Box::pin(self.run_with_restarts(planned, source)).await,
             false => self.run_once(&planned, source).await,
@@ -270,7 +289,10 @@ impl<'a> Nest<'a> {
             self.catch_up().await?;
             self.txn
                 .set_lock_timeout(session_state.variables.timeouts().lock);
-            if self.sight.is_none() && !base::planted!("keep-the-callers-snapshot-in-a-routine") {
+            if self.sight.is_none()
+                && !self.txn.is_speculative()
+                && !base::planted!("keep-the-callers-snapshot-in-a-routine")
+            {
                 let epoch = self.txn.catalog_epoch();
                 session_state.advance_snapshot(executor, self.txn).await?;
                 if self.txn.catalog_epoch() != epoch {
@@ -372,6 +394,9 @@ impl<'a> Nest<'a> {
                     .await?
             }
         };
+        if sink.rows.late.is_some() && source.needed == Needed::Now {
+            return Err(Failure::needs_snapshot());
+        }
         Ok(Outcome {
             description: plan.description.clone(),
             rows: sink.rows,
@@ -437,6 +462,22 @@ impl<'a> Nest<'a> {
             tag: CommandTag::Plain("SET"),
         })
     }
+}
+
+/// The outcome of a query that reads a late value, if it only hands that on to one who can wait.
+fn pass_on_late(planned: &Planned, source: Source<'_>) -> Option<Outcome> {
+    let (Some([Expr::Parameter(only)]), Needed::Later) = (planned.simple.as_deref(), source.needed)
+    else {
+        return None;
+    };
+    let late = source.variables[planned.variables[*only].0].late.clone()?;
+    let mut rows = Rows::default();
+    rows.late = Some(crate::LateRows::of_one(*late));
+    Some(Outcome {
+        description: planned.plan.description.clone(),
+        rows,
+        tag: CommandTag::Select(1),
+    })
 }
 
 fn parameters(planned: &Planned, source: Source<'_>) -> Parameters {

@@ -140,6 +140,9 @@ impl Nest<'_> {
         &mut self,
         (commits, chains): (bool, bool),
     ) -> Result<(), Failure> {
+        if self.txn.is_speculative() {
+            return Err(Failure::needs_snapshot());
+        }
         if !self.may_commit || self.txn.savepoints() > 0 {
             let message = match self.may_commit {
                 true if commits => "cannot commit while a subtransaction is active",

@@ -9,6 +9,8 @@ use crate::{ResultColumn, RowSink, SessionState, Severity};
 #[derive(Default)]
 pub struct Rows {
     all: Vec<Row>,
+    /// In place of those, rows that a blind commit will bring.
+    pub(super) late: Option<crate::LateRows>,
     bytes: usize,
     share: Share,
 }
@@ -87,6 +89,11 @@ impl RowSink for Collector<'_> {
     async fn rows(&mut self, rows: Vec<Row>) -> Result<(), SqlError> {
         (rows.into_iter())
             .try_for_each(|row| self.rows.push(row, self.executor, self.session_state))
+    }
+
+    fn rows_later(&mut self, rows: crate::LateRows) -> Result<(), SqlError> {
+        self.rows.late.get_or_insert_default().0.extend(rows.0);
+        Ok(())
     }
 
     fn notice(&mut self, message: String) {

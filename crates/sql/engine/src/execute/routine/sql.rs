@@ -5,6 +5,7 @@ use catalog::{Body, Namespace, Routine, Support};
 use parser::ast::Statement;
 use types::{Function, Record, SqlError, SqlState, Type, Value};
 
+use super::blind::Needed;
 use super::cache::Site;
 use super::convert::{Typed, fields};
 use super::nested::{Outcome, Source, numbered};
@@ -59,6 +60,11 @@ impl Nest<'_> {
                 variables: &variables,
                 bind: &bind,
                 wanted: if wants_one { 1 } else { usize::MAX },
+                needed: if number < statements.len() {
+                    Needed::Never
+                } else {
+                    Needed::Later
+                },
             };
             let place = |it| {
                 in_context(
@@ -69,6 +75,12 @@ impl Nest<'_> {
             last = Some(self.run_or_call(source).await.map_err(place)?);
         }
         match last {
+            Some(last) if last.rows.late.is_some() => {
+                let fits = last.count() == Some(1)
+                    && matches!(last.columns(), Some([only]) if invocation.may_return_late_as(only.ty));
+                fits.then_some(last.rows)
+                    .ok_or_else(Failure::needs_snapshot)
+            }
             Some(last)
                 if !is_void || matches!(last.columns(), Some([only]) if only.ty == Type::Void) =>
             {
@@ -205,6 +217,7 @@ impl Nest<'_> {
                 variables,
                 bind: &bind,
                 wanted: 1,
+                needed: Needed::Now,
             })
             .await?
             .rows

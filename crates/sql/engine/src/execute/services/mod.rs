@@ -71,6 +71,9 @@ impl Services<'_> {
     ) -> Result<Option<Value>, SqlError> {
         let host = &self.executor.host;
         operands.iter().for_each(Value::charge_if_wide);
+        if self.session_state.calls.are_confined() {
+            super::routine::confined::check_service(service)?;
+        }
         // No client can tell one hidden key from another.
         if service.volatility() == Volatility::Volatile && service != Service::RowKey {
             self.session_state.effects.note(Effect::CalledVolatile);
@@ -172,6 +175,7 @@ impl Context<'_> {
         } else if self.run.reader.is_speculative() {
             return match service {
                 Service::NextValue => self.next_values_blind(&calls).await,
+                Service::Routine(call) => Box::pin(self.call_for_each(call, calls)).await,
                 _ => Err(Failure::needs_snapshot()),
             };
         }

@@ -65,6 +65,10 @@ impl Field {
 }
 
 impl LateRows {
+    pub(in crate::execute) fn of_one(field: Field) -> Self {
+        Self([vec![field]].into())
+    }
+
     pub fn count(&self) -> usize {
         self.0.len()
     }

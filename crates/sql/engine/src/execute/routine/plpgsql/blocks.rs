@@ -62,6 +62,10 @@ impl<'i> Interpreter<'i, '_> {
                 return outcome;
             }
         };
+        // A blind transaction can take nothing back, and its error may rest on a wrong prediction.
+        if self.nest.txn.is_speculative() && !session_state.calls.are_confined() {
+            return Err(Failure::needs_snapshot());
+        }
         if !base::planted!("keep-what-a-caught-block-wrote") {
             self.nest.txn.roll_back_to(depth).await?;
         }

@@ -142,6 +142,11 @@ impl<'i> Interpreter<'i, '_> {
             Action::Diagnose { is_stacked, items } => {
                 Box::pin(self.diagnose(*is_stacked, items, step)).await?
             }
+            Action::Open(..) | Action::Fetch(..) | Action::Close(_)
+                if self.variables.iter().any(|it| it.late.is_some()) =>
+            {
+                return Err(Failure::needs_snapshot());
+            }
             Action::Open(cursor, opening) => Box::pin(self.open(*cursor, opening)).await?,
             Action::Fetch(cursor, direction, targets) => {
                 Box::pin(self.fetch(*cursor, direction, targets)).await?

@@ -6,6 +6,7 @@ use parser::ast::Statement;
 use parser::ast::plpgsql::{Command, Into, Name, Sql};
 use types::{SqlError, SqlState, Type, Value};
 
+use super::super::blind::Needed;
 use super::{Interpreter, null_not_allowed};
 use crate::execute::routine::cache::{Code, Compiled};
 use crate::execute::routine::convert::{Typed, fields};
@@ -17,8 +18,38 @@ fn syntax_error(message: impl std::convert::Into<String>) -> Failure {
     SqlError::new(SqlState::SYNTAX_ERROR, message).into()
 }
 
+pub(super) fn only_value(outcome: Outcome) -> Result<Typed, Failure> {
+    match (
+        outcome.columns().unwrap_or_default(),
+        outcome.rows.as_slice(),
+    ) {
+        ([_], [_, _, ..]) => Err(SqlError::new(
+            SqlState::CARDINALITY_VIOLATION,
+            "query returned more than one row",
+        )
+        .into()),
+        ([only], _) => {
+            let ty = only.ty;
+            Ok((outcome.rows.into_value(), ty))
+        }
+        (all, _) => Err(syntax_error(format!(
+            "query returned {} columns",
+            all.len()
+        ))),
+    }
+}
+
 impl Interpreter<'_, '_> {
     pub(super) async fn run_sql(&mut self, sql: &Sql, wanted: usize) -> Result<Outcome, Failure> {
+        self.run_sql_for(sql, wanted, Needed::Now).await
+    }
+
+    pub(super) async fn run_sql_for(
+        &mut self,
+        sql: &Sql,
+        wanted: usize,
+        needed: Needed,
+    ) -> Result<Outcome, Failure> {
         let (program, variables, firing, count) =
             (self.program, &self.variables, self.nest.firing, self.found);
         let bind = |other: Option<&Statement>, names: &Namespace| {
@@ -43,6 +74,7 @@ impl Interpreter<'_, '_> {
             variables,
             bind: &bind,
             wanted,
+            needed,
         };
         self.nest
             .run(source)
@@ -54,25 +86,7 @@ impl Interpreter<'_, '_> {
     }
 
     pub(super) async fn evaluate(&mut self, expression: &Sql) -> Result<Typed, Failure> {
-        let outcome = self.run_sql(expression, 2).await?;
-        match (
-            outcome.columns().unwrap_or_default(),
-            outcome.rows.as_slice(),
-        ) {
-            ([_], [_, _, ..]) => Err(SqlError::new(
-                SqlState::CARDINALITY_VIOLATION,
-                "query returned more than one row",
-            )
-            .into()),
-            ([only], _) => {
-                let ty = only.ty;
-                Ok((outcome.rows.into_value(), ty))
-            }
-            (all, _) => Err(syntax_error(format!(
-                "query returned {} columns",
-                all.len()
-            ))),
-        }
+        only_value(self.run_sql(expression, 2).await?)
     }
 
     pub(super) async fn evaluate_as(
@@ -150,6 +164,7 @@ impl Interpreter<'_, '_> {
                     variables: &variables,
                     bind: &bind,
                     wanted: usize::MAX,
+                    needed: Needed::Now,
                 })
                 .await;
             self.nest.may_commit = may_commit;
@@ -159,7 +174,11 @@ impl Interpreter<'_, '_> {
     }
 
     pub(super) async fn perform(&mut self, query: &Sql) -> Result<(), Failure> {
-        self.row_count = self.run_sql(query, usize::MAX).await?.count().unwrap_or(0);
+        self.row_count = self
+            .run_sql_for(query, usize::MAX, Needed::Never)
+            .await?
+            .count()
+            .unwrap_or(0);
         self.set_found(self.row_count > 0);
         Ok(())
     }
@@ -169,12 +188,11 @@ impl Interpreter<'_, '_> {
         command: &Command,
         into: Option<&Into>,
     ) -> Result<(), Failure> {
-        let outcome = self
-            .query(
-                command,
-                into.map_or(usize::MAX, |it| 1 + usize::from(it.is_strict)),
-            )
-            .await?;
+        let wanted = into.map_or(usize::MAX, |it| 1 + usize::from(it.is_strict));
+        let outcome = match command {
+            Command::Static(sql) => self.run_sql_for(sql, wanted, Needed::Later).await?,
+            Command::Dynamic(..) => self.query(command, wanted).await?,
+        };
         let is_static = match command {
             Command::Static(sql) if matches!(*sql.statement, Statement::Call(_)) => {
                 return Box::pin(self.call(sql, outcome)).await;
@@ -205,6 +223,19 @@ impl Interpreter<'_, '_> {
             }
             (None, _) => return Ok(()),
         };
+        self.store_outcome(outcome, (into, &columns), is_static)
+            .await
+    }
+
+    async fn store_outcome(
+        &mut self,
+        outcome: Outcome,
+        (into, columns): (&Into, &std::sync::Arc<[types::Field]>),
+        is_static: bool,
+    ) -> Result<(), Failure> {
+        if let Some(late) = outcome.rows.late {
+            return self.assign_late(&into.targets, columns, late).await;
+        }
         let is_write =
             is_static && !matches!(outcome.tag, CommandTag::Select(_) | CommandTag::Plain(_));
         match outcome.rows.as_slice() {
@@ -218,7 +249,7 @@ impl Interpreter<'_, '_> {
             .with_hint("Make sure the query returns a single row, or use LIMIT 1.")
             .into()),
             _ => {
-                self.assign_row(&into.targets, &columns, outcome.rows.into_iter().next())
+                self.assign_row(&into.targets, columns, outcome.rows.into_iter().next())
                     .await
             }
         }

@@ -3,61 +3,117 @@
 use parser::ast::plpgsql::{Command, Sql};
 use types::{Field, Record, SqlError, SqlState, Type, Value};
 
+use super::super::Variable;
+use super::super::blind::Needed;
+use super::super::convert::Typed;
 use super::Interpreter;
 use crate::Failure;
+use crate::LateRows;
 use crate::execute::routine::Invocation;
 use crate::execute::routine::convert::{check_structure, fields, mismatch};
 
 impl Interpreter<'_, '_> {
     /// For a RETURN, or for reaching the end of the body.
     pub(super) async fn leave(&mut self, value: Option<&Sql>) -> Result<(), Failure> {
-        match self.invocation.is_some_and(|it| !it.routine.returns_set) {
-            true => self.add_result(value).await,
-            false => Ok(()),
+        match self.invocation.filter(|it| !it.routine.returns_set) {
+            Some(it) if self.variables.iter().any(|it| it.late.is_some()) && it.may_return_late => {
+                Box::pin(self.leave_late(it, value)).await
+            }
+            Some(_) => self.add_result(value).await,
+            None => Ok(()),
         }
+    }
+
+    /// The same, where the result may be a value that a blind commit will bring.
+    async fn leave_late(
+        &mut self,
+        invocation: &Invocation,
+        value: Option<&Sql>,
+    ) -> Result<(), Failure> {
+        let (late, ty) = match value {
+            Some(value) => {
+                let mut outcome = self.run_sql_for(value, 2, Needed::Later).await?;
+                match (outcome.rows.late.take(), outcome.columns()) {
+                    (Some(late), Some([only])) => (late, only.ty),
+                    _ => return self.add_value(super::queries::only_value(outcome)?).await,
+                }
+            }
+            None => match &Vec::from_iter(self.output_variables(invocation))[..] {
+                [
+                    Variable {
+                        late: Some(late),
+                        ty,
+                        ..
+                    },
+                ] => (LateRows::of_one(*late.clone()), ty.ty),
+                _ => return self.add_result(None).await,
+            },
+        };
+        self.results.late = Some(late);
+        invocation
+            .may_return_late_as(ty)
+            .then_some(())
+            .ok_or_else(Failure::needs_snapshot)
+    }
+
+    fn output_variables(&self, invocation: &Invocation) -> impl Iterator<Item = &Variable> {
+        let parameters = invocation.routine.parameters.iter().zip(&self.variables);
+        parameters.filter(|it| it.0.mode.is_output()).map(|it| it.1)
     }
 
     pub(super) async fn add_result(&mut self, value: Option<&Sql>) -> Result<(), Failure> {
         let invocation = self.invocation.expect("a DO returns nothing");
-        let result = match value {
+        match value {
             Some(value) => {
                 let value = self.evaluate(value).await?;
-                match (&value.0, &invocation.fields) {
-                    (Value::Record(it), Some(wanted)) => check_structure(
-                        it.fields(),
-                        wanted,
-                        "returned record type does not match expected record type",
-                    )?,
-                    (Value::Record(_) | Value::Null, _) => {}
-                    _ if invocation.returns.is_row() => return Err(mismatch(
-                        "cannot return non-composite value from function returning composite type",
-                    )
-                    .into()),
-                    _ => {}
-                }
-                match (
-                    self.nest.as_result(value, invocation).await?,
-                    &invocation.fields,
-                ) {
-                    (Value::Null, Some(fields)) if invocation.routine.returns_set => {
-                        Record::new(result_fields(invocation), vec![Value::Null; fields.len()])?
-                            .into()
-                    }
-                    (result, _) => result,
-                }
+                self.add_value(value).await
             }
-            None => self.outputs(invocation)?,
+            None if self
+                .output_variables(invocation)
+                .any(|it| it.late.is_some()) =>
+            {
+                Err(Failure::needs_snapshot())
+            }
+            None => self.push_result(self.outputs(invocation)?),
+        }
+    }
+
+    async fn add_value(&mut self, value: Typed) -> Result<(), Failure> {
+        let invocation = self.invocation.expect("a DO returns nothing");
+        match (&value.0, &invocation.fields) {
+            (Value::Record(it), Some(wanted)) => check_structure(
+                it.fields(),
+                wanted,
+                "returned record type does not match expected record type",
+            )?,
+            (Value::Record(_) | Value::Null, _) => {}
+            _ if invocation.returns.is_row() => {
+                let message =
+                    "cannot return non-composite value from function returning composite type";
+                return Err(mismatch(message).into());
+            }
+            _ => {}
+        }
+        let result = match (
+            self.nest.as_result(value, invocation).await?,
+            &invocation.fields,
+        ) {
+            (Value::Null, Some(fields)) if invocation.routine.returns_set => {
+                Record::new(result_fields(invocation), vec![Value::Null; fields.len()])?.into()
+            }
+            (result, _) => result,
         };
+        self.push_result(result)
+    }
+
+    fn push_result(&mut self, result: Value) -> Result<(), Failure> {
         Ok(self
             .results
             .push(vec![result], self.nest.executor, self.nest.session_state)?)
     }
 
     fn outputs(&self, invocation: &Invocation) -> Result<Value, SqlError> {
-        let parameters = invocation.routine.parameters.iter().zip(&self.variables);
-        let mut outputs = parameters
-            .filter(|it| it.0.mode.is_output())
-            .map(|it| it.1.value.clone());
+        let mut outputs = self.output_variables(invocation).map(|it| it.value.clone());
         match &invocation.fields {
             Some(_) if invocation.routine.returns_outputs() => {
                 Ok(Record::new(result_fields(invocation), outputs.collect())?.into())

@@ -107,7 +107,7 @@ impl Interpreter<'_, '_> {
             Value::Record(_) if self.declared[slot].ty == Type::Record => {
                 self.variables[slot] = Variable::new(value, from)
             }
-            _ => self.variables[slot].value = value,
+            _ => (self.variables[slot].value, self.variables[slot].late) = (value, None),
         }
         Ok(())
     }
@@ -121,6 +121,9 @@ impl Interpreter<'_, '_> {
             return self.store(*slot, value).await;
         }
         let whole = self.variables[*slot].clone();
+        if whole.late.is_some() {
+            return Err(Failure::needs_snapshot());
+        }
         let ty = whole.ty.ty;
         let changed = Box::pin(self.with_part(*slot, whole, path, value)).await?;
         self.store(*slot, (changed, ty)).await
@@ -212,6 +215,34 @@ impl Interpreter<'_, '_> {
             fields,
             place.ok_or_else(|| ValueType::lacks_field(record, name))?,
         ))
+    }
+
+    /// As [`assign_row`](Self::assign_row), for a row that a blind commit will bring. Storing it must
+    /// be sure to succeed, and to leave its values as they are.
+    pub(super) async fn assign_late(
+        &mut self,
+        targets: &[Target],
+        fields: &[Field],
+        rows: crate::LateRows,
+    ) -> Result<(), Failure> {
+        let (Ok([row]), true) = (
+            <[_; 1]>::try_from(rows.0.into_vec()),
+            targets.len() == fields.len(),
+        ) else {
+            return Err(Failure::needs_snapshot());
+        };
+        for ((Target { slot, path }, field), late) in targets.iter().zip(fields).zip(row) {
+            let (declared, variable) = (&self.declared[*slot], &self.program.variables[*slot]);
+            match late.known() {
+                _ if !path.is_empty() || declared.is_row() => return Err(Failure::needs_snapshot()),
+                Some(value) => self.store(*slot, (value.clone(), field.ty)).await?,
+                None if *declared == field.ty.into() && !variable.is_not_null => {
+                    self.variables[*slot].late = Some(late.into())
+                }
+                None => return Err(Failure::needs_snapshot()),
+            }
+        }
+        Ok(())
     }
 
     /// Puts a row in one record, or its values in several targets. With no row they get nulls.

@@ -263,7 +263,7 @@ impl Reader {
         for (field, part) in node.as_object().into_iter().flatten() {
             match field.as_str() {
                 "with_clause" | "locking_clause" => continue,
-                "RangeVar" => self.note_relation(part),
+                "RangeVar" | "relation" => self.note_relation(part),
                 "ColumnRef" => self.note_column(part),
                 "FuncCall" => self.note_call(part),
                 "TypeCast" => self.note_cast(part),

@@ -187,12 +187,7 @@ impl Mirror {
         let mut text = format!("{HEADING}{text}");
         for (span, mention) in parser::spelling(&text).ok()?.mentions.iter().rev() {
             let name = match mention {
-                Mention::Relation(it)
-                    if !it.is_table_statement
-                        && !text[span.clone()].to_lowercase().starts_with("only ") =>
-                {
-                    &it.name
-                }
+                Mention::Relation(it) => &it.name,
                 Mention::Type(name) | Mention::Function(name) => name,
                 _ => continue,
             };
@@ -209,8 +204,15 @@ impl Mirror {
                 .and_then(|it| it.schema())
                 .filter(|it| name.schema.is_none() && !self.path().contains(it))
             {
+                let mut rest = &text[span.clone()];
+                while let Some((word, after)) =
+                    rest.split_once(|it: char| it.is_whitespace() || it == '(')
+                    && ["", "table", "only"].contains(&&*word.to_lowercase())
+                {
+                    rest = after;
+                }
                 text.insert_str(
-                    span.start,
+                    span.end - rest.len(),
                     &format!("{}.", quote(self.schema_name(schema)?)),
                 );
             }

@@ -45,8 +45,10 @@ impl Scope<'_> {
             && call.filter.is_none()
             && call.order.is_empty()
             && call.over.is_none();
-        let arguments = self.bind_all(written)?;
-        let Some(reading) = choose(call, routines, &arguments)? else {
+        let mut arguments = self.bind_all_but_rows(written)?;
+        let reading = choose(call, routines, &arguments)?;
+        self.bind_rows(written, &mut arguments, reading.as_ref())?;
+        let Some(reading) = reading else {
             if !is_plain || call.is_variadic || signature::is_aggregate(&name.name) {
                 return Ok(None);
             }
@@ -57,37 +59,49 @@ impl Scope<'_> {
         let is_listable = matches!(arguments[..], [Typed { ty: Some(ty), .. }] if ty.scalar() == ty && ty != Type::Record);
         let collation = Derivation::among(&arguments)?;
         let mut applied = self.apply_routine(&reading, arguments)?;
-        match routine.kind {
-            RoutineKind::Procedure => {
-                return Err(wrong_kind(format!("{name} is a procedure"))
-                    .with_hint("To call a procedure, use CALL."));
-            }
-            RoutineKind::Function if !is_plain => {
-                return Err(wrong_kind(format!(
-                    "{name} is not an aggregate or a window function"
-                )));
-            }
-            RoutineKind::Function if routine.returns == RoutineType::Trigger => {
-                return Err(SqlError::new(
-                    SqlState::FEATURE_NOT_SUPPORTED,
-                    "trigger functions can only be called as triggers",
-                ));
-            }
-            RoutineKind::Function => {}
-            RoutineKind::Aggregate => {
-                let element = if is_listable {
-                    written[0].clone()
-                } else {
-                    Expression::Row(written.to_vec())
-                };
-                let group = self.group_as_array(call, element)?;
-                applied.operands.splice(..routine.inputs().count(), [group]);
-            }
+        check_kind(&routine, name, is_plain)?;
+        if routine.kind == RoutineKind::Aggregate {
+            let element = if is_listable {
+                written[0].clone()
+            } else {
+                Expression::Row(written.to_vec())
+            };
+            let group = self.group_as_array(call, element)?;
+            applied.operands.splice(..routine.inputs().count(), [group]);
         }
         Ok(Some(
             self.result_of_routine(&routine, applied)?
                 .deriving(collation),
         ))
+    }
+
+    /// A `ROW(..)` is left for [`bind_rows`](Self::bind_rows), since its parameter gives its values their types.
+    fn bind_all_but_rows(&mut self, written: &[Expression]) -> Bound<Vec<Typed>> {
+        let bind = |it: &Expression| match it {
+            Expression::Row(_) => Ok(Typed::new(Expr::Constant(Value::Null), Type::Record)),
+            _ => self.bind(it),
+        };
+        written.iter().map(bind).collect()
+    }
+
+    fn bind_rows(
+        &mut self,
+        written: &[Expression],
+        arguments: &mut [Typed],
+        reading: Option<&Reading>,
+    ) -> Bound<()> {
+        for (place, row) in written
+            .iter()
+            .enumerate()
+            .filter(|it| matches!(it.1, Expression::Row(_)))
+        {
+            let ty = match reading.map(|it| it.patterns[place]) {
+                Some(Pattern::Exactly(ty)) => ty,
+                _ => Type::Record,
+            };
+            arguments[place] = self.bind_as(row, ty, signature::Coercion::Implicit)?;
+        }
+        Ok(())
     }
 
     /// A user's aggregate is folded over an array of its inputs, so it takes every clause that `array_agg` does.
@@ -253,31 +267,16 @@ impl Scope<'_> {
         let CallArguments::All(written) = &call.arguments else {
             return Err(wrong_kind(format!("{name} is not an aggregate function")));
         };
-        let arguments = self
-            .enter(Clause::Plain("CALL arguments"))
-            .bind_all(written)?;
+        self.enter(Clause::Plain("CALL arguments"));
+        let mut arguments = self.bind_all_but_rows(written)?;
         if !self.nested.subqueries.is_empty() {
             return Err(SqlError::new(
                 SqlState::FEATURE_NOT_SUPPORTED,
                 "cannot use subquery in CALL argument",
             ));
         }
-        let reading = choose(call, routines, &arguments).and_then(|it| match it {
-            None if !signature::is_aggregate(&name.name) => {
-                signature::function(&name.to_string(), &types_of(&arguments)).map(|_| None)
-            }
-            found => Ok(found),
-        });
-        let reading = reading.map_err(|mut error| {
-            error.message = error.message.replacen("function", "procedure", 1);
-            error
-        })?;
-        let reading = reading
-            .filter(|it| it.routine.kind == RoutineKind::Procedure)
-            .ok_or_else(|| {
-                wrong_kind(format!("{name} is not a procedure"))
-                    .with_hint("To call a function, use SELECT.")
-            })?;
+        let reading = choose_procedure(call, routines, &arguments)?;
+        self.bind_rows(written, &mut arguments, Some(&reading))?;
         let slot = |place| match arguments[reading.places.iter().position(|it| *it == place)?].expr
         {
             Expr::Parameter(index) => Some(*self.inputs.variables.get(index)? as i64),
@@ -302,6 +301,46 @@ impl Scope<'_> {
             Some(outputs).filter(|it| !it.is_empty()),
         ))
     }
+}
+
+fn check_kind(routine: &Routine, name: &QualifiedName, is_plain: bool) -> Bound<()> {
+    Err(match routine.kind {
+        RoutineKind::Procedure => {
+            wrong_kind(format!("{name} is a procedure")).with_hint("To call a procedure, use CALL.")
+        }
+        RoutineKind::Function if !is_plain => {
+            wrong_kind(format!("{name} is not an aggregate or a window function"))
+        }
+        RoutineKind::Function if routine.returns == RoutineType::Trigger => SqlError::new(
+            SqlState::FEATURE_NOT_SUPPORTED,
+            "trigger functions can only be called as triggers",
+        ),
+        RoutineKind::Function | RoutineKind::Aggregate => return Ok(()),
+    })
+}
+
+fn choose_procedure(
+    call: &Call,
+    routines: Vec<std::rc::Rc<Routine>>,
+    arguments: &[Typed],
+) -> Bound<Reading> {
+    let name = &call.function;
+    let reading = choose(call, routines, arguments).and_then(|it| match it {
+        None if !signature::is_aggregate(&name.name) => {
+            signature::function(&name.to_string(), &types_of(arguments)).map(|_| None)
+        }
+        found => Ok(found),
+    });
+    let reading = reading.map_err(|mut error| {
+        error.message = error.message.replacen("function", "procedure", 1);
+        error
+    })?;
+    reading
+        .filter(|it| it.routine.kind == RoutineKind::Procedure)
+        .ok_or_else(|| {
+            wrong_kind(format!("{name} is not a procedure"))
+                .with_hint("To call a function, use SELECT.")
+        })
 }
 
 /// A query that calls one of an aggregate's functions with all the variables of `environment`.

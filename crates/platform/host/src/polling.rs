@@ -11,6 +11,10 @@ use std::{fs, thread};
 const MAX_POLL: Duration = Duration::from_micros(200);
 /// A thread whose last pause was longer than this is not busy, and sleeps at once.
 const SHORT_PAUSE: Duration = Duration::from_millis(1);
+/// An idle node's heartbeats come in bursts, with a lull at least this long between them.
+const LULL: Duration = Duration::from_millis(15);
+/// So a thread is busy only once it has gone this long without one.
+const SUSTAINED: Duration = Duration::from_millis(100);
 /// How long a look at the machine's load stands.
 const LOAD_LIFE: Duration = Duration::from_millis(50);
 /// With fewer cores than this, none can be spared.
@@ -19,6 +23,7 @@ const MIN_CORES: usize = 8;
 pub struct Poller {
     cores: usize,
     is_busy: bool,
+    last_lull: Instant,
     has_spare_cores: bool,
     next_look: Instant,
 }
@@ -28,6 +33,7 @@ impl Poller {
         Self {
             cores: thread::available_parallelism().map_or(1, usize::from),
             is_busy: false,
+            last_lull: Instant::now(),
             has_spare_cores: false,
             next_look: Instant::now(),
         }
@@ -43,7 +49,11 @@ impl Poller {
             }
         }
         sleep.await;
-        self.is_busy = began.elapsed() < SHORT_PAUSE;
+        let now = Instant::now();
+        if now - began >= LULL {
+            self.last_lull = now;
+        }
+        self.is_busy = now - began < SHORT_PAUSE && now - self.last_lull >= SUSTAINED;
     }
 
     fn may_poll(&mut self, now: Instant) -> bool {

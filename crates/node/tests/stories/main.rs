@@ -3,6 +3,7 @@
 mod clocks;
 mod cluster;
 mod cold_copies;
+mod cores;
 mod disks;
 mod format;
 mod founding;

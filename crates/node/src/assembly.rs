@@ -275,7 +275,7 @@ impl Assembly {
         let on_disk = multiraft::groups_on_disk(&disk)?.into_iter();
         let on_disk = Vec::from_iter(on_disk.filter_map(GroupId::shard));
         let cores = self.cores(disk, placement.clone());
-        host.spawn(cutoff::watch(host.clone(), oracle, cores.commons().clone()));
+        host.spawn(cutoff::watch(host.clone(), oracle, cores.clone()));
         let old_copies = OldCopies::find(&on_disk, &saved.get(), id);
         Follower::start(
             host,

@@ -29,6 +29,7 @@ use crate::oracle_membership::oracle_client;
 /// What a job finds on a core's thread.
 pub(crate) struct Core {
     pub host: Host,
+    pub oracle: oracle::Client,
     pub replicas: Replicas,
     pub shards: Shards,
 }
@@ -207,7 +208,7 @@ impl Seed {
         let replicas =
             Replicas::start_among(commons, host, node, disk, links, server, settings.replica);
         let oracle = oracle_client(host, links, &map);
-        let peers = (Router::new(host, links, map), oracle, bulletin);
+        let peers = (Router::new(host, links, map), oracle.clone(), bulletin);
         host.spawn(jobs.do_with(Core {
             host: host.clone(),
             shards: Shards::start(
@@ -218,6 +219,7 @@ impl Seed {
                 peers,
                 settings.shard,
             ),
+            oracle,
             replicas,
         }));
     }

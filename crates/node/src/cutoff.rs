@@ -3,12 +3,12 @@
 //! A new leader needs a timestamp before it lets anything commit. A node that is cut off can get one
 //! only by a detour, so its shards are better led from elsewhere.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use base::Host;
-use multiraft::Commons;
 use rpc::Link;
+
+use crate::cores::Cores;
 
 const PAUSE: Duration = Duration::from_millis(200);
 /// How long a node's own links may take to find oracles that have come back. A relay's may be quicker.
@@ -16,7 +16,7 @@ const REDIAL_TIME: Duration = Duration::from_millis(1100);
 
 /// Tells the replicas for as long as no oracle answers directly, though one answers a relay. If the
 /// oracles are down for everyone, no other node would lead any better.
-pub(crate) async fn watch(host: Host, oracle: oracle::Client, commons: Arc<Commons>) {
+pub(crate) async fn watch(host: Host, oracle: oracle::Client, cores: Cores) {
     let (mut was_outage, mut excused_until) = (false, host.now());
     loop {
         host.sleep(PAUSE).await;
@@ -25,6 +25,8 @@ pub(crate) async fn watch(host: Host, oracle: oracle::Client, commons: Arc<Commo
         let is_suspect = links.iter().any(Link::is_detoured);
         if is_suspect {
             links.iter().for_each(Link::probe);
+            // A core that must take a lead will need its own detour at once.
+            (cores.ask_all(|core| core.oracle.links().iter().for_each(Link::probe))).await;
         }
         let are_all_down = links.iter().all(Link::is_down);
         // One look may fall between the cutting of the links and the finding of a relay.
@@ -34,6 +36,8 @@ pub(crate) async fn watch(host: Host, oracle: oracle::Client, commons: Arc<Commo
         }
         was_outage = is_outage;
         let is_cut_off = is_suspect && are_all_down && host.now() >= excused_until;
-        commons.set_cut_off(is_cut_off && !base::planted!("lead-while-cut-off"));
+        cores
+            .commons()
+            .set_cut_off(is_cut_off && !base::planted!("lead-while-cut-off"));
     }
 }

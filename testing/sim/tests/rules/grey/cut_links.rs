@@ -166,8 +166,19 @@ fn a_node_cut_off_from_the_oracles_gives_up_its_leads_until_it_reaches_them_agai
 
 #[test]
 fn a_node_cut_off_from_the_oracles_that_must_win_an_election_serves_and_then_makes_way() {
+    win_an_election_while_cut_off(1);
+}
+
+#[test]
+fn so_does_one_whose_cores_have_had_no_use_for_the_oracles() {
+    win_an_election_while_cut_off(3);
+}
+
+fn win_an_election_while_cut_off(threads: u8) {
     prove(&["lead-while-cut-off"], |bug| {
-        tell(0, &layout(3, 1), bug, async |scene| {
+        let mut layout = layout(3, 1);
+        layout.settings.threads = threads.try_into().unwrap();
+        tell(0, &layout, bug, async |scene| {
             let old = scene.a_leader();
             let mut others = scene.cluster.data_nodes.iter();
             let mut next = || others.find(|it| it.name() != old.name()).unwrap();

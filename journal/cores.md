@@ -55,7 +55,7 @@ At 86,000 a second, 24 of the 32 are busy:
 - **An idle node works harder**, for its twelve groups' heartbeats: 47 ms of CPU a second against 14, on a loaded machine. On two cores it has one thread and three groups, and takes 14 as before.
   The cores tick together so that heartbeats can share frames, but the first thread often sends before the last core has spoken. Letting idle groups fall silent would mend this, and is not built.
 - **Each core has its own rounds of garbage collection.** With 400 simulated nodes of two cores on average, the map's leader heard 744 frames a second, and 717 once the cores ticked together.
-  The story allows 700, and keeps one thread to a node.
+  One core makes about 700, which is the story's limit. So beyond 200 nodes heartbeats are now spaced to 400 a second, and not 500.
 - A shard keeps its core until a restart, so leaders that move later may crowd one core.
 
 ## The coordinator's commit queues
@@ -88,5 +88,8 @@ Folders in memory gained 8%, so the disk is not the limit. A profile-guided buil
 
 Drawing the number of cores shifted every story's timing, and one then showed an old race in `recover`. A split ended between the reports of its two halves, and the command said that
 some rows had no copy. It now surveys again first. That fix at first turned another story's error into a timeout, which I blamed on a handover until the trace showed the deadline.
+
+The 836 stories of `rules`, `waits` and three smaller suites were run once with three threads on every node. Twelve failed, none with a wrong answer. One showed that a follower's core learnt that the oracles were
+cut off only when it came to lead, which cost 0.3 s. The first thread now has the cores try their links as soon as it suspects that. The other eleven seem, by their assertions, to need two clients on one thread, or exact timing.
 
 pgbench takes 4.5 s to log 1,024 clients in, and counts that in `-T`. The first race lasted 8 s, and its CPU figures were wrong by a factor of two.

@@ -23,7 +23,6 @@ pub struct Cluster<'a> {
     pub sim: &'a Sim,
     machines: RefCell<BTreeMap<String, Machine>>,
     has_sized_founder: Cell<bool>,
-    has_small_nodes: Cell<bool>,
 }
 
 /// Tells `story` under several seeds.
@@ -81,7 +80,6 @@ impl<'a> Cluster<'a> {
             sim,
             machines,
             has_sized_founder: Cell::default(),
-            has_small_nodes: Cell::default(),
         }
     }
 
@@ -95,16 +93,11 @@ impl<'a> Cluster<'a> {
         ORACLES.map(|name| self.machine(name).address()).into()
     }
 
-    /// Gives one thread to each node that starts from now on.
-    pub fn use_small_nodes(&self) {
-        self.has_small_nodes.set(true);
-    }
-
     /// Drawn at each start, since a folder must open with any number of cores. The smallest founder
     /// decides how many shards there are, and data-3 makes that one to a node.
     fn draw_threads(&self, name: &str) -> NonZeroU8 {
         let is_founder = name == DATA[2] && !self.has_sized_founder.replace(true);
-        let threads = if is_founder || self.has_small_nodes.get() {
+        let threads = if is_founder {
             1
         } else {
             self.sim.random().pick(&[1, 2, 3])

@@ -52,8 +52,6 @@ async fn form_serve_and_survive(cluster: &Cluster<'_>, size: usize) {
     let (sim, names) = (cluster.sim, (0..size).map(|at| format!("data-{at:04}")));
     let names: Vec<_> = names.collect();
     let names: Vec<_> = names.iter().map(String::as_str).collect();
-    // Each further core has rounds of reclaiming of its own, as a further node would.
-    cluster.use_small_nodes();
     cluster.start(&names);
     cluster.start(&ORACLES);
     let options = InitOptions {

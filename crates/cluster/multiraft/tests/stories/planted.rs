@@ -95,6 +95,7 @@ fn each_planted_bug_fails_the_story_that_is_about_it() {
     // These need a whole node, and stories of whole clusters catch them.
     bugs.retain(|bug| {
         ![
+            "answer-another-cores-call",
             "commit-below-a-later-version",
             "compute-on-the-serving-thread",
             "finish-unwanted-jobs",

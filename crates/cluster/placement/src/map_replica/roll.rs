@@ -9,8 +9,8 @@ use crate::admission::MAX_NODES;
 use crate::client::HEARTBEAT;
 use crate::{Profile, Report};
 
-/// Each node's part of the pause between heartbeats, so that a map replica hears at most 500 a second.
-const SPACING_PER_NODE: Duration = Duration::from_millis(2);
+/// Each node's part of the pause between heartbeats, so that a map replica hears at most 400 a second.
+const SPACING_PER_NODE: Duration = Duration::from_micros(2500);
 
 #[derive(Default)]
 pub(super) struct Roll(BTreeMap<Profile, (Instant, Report)>);

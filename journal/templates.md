@@ -44,5 +44,5 @@ Boxing the one large future makes all that enclose it small.
 
 ## What is left
 
-- A write that reads another's rows, as in `UPDATE .. FROM w` or `INSERT .. SELECT FROM w`, has no template. Nor has a transaction with a named portal, or with a Sync in its middle.
+- A write that joins or filters the rows of other writes has no template. Nor has a transaction with a named portal, or with a Sync in its middle.
 - When two rows of one `INSERT` are both duplicates, the error names the one whose shard answers first, on either path. The comparison of the two paths found that.

@@ -23,7 +23,7 @@ const CONTENTS: &str = "SELECT id, balance FROM accounts ORDER BY 1; TABLE trans
     SELECT ledgerline.check_index('transfers_payer_amount_idx')";
 
 /// In these, `$1` and `$2` are accounts, `$3` is an amount and `$4` is an id.
-const TEMPLATED: [&[&str]; 9] = [
+const TEMPLATED: [&[&str]; 13] = [
     &[
         "BEGIN",
         "UPDATE accounts SET balance = balance - $3 WHERE id = $1 AND balance > 50",
@@ -61,6 +61,15 @@ const TEMPLATED: [&[&str]; 9] = [
     &["WITH debit AS (UPDATE totals SET total = 0 WHERE id = nullif($1, 3) RETURNING 1)
         UPDATE accounts SET balance = 99 WHERE id = $2 AND EXISTS (SELECT FROM debit)"],
     &["DELETE FROM totals WHERE id = $2 RETURNING total"],
+    &["WITH record AS (INSERT INTO transfers VALUES ($4, $1, $3) ON CONFLICT DO NOTHING RETURNING *),
+        debit AS (UPDATE accounts a SET balance = balance - amount FROM record WHERE a.id = payer)
+        UPDATE accounts a SET balance = balance + amount FROM record WHERE a.id = $2 RETURNING balance"],
+    &["UPDATE accounts SET balance = balance + v.n FROM (VALUES ($1, 0 - $3), ($2, $3)) v (id, n)
+        WHERE accounts.id = v.id"],
+    &["WITH debit AS (UPDATE accounts SET balance = balance - $3 WHERE id = $1 RETURNING id)
+        INSERT INTO transfers SELECT $4, id, $3 FROM debit RETURNING *"],
+    &["WITH debit AS (UPDATE accounts SET balance = balance - $3 WHERE id = $1 AND balance > 99 RETURNING 1)
+        INSERT INTO transfers SELECT $4, $2, $3 WHERE EXISTS (SELECT FROM debit)"],
 ];
 const OTHERS: [&[&str]; 7] = [
     &["SELECT balance FROM accounts WHERE id = $1"],
@@ -227,7 +236,7 @@ fn a_pipeline_of_sixteen_takes_the_hops_of_one_in_every_form_and_protocol() {
     {
         let sim = Sim::new(0);
         sim.run(async {
-            let (cluster, mut driver) = Driver::start(&sim, Templates::Check).await;
+            let (cluster, mut driver) = Driver::start(&sim, Templates::Follow).await;
             cluster.network.set_conditions(Conditions {
                 latency: HOP..=HOP,
                 ..Conditions::default()

@@ -1,5 +1,5 @@
 //! Tells which blind statements can follow a *template*: a fixed list of writes, each of which makes
-//! its keys and rows from the parameters alone.
+//! its keys and rows from the parameters, and from what earlier ones return.
 //!
 //! A blind transaction bets that every write finds its rows. On that bet `EXISTS (SELECT FROM w)` is
 //! true of any write `w` of the statement's WITH, so it only says which write comes first.
@@ -22,6 +22,8 @@ const MAX_EXPRESSION_BYTES: usize = 4 << 10;
 pub struct Template {
     /// In the order in which the executor would run them.
     pub writes: Vec<WritePlace>,
+    /// The common tables that are read or shown. Each must have one row.
+    pub read: Vec<usize>,
 }
 
 /// Where one of a statement's writes is in its plan.
@@ -52,10 +54,14 @@ impl Template {
         let calls = plan.plan_context.reentry.happens
             || plan.written.iter().any(|it| it.computes_by_routines());
         (!calls).then_some(())?;
-        let mut template = Self { writes: Vec::new() };
+        let mut template = Self {
+            writes: Vec::new(),
+            read: Vec::new(),
+        };
         match &plan.picks {
-            Some(Picks { tables, .. }) => (tables.iter())
-                .try_for_each(|&index| template.add(WritePlace::CommonTable(index), plan))?,
+            Some(Picks { tables, .. }) => {
+                (tables.iter()).try_for_each(|&index| template.add_read(index, plan))?
+            }
             None => template.add(WritePlace::Root, plan)?,
         }
         for unread in common_tables.rev() {
@@ -71,14 +77,62 @@ impl Template {
         }
         let (write, plan_context) = (place.write_in(plan)?, &*plan.plan_context);
         needs_only_parameters(write, plan_context).then_some(())?;
-        if let Method::Mutate(mutate) = &write.method {
-            for condition in mutate.guard.iter().flat_map(conjuncts) {
-                let index = common_table_tested_by(condition, plan_context)?;
-                self.add(WritePlace::CommonTable(index), plan)?;
-            }
+        if let Method::Mutate(Mutate {
+            guard: Some(guard), ..
+        }) = &write.method
+        {
+            self.add_tested(guard, plan)?;
+        }
+        if let Some(source) = write.blind_source() {
+            self.add_source(source, plan)?;
         }
         self.writes.push(place);
         Some(())
+    }
+
+    fn add_read(&mut self, index: usize, plan: &Plan) -> Option<()> {
+        self.read.push(index);
+        self.add(WritePlace::CommonTable(index), plan)
+    }
+
+    /// Adds the writes of which `condition` only asks whether they have rows.
+    fn add_tested(&mut self, condition: &Expr, plan: &Plan) -> Option<()> {
+        conjuncts(condition).into_iter().try_for_each(|test| {
+            let index = common_table_tested_by(test, &plan.plan_context)?;
+            self.add(WritePlace::CommonTable(index), plan)
+        })
+    }
+
+    /// Adds the writes from which `node` makes its rows.
+    fn add_source(&mut self, node: &Node, plan: &Plan) -> Option<()> {
+        match &node.operator {
+            Operator::Values(it) if it.rows.len() <= MAX_LISTED_ROWS => {
+                it.rows.iter().flatten().all(is_at_hand).then_some(())
+            }
+            Operator::CommonRows(it) if it.arguments.is_empty() => self.add_read(it.index, plan),
+            Operator::Project(it) if it.outputs.iter().all(is_at_hand) => {
+                self.add_source(&it.input, plan)
+            }
+            Operator::Filter(it) => {
+                self.add_source(&it.input, plan)?;
+                self.add_tested(&it.condition, plan)
+            }
+            _ => None,
+        }
+    }
+}
+
+impl Write {
+    /// In a blind transaction, the query for each of whose rows it inserts or changes one.
+    pub fn blind_source(&self) -> Option<&Node> {
+        match &self.method {
+            Method::Insert(Insert {
+                given: Given::Found(query),
+                ..
+            }) => Some(query),
+            Method::Rewrite(_) => self.blind_method.as_ref()?.joined.as_ref(),
+            _ => None,
+        }
     }
 }
 
@@ -86,10 +140,14 @@ fn needs_only_parameters(write: &Write, plan_context: &PlanContext) -> bool {
     let is_self_contained = |it: &Mutate| it.hoisted.iter().all(|(_, expr)| is_at_hand(expr));
     let is_method_fit = match &write.method {
         Method::Insert(Insert {
-            given: Given::Listed(rows),
+            given,
             completion,
             upsert: _,
         }) => {
+            let rows = match given {
+                Given::Listed(rows) => &rows[..],
+                Given::Found(_) => &[],
+            };
             let checks = write.target.table.row_rules.checks.iter();
             let exprs = rows.iter().chain(completion).flatten();
             let mut updates = write.blind_method.iter().map(|it| &it.mutate);
@@ -98,6 +156,8 @@ fn needs_only_parameters(write: &Write, plan_context: &PlanContext) -> bool {
                 && updates.all(|it| it.guard.is_none() && is_self_contained(it))
         }
         Method::Mutate(mutate) => is_self_contained(mutate),
+        Method::Rewrite(_) => (write.blind_method.as_ref())
+            .is_some_and(|it| it.mutate.guard.is_none() && is_self_contained(&it.mutate)),
         _ => false,
     };
     is_method_fit

@@ -8,7 +8,8 @@ use std::mem;
 use base::Key;
 use coordinator::{Blind, Change, Mode, TxnError, Upserts};
 use planner::{
-    Batch, Given, Insert, Keys, Method, Mutate, NewRow, Plan, Template, Upsert, Write, WritePlace,
+    Batch, Given, Insert, Keys, Method, Mutate, MutateEach, NewRow, Node, Operator, Plan, Template,
+    Upsert, Write, WritePlace,
 };
 use smallvec::SmallVec;
 use types::{Echo, Expr, SqlError, Value};
@@ -64,11 +65,12 @@ impl Follower<'_> {
         let (mut answer, mut picked) = (None, Vec::new());
         for &place in &template.writes {
             let write = place.write_in(plan).ok_or(Unexpected)?;
-            let is_shown = match (place, &plan.picks) {
-                (WritePlace::CommonTable(index), Some(picks)) => picks.tables.contains(&index),
-                _ => place == WritePlace::Root,
+            let is_shown = match place {
+                WritePlace::CommonTable(index) => template.read.contains(&index),
+                WritePlace::Root => true,
             };
-            let Outcome { count, rows } = self.write(write, is_shown)?;
+            let source = write.blind_source().map(|it| self.rows_of(it, &picked));
+            let Outcome { count, rows } = self.write(write, source.transpose()?, is_shown)?;
             match (place, rows) {
                 (_, None) => {}
                 (WritePlace::Root, Some(rows)) => {
@@ -88,12 +90,42 @@ impl Follower<'_> {
         Ok((CommandTag::Select(1), LateRows([row.collect()].into())))
     }
 
-    fn write(&mut self, write: &Write, is_shown: bool) -> Result<Outcome, Unexpected> {
+    /// `returned` has the one row of each common table that is read.
+    fn rows_of(&self, node: &Node, returned: &[Vec<Field>]) -> Result<Rows, Unexpected> {
+        Ok(match &node.operator {
+            Operator::Values(it) => self.evaluate_each(&it.rows)?,
+            Operator::CommonRows(it) => {
+                let known = |&column: &usize| returned[it.index][column].known().cloned();
+                let row: Option<Row> = it.columns.iter().map(known).collect();
+                [row.ok_or(Unexpected)?].into()
+            }
+            Operator::Project(it) => (self.rows_of(&it.input, returned)?.iter())
+                .map(|row| self.evaluate(&it.outputs, row))
+                .collect::<Result<_, _>>()?,
+            // It only asks whether earlier writes had rows.
+            Operator::Filter(it) => self.rows_of(&it.input, returned)?,
+            _ => return Err(Unexpected),
+        })
+    }
+
+    fn write(
+        &mut self,
+        write: &Write,
+        source: Option<Rows>,
+        is_shown: bool,
+    ) -> Result<Outcome, Unexpected> {
         let (count, rows) = (0, is_shown.then(SmallVec::new));
         let mut outcome = Outcome { count, rows };
-        match &write.method {
-            Method::Insert(insert) => self.insert(write, insert, &mut outcome)?,
-            Method::Mutate(mutate) => self.mutate(write, mutate, self.parameters, &mut outcome)?,
+        match (&write.method, &write.blind_method, source) {
+            (Method::Insert(insert), _, source) => {
+                self.insert(write, insert, source, &mut outcome)?
+            }
+            (Method::Mutate(mutate), ..) => {
+                self.mutate(write, mutate, self.parameters, &mut outcome)?
+            }
+            (_, Some(each), Some(rows)) if !rows.is_empty() => {
+                (rows.iter()).try_for_each(|it| self.mutate_for(write, each, it, &mut outcome))?
+            }
             _ => return Err(Unexpected),
         }
         Ok(outcome)
@@ -133,6 +165,22 @@ impl Follower<'_> {
         self.gather(batch)
     }
 
+    /// Changes the one row that `given` names.
+    fn mutate_for(
+        &mut self,
+        write: &Write,
+        each: &MutateEach,
+        given: &[Value],
+        outcome: &mut Outcome,
+    ) -> Result<(), Unexpected> {
+        let slots = each.slots.iter().map(|it| it.0);
+        let values = each.slots.iter().map(|it| given[it.1].clone());
+        let parameters = with_slots(self.parameters, slots, values.collect());
+        let expected = outcome.count + 1;
+        self.mutate(write, &each.mutate, &parameters, outcome)?;
+        Unexpected::unless(outcome.count == expected)
+    }
+
     /// The parameters with what the shards cannot work out, if there is any such thing.
     fn hoist(&self, mutate: &Mutate, given: &Parameters) -> Result<Option<Parameters>, SqlError> {
         if mutate.hoisted.is_empty() {
@@ -148,26 +196,24 @@ impl Follower<'_> {
         &mut self,
         write: &Write,
         insert: &Insert,
+        source: Option<Rows>,
         outcome: &mut Outcome,
     ) -> Result<(), Unexpected> {
-        let Given::Listed(listed) = &insert.given else {
-            return Err(Unexpected);
+        let given = match (&insert.given, source) {
+            (Given::Listed(listed), _) => self.evaluate_each(listed)?,
+            (Given::Found(_), source) => source.filter(|it| it.len() == 1).ok_or(Unexpected)?,
         };
         let mut rows = SmallVec::<[Proposal; 2]>::new();
-        for exprs in listed {
-            let mut values = self.evaluate(exprs, &[])?;
+        for mut values in given {
             if let Some(completion) = &insert.completion {
                 values = self.evaluate(completion, &values)?;
             }
             rows.push((self.services.admit(&write.target, values)?, SmallVec::new()));
         }
         if let (Some(each), Upserts::Update) = (&write.blind_method, self.blind.upserts()) {
-            return rows.iter().try_for_each(|(row, _)| {
-                let slots = each.slots.iter().map(|it| it.0);
-                let values = each.slots.iter().map(|it| row.values[it.1].clone());
-                let parameters = with_slots(self.parameters, slots, values.collect());
-                self.mutate(write, &each.mutate, &parameters, outcome)
-            });
+            return rows
+                .iter()
+                .try_for_each(|(row, _)| self.mutate_for(write, each, &row.values, outcome));
         }
         if let Some(upsert) = &insert.upsert {
             self.claim(write, upsert, &mut rows)?;
@@ -223,6 +269,10 @@ impl Follower<'_> {
         self.services.row_at_once(exprs, row, self.parameters)
     }
 
+    fn evaluate_each(&self, rows: &[Vec<Expr>]) -> Result<Rows, SqlError> {
+        rows.iter().map(|it| self.evaluate(it, &[])).collect()
+    }
+
     fn gather(&mut self, batch: Batch) -> Result<(), Unexpected> {
         if batch.is_empty() {
             return Ok(());
@@ -232,5 +282,6 @@ impl Follower<'_> {
     }
 }
 
+type Rows = SmallVec<[Row; 1]>;
 /// A new row, and the keys that it has claimed.
 type Proposal = (NewRow, SmallVec<[Key; 1]>);

@@ -47,6 +47,9 @@ impl Forecast {
             false => doubt.saturating_sub(1),
         });
         self.last.replace(Some(usage));
+    }
+
+    pub fn note_success(&self) {
         self.penalty.update(|it| it / 2);
     }
 

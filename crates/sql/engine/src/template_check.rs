@@ -4,6 +4,7 @@ use coordinator::Blind;
 use futures_util::FutureExt;
 use types::{SqlError, Value};
 
+use crate::execute::Tally;
 use crate::{CommandTag, Engine, Invocation, LateRows, ResultColumn, RowSink};
 
 /// Whether transactions follow their statements' templates.
@@ -34,6 +35,7 @@ impl Engine {
         invocation: Invocation<'_>,
         (tag, rows): (CommandTag, &LateRows),
         (before, after): (&Blind, &Blind),
+        earlier_numbers: &Tally,
     ) {
         let summary = |tag, rows, blind: &Blind| {
             let mut changes = Vec::from_iter(blind.changes().map(|it| format!("{it:?}")));
@@ -48,7 +50,12 @@ impl Engine {
             let (session_state, now) = (invocation.session_state, self.host().now());
             session_state.clearance.borrow_mut().start(now);
             let draft = session_state.draft.borrow().clone();
+            let draws = session_state.blind_draws.borrow().clone();
+            let sequences = session_state.sequences.borrow().clone();
+            earlier_numbers.charge_to(session_state);
             let tag = self.execute(invocation, &mut txn, &mut rows).now_or_never();
+            session_state.blind_draws.replace(draws);
+            session_state.sequences.replace(sequences);
             session_state.draft.replace(draft);
             Some(summary(tag?.ok()?, rows.0, txn.gathered()?))
         };

@@ -149,10 +149,11 @@ fn needs_only_parameters(write: &Write, plan_context: &PlanContext) -> bool {
                 Given::Found(_) => &[],
             };
             let checks = write.target.table.row_rules.checks.iter();
-            let exprs = rows.iter().chain(completion).flatten();
+            let mut exprs = rows.iter().chain(completion).flatten();
             let mut updates = write.blind_method.iter().map(|it| &it.mutate);
             (rows.len() == 1 || rows.len() <= MAX_LISTED_ROWS && !plan_context.goes_row_by_row)
-                && exprs.chain(checks.map(|it| &it.condition)).all(is_at_hand)
+                && exprs.all(is_at_hand_once_drawn)
+                && checks.map(|it| &it.condition).all(is_at_hand)
                 && updates.all(|it| it.guard.is_none() && is_self_contained(it))
         }
         Method::Mutate(mutate) => is_self_contained(mutate),
@@ -176,6 +177,21 @@ fn is_at_hand(expr: &Expr) -> bool {
         _ => false,
     };
     expr.size_bytes() <= MAX_EXPRESSION_BYTES && !expr.contains(&is_remote)
+}
+
+/// The same, but for the numbers that it takes from sequences that it names.
+fn is_at_hand_once_drawn(expr: &Expr) -> bool {
+    let Expr::Apply(operation, operands) = expr else {
+        return is_at_hand(expr);
+    };
+    match operation {
+        _ if expr.size_bytes() > MAX_EXPRESSION_BYTES => false,
+        Operation::Service(Service::NextValue) => {
+            operands.iter().all(|it| matches!(it, Expr::Constant(_)))
+        }
+        Operation::Service(_) | Operation::Subquery(_) => is_at_hand(expr),
+        _ => operands.iter().all(is_at_hand_once_drawn),
+    }
 }
 
 /// The common table of which `condition` only asks whether it has a row.

@@ -63,6 +63,37 @@ fn so_does_one_that_was_drawn_ahead_by_a_forecast() {
 }
 
 #[test]
+fn so_does_one_whose_transaction_has_no_template() {
+    let recall = "INSERT INTO mails VALUES (-currval('mails_id_seq'))";
+    tell_catching(&["draw-ahead-of-the-lock"], async |bank| {
+        assert_follows(bank, &[MAIL, recall, PAY, POST], &[PAY, POST], "COMMIT").await;
+    });
+}
+
+#[test]
+fn a_pipeline_shares_one_draw_and_leaves_the_session_its_last_numbers() {
+    tell(async |bank| {
+        let whole = ["BEGIN", MAIL, MAIL, POST, "COMMIT"];
+        let mut teller = rehearse(bank, &whole[1..4]).await;
+        teller.run("BEGIN; COMMIT").await.unwrap();
+        let pipeline = whole.repeat(5).join("; ");
+        teller.run(&pipeline).await.unwrap();
+        let draws = count_sent(
+            &bank.cluster,
+            &bank.cluster.coordinators[0],
+            Method::Advance,
+        );
+        teller.run(&pipeline).await.unwrap();
+        assert_eq!(draws.get(), 2);
+        let last = "SELECT currval('mails_id_seq'), lastval(), count(*), max(id) FROM posts";
+        assert_eq!(
+            teller.run(last).await.unwrap().integers(),
+            [[28, 14, 14, 14]]
+        );
+    });
+}
+
+#[test]
 fn it_also_follows_holders_who_left_no_version() {
     let child = "INSERT INTO mails (about) VALUES (bob)";
     let lock = |mode| format!("SELECT FROM accounts WHERE id = bob FOR {mode}");

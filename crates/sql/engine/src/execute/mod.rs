@@ -31,7 +31,7 @@ pub use attempt::{Attempt, MAX_OTHER_CONFLICTS, may_meet_stale_rows, unless_mixe
 pub use context::{Context, Parameters, Row, Run};
 pub use cursor::{Held, Reading};
 pub use routine::Calls;
-pub use services::{BlindDraws, Draws, Sequences, Services};
+pub use services::{BlindDraws, Draws, Sequences, Services, Tally};
 
 pub use stream::Stream;
 pub use template::{Follower, Unexpected};

@@ -210,6 +210,9 @@ impl Follower<'_> {
             }
             rows.push((self.services.admit(&write.target, values)?, SmallVec::new()));
         }
+        if let Some(since) = self.services.take_date_of_draws() {
+            self.blind.backdate(since);
+        }
         if let (Some(each), Upserts::Update) = (&write.blind_method, self.blind.upserts()) {
             return rows
                 .iter()

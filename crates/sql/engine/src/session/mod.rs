@@ -79,6 +79,8 @@ pub struct Session {
     /// The rows that a blind commit has brought back, until the connection takes them.
     echoes: Option<Vec<Bytes>>,
     guess: Guess,
+    /// How often the templated transaction that comes next has drawn its numbers in vain.
+    redraws: u32,
     /// A transaction that has met a conflict or a deadlock, until its retry begins.
     predecessor: Option<Transaction>,
     /// The first run of a transaction that is about to be run again, for whatever cause.
@@ -163,6 +165,7 @@ impl Session {
             speculation_state: SpeculationState::Open,
             echoes: None,
             guess: Guess::Allowed,
+            redraws: 0,
             predecessor: None,
             first_run: None,
             cancel: Arc::default(),

@@ -121,6 +121,7 @@ impl Session {
             cursors,
             speculation_state,
             guess,
+            redraws: _,
             predecessor,
             first_run,
             // The connection takes these straight after the commit that brought them.

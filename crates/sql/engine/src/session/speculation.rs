@@ -27,7 +27,7 @@ use crate::{CommandTag, Engine, Failure, Invocation, Prepared, RowSink, SessionS
 /// out. But only in that way does it keep its place in a queue for as long as it takes.
 const MAX_BLIND_RETRIES: u32 = 3;
 /// How often one is tried blind again whose locks could not be backdated.
-const MAX_BACKDATING_RETRIES: u32 = 2;
+pub(super) const MAX_BACKDATING_RETRIES: u32 = 2;
 /// The longest that it waits before such a try.
 const MAX_PAUSE: Duration = Duration::from_millis(100);
 
@@ -277,14 +277,19 @@ impl SpeculationState {
 
 /// Above READ COMMITTED, PostgreSQL fails a transaction that draws a number and then updates a row
 /// behind a writer with a later one. So there the locks that follow a draw are backdated too.
+pub(super) fn must_backdate_all(blind: &Blind, level: Option<IsolationLevel>) -> bool {
+    level == Some(IsolationLevel::Serializable)
+        || level == Some(IsolationLevel::RepeatableRead) && blind.takes_a_turn()
+}
+
 fn backdate_as_a_snapshot_would(transaction: &mut Transaction, session_state: &SessionState) {
-    let Some(since) = session_state.blind_draws.borrow().since() else {
-        return;
-    };
     let variables = &session_state.variables;
-    if variables.isolation() == IsolationLevel::Serializable
-        || variables.named_isolation() == Some(IsolationLevel::RepeatableRead)
-            && transaction.gathered().is_some_and(Blind::takes_a_turn)
+    let serializable = Some(variables.isolation()).filter(|it| *it == IsolationLevel::Serializable);
+    let level = variables.named_isolation().or(serializable);
+    if let Some(since) = session_state.blind_draws.borrow().since()
+        && transaction
+            .gathered()
+            .is_some_and(|it| must_backdate_all(it, level))
     {
         transaction.backdate(since);
     }
@@ -299,7 +304,10 @@ async fn abandon_draws(engine: &Engine, session_state: &SessionState) {
 
 /// Waits about as long as the rival needs to commit, and then takes a timestamp that is above that
 /// commit. Returns whether another try is worth while.
-async fn make_ready_to_draw_again(engine: &Engine, session_state: &SessionState) -> bool {
+pub(super) async fn make_ready_to_draw_again(
+    engine: &Engine,
+    session_state: &SessionState,
+) -> bool {
     let (own, host, coordinator) = (
         &session_state.blind_draws,
         engine.host(),

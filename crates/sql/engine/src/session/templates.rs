@@ -9,15 +9,18 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use coordinator::{Blind, BlindError, CatalogEpoch, Group, TxnError};
-use parser::ast::{Access, Sequel, SessionStatement, Statement, TransactionMode};
+use parser::ast::{Access, IsolationLevel, Sequel, SessionStatement, Statement, TransactionMode};
 use smallvec::SmallVec;
 use stats::Ending;
 use types::time::Style;
 use types::{SqlError, Value};
 
-use super::speculation::{Answer, SpeculationState};
+use super::speculation::{
+    Answer, MAX_BACKDATING_RETRIES, SpeculationState, make_ready_to_draw_again, must_backdate_all,
+};
 use super::{Block, Described, Guess, Session};
-use crate::execute::{Follower, Services, Unexpected};
+use crate::execute::{Follower, Services, Tally, Unexpected};
+use crate::forecast::Forecast;
 use crate::track_record::TrackRecord;
 use crate::{CommandTag, Failure, Invocation, LateRows, Origin, Prepared, Templates};
 
@@ -34,6 +37,10 @@ pub struct Templated {
     calls: SmallVec<[Call; 6]>,
     /// The text of its last statement, if that had literals.
     original: String,
+    /// Its level, if its client has asked for one.
+    level: Option<IsolationLevel>,
+    /// Its numbers, and those of the earlier transactions.
+    tally: Tally,
 }
 
 /// A statement, as the statistics count it.
@@ -47,6 +54,7 @@ struct Call {
 pub struct Pipeline {
     group: Group,
     calls: SmallVec<[Call; 6]>,
+    tally: Tally,
     // These are the first transaction's.
     answers: SmallVec<[Answer; 4]>,
     original: String,
@@ -69,6 +77,7 @@ impl Pipeline {
         Ok(Self {
             group: Group::new(blind),
             calls: first.calls,
+            tally: first.tally,
             answers: first.answers,
             original: first.original,
             track_record,
@@ -79,7 +88,13 @@ impl Pipeline {
         let (blind, _) = next.gathered.ok_or(Unexpected)?;
         Unexpected::unless(self.group.push(blind))?;
         self.calls.extend(next.calls);
+        self.tally = next.tally;
         Ok(())
+    }
+
+    /// Whether it must be gathered again, once its numbers have been [drawn](Session::draw_for).
+    pub fn lacks_numbers(&self) -> bool {
+        self.tally.has_stand_ins()
     }
 }
 
@@ -101,7 +116,6 @@ impl Templated {
         }
     }
 
-    /// A blind transaction is the same at every level of isolation.
     fn control(&mut self, statement: &SessionStatement) -> Result<CommandTag, Unexpected> {
         use SessionStatement::{Begin, Commit, StartTransaction};
         let may_begin = |modes: &[TransactionMode]| {
@@ -118,6 +132,13 @@ impl Templated {
             }
             _ => return Err(Unexpected),
         };
+        if let Begin(modes) | StartTransaction(modes) = statement {
+            for mode in modes {
+                if let TransactionMode::Isolation(level) = mode {
+                    self.level = Some(*level);
+                }
+            }
+        }
         self.block = block;
         Ok(CommandTag::Plain(tag))
     }
@@ -148,6 +169,7 @@ impl Session {
     /// Starts the transaction that follows those of `earlier`.
     pub fn begin_templated(&self, earlier: Option<&Pipeline>) -> Templated {
         self.session_state.block_time.set(self.engine.wall_time());
+        let tally = earlier.map(|it| it.tally.clone()).unwrap_or_default();
         let earlier = earlier.filter(|_| !base::planted!("forget-earlier-echoes"));
         Templated {
             block: Block::Idle,
@@ -158,6 +180,8 @@ impl Session {
             answers: SmallVec::new(),
             calls: SmallVec::new(),
             original: String::new(),
+            level: self.session_state.variables.named_default_isolation(),
+            tally,
         }
     }
 
@@ -187,12 +211,12 @@ impl Session {
         session_state.authorize_blind(&plan.permit)?;
         let track_record = &prepared.track_record;
         Unexpected::unless(txn.gathered.is_some() || track_record.is_trusted())?;
-        let (blind, _) = txn.gathered.get_or_insert_with(|| {
+        let (blind, first) = txn.gathered.get_or_insert_with(|| {
             let blind = (engine.coordinator()).begin_blind(txn.epoch, track_record.upserts());
             (blind, track_record.clone())
         });
         let is_checked = engine.executor().settings.templates == Templates::Check;
-        let before = is_checked.then(|| blind.clone());
+        let before = is_checked.then(|| (blind.clone(), txn.tally.clone()));
         let follower = Follower {
             services: Services {
                 executor: engine.executor(),
@@ -205,9 +229,16 @@ impl Session {
             blind,
             earlier_echoes: txn.earlier_echoes,
         };
-        let (tag, rows) = follower.follow(&plan, template)?;
-        if let Some(before) = before {
-            engine.check_template(invocation, (tag, &rows), (&before, blind));
+        let draws = &session_state.blind_draws;
+        let lacked_numbers = txn.tally.has_stand_ins();
+        let (tag, rows) = txn.tally.lend(draws, || follower.follow(&plan, template))?;
+        let is_first_draw = txn.tally.has_stand_ins() && !lacked_numbers;
+        Unexpected::unless(!is_first_draw || first.forecast.is_worth_a_try())?;
+        if let Some((before, numbers)) = before.filter(|_| !txn.tally.has_stand_ins()) {
+            engine.check_template(invocation, (tag, &rows), (&before, blind), &numbers);
+        }
+        if !txn.tally.is_empty() && must_backdate_all(blind, txn.level) {
+            blind.backdate(draws.borrow().since().unwrap_or_default());
         }
         if txn.block == Block::Idle {
             txn.block = Block::Implicit;
@@ -216,6 +247,52 @@ impl Session {
         txn.note_call(prepared, origin, tag.rows());
         txn.answers.push(Answer { plan, tag, rounds });
         Ok((tag, rows, Some(description)))
+    }
+
+    /// Draws the numbers that `pipeline` lacks.
+    pub async fn draw_for(&self, pipeline: Pipeline) -> Result<(), Failure> {
+        (self
+            .session_state
+            .draw_for(&pipeline.tally, self.engine.coordinator()))
+        .await
+    }
+
+    /// Gives back the numbers of a pipeline that has left no trace.
+    pub async fn give_back_numbers(&self) {
+        let draws = self.session_state.blind_draws.take();
+        draws
+            .keep_none(self.engine.host(), self.engine.coordinator())
+            .await;
+    }
+
+    /// Keeps a pipeline's numbers or gives them back. Returns whether it should draw again.
+    async fn settle_numbers(
+        &mut self,
+        (tally, forecast): (&Tally, &Rc<Forecast>),
+        error: Option<&BlindError>,
+        is_group: bool,
+    ) -> bool {
+        let (engine, state) = (&self.engine, &self.session_state);
+        let redraws = std::mem::take(&mut self.redraws);
+        state.blind_draws.borrow_mut().answer_to(forecast);
+        match error {
+            None | Some(BlindError::OutcomeUnknown(_)) => {
+                tally.charge_to(state);
+                state
+                    .blind_draws
+                    .take()
+                    .keep_used(engine.host(), engine.coordinator())
+                    .await;
+            }
+            Some(_) if is_group => self.give_back_numbers().await,
+            Some(BlindError::Overtaken) if redraws < MAX_BACKDATING_RETRIES => {
+                let is_ready = Box::pin(make_ready_to_draw_again(engine, state)).await;
+                self.redraws = if is_ready { redraws + 1 } else { 0 };
+            }
+            // The plain path gives them back.
+            Some(_) => {}
+        }
+        self.redraws > 0
     }
 
     /// Drop this, and the outcome is unknown. `unnamed` is the statement that the pipeline leaves.
@@ -228,8 +305,23 @@ impl Session {
         let (is_group, has_timeout) = (blind.is_group(), timeouts.at_most.is_some());
         let mut transactions = pipeline.calls.chunk_by(|_, next| !next.is_first);
         self.count(transactions.next().unwrap_or_default(), &pipeline.original);
-        let coordinator = self.engine.coordinator();
-        let outcome = match coordinator.commit_blind(blind, timeouts).await {
+        assert!(
+            !pipeline.tally.has_stand_ins(),
+            "its numbers have been drawn"
+        );
+        let outcome = self
+            .engine
+            .coordinator()
+            .commit_blind(blind, timeouts)
+            .await;
+        if !self.session_state.blind_draws.borrow().is_empty() {
+            let numbers = (&pipeline.tally, &pipeline.track_record.forecast);
+            if Box::pin(self.settle_numbers(numbers, outcome.as_ref().err(), is_group)).await {
+                self.activity().retry();
+                return PipelineOutcome::Refused;
+            }
+        }
+        let outcome = match outcome {
             Ok(commit) => {
                 self.activity().end_transaction(Ending::Commit);
                 for calls in transactions {

@@ -356,6 +356,13 @@ impl Variables {
         self.is_isolation_named.get().then(|| self.isolation())
     }
 
+    /// The level that the next block will have, if its client has asked for one.
+    pub fn named_default_isolation(&self) -> Option<IsolationLevel> {
+        let level = self.default_isolation();
+        (self.current.borrow().is_isolation_named || level == IsolationLevel::Serializable)
+            .then_some(level)
+    }
+
     fn default_isolation(&self) -> IsolationLevel {
         (self.current.borrow().modes).map_or(IsolationLevel::RepeatableRead, |(_, level)| level)
     }

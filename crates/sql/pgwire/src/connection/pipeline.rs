@@ -6,12 +6,17 @@
 
 use base::effort;
 use engine::{Pipeline, PipelineOutcome};
-use futures_lite::future::poll_once;
+use futures_lite::future::{or, poll_once};
 
 use super::Connection;
+use super::statement::interruption;
 use super::template::Position;
 use crate::error::Error;
+use crate::socket::Mark;
 use crate::wire::Batch;
+
+/// Some transactions, how many they are, and where the last ends.
+type Gathered = (Pipeline, usize, Position);
 
 /// How many transactions a connection may commit together. It halves at a refusal, and then grows.
 #[derive(Clone, Copy)]
@@ -45,17 +50,21 @@ impl Connection<'_> {
     /// Returns false if the next transaction must take the plain path.
     pub(super) async fn follow_templates(&mut self) -> Result<bool, Error> {
         let mark = self.output.mark();
-        let Some((pipeline, count, end)) = self.gather_all() else {
+        let Some(gathered) = self.gather_all(self.window.0) else {
             return Ok(false);
         };
-        if let Err(error) = self.take_turn().await {
-            self.output.rewind(mark);
-            let Error::Statement(failure) = error else {
-                return Err(error);
-            };
-            self.seat.stop_again(failure.error);
-            return Ok(false);
-        }
+        let (pipeline, count, end) = match self.make_ready(gathered, mark).await {
+            Ok(Some(gathered)) => gathered,
+            Ok(None) => return Ok(false),
+            Err(error) => {
+                self.output.rewind(mark);
+                let Error::Statement(failure) = error else {
+                    return Err(error);
+                };
+                self.seat.stop_again(failure.error);
+                return Ok(false);
+            }
+        };
         let unnamed = end.unnamed_statement.clone();
         match self.session.commit_pipeline(pipeline, unnamed).await {
             PipelineOutcome::Committed(echoes) => {
@@ -94,11 +103,37 @@ impl Connection<'_> {
         Ok(true)
     }
 
-    /// With how many they are, and where the last ends.
-    fn gather_all(&mut self) -> Option<(Pipeline, usize, Position)> {
+    /// Waits for its turn. If it lacks numbers, draws those and gathers again, with the answers from `mark` on.
+    async fn make_ready(
+        &mut self,
+        gathered: Gathered,
+        mark: Mark,
+    ) -> Result<Option<Gathered>, Error> {
+        self.take_turn().await?;
+        if !gathered.0.lacks_numbers() {
+            return Ok(Some(gathered));
+        }
+        self.output.rewind(mark);
+        let (pipeline, count, _) = gathered;
+        let stop = interruption(&self.service.host, &self.seat, self.time_left());
+        let drawn = Box::pin(or(
+            async { Ok(self.session.draw_for(pipeline).await) },
+            stop,
+        ))
+        .await?;
+        let gathered = drawn.ok().and_then(|()| self.gather_all(count));
+        if gathered.as_ref().is_some_and(|it| !it.0.lacks_numbers()) {
+            return Ok(gathered);
+        }
+        self.output.rewind(mark);
+        Box::pin(self.session.give_back_numbers()).await;
+        Ok(None)
+    }
+
+    fn gather_all(&mut self, most: usize) -> Option<Gathered> {
         let (mut pipeline, mut count) = (None, 1);
         let mut end = self.gather(self.position(), &mut pipeline)?;
-        while count < self.window.0
+        while count < most
             && self.has_more_after(&end)
             && !effort::is_slice_spent()
             && let Some(next) = self.gather(end.clone(), &mut pipeline)

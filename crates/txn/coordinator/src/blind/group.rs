@@ -7,10 +7,10 @@
 //! the next one's, and so could deadlock where its client could not.
 
 use base::{HashMap, Key};
-use protocol::Change;
+use protocol::{Backdated, Change};
 use types::Echo;
 
-use super::Blind;
+use super::{Blind, takes_a_turn};
 
 const MAX_CHANGES: usize = 1024;
 
@@ -71,8 +71,7 @@ impl Group {
         if next.catalog != self.merged.catalog
             || self.changes + changes > MAX_CHANGES
             || self.merged.room_bytes < bytes
-            || self.merged.is_backdated()
-            || next.is_backdated()
+            || next.is_backdated() && self.ends_in_an_addition()
             || next.changes().any(clashes)
         {
             return false;
@@ -85,10 +84,18 @@ impl Group {
             room_bytes: _,
             upserts: _,
             is_group: _,
-            backdated: _,
+            backdated,
             has_row_locks,
         } = next;
         self.merged.has_row_locks |= has_row_locks;
+        if let Some(Backdated { since, count }) = backdated {
+            let since = self
+                .merged
+                .backdated
+                .map_or(since, |it| it.since.min(since));
+            let count = self.changes + count;
+            self.merged.backdated = Some(Backdated { since, count });
+        }
         self.changes += changes;
         match base::planted!("merge-a-group-backwards") {
             true => drop(self.merged.rounds.splice(..0, rounds)),
@@ -98,6 +105,13 @@ impl Group {
         self.merged.room_bytes -= bytes;
         self.merged.is_group = true;
         true
+    }
+
+    /// Whether to backdate all of it would make an addition take its row to itself.
+    fn ends_in_an_addition(&self) -> bool {
+        let loose = self.changes - self.merged.backdated.map_or(0, |it| it.count);
+        let mut loose = self.merged.rounds.iter().flatten().rev().take(loose);
+        loose.any(|(_, change)| Use::of(change) == Use::Addition && takes_a_turn(change))
     }
 
     pub fn into_blind(self) -> Blind {

@@ -106,8 +106,15 @@ impl Blind {
 
     /// Whether it changes a row at which its order among other writers can be told.
     pub fn takes_a_turn(&self) -> bool {
-        let mut changes = self.rounds.iter().flatten();
-        changes.any(|(_, change)| matches!(change, Change::Mutate(it, _) if !it.may_be_reserved()))
+        self.changes().any(|(_, change)| takes_a_turn(change))
+    }
+
+    /// Has all that it has gathered so far count as locked from when `since` was issued.
+    pub fn backdate(&mut self, since: Timestamp) {
+        let count = self.rounds.iter().map(Vec::len).sum();
+        if count > 0 && !base::planted!("draw-ahead-of-the-lock") {
+            self.backdated = Some(Backdated { since, count });
+        }
     }
 
     pub fn is_backdated(&self) -> bool {
@@ -222,6 +229,10 @@ fn echo_in(written: &Written) -> Option<Bytes> {
     written.row().filter(|_| written.has_changed_row()).cloned()
 }
 
+fn takes_a_turn(change: &Change) -> bool {
+    matches!(change, Change::Mutate(it, _) if !it.may_be_reserved())
+}
+
 fn is_echoed(change: &Change) -> bool {
     matches!(change, Change::Mutate(it, _) if it.echo == Echo::Row)
 }
@@ -249,13 +260,12 @@ impl Transaction {
             .try_for_each(|key| blind.add_round(vec![(key, Change::lock(mode, Aim::Row))]))
     }
 
-    /// Has all that it has gathered so far count as locked from when `since` was issued.
+    /// See [`Blind::backdate`].
     pub fn backdate(&mut self, since: Timestamp) {
-        let blind = self.gathered.as_mut().expect("it is speculative");
-        let count = blind.rounds.iter().map(Vec::len).sum();
-        if count > 0 && !base::planted!("draw-ahead-of-the-lock") {
-            blind.backdated = Some(Backdated { since, count });
-        }
+        self.gathered
+            .as_mut()
+            .expect("it is speculative")
+            .backdate(since);
     }
 
     /// What it has gathered, unless that is nothing.

@@ -13,21 +13,23 @@ use std::time::Duration;
 
 use base::{Host, Timestamp};
 use catalog::{Oid, Sequence};
-use coordinator::{Coordinator, Dating, Receipt};
+use coordinator::{Coordinator, Dating, Drawn, Receipt};
 use futures_util::future::join_all;
 use smallvec::{SmallVec, smallvec};
 use types::sequence::{Position, Run};
 
-use super::Services;
 use super::sequence::{counter, exhausted};
-use crate::Failure;
+use super::{Services, Tally};
 use crate::forecast::{Forecast, Usage};
+use crate::{Failure, SessionState};
 
 /// No statement waits longer for numbers to be given back. They are then skipped.
 const GIVE_BACK_TIMEOUT: Duration = Duration::from_millis(250);
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct BlindDraws {
+    /// Is lent to it while a statement follows its template.
+    pub(super) tally: Option<Tally>,
     stocks: SmallVec<[Stock; 2]>,
     /// A timestamp that was issued before its first draw.
     since: Timestamp,
@@ -38,6 +40,7 @@ pub struct BlindDraws {
 }
 
 /// What has been drawn from one sequence.
+#[derive(Clone)]
 struct Stock {
     sequence: Rc<Sequence>,
     unused: Run,
@@ -55,8 +58,13 @@ impl BlindDraws {
     /// For each statement that is about to be run blind.
     pub fn expect(&mut self, forecast: &Rc<Forecast>) {
         if self.is_empty() {
-            self.forecast = Some(forecast.clone());
+            self.answer_to(forecast);
         }
+    }
+
+    /// Has `forecast` told what comes of its numbers.
+    pub fn answer_to(&mut self, forecast: &Rc<Forecast>) {
+        self.forecast = Some(forecast.clone());
     }
 
     pub fn forecast(&self) -> Option<&Forecast> {
@@ -82,6 +90,7 @@ impl BlindDraws {
 
     /// For a transaction that may have committed.
     pub async fn keep_used(self, host: &Host, coordinator: &Coordinator) {
+        self.forecast().inspect(|it| it.note_success());
         if let (Some(forecast), Some(drawer)) = (self.forecast(), self.drawer) {
             let used = (self.stocks.iter()).filter(|it| it.used > 0 && it.sequence.cache == 1);
             let counts = used.map(|it| (it.sequence.oid, it.used)).collect();
@@ -118,7 +127,7 @@ impl BlindDraws {
     }
 
     /// Uses at most `wanted` of the numbers that it has of `sequence`, if it has any.
-    fn take(&mut self, sequence: &Sequence, wanted: u64) -> Option<Run> {
+    pub(super) fn take(&mut self, sequence: &Sequence, wanted: u64) -> Option<Run> {
         let stock = self.stock_of(sequence)?;
         let run = Some(stock.unused.split_off(wanted)).filter(|it| it.count_left() > 0)?;
         stock.used = stock.used.saturating_add(run.count_left());
@@ -141,8 +150,36 @@ impl BlindDraws {
         stock.receipt = receipt.map(|later| stock.receipt.map_or(later, |it| it.then(later)));
     }
 
+    pub(super) fn unused(&mut self, sequence: &Sequence) -> Option<Run> {
+        self.stock_of(sequence).map(|it| it.unused)
+    }
+
     fn stock_of(&mut self, sequence: &Sequence) -> Option<&mut Stock> {
         (self.stocks.iter_mut()).find(|it| it.sequence.oid == sequence.oid)
+    }
+}
+
+impl SessionState {
+    /// Draws the numbers that `tally` has counted.
+    pub(crate) async fn draw_for(
+        &self,
+        tally: &Tally,
+        coordinator: &Coordinator,
+    ) -> Result<(), Failure> {
+        let wants = tally.counts.iter().map(|(it, count)| (counter(it), *count));
+        let drawn = coordinator
+            .draw_each(wants.collect(), Dating::Recent)
+            .await?;
+        self.stock_up(tally.counts.iter().map(|it| &it.0), &drawn);
+        Ok(())
+    }
+
+    fn stock_up<'s>(&self, sequences: impl Iterator<Item = &'s Rc<Sequence>>, drawn: &Drawn) {
+        let own = &mut *self.blind_draws.borrow_mut();
+        own.note_issued(drawn.since.max(self.last_commit.get().unwrap_or_default()));
+        for (sequence, share) in sequences.zip(&drawn.shares) {
+            (share.run).inspect(|run| own.add(sequence, *run, share.receipt));
+        }
     }
 }
 
@@ -164,12 +201,9 @@ impl Services<'_> {
             let wants = self.wants(sequence, wanted);
             let counters = wants.iter().map(|(it, count)| (counter(it), *count));
             let drawing = (self.executor.coordinator).draw_each(counters.collect(), Dating::Recent);
-            let (drawn, own) = (drawing.await?, &mut *own.borrow_mut());
-            own.note_issued(drawn.since);
-            own.note_issued(self.session_state.last_commit.get().unwrap_or_default());
-            for ((sequence, _), share) in wants.iter().zip(&drawn.shares) {
-                (share.run).inspect(|run| own.add(sequence, *run, share.receipt));
-            }
+            let drawn = drawing.await?;
+            self.session_state
+                .stock_up(wants.iter().map(|it| it.0), &drawn);
             drawn.shares[0].run.ok_or_else(|| exhausted(sequence))?;
         }
     }

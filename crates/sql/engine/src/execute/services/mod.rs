@@ -7,6 +7,7 @@ mod draws;
 mod sequence;
 mod statistics;
 mod system;
+mod tally;
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -22,6 +23,7 @@ pub use blind_draws::BlindDraws;
 pub use draws::Draws;
 pub use sequence::{Sequences, oid_named};
 pub use statistics::Observations;
+pub use tally::Tally;
 
 use super::{Context, Executor, Row};
 use crate::effects::Effect;
@@ -236,6 +238,9 @@ impl Columns for Served<'_> {
         let Operation::Service(service) = operation else {
             return Err(unanswered());
         };
+        if service == Service::NextValue {
+            return self.services.next_value_of_a_template(operands);
+        }
         (self.services.answer(service, operands)?).ok_or_else(unanswered)
     }
 }

@@ -27,6 +27,14 @@ pub struct Sequences {
     cached: HashMap<Oid, (Rc<Sequence>, CatalogEpoch, Run)>,
 }
 
+impl Sequences {
+    /// Notes what `currval` is to give for `sequence`, and which sequence `lastval` means.
+    pub(super) fn note(&mut self, sequence: Oid, current: i64, last: Option<Oid>) {
+        self.current.insert(sequence, current);
+        self.last = last;
+    }
+}
+
 impl Context<'_> {
     /// A sequence is outside any snapshot, and so is its definition. One that has been altered has a
     /// new counter, which goes on from where the old one stood once its gate was closed. So a number
@@ -186,9 +194,8 @@ impl Services<'_> {
         loop {
             for number in run.iter_mut().flatten().take(end - values.len()) {
                 values.push(number.into());
-                let mut remembered = self.remembered();
-                remembered.current.insert(sequence.oid, number);
-                remembered.last = Some(sequence.oid);
+                self.remembered()
+                    .note(sequence.oid, number, Some(sequence.oid));
             }
             let lacking = (end - values.len()) as u64;
             if lacking == 0 {
@@ -300,7 +307,7 @@ impl Services<'_> {
     }
 
     /// The one that the first operand names, unless any operand is null.
-    fn sequence(&self, operands: &[Value]) -> Result<Option<&Rc<Sequence>>, SqlError> {
+    pub(super) fn sequence(&self, operands: &[Value]) -> Result<Option<&Rc<Sequence>>, SqlError> {
         if operands.iter().any(Value::is_null) {
             return Ok(None);
         }

@@ -6,6 +6,7 @@
 //! | [`standby`] | a standby's direct answer to a coordinator, with elections and an old disk |
 //! | [`row`] | one row's additions and spills, through elections, handovers and splits |
 //! | [`hot_row`] | how a row passes between writers and adders |
+//! | [`wave`] | numbered transactions that share one turn at a row |
 //! | [`refresh`] | a snapshot that moves |
 //! | [`pipeline`] | a client's transactions that commit together |
 //! | [`split`] | how a row passes from one shard to another |
@@ -30,3 +31,4 @@ pub mod split;
 pub mod standby;
 #[cfg(test)]
 mod tests;
+pub mod wave;

@@ -175,6 +175,25 @@ impl Transaction {
         Ok(())
     }
 
+    /// Prepares its locks under its own name as the ticket. Returns what a decision that rests on them must say.
+    pub(crate) async fn prepare_as_a_proxy(&mut self) -> Result<Decision, TxnError> {
+        let mut commit = self.begin_commit(Ticket(self.id.start()));
+        self.prepare(&mut commit).await?;
+        Ok(commit.decision)
+    }
+
+    /// Gives up those locks, once the oracle would refuse such a decision.
+    pub(crate) async fn abort_as_a_proxy(mut self) {
+        self.enter(Phase::Deciding);
+        let abort = self.shared.oracle.abort(Ticket(self.id.start()));
+        if self.await_oracle(abort).await.is_ok() {
+            self.enter(Phase::Decided(
+                Outcome::Aborted,
+                self.shared.oracle.position(),
+            ));
+        }
+    }
+
     async fn prepare_and_watch(
         &self,
         commit: &mut Commit,

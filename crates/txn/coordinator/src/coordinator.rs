@@ -11,6 +11,7 @@ use protocol::{KEEP_ALIVE_EVERY, KeepAlive, ToShard, WriteBasis};
 use tokio::sync::oneshot;
 
 use crate::acks::Acks;
+use crate::blind::Waves;
 use crate::commit_queue::Job;
 use crate::draw_queue::DrawQueue;
 use crate::epochs::Plans;
@@ -37,6 +38,7 @@ pub struct Shared {
     pub plans: SharedCell<Option<Weak<dyn Plans>>>,
     /// The blind transactions that are about to go to this thread's commit queue.
     pub jobs: SharedCell<Option<Rc<Gathering<Job>>>>,
+    pub(crate) waves: Waves,
     pub(crate) draw_queue: SharedCell<Option<DrawQueue>>,
     /// The slots in which each running transaction may hold locks or watches.
     pub writers: SharedCell<HashMap<TxnId, Vec<SlotRange>>>,
@@ -53,6 +55,7 @@ impl Coordinator {
             holds: Rc::default(),
             plans: SharedCell::default(),
             jobs: SharedCell::default(),
+            waves: Waves::default(),
             draw_queue: SharedCell::default(),
             writers: SharedCell::default(),
             acks: SharedCell::default(),

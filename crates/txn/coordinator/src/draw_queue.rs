@@ -1,9 +1,9 @@
 //! Merges the draws of a coordinator's sessions, so that a sequence gets one request for many of them.
 //!
-//! A draw never joins a request that has left, or its numbers could be older than its call. Only draws
-//! from the very same sequences share requests, so none waits for a shard that it does not need.
+//! A draw never joins a request that has left, or its numbers could be older than its call. Outside a
+//! wave, only draws from the very same sequences share requests, so none waits for a shard that it does not need.
 
-use base::Timestamp;
+use base::{Timestamp, TxnId};
 use futures_lite::future::or;
 use futures_util::future::try_join_all;
 use protocol::Receipt;
@@ -11,7 +11,7 @@ use smallvec::{SmallVec, smallvec};
 use tokio::sync::{mpsc, oneshot};
 use types::sequence::Run;
 
-use crate::{Coordinator, Counter, TxnError};
+use crate::{AddedRows, Coordinator, Counter, Rank, TxnError};
 
 const MAX_MERGED: usize = 256;
 
@@ -21,6 +21,8 @@ pub type Wants = SmallVec<[(Counter, u64); 2]>;
 pub struct Drawn {
     /// A timestamp that was issued before any of the numbers was drawn.
     pub since: Timestamp,
+    /// Present if they were drawn in a wave.
+    pub rank: Option<Rank>,
     /// For each sequence.
     pub shares: SmallVec<[Share; 2]>,
 }
@@ -40,7 +42,8 @@ pub enum Dating {
     Recent,
 }
 
-struct Job {
+pub(crate) struct Job {
+    pub added_rows: AddedRows,
     wants: Wants,
     dating: Dating,
     answer: oneshot::Sender<Result<Drawn, TxnError>>,
@@ -62,7 +65,11 @@ impl Coordinator {
     pub async fn draw(&self, counter: Counter, wanted: u64) -> Result<Option<Run>, TxnError> {
         loop {
             let wants = smallvec![(counter.clone(), wanted)];
-            let run = self.draw_each(wants, Dating::Any).await?.shares[0].run;
+            let run = self
+                .draw_each(wants, Dating::Any, AddedRows::new())
+                .await?
+                .shares[0]
+                .run;
             if run.is_none_or(|it| it.count_left() > 0) {
                 return Ok(run);
             }
@@ -70,11 +77,17 @@ impl Coordinator {
     }
 
     /// The numbers come after all that were drawn before this call, on any coordinator.
-    pub async fn draw_each(&self, wants: Wants, dating: Dating) -> Result<Drawn, TxnError> {
+    pub async fn draw_each(
+        &self,
+        wants: Wants,
+        dating: Dating,
+        added_rows: AddedRows,
+    ) -> Result<Drawn, TxnError> {
         let (answer, drawn) = oneshot::channel();
         let _closed = self.draw_queue().0.send(Job {
             wants,
             dating,
+            added_rows,
             answer,
         });
         match drawn.await {
@@ -97,19 +110,30 @@ impl Coordinator {
     async fn merge_draws(self, mut queue: mpsc::UnboundedReceiver<Job>) {
         let mut jobs = Vec::new();
         while queue.recv_many(&mut jobs, MAX_MERGED).await > 0 {
-            while let Some(last) = jobs.pop() {
-                let mut alike = Vec::from_iter(jobs.extract_if(.., |it| it.may_merge_with(&last)));
-                alike.push(last);
-                self.0.host.spawn(self.clone().draw_for(alike));
-            }
+            let now = self.0.host.now();
+            self.draw_for_each(
+                jobs.drain(..)
+                    .filter_map(|it| self.join_wave(it, now))
+                    .collect(),
+            );
         }
     }
 
-    async fn draw_for(self, mut jobs: Vec<Job>) {
-        let (mut totals, dating) = (jobs[0].wants.clone(), jobs[0].dating);
-        for job in &jobs[1..] {
-            for ((_, total), (_, wanted)) in totals.iter_mut().zip(&job.wants) {
-                *total = total.saturating_add(*wanted);
+    pub(crate) fn draw_for_each(&self, mut jobs: Vec<Job>) {
+        while let Some(last) = jobs.pop() {
+            let mut alike = Vec::from_iter(jobs.extract_if(.., |it| it.may_merge_with(&last)));
+            alike.push(last);
+            self.0.host.spawn(self.clone().draw_for(alike, None));
+        }
+    }
+
+    /// Each job's numbers come after those of the jobs before it.
+    pub(crate) async fn draw_for(self, mut jobs: Vec<Job>, wave: Option<TxnId>) {
+        let (mut totals, dating) = (Wants::new(), jobs[0].dating);
+        for (counter, wanted) in jobs.iter().flat_map(|job| &job.wants) {
+            match totals.iter_mut().find(|it| it.0 == *counter) {
+                Some((_, total)) => *total = total.saturating_add(*wanted),
+                None => totals.push((counter.clone(), *wanted)),
             }
         }
         let abandoned = async {
@@ -123,9 +147,15 @@ impl Coordinator {
             return;
         };
         let is_alone = jobs.len() == 1;
-        for Job { wants, answer, .. } in jobs {
-            let own = all.as_mut().map(|all| all.deal(&wants, is_alone));
-            let _client_left = answer.send(own.map_err(|error| error.clone()));
+        for (place, Job { wants, answer, .. }) in jobs.into_iter().enumerate() {
+            let rank = wave.map(|wave| Rank { wave, place });
+            let own = all.as_mut().map(|all| Drawn {
+                rank,
+                ..all.deal(&totals, &wants, is_alone)
+            });
+            if answer.send(own.map_err(|error| error.clone())).is_err() || all.is_err() {
+                rank.inspect(|rank| self.0.waves.note_ended(*rank));
+            }
         }
     }
 
@@ -140,6 +170,7 @@ impl Coordinator {
             receipt: Some(it.receipt),
         });
         Ok(Drawn {
+            rank: None,
             since: recent.map_or(Timestamp::ZERO, |it| it.timestamp),
             shares: shares.collect(),
         })
@@ -147,17 +178,20 @@ impl Coordinator {
 }
 
 impl Drawn {
-    /// Takes out the numbers of the next job.
-    fn deal(&mut self, wants: &Wants, is_alone: bool) -> Self {
-        let shares = self.shares.iter_mut().zip(wants);
-        let shares = shares.map(|(all, (_, wanted))| Share {
-            run: all.run.as_mut().map(|run| run.split_off(*wanted)),
-            receipt: (all.receipt)
-                .filter(|_| is_alone || base::planted!("give-back-a-merged-draw")),
+    /// Takes the next job's numbers out of those that were drawn for `totals`.
+    fn deal(&mut self, totals: &Wants, wants: &Wants, is_alone: bool) -> Self {
+        let shares = wants.iter().map(|(counter, wanted)| {
+            let place = totals.iter().position(|it| it.0 == *counter);
+            let all = &mut self.shares[place.expect("it is among the totals")];
+            Share {
+                run: all.run.as_mut().map(|run| run.split_off(*wanted)),
+                receipt: (all.receipt)
+                    .filter(|_| is_alone || base::planted!("give-back-a-merged-draw")),
+            }
         });
         Self {
             shares: shares.collect(),
-            since: self.since,
+            ..*self
         }
     }
 }

@@ -54,7 +54,7 @@ mod transaction;
 mod views;
 mod watches;
 
-pub use blind::{Blind, BlindCommit, BlindError, Group, Timeouts, Upserts};
+pub use blind::{AddedRows, Blind, BlindCommit, BlindError, Group, Rank, Timeouts, Upserts};
 pub use cancel::CancelFlag;
 pub use commit_queue::CommitQueue;
 pub use coordinator::Coordinator;

@@ -56,6 +56,8 @@ pub struct Backdated {
     pub since: Timestamp,
     /// How many of the changes this concerns, from the first.
     pub count: usize,
+    /// A transaction that took some of these locks before the draw, and holds them for this one.
+    pub proxy: Option<TxnId>,
 }
 
 impl Verb for Fused {

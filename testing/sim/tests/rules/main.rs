@@ -45,4 +45,5 @@ mod stamps;
 mod timestamps;
 mod unstored;
 mod watches;
+mod waves;
 mod writes;

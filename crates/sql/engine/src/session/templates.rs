@@ -251,9 +251,18 @@ impl Session {
 
     /// Draws the numbers that `pipeline` lacks.
     pub async fn draw_for(&self, pipeline: Pipeline) -> Result<(), Failure> {
-        (self
-            .session_state
-            .draw_for(&pipeline.tally, self.engine.coordinator()))
+        let (state, blind) = (&self.session_state, pipeline.group.into_blind());
+        if !state.blind_draws.borrow().is_empty() {
+            self.give_back_numbers().await;
+        }
+        // To wait for a wave is to wait for a lock.
+        let may_wait = state.variables.timeouts().lock.is_none();
+        let rows = may_wait.then(|| blind.added_rows());
+        (state.draw_for(
+            &pipeline.tally,
+            rows.unwrap_or_default(),
+            self.engine.coordinator(),
+        ))
         .await
     }
 
@@ -301,7 +310,8 @@ impl Session {
         pipeline: Pipeline,
         unnamed: Option<Rc<Described>>,
     ) -> PipelineOutcome {
-        let (blind, timeouts) = (pipeline.group.into_blind(), self.blind_timeouts());
+        let (mut blind, timeouts) = (pipeline.group.into_blind(), self.blind_timeouts());
+        blind.set_rank(self.session_state.blind_draws.borrow().rank());
         let (is_group, has_timeout) = (blind.is_group(), timeouts.at_most.is_some());
         let mut transactions = pipeline.calls.chunk_by(|_, next| !next.is_first);
         self.count(transactions.next().unwrap_or_default(), &pipeline.original);

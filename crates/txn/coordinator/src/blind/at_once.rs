@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use base::{Instant, Key, SharedCell};
 use futures_lite::future::or;
-use oracle::{Unavailable, Verdict};
+use oracle::{Decision, Unavailable, Verdict};
 use protocol::{Change, Fused, Refusal, Route, ToShard, Verb, are_bulky};
 use rpc::{CallError, Replies, Tag};
 use slab::Slab;
@@ -184,10 +184,8 @@ impl Committer {
     fn note_answer(self: &Rc<Self>, Tag { record, part, .. }: Tag, answer: Answer) {
         match answer {
             Ok((written, prepared)) => {
-                let flight = &mut self.flights.borrow_mut()[record];
-                if flight.note_prepared(part, &written, prepared) {
-                    flight.enter(Phase::Deciding, self.shared().host.now());
-                    self.prepared.push(record);
+                if self.flights.borrow_mut()[record].note_prepared(part, &written, prepared) {
+                    self.note_all_prepared(record);
                 }
             }
             Err(Refusal::SplitOff(_)) => {
@@ -201,6 +199,11 @@ impl Committer {
             Err(refusal) => {
                 let flight = self.end(record);
                 if flight.queued.job.blind.is_backdated() {
+                    if matches!(refusal, Refusal::Busy) {
+                        let (slots, now) =
+                            (flight.shares[part].route.slots, self.shared().host.now());
+                        (self.shared().waves).note_refusal(&flight.queued.job.blind, slots, now);
+                    }
                     return flight.queued.answer(Err(match refusal {
                         Refusal::Busy => BlindError::Overtaken,
                         _ => BlindError::NeedsSnapshot,
@@ -214,6 +217,44 @@ impl Committer {
                     .run_in_order(flight.into_queued(), deadline);
             }
         }
+    }
+
+    fn note_all_prepared(self: &Rc<Self>, record: usize) {
+        let (rank, ticket, serial) = {
+            let flight = &self.flights.borrow()[record];
+            (
+                flight.queued.job.blind.rank,
+                flight.decision.ticket,
+                flight.serial,
+            )
+        };
+        let Some(rank) = rank.filter(|_| !base::planted!("decide-a-wave-in-any-order")) else {
+            return self.ask_to_commit(record);
+        };
+        let this = self.clone();
+        let proceed = move |terms: Option<&Decision>| {
+            if this
+                .flights
+                .borrow()
+                .get(record)
+                .is_none_or(|it| it.serial != serial)
+            {
+                return;
+            }
+            let Some(terms) = terms else {
+                return this.end(record).queued.answer(Err(BlindError::Overtaken));
+            };
+            this.flights.borrow_mut()[record].accept(terms);
+            this.ask_to_commit(record);
+        };
+        self.shared()
+            .waves
+            .note_prepared(rank, ticket, Box::new(proceed));
+    }
+
+    fn ask_to_commit(&self, record: usize) {
+        self.flights.borrow_mut()[record].enter(Phase::Deciding, self.shared().host.now());
+        self.prepared.push(record);
     }
 
     fn decide(self: Rc<Self>, records: Vec<usize>) {

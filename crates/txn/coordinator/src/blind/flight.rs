@@ -89,6 +89,15 @@ impl Flight {
         }
     }
 
+    /// Adds to its decision what its wave's proxy asks.
+    pub fn accept(&mut self, terms: &Decision) {
+        let decision = &mut self.decision;
+        decision.proxies.push(terms.ticket);
+        decision.above = decision.above.max(terms.above);
+        decision.positions.extend_from_slice(&terms.positions);
+        decision.watchers.extend(&terms.watchers);
+    }
+
     /// The transaction with all of its locks, to be run in order.
     pub fn into_queued(mut self) -> Queued {
         let blind = &mut self.queued.job.blind;
@@ -151,6 +160,7 @@ impl Flight {
 
     /// Tells its shards as much as its phase allows of how it has ended.
     pub fn release(&mut self, shared: &Shared) {
+        (self.queued.job.blind.rank).inspect(|rank| shared.waves.note_ended(*rank));
         self.stop_keeping_alive(shared);
         self.phase
             .tell_shards(&shared.router, self.txn, self.slots());

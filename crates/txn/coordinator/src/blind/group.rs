@@ -84,17 +84,22 @@ impl Group {
             room_bytes: _,
             upserts: _,
             is_group: _,
+            rank: _,
             backdated,
             has_row_locks,
         } = next;
         self.merged.has_row_locks |= has_row_locks;
-        if let Some(Backdated { since, count }) = backdated {
+        if let Some(Backdated { since, count, .. }) = backdated {
             let since = self
                 .merged
                 .backdated
                 .map_or(since, |it| it.since.min(since));
             let count = self.changes + count;
-            self.merged.backdated = Some(Backdated { since, count });
+            self.merged.backdated = Some(Backdated {
+                since,
+                count,
+                proxy: None,
+            });
         }
         self.changes += changes;
         match base::planted!("merge-a-group-backwards") {

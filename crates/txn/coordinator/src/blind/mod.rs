@@ -21,6 +21,7 @@ mod flight;
 mod group;
 mod in_order;
 mod proxies;
+mod waves;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -33,6 +34,8 @@ use types::Echo;
 
 pub(crate) use self::at_once::Committer;
 pub use self::group::Group;
+pub(crate) use self::waves::Waves;
+pub use self::waves::{AddedRows, Rank};
 use crate::{CancelFlag, Coordinator, Interruption, Transaction, TxnError};
 
 /// The most rows that a blind transaction changes.
@@ -56,6 +59,7 @@ pub struct Blind {
     is_group: bool,
     /// If so, it might have to wait for a proxy that it had itself brought about.
     has_row_locks: bool,
+    rank: Option<Rank>,
 }
 
 /// What a blind transaction expects `ON CONFLICT DO UPDATE` to do.
@@ -113,7 +117,11 @@ impl Blind {
     pub fn backdate(&mut self, since: Timestamp) {
         let count = self.rounds.iter().map(Vec::len).sum();
         if count > 0 && !base::planted!("draw-ahead-of-the-lock") {
-            self.backdated = Some(Backdated { since, count });
+            self.backdated = Some(Backdated {
+                since,
+                count,
+                proxy: None,
+            });
         }
     }
 
@@ -123,10 +131,14 @@ impl Blind {
 
     /// What is backdated of its changes in `slots`.
     fn backdated_in(&self, slots: SlotRange) -> Option<Backdated> {
-        let Backdated { since, count } = self.backdated?;
-        let backdated = self.rounds.iter().flatten().take(count);
+        let all = self.backdated?;
+        let backdated = self.rounds.iter().flatten().take(all.count);
         let count = backdated.filter(|it| slots.contains(it.0.slot())).count();
-        (count > 0).then_some(Backdated { since, count })
+        (count > 0).then_some(Backdated {
+            count,
+            proxy: self.rank.map(|it| it.wave),
+            ..all
+        })
     }
 
     pub fn upserts(&self) -> Upserts {
@@ -306,6 +318,7 @@ impl Coordinator {
             backdated: None,
             is_group: false,
             has_row_locks: false,
+            rank: None,
         }
     }
 }

@@ -159,7 +159,11 @@ impl Proxy {
             is_group: false,
             txn,
             changes: vec![(parent.clone(), Change::KEY_SHARE)],
-            backdated: Some(Backdated { since, count: 1 }),
+            backdated: Some(Backdated {
+                since,
+                count: 1,
+                proxy: None,
+            }),
         };
         let call = shared.router.call_at(parent.slot(), verb);
         let Ok(Ok((_, prepared))) = shared.host.timeout(LIFE, call).await else {

@@ -132,6 +132,12 @@ impl Holders {
         own.any(|txn| self.held_by(*txn) != Held::default())
     }
 
+    /// One whose row lock keeps additions out, unless they are its companions'.
+    pub fn barring_additions(&self) -> Option<TxnId> {
+        let (Reverse(strongest), holder) = *self.row_locks.keys().next()?;
+        (strongest > Mode::KeyShare).then_some(holder)
+    }
+
     pub fn admit(&self, asker: &Participant, mode: Mode) -> bool {
         // An escrow that is only waiting to be stored has nobody to blame.
         let is_in_escrow = matches!(self.hold, Hold::Shared(_)) && mode > Mode::KeyShare;

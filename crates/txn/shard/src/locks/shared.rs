@@ -39,6 +39,12 @@ impl Locks {
         participant.holdings.note_addition(key, place, adder);
     }
 
+    /// Whether a companion of `adder` has locked the row, and so keeps all other additions out.
+    pub fn is_locked_for(&self, adder: &Participant, key: &Key) -> bool {
+        let holder = self.get(key).and_then(|it| it.holders.barring_additions());
+        holder.is_some_and(|it| adder.is_companion(it))
+    }
+
     /// Whether the row's escrow has room within its bounds for this addition.
     pub fn would_grant(&self, key: &Key, adding: Adding<'_>) -> bool {
         let judge = |escrow: &Escrow| escrow.judge(adding.mutation, adding.parameters);
@@ -61,9 +67,17 @@ impl Locks {
         max_bytes: usize,
     ) -> Option<Result<(), SqlError>> {
         let lock = self.rows.get_mut(key)?;
+        let locker = lock.holders.barring_additions();
+        if locker.is_some_and(|it| it != participant.txn && !participant.is_companion(it))
+            && !base::planted!("add-beside-a-wave")
+        {
+            return None;
+        }
         let is_ours = |waiter: &&mut Waiter| Rc::ptr_eq(&waiter.participant, participant);
         let mut waiters = lock.queue.waiters.iter_mut();
         let first = waiters.find(|waiter| is_ours(waiter) || waiter.watching_since.is_none());
+        // Whoever waits for its proxy must not go first.
+        let first = first.filter(|_| locker.is_none());
         let (Hold::Shared(escrow), true) =
             (&mut lock.holders.hold, first.as_ref().is_none_or(is_ours))
         else {

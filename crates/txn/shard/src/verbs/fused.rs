@@ -41,7 +41,7 @@ pub async fn fused(
         lock_timeout: None,
         savepoints: None,
         views: None,
-        companions: None,
+        companions: backdated.and_then(|it| it.proxy).map(|it| [it].into()),
         principals: Principals::default(),
         evictable: None,
         changes,

@@ -52,10 +52,10 @@ pub(super) struct Writer<'a> {
     /// When it stops deferring to searches that may not want its rows, once it has begun to.
     pub brief_deferral_ends: Cell<Option<Instant>>,
     pub has_met_newer: Cell<bool>,
-    /// Those of its changes that are backdated, from the one that it is making.
-    backdated: Cell<Option<Backdated>>,
     /// See [`protocol::Fused::is_group`].
     pub is_group: bool,
+    backdated: Option<Backdated>,
+    is_backdating: Cell<bool>,
 }
 
 pub async fn write(leader: Rc<Leader>, request: Write) -> Result<Wrote, Refusal> {
@@ -86,8 +86,8 @@ pub async fn write_rows(
     }
     participant.describe(&mut request);
     let mut writer = Writer::new((leader, &participant), progress, &mut request, if_locked);
-    writer.backdated.set(backdated);
     writer.is_group = is_group;
+    writer.backdated = backdated;
     let outcome = match request.savepoints {
         Some(_) => Box::pin(writer.change_rows_under_a_savepoint(request.changes)).await,
         None => writer.change_rows(request.changes).await,
@@ -193,14 +193,15 @@ impl<'a> Writer<'a> {
             brief_deferral_ends: Cell::default(),
             // An earlier leader may have made some of the changes.
             has_met_newer: (!participant.state().last_write.rows.is_empty()).into(),
-            backdated: Cell::default(),
             is_group: false,
+            backdated: None,
+            is_backdating: Cell::default(),
         }
     }
 
     /// Whether the lock of the change that it is making is backdated.
     pub(super) fn is_backdating(&self) -> bool {
-        self.backdated.get().is_some()
+        self.is_backdating.get()
     }
 
     /// A failure leaves the transaction as it stands, for a rewind. That may also come sooner, and
@@ -251,8 +252,13 @@ impl<'a> Writer<'a> {
                     .then_some(())
                     .ok_or(Refusal::Busy);
             }
-            (self.backdated).update(|it| it.filter(|it| place < it.count));
-            let backdated = self.backdated.get().map(|it| (change.clone(), it.since));
+            let backdated = self.backdated.filter(|it| {
+                let is_proxys =
+                    it.proxy.is_some() && leader.locks.borrow().is_locked_for(participant, &key);
+                place < it.count && !is_proxys
+            });
+            self.is_backdating.set(backdated.is_some());
+            let backdated = backdated.map(|it| (change.clone(), it.since));
             let outcome = self.change(&key, change, || preview.take(place)).await?;
             if let Some((change, since)) = backdated {
                 leader.backdate(participant.txn, (&key, &change), since)?;

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use base::{Host, Timestamp};
 use catalog::{Oid, Sequence};
-use coordinator::{Coordinator, Dating, Drawn, Receipt};
+use coordinator::{AddedRows, Coordinator, Dating, Drawn, Rank, Receipt};
 use futures_util::future::join_all;
 use smallvec::{SmallVec, smallvec};
 use types::sequence::{Position, Run};
@@ -33,6 +33,8 @@ pub struct BlindDraws {
     stocks: SmallVec<[Stock; 2]>,
     /// A timestamp that was issued before its first draw.
     since: Timestamp,
+    /// Present if a template has drawn them all in a wave.
+    rank: Option<Rank>,
     /// That of the first statement that draws, or else of the running one.
     forecast: Option<Rc<Forecast>>,
     /// The database and the role of that statement.
@@ -65,6 +67,10 @@ impl BlindDraws {
     /// Has `forecast` told what comes of its numbers.
     pub fn answer_to(&mut self, forecast: &Rc<Forecast>) {
         self.forecast = Some(forecast.clone());
+    }
+
+    pub fn rank(&self) -> Option<Rank> {
+        self.rank
     }
 
     pub fn forecast(&self) -> Option<&Forecast> {
@@ -164,12 +170,14 @@ impl SessionState {
     pub(crate) async fn draw_for(
         &self,
         tally: &Tally,
+        added_rows: AddedRows,
         coordinator: &Coordinator,
     ) -> Result<(), Failure> {
         let wants = tally.counts.iter().map(|(it, count)| (counter(it), *count));
         let drawn = coordinator
-            .draw_each(wants.collect(), Dating::Recent)
+            .draw_each(wants.collect(), Dating::Recent, added_rows)
             .await?;
+        self.blind_draws.borrow_mut().rank = drawn.rank;
         self.stock_up(tally.counts.iter().map(|it| &it.0), &drawn);
         Ok(())
     }
@@ -200,7 +208,11 @@ impl Services<'_> {
             }
             let wants = self.wants(sequence, wanted);
             let counters = wants.iter().map(|(it, count)| (counter(it), *count));
-            let drawing = (self.executor.coordinator).draw_each(counters.collect(), Dating::Recent);
+            let drawing = (self.executor.coordinator).draw_each(
+                counters.collect(),
+                Dating::Recent,
+                AddedRows::new(),
+            );
             let drawn = drawing.await?;
             self.session_state
                 .stock_up(wants.iter().map(|it| it.0), &drawn);

@@ -1,0 +1,239 @@
+//! Lets numbered transactions that all add to one ordinary row share a turn at it, as a *wave*.
+//!
+//! Each must draw under the row's lock, and commit in the order of its numbers. One at a time, each would
+//! hold the row for two durable rounds. Instead a [proxy](super::proxies) queues for the row, and then draws for all
+//! that are waiting. These *members* prepare side by side, in an escrow that the proxy's lock keeps to them.
+//! They then ask for their decisions together, by rank.
+//!
+//! ```text
+//! proxy    wait for the lock | draw, and prepare |                          | abort
+//! members  wait for numbers          | prepare   | decide: 0, 1, 2, ...     |
+//! ```
+//!
+//! Each names the earlier members as its watchers, so the oracle aborts any that it overtakes. Each has a commit
+//! of its own, and may fail alone. Its other locks are backdated as usual.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use base::{HashMap, Instant, Key, SharedCell, Signal, SlotRange, TxnId};
+use futures_lite::future::zip;
+use oracle::{Decision, Stamp, Ticket};
+use protocol::{Aim, Change, Mode, WriteBasis};
+use smallvec::SmallVec;
+use types::Echo;
+
+use super::{Blind, takes_a_turn};
+use crate::draw_queue::Job;
+use crate::{Coordinator, Transaction};
+
+/// A row is crowded once so many backdated additions to it have been refused within [`CROWD_TIME`].
+const CROWD: u32 = 4;
+/// It stays so for this long after a wave with several members.
+const CROWD_TIME: Duration = Duration::from_millis(200);
+const MAX_COUNTED: usize = 1024;
+const MAX_MEMBERS: usize = 128;
+/// How long a proxy waits for its locks, and then for its members.
+const LOCK_TIMEOUT: Duration = Duration::from_millis(500);
+const MEMBER_TIMEOUT: Duration = Duration::from_millis(250);
+
+/// The rows to which a transaction adds, in order, under locks that are backdated.
+pub type AddedRows = SmallVec<[Key; 3]>;
+
+/// A transaction's place in a wave.
+#[derive(Clone, Copy)]
+pub struct Rank {
+    /// Its proxy.
+    pub(crate) wave: TxnId,
+    pub(crate) place: usize,
+}
+
+/// Those of one commit queue.
+#[derive(Default)]
+pub struct Waves {
+    refusals: SharedCell<HashMap<Key, u32>>,
+    counted_until: Cell<Instant>,
+    /// Until when each row counts as crowded.
+    crowded: SharedCell<HashMap<Key, Instant>>,
+    /// Those who wait for the next wave at some crowded rows.
+    waiting: SharedCell<HashMap<AddedRows, Vec<Job>>>,
+    running: SharedCell<HashMap<TxnId, Rc<Wave>>>,
+}
+
+struct Wave {
+    members: SharedCell<Vec<Member>>,
+    changed: Signal,
+}
+
+/// Is given what to add to its decision, or `None` if it must not commit.
+type Proceed = Box<dyn FnOnce(Option<&Decision>)>;
+
+enum Member {
+    Expected,
+    Prepared(Ticket, Proceed),
+    Deciding,
+    Gone,
+}
+
+impl Blind {
+    pub fn added_rows(&self) -> AddedRows {
+        let adds = |it: &Change| matches!(it, Change::Mutate(it, _) if it.echo == Echo::Nothing && it.is_additive());
+        let backdated = self.changes().take(self.backdated.map_or(0, |it| it.count));
+        let added = backdated.filter(|(_, change)| adds(change) && takes_a_turn(change));
+        added.map(|(key, _)| key.clone()).collect()
+    }
+
+    /// All of its numbers must have been drawn with that rank.
+    pub fn set_rank(&mut self, rank: Option<Rank>) {
+        self.rank = rank;
+    }
+}
+
+impl Waves {
+    /// Notes that the shard with `slots` would not backdate the locks of `blind`.
+    pub fn note_refusal(&self, blind: &Blind, slots: SlotRange, now: Instant) {
+        let (refusals, crowded) = (
+            &mut *self.refusals.borrow_mut(),
+            &mut *self.crowded.borrow_mut(),
+        );
+        if now >= self.counted_until.get() || refusals.len() >= MAX_COUNTED {
+            refusals.clear();
+            crowded.retain(|_, until| *until > now);
+            self.counted_until.set(now + CROWD_TIME);
+        }
+        for row in blind
+            .added_rows()
+            .into_iter()
+            .filter(|it| slots.contains(it.slot()))
+        {
+            let count = refusals.entry(row.clone()).or_default();
+            *count += 1;
+            if *count >= CROWD {
+                crowded.insert(row, now + CROWD_TIME);
+            }
+        }
+    }
+
+    /// Calls `proceed` once it is the turn of a member that has prepared.
+    pub fn note_prepared(&self, rank: Rank, ticket: Ticket, proceed: Proceed) {
+        let wave = self.running.borrow().get(&rank.wave).cloned();
+        let is_expected =
+            |it: &Rc<Wave>| matches!(it.members.borrow()[rank.place], Member::Expected);
+        match wave.filter(is_expected) {
+            Some(wave) => drop(wave.replace(rank.place, Member::Prepared(ticket, proceed))),
+            None => proceed(None),
+        }
+    }
+
+    pub fn note_ended(&self, rank: Rank) {
+        if let Some(wave) = self.running.borrow().get(&rank.wave) {
+            wave.replace(rank.place, Member::Gone);
+        }
+    }
+}
+
+impl Wave {
+    fn replace(&self, place: usize, member: Member) -> Member {
+        self.changed.notify();
+        std::mem::replace(&mut self.members.borrow_mut()[place], member)
+    }
+
+    async fn until_none_is(&self, is_awaited: fn(&Member) -> bool) {
+        (self
+            .changed
+            .wait_until(|| !self.members.borrow().iter().any(is_awaited)))
+        .await;
+    }
+
+    /// Lets the members that have prepared proceed, on the terms of a proxy that has. The others are too late.
+    fn proceed(&self, mut terms: Option<Decision>) {
+        let count = self.members.borrow().len();
+        for place in 0..count {
+            if let Member::Prepared(ticket, proceed) = self.replace(place, Member::Gone) {
+                self.replace(place, Member::Deciding);
+                proceed(terms.as_ref());
+                terms.iter_mut().for_each(|it| it.watchers.push(ticket));
+            }
+        }
+    }
+}
+
+impl Coordinator {
+    /// Has `job` draw in a wave. It is returned if none of its rows is crowded.
+    pub(crate) fn join_wave(&self, job: Job, now: Instant) -> Option<Job> {
+        let (crowded, waiting) = (self.0.waves.crowded.borrow(), &self.0.waves.waiting);
+        let is_crowded = |row: &&Key| crowded.get(*row).is_some_and(|until| *until > now);
+        let rows = AddedRows::from_iter(job.added_rows.iter().filter(is_crowded).cloned());
+        if rows.is_empty() {
+            return Some(job);
+        }
+        let start = |rows: &AddedRows| {
+            self.0.host.spawn(self.clone().lead_waves(rows.clone()));
+            Vec::new()
+        };
+        waiting
+            .borrow_mut()
+            .entry(rows)
+            .or_insert_with_key(start)
+            .push(job);
+        None
+    }
+
+    /// Starts one wave after another at `rows`, for as long as anyone waits for one.
+    async fn lead_waves(self, rows: AddedRows) {
+        let (host, waves) = (&self.0.host, &self.0.waves);
+        while !waves.waiting.borrow()[&rows].is_empty() {
+            let proxy = host
+                .timeout(LOCK_TIMEOUT, self.lock_for_a_wave(&rows))
+                .await;
+            let waiting = &mut *waves.waiting.borrow_mut();
+            let waiting = waiting.get_mut(&rows).expect("only this task removes them");
+            let members = Vec::from_iter(waiting.drain(..waiting.len().min(MAX_MEMBERS)));
+            let Ok(Some(proxy)) = proxy else {
+                // They will be refused, and wait for their locks in the ordinary way.
+                waves
+                    .crowded
+                    .borrow_mut()
+                    .retain(|row, _| !rows.contains(row));
+                self.draw_for_each(members.into_iter().chain(waiting.drain(..)).collect());
+                continue;
+            };
+            if members.len() > 1 {
+                let until = host.now() + CROWD_TIME;
+                (waves.crowded.borrow_mut()).extend(rows.iter().map(|row| (row.clone(), until)));
+            }
+            host.spawn(self.clone().run_wave(proxy, members));
+        }
+        waves.waiting.borrow_mut().remove(&rows);
+    }
+
+    async fn lock_for_a_wave(&self, rows: &AddedRows) -> Option<Transaction> {
+        let start = Stamp::new(self.0.oracle.ticket().await.ok()?.0, self.likely_catalog());
+        let mut proxy = Transaction::new(&self.0, start, WriteBasis::Blind);
+        for row in rows {
+            let lock = Change::lock(Mode::NoKeyUpdate, Aim::Row);
+            proxy.write(vec![(row.clone(), lock)]).await.ok()?;
+        }
+        Some(proxy)
+    }
+
+    async fn run_wave(self, mut proxy: Transaction, jobs: Vec<Job>) {
+        base::rare!("txn: a wave takes a turn at a crowded row");
+        let (host, running, id) = (&self.0.host, &self.0.waves.running, proxy.id());
+        let wave = Rc::new(Wave {
+            members: SharedCell::new(jobs.iter().map(|_| Member::Expected).collect()),
+            changed: Signal::default(),
+        });
+        running.borrow_mut().insert(id, wave.clone());
+        host.spawn(self.clone().draw_for(jobs, Some(id)));
+        let preparing = host.timeout(MEMBER_TIMEOUT, proxy.prepare_as_a_proxy());
+        let gathering = wave.until_none_is(|it| matches!(it, Member::Expected));
+        let (terms, _some_are_late) = zip(preparing, host.timeout(MEMBER_TIMEOUT, gathering)).await;
+        wave.proceed(terms.ok().and_then(Result::ok));
+        let deciding = wave.until_none_is(|it| matches!(it, Member::Deciding));
+        let _or_they_are_aborted = host.timeout(MEMBER_TIMEOUT, deciding).await;
+        running.borrow_mut().remove(&id);
+        proxy.abort_as_a_proxy().await;
+    }
+}

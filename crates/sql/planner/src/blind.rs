@@ -99,7 +99,7 @@ impl Plan {
     }
 }
 
-fn is_blind(write: &Write, writes: usize) -> bool {
+pub(crate) fn is_blind(write: &Write, writes: usize) -> bool {
     let each = write.blind_method.as_ref();
     match &write.method {
         // Alone, a query's rows are seldom few. Beside other writes, they are mostly those writes'.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use base::{HashMap, ShardId, Slot};
 use coordinator::{Traffic, Transaction};
 use parser::ast::{Explain, ExplainFormat};
-use planner::{Outline, Outliner, Plan, Root};
+use planner::{FastPath, Outline, Outliner, Plan, Root};
 use serde_json::{Map, Value as Json, json};
 use types::SqlError;
 
@@ -67,16 +67,27 @@ impl Executor {
             ),
             false => None,
         };
-        let totals = totals(&outline, analysis.as_ref(), options);
+        let mut totals = totals(&outline, analysis.as_ref(), options);
+        if let Some(fast_path) = FastPath::of(subject, &plan.plan_context) {
+            let verdict = fast_path.obstacle.map(|it| format!("no, because {it}"));
+            totals.extend([
+                ("Fast Path", verdict.as_deref().unwrap_or("yes").into()),
+                (
+                    "Transaction Round Trips",
+                    fast_path.round_trips(outline.round_trips).into(),
+                ),
+            ]);
+        }
         let activities = analysis.as_ref().map(|it| &it.activities);
         let mut lines = Vec::new();
         match options.format {
             ExplainFormat::Text => {
                 write_text(&outline, activities, 0, &mut lines);
                 let unit = |label: &str| if label.ends_with("Time") { " ms" } else { "" };
-                lines.extend(
-                    (totals.iter()).map(|(label, it)| format!("{label}: {it}{}", unit(label))),
-                );
+                lines.extend(totals.iter().map(|(label, it)| match it {
+                    Json::String(text) => format!("{label}: {text}"),
+                    _ => format!("{label}: {it}{}", unit(label)),
+                }));
             }
             ExplainFormat::Json => {
                 let totals = totals.into_iter().map(|(label, it)| (label.to_owned(), it));

@@ -110,6 +110,45 @@ fn it_also_follows_holders_who_left_no_version() {
 }
 
 #[test]
+fn the_row_locks_that_a_function_takes_blind_count_on_either_side() {
+    let (call, child) = (
+        "SELECT lock_and_post(bob)",
+        "INSERT INTO mails (about) VALUES (bob)",
+    );
+    let function = "CREATE FUNCTION lock_and_post(account bigint) RETURNS int LANGUAGE plpgsql AS $$ \
+                    DECLARE n int; BEGIN PERFORM 1 FROM accounts WHERE id = account FOR UPDATE; \
+                    INSERT INTO posts DEFAULT VALUES RETURNING id INTO n; RETURN n; END $$";
+    let pairs: [(&[&str], &[&str]); 4] = [
+        (&[call], &[PAY, POST]),
+        (&[call], &[child, POST]),
+        (&[call], &[call]),
+        (&[PAY, POST], &[call]),
+    ];
+    for (whole, rival) in pairs {
+        tell_catching(&["draw-ahead-of-the-lock"], async |bank| {
+            bank.teller().await.run(function).await.unwrap();
+            let (mut teller, mut other) = (rehearse(bank, whole).await, bank.reader().await);
+            other.run("ROLLBACK").await.unwrap();
+            for _ in 0..REHEARSALS {
+                number(&mut other, rival).await;
+                bank.sim.sleep(300 * MILLISECOND).await;
+                number(&mut teller, whole).await;
+                bank.sim.sleep(300 * MILLISECOND).await;
+            }
+            let (cluster, fused) = (&bank.cluster, Passage::Sent(Method::Fused));
+            divert(cluster, &cluster.coordinators[0], fused, Fate::Hold);
+            let late = bank
+                .stalled(10 * MILLISECOND, number(&mut teller, whole))
+                .await;
+            let rivals = number(&mut other, rival).await;
+            bank.sim.sleep(10 * MILLISECOND).await;
+            cluster.network.release();
+            assert!(late.await > rivals, "{whole:?}, {rival:?}");
+        });
+    }
+}
+
+#[test]
 fn no_addition_goes_beside_a_backdated_one() {
     tell_catching(&["share-a-backdated-lock"], async |bank| {
         let (mut teller, mut other) = (rehearse(bank, &[PAY, POST]).await, bank.reader().await);

@@ -31,7 +31,7 @@ pub(super) struct Holders {
     pub hold: Hold,
     /// Strongest first, so that those which conflict with any one mode come before all others.
     row_locks: BTreeMap<(Reverse<Mode>, TxnId), Rc<Participant>>,
-    /// The strongest mode that a transaction which is not blind has just given up.
+    /// The strongest lock that has just been given up, but for a blind write that came to nothing.
     pub released: Option<Mode>,
 }
 
@@ -203,11 +203,10 @@ impl Holders {
     /// Leaves `participant` with no more than `most`. Its lists are the caller's business.
     pub fn lower(&mut self, participant: &Rc<Participant>, most: Held) {
         let held = self.held_by(participant.txn);
-        if participant.is_interactive() {
-            let row_lock = held.row_lock.filter(|_| held.row_lock > most.row_lock);
-            let write = held.write.filter(|_| held.write > most.write);
-            self.released = self.released.max(row_lock).max(write);
-        }
+        let row_lock = held.row_lock.filter(|_| held.row_lock > most.row_lock);
+        let write =
+            (held.write).filter(|_| held.write > most.write && participant.is_interactive());
+        self.released = self.released.max(row_lock).max(write);
         self.change_row_lock(participant, held.row_lock, held.row_lock.min(most.row_lock));
         match (&mut self.hold, held.write.min(most.write)) {
             _ if held.write.is_none() => {}

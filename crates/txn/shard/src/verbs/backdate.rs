@@ -42,6 +42,9 @@ impl Leader {
             None if change.is_key_share() => {
                 (self.latest(key)).is_some_and(|it| is_later(&it) && !self.has_stood(key, since))
             }
+            None if matches!(change, Change::Lock(_)) => {
+                self.latest(key).as_ref().is_some_and(is_later)
+            }
             // An addition to reservable columns takes no turn among the others.
             None => false,
         };

@@ -10,6 +10,7 @@ mod bank;
 mod client;
 mod live;
 mod load;
+mod outbox;
 mod posting;
 mod reconcile;
 mod record;

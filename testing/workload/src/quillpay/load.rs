@@ -15,6 +15,7 @@ use super::bank::{
     DUPLICATE_TABLE, INDEX, MAX_ACCOUNTS, OPENING_BALANCE, SETUP_TIMEOUT, TABLES, UNDEFINED_TABLE,
     UNIQUE_VIOLATION, already_done,
 };
+use super::outbox;
 use crate::Target;
 use crate::connection::Error;
 use crate::random::Random;
@@ -32,7 +33,7 @@ pub struct LoadOptions {
     // It saves dropping the tables by hand. It is off because it destroys any tables of these
     // names. Turn it on to load a test cluster again. The gain was not measured, and no journal
     // entry covers it.
-    /// First drop the tables bank, runs, accounts, transfers, cash and entries, with all their rows
+    /// First drop the tables bank, runs, accounts, transfers, cash, entries and bank_*, with all their rows
     #[arg(long)]
     pub replace: bool,
 }
@@ -46,7 +47,10 @@ pub async fn load(
     target.expect_reachable().await?;
     let mut session = Session::new(target, 0, &[]);
     if options.replace {
-        for (table, _) in TABLES.into_iter().rev() {
+        for table in outbox::TABLES
+            .into_iter()
+            .chain(TABLES.map(|it| it.0).into_iter().rev())
+        {
             let drop = format!("DROP TABLE {table}");
             apply_once(&mut session, &drop, UNDEFINED_TABLE).await?;
         }
@@ -57,6 +61,7 @@ pub async fn load(
         apply_once(&mut session, &create, DUPLICATE_TABLE).await?;
     }
     apply_once(&mut session, INDEX, DUPLICATE_TABLE).await?;
+    outbox::create(&mut session).await?;
 
     let accounts = options.accounts;
     progress.set_length(accounts as u64);
@@ -91,7 +96,11 @@ async fn expect_no_tables(session: &mut Session) -> anyhow::Result<()> {
     Ok(())
 }
 
-async fn apply_once(session: &mut Session, sql: &str, code_if_done: &str) -> anyhow::Result<()> {
+pub(super) async fn apply_once(
+    session: &mut Session,
+    sql: &str,
+    code_if_done: &str,
+) -> anyhow::Result<()> {
     let applied = session.persist(SETUP_TIMEOUT, async |connection| {
         connection.query(sql).await
     });

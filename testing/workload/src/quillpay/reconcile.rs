@@ -36,6 +36,7 @@ struct Seen {
     posting: bool,
     debit_entry: bool,
     credit_entry: bool,
+    notices: u8,
 }
 
 /// All that the ledger has taken from an account, as a negative sum, and all that it has added.
@@ -69,6 +70,7 @@ pub struct Reconciler<'a> {
     /// Of each account for which a record has a returned balance.
     turnovers: HashMap<i64, Turnover>,
     sum_of_entries: i64,
+    sum_of_notices: i64,
     found: Reconciliation,
 }
 
@@ -83,6 +85,7 @@ impl<'a> Reconciler<'a> {
             seen_accounts: vec![false; bank.accounts as usize],
             turnovers: shown.map(|it| (it.account, Turnover::default())).collect(),
             sum_of_entries: 0,
+            sum_of_notices: 0,
             runs: ours.map(|it| (it.traffic.run, (it, unseen(it)))).collect(),
             found: Reconciliation::default(),
         }
@@ -103,6 +106,33 @@ impl<'a> Reconciler<'a> {
         }
         if let Err(why) = self.compare_with_record(posting) {
             self.wrong(format_args!("{posting:?} is in the ledger, but {why}"));
+        }
+    }
+
+    /// Takes a row of the outbox.
+    pub fn notice(&mut self, transfer: i64, amount: i64) {
+        self.sum_of_notices = self.sum_of_notices.saturating_add(amount);
+        let (run, sequence) = split_id(transfer);
+        match self
+            .runs
+            .get_mut(&run)
+            .map(|(_, seen)| seen.get_mut(sequence))
+        {
+            Some(Some(seen)) => seen.notices = seen.notices.saturating_add(1),
+            Some(None) => self.wrong(format_args!(
+                "transfer {transfer} has a notice, but was never sent"
+            )),
+            None => {}
+        }
+    }
+
+    /// Takes the shared total, once all of the outbox is in.
+    pub fn turnover(&mut self, total: i64) {
+        let expected = self.sum_of_notices;
+        if total != expected {
+            self.wrong(format_args!(
+                "the turnover is {total}, but by the outbox it is {expected}"
+            ));
         }
     }
 
@@ -143,6 +173,13 @@ impl<'a> Reconciler<'a> {
                 if seen.posting && !has_both && entries_of(record, sequence).is_some() {
                     let posting = record.traffic.posting(sequence);
                     wrong.add(format_args!("{posting:?} lacks an entry"));
+                }
+                let is_noticed = seen.posting
+                    && record.traffic.mix.style(sequence as usize) == Style::Wallet
+                    && entries_of(record, sequence).is_some();
+                if seen.notices != u8::from(is_noticed) {
+                    let posting = record.traffic.posting(sequence);
+                    wrong.add(format_args!("{posting:?} has {} notices", seen.notices));
                 }
                 if outcome == Outcome::Acknowledged && !seen.posting {
                     let lost = record.traffic.posting(sequence);
@@ -239,7 +276,10 @@ impl<'a> Reconciler<'a> {
 
 /// The account and amount of the debit and of the credit, if the posting was sent with entries.
 fn entries_of(record: &Record, sequence: u64) -> Option<[(i64, i64); 2]> {
-    let has_entries = record.traffic.mix.style(sequence as usize) == Style::Ledger;
+    let has_entries = matches!(
+        record.traffic.mix.style(sequence as usize),
+        Style::Ledger | Style::Wallet
+    );
     match has_entries.then(|| record.traffic.posting(sequence))? {
         Posting::Transfer {
             payer,

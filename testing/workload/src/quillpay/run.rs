@@ -124,8 +124,10 @@ impl Run {
     ) -> anyhow::Result<Self> {
         target.expect_reachable().await?;
         let mut session = Session::new(target, 0, &[]);
+        let bank = Bank::read(&mut session).await?;
+        super::outbox::create(&mut session).await?;
         let traffic = Traffic {
-            bank: Bank::read(&mut session).await?,
+            bank,
             run: claim_run_number(&mut session).await?,
             skew: options.skew,
             mix: options.style,

@@ -61,6 +61,16 @@ pub const ADD_ENTRIES: Statement = statement(
      RETURNING id",
     5,
 );
+pub const COUNT_TURNOVER: Statement = statement(
+    "count_turnover",
+    "UPDATE bank_turnover SET total = total + $1, updated_at = now() WHERE currency = 'EUR'",
+    1,
+);
+pub const ADD_NOTICE: Statement = statement(
+    "add_notice",
+    "INSERT INTO bank_outbox (currency, transfer, amount) VALUES ('EUR', $1, $2)",
+    2,
+);
 pub const ADD_CASH: Statement = statement(
     "add_cash",
     "INSERT INTO cash (id, account, amount) VALUES ($1, $2, $3)",
@@ -86,6 +96,8 @@ pub const STATEMENTS: &[Statement] = &[
     ADD_TRANSFER_IF_NEW,
     TRANSFER_IF_NEW,
     ADD_ENTRIES,
+    COUNT_TURNOVER,
+    ADD_NOTICE,
     ADD_CASH,
     BALANCE,
     LOCK_BALANCE,

@@ -1,9 +1,11 @@
 //! The forms in which applications write a transfer, and a run's choice among them.
 
+use std::fmt;
 use std::str::FromStr;
 
 use clap::ValueEnum;
-use serde::{Deserialize, Serialize};
+use serde::de::{self, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 /// One form of transfer. Each moves the money once or not at all, whatever its id and its amount.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
@@ -24,13 +26,15 @@ pub enum Style {
     ReadCommitted,
     /// Locks and reads each account, then writes the balances that the client has worked out.
     Orm,
+    /// As `ledger`, and it also adds to one shared total, and writes to an outbox with a currency.
+    Wallet,
 }
 
 /// One or more styles, which a run's transfers take in turn.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Mix {
     /// A bit for each style, in the order of their declaration.
-    bits: u8,
+    bits: u16,
 }
 
 impl Mix {
@@ -40,6 +44,7 @@ impl Mix {
         Style::Returning,
         Style::Idempotent,
         Style::Ledger,
+        Style::Wallet,
     ]);
     /// The styles that wait for an answer while they hold locks.
     pub const CONVERSATIONAL: Self = Self::of(&[
@@ -64,6 +69,38 @@ impl Mix {
         let mut chosen = styles.filter(|style| self.bits & 1 << *style as u8 != 0);
         let turn = sequence.checked_rem(self.bits.count_ones() as usize);
         (turn.and_then(|turn| chosen.nth(turn))).unwrap_or(Style::Pipelined)
+    }
+}
+
+/// A zero byte, and then its bits. Records also exist in which the bits are that first byte.
+impl Serialize for Mix {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        (0u8, self.bits).serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Mix {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_tuple(2, MixVisitor)
+    }
+}
+
+struct MixVisitor;
+
+impl<'de> Visitor<'de> for MixVisitor {
+    type Value = Mix;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("a mix of styles")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<Mix, A::Error> {
+        let bits = match fields.next_element::<u8>()? {
+            Some(0) => fields.next_element()?,
+            narrow => narrow.map(u16::from),
+        };
+        bits.map(|bits| Mix { bits })
+            .ok_or_else(|| de::Error::missing_field("bits"))
     }
 }
 

@@ -8,7 +8,7 @@ use anyhow::Context;
 use indicatif::ProgressBar;
 
 use super::audit::BEGIN_SNAPSHOT;
-use super::bank::{Bank, SETUP_TIMEOUT};
+use super::bank::{Bank, SETUP_TIMEOUT, UNDEFINED_TABLE};
 use super::reconcile::Reconciler;
 use super::{Posting, Reconciliation, Record};
 use crate::Target;
@@ -90,6 +90,23 @@ async fn reconcile(
 
     let account = |[id, balance]: [i64; 2]| reconciler.account(id, balance);
     stream(connection, "accounts (id, balance)", progress, account).await?;
+
+    match connection.query("SELECT total FROM bank_turnover").await {
+        // A bank that only an earlier release has run has no outbox.
+        Err(error) if error.has_code(UNDEFINED_TABLE) => {}
+        total => {
+            let notice = |[transfer, amount]: [i64; 2]| reconciler.notice(transfer, amount);
+            let [total] = total?.integers()?;
+            stream(
+                connection,
+                "bank_outbox (transfer, amount)",
+                progress,
+                notice,
+            )
+            .await?;
+            reconciler.turnover(total);
+        }
+    }
 
     connection.query("COMMIT").await?;
     Ok(reconciler.finish())

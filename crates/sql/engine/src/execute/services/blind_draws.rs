@@ -177,7 +177,11 @@ impl SessionState {
         let drawn = coordinator
             .draw_each(wants.collect(), Dating::Recent, added_rows)
             .await?;
-        self.blind_draws.borrow_mut().rank = drawn.rank;
+        self.blind_draws.replace_with(|earlier| BlindDraws {
+            since: earlier.since,
+            rank: drawn.rank,
+            ..BlindDraws::default()
+        });
         self.stock_up(tally.counts.iter().map(|it| &it.0), &drawn);
         Ok(())
     }

@@ -9,7 +9,8 @@ use rpc::Method;
 use simhost::Fate;
 
 use crate::stage::{
-    Bank, Bob, MILLISECOND, Passage, SECOND, Teller, count_sent, state, tap, tell, tell_catching,
+    Bank, Bob, LEASE, MILLISECOND, Passage, SECOND, Teller, count_sent, state, tap, tell,
+    tell_catching,
 };
 
 const CLIENTS: usize = 16;
@@ -59,7 +60,7 @@ fn few_children_of_a_hot_parent_visit_its_shard() {
 
 #[test]
 fn a_hot_parent_is_soon_deleted_with_all_its_children() {
-    for kills_its_leader in [false, true] {
+    for (kills_its_leader, awaits_the_lease) in [(false, false), (true, true), (true, false)] {
         tell(async |bank| {
             let (mut crowd, mut other) = heat(bank).await;
             let insist = async |teller: &mut Teller| {
@@ -70,11 +71,13 @@ fn a_hot_parent_is_soon_deleted_with_all_its_children() {
                 if kills_its_leader {
                     bank.kill_leader(Bob).await;
                 }
-                let limit = if kills_its_leader {
-                    5 * SECOND
-                } else {
-                    300 * MILLISECOND
-                };
+                // No child can prepare, and so give up its lock, until the old leader's lease is over.
+                let mut limit = 300 * MILLISECOND;
+                if awaits_the_lease {
+                    other.add(Bob, 1).await.unwrap();
+                } else if kills_its_leader {
+                    limit += LEASE;
+                }
                 let lock = "BEGIN ISOLATION LEVEL READ COMMITTED; \
                             SELECT FROM accounts WHERE id = bob FOR UPDATE";
                 bank.within(limit, other.run(lock)).await.unwrap();

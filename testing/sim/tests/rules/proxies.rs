@@ -9,8 +9,7 @@ use rpc::Method;
 use simhost::Fate;
 
 use crate::stage::{
-    Bank, Bob, LEASE, MILLISECOND, Passage, SECOND, Teller, count_sent, state, tap, tell,
-    tell_catching,
+    Bank, Bob, LEASE, MILLISECOND, Passage, Teller, count_sent, state, tap, tell, tell_catching,
 };
 
 const CLIENTS: usize = 16;

@@ -81,7 +81,13 @@ impl Blind {
         let adds = |it: &Change| matches!(it, Change::Mutate(it, _) if it.echo == Echo::Nothing && it.is_additive());
         let backdated = self.changes().take(self.backdated.map_or(0, |it| it.count));
         let added = backdated.filter(|(_, change)| adds(change) && takes_a_turn(change));
-        added.map(|(key, _)| key.clone()).collect()
+        let mut rows = AddedRows::new();
+        for (key, _) in added {
+            if !rows.contains(key) {
+                rows.push(key.clone());
+            }
+        }
+        rows
     }
 
     /// All of its numbers must have been drawn with that rank.

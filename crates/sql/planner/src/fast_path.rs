@@ -25,6 +25,7 @@ impl FastPath {
         if let Root::Write(write) = root {
             writes.push(write);
         }
+        writes.first()?;
         let calls = |service| {
             let is_call = |it| it == Operation::Service(service);
             (writes.iter().flat_map(|it| exprs_of(it))).any(|it| it.contains(&is_call))
@@ -39,7 +40,7 @@ impl FastPath {
             Some(culprit.map_or("it reads a table", |it| obstacle_in(it)))
         };
         let draws = calls(Service::NextValue);
-        (!writes.is_empty()).then_some(Self { obstacle, draws })
+        Some(Self { obstacle, draws })
     }
 
     /// The least that a transaction with this statement takes between its coordinator and other nodes.

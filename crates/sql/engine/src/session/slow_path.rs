@@ -1,7 +1,7 @@
 //! Says why a transaction is not run blind, for `ledgerline.statements`. Each reason follows "because".
 
 use coordinator::BlindError;
-use planner::{Given, Keys, Method, Plan, Root};
+use planner::{FastPath, Plan, Root};
 
 use super::speculation::SpeculationState;
 use super::{Lookahead, Session};
@@ -35,23 +35,14 @@ impl Session {
 
 /// For a statement that has no plan that is blind.
 pub fn of_plan(plan: Option<&Plan>) -> &'static str {
-    match plan.map(|it| &it.root) {
-        None => "it had no plan ready",
-        Some(Root::Query(_)) => "it is a query, whose rows need a snapshot",
-        Some(Root::Write(write)) => match &write.method {
-            Method::Insert(insert) if !matches!(insert.given, Given::Listed(_)) => {
-                "it inserts the rows of a query"
-            }
-            Method::Mutate(mutate) if !matches!(mutate.keys, Keys::Named(_)) => {
-                "it does not name its rows by primary key"
-            }
-            Method::Rewrite(_) | Method::Merge(..) => "it must read its rows before it writes them",
-            _ => {
-                "it must first read a row, as for a subquery, a foreign key, a trigger or RETURNING"
-            }
-        },
-        Some(_) => "it is not an INSERT, an UPDATE or a DELETE",
-    }
+    let Some(plan) = plan else {
+        return "it had no plan ready";
+    };
+    let obstacle = FastPath::of(&plan.root, &plan.plan_context).and_then(|it| it.obstacle);
+    obstacle.unwrap_or(match plan.root {
+        Root::Query(_) => "it is a query, whose rows need a snapshot",
+        _ => "it is not an INSERT, an UPDATE or a DELETE",
+    })
 }
 
 pub fn of_commit(error: &BlindError) -> &'static str {
@@ -59,6 +50,7 @@ pub fn of_commit(error: &BlindError) -> &'static str {
         BlindError::Round(..) => "one of its transaction's statements failed",
         BlindError::Mispredicted => "a row was missing, or already there",
         BlindError::TimedOut => "it waited too long for a lock",
+        BlindError::Overtaken => "another had one of its rows after it drew its numbers",
         _ => "it met a rival, or a change to the schema or the shards",
     }
 }

@@ -2,6 +2,8 @@
 
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, ready};
 
 use base::network::{Connection, Incoming, Outgoing};
@@ -33,6 +35,8 @@ pub struct Departure {
 pub struct Branch {
     /// Set on a trunk that this node dialed, where the cores' calls must be told apart.
     pub caller: Option<PortId>,
+    /// An attempt to connect may succeed after its wire has lost interest, and then lie unread.
+    pub is_open: Arc<AtomicBool>,
     pub may_administer: bool,
     pub peer_key: Option<KeyId>,
     pub is_barred: bool,
@@ -44,6 +48,7 @@ pub struct Branch {
 
 impl Branch {
     pub fn open(self, limits: Limits) -> Connection {
+        self.is_open.store(true, Relaxed);
         Connection {
             outgoing: Box::new(Sender {
                 caller: self.caller,

@@ -4,6 +4,8 @@ use std::future::poll_fn;
 use std::io::{self, ErrorKind};
 use std::rc::Rc;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use base::network::{Connection, Incoming, Outgoing};
 use base::{Host, Phase, SharedCell};
@@ -26,9 +28,16 @@ pub struct Trunk {
     side: Side,
     incoming: SharedCell<Box<dyn Incoming>>,
     /// A core whose attempts to connect have raced each other has two for a moment.
-    branches: SharedCell<Vec<(PortId, mpsc::UnboundedSender<Arrival>)>>,
+    branches: SharedCell<Vec<Tap>>,
     departures: mpsc::UnboundedSender<Option<Departure>>,
     room: Arc<Semaphore>,
+}
+
+/// The trunk's end of a [`Branch`].
+struct Tap {
+    port: PortId,
+    arriving: mpsc::UnboundedSender<Arrival>,
+    is_open: Arc<AtomicBool>,
 }
 
 impl Trunk {
@@ -61,9 +70,15 @@ impl Trunk {
     pub fn branch(&self, port: PortId) -> Branch {
         let ((arriving, arrivals), peer) = (mpsc::unbounded_channel(), self.incoming.borrow());
         let mut branches = self.branches.borrow_mut();
-        branches.retain(|(_, branch)| !branch.is_closed());
-        branches.push((port, arriving));
+        branches.retain(|tap| !tap.arriving.is_closed());
+        let is_open = Arc::<AtomicBool>::default();
+        branches.push(Tap {
+            port,
+            arriving,
+            is_open: is_open.clone(),
+        });
         Branch {
+            is_open,
             caller: (self.side == Side::Dialed).then_some(port),
             may_administer: peer.may_administer(),
             peer_key: peer.peer_key(),
@@ -121,12 +136,16 @@ impl Trunk {
                 (Side::Dialed, Label::Reply(id) | Label::Refusal(id, _) | Label::Waiting(id)) => {
                     let port;
                     (port, *id) = own_id(*id);
-                    let first = self.branches.borrow().first().map(|(port, _)| *port);
+                    let first = self.branches.borrow().first().map(|tap| tap.port);
                     let wrong = first.filter(|_| base::planted!("answer-another-cores-call"));
                     give(wrong.unwrap_or(port), label, body);
                 }
                 (Side::Accepted, Label::Cancel(_)) | (Side::Dialed, Label::Pong) => {
-                    (self.branches.borrow().iter()).for_each(|(port, _)| give(*port, label, &[]));
+                    // A cancellation may follow its request before the branch is taken up.
+                    let wants =
+                        |tap: &&Tap| self.side == Side::Accepted || tap.is_open.load(Relaxed);
+                    (self.branches.borrow().iter().filter(wants))
+                        .for_each(|tap| give(tap.port, label, &[]));
                 }
                 _ => {}
             }
@@ -140,8 +159,8 @@ impl Trunk {
             let branches = self.branches.borrow();
             let found = branches
                 .iter()
-                .find(|(it, branch)| *it == port && !branch.is_closed());
-            found.map(|(_, branch)| branch.clone())
+                .find(|tap| tap.port == port && !tap.arriving.is_closed());
+            found.map(|tap| tap.arriving.clone())
         };
         found().or_else(|| {
             let branch = (self.side == Side::Accepted).then(|| self.branch(port))?;

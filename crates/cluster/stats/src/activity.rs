@@ -124,6 +124,10 @@ impl Activity {
         name.clone_into(&mut self.progress.borrow_mut().application);
     }
 
+    pub fn address(&self) -> Option<SocketAddr> {
+        self.client.get()?.address
+    }
+
     /// The client's messages have arrived.
     pub fn begin_batch(&self) {
         let (mut progress, now) = (self.progress.borrow_mut(), self.recorder.host.now());

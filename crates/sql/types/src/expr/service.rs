@@ -65,6 +65,8 @@ pub enum Service {
     TriggerDepth,
     /// As many as its operand says.
     RandomBytes,
+    ClientAddress,
+    ClientPort,
 }
 
 /// Its operands are one for each input. If any input is polymorphic, a record of nulls follows that
@@ -128,6 +130,7 @@ impl Service {
             Self::Snapshot | Self::SnapshotName | Self::LastCommit => Volatility::Stable,
 
             Self::Reference(_) | Self::Catalog(_) => Volatility::Stable,
+            Self::ClientAddress | Self::ClientPort => Volatility::Stable,
             Self::Variable | Self::ConnectionId | Self::TransactionId => Volatility::Stable,
             Self::ChangingVariable | Self::SetVariable | Self::SequenceRow => Volatility::Volatile,
 

@@ -176,6 +176,8 @@ fn session(library: &mut Library) {
         Service::Database,
     );
     library.service("pg_backend_pid() -> int4", Service::ConnectionId);
+    library.service("inet_client_addr() -> inet", Service::ClientAddress);
+    library.service("inet_client_port() -> int4", Service::ClientPort);
     library.service("txid_current() -> int8", Service::TransactionId);
 }
 

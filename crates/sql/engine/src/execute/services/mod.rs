@@ -96,6 +96,13 @@ impl Services<'_> {
             Service::LastCommit => self.session_state.last_commit.get().map(bigint).into(),
 
             Service::ConnectionId => i64::from(self.session_state.connection_id).into(),
+            Service::ClientAddress => self.client_address()?,
+            Service::ClientPort => self
+                .session_state
+                .activity
+                .address()
+                .map(|it| i64::from(it.port()))
+                .into(),
             Service::Variable | Service::ChangingVariable => self.variable(operands)?,
             Service::SetVariable => self.set_variable(operands)?,
             Service::Catalog(inquiry @ Inquiry::Privilege(_)) => {
@@ -117,6 +124,13 @@ impl Services<'_> {
 
             _ => return Ok(None),
         }))
+    }
+
+    fn client_address(&self) -> Result<Value, SqlError> {
+        let address = self.session_state.activity.address();
+        address.map_or(Ok(Value::Null), |it| {
+            types::wire::parse(types::Type::Inet, &it.ip().to_canonical().to_string())
+        })
     }
 
     /// An imported snapshot may be older than the role.

@@ -31,6 +31,8 @@ pub(super) struct LogState {
     /// The sum of the completed writes.
     visible: Groups,
     busy_until: Duration,
+    /// The size of all the entries that completed writes have appended.
+    pub appended_bytes: usize,
     /// Once a write has failed, so do all later ones: none may land without those before it.
     failure: Option<DiskError>,
 }
@@ -67,6 +69,11 @@ impl LogState {
     fn complete_oldest(&mut self, durability: Durability) {
         let place = self.recent.len() - self.incomplete;
         apply(&mut self.visible, &self.recent[place]);
+        for (_, change) in self.recent[place].iter() {
+            if let LogChange::Append(entries) = change {
+                self.appended_bytes += entries.iter().map(|it| it.data.len()).sum::<usize>();
+            }
+        }
         self.incomplete -= 1;
         if durability == Durability::Synced {
             let settling = (place + 1).saturating_sub(MAX_TEARABLE_WRITES);

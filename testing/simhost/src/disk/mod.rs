@@ -180,6 +180,11 @@ impl Drive {
         self.0.store_reads.load(Ordering::Relaxed)
     }
 
+    /// The size of all the entries that have been appended to the log.
+    pub fn logged_bytes(&self) -> usize {
+        self.0.log.borrow().appended_bytes
+    }
+
     /// How many flushes the store has begun.
     pub fn flushes(&self) -> u64 {
         self.0.flushes.get()

@@ -1,0 +1,166 @@
+//! What each form of transaction costs a busy cluster, in counts that no machine's speed changes.
+//!
+//! The allocations are those of all the servers and of their simulated disks and network, but not the
+//! clients'. They include a debug build's checks, which run each template's statements twice. Each bound
+//! is at most a third above its count. Lower it when you lower the count.
+
+use std::cell::Cell;
+use std::future::poll_fn;
+use std::pin::pin;
+
+use futures_util::future::join_all;
+use sim::{Client, Cluster, Layout, Protocol, Request};
+use simhost::Sim;
+
+const CLIENTS: i64 = 256;
+const ROUNDS: i64 = 8;
+const ACCOUNTS: &str = "INSERT INTO accounts SELECT generate_series(0, 9999), 1000000";
+const RECORD: &str = "INSERT INTO transfers VALUES ($1, 1, 2, 5) ON CONFLICT (id) DO NOTHING";
+const DEBIT: &str =
+    "UPDATE accounts SET balance = balance - 5 WHERE id = $1 AND balance >= 5 RETURNING balance";
+const CREDIT: &str = "UPDATE accounts SET balance = balance + 5 WHERE id = $1 RETURNING balance";
+const PAY: &str = "UPDATE accounts SET balance = balance + 5 WHERE id = $1";
+
+/// The round trips of the transaction with this number.
+type Form = fn(i64) -> Vec<Vec<Request>>;
+
+/// For each transaction.
+#[derive(Debug)]
+struct Costs {
+    allocations: f64,
+    /// In all three copies, the oracle's included.
+    log_bytes: f64,
+    frames: f64,
+}
+
+fn transfer(id: i64, (credit, payee): (&str, i64)) -> Vec<Request> {
+    vec![
+        Request::new("BEGIN", [0_i64; 0]),
+        Request::new(RECORD, [id]),
+        Request::new(DEBIT, [id]),
+        Request::new(credit, [payee]),
+        Request::new("COMMIT", [0_i64; 0]),
+    ]
+}
+
+async fn run(clients: &mut [Client], form: Form, rounds: std::ops::Range<i64>) {
+    let work = async |(client, number): (&mut Client, i64)| {
+        for trip in rounds
+            .clone()
+            .flat_map(|round| form(round * CLIENTS + number))
+        {
+            client.send(&trip, Protocol::Prepared).await.last().unwrap();
+        }
+    };
+    let mut all = pin!(async { join_all(clients.iter_mut().zip(1..).map(&work)).await });
+    poll_fn(|context| {
+        let mut poll = std::task::Poll::Pending;
+        allocation_counter::opt_out(|| poll = all.as_mut().poll(context));
+        poll
+    })
+    .await;
+}
+
+/// All that a run of so many rounds costs, with its setting up.
+fn totals(form: Form, rounds: i64) -> [f64; 3] {
+    let (sim, counts) = (Sim::new(0), Cell::default());
+    let story = async {
+        let layout = Layout {
+            shards: 6,
+            ..Layout::default()
+        };
+        let cluster = Cluster::start(&sim, &layout).await;
+        let mut clients = Vec::new();
+        for _ in 0..CLIENTS {
+            clients.push(cluster.connect(0).await.unwrap());
+        }
+        for statement in [include_str!("../../../bench/quillpay/schema.sql"), ACCOUNTS] {
+            clients[0].execute(statement).await.unwrap();
+        }
+        run(&mut clients, form, 0..4).await;
+        run(&mut clients, form, 4..4 + rounds).await;
+        let logged: usize = cluster.members().map(|it| it.drive().logged_bytes()).sum();
+        counts.set((logged as u64, cluster.network.frames_sent()));
+    };
+    let allocations = allocation_counter::measure(|| sim.run(story)).count_total;
+    [allocations, counts.get().0, counts.get().1].map(|it| it as f64)
+}
+
+fn check(form: Form, bounds: Costs) {
+    let (before, after) = (totals(form, 0), totals(form, ROUNDS));
+    let [allocations, log_bytes, frames] =
+        [0, 1, 2].map(|it| (after[it] - before[it]) / (CLIENTS * ROUNDS) as f64);
+    let costs = Costs {
+        allocations,
+        log_bytes,
+        frames,
+    };
+    println!("{costs:.2?}");
+    assert!(
+        allocations <= bounds.allocations
+            && log_bytes <= bounds.log_bytes
+            && frames <= bounds.frames,
+        "{costs:.2?} is over {bounds:?}"
+    );
+}
+
+#[test]
+fn a_whole_transfer() {
+    check(
+        |id| vec![transfer(id, (CREDIT, 5000 + id))],
+        Costs {
+            allocations: 395.0,
+            log_bytes: 680.0,
+            frames: 1.7,
+        },
+    );
+}
+
+#[test]
+fn a_whole_transfer_to_a_hot_row() {
+    check(
+        |id| vec![transfer(id, (PAY, 0))],
+        Costs {
+            allocations: 360.0,
+            log_bytes: 745.0,
+            frames: 1.4,
+        },
+    );
+}
+
+#[test]
+fn a_transfer_that_comes_a_statement_at_a_time() {
+    let form: Form = |id| {
+        Vec::from_iter(
+            transfer(id, (CREDIT, 5000 + id))
+                .into_iter()
+                .map(|it| vec![it]),
+        )
+    };
+    check(
+        form,
+        Costs {
+            allocations: 465.0,
+            log_bytes: 690.0,
+            frames: 4.4,
+        },
+    );
+}
+
+#[test]
+fn a_point_read() {
+    let form: Form = |id| {
+        vec![vec![Request::new(
+            "SELECT balance FROM accounts WHERE id = $1",
+            [id],
+        )]]
+    };
+    check(
+        form,
+        Costs {
+            allocations: 30.0,
+            log_bytes: 1.0,
+            frames: 0.45,
+        },
+    );
+}

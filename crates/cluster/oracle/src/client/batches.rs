@@ -2,10 +2,16 @@
 
 use std::cell::{Cell, OnceCell};
 use std::rc::Rc;
+use std::time::Duration;
 
-use base::{Host, SharedCell, Signal};
+use base::{Host, Instant, SharedCell, Signal};
+use futures_lite::future::or;
 
 use crate::Unavailable;
+
+/// A batch follows one that is still on its way by at least this much. Each costs the oracles several
+/// packets whatever it holds, so overlapping them pays only where a round trip is long.
+const MIN_SPACING: Duration = Duration::from_millis(1);
 
 /// The calls that have gathered, as one request.
 pub trait Gathered: Default + 'static {
@@ -18,6 +24,7 @@ pub struct Batches<G: Gathered> {
     /// The batch that new calls join.
     gathering: SharedCell<Option<Rc<Batch<G>>>>,
     in_flight: Cell<usize>,
+    last_sent: Cell<Instant>,
     landed: Signal,
 }
 
@@ -32,6 +39,7 @@ impl<G: Gathered> Batches<G> {
         Rc::new(Self {
             gathering: SharedCell::default(),
             in_flight: Cell::new(0),
+            last_sent: Cell::default(),
             landed: Signal::default(),
         })
     }
@@ -51,7 +59,7 @@ impl<G: Gathered> Batches<G> {
                 reply: OnceCell::new(),
                 answered: Signal::default(),
             });
-            host.spawn(self.clone().dispatch(batch.clone(), sender()));
+            host.spawn(self.clone().dispatch(host.clone(), batch.clone(), sender()));
             batch
         });
         batch.clone()
@@ -59,12 +67,19 @@ impl<G: Gathered> Batches<G> {
 
     async fn dispatch(
         self: Rc<Self>,
+        host: Host,
         batch: Rc<Batch<G>>,
         send: impl AsyncFnOnce(G) -> Result<G::Reply, Unavailable>,
     ) {
+        let due = self.last_sent.get() + MIN_SPACING;
+        if self.in_flight.get() > 0 && host.now() < due {
+            let all_landed = self.landed.wait_until(|| self.in_flight.get() == 0);
+            or(all_landed, host.sleep_until(due)).await;
+        }
         let has_room = || self.in_flight.get() < G::MAX_IN_FLIGHT;
         self.landed.wait_until(has_room).await;
         self.in_flight.update(|count| count + 1);
+        self.last_sent.set(host.now());
         let is_this = |gathering: &mut Rc<Batch<G>>| Rc::ptr_eq(gathering, &batch);
         self.gathering.borrow_mut().take_if(is_this);
 

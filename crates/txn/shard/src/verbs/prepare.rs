@@ -7,7 +7,7 @@
 use std::rc::Rc;
 
 use base::{Key, Timestamp, TxnId};
-use multiraft::Appended;
+use multiraft::{Appended, Haste};
 use oracle::Ticket;
 use protocol::{Prepare, Prepared, Refusal, Room};
 
@@ -160,7 +160,11 @@ pub fn log_changes(
             changes,
             row_locks,
         };
-        last = Some(leader.leadership.submit_value(&(command, part)));
+        last = Some(
+            leader
+                .leadership
+                .submit_value(&(command, part), Haste::Eager),
+        );
         number
     };
     let is_unlogged = participant.part().is_none();

@@ -95,6 +95,8 @@ impl Shards {
         let service = Rc::new((self.clone(), EntryWaiters::default()));
         server.on_costly_request(move |ToShard { route, verb }, responder| {
             let (host, service) = (&service.0.node.host, service.clone());
+            // Otherwise the last requests of a long frame would each give way, for one turn apiece.
+            base::effort::start_slice();
             host.start(async move {
                 let (shards, waiters) = &*service;
                 let (rest, preparing) = match shards.answer(route, verb, propose).await {

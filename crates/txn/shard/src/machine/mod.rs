@@ -169,7 +169,7 @@ pub struct Replicated {
 
 type LoggedWrite<'a> = (Key, RowWrite<&'a [u8]>);
 /// A part of one small row needs no allocation.
-type PartBytes = SmallVec<[u8; 64]>;
+type PartBytes = SmallVec<[u8; 96]>;
 
 type Records<Id> = Vec<(Result<Id, Malformed>, PartBytes)>;
 

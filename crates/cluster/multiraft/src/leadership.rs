@@ -3,9 +3,8 @@
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::rc::Rc;
-use std::time::Duration;
 
-use base::{GroupId, Host, Signal, Term, codec};
+use base::{GroupId, Signal, Term, codec};
 use serde::Serialize;
 
 use crate::agenda::Agenda;
@@ -14,17 +13,6 @@ use crate::message::{Position, push_bytes};
 
 /// A buffer that a longer command has grown is not kept.
 const MAX_SCRATCH_BYTES: usize = 16 << 10;
-
-/// How long a [lazy](Haste::Lazy) command waits for another to share its entry.
-const MAX_LAZINESS: Duration = Duration::from_millis(4);
-
-/// Whether a command is worth a log entry of its own, which costs four packets and three syncs.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Haste {
-    Eager,
-    /// No client waits for it. It keeps its place in the order, and goes with the next eager one.
-    Lazy,
-}
 
 /// The leadership ended first. A proposal may or may not commit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -36,7 +24,6 @@ pub struct Deposed;
 pub struct Leadership(Rc<LeadershipState>);
 
 struct LeadershipState {
-    host: Host,
     group: GroupId,
     term: Term,
     previous_term: Term,
@@ -46,8 +33,6 @@ struct LeadershipState {
     drafts: RefCell<VecDeque<Draft>>,
     /// Where a command is encoded, since its length goes before it.
     scratch: Cell<Vec<u8>>,
-    /// Whether a task will soon make the last draft due.
-    has_alarm: Cell<bool>,
     /// Shared by all who have asked for a confirmation since the last round left.
     next_round: RefCell<Option<Outcome>>,
     is_copying: Cell<bool>,
@@ -90,8 +75,6 @@ impl Appended {
 pub(crate) struct Draft {
     pub commands: Vec<u8>,
     pub outcome: Outcome,
-    /// False only while all of its commands are lazy, and have not waited long.
-    is_due: bool,
 }
 
 /// A result that any number of callers wait for.
@@ -127,7 +110,7 @@ impl Leadership {
     /// The queue drains only as fast as the group commits, so callers bound what they have
     /// outstanding, and keep each command within [`base::Limits::command_bytes`].
     pub fn propose(&self, command: Vec<u8>) -> impl Future<Output = Result<(), Deposed>> + use<> {
-        self.queue(&command, Haste::Eager).wait()
+        self.queue(&command).wait()
     }
 
     /// The same as [`propose`](Self::propose), but also says which entry holds the command.
@@ -140,15 +123,15 @@ impl Leadership {
 
     /// The same, for a caller that also wants to hear when this replica has synced the command.
     pub fn submit(&self, command: Vec<u8>) -> Appended {
-        let (state, outcome) = (self.0.clone(), self.queue(&command, Haste::Eager));
+        let (state, outcome) = (self.0.clone(), self.queue(&command));
         Appended { state, outcome }
     }
 
     /// The same for a command that is yet to be encoded. A short one costs no allocation.
-    pub fn submit_value(&self, command: &impl Serialize, haste: Haste) -> Appended {
+    pub fn submit_value(&self, command: &impl Serialize) -> Appended {
         let mut bytes = self.0.scratch.take();
         codec::encode_into(command, &mut bytes);
-        let (state, outcome) = (self.0.clone(), self.queue(&bytes, haste));
+        let (state, outcome) = (self.0.clone(), self.queue(&bytes));
         if bytes.capacity() <= MAX_SCRATCH_BYTES {
             bytes.clear();
             self.0.scratch.set(bytes);
@@ -161,7 +144,7 @@ impl Leadership {
         self.0.applied.get()
     }
 
-    fn queue(&self, command: &[u8], haste: Haste) -> Outcome {
+    fn queue(&self, command: &[u8]) -> Outcome {
         let fits_a_frame = command.len() <= self.0.max_command_bytes;
         assert!(fits_a_frame, "a command is too long");
         self.request(|state| {
@@ -171,22 +154,9 @@ impl Leadership {
                 drafts.push_back(Draft::default());
             }
             let draft = drafts.back_mut().expect("there is a draft with room");
-            draft.is_due |= haste == Haste::Eager;
-            if !draft.is_due && !state.has_alarm.replace(true) {
-                state.host.spawn(self.clone().end_laziness());
-            }
             push_bytes(&mut draft.commands, command);
             draft.outcome.clone()
         })
-    }
-
-    async fn end_laziness(self) {
-        self.0.host.sleep(MAX_LAZINESS).await;
-        self.0.has_alarm.set(false);
-        if let Some(draft) = self.0.drafts.borrow_mut().back_mut() {
-            draft.is_due = true;
-            self.0.agenda.add(self.0.group);
-        }
     }
 
     /// Resolves once a majority has said, after this call, that it knows of no later term. So no
@@ -224,7 +194,6 @@ impl Leadership {
 impl Leadership {
     pub(crate) fn new(context: &Context, group: GroupId, term: Term, previous_term: Term) -> Self {
         Self(Rc::new(LeadershipState {
-            host: context.host.clone(),
             group,
             term,
             previous_term,
@@ -233,7 +202,6 @@ impl Leadership {
             max_command_bytes: context.host.limits().command_bytes(),
             drafts: RefCell::default(),
             scratch: Cell::default(),
-            has_alarm: Cell::default(),
             next_round: RefCell::default(),
             is_copying: Cell::default(),
             applied: Cell::default(),
@@ -260,17 +228,12 @@ impl Leadership {
         !self.0.drafts.borrow().is_empty()
     }
 
-    pub(crate) fn has_due_draft(&self) -> bool {
-        self.has_full_draft() || self.0.drafts.borrow().front().is_some_and(|it| it.is_due)
-    }
-
     pub(crate) fn has_full_draft(&self) -> bool {
         self.0.drafts.borrow().len() > 1
     }
 
     pub(crate) fn take_draft(&self) -> Option<Draft> {
-        self.has_due_draft()
-            .then(|| self.0.drafts.borrow_mut().pop_front())?
+        self.0.drafts.borrow_mut().pop_front()
     }
 
     pub(crate) fn take_round(&self) -> Option<Outcome> {

@@ -47,7 +47,7 @@ pub use discard::groups_on_disk;
 pub use group::{
     ForcedRecovery, LeadershipClaim, LeadershipConfirmation, Remnant, TERMS_LEAPT, Witness,
 };
-pub use leadership::{Appended, Deposed, Haste, Leadership};
+pub use leadership::{Appended, Deposed, Leadership};
 pub use message::Position;
 pub use replicas::Replicas;
 pub use spec::{Founding, GroupSpec, Member, ReplicaSet, StateMachine};

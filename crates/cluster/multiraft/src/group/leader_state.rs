@@ -168,7 +168,7 @@ impl Group {
     }
 
     pub(super) fn has_proposals_to_log(&self) -> bool {
-        let has_drafts = |leader_state: &LeaderState| leader_state.leadership.has_due_draft();
+        let has_drafts = |leader_state: &LeaderState| leader_state.leadership.has_drafts();
         self.leader_state.as_ref().is_some_and(has_drafts) && self.room_for_proposals() > 0
     }
 

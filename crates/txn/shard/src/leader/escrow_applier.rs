@@ -7,7 +7,6 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use base::Timestamp;
-use multiraft::Haste;
 
 use super::Leader;
 use crate::machine::Command;
@@ -48,10 +47,7 @@ impl Leader {
             let folds = ripened.wait_for(take_folds).await;
             let mut logged = None;
             for fold in &folds {
-                logged = Some(
-                    self.leadership
-                        .submit_value(&(Command::Fold, fold), Haste::Eager),
-                );
+                logged = Some(self.leadership.submit_value(&(Command::Fold, fold)));
             }
             let keys = Vec::from_iter(folds.into_iter().map(|fold| fold.key));
             ripened.notify();

@@ -34,7 +34,7 @@ use std::rc::Rc;
 use std::task::Poll;
 
 use base::{GroupId, HashMap, Key, ShardId, SlotRange, Term, Timestamp, TxnId};
-use multiraft::{Deposed, Haste, Leadership};
+use multiraft::{Deposed, Leadership};
 use oracle::Position;
 use protocol::{Caller, Child, Progress, Refusal};
 use tokio::sync::Notify;
@@ -244,7 +244,7 @@ impl Leader {
 
     /// Proposes `command` now, and resolves once it is applied.
     pub fn log(&self, command: &Command) -> impl Future<Output = Result<(), Deposed>> + use<> {
-        let entry = self.leadership.submit_value(command, Haste::Eager);
+        let entry = self.leadership.submit_value(command);
         async { entry.committed().await.map(drop) }
     }
 
@@ -283,8 +283,7 @@ impl Leader {
             && !base::planted!("finish-without-a-position")
         {
             self.oracle_position.set(Some(position));
-            self.leadership
-                .submit_value(&Command::Heard(position), Haste::Lazy);
+            drop(self.log(&Command::Heard(position)));
         }
     }
 

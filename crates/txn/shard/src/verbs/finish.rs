@@ -2,12 +2,11 @@
 //!
 //! Until a lock is released, readers ask the oracle about its row, and are told the same outcome. The
 //! locks go as soon as the outcome is proposed to the log, unless it concerns rows that were spilled.
-//! So nobody waits for that command, and it shares the entry of the next prepare.
 
 use std::rc::Rc;
 
 use base::{Timestamp, TxnId};
-use multiraft::{Appended, Haste};
+use multiraft::Appended;
 use protocol::{Finish, Mode, Outcome, Refusal};
 
 use crate::leader::Leader;
@@ -60,13 +59,7 @@ pub fn finish(leader: &Rc<Leader>, request: Finish) -> Option<Finishing> {
         dismiss(leader, &participant, has_spilled);
         return None;
     };
-    let haste = if has_spilled {
-        Haste::Eager
-    } else {
-        Haste::Lazy
-    };
-    let entry =
-        (leader.leadership).submit_value(&Command::Finish(PartId { txn, number }, outcome), haste);
+    let entry = (leader.leadership).submit_value(&Command::Finish(PartId { txn, number }, outcome));
     let is_early = !has_spilled && !base::planted!("release-once-finish-is-logged");
     let unstored = is_early
         .then(|| release(leader, &participant, outcome))

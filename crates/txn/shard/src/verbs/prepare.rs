@@ -7,7 +7,7 @@
 use std::rc::Rc;
 
 use base::{Key, Timestamp, TxnId};
-use multiraft::{Appended, Haste};
+use multiraft::Appended;
 use oracle::Ticket;
 use protocol::{Prepare, Prepared, Refusal, Room};
 
@@ -160,11 +160,7 @@ pub fn log_changes(
             changes,
             row_locks,
         };
-        last = Some(
-            leader
-                .leadership
-                .submit_value(&(command, part), Haste::Eager),
-        );
+        last = Some(leader.leadership.submit_value(&(command, part)));
         number
     };
     let is_unlogged = participant.part().is_none();

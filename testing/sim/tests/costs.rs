@@ -1,8 +1,8 @@
 //! What each form of transaction costs a busy cluster, in counts that no machine's speed changes.
 //!
 //! The allocations are those of all the servers and of their simulated disks and network, but not the
-//! clients'. They include a debug build's checks, which run each template's statements twice. Each bound
-//! is at most a third above its count. Lower it when you lower the count.
+//! clients'. A bound leaves about a third to spare, or a tenth for the log.
+//! Lower it when you lower the count.
 
 use std::cell::Cell;
 use std::future::poll_fn;
@@ -65,10 +65,11 @@ async fn run(clients: &mut [Client], form: Form, rounds: std::ops::Range<i64>) {
 fn totals(form: Form, rounds: i64) -> [f64; 3] {
     let (sim, counts) = (Sim::new(0), Cell::default());
     let story = async {
-        let layout = Layout {
+        let mut layout = Layout {
             shards: 6,
             ..Layout::default()
         };
+        layout.settings.sql.templates = engine::Templates::Follow;
         let cluster = Cluster::start(&sim, &layout).await;
         let mut clients = Vec::new();
         for _ in 0..CLIENTS {
@@ -109,9 +110,9 @@ fn a_whole_transfer() {
     check(
         |id| vec![transfer(id, (CREDIT, 5000 + id))],
         Costs {
-            allocations: 395.0,
+            allocations: 195.0,
             log_bytes: 680.0,
-            frames: 1.7,
+            frames: 1.5,
         },
     );
 }
@@ -121,7 +122,7 @@ fn a_whole_transfer_to_a_hot_row() {
     check(
         |id| vec![transfer(id, (PAY, 0))],
         Costs {
-            allocations: 360.0,
+            allocations: 225.0,
             log_bytes: 745.0,
             frames: 1.4,
         },
@@ -140,7 +141,7 @@ fn a_transfer_that_comes_a_statement_at_a_time() {
     check(
         form,
         Costs {
-            allocations: 465.0,
+            allocations: 475.0,
             log_bytes: 690.0,
             frames: 4.4,
         },
@@ -158,7 +159,7 @@ fn a_point_read() {
     check(
         form,
         Costs {
-            allocations: 30.0,
+            allocations: 41.0,
             log_bytes: 1.0,
             frames: 0.45,
         },

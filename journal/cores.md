@@ -70,6 +70,12 @@ Eight client threads, before the queue was made cheap. These runs include the ti
 
 One queue for all eight costs 11 µs in place of 19, but is 95% busy at 80,000 to 87,000. Twelve client threads gained nothing over eight, and four lost a fifth.
 
+## Memory
+
+At first every limit grew with the default `--memory`, so a hostile client could make a node hold many GiB where release 0.2.0 promised one. Now, unless `--memory` is given, the counted limits are those of 1 GiB
+for each thread, and only a data node's caches take more. A node that is told its `--threads` is taken to share its machine, and takes no more at all.
+The watch on what the process really holds cannot yet tell caches from statements, so on a data node that sizes itself it acts only at the larger figure.
+
 ## What gained nothing
 
 These ran while the host was busy, when the default made 70,000 to 73,000. So a gain of under a tenth would not have shown.

@@ -36,9 +36,33 @@ impl Share {
         }
     }
 
-    /// The default for `--memory`. It leaves room for a burst, for the system's cache of files, and
-    /// for a node of each other role.
-    pub fn memory_bytes_for(self, role: Role) -> usize {
+    /// The budget of a node that may have been told its memory, its threads, both or neither. It has
+    /// no more than `max_threads` unless it was told.
+    ///
+    /// Unless its memory is given, clients can make it hold only [`USUAL_BYTES`] for each thread. Only a
+    /// data node that sizes itself takes more, for its caches.
+    pub fn budget(
+        self,
+        role: Role,
+        (memory_bytes, threads): (Option<usize>, Option<NonZeroU8>),
+        max_threads: NonZeroU8,
+    ) -> Budget {
+        let most_bytes = memory_bytes.unwrap_or(self.memory_bytes_for(role));
+        let has_large_caches = role == Role::Data && threads.is_none();
+        let threads = threads.unwrap_or(self.threads_for(role, most_bytes).min(max_threads));
+        let usual_bytes = most_bytes.min(usize::from(threads.get()) * USUAL_BYTES);
+        let mut budget = Budget::of(memory_bytes.unwrap_or(usual_bytes), threads);
+        if has_large_caches {
+            let surplus_bytes = most_bytes - budget.memory_bytes;
+            budget.memory_bytes = most_bytes;
+            budget.settings.rows.max_bytes += surplus_bytes / 5 * 2;
+            budget.store_bytes += surplus_bytes / 3;
+        }
+        budget
+    }
+
+    /// It leaves room for a burst, for the system's cache of files, and for a node of each other role.
+    fn memory_bytes_for(self, role: Role) -> usize {
         let ample_bytes = match role {
             Role::Data => self.memory_bytes / 2,
             Role::Coordinator => self.memory_bytes / 8,
@@ -47,8 +71,8 @@ impl Share {
         ample_bytes.max(self.memory_bytes.clamp(Budget::MIN_BYTES, USUAL_BYTES))
     }
 
-    /// The default for `--threads`. Links, the disk and the kernel need the other processors.
-    pub fn threads_for(self, role: Role, memory_bytes: usize) -> NonZeroU8 {
+    /// Links, the disk and the kernel need the other processors.
+    fn threads_for(self, role: Role, memory_bytes: usize) -> NonZeroU8 {
         let most = match role {
             Role::Data => MAX_CORES.min(memory_bytes / USUAL_BYTES),
             Role::Coordinator => MAX_CLIENT_THREADS.min(memory_bytes / BYTES_PER_CLIENT_THREAD),
@@ -59,6 +83,7 @@ impl Share {
 }
 
 pub struct Budget {
+    pub memory_bytes: usize,
     /// For the store's write buffers and cache together.
     pub store_bytes: usize,
     pub settings: Settings,
@@ -68,7 +93,7 @@ impl Budget {
     /// The least memory that leaves room for ordinary work.
     pub const MIN_BYTES: usize = 256 << 20;
 
-    pub fn of(memory_bytes: usize, threads: NonZeroU8) -> Self {
+    fn of(memory_bytes: usize, threads: NonZeroU8) -> Self {
         let spare_bytes = memory_bytes.max(Self::MIN_BYTES) - FIXED_BYTES;
         let cores = usize::from(threads.get());
         let surplus_bytes = memory_bytes.saturating_sub(cores * USUAL_BYTES) / 3;
@@ -92,6 +117,7 @@ impl Budget {
         settings.sql.max_all_held_bytes = spare_bytes / 3 * 2;
         settings.sql.max_catalog_bytes = spare_bytes / 3;
         Self {
+            memory_bytes,
             store_bytes: store_bytes - settings.rows.max_bytes,
             settings,
         }
@@ -107,11 +133,29 @@ mod tests {
             processors,
             memory_bytes: memory_mib << 20,
         };
-        let memory_bytes = share.memory_bytes_for(role);
-        (
-            share.threads_for(role, memory_bytes).get(),
-            memory_bytes >> 20,
-        )
+        let budget = share.budget(role, (None, None), NonZeroU8::MAX);
+        (budget.settings.threads.get(), budget.memory_bytes >> 20)
+    }
+
+    #[test]
+    fn unless_memory_is_given_only_the_caches_grow_with_the_machine() {
+        let share = Share {
+            processors: 2,
+            memory_bytes: 64 << 30,
+        };
+        let budget = |role, told| share.budget(role, told, NonZeroU8::MAX);
+        let limits = |Budget { settings, .. }| {
+            (settings.shard.max_locked_bytes, settings.sql.max_held_bytes)
+        };
+        let usual = limits(budget(Role::Data, (Some(USUAL_BYTES), None)));
+        assert_eq!(limits(budget(Role::Data, (None, None))), usual);
+        assert_eq!(limits(budget(Role::Coordinator, (None, None))), usual);
+        assert!(limits(budget(Role::Data, (Some(8 << 30), None))) > usual);
+        assert!(budget(Role::Data, (None, None)).settings.rows.max_bytes > 12 << 30);
+        assert_eq!(
+            budget(Role::Data, (None, Some(NonZeroU8::MIN))).memory_bytes,
+            USUAL_BYTES
+        );
     }
 
     #[test]
@@ -121,7 +165,7 @@ mod tests {
         assert_eq!(defaults(64, 512, Role::Data), (1, 512));
         assert_eq!(defaults(8, 32 << 10, Role::Data), (4, 16 << 10));
         assert_eq!(defaults(64, 256 << 10, Role::Data), (8, 128 << 10));
-        assert_eq!(defaults(64, 256 << 10, Role::Coordinator), (16, 32 << 10));
+        assert_eq!(defaults(64, 256 << 10, Role::Coordinator), (16, 16 << 10));
         assert_eq!(defaults(64, 256 << 10, Role::Oracle), (1, 1024));
     }
 

@@ -5,6 +5,7 @@
 //! does so on the plain path. Nothing else of the client's runs until the commit has ended.
 
 use base::effort;
+use base::waiting::announced;
 use engine::{Pipeline, PipelineOutcome};
 use futures_lite::future::{or, poll_once};
 
@@ -115,12 +116,9 @@ impl Connection<'_> {
         }
         self.output.rewind(mark);
         let (pipeline, count, _) = gathered;
+        let drawing = announced(&self.service.host, self.session.draw_for(pipeline));
         let stop = interruption(&self.service.host, &self.seat, self.time_left());
-        let drawn = Box::pin(or(
-            async { Ok(self.session.draw_for(pipeline).await) },
-            stop,
-        ))
-        .await?;
+        let drawn = Box::pin(or(async { Ok(drawing.await) }, stop)).await?;
         let gathered = drawn.ok().and_then(|()| self.gather_all(count));
         if gathered.as_ref().is_some_and(|it| !it.0.lacks_numbers()) {
             return Ok(gathered);

@@ -34,8 +34,10 @@ const CROWD: u32 = 4;
 const CROWD_TIME: Duration = Duration::from_millis(200);
 const MAX_COUNTED: usize = 1024;
 const MAX_MEMBERS: usize = 128;
-/// How long a proxy waits for its locks, and then for its members.
-const LOCK_TIMEOUT: Duration = Duration::from_millis(500);
+/// How long a proxy waits for its locks. It must outlast a queue of ordinary transactions, since its
+/// members would otherwise join that queue, and keep it long for ever.
+const LOCK_TIMEOUT: Duration = Duration::from_secs(8);
+/// How long it then waits for its members.
 const MEMBER_TIMEOUT: Duration = Duration::from_millis(250);
 
 /// The rows to which a transaction adds, in order, under locks that are backdated.
@@ -169,7 +171,11 @@ impl Coordinator {
     /// Has `job` draw in a wave. It is returned if none of its rows is crowded.
     pub(crate) fn join_wave(&self, job: Job, now: Instant) -> Option<Job> {
         let (crowded, waiting) = (self.0.waves.crowded.borrow(), &self.0.waves.waiting);
-        let is_crowded = |row: &&Key| crowded.get(*row).is_some_and(|until| *until > now);
+        let is_crowded = |row: &&Key| {
+            crowded.get(*row).is_some_and(|until| *until > now)
+                || (waiting.borrow().iter())
+                    .any(|(rows, jobs)| jobs.len() > 1 && rows.contains(row))
+        };
         let rows = AddedRows::from_iter(job.added_rows.iter().filter(is_crowded).cloned());
         if rows.is_empty() {
             return Some(job);

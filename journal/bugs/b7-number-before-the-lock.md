@@ -15,3 +15,5 @@ at all. It is run a statement at a time instead, which its client cannot tell.
 **Cost.** Such a transaction takes more hops, and its additions are locks. The `ledger` transfer, which inserts numbered entries last, takes
 24 hops, where it took 10. One whose numbered insert comes first stays blind,
 unless it is [serializable, or goes on to update a row at REPEATABLE READ](bx-number-before-a-moved-snapshot.md).
+
+**Since then.** It stays blind, with [locks that are backdated](../numbered-transactions.md) to before its draw. One that reads the clock still does not.

@@ -381,7 +381,7 @@ mod tests {
                 "ALTER TABLE t ENABLE ROW LEVEL SECURITY",
                 "ALTER TABLE .. ENABLE ROW SECURITY is not supported",
             ),
-            ("DROP EXTENSION e", "DROP EXTENSION is not supported"),
+            ("DROP PUBLICATION p", "DROP PUBLICATION is not supported"),
         ];
         for (text, message) in refusals {
             assert_eq!(refusal(text).message, message);

@@ -76,10 +76,26 @@ fn show(answer: Answer) -> String {
     }
 }
 
+/// The answers were recorded without extensions. It is the binder that keeps those out of sight.
+fn built_in_operator(
+    name: &str,
+    operands: &[Option<Type>],
+) -> Result<Signature<Operation>, SqlError> {
+    let found = signature::operator(name, operands)?;
+    let shown = |at: usize| operands[at].map_or("unknown".to_owned(), |it| it.to_string());
+    match found.function.declaration().extension {
+        None => Ok(found),
+        Some(_) => Err(SqlError::new(
+            SqlState::UNDEFINED_FUNCTION,
+            format!("operator does not exist: {} {name} {}", shown(0), shown(1)),
+        )),
+    }
+}
+
 fn ask(kind: &str, name: &str, arguments: &[Argument]) -> Answer {
     let types: Vec<_> = arguments.iter().map(|argument| argument.ty).collect();
     match kind {
-        "operator" => apply(signature::operator(name, &types)?, arguments),
+        "operator" => apply(built_in_operator(name, &types)?, arguments),
         "function" => apply(signature::function(name, &types)?, arguments),
         "form" => form(name, &types, arguments),
         "aggregate" => aggregate(name, Duplicates::Keep, arguments),

@@ -122,7 +122,6 @@ fn shortcut(bug: &str) -> Option<Fault> {
         "trust-messages-of-an-earlier-boot" => Fault::Haunt,
         "draw-off-the-record"
         | "forget-history-that-a-voter-needs"
-        | "resolve-past-prepared-rows"
         | "roll-a-sequence-back"
         | "roll-a-spill-back-by-its-start"
         | "serve-behind-the-fence"

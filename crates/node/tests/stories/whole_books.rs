@@ -296,6 +296,43 @@ fn a_deposed_leader_resolves_nothing_that_its_successor_has_committed() {
     });
 }
 
+/// A shard also learns of a commit by asking the oracle to log its abort.
+fn withhold_outcomes_from(cluster: &Cluster<'_>, nodes: &[&'static str]) {
+    let untold = nodes.to_vec();
+    cluster.sim.network().intercept(move |frame| {
+        let is_news = |it| match it {
+            Label::Message(Method::Finish) => untold.contains(&frame.to),
+            Label::Request(Method::AskDecisions | Method::LogDecisions, _) => {
+                untold.contains(&frame.from)
+            }
+            _ => false,
+        };
+        match rpc::labels(frame.bytes).any(is_news) {
+            true => Fate::Lose,
+            false => Fate::Deliver,
+        }
+    });
+}
+
+#[test]
+fn a_shard_resolves_nothing_past_a_commit_that_it_has_only_prepared() {
+    tell_catching(&["resolve-past-prepared-rows"], async |cluster| {
+        let [lost, _] = fill_two_shards(cluster).await;
+        withhold_outcomes_from(cluster, &lost);
+        add_to_every_row(cluster).await;
+        cluster.sim.sleep(RESOLVING).await;
+        cluster.crash(&lost[2..]);
+        cluster.sim.network().release();
+        cluster.sim.sleep(A_WHILE / 2).await;
+        add_to_every_row(cluster).await;
+        // Or the last copy would learn the outcome behind the fence, before it is cut.
+        withhold_outcomes_from(cluster, &lost);
+        lose_the_other_two(cluster, &lost);
+        assert!(recover(cluster).await.loss.is_some());
+        assert_eq!(count(cluster).await, [20, 20]);
+    });
+}
+
 #[test]
 fn a_copy_that_has_what_an_earlier_recovery_discarded_goes_back_to_the_same_moment() {
     tell_catching(&["go-back-into-a-gap"], async |cluster| {

@@ -44,6 +44,9 @@ impl Holdings for DataHoldings {
             return Box::pin(async { false });
         };
         Box::pin(self.cores.ask(shard, move |core| {
+            if core.shards.relinquish_as_leader(shard, &order.commands) {
+                return true;
+            }
             match (core.shards.reports().iter()).any(|it| it.shard == shard && it.awaits_an_order())
             {
                 true => core.replicas.log_order(group, order),

@@ -14,6 +14,7 @@
 
 mod fence;
 mod moment;
+mod overlap;
 
 use std::collections::BTreeSet;
 
@@ -29,6 +30,7 @@ use placement::{
 use self::fence::Fence;
 use self::moment::Judgement;
 pub use self::moment::{Archive, Later, Loss};
+use self::overlap::Overlaps;
 use super::vouch::{PAUSE, RECOVERY_TIMEOUT, Word, is_all_led, what_waits};
 use super::{Admin, VouchError};
 
@@ -150,7 +152,7 @@ impl Admin {
             slots_seen: None,
             deadline: self.host.now() + RECOVERY_TIMEOUT,
         };
-        let mut fence = None;
+        let (mut fence, mut overlaps) = (None, Overlaps::default());
         loop {
             let began = self.host.now();
             let survey = self.survey().await.map_err(VouchError::from)?;
@@ -162,7 +164,8 @@ impl Admin {
                 && let fence = fence.get_or_insert_with(|| Fence::new(&self.host, map))
                 && fence.catch_up(&survey).await
             {
-                let findings = survey.findings(map);
+                let mut findings = survey.findings(map);
+                overlaps.mark(&survey, map, &mut findings);
                 let scene = Scene::new(&survey, map, &findings, &recovery.done);
                 if recovery.go_round(&scene, fence, is_late).await? {
                     return Ok(recovery.agreed);
@@ -553,7 +556,11 @@ impl<'a> Scene<'a> {
                 seen_term = seen_term.max(Term(end.term.0 + (losses as u64 - 1) * TERMS_LEAPT));
                 let has_kept_up = recorded.is_some_and(|it| match it.shards.get(&finding.group) {
                     Some(recorded) => end >= *recorded,
-                    None => !self.map.has_laid_out(shard) && self.has_slots(shard),
+                    None => {
+                        !self.map.has_laid_out(shard)
+                            && self.has_slots(shard)
+                            && !self.is_unrecorded_parent(finding.group, end, it)
+                    }
                 });
                 self.unclaimed(shard, survivor).is_none().then_some(())?;
                 self.commands_for_shard(shard, if has_kept_up { 0 } else { losses })?

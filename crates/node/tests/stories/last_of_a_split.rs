@@ -5,12 +5,15 @@ use std::rc::Rc;
 
 use base::{ShardId, probe};
 use futures_util::future::{join, join_all, select};
-use node::{RecoverError, SplitOrder};
+use node::{Loss, RecoverError, SplitOrder};
 use rpc::{Label, Method};
 use simhost::Fate;
 use workload::connection::{Connection, Login};
 
-use crate::cluster::{A_WHILE, Cluster, DATA, Recover, integers, tell, tell_catching};
+use crate::cluster::{
+    A_WHILE, Cluster, DATA, ORACLES, Recover, everyone, integers, tell, tell_catching,
+};
+use crate::cold_copies::fill_one_shard;
 use crate::last_copy::{add_to_every_row, count, fill, leave_behind, recover, replace};
 
 const CHILDREN: [&str; 3] = ["data-4", "data-5", "data-6"];
@@ -376,5 +379,31 @@ fn a_parent_that_missed_nested_splits_goes_on_and_so_does_a_copy_of_it_later() {
         recover(cluster).await;
         add_to_every_row(cluster).await;
         assert_eq!(count(cluster).await, [20, 60]);
+    });
+}
+
+/// The oracles lose their record of the split, and a power cut takes the evidence of that.
+#[test]
+fn a_parent_that_leads_though_it_missed_its_split_is_behind() {
+    tell_catching(&["trust-a-parent-that-leads"], async |cluster| {
+        let (holders, others) = fill_one_shard(cluster).await;
+        cluster.crash(&[holders[2], ORACLES[2]]);
+        cluster.sim.sleep(A_WHILE / 5).await;
+        let child = split_onto(cluster, ShardId(0), others[..].try_into().unwrap()).await;
+        cluster.admin().await_child(child).await.unwrap();
+        cluster.sim.sleep(A_WHILE / 10).await;
+        add_to_every_row(cluster).await;
+        cluster.sim.sleep(A_WHILE / 1000).await;
+
+        let all = [&everyone()[..], &CHILDREN].concat();
+        (all.iter()).for_each(|name| cluster.machine(name).cut_power());
+        cluster.wipe(&[&holders[..2], &ORACLES[..2]].concat());
+        cluster.start(&all);
+        cluster.settled().await;
+        let plan = cluster.admin().go_back(|_| true).await.unwrap();
+        assert!(matches!(plan.loss, Some(Loss::After(_))), "{plan:?}");
+        assert_eq!(count(cluster).await, [20, 20]);
+        add_to_every_row(cluster).await;
+        assert_eq!(count(cluster).await, [20, 40]);
     });
 }

@@ -134,6 +134,14 @@ impl Shards {
         }
     }
 
+    /// Logs the [`forced_recovery_commands`], if this node leads `shard` behind the fence, and holds
+    /// slots that they give up. Returns whether it does.
+    pub fn relinquish_as_leader(&self, shard: ShardId, commands: &[Vec<u8>]) -> bool {
+        let replica = self.replica(shard);
+        self.node.bulletin.is_fenced()
+            && replica.is_some_and(|it| it.relinquish_as_leader(commands))
+    }
+
     /// Whether this node's replica of `shard` holds `slot`, or has yet to learn what it holds.
     pub fn may_hold(&self, shard: ShardId, slot: Slot) -> bool {
         let slots = self

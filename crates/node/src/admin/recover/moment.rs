@@ -7,6 +7,7 @@ use std::io;
 use std::time::Duration;
 
 use base::{GroupId, SlotRange, Timestamp};
+use multiraft::Position;
 use oracle::{Recorded, Ticket};
 use placement::{Gap, Incarnation, Report, ShardReport, Survey};
 use protocol::Route;
@@ -108,8 +109,11 @@ impl Scene<'_> {
             })
         };
         let reports = Vec::from_iter(shards.iter().map(|(_, it)| *it));
+        let is_behind = is_any_behind(incarnation, &recorded, &reports)
+            || (incarnation.last_copies.iter())
+                .any(|(group, end)| self.is_unrecorded_parent(*group, *end, &recorded));
         let archive = match later {
-            _ if !is_any_behind(incarnation, &recorded, &reports) => return Ok(Judgement::Whole),
+            _ if !is_behind => return Ok(Judgement::Whole),
             Later::Keep => return ask(Loss::InPart).map(|()| Judgement::KeepLater),
             Later::Discard(archive) => archive,
         };
@@ -128,6 +132,23 @@ impl Scene<'_> {
             return Ok(Judgement::GoBack(Gap { cut, resumed }));
         }
         Ok(Judgement::Pending)
+    }
+
+    /// A parent is put on record before its child inherits. If the oracle has lost that, nothing shows
+    /// that a last copy with no known `end`, such as one that leads, has kept up.
+    pub(super) fn is_unrecorded_parent(
+        &self,
+        group: GroupId,
+        end: Position,
+        recorded: &Recorded,
+    ) -> bool {
+        let has_child = |parent| {
+            let newest = self.map.split_of(parent).map(|it| &it.child);
+            (self.map.descendants_of(parent).chain(newest)).any(|it| self.has_slots(it.id))
+        };
+        end == Position::ORIGIN
+            && !recorded.shards.contains_key(&group)
+            && group.shard().is_some_and(has_child)
     }
 }
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use base::{SlotRange, codec};
 use futures_lite::future::zip;
+use futures_util::future::try_join_all;
 use multiraft::Deposed;
 use protocol::Router;
 use protocol::{Child, ToShard};
@@ -76,6 +77,34 @@ impl Replica {
                 }
             });
         }
+    }
+
+    /// A leader's slots are fixed, so as in a cut it stops, and another serves those that are left.
+    pub fn relinquish_as_leader(self: &Rc<Self>, commands: &[Vec<u8>]) -> bool {
+        let gives_up_slots = commands.iter().any(|it| match codec::decode(it) {
+            Ok(Command::Split(Step::Relinquish(child))) => {
+                let mut holding = self.state.borrow().holding.clone();
+                holding.relinquish(child).is_some()
+            }
+            _ => false,
+        });
+        let (true, Some(leader_term), Some(_)) =
+            (gives_up_slots, self.leader_term(), self.leader())
+        else {
+            return false;
+        };
+        self.pause();
+        // The slots go last, since a recovery takes that to show that the whole order is carried out.
+        let propose = |command: &Vec<u8>| leader_term.leadership.propose(command.clone());
+        let logged = try_join_all(commands.iter().rev().map(propose));
+        let (replica, own) = (self.clone(), leader_term.clone());
+        self.spawn(&leader_term, async move {
+            if logged.await.is_ok() {
+                let kept = replica.state.borrow().holding.slots();
+                replica.serve(&own, kept.expect("a parent has slots"), None);
+            }
+        });
+        true
     }
 
     /// An earlier leader may have split, and died before it could say so.

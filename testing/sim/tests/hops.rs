@@ -73,7 +73,7 @@ enum Pace {
 }
 
 /// Each form, with its hops.
-const TABLE: [(&str, &[&str], Pace, u32); 13] = [
+const TABLE: [(&str, &[&str], Pace, u32); 14] = [
     ("point read", &[READ], Pace::Whole, 4),
     ("one update", &[DEBIT], Pace::Whole, 9),
     (
@@ -114,6 +114,12 @@ const TABLE: [(&str, &[&str], Pace, u32); 13] = [
         &[BEGIN, DEBIT, READ, COMMIT],
         Pace::OneAtATime,
         21,
+    ),
+    (
+        "the same at READ COMMITTED",
+        &[BEGIN_READ_COMMITTED, DEBIT, READ, COMMIT],
+        Pace::OneAtATime,
+        19,
     ),
     (
         "a read before a lock",

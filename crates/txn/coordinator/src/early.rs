@@ -18,10 +18,10 @@ use std::rc::Rc;
 use base::{Key, Timestamp, TxnId};
 use bytes::Bytes;
 use oracle::{CatalogEpoch, Stamp, Unavailable};
-use protocol::{Caller, ReadNewest, Refusal, WriteBasis};
+use protocol::{Caller, ReadNewest, Refusal, ToShard, WriteBasis};
 
 use crate::snapshot::Snapshot;
-use crate::{Coordinator, Isolation, Transaction, TxnError};
+use crate::{Coordinator, Isolation, OwnWrites, Transaction, TxnError};
 
 /// A row that was read before its transaction had a snapshot.
 pub struct EarlyRow {
@@ -53,31 +53,37 @@ fn proves(proof: &Snapshot, epoch: CatalogEpoch, lease: Timestamp) -> bool {
 impl Coordinator {
     /// The newest row at `key`, unless it is in doubt or has only just changed. The transaction that
     /// is to [use](Transaction::use_early_row) it must ask for its snapshot after the statement began.
-    pub async fn read_early(&self, key: Key) -> Result<Option<EarlyRow>, TxnError> {
-        let Some(since) = self.0.oracle.spare() else {
-            return Ok(None);
-        };
+    ///
+    /// If that is `within` a running transaction, its own writes are shown.
+    pub fn read_early(
+        &self,
+        key: Key,
+        within: Option<&Transaction>,
+    ) -> Option<impl Future<Output = Result<Option<EarlyRow>, TxnError>> + use<>> {
+        let (since, router) = (self.0.oracle.spare()?, self.0.router.clone());
+        let route = router.route(key.slot());
+        let writer = within.filter(|it| it.own_writes_to(key.table()) == OwnWrites::Seen);
         let caller = Caller {
-            txn: TxnId(since.timestamp),
+            txn: writer.map_or(TxnId(since.timestamp), Transaction::id),
             snapshot: since.timestamp,
-            progress: None,
+            progress: writer.and_then(|it| it.progress.get(route.slots)),
         };
-        let request = ReadNewest {
-            caller,
-            key: key.clone(),
-        };
-        let newest = match self.0.router.call_at(key.slot(), request).await {
-            Ok(newest) => newest,
-            // To ask again would double the wait for a shard that is down.
-            Err(refusal @ Refusal::NotLeader(_)) => return Err(refusal.into()),
-            Err(_) => None,
-        };
-        Ok(newest.map(|it| EarlyRow {
-            key,
-            row: it.row,
-            since,
-            lease: it.lease,
-        }))
+        let verb = ReadNewest { caller, key };
+        Some(async move {
+            let request = ToShard { route, verb };
+            let newest = match router.call(&request).await {
+                Ok(newest) => newest,
+                // To ask again would double the wait for a shard that is down.
+                Err(refusal @ Refusal::NotLeader(_)) => return Err(refusal.into()),
+                Err(_) => None,
+            };
+            Ok(newest.map(|it| EarlyRow {
+                key: request.verb.key,
+                row: it.row,
+                since,
+                lease: it.lease,
+            }))
+        })
     }
 
     /// Starts a transaction under a recent timestamp, if one is at hand. Its first statement must

@@ -102,7 +102,6 @@ impl Reader {
     async fn get_some(&self, keys: &[Key], at: Timestamp) -> Result<Vec<Option<Bytes>>, TxnError> {
         if let ([key], Some(early)) = (keys, &self.snapshot.early_row)
             && early.key == *key
-            && self.own_writes_to(key.table()) == OwnWrites::Ignored
         {
             return Ok(vec![early.row.clone()]);
         }

@@ -77,6 +77,9 @@ fn a_change_whose_proof_fails_is_made_once() {
         assert_eq!(teller.run(PAY_BOB).await.unwrap().integers(), [[101]]);
         bank.sim.sleep(2 * LEASE).await;
         assert_eq!(teller.run(PAY_BOB).await.unwrap().integers(), [[102]]);
+        for _planned_the_second_time in 0..2 {
+            assert_eq!(teller.run(READ_BOB).await.unwrap().integers(), [[102]]);
+        }
         teller.run("COMMIT").await.unwrap();
         assert_eq!(bank.balances().await, [100, 102]);
     });

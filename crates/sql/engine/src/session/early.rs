@@ -48,8 +48,10 @@ impl Session {
                     session_state: &self.session_state,
                 };
                 let keys = parameters_for(&plan, invocation).map(|it| read.access.keys(&it));
-                if let Some(key) = keys.and_then(|keys| keys.ok()?.pop()) {
-                    let (row, taken) = zip(coordinator.read_early(key), self.take_snapshot()).await;
+                if let Some(key) = keys.and_then(|keys| keys.ok()?.pop())
+                    && let Some(row) = coordinator.read_early(key, self.transaction.as_ref())
+                {
+                    let (row, taken) = zip(row, self.take_snapshot()).await;
                     let row = taken.and(row.map_err(Failure::from))?;
                     row.into_iter()
                         .for_each(|it| self.running().use_early_row(it));

@@ -189,25 +189,30 @@ fn record(seeds: &BTreeMap<&str, u64>) {
 /// `./dev planted` runs this alone.
 #[test]
 fn each_planted_bug_is_caught() {
-    let (bugs, mut seeds) = (chosen_bugs(), recorded_seeds());
+    let (bugs, seeds) = (chosen_bugs(), recorded_seeds());
     let caught = Mutex::new(BTreeMap::new());
     let is_at_large = |bug: &str| !caught.lock().unwrap().contains_key(bug);
     let try_seed = |(bug, seed)| {
         if is_at_large(bug) && catches(seed, bug) {
-            caught.lock().unwrap().entry(bug).or_insert(seed);
+            let mut caught = caught.lock().unwrap();
+            caught.entry(bug).or_insert(seed);
+            if env::var_os("RECORD_SEEDS").is_some() {
+                record(&seeds.clone().into_iter().chain(caught.clone()).collect());
+            }
         }
     };
     let recorded = bugs.iter().filter_map(|bug| Some((*bug, *seeds.get(bug)?)));
     on_every_core(recorded, try_seed);
     let missed = Vec::from_iter(bugs.iter().copied().filter(|bug| is_at_large(bug)));
-    println!("searching for those that no recorded seed caught: {missed:?}");
-    let each_with = |seed| missed.iter().map(move |bug| (*bug, seed));
+    let each_with = |seed: u64| {
+        if seed.is_power_of_two() {
+            let at_large = Vec::from_iter(missed.iter().filter(|bug| is_at_large(bug)));
+            println!("at seed {seed}, still searching for {at_large:?}");
+        }
+        missed.iter().map(move |bug| (*bug, seed))
+    };
     on_every_core((0..MAX_SEEDS_TO_CATCH).flat_map(each_with), try_seed);
 
     let escaped = Vec::from_iter(missed.into_iter().filter(|bug| is_at_large(bug)));
-    if env::var_os("RECORD_SEEDS").is_some() {
-        seeds.extend(caught.into_inner().unwrap());
-        record(&seeds);
-    }
     assert!(escaped.is_empty(), "never caught: {escaped:?}");
 }

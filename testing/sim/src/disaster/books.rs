@@ -119,7 +119,10 @@ impl Books {
                 Err(failure) if failure.state() == Some("XX002") => {
                     return Err(Violation(format!("an index is torn: {failure:?}")));
                 }
-                Err(_) => self.0.cluster.host().sleep(Duration::from_millis(50)).await,
+                Err(failure) => {
+                    tracing::info!(?failure, "the books cannot be read yet");
+                    self.0.cluster.host().sleep(Duration::from_millis(50)).await;
+                }
             }
         };
         if let Some(wrong) = self.0.wrong.take() {

@@ -177,8 +177,8 @@ impl Assembly {
             host.spawn((notary.clone()).show_key(links.clone(), reporter.clone(), membership));
         }
 
-        let has_entries = |group| disk.log.recover(group).map(|it| !it.indexes.is_empty());
-        let may_be_wiped = !has_entries(GroupId::ORACLE)? && !has_entries(GroupId::MAP)?;
+        let has_history = |group| oracle_membership::has_history(&disk, group);
+        let may_be_wiped = !has_history(GroupId::ORACLE)? && !has_history(GroupId::MAP)?;
         let store = disk.store.clone();
         let replicas = self.replicas(id, disk);
         let node = Node {

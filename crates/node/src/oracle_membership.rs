@@ -1,6 +1,7 @@
 //! Keeps an oracle node as the [`OracleMembership`] would have it, and everyone else in touch with the
 //! oracles as they are replaced.
 
+use std::ops::ControlFlow;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -10,6 +11,7 @@ use multiraft::Replicas;
 use placement::messages::{AskReport, TIMEOUT};
 use placement::{ClusterMap, OracleCommits, OracleMembership, Report, Role, Survey};
 use rpc::Links;
+use storage::{Disk, DiskError, Space};
 
 use crate::bootstrap_record::BootstrapRecord;
 use crate::founding::Notary;
@@ -17,6 +19,16 @@ use crate::founding::Notary;
 /// How long an empty oracle waits for another, which may only be starting, to say who the nodes are.
 const RECALL_TIMEOUT: Duration = Duration::from_secs(3);
 const RECALL_PAUSE: Duration = Duration::from_millis(200);
+
+/// Whether the disk has any of the group's entries, or the state that they left before they were cut.
+pub(crate) fn has_history(disk: &Disk, group: GroupId) -> Result<bool, DiskError> {
+    let mut has_state = false;
+    (disk.store).scan(group, Space::State, &[], None, &mut |_, _| {
+        has_state = !base::planted!("take-a-cut-log-for-a-wiped-disk");
+        ControlFlow::Break(())
+    })?;
+    Ok(has_state || !disk.log.recover(group)?.indexes.is_empty())
+}
 
 /// Asks the other nodes how far the oracles had got, for one that has lost its disk.
 pub(crate) async fn recall_commits(

@@ -4,11 +4,12 @@ use std::cell::Cell;
 use std::pin::pin;
 use std::time::Duration;
 
+use base::GroupId;
 use futures_util::future::select;
 use node::{Admin, Config, NodeState, Objection, Refusal, Spread, StartError};
 
 use crate::cluster::{
-    A_WHILE, Cluster, DATA, ORACLES, has_leaders, integers, node, tell, tell_catching,
+    A_WHILE, Cluster, DATA, ORACLES, everyone, has_leaders, integers, node, tell, tell_catching,
 };
 
 /// For a node that is told of just one oracle.
@@ -76,6 +77,33 @@ fn a_dead_oracle_is_replaced_and_holds_up_no_later_restart_even_from_an_old_or_e
             cluster.start(&[wiped]);
             assert_eq!(cluster.healthy().await.map.replicas, oracles);
         }
+    });
+}
+
+#[test]
+fn oracles_whose_logs_are_cut_to_nothing_restart_together() {
+    tell_catching(&["take-a-cut-log-for-a-wiped-disk"], async |cluster| {
+        cluster.found().await;
+        for name in ORACLES {
+            let mut config = cluster.config(name);
+            config.settings.replica.flush_every_bytes = 1;
+            cluster.launch(name, config).await.unwrap();
+            cluster.healthy().await;
+        }
+        // Left alone, they log nothing more.
+        let others = everyone().into_iter().filter(|it| !ORACLES.contains(it));
+        let others = Vec::from_iter(others.map(|it| cluster.machine(it)));
+        others.iter().for_each(|it| it.pause());
+        let is_cut = |name: &&str| {
+            let log = cluster.machine(name).disk().log;
+            [GroupId::ORACLE, GroupId::MAP].map(|it| log.recover(it).unwrap().indexes.count())
+                == [0, 0]
+        };
+        cluster.sim.wait_until(|| ORACLES.iter().all(is_cut)).await;
+        cluster.crash(&ORACLES);
+        others.iter().for_each(|it| it.resume());
+        cluster.start(&ORACLES);
+        assert!(has_leaders(&cluster.settled().await));
     });
 }
 

@@ -18,7 +18,8 @@ use storage::{Disk, DiskError};
 /// Opens, or creates, the log and the store in `folder`. The store keeps its write buffers and its
 /// cache within `memory_bytes`.
 pub fn open(folder: &Folder, memory_bytes: usize) -> Result<Disk, DiskError> {
-    let log = log::SharedLog::open(&folder.path().join("log"), log::Sizes::PRODUCTION)?;
+    let sizes = log::Sizes::beside_a_store_of(memory_bytes);
+    let log = log::SharedLog::open(&folder.path().join("log"), sizes)?;
     let store = store::RocksStore::open(&folder.path().join("store"), memory_bytes, log.barrier())?;
     folder.sync()?;
     Ok(Disk {

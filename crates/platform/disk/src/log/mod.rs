@@ -50,6 +50,16 @@ impl Sizes {
         file_bytes: 32 << 20,
         purge_above_bytes: 256 << 20,
     };
+
+    /// A larger node has more cores, and each cuts its logs only after a flush that it asked for. If
+    /// together they keep more than the purges allow, the engine copies their entries forward.
+    pub fn beside_a_store_of(memory_bytes: usize) -> Self {
+        let (least, most) = (Self::PRODUCTION.purge_above_bytes, 3 << 29);
+        Self {
+            purge_above_bytes: (memory_bytes as u64 / 4).clamp(least, most),
+            ..Self::PRODUCTION
+        }
+    }
 }
 
 #[derive(Clone)]

@@ -24,6 +24,11 @@ const BLOCK_BYTES: usize = 16 << 10;
 const INDEX_BLOCK_BYTES: usize = 32 << 10;
 /// How many fresh files are compacted together. More cost less to compact, and more to read.
 const FILES_IN_A_COMPACTION: i32 = 8;
+/// A store with the largest flushes has a row cache to match, so few reads come to its files.
+const FILES_IN_A_LARGE_COMPACTION: i32 = 24;
+/// The first level holds this many flushes' worth. Fresh files are compacted sooner if they outgrow it.
+const FLUSHES_IN_THE_FIRST_LEVEL: usize = 8;
+const MIN_FIRST_LEVEL_BYTES: usize = 256 << 20;
 /// Files are written out in steps, so that the log's fsync never queues behind a whole one.
 const SYNC_STEP_BYTES: u64 = 1 << 20;
 
@@ -65,7 +70,17 @@ impl Tuning {
         use DBCompressionType::{None, Snappy};
 
         let mut options = Options::default();
-        options.set_level_zero_file_num_compaction_trigger(FILES_IN_A_COMPACTION);
+        options.set_level_zero_file_num_compaction_trigger(match self.flush_bytes {
+            MAX_FLUSH_BYTES if matches!(family, Family::Space(Space::Latest)) => {
+                FILES_IN_A_LARGE_COMPACTION
+            }
+            _ => FILES_IN_A_COMPACTION,
+        });
+        let level_bytes =
+            (FLUSHES_IN_THE_FIRST_LEVEL * self.flush_bytes).max(MIN_FIRST_LEVEL_BYTES);
+        options.set_max_bytes_for_level_base(level_bytes as u64);
+        // It is never filled. But a fresh file that is much larger has no filter pinned in memory.
+        options.set_write_buffer_size(MAX_FLUSH_BYTES);
         // The first few gigabytes are rewritten too often to be worth compressing.
         options.set_compression_per_level(&[None, None, None, Snappy]);
         if let Family::Segments = family {

@@ -129,7 +129,6 @@ impl Extent {
         let mut places = first..after;
         while let Some(place) = direction.next(&mut places) {
             let is_inner = place > first && place + 1 < after;
-            self.leaves[place].prefetch();
             let mut rows = self.leaves[place].rows();
             while let Some((key, value)) = direction.next(&mut rows) {
                 if is_inner || (start..end).contains(&key) {

@@ -89,11 +89,6 @@ impl Leaf {
         (0..self.len()).map(|place| self.row(place))
     }
 
-    /// Reads a byte of each line of the processor's cache, so that their misses overlap.
-    pub fn prefetch(&self) {
-        std::hint::black_box(self.0.iter().step_by(64).fold(0, |all, byte| all | byte));
-    }
-
     pub fn first_key(&self) -> &[u8] {
         self.row(0).0
     }

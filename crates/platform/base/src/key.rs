@@ -39,6 +39,7 @@ impl SlotRange {
         }
     }
 
+    #[inline]
     pub fn contains(self, slot: Slot) -> bool {
         (self.first..=self.last).contains(&slot)
     }
@@ -88,6 +89,7 @@ impl Key {
     }
 
     /// The slot of the key whose bytes these are.
+    #[inline]
     pub fn slot_in(bytes: &[u8]) -> Option<Slot> {
         Some(Slot(u32::from_be_bytes(*bytes.last_chunk()?)))
     }

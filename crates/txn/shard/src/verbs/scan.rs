@@ -271,8 +271,17 @@ impl Walk<'_> {
         self.inserted_before(None)
     }
 
+    #[inline]
     fn committed(&mut self, key: &[u8], stored: &[u8]) -> Result<(), Stop> {
-        self.inserted_before(Some(key))?;
+        let direction = self.direction;
+        let meets_a_lock = (self.uncommitted.peek()).is_some_and(|(next, _)| {
+            direction
+                .orient(storage::compare(next.as_bytes(), key))
+                .is_le()
+        });
+        if meets_a_lock {
+            self.inserted_before(Some(key))?;
+        }
         self.make_room(key)?;
         if stored.len() > self.max_bytes {
             return Err(Stop::Wide);
@@ -285,6 +294,20 @@ impl Walk<'_> {
             return Ok(());
         }
         let (committed, row) = versions::split(stored).map_err(Stop::Disk)?;
+        match !meets_a_lock && self.visibility.shows(committed) {
+            true => self.feed(row),
+            false => self.changed(key, committed, row),
+        }
+    }
+
+    /// Takes a row whose newest version the snapshot may not show, or which may be locked.
+    #[inline(never)]
+    fn changed(
+        &mut self,
+        key: &[u8],
+        committed: Timestamp,
+        row: Option<&[u8]>,
+    ) -> Result<(), Stop> {
         let mut stored = row.map(|row| (committed, row));
         let earlier;
         let mut spilled = None;
@@ -319,6 +342,7 @@ impl Walk<'_> {
     }
 
     /// Counts the row at `key`, unless the page ends before it. A page has at least one row.
+    #[inline]
     fn make_room(&mut self, key: &[u8]) -> Result<(), Stop> {
         let is_full = self.rows >= self.settings.page_rows
             || self.effort.spent() >= PAGE_EFFORT
@@ -358,6 +382,7 @@ impl Walk<'_> {
         }
     }
 
+    #[inline]
     fn feed(&mut self, row: Option<&[u8]>) -> Result<(), Stop> {
         row.map_or(Ok(()), |row| self.selector.feed(row).map_err(Stop::Sql))
     }

@@ -17,7 +17,7 @@ use crate::filter::Filter;
 use crate::group::Job;
 use crate::leaf::{self, Leaf};
 use crate::store::Cache;
-use crate::{Bound, Row};
+use crate::{Bound, Row, table_of};
 
 /// How many jobs a node runs at once.
 const MAX_JOBS: usize = 3;
@@ -127,7 +127,7 @@ impl Reader {
         let (mut packer, mut is_wide) = (Packer::default(), false);
         let next = self.read(&start..&end, |(key, value)| {
             is_wide = key.len() + value.len() > self.cache.budget.settings.max_row_bytes;
-            if !is_wide && !garbage.is_some_and(|it| it.drops(Space::Latest, key, value)) {
+            if !is_wide && !garbage.is_some_and(|it| is_abandoned(it, (key, value))) {
                 packer.add((key, value));
             }
             !is_wide
@@ -155,6 +155,13 @@ impl Reader {
         drop(replaced);
         Ok(())
     }
+}
+
+/// Garbage of a dropped table, or of another group's slots. Other garbage is loaded like any row, so
+/// that a write which replaces a tombstone sees it for as long as the store has it.
+fn is_abandoned(garbage: &dyn CompactionFilter, (key, value): Row<'_>) -> bool {
+    let is_purged = table_of(key).is_some_and(|table| garbage.purges(table));
+    (is_purged || garbage.has_moved(Space::Latest, key)) && garbage.drops(Space::Latest, key, value)
 }
 
 /// Makes full leaves of rows that come in order.

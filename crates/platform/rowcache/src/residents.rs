@@ -183,7 +183,7 @@ impl Residents {
         Some(self.all.remove(place).extent)
     }
 
-    /// Drops the extents of dropped tables, and some that hold much garbage. A load leaves that out.
+    /// Drops the extents of dropped tables, and some that hold much garbage, which the store may have shed.
     pub fn sift(&mut self, garbage: &dyn CompactionFilter) {
         let is_dropped =
             |it: &Resident| table_of(&it.extent.start).is_some_and(|it| garbage.purges(it));

@@ -62,7 +62,9 @@ impl Connection<'_> {
                 let Error::Statement(failure) = error else {
                     return Err(error);
                 };
-                self.seat.stop_again(failure.error);
+                if !base::planted!("take-back-a-cancel") {
+                    self.seat.stop_again(failure.error);
+                }
                 return Ok(false);
             }
         };

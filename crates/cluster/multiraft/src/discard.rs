@@ -44,6 +44,6 @@ pub async fn erase(context: &Context, group: GroupId) -> Result<(), DiskError> {
     context.disk.store.flush().await?;
     let changes = vec![(group, LogChange::Remove)];
     context.disk.log.write(changes, Durability::Synced).await?;
-    tracing::info!(group = group.name(), "discarded a replica");
+    tracing::info!(group = %group, of = group.name(), "discarded a replica");
     Ok(())
 }

@@ -180,7 +180,7 @@ impl GroupLog {
     /// Some of what was synced has gone, and only the other members can say how much.
     pub fn note_loss(&mut self) {
         tracing::warn!(
-            group = self.group.name(),
+            group = %self.group, of = self.group.name(),
             "the log has lost its end, so it cannot be vouched for"
         );
         self.owe(Position::new(MAX_COUNT, MAX_COUNT));

@@ -65,7 +65,7 @@ impl Contents {
         };
         if applied.index < log.base().index {
             tracing::warn!(
-                group = id.name(),
+                group = %id, of = id.name(),
                 "the store is older than the start of the log"
             );
             return Ok(Self::Useless);

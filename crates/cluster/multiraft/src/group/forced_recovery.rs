@@ -76,7 +76,7 @@ impl Group {
             return false;
         }
         tracing::warn!(
-            group = self.id.name(),
+            group = %self.id, of = self.id.name(),
             "an operator has made this replica the only copy"
         );
         self.raft.become_follower(term, INVALID_ID);

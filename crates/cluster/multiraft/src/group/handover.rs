@@ -155,7 +155,7 @@ impl Group {
 
     fn abandon_handover(&mut self) {
         base::rare!("replica: a leader gave up handing over");
-        tracing::info!(group = self.id.name(), "gave up handing over the lead");
+        tracing::info!(group = %self.id, of = self.id.name(), "gave up handing over the lead");
         let is_sick = self.context.commons.is_sick();
         if is_sick {
             // Its own slowness is the likely cause, so the others had better hold an election.

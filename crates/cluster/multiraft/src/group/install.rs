@@ -63,7 +63,7 @@ impl Group {
     pub(super) fn finish_install(&mut self, position: Position) {
         base::rare!("replica: a snapshot was installed");
         tracing::info!(
-            group = self.id.name(),
+            group = %self.id, of = self.id.name(),
             position.index,
             "installed a snapshot"
         );
@@ -115,7 +115,7 @@ impl Group {
         let is_right = |it: &Digest| *it == chunk.digest || base::planted!("join-two-shipments");
         let Some(digest) = digest.filter(is_right) else {
             tracing::warn!(
-                group = self.id.name(),
+                group = %self.id, of = self.id.name(),
                 "a snapshot differs from what was sent, and is dropped"
             );
             self.contents = Contents::Useless;

@@ -115,7 +115,7 @@ impl Group {
             }
         } else if let Some(leader_state) = self.leader_state.take_if(|_| !leads) {
             let term = leader_state.leadership.term();
-            tracing::info!(group = self.id.name(), %term, "no longer leads");
+            tracing::info!(group = %self.id, of = self.id.name(), %term, "no longer leads");
             let proposals = leader_state
                 .proposals
                 .into_iter()
@@ -212,7 +212,7 @@ impl Group {
         if !leader_state.is_serving
             && (has_applied_own_entry || base::planted!("serve-once-elected"))
         {
-            tracing::info!(group = self.id.name(), term = self.raft.term, "leads");
+            tracing::info!(group = %self.id, of = self.id.name(), term = self.raft.term, "leads");
             leader_state.is_serving = true;
             self.machine.lead(leader_state.leadership.clone());
         }

@@ -219,7 +219,7 @@ impl Group {
         self.recovery.heartbeats_ignored += 1;
         if self.recovery.heartbeats_ignored >= MAX_HEARTBEATS_IGNORED {
             tracing::warn!(
-                group = self.id.name(),
+                group = %self.id, of = self.id.name(),
                 "the other replicas have gone on without some commits"
             );
             self.recovery.committed = None;
@@ -245,7 +245,7 @@ impl Group {
             return Ok(());
         }
         tracing::warn!(
-            group = self.id.name(),
+            group = %self.id, of = self.id.name(),
             "an operator vouched for this replica's disk"
         );
         self.recovery.is_vouched_for = true;

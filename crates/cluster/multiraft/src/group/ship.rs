@@ -103,7 +103,7 @@ impl Group {
             .get_mut(&peer)
             .expect("it is a follower");
         let to = &self.peers[&peer];
-        tracing::info!(group = self.id.name(), to = %peer, position.index, "sending a snapshot");
+        tracing::info!(group = %self.id, of = self.id.name(), to = %peer, position.index, "sending a snapshot");
         let end = Rc::default();
         let nonce = match base::planted!("join-two-shipments") {
             true => Nonce(0),

@@ -20,7 +20,8 @@ pub struct Inventory {
 }
 
 impl Inventory {
-    /// Fails, and changes nothing, if a file is missing. The caller syncs the folder.
+    /// Fails, and changes nothing, if a file is missing. Otherwise it deletes those that were given up.
+    /// The caller syncs the folder.
     pub fn check(folder: &Path) -> io::Result<Self> {
         let path = folder.join(FILE);
         let recorded = match fs::read(&path) {
@@ -40,6 +41,14 @@ impl Inventory {
                 }
                 recorded => recorded.unwrap_or(before_gap),
             };
+        }
+        for series in Series::ALL {
+            // A power cut can bring one back without its contents, which the engine would refuse.
+            for (number, path) in seal::files(folder, series)?.into_iter().rev().skip(1) {
+                if recorded.is_some_and(|it| number <= it[series as usize]) {
+                    fs::remove_file(path)?;
+                }
+            }
         }
         let file = File::options()
             .write(true)

@@ -338,6 +338,19 @@ fn purge_often(folder: &TempDir) {
 }
 
 #[test]
+fn a_purged_file_that_comes_back_as_zeros_is_ignored() {
+    let folder = TempDir::new().unwrap();
+    let path = folder.path().join("log");
+    purge_often(&folder);
+    let log = open(&folder).unwrap();
+    let whole = read_all(&log, GROUP).unwrap();
+    close(log);
+    let (oldest, _) = seal::files(&path, Series::Append).unwrap()[0];
+    fs::write(path.join(Series::Append.file_name(oldest - 1)), [0; 4096]).unwrap();
+    assert_eq!(read_all(&open(&folder).unwrap(), GROUP).unwrap(), whole);
+}
+
+#[test]
 fn a_log_that_lacks_any_earlier_file_is_an_error_and_is_left_alone() {
     let folder = TempDir::new().unwrap();
     let (path, aside) = (folder.path().join("log"), folder.path().join("aside"));

@@ -182,12 +182,12 @@ impl Engine {
     }
 
     /// The commit timestamp, or `None` if the transaction wrote nothing.
-    pub async fn commit(
+    pub fn commit(
         &self,
         session_state: &SessionState,
         txn: Transaction,
-    ) -> Result<Option<Timestamp>, Failure> {
-        self.executor.commit(session_state, txn).await
+    ) -> impl Future<Output = Result<Option<Timestamp>, Failure>> {
+        self.executor.commit(session_state, txn)
     }
 
     /// Binds the statement to the schema that `txn` sees, whose draft is `draft`. A write waits for

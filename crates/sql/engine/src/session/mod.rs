@@ -474,7 +474,7 @@ impl Session {
             .await?;
         if let Some(transaction) = self.transaction.take() {
             self.cursors.stop_streaming();
-            timestamp = self.engine.commit(&self.session_state, transaction).await?;
+            timestamp = Box::pin(self.engine.commit(&self.session_state, transaction)).await?;
             self.cursors.keep_held();
         }
         self.first_run = None;

@@ -24,7 +24,7 @@ impl Session {
         } else {
             (self.session_state.clearance.get_mut()).start(self.engine.host().now());
             let mut transaction = match self.predecessor.take() {
-                Some(failed) => self.engine.coordinator().begin_again(failed).await?,
+                Some(failed) => Box::pin(self.engine.coordinator().begin_again(failed)).await?,
                 None => self.engine.begin().await?,
             };
             if let Some(first_run) = self.first_run.take() {

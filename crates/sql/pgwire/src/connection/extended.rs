@@ -1,6 +1,7 @@
 //! The extended protocol: Parse, Bind, Describe, Execute and Close.
 
 use std::iter::repeat_n;
+use std::pin::pin;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -27,7 +28,7 @@ impl Connection<'_> {
         let declared = declared.collect::<Result<Vec<_>, _>>()?;
         let timeout = self.time_left();
         let stop = interruption(&self.service.host, &self.seat, timeout);
-        let work = self.session.prepare(parse.statement, parse.text, &declared);
+        let work = pin!(self.session.prepare(parse.statement, parse.text, &declared));
         or(contained(&self.service.host, work), stop).await?;
         if let Some(prepared) = self.session.statement(parse.statement)?.prepared.clone() {
             self.adopt_cursor(prepared.statement())?;

@@ -1,5 +1,6 @@
 //! Simple queries: text that holds any number of statements, which share an implicit transaction.
 
+use std::pin::pin;
 use std::rc::Rc;
 
 use engine::SimpleStatement;
@@ -23,7 +24,7 @@ impl Connection<'_> {
         self.progress.portals.close("");
         let host = &self.service.host;
         let stop = interruption(host, &self.seat, self.time_left());
-        let statements = or(contained(host, self.session.parse(text)), stop).await?;
+        let statements = or(contained(host, pin!(self.session.parse(text))), stop).await?;
         if statements.is_empty() {
             self.commit_implicit_block().await?;
             self.output.replies.bare(Bare::EmptyQuery);

@@ -1,6 +1,7 @@
 //! Runs one statement, however it was sent, and decides what may interrupt it.
 
 use std::future::pending;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -123,14 +124,18 @@ impl Connection<'_> {
             self.session.least_severity(),
             rows,
         );
-        let work = self.session.control(statement, &mut answer);
-        let completion = match statement {
-            SessionStatement::Commit(_) => work.await?,
-            _ if Session::takes_a_snapshot(statement) && !base::planted!("set-past-a-cancel") => {
-                let stop = interruption(host, &self.seat, timeout);
-                Box::pin(interruptible(host, work, stop, self.input)).await?
+        let completion = {
+            let work = pin!(self.session.control(statement, &mut answer));
+            match statement {
+                SessionStatement::Commit(_) => work.await?,
+                _ if Session::takes_a_snapshot(statement)
+                    && !base::planted!("set-past-a-cancel") =>
+                {
+                    let stop = interruption(host, &self.seat, timeout);
+                    Box::pin(interruptible(host, work, stop, self.input)).await?
+                }
+                _ => shielded(host, work, || true).await?,
             }
-            _ => shielded(host, work, || true).await?,
         };
         if let Some(warning) = completion.warning {
             answer.tell(Severity::Warning, &warning);
@@ -204,7 +209,9 @@ impl Connection<'_> {
             parameters,
         } = call;
         let lookahead = self.progress.lookahead();
-        let work = (self.session).execute(prepared, origin, parameters, lookahead, &mut answer);
+        // Pinned here, since each wrapper that took it by value would copy it, and hold it twice.
+        let work =
+            pin!((self.session).execute(prepared, origin, parameters, lookahead, &mut answer));
         interruptible_past(&shield, &self.service.host, work, stop, self.input).await
     }
 

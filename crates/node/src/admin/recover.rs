@@ -121,6 +121,8 @@ struct Recovery<'a, Confirm> {
     agreed: RecoveryPlan,
     /// The groups whose survivors have taken their orders.
     done: BTreeSet<GroupId>,
+    /// Those that had leaders, when the cluster was last judged.
+    slots_seen: Option<Vec<base::SlotRange>>,
     deadline: Instant,
 }
 
@@ -145,6 +147,7 @@ impl Admin {
             word,
             agreed: RecoveryPlan::default(),
             done: BTreeSet::new(),
+            slots_seen: None,
             deadline: self.host.now() + RECOVERY_TIMEOUT,
         };
         let mut fence = None;
@@ -278,9 +281,14 @@ impl<Confirm: FnMut(&RecoveryPlan) -> bool> Recovery<'_, Confirm> {
         }
         let oracle = self.oracle(scene, fence);
         let confirm = |plan| self.agreed.add(plan, &mut self.confirm).map(drop);
-        let judgement = scene
-            .judge(fence, &oracle, &mut self.later, confirm)
-            .await?;
+        let judgement = scene.judge(fence, &oracle, &mut self.later, confirm).await;
+        // A survey is not of one moment, so a split may have ended between the reports of its two halves.
+        let slots = Vec::from_iter(moment::leaders(scene.survey).filter_map(|(_, it)| it.slots));
+        let is_settled = self.slots_seen.replace(slots) == self.slots_seen;
+        let judgement = match judgement {
+            Err(RecoverError::NoMoment(_)) if !is_settled => Judgement::Pending,
+            judgement => judgement?,
+        };
         if let Judgement::Pending = judgement {
             return Ok(false);
         }

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use base::Address;
 use host::{Acceptor, Door, Ticket};
+use node::Headcount;
 use pgwire::{Authenticator, Caller, HangUp, Opening, Seats, Service};
 use tls::Credentials;
 use tokio::net::TcpStream;
@@ -24,7 +25,6 @@ pub enum SqlPort {
     Insecure(Acceptor),
     Secure {
         door: Door<Encrypted>,
-        credentials: Credentials,
         authenticator: Arc<Authenticator>,
     },
 }
@@ -51,15 +51,7 @@ impl SqlPort {
         Ok(Self::Secure {
             door: Door::open_with(bind, address, HANDSHAKE_GRACE, greet)?,
             authenticator: Arc::new(node.authenticator()),
-            credentials: node.credentials,
         })
-    }
-
-    pub fn credentials(&self) -> Option<Credentials> {
-        match self {
-            Self::Insecure(_) => None,
-            Self::Secure { credentials, .. } => Some(credentials.clone()),
-        }
     }
 
     pub async fn next(&mut self) -> io::Result<Client> {
@@ -68,7 +60,6 @@ impl SqlPort {
             Self::Secure {
                 door,
                 authenticator,
-                ..
             } => {
                 let (client, mut ticket) = door.next().await;
                 ticket.extend(LOGIN_GRACE);
@@ -101,17 +92,17 @@ async fn greet(
 }
 
 /// The connection keeps this beside its socket, and so for no longer than that is open.
-fn watch(socket: &net::TcpStream) -> HangUp {
+fn watch(socket: &net::TcpStream, headcount: Headcount) -> HangUp {
     let descriptor = socket.as_raw_fd();
-    Some(Box::new(move || Box::pin(host::until_hung_up(descriptor))))
+    headcount.beside(move || Box::pin(host::until_hung_up(descriptor)))
 }
 
 impl Client {
     /// Must be called on the thread of `service`.
-    pub fn hand_to(self, service: &Service) {
+    pub fn hand_to(self, service: &Service, headcount: Headcount) {
         let served = match self {
             Self::Insecure(socket) => {
-                let (hang_up, from) = (watch(&socket), socket.peer_addr().ok());
+                let (hang_up, from) = (watch(&socket, headcount), socket.peer_addr().ok());
                 TcpStream::from_std(socket).map(|it| service.serve_watched(it, hang_up, from))
             }
             Self::Secure(client, mut ticket, authenticator) => {
@@ -124,7 +115,7 @@ impl Client {
                 };
                 let mut hang_up = None;
                 let stream = client.stream.map_socket(|socket| {
-                    hang_up = watch(&socket);
+                    hang_up = watch(&socket, headcount);
                     TcpStream::from_std(socket)
                 });
                 stream.map(|it| service.serve_secure(it, hang_up, caller))

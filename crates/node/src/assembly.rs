@@ -3,16 +3,16 @@
 use std::rc::Rc;
 
 use base::{GroupId, Host, NodeId};
-use multiraft::{GroupSpec, ReplicaStatus, Replicas};
-use placement::{ClusterMap, MapReplica, Membership, OracleCommits, Reporter, Role};
-use protocol::Router;
-use rpc::{Links, Server};
-use shard::Shards;
+use multiraft::{Commons, GroupSpec, ReplicaStatus, Replicas};
+use placement::{ClusterMap, Holdings, MapReplica, Membership, OracleCommits, Reporter, Role};
+use rpc::{Links, Server, Switch};
 use storage::{Disk, DiskError};
 
 use crate::bootstrap_record::{BootstrapRecord, Stance};
+use crate::cores::{Cores, Parts};
 use crate::follower::{Follower, SavedMap};
 use crate::founding::Notary;
+use crate::holdings::DataHoldings;
 use crate::identity::{Identity, claim_store};
 use crate::incarnation::SavedIncarnation;
 use crate::old_copies::OldCopies;
@@ -23,11 +23,13 @@ use crate::{Config, Front, StartError, cutoff, oracle_membership, stop};
 #[derive(Clone)]
 pub struct Node {
     host: Host,
+    /// An oracle's.
     replicas: Option<Replicas>,
+    cores: Option<Cores>,
     id: NodeId,
     reporter: Reporter,
     placement: Option<placement::Client>,
-    sql: Option<(pgwire::Service, Front)>,
+    front: Option<Front>,
     notary: Option<Rc<Notary>>,
 }
 
@@ -36,14 +38,14 @@ impl Node {
         self.id
     }
 
-    /// What serves a coordinator's clients. The caller accepts their connections.
+    /// What serves clients on a coordinator's first thread.
     pub fn sql(&self) -> Option<pgwire::Service> {
-        self.sql.as_ref().map(|(service, _)| service.clone())
+        self.front().map(|front| front.service().clone())
     }
 
-    /// What lets other threads serve a coordinator's clients too.
+    /// What serves a coordinator's clients. The caller accepts their connections.
     pub fn front(&self) -> Option<&Front> {
-        self.sql.as_ref().map(|(_, front)| front)
+        self.front.as_ref()
     }
 
     /// The newest version that a data node or coordinator has seen.
@@ -63,8 +65,11 @@ impl Node {
         if let Some(replicas) = &self.replicas {
             stop::hand_over(&self.host, replicas).await;
         }
-        if let Some((service, _)) = &self.sql {
-            stop::dismiss_clients(&self.host, service).await;
+        if let Some(cores) = &self.cores {
+            stop::hand_over_all(cores).await;
+        }
+        if let Some(front) = &self.front {
+            stop::dismiss_clients(&self.host, front.service()).await;
         }
     }
 
@@ -75,11 +80,16 @@ impl Node {
 
     /// Whether it avoids leading, being slow or cut off.
     pub fn is_sick(&self) -> bool {
-        self.reporter.report().sickness.is_some()
+        self.reporter
+            .commons()
+            .and_then(Commons::sickness)
+            .is_some()
     }
 
     pub fn replica_statuses(&self) -> Vec<ReplicaStatus> {
-        self.reporter.report().replicas
+        self.reporter
+            .commons()
+            .map_or(Vec::new(), Commons::statuses)
     }
 }
 
@@ -93,7 +103,11 @@ pub async fn start(host: &Host, config: Config, disk: Option<Disk>) -> Result<No
         None => None,
     };
     let links = Links::new(host);
-    let server = Server::listen(&links, &config.listen).map_err(|error| {
+    let listening = match config.role == Role::Data && config.settings.threads.get() > 1 {
+        true => Switch::listen(&links, &config.listen).map(|(switch, it)| (Some(switch), it)),
+        false => Server::listen(&links, &config.listen).map(|it| (None, it)),
+    };
+    let (switch, server) = listening.map_err(|error| {
         let address = config.listen.clone();
         StartError::Listen { address, error }
     })?;
@@ -105,10 +119,12 @@ pub async fn start(host: &Host, config: Config, disk: Option<Disk>) -> Result<No
             &links,
             profile,
             config.settings.placement.versions,
+            config.settings.threads.get(),
         ),
         config,
         links,
         server,
+        switch,
     };
     match (assembly.config.role, disk) {
         (Role::Oracle, Some(disk)) => assembly.oracle(disk, identity).await,
@@ -125,6 +141,7 @@ struct Assembly {
     config: Config,
     links: Links,
     server: Server,
+    switch: Option<Switch>,
     reporter: Reporter,
 }
 
@@ -136,6 +153,7 @@ impl Assembly {
             links,
             server,
             reporter,
+            ..
         } = &self;
         let incarnation = self.incarnation(&disk)?;
         let known = identity.as_ref().map(|it| it.membership.node);
@@ -165,7 +183,8 @@ impl Assembly {
         let replicas = self.replicas(id, disk);
         let node = Node {
             notary: Some(notary.clone()),
-            ..self.clone().started(id, Some(replicas.clone()))
+            replicas: Some(replicas.clone()),
+            ..self.clone().started(id, Some(Rc::new(replicas.clone())))
         };
         self.host.clone().spawn(async move {
             let bootstrap_record = notary.bootstrap_record_when(|it| it.is_holder(id)).await;
@@ -239,10 +258,9 @@ impl Assembly {
     async fn data(self, disk: Disk, identity: Option<Identity>) -> Result<Node, StartError> {
         let Self {
             host,
-            config,
             links,
-            server,
             reporter,
+            ..
         } = &self;
         let incarnation = self.incarnation(&disk)?;
         let saved_positions = SavedPositions::load(disk.log.clone(), reporter)?;
@@ -252,42 +270,56 @@ impl Assembly {
         host.spawn(saved_positions.keep_up(host.clone(), reporter.clone()));
 
         let id = placement.membership().node;
-        let store = disk.store.clone();
         incarnation.note_replicas();
-        let replicas = self.replicas(id, disk);
-        let router = Router::new(host, links, placement.clone());
-        host.spawn(cutoff::watch(
-            host.clone(),
-            oracle.clone(),
-            replicas.clone(),
-        ));
-        let settings = config.settings.shard.clone();
-        let peers = (router, oracle, reporter.bulletin().clone());
-        let shards = Shards::start(host, &replicas, store, server, peers, settings);
-        let old_copies = OldCopies::find(&replicas, &saved.get(), id);
-        let (open, unopened) = (shards.clone(), old_copies.clone());
-        reporter.report_shards(move || [open.reports(), unopened.reports()].concat());
+        let on_disk = multiraft::groups_on_disk(&disk)?.into_iter();
+        let on_disk = Vec::from_iter(on_disk.filter_map(GroupId::shard));
+        let cores = self.cores(disk, placement.clone());
+        host.spawn(cutoff::watch(host.clone(), oracle, cores.commons().clone()));
+        let old_copies = OldCopies::find(&on_disk, &saved.get(), id);
         Follower::start(
             host,
             placement.clone(),
             saved,
             witnessed,
-            &replicas,
-            shards,
+            cores.clone(),
+            &on_disk,
             old_copies.clone(),
         );
         if !old_copies.reports().is_empty() {
-            host.spawn(old_copies.discard_once_served(
+            host.spawn(old_copies.clone().discard_once_served(
                 host.clone(),
                 links.clone(),
                 placement.clone(),
-                replicas.clone(),
+                cores.clone(),
             ));
         }
         Ok(Node {
             placement: Some(placement),
-            ..self.started(id, Some(replicas))
+            cores: Some(cores.clone()),
+            ..self.started(id, Some(Rc::new(DataHoldings { cores, old_copies })))
         })
+    }
+
+    fn cores(&self, disk: Disk, placement: placement::Client) -> Cores {
+        let Self {
+            host,
+            config,
+            links,
+            server,
+            switch,
+            reporter,
+        } = self.clone();
+        let settings = config.settings;
+        let parts = Parts {
+            commons: Commons::start(&host, &links, &server, disk.log.clone(), &settings.replica),
+            bulletin: reporter.bulletin().clone(),
+            host,
+            switch,
+            disk,
+            placement,
+            settings,
+        };
+        Cores::start(parts, &links, &server)
     }
 
     /// Joins as a data node, and saves the cluster's incarnation and a map that has shards.
@@ -321,11 +353,15 @@ impl Assembly {
         self.await_map(&placement, ClusterMap::is_established).await;
 
         let id = placement.membership().node;
-        let sql = Some(Front::start(host, links, placement.clone(), settings));
-        sql.iter()
-            .for_each(|(_, front)| front.threads.serve(&self.server));
+        let front = Some(Front::start(
+            host,
+            links,
+            &self.server,
+            placement.clone(),
+            settings,
+        ));
         Ok(Node {
-            sql,
+            front,
             placement: Some(placement),
             ..self.started(id, None)
         })
@@ -338,6 +374,7 @@ impl Assembly {
             links,
             server,
             reporter,
+            ..
         } = self;
         let saved = identity.and_then(|it| it.map.clone());
         let saved = saved.filter(|_| !base::planted!("start-without-the-saved-map"));
@@ -368,15 +405,16 @@ impl Assembly {
         Replicas::start(&self.host, id, disk, &self.links, &self.server, settings)
     }
 
-    fn started(self, id: NodeId, replicas: Option<Replicas>) -> Node {
-        self.reporter.started(replicas.clone());
+    fn started(self, id: NodeId, holdings: Option<Rc<dyn Holdings>>) -> Node {
+        self.reporter.started(holdings);
         Node {
             host: self.host,
-            replicas,
+            replicas: None,
+            cores: None,
             id,
             reporter: self.reporter,
             placement: None,
-            sql: None,
+            front: None,
             notary: None,
         }
     }

@@ -1,13 +1,62 @@
-//! Divides a node's memory among the parts that can grow.
+//! Sizes a node to its machine, and divides its memory among the parts that can grow.
 //!
-//! Of what a busy data node has to spare, a third goes to the store and three sevenths to locked
-//! rows. The rest is for the copies that followers keep of prepared rows, and for the allocator's
-//! slack. Nothing is taken until it is needed. `bench/memory` checks the sum.
+//! Of the first GiB for each of a busy data node's cores, a third goes to the store and three sevenths
+//! to locked rows. The rest is for the copies that followers keep of prepared rows, and for the
+//! allocator's slack. Of any more, the store gets two thirds. Nothing is taken until it is needed.
+//! `bench/memory` checks the sum.
 
-use crate::Settings;
+use std::num::NonZeroU8;
+
+use crate::{Role, Settings};
 
 /// What a busy data node takes besides: code, stacks, frames, and its logs' indexes and caches.
 const FIXED_BYTES: usize = 112 << 20;
+/// The memory for which the documented limits hold. By default a data node has this for each core.
+const USUAL_BYTES: usize = 1 << 30;
+/// Each of a coordinator's threads has its own catalogs and plans.
+const BYTES_PER_CLIENT_THREAD: usize = 256 << 20;
+/// About as many cores as one thread can carry the links of.
+const MAX_CORES: usize = 8;
+const MAX_CLIENT_THREADS: usize = 16;
+
+/// A machine, or the part of one that a node may count on.
+#[derive(Clone, Copy, Debug)]
+pub struct Share {
+    pub processors: usize,
+    pub memory_bytes: usize,
+}
+
+impl Share {
+    /// What each of several `nodes` gets. Memory is a ceiling that few reach, so none is pinched.
+    #[must_use]
+    pub fn among(self, nodes: usize) -> Self {
+        Self {
+            processors: self.processors.div_ceil(nodes),
+            memory_bytes: (self.memory_bytes / nodes).max(self.memory_bytes.min(USUAL_BYTES)),
+        }
+    }
+
+    /// The default for `--memory`. It leaves room for a burst, for the system's cache of files, and
+    /// for a node of each other role.
+    pub fn memory_bytes_for(self, role: Role) -> usize {
+        let ample_bytes = match role {
+            Role::Data => self.memory_bytes / 2,
+            Role::Coordinator => self.memory_bytes / 8,
+            Role::Oracle => 0,
+        };
+        ample_bytes.max(self.memory_bytes.clamp(Budget::MIN_BYTES, USUAL_BYTES))
+    }
+
+    /// The default for `--threads`. Links, the disk and the kernel need the other processors.
+    pub fn threads_for(self, role: Role, memory_bytes: usize) -> NonZeroU8 {
+        let most = match role {
+            Role::Data => MAX_CORES.min(memory_bytes / USUAL_BYTES),
+            Role::Coordinator => MAX_CLIENT_THREADS.min(memory_bytes / BYTES_PER_CLIENT_THREAD),
+            Role::Oracle => 1,
+        };
+        NonZeroU8::new(most.min(self.processors / 2) as u8).unwrap_or(NonZeroU8::MIN)
+    }
+}
 
 pub struct Budget {
     /// For the store's write buffers and cache together.
@@ -19,23 +68,67 @@ impl Budget {
     /// The least memory that leaves room for ordinary work.
     pub const MIN_BYTES: usize = 256 << 20;
 
-    pub fn of(memory_bytes: usize) -> Self {
+    pub fn of(memory_bytes: usize, threads: NonZeroU8) -> Self {
         let spare_bytes = memory_bytes.max(Self::MIN_BYTES) - FIXED_BYTES;
-        let mut settings = Settings::default();
-        settings.shard.max_locked_bytes = spare_bytes / 7 * 3;
-        // Any node has room for two of the largest writes.
-        settings.shard.max_waiting_bytes = (spare_bytes / 2).max(256 << 20);
+        let cores = usize::from(threads.get());
+        let store_bytes = spare_bytes / 3 + memory_bytes.saturating_sub(cores * USUAL_BYTES) / 3;
+        let mut settings = Settings {
+            threads,
+            ..Settings::default()
+        };
+        // These are for each core.
+        let (shard, core_bytes) = (&mut settings.shard, (spare_bytes - store_bytes) / cores);
+        shard.max_locked_bytes = core_bytes / 14 * 9;
+        // Any core has room for two of the largest writes.
+        shard.max_waiting_bytes = (core_bytes / 4 * 3).max(256 << 20);
         // These are for each of a node's several replicas, and gain nothing from being larger.
         let replica = &mut settings.replica;
-        replica.cache_bytes = replica.cache_bytes.min(memory_bytes / 256);
-        replica.max_unapplied_bytes = replica.max_unapplied_bytes.min(memory_bytes / 64);
+        replica.cache_bytes = replica.cache_bytes.min(memory_bytes / cores / 256);
+        replica.max_unapplied_bytes = replica.max_unapplied_bytes.min(memory_bytes / cores / 64);
         // A coordinator has neither store nor locks. Small needs may take a quarter more than this.
         settings.sql.max_held_bytes = spare_bytes / 2;
         settings.sql.max_all_held_bytes = spare_bytes / 3 * 2;
         settings.sql.max_catalog_bytes = spare_bytes / 3;
         Self {
-            store_bytes: spare_bytes / 3,
+            store_bytes,
             settings,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn defaults(processors: usize, memory_mib: usize, role: Role) -> (u8, usize) {
+        let share = Share {
+            processors,
+            memory_bytes: memory_mib << 20,
+        };
+        let memory_bytes = share.memory_bytes_for(role);
+        (
+            share.threads_for(role, memory_bytes).get(),
+            memory_bytes >> 20,
+        )
+    }
+
+    #[test]
+    fn a_node_fits_its_machine() {
+        assert_eq!(defaults(2, 2048, Role::Data), (1, 1024));
+        assert_eq!(defaults(2, 2048, Role::Coordinator), (1, 1024));
+        assert_eq!(defaults(64, 512, Role::Data), (1, 512));
+        assert_eq!(defaults(8, 32 << 10, Role::Data), (4, 16 << 10));
+        assert_eq!(defaults(64, 256 << 10, Role::Data), (8, 128 << 10));
+        assert_eq!(defaults(64, 256 << 10, Role::Coordinator), (16, 32 << 10));
+        assert_eq!(defaults(64, 256 << 10, Role::Oracle), (1, 1024));
+    }
+
+    #[test]
+    fn the_store_and_the_locks_of_all_cores_leave_some_memory_over() {
+        for (memory_mib, threads) in [(256, 1), (256, 4), (1024, 1), (4096, 4), (20_000, 4)] {
+            let budget = Budget::of(memory_mib << 20, NonZeroU8::new(threads).unwrap());
+            let locked_bytes = budget.settings.shard.max_locked_bytes * usize::from(threads);
+            assert!(budget.store_bytes + locked_bytes < (memory_mib << 20) / 8 * 7);
         }
     }
 }

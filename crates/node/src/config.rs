@@ -1,6 +1,7 @@
 //! What a node is told when it starts, and why it may refuse to.
 
 use std::io;
+use std::num::NonZeroU8;
 
 use base::Address;
 use placement::{Profile, REPLICAS, Refusal, Role};
@@ -25,9 +26,11 @@ pub struct Config {
     pub settings: Settings,
 }
 
-/// The settings of every part. The defaults are production's.
-#[derive(Clone, Debug, Default)]
+/// The settings of every part. The defaults are production's, on a small machine.
+#[derive(Clone, Debug)]
 pub struct Settings {
+    /// How many threads a data node has for its shards, or a coordinator for its clients.
+    pub threads: NonZeroU8,
     pub replica: multiraft::Settings,
     pub oracle: oracle::Settings,
     pub placement: placement::Settings,
@@ -35,6 +38,21 @@ pub struct Settings {
     pub history: shard::gc::Settings,
     pub sql: engine::Settings,
     pub postgres: pgwire::Settings,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            threads: NonZeroU8::MIN,
+            replica: Default::default(),
+            oracle: Default::default(),
+            placement: Default::default(),
+            shard: Default::default(),
+            history: Default::default(),
+            sql: Default::default(),
+            postgres: Default::default(),
+        }
+    }
 }
 
 #[derive(Debug, thiserror::Error)]

@@ -3,19 +3,20 @@
 //! A new leader needs a timestamp before it lets anything commit. A node that is cut off can get one
 //! only by a detour, so its shards are better led from elsewhere.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use base::Host;
-use multiraft::Replicas;
+use multiraft::Commons;
 use rpc::Link;
 
 const PAUSE: Duration = Duration::from_millis(200);
 /// How long a node's own links may take to find oracles that have come back. A relay's may be quicker.
 const REDIAL_TIME: Duration = Duration::from_millis(1100);
 
-/// Tells `replicas` for as long as no oracle answers directly, though one answers a relay. If the
+/// Tells the replicas for as long as no oracle answers directly, though one answers a relay. If the
 /// oracles are down for everyone, no other node would lead any better.
-pub(crate) async fn watch(host: Host, oracle: oracle::Client, replicas: Replicas) {
+pub(crate) async fn watch(host: Host, oracle: oracle::Client, commons: Arc<Commons>) {
     let (mut was_outage, mut excused_until) = (false, host.now());
     loop {
         host.sleep(PAUSE).await;
@@ -33,6 +34,6 @@ pub(crate) async fn watch(host: Host, oracle: oracle::Client, replicas: Replicas
         }
         was_outage = is_outage;
         let is_cut_off = is_suspect && are_all_down && host.now() >= excused_until;
-        replicas.set_cut_off(is_cut_off && !base::planted!("lead-while-cut-off"));
+        commons.set_cut_off(is_cut_off && !base::planted!("lead-while-cut-off"));
     }
 }

@@ -8,12 +8,14 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use base::{Host, NodeId, ShardId};
-use multiraft::{GroupSpec, Replicas};
+use futures_util::future::join_all;
+use multiraft::GroupSpec;
 use placement::{ClusterMap, ShardInfo, Stage};
-use shard::Shards;
+use protocol::Child;
 use storage::Log;
 
 use crate::StartError;
+use crate::cores::Cores;
 use crate::identity::Identity;
 use crate::old_copies::OldCopies;
 use crate::positions::Witnessed;
@@ -52,8 +54,7 @@ impl SavedMap {
 
 pub(crate) struct Follower {
     id: NodeId,
-    replicas: Replicas,
-    shards: Shards,
+    cores: Cores,
     witnessed: Witnessed,
     old_copies: OldCopies,
 }
@@ -65,24 +66,27 @@ impl Follower {
         placement: placement::Client,
         mut saved: SavedMap,
         witnessed: Witnessed,
-        replicas: &Replicas,
-        shards: Shards,
+        cores: Cores,
+        on_disk: &[ShardId],
         old_copies: OldCopies,
     ) {
         let this = Self {
             id: placement.membership().node,
-            replicas: replicas.clone(),
-            shards,
+            cores,
             witnessed,
             old_copies,
         };
+        this.cores.settle(&saved.get(), this.id);
+        for &shard in on_disk {
+            this.cores.home(shard);
+        }
         this.follow(&saved.get());
         let own_host = host.clone();
         host.spawn(async move {
             loop {
                 let map = saved.get();
                 let newer = placement.map_when(|it| it.version() > map.version());
-                let newer = match this.press_splits(&map) {
+                let newer = match this.press_splits(&map).await {
                     true => own_host.timeout(REMINDER, newer).await.ok(),
                     false => Some(newer.await),
                 };
@@ -95,16 +99,23 @@ impl Follower {
     }
 
     fn follow(&self, map: &ClusterMap) {
+        self.cores.settle(map, self.id);
         self.discard_the_unwanted(map);
         for shard in map.shards().iter().filter(|it| it.is_held_by(self.id)) {
             self.old_copies.forget(shard.id);
             let is_first = map.has_laid_out(shard.id) || base::planted!("found-a-child-afresh");
-            (self.shards).open(self.spec(map, shard), is_first.then_some(shard.slots));
-            self.replicas.aim(shard.id.into(), map.replica_set(shard));
+            let (spec, slots) = (self.spec(map, shard), is_first.then_some(shard.slots));
+            let (group, replica_set) = (spec.id, map.replica_set(shard));
+            self.cores.tell(shard.id, move |core| {
+                core.shards.open(spec, slots);
+                core.replicas.aim(group, replica_set);
+            });
         }
         let children = map.splits().iter().map(|split| &split.child);
         for child in children.filter(|child| child.is_held_by(self.id)) {
-            self.shards.open(self.spec(map, child), None);
+            let spec = self.spec(map, child);
+            self.cores
+                .tell(child.id, |core| core.shards.open(spec, None));
         }
     }
 
@@ -117,52 +128,54 @@ impl Follower {
     /// replica open, is newer than the disk: its leader confirmed it after this node started, and it
     /// succeeds the one that gave this node its replicas. Even so, it is no reason to erase [`OldCopies`].
     fn discard_the_unwanted(&self, map: &ClusterMap) {
-        for group in self.replicas.held() {
-            let Some(id) = group.shard().filter(|id| !self.old_copies.has(*id)) else {
-                continue;
+        for id in self.cores.shards() {
+            let reached = match map.group_of(id) {
+                _ if self.old_copies.has(id) => continue,
+                Some(shard) if !shard.is_held_by(self.id) => shard.reached,
+                None if map.has_abandoned(id) => u64::MAX,
+                _ => continue,
             };
-            match map.group_of(id) {
-                Some(shard) if !shard.is_held_by(self.id) => {
-                    self.replicas.discard(group, shard.reached);
+            self.cores.tell(id, move |core| {
+                if core.replicas.held().contains(&id.into()) {
+                    core.replicas.discard(id.into(), reached);
                 }
-                None if map.has_abandoned(id) => self.replicas.discard(group, u64::MAX),
-                _ => {}
-            }
+            });
         }
     }
 
     /// A parent's last copy may have missed the ends of splits that the map takes to be over. They are
     /// made again in the order in which they were made, so the oldest descendant whose slots it still
     /// holds is given all from its own first slot on. Returns whether that could be so.
-    fn press_ended_splits(&self, map: &ClusterMap, parent: ShardId) -> bool {
-        if base::planted!("take-a-split-for-over") {
+    async fn press_ended_splits(&self, map: &ClusterMap, parent: ShardId) -> bool {
+        let descendants = Vec::from_iter(map.descendants_of(parent).map(|it| Child::of(map, it)));
+        if descendants.is_empty() || base::planted!("take-a-split-for-over") {
             return false;
         }
-        let unceded = (map.descendants_of(parent))
-            .take_while(|it| self.shards.may_hold(parent, it.slots.first));
-        let Some((oldest, top)) = unceded.clone().min_by_key(|it| it.id).zip(unceded.last()) else {
-            return false;
-        };
-        let mut child = oldest.clone();
-        child.slots.last = top.slots.last;
-        self.shards.split_off(parent, &child);
-        true
+        let pressed = self.cores.ask(parent, move |core| {
+            let unceded = (descendants.iter())
+                .take_while(|it| core.shards.may_hold(parent, it.route.slots.first));
+            let mut child = unceded.clone().min_by_key(|it| it.route.shard)?.clone();
+            child.route.slots.last = unceded.last()?.route.slots.last;
+            core.shards.split_off(parent, child);
+            Some(())
+        });
+        pressed.await.is_some()
     }
 
     /// Returns whether any of this node's shards is being split.
-    fn press_splits(&self, map: &ClusterMap) -> bool {
+    async fn press_splits(&self, map: &ClusterMap) -> bool {
         let is_here = |parent| map.shard(parent).is_some_and(|it| it.is_held_by(self.id));
-        let mut is_any = false;
-        for shard in map.shards().iter().filter(|it| it.is_held_by(self.id)) {
-            is_any |= self.press_ended_splits(map, shard.id);
-        }
+        let held = map.shards().iter().filter(|it| it.is_held_by(self.id));
+        let ended = join_all(held.map(|shard| self.press_ended_splits(map, shard.id)));
+        let mut is_any = ended.await.contains(&true);
         for split in map.splits().iter().filter(|split| is_here(split.parent)) {
             is_any = true;
-            match split.stage {
+            let (parent, stage, child) = (split.parent, split.stage, Child::of(map, &split.child));
+            self.cores.tell(parent, move |core| match stage {
                 Stage::Founding => {}
-                Stage::Copying => self.shards.split_off(split.parent, &split.child),
-                Stage::CallingOff => self.shards.call_off(split.parent, split.child.id),
-            }
+                Stage::Copying => core.shards.split_off(parent, child),
+                Stage::CallingOff => core.shards.call_off(parent, child.route.shard),
+            });
         }
         is_any
     }

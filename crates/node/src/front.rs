@@ -1,66 +1,161 @@
-//! A coordinator's threads. The first speaks for the node and commits everyone's blind
-//! transactions. Each of the others serves clients, and runs their other transactions itself.
+//! A coordinator's threads. The first speaks for the node, and serves clients only if it is alone.
+//! Each of the others has its own sessions, plans and links, and starts when it is given a client.
 
+use std::cell::RefCell;
+use std::rc::Rc;
 use std::sync::Arc;
 
-use base::Host;
+use base::{Host, LocalFuture};
 use coordinator::{CommitQueue, Coordinator};
 use oracle::LatestTerm;
-use pgwire::{Seats, Service};
+use pgwire::{HangUp, Seats, Service};
 use placement::Feed;
 use protocol::Router;
-use rpc::{LatestGeneration, Links, Outages};
+use rpc::{LatestGeneration, Links, Outages, Server};
 
 use crate::Settings;
+use crate::mailbox::{Jobs, Mailbox, mailbox};
 use crate::oracle_membership::oracle_client;
 
-/// All that a further thread needs in order to serve SQL for a coordinator that has started.
+/// How many client threads share a thread that commits their blind transactions. More would saturate
+/// it, and fewer would thin its batches.
+const THREADS_PER_COMMIT_QUEUE: usize = 4;
+
+/// Deals a coordinator's clients among its threads.
 #[derive(Clone)]
-pub struct Front {
-    map: Feed,
+pub struct Front(Rc<State>);
+
+struct State {
+    host: Host,
+    placement: placement::Client,
+    shared: Shared,
+    service: Service,
+    threads: RefCell<Vec<(Mailbox<Service>, Headcount)>>,
+    queues: RefCell<Vec<Mailbox<(Host, CommitQueue)>>>,
+}
+
+/// A thread's clients each keep a copy of this, for as long as they are connected.
+#[derive(Clone, Default)]
+pub struct Headcount(Arc<()>);
+
+impl Headcount {
+    /// Has a connection keep this for as long as it keeps the means to tell that its client has gone.
+    pub fn beside(self, hung_up: impl Fn() -> LocalFuture<'static, ()> + 'static) -> HangUp {
+        Some(Box::new(move || {
+            let _kept = &self;
+            hung_up()
+        }))
+    }
+}
+
+/// What all of the threads have in common.
+#[derive(Clone)]
+struct Shared {
     outages: Outages,
     generation: LatestGeneration,
     term: LatestTerm,
     settings: Settings,
     seats: Arc<Seats>,
     memory: engine::Memory,
-    commit_queue: CommitQueue,
-    /// Their statistics.
-    pub threads: stats::Threads,
+    statistics: stats::Threads,
 }
 
 impl Front {
-    /// Starts the first thread.
     pub(crate) fn start(
         host: &Host,
         links: &Links,
+        server: &Server,
         placement: placement::Client,
         settings: Settings,
-    ) -> (Service, Self) {
-        let term = LatestTerm::default();
-        let coordinator = coordinator(host, links, &placement, &term);
-        let memory = engine::Memory::new(settings.sql.max_all_held_bytes);
-        let front = Self {
-            map: Feed::open(host, &placement),
+    ) -> Self {
+        let shared = Shared {
             outages: links.outages(),
             generation: links.generation().clone(),
-            term,
-            settings,
+            term: LatestTerm::default(),
             seats: Arc::default(),
-            memory,
-            threads: stats::Threads::default(),
-            commit_queue: coordinator.open_commit_queue(),
+            memory: engine::Memory::new(settings.sql.max_all_held_bytes),
+            statistics: stats::Threads::default(),
+            settings,
         };
-        (front.service(host, links, coordinator, placement), front)
+        shared.statistics.serve(server);
+        let coordinator = shared.coordinator(host, links, &placement);
+        Self(Rc::new(State {
+            service: shared.service(host, links, coordinator, placement.clone()),
+            host: host.clone(),
+            placement,
+            shared,
+            threads: RefCell::default(),
+            queues: RefCell::default(),
+        }))
     }
 
-    /// Starts serving on `host`, which is a further thread.
-    pub fn open(&self, host: &Host) -> Service {
+    /// The first thread's.
+    pub fn service(&self) -> &Service {
+        &self.0.service
+    }
+
+    /// Has the thread with the fewest clients `serve` one more.
+    pub fn deal(&self, serve: impl FnOnce(&Service, Headcount) + Send + 'static) {
+        let most = usize::from(self.0.shared.settings.threads.get());
+        if most == 1 {
+            return serve(&self.0.service, Headcount::default());
+        }
+        let mut threads = self.0.threads.borrow_mut();
+        let clients = |(_, headcount): &(_, Headcount)| Arc::strong_count(&headcount.0) - 1;
+        if threads.len() < most && threads.iter().all(|it| clients(it) > 0) {
+            let (thread, jobs) = mailbox();
+            self.start_thread(threads.len(), jobs);
+            threads.push((thread, Headcount::default()));
+        }
+        let (thread, headcount) = threads
+            .iter()
+            .min_by_key(|it| clients(it))
+            .expect("one has started");
+        let headcount = headcount.clone();
+        thread.tell(|service| serve(service, headcount));
+    }
+
+    fn start_thread(&self, number: usize, jobs: Jobs<Service>) {
+        let State {
+            host,
+            placement,
+            shared,
+            queues,
+            ..
+        } = &*self.0;
+        let parts = || (shared.clone(), Feed::open(host, placement));
+        let (mut queues, queue) = (queues.borrow_mut(), number / THREADS_PER_COMMIT_QUEUE);
+        if queues.len() == queue {
+            let ((shared, map), (thread, jobs)) = (parts(), mailbox());
+            host.start_thread("commits", move |host| {
+                let queue = shared.join(&host, &map).0.open_commit_queue();
+                host.spawn(jobs.do_with((host.clone(), queue)));
+            });
+            queues.push(thread);
+        }
+        let (shared, map) = parts();
+        queues[queue].tell(|(host, queue)| {
+            let queue = queue.clone();
+            host.start_thread("clients", move |host| {
+                let (coordinator, links, placement) = shared.join(&host, &map);
+                coordinator.use_commit_queue(queue);
+                host.spawn(jobs.do_with(shared.service(&host, &links, coordinator, placement)));
+            });
+        });
+    }
+}
+
+impl Shared {
+    fn join(&self, host: &Host, map: &Feed) -> (Coordinator, Links, placement::Client) {
         let links = Links::sharing(host, self.outages.clone(), self.generation.clone());
-        let placement = self.map.follow(host, &links);
-        let coordinator = coordinator(host, &links, &placement, &self.term);
-        coordinator.use_commit_queue(self.commit_queue.clone());
-        self.service(host, &links, coordinator, placement)
+        let placement = map.follow(host, &links);
+        (self.coordinator(host, &links, &placement), links, placement)
+    }
+
+    fn coordinator(&self, host: &Host, links: &Links, map: &placement::Client) -> Coordinator {
+        let oracle = oracle_client(host, links, map);
+        oracle.restart_if_restored(self.term.clone());
+        Coordinator::new(host, oracle, Router::new(host, links, map.clone()))
     }
 
     fn service(
@@ -71,7 +166,7 @@ impl Front {
         map: placement::Client,
     ) -> Service {
         let settings = self.settings.clone();
-        let recorder = self.threads.join(host, links, &map);
+        let recorder = self.statistics.join(host, links, &map);
         let engine = engine::Engine::new(
             host,
             coordinator,
@@ -82,15 +177,4 @@ impl Front {
         );
         Service::new(host, engine, settings.postgres, self.seats.clone())
     }
-}
-
-fn coordinator(
-    host: &Host,
-    links: &Links,
-    placement: &placement::Client,
-    term: &LatestTerm,
-) -> Coordinator {
-    let oracle = oracle_client(host, links, placement);
-    oracle.restart_if_restored(term.clone());
-    Coordinator::new(host, oracle, Router::new(host, links, placement.clone()))
 }

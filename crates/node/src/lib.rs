@@ -16,13 +16,16 @@ mod assembly;
 mod bootstrap_record;
 mod budget;
 mod config;
+mod cores;
 mod cutoff;
 mod follower;
 mod founding;
 mod front;
 pub mod fuzz;
+mod holdings;
 mod identity;
 mod incarnation;
+mod mailbox;
 mod old_copies;
 mod oracle_membership;
 mod positions;
@@ -33,9 +36,9 @@ pub use admin::{
     RecoverError, RecoveryPlan, SpareError, SplitError, SplitOrder, Spread, VouchError,
 };
 pub use assembly::{Node, start};
-pub use budget::Budget;
+pub use budget::{Budget, Share};
 pub use config::{Config, Settings, StartError};
-pub use front::Front;
+pub use front::{Front, Headcount};
 pub use placement::{
     ClusterStatus, GroupStatus, NodeState, NodeStatus, Refusal, Role, ShardStatus, Standing,
     Unavailable,

@@ -11,10 +11,11 @@ use std::time::Duration;
 
 use base::{Host, NodeId, ShardId};
 use futures_util::future::join_all;
-use multiraft::Replicas;
 use placement::messages::{AskReport, TIMEOUT};
 use placement::{ClusterMap, ShardInfo, ShardReport};
 use rpc::Links;
+
+use crate::cores::Cores;
 
 /// The pause between rounds of questions to the shards' holders.
 const REVIEW_PAUSE: Duration = Duration::from_secs(1);
@@ -24,8 +25,8 @@ pub(crate) struct OldCopies(Rc<RefCell<BTreeSet<ShardId>>>);
 
 impl OldCopies {
     /// No replica may be open yet.
-    pub fn find(replicas: &Replicas, map: &ClusterMap, node: NodeId) -> Self {
-        let on_disk = replicas.held().into_iter().filter_map(|it| it.shard());
+    pub fn find(on_disk: &[ShardId], map: &ClusterMap, node: NodeId) -> Self {
+        let on_disk = on_disk.iter().copied();
         let has_left = |id: &ShardId| map.group_of(*id).is_some_and(|it| !it.is_held_by(node));
         Self(Rc::new(RefCell::new(on_disk.filter(has_left).collect())))
     }
@@ -48,7 +49,7 @@ impl OldCopies {
         host: Host,
         links: Links,
         placement: placement::Client,
-        replicas: Replicas,
+        cores: Cores,
     ) {
         while !self.0.borrow().is_empty() {
             let (map, node) = (placement.map(), placement.membership().node);
@@ -56,7 +57,8 @@ impl OldCopies {
             for shard in elsewhere.filter(|it| self.has(it.id)) {
                 // The node may have been given the shard again meanwhile, and have opened it.
                 if is_served(&links, &map, shard).await && self.forget(shard.id) {
-                    replicas.discard(shard.id.into(), shard.reached);
+                    let (id, reached) = (shard.id, shard.reached);
+                    cores.tell(id, move |core| core.replicas.discard(id.into(), reached));
                 }
             }
             host.sleep(REVIEW_PAUSE).await;

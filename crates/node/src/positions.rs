@@ -97,7 +97,7 @@ impl SavedPositions {
     pub async fn keep_up(mut self, host: Host, reporter: Reporter) {
         loop {
             host.sleep(REVIEW_PAUSE).await;
-            let known = self.saved.raised_to(reporter.positions_relied_on());
+            let known = self.saved.raised_to(reporter.positions_relied_on().await);
             if known != self.saved {
                 // A shard that has finished anything logs its resolved timestamp soon, which syncs this.
                 let durability = match known.map == self.saved.map {

@@ -4,8 +4,12 @@
 use std::time::Duration;
 
 use base::Host;
+use futures_util::future::join_all;
 use multiraft::Replicas;
 use pgwire::Service;
+use tokio::sync::oneshot;
+
+use crate::cores::Cores;
 
 /// How long a node looks for others to take over what it leads.
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(5);
@@ -27,6 +31,19 @@ pub async fn hand_over(host: &Host, replicas: &Replicas) {
     if host.timeout(HANDOVER_TIMEOUT, leaving).await.is_err() {
         tracing::warn!("stopping while it leads, since no other replica was fit to take over");
     }
+}
+
+pub(crate) async fn hand_over_all(cores: &Cores) {
+    let each = cores.ask_all(|core| {
+        let (host, replicas) = (core.host.clone(), core.replicas.clone());
+        let (done, is_done) = oneshot::channel::<()>();
+        core.host.spawn(async move {
+            hand_over(&host, &replicas).await;
+            drop(done);
+        });
+        is_done
+    });
+    join_all(each.await).await;
 }
 
 pub async fn dismiss_clients(host: &Host, service: &Service) {

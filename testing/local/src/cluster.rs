@@ -18,6 +18,7 @@ use crate::ports::Reservation;
 use crate::process::{Process, State};
 use crate::{Error, LocalNode, Shape};
 
+const SHARING: &str = "LEDGERLINE_SHARING";
 /// How long a killed process may take to end.
 const KILL_TIMEOUT: Duration = Duration::from_secs(30);
 /// Longer than any node takes to wind down.
@@ -35,6 +36,7 @@ pub struct Cluster {
     reservations: Vec<Arc<Reservation>>,
     /// Variables for the nodes that this handle launches.
     defaults: Vec<(String, String)>,
+    pub(crate) shards: Option<usize>,
 }
 
 impl Cluster {
@@ -71,6 +73,7 @@ impl Cluster {
             dir,
             reservations: Vec::new(),
             defaults: Vec::new(),
+            shards: None,
         })
     }
 
@@ -84,6 +87,11 @@ impl Cluster {
         if env::var_os(variable).is_none() {
             self.defaults.push((variable.into(), value.into()));
         }
+    }
+
+    /// Has this handle found the cluster with so many shards, and not with one for each core.
+    pub fn found_with(&mut self, shards: usize) {
+        self.shards = Some(shards);
     }
 
     /// Plans one more node, which is not started.
@@ -258,21 +266,16 @@ impl Cluster {
                 false => Ipv4Addr::LOCALHOST,
             };
             command.args(["--sql-listen", &format!("{host}:{port}")]);
-            if env::var_os("LEDGERLINE_THREADS").is_none() {
-                command.args(["--threads", &self.threads_per_coordinator().to_string()]);
-            }
         }
+        let sharing = (SHARING, self.sharing(node.role).to_string());
+        command.envs(env::var_os(SHARING).is_none().then_some(sharing));
         command
     }
 
-    /// The coordinators share half of the cores that the data nodes leave. Clients need the rest.
-    fn threads_per_coordinator(&self) -> usize {
-        const CORES_PER_DATA_NODE: usize = 3;
-        const MAX_THREADS: usize = 5;
-        let cores = thread::available_parallelism().map_or(1, usize::from);
-        let data_nodes = self.nodes.iter().filter(|node| node.role == Role::Data);
-        let spare = cores.saturating_sub(CORES_PER_DATA_NODE * data_nodes.count());
-        (spare / 2 / self.sql_addresses().len()).clamp(1, MAX_THREADS)
+    /// Into how many shares the nodes of a role divide the machine. One is left for the other roles,
+    /// and for clients.
+    fn sharing(&self, role: Role) -> usize {
+        self.nodes.iter().filter(|node| node.role == role).count() + 1
     }
 
     fn await_end(&self, name: &str) -> Result<(), Error> {

@@ -136,6 +136,7 @@ impl<'a> Startup<'a> {
             return Ok(());
         }
         let options = InitOptions {
+            shards: self.cluster.shards,
             data_nodes: Some(self.cluster.shape().data_nodes),
             timeout: TIMEOUT,
             ..InitOptions::default()

@@ -1,5 +1,6 @@
 //! Everything about a run that its seed decides in advance.
 
+use std::num::NonZeroU8;
 use std::time::Duration;
 
 use base::Limits;
@@ -137,8 +138,13 @@ pub fn draw_computing(random: &Random, faults: &Faults) -> Computing {
     }
 }
 
-/// Now and then a node keeps its whole log, though its peers cut theirs.
+pub fn draw_threads(random: &Random) -> NonZeroU8 {
+    NonZeroU8::new(random.pick(&[1, 2, 2, 3])).expect("none is zero")
+}
+
+/// Each node has its own number of threads. Now and then one keeps its whole log, though its peers cut theirs.
 pub fn vary_node(random: &Random, settings: &mut Settings) {
+    settings.threads = draw_threads(random);
     if random.chance(0.25) {
         settings.replica.log_tail_bytes = usize::MAX / 2;
         settings.replica.flush_every_bytes = usize::MAX / 2;
@@ -157,6 +163,7 @@ fn draw_settings(random: &Random) -> Settings {
     let Settings {
         replica,
         oracle,
+        threads: _,
         placement: _,
         shard,
         history,

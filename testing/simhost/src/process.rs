@@ -1,4 +1,6 @@
 //! One life of a machine's program: its tasks, and the turns in which they run.
+//!
+//! Each further thread is a [`Process`] too, with turns of its own. All pause and end with the first.
 
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
@@ -14,7 +16,7 @@ use std::{io, mem};
 use base::effort::Effort;
 use base::host::{Clock, Entropy, Scheduler};
 use base::network::{Connection, Listener};
-use base::{Address, Instant, LocalFuture, Phase};
+use base::{Address, Host, Instant, LocalFuture, Phase};
 
 use crate::machine::Hardware;
 use crate::network::Socket;
@@ -23,6 +25,9 @@ use crate::{Ailment, trace};
 
 /// A woken process waits up to this long for a core, and meanwhile more may arrive for it.
 const MAX_TURN_DELAY: Duration = Duration::from_micros(60);
+/// Now and then one of several threads loses its core for longer, while the others run on.
+const STALL_ODDS: usize = 128;
+const MAX_STALL: Duration = Duration::from_millis(3);
 const MAX_OFFLOAD_DELAY: Duration = Duration::from_millis(3);
 /// The odds that the rest of the world gets in between two tasks of one turn.
 const PREEMPTION_ODDS: usize = 32;
@@ -106,6 +111,9 @@ pub(crate) struct Process {
     /// What starts its successor, should it restart itself.
     pub program: Cell<Option<Box<dyn FnOnce()>>>,
     this: Weak<Self>,
+    first_thread: Weak<Self>,
+    /// Only the first thread has any.
+    further_threads: RefCell<Vec<Rc<Self>>>,
     number: usize,
     started_at: Duration,
     life: Cell<Life>,
@@ -123,15 +131,21 @@ pub(crate) struct Process {
 
 impl Process {
     pub fn start(hardware: &Rc<Hardware>) -> Rc<Self> {
+        Self::start_beside(hardware, None)
+    }
+
+    fn start_beside(hardware: &Rc<Hardware>, first: Option<&Self>) -> Rc<Self> {
         let mut processes = hardware.world.processes.borrow_mut();
         let process = Rc::new_cyclic(|this| Self {
             hardware: hardware.clone(),
             sockets: RefCell::default(),
             program: Cell::default(),
             this: this.clone(),
+            first_thread: first.map_or(this, |it| &it.this).clone(),
+            further_threads: RefCell::default(),
             number: processes.len(),
-            started_at: hardware.clocks.monotonic(),
-            life: Cell::new(Life::Running),
+            started_at: first.map_or(hardware.clocks.monotonic(), |it| it.started_at),
+            life: Cell::new(first.map_or(Life::Running, Self::life)),
             tasks: RefCell::default(),
             free_numbers: RefCell::default(),
             ready: RefCell::default(),
@@ -157,14 +171,16 @@ impl Process {
     /// Pauses or resumes. A process that has ended stays so.
     pub fn set_life(&self, life: Life) {
         if !self.has_ended() {
-            self.life.set(life);
-            self.ask_for_turn();
+            for thread in self.threads() {
+                thread.life.set(life);
+                thread.ask_for_turn();
+            }
         }
     }
 
     /// Ends the process and has its peers told, as the operating system does.
     pub fn kill(&self) {
-        let sockets = self.sockets.take();
+        let sockets = Vec::from_iter(self.threads().iter().flat_map(|it| it.sockets.take()));
         let open = sockets.iter().filter_map(Weak::upgrade);
         open.for_each(|socket| socket.reset());
         self.end();
@@ -172,23 +188,44 @@ impl Process {
 
     /// Ends the process without a word. Its drops can no longer spawn, send or write.
     pub fn end(&self) {
-        if self.life.replace(Life::Ended) != Life::Ended {
-            if self.has_run.get() {
-                self.world().afflict(Ailment::Down, &[&self.hardware.name]);
-            }
-            self.hardware.drive.lose_power();
-            self.sockets.take();
-            self.program.take();
-            drop(self.tasks.take());
+        if self.has_ended() {
+            return;
+        }
+        let threads = self.threads();
+        threads.iter().for_each(|it| it.life.set(Life::Ended));
+        if self.has_run.get() {
+            self.world().afflict(Ailment::Down, &[&self.hardware.name]);
+        }
+        self.hardware.drive.lose_power();
+        for thread in threads {
+            thread.sockets.take();
+            thread.program.take();
+            drop(thread.tasks.take());
         }
     }
 
     fn end_from_within(&self, reason: &str) -> ! {
         // The caller may hold borrows that the other tasks' drops need, so those go afterwards.
-        let tasks = mem::take(&mut *self.tasks.borrow_mut());
+        let tasks = Vec::from_iter(self.threads().iter().map(|it| it.tasks.take()));
         self.world().after(Duration::ZERO, move || drop(tasks));
         self.kill();
         resume_unwind(Box::new(Halted(reason.to_owned())))
+    }
+
+    /// All of the process's, the first included. There may be none once it has ended.
+    fn threads(&self) -> Vec<Rc<Self>> {
+        let first = self.first_thread.upgrade();
+        let further = first.as_ref().map(|it| it.further_threads.borrow().clone());
+        Vec::from_iter(first.into_iter().chain(further.unwrap_or_default()))
+    }
+
+    fn draw_stall(&self) -> Duration {
+        let is_alone =
+            self.this.ptr_eq(&self.first_thread) && self.further_threads.borrow().is_empty();
+        match !is_alone && self.world().random.below(STALL_ODDS) == 0 {
+            true => MAX_STALL,
+            false => Duration::ZERO,
+        }
     }
 
     fn shared(&self) -> Rc<Self> {
@@ -201,7 +238,7 @@ impl Process {
 
     fn ask_for_turn(&self) {
         if self.life() == Life::Running && !self.has_turn.replace(true) {
-            let longest = MAX_TURN_DELAY + self.hardware.turn_delay.get();
+            let longest = MAX_TURN_DELAY + self.hardware.turn_delay.get() + self.draw_stall();
             let delay = self.world().random.span(Duration::ZERO..=longest);
             let process = self.shared();
             let free_at = self.busy_until.get().max(self.world().now());
@@ -336,6 +373,15 @@ impl Scheduler for Process {
         });
     }
 
+    fn start_thread(&self, _: &'static str, main: Box<dyn FnOnce(Host) + Send>) {
+        if let Some(first) = self.first_thread.upgrade() {
+            let thread = Self::start_beside(&self.hardware, Some(&first));
+            first.further_threads.borrow_mut().push(thread.clone());
+            let host = Host::new(thread);
+            host.clone().spawn(async { main(host) });
+        }
+    }
+
     fn halt(&self, reason: &str) -> ! {
         if !self.has_ended() {
             tracing::error!("halted: {reason}");
@@ -345,7 +391,8 @@ impl Scheduler for Process {
     }
 
     fn restart(&self) -> ! {
-        if let Some(program) = self.program.take().filter(|_| !self.has_ended()) {
+        let program = self.first_thread.upgrade().and_then(|it| it.program.take());
+        if let Some(program) = program.filter(|_| !self.has_ended()) {
             self.world().after(Duration::ZERO, program);
         }
         self.end_from_within("it restarts")

@@ -1,16 +1,16 @@
-//! What all the groups of a node share.
+//! What all the groups of a thread share.
 
 use std::cell::Cell;
 use std::rc::Rc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use base::{Host, NodeId, Signal};
+use base::{Host, LocalFuture, NodeId, Signal};
 use rpc::Links;
 use storage::Disk;
 
 use crate::agenda::Agenda;
-use crate::health::Health;
-use crate::throttle::Throttle;
+use crate::commons::{Board, Commons};
 
 /// The unit of all timeouts. Ticks are counted as they are run, and missed ones are never made up,
 /// so a node that was starved or frozen does not wake up and blame its peers.
@@ -58,11 +58,18 @@ pub struct Context {
     pub links: Links,
     pub settings: Settings,
     pub agenda: Rc<Agenda>,
-    pub throttle: Throttle,
-    pub health: Rc<Health>,
+    pub commons: Arc<Commons>,
+    pub board: Arc<Mutex<Board>>,
     /// The node is about to stop, so it wants to lead nothing.
     pub is_leaving: Cell<bool>,
     /// For how long the store has had no room, if it has none in this turn.
     pub congested_ticks: Cell<Option<u32>>,
     pub turn_ended: Signal,
+}
+
+impl Context {
+    /// Waits for a turn to copy `bytes`.
+    pub fn throttle(&self, bytes: usize) -> LocalFuture<'static, ()> {
+        self.commons.throttle.admit(&self.host, bytes)
+    }
 }

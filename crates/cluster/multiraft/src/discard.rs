@@ -7,7 +7,7 @@
 use std::ops::ControlFlow;
 
 use base::{GroupId, codec};
-use storage::{Batch, DiskError, Durability, LogChange, Space};
+use storage::{Batch, Disk, DiskError, Durability, LogChange, Space};
 
 use crate::context::Context;
 
@@ -18,8 +18,8 @@ pub fn register(context: &Context, group: GroupId) -> Result<(), DiskError> {
 }
 
 /// The groups of which the disk holds anything. One may be named twice.
-pub fn groups_on_disk(context: &Context) -> Result<Vec<GroupId>, DiskError> {
-    let mut groups = context.disk.log.groups();
+pub fn groups_on_disk(disk: &Disk) -> Result<Vec<GroupId>, DiskError> {
+    let mut groups = disk.log.groups();
     let corners = [
         GroupId::NODE,
         GroupId::COMMITS,
@@ -27,7 +27,7 @@ pub fn groups_on_disk(context: &Context) -> Result<Vec<GroupId>, DiskError> {
         GroupId::POSITIONS,
     ];
     groups.retain(|group| !corners.contains(group));
-    (context.disk.store).scan(GroupId::NODE, Space::Local, &[], None, &mut |key, _| {
+    (disk.store).scan(GroupId::NODE, Space::Local, &[], None, &mut |key, _| {
         groups.extend(codec::decode::<GroupId>(key));
         ControlFlow::Continue(())
     })?;

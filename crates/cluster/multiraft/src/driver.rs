@@ -1,4 +1,4 @@
-//! The one task that moves all of a node's groups, a turn at a time.
+//! The one task that moves all of a thread's groups, a turn at a time.
 //!
 //! A turn takes in whatever has happened, lets each group that it touched respond, and then makes
 //! one write to the log and one to the store. It never waits for the disk: a write that ends is
@@ -15,7 +15,9 @@ use std::task::{self, Poll};
 use base::{BootId, GroupId, LocalFuture, Phase};
 use storage::{DiskError, Durability};
 
+use crate::Member;
 use crate::agenda::Mail;
+use crate::commons::{each_once, lock};
 use crate::context::{Context, TICK};
 use crate::group::{Group, Writes};
 
@@ -172,6 +174,14 @@ impl Driver {
         if is_flush_due {
             self.begin_flush(groups);
         }
+        let mut board = lock(&self.context.board);
+        let statuses = due
+            .iter()
+            .filter_map(|id| Some((*id, groups.get(id)?.status())));
+        board.statuses.extend(statuses);
+        if events.ticked {
+            board.neighbours = neighbours(&self.context, groups);
+        }
     }
 
     fn write_log(&mut self) {
@@ -187,7 +197,7 @@ impl Driver {
         let changes = mem::take(&mut self.writes.log);
         let write = self.context.disk.log.write(changes, durability);
         self.log_writes.push_back((write, waiting));
-        self.context.health.has_logged.set(true);
+        self.context.commons.has_logged.raise();
     }
 
     fn write_store(&mut self) {
@@ -229,6 +239,12 @@ impl Driver {
         groups.values_mut().for_each(Group::flush_began);
         self.flush = Some(self.context.disk.store.flush());
     }
+}
+
+/// The other members of `groups`, each once.
+pub fn neighbours(context: &Context, groups: &Groups) -> Vec<Member> {
+    let members = groups.values().flat_map(Group::members);
+    each_once(members.filter(|it| it.node != context.node).cloned())
 }
 
 fn draw_flush_bytes(context: &Context) -> usize {

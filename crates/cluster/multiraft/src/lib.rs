@@ -1,8 +1,9 @@
 //! Many Raft groups on one log, and the rule by which a restarted replica comes back.
 //!
-//! A node starts one [`Replicas`] and opens each of its groups with a [`StateMachine`]. The replica
+//! A thread starts one [`Replicas`] and opens each of its groups with a [`StateMachine`]. The replica
 //! that is elected hands its machine a [`Leadership`], through which commands are proposed. One
-//! task drives all the groups in turns, so that they share each fsync, store batch and frame.
+//! task drives all the groups in turns, so that they share each fsync, store batch and frame. A node's
+//! threads share its log and its [`Commons`].
 //!
 //! # Invariants
 //!
@@ -23,6 +24,7 @@
 //! This crate must not know what a command means, nor how groups are placed.
 
 mod agenda;
+mod commons;
 mod configuration;
 mod context;
 mod discard;
@@ -39,7 +41,9 @@ mod spec;
 mod status;
 mod throttle;
 
+pub use commons::Commons;
 pub use context::Settings;
+pub use discard::groups_on_disk;
 pub use group::{
     ForcedRecovery, LeadershipClaim, LeadershipConfirmation, Remnant, TERMS_LEAPT, Witness,
 };

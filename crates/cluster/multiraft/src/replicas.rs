@@ -1,8 +1,9 @@
-//! A node's handle on its replicas.
+//! A thread's handle on its replicas.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::{Rc, Weak};
+use std::sync::Arc;
 use std::time::Duration;
 
 use base::{GroupId, Host, NodeId, Signal, Term};
@@ -10,16 +11,15 @@ use rpc::{Links, Server};
 use storage::Disk;
 
 use crate::agenda::Mail;
+use crate::commons::{Commons, lock};
 use crate::context::Context;
 use crate::discard::{erase, groups_on_disk};
-use crate::driver::{Driver, Groups};
+use crate::driver::{Driver, Groups, neighbours};
 use crate::group::Group;
-use crate::health::Health;
 use crate::message::Chunk;
-use crate::throttle::Throttle;
 use crate::{
     ForcedRecovery, GroupSpec, LeadershipClaim, LeadershipConfirmation, Member, ReplicaSet,
-    ReplicaStatus, Settings, Sickness, StateMachine, VouchError,
+    ReplicaStatus, Settings, StateMachine, VouchError,
 };
 
 /// How long a request is held while the lead changes hands.
@@ -50,13 +50,27 @@ impl Replicas {
         server: &Server,
         settings: Settings,
     ) -> Self {
+        let commons = Commons::start(host, links, server, disk.log.clone(), &settings);
+        Self::start_among(commons, host, node, disk, links, server, settings)
+    }
+
+    /// The same for one of several threads. No group may be given to two of them in one boot.
+    pub fn start_among(
+        commons: Arc<Commons>,
+        host: &Host,
+        node: NodeId,
+        disk: Disk,
+        links: &Links,
+        server: &Server,
+        settings: Settings,
+    ) -> Self {
         let context = Rc::new(Context {
             host: host.clone(),
             node,
-            health: Health::serve(host, links, server, disk.log.clone()),
+            board: commons.add_board(),
+            commons,
             disk,
             links: links.clone(),
-            throttle: Throttle::new(host, settings.copy_bytes_per_second),
             settings,
             agenda: Rc::default(),
             is_leaving: false.into(),
@@ -67,7 +81,7 @@ impl Replicas {
         server.on_message(move |envelope| agenda.post(Mail::Envelope(envelope)));
         let receiver = context.clone();
         server.on_request(move |chunk: Chunk, responder| {
-            let turn = receiver.throttle.admit(chunk.records.len());
+            let turn = receiver.throttle(chunk.records.len());
             let agenda = receiver.agenda.clone();
             receiver.host.spawn(async move {
                 turn.await;
@@ -79,14 +93,11 @@ impl Replicas {
         let groups = Rc::downgrade(&owned);
         host.spawn(Driver::new(&context).run(owned));
         let erasing = Rc::default();
-        let replicas = Self {
+        Self {
             context,
             groups,
             erasing,
-        };
-        let (health, this) = (replicas.context.health.clone(), replicas.clone());
-        host.spawn(health.watch(move || this.neighbours()));
-        replicas
+        }
     }
 
     /// Starts this node's replica of a group, from whatever the disk holds. Does nothing if the
@@ -131,6 +142,7 @@ impl Replicas {
         }
         if let Some(replica) = self.with_groups(|groups| groups.remove(&group)) {
             replica.close();
+            lock(&self.context.board).statuses.remove(&group);
         }
         if self.erasing.borrow_mut().insert(group, None).is_some() {
             return;
@@ -150,7 +162,10 @@ impl Replicas {
     /// The groups that this node has opened, in this boot or an earlier one, and not discarded.
     pub fn held(&self) -> Vec<GroupId> {
         let erasing = self.erasing.borrow();
-        let mut held = self.context.host.or_halt(groups_on_disk(&self.context));
+        let mut held = self
+            .context
+            .host
+            .or_halt(groups_on_disk(&self.context.disk));
         held.retain(|group| !erasing.contains_key(group));
         held.extend(erasing.values().flatten().map(|wish| wish.spec.id));
         held.sort();
@@ -160,7 +175,7 @@ impl Replicas {
 
     /// Waits for a turn to copy `bytes`, within the rate that all of this node's copies share.
     pub fn throttle(&self, bytes: usize) -> impl Future<Output = ()> + use<> {
-        self.context.throttle.admit(bytes)
+        self.context.throttle(bytes)
     }
 
     /// The node that this replica takes to lead `group`. Only a hint.
@@ -224,17 +239,8 @@ impl Replicas {
         self.context.turn_ended.wait_until(is_done).await;
     }
 
-    /// Says whether this node lacks a direct link to the oracles, which its leaders depend on.
-    pub fn set_cut_off(&self, is_cut_off: bool) {
-        if self.context.health.is_cut_off.replace(is_cut_off) != is_cut_off && is_cut_off {
-            base::rare!("replica: a node finds itself cut off from the oracles");
-            tracing::warn!("this node {}", Sickness::CutOff);
-        }
-    }
-
-    /// Why this node avoids leading, if it does.
-    pub fn sickness(&self) -> Option<Sickness> {
-        self.context.health.sickness()
+    pub fn commons(&self) -> &Arc<Commons> {
+        &self.context.commons
     }
 
     /// One for each open group, in order of id.
@@ -251,6 +257,15 @@ impl Replicas {
         Ok(())
     }
 
+    /// The same for each replica that nothing else holds back.
+    pub fn vouch_for_the_doubted(&self) -> Vec<Result<(), VouchError>> {
+        let doubted = self
+            .statuses()
+            .into_iter()
+            .filter(ReplicaStatus::is_doubted);
+        doubted.map(|replica| self.vouch(replica.group)).collect()
+    }
+
     /// Gives a replica the word that it [awaits](GroupSpec::awaits_word).
     pub fn tell_committed(&self, group: GroupId, entry: Option<(Term, u64)>) {
         self.context.agenda.add(group);
@@ -259,12 +274,7 @@ impl Replicas {
 
     /// The other members of this node's groups, each once.
     pub fn neighbours(&self) -> Vec<Member> {
-        let mut members: Vec<_> =
-            self.with_groups(|groups| groups.values().flat_map(Group::members).cloned().collect());
-        members.retain(|member| member.node != self.context.node);
-        members.sort_by_key(|member| member.node);
-        members.dedup_by_key(|member| member.node);
-        members
+        self.with_groups(|groups| neighbours(&self.context, groups))
     }
 
     /// Makes this replica the whole of its group, whose other members must be gone for good. What

@@ -14,7 +14,7 @@ mod mend;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use base::{NodeId, ShardId};
 
@@ -28,6 +28,8 @@ use crate::{ClusterMap, Settings, Standing};
 pub(crate) struct Load {
     /// The data nodes that are running.
     pub up: BTreeSet<NodeId>,
+    /// How many cores each of those has for its shards.
+    pub threads: BTreeMap<NodeId, u8>,
     /// The shards that have a leader. No other can be moved.
     pub led: BTreeSet<ShardId>,
     /// For each of the map's shards, in order. `None` until it has been measured for long enough,
@@ -53,6 +55,7 @@ pub(crate) fn plan(map: &ClusterMap, load: &Load, settings: &Settings) -> Vec<Ch
     let is_sound = mend::mend(&mut draft);
     if let Some(usage) = load.usage.as_ref().filter(|_| is_sound && map.is_still()) {
         children::halve_the_large(&mut draft, usage, settings.max_shard_bytes);
+        children::halve_the_busy(&mut draft, usage, settings.busy_requests_per_second);
         level::level(&mut draft);
     }
     draft.changes()

@@ -44,7 +44,7 @@ impl Client {
     ) -> Result<Self, Refusal> {
         let (mut oracles, mut pause) = (seeds.to_vec(), EAGER_PAUSE);
         let (id, map) = loop {
-            let report = reporter.report();
+            let report = reporter.report().await;
             let join = Join { report, membership };
             match apply(links, &mut oracles, &mut pause, &join).await {
                 Ok((id, map)) => match superseding(links, reporter, &map).await {
@@ -198,7 +198,8 @@ impl Client {
                 if confirmed < generation.get() {
                     self.fetch_restored_map().await;
                 }
-                let reply = match link.call(&self.heartbeat(&reporter), TIMEOUT).await {
+                let heartbeat = self.heartbeat(&reporter).await;
+                let reply = match link.call(&heartbeat, TIMEOUT).await {
                     Ok(Ok(reply)) => reply,
                     Err(CallError::Barred) => self.0.host.halt(Refusal::Removed),
                     _ => break,
@@ -238,10 +239,10 @@ impl Client {
         }
     }
 
-    fn heartbeat(&self, reporter: &Reporter) -> Heartbeat {
+    async fn heartbeat(&self, reporter: &Reporter) -> Heartbeat {
         Heartbeat {
             node: self.0.id,
-            report: reporter.report(),
+            report: reporter.report().await,
             version: self.map().version(),
         }
     }
@@ -276,7 +277,7 @@ pub async fn enrol(
     membership: Option<Membership>,
     mut oracles: Vec<Address>,
 ) -> Result<(), Option<Setback>> {
-    let report = reporter.report();
+    let report = reporter.report().await;
     let (join, mut pause) = (Join { report, membership }, EAGER_PAUSE);
     apply(links, &mut oracles, &mut pause, &join)
         .await

@@ -4,9 +4,10 @@
 //! and no shard's resolved timestamp moves. Once every group has a leader, it begins another, into
 //! which the nodes restart. That one says which commits, if any, are discarded.
 
-use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
-use std::rc::Rc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use base::{ClusterId, Generation, GroupId, NodeId, Timestamp};
 use multiraft::Position;
@@ -67,42 +68,53 @@ impl Incarnation {
     }
 }
 
-/// What a node has been told of the whole cluster, for its parts to go by.
+/// What a node has been told of the whole cluster, for all of its threads to go by.
 #[derive(Clone, Default)]
-pub struct Bulletin(Rc<Board>);
+pub struct Bulletin(Arc<Board>);
 
 #[derive(Default)]
 struct Board {
-    incarnation: RefCell<Option<Incarnation>>,
-    wanted: Cell<Timestamp>,
+    incarnation: Mutex<Option<Incarnation>>,
+    /// These two follow from the incarnation, and spare a request its lock.
+    is_fenced: AtomicBool,
+    gaps_end: AtomicU64,
+    wanted: AtomicU64,
 }
 
 impl Bulletin {
     /// `None` if the cluster has never been recovered.
     pub fn incarnation(&self) -> Option<Incarnation> {
-        self.0.incarnation.borrow().clone()
+        self.posted().clone()
     }
 
     pub fn post(&self, incarnation: Incarnation) {
-        self.0.incarnation.replace(Some(incarnation));
+        let mut posted = self.posted();
+        let gaps_end = incarnation.gaps.iter().map(|gap| gap.resumed.0).max();
+        self.0.gaps_end.store(gaps_end.unwrap_or(0), SeqCst);
+        (self.0.is_fenced).store(incarnation.generation.is_fenced(), SeqCst);
+        *posted = Some(incarnation);
     }
 
     pub fn is_fenced(&self) -> bool {
-        (self.0.incarnation.borrow().iter()).any(|it| it.generation.is_fenced())
+        self.0.is_fenced.load(SeqCst)
     }
 
     /// Whether a recovery has discarded what a snapshot at `moment` would have shown.
     pub fn is_discarded(&self, moment: Timestamp) -> bool {
-        let incarnation = self.0.incarnation.borrow();
-        (incarnation.iter().flat_map(|it| &it.gaps)).any(|gap| gap.contains(moment))
+        moment.0 < self.0.gaps_end.load(SeqCst)
+            && (self.posted().iter().flat_map(|it| &it.gaps)).any(|gap| gap.contains(moment))
     }
 
     /// The timestamp that every shard should have resolved. It stands still while nothing commits.
     pub fn wanted(&self) -> Timestamp {
-        self.0.wanted.get()
+        Timestamp(self.0.wanted.load(SeqCst))
     }
 
     pub fn want(&self, resolved: Timestamp) {
-        self.0.wanted.update(|wanted| wanted.max(resolved));
+        self.0.wanted.fetch_max(resolved.0, SeqCst);
+    }
+
+    fn posted(&self) -> MutexGuard<'_, Option<Incarnation>> {
+        (self.0.incarnation.lock()).expect("no holder of this lock panics")
     }
 }

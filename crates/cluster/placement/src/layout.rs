@@ -15,8 +15,12 @@ use crate::{NodeInfo, ShardInfo};
 /// How many replicas each Raft group has.
 pub const REPLICAS: usize = 3;
 pub const MAX_SHARDS: usize = 8192;
-/// Each further shard that a node leads halves its batches and doubles its packets.
-pub(crate) const DEFAULT_SHARDS_PER_NODE: usize = 1;
+
+/// One for each core to lead. More would only thin its batches. Nodes get equal shares, so the
+/// smallest decides.
+pub(crate) fn default_shards(threads: impl ExactSizeIterator<Item = u8>) -> usize {
+    threads.len() * threads.min().map_or(1, usize::from).max(1)
+}
 
 /// Divides the slots among `count` shards on `nodes`, of which there are at least [`REPLICAS`].
 pub(crate) fn lay_out(nodes: &[&NodeInfo], count: usize) -> Vec<ShardInfo> {

@@ -25,6 +25,7 @@ mod diagnosis;
 mod edition;
 mod feed;
 pub mod fuzz;
+mod holdings;
 mod incarnation;
 mod layout;
 mod map;
@@ -42,6 +43,7 @@ pub use admission::{Membership, Refusal};
 pub use client::{Client, enrol};
 pub use diagnosis::{Finding, Prognosis, offer_old_copies};
 pub use feed::Feed;
+pub use holdings::{Holdings, Inventory};
 pub use incarnation::{Bulletin, Gap, Incarnation};
 pub use layout::{MAX_SHARDS, REPLICAS};
 pub use map::{

@@ -28,7 +28,7 @@ use crate::map::MAX_WITNESSES;
 use crate::messages::{
     AskView, Divide, Heartbeat, HeartbeatReply, Join, JoinReply, LayOut, Setback, Stand, View,
 };
-use crate::{ClusterMap, OracleMembership, Reporter, Role, Settings, Standing};
+use crate::{ClusterMap, OracleMembership, Report, Reporter, Role, Settings, Standing};
 
 /// The pause between looks at whether every group has started. Each reads every report.
 const ESTABLISH_PAUSE: Duration = Duration::from_millis(50);
@@ -89,7 +89,10 @@ impl MapReplica {
         let (this, own) = (state.clone(), reporter.clone());
         server.on_request(move |beat, responder| responder.reply(&this.heartbeat(beat, &own)));
         let (this, reporter) = (state.clone(), reporter.clone());
-        server.on_request(move |AskView, responder| responder.reply(&this.view(&reporter)));
+        server.serve(move |AskView| {
+            let (this, reporter) = (this.clone(), reporter.clone());
+            async move { this.view(reporter.report().await) }
+        });
         Self(state)
     }
 
@@ -229,8 +232,8 @@ impl State {
         })
     }
 
-    fn view(&self, reporter: &Reporter) -> View {
-        let mut reports = vec![(Duration::ZERO, reporter.report())];
+    fn view(&self, own: Report) -> View {
+        let mut reports = vec![(Duration::ZERO, own)];
         let roll = self.roll.borrow();
         let heard = roll.fresh(self.host.now());
         reports.extend(heard.map(|(age, report)| (age, report.clone())));

@@ -66,6 +66,7 @@ impl Reconciler {
         let shards = map.shards().iter().map(|shard| shard.id);
         Load {
             up: heard.up.clone(),
+            threads: heard.threads.clone(),
             led: shards.filter(|&shard| heard.is_led(shard)).collect(),
             usage: self.gauge.read(map, heard, span),
         }

@@ -5,12 +5,12 @@ use std::fmt::Display;
 use std::rc::Rc;
 
 use base::{Address, BootId, ClusterId, Generation, GroupId, Host, ShardId, Term, VersionRange};
-use multiraft::{ReplicaStatus, Replicas, Sickness, VouchError};
+use multiraft::{Commons, ReplicaStatus, Sickness, VouchError};
 use rpc::{LatestGeneration, Links, Outages, Server};
 use serde::{Deserialize, Serialize};
 
 use crate::messages::{AskMap, AskReport, Recover, Vouch};
-use crate::{Bulletin, ClusterMap, Profile, ShardReport, Vitals};
+use crate::{Bulletin, ClusterMap, Holdings, Inventory, Profile, ShardReport, Vitals};
 
 /// A node that is cut off from a whole cluster names only this many of its peers.
 const MAX_UNREACHABLE: usize = 16;
@@ -37,6 +37,8 @@ pub struct Report {
     pub profile: Profile,
     pub boot: BootId,
     pub versions: VersionRange,
+    /// How many threads it has for shards or for clients.
+    pub threads: u8,
     /// `None` until its disk, or else an oracle, has told it.
     pub cluster: Option<ClusterId>,
     /// Of a data node's or a coordinator's copy of the map. Zero if it has none.
@@ -80,8 +82,7 @@ impl Report {
 
     /// Whether it leads `group`, which has a majority and yet needs `ledgerline recover`.
     pub(crate) fn awaits_an_order(&self, group: GroupId) -> bool {
-        (self.shards.iter())
-            .any(|it| (it.is_stranded || it.lacks_outcome) && group == it.shard.into())
+        (self.shards.iter()).any(|it| it.awaits_an_order() && group == it.shard.into())
     }
 }
 
@@ -94,6 +95,7 @@ struct State {
     profile: Profile,
     boot: BootId,
     versions: VersionRange,
+    threads: u8,
     outages: Outages,
     generation: LatestGeneration,
     bulletin: Bulletin,
@@ -101,9 +103,8 @@ struct State {
     oracle_commits: Cell<OracleCommits>,
     map: RefCell<Option<MapSource>>,
     starting: RefCell<Option<String>>,
-    replicas: OnceCell<Replicas>,
     vitals: RefCell<Vitals>,
-    shards: RefCell<Box<dyn Fn() -> Vec<ShardReport>>>,
+    holdings: OnceCell<Rc<dyn Holdings>>,
 }
 
 impl Reporter {
@@ -113,11 +114,13 @@ impl Reporter {
         links: &Links,
         profile: Profile,
         versions: VersionRange,
+        threads: u8,
     ) -> Self {
         let reporter = Self(Rc::new(State {
             profile,
             boot: BootId(host.random()),
             versions,
+            threads,
             outages: links.outages(),
             generation: links.generation().clone(),
             bulletin: Bulletin::default(),
@@ -125,29 +128,22 @@ impl Reporter {
             oracle_commits: Cell::default(),
             map: RefCell::default(),
             starting: RefCell::new(Some("it is starting".into())),
-            replicas: OnceCell::new(),
             vitals: RefCell::default(),
-            shards: RefCell::new(Box::new(Vec::new)),
+            holdings: OnceCell::new(),
         }));
         let this = reporter.clone();
-        server.on_request(move |AskReport, responder| responder.reply(&this.report()));
+        server.serve(move |AskReport| {
+            let this = this.clone();
+            async move { this.report().await }
+        });
         let this = reporter.clone();
         server.on_request(move |AskMap { above }, responder| {
             responder.reply(&this.map().filter(|map| map.version() > above));
         });
         let this = reporter.clone();
-        server.on_request(move |Vouch { boot }, responder| {
-            responder.reply(&(boot == this.0.boot).then(|| this.vouch()));
-        });
+        server.serve(move |Vouch { boot }| this.clone().vouch(boot));
         let this = reporter.clone();
-        server.on_request(move |Recover { boot, group, order }, responder| {
-            let replicas = this.0.replicas.get().filter(|_| boot == this.0.boot);
-            let is_taken = replicas.is_some_and(|it| match this.report().awaits_an_order(group) {
-                true => it.log_order(group, order),
-                false => it.forced_recovery(group, order),
-            });
-            responder.reply(&is_taken);
-        });
+        server.serve(move |order| this.clone().recover(order));
         reporter
     }
 
@@ -180,16 +176,16 @@ impl Reporter {
     }
 
     /// How far the oracles' logs must reach, to hold all that this data node has acted on.
-    pub fn positions_relied_on(&self) -> OracleCommits {
+    pub async fn positions_relied_on(&self) -> OracleCommits {
         OracleCommits {
             map: self.0.oracle_commits.get().map,
-            ..relied_on_by(&self.0.shards.borrow()())
+            ..relied_on_by(&self.inventory().await.shards)
         }
     }
 
     /// What this node's own replicas have applied, if it is an oracle.
     pub(crate) fn own_commits(&self) -> OracleCommits {
-        let applied = |group| self.0.replicas.get()?.last_applied(group);
+        let applied = |group| self.0.holdings.get()?.last_applied(group);
         OracleCommits {
             oracle: applied(GroupId::ORACLE),
             map: applied(GroupId::MAP),
@@ -206,50 +202,64 @@ impl Reporter {
         self.0.map.borrow().as_ref().map(|map| map())
     }
 
-    /// Gives a data node's reporter the way to ask its shards how they are.
-    pub fn report_shards(&self, reports: impl Fn() -> Vec<ShardReport> + 'static) {
-        *self.0.shards.borrow_mut() = Box::new(reports);
-    }
-
-    pub fn started(&self, replicas: Option<Replicas>) {
+    pub fn started(&self, holdings: Option<Rc<dyn Holdings>>) {
         self.0.starting.take();
-        if let Some(replicas) = replicas {
-            assert!(self.0.replicas.set(replicas).is_ok(), "a node starts once");
+        if let Some(holdings) = holdings {
+            assert!(self.0.holdings.set(holdings).is_ok(), "a node starts once");
         }
         let Profile { name, role, .. } = self.profile();
         tracing::debug!(name, %role, "started");
     }
 
-    pub fn report(&self) -> Report {
-        let replicas = self.0.replicas.get();
+    /// Each replica is looked at after the node has been seen to be in the report's generation. So one
+    /// that says that it is fenced has all that the replicas did before.
+    pub async fn report(&self) -> Report {
+        let (generation, starting) = (self.0.generation.get(), self.0.starting.borrow().clone());
+        let Inventory { replicas, shards } = self.inventory().await;
         let mut unreachable = self.0.outages.peers();
         unreachable.truncate(MAX_UNREACHABLE);
-        let shards = self.0.shards.borrow()();
         Report {
             profile: self.0.profile.clone(),
             boot: self.0.boot,
             versions: self.0.versions,
+            threads: self.0.threads,
             cluster: self.0.cluster.get(),
             map_version: self.map().map_or(0, |map| map.version()),
-            generation: self.0.generation.get(),
+            generation,
             oracle_commits: self.0.oracle_commits.get().raised_to(relied_on_by(&shards)),
-            starting: self.0.starting.borrow().clone(),
-            replicas: replicas.map(Replicas::statuses).unwrap_or_default(),
+            starting,
+            replicas,
             shards,
-            sickness: replicas.and_then(Replicas::sickness),
+            sickness: self.commons().and_then(Commons::sickness),
             unreachable,
             vitals: self.0.vitals.borrow().clone(),
         }
     }
 
-    fn vouch(&self) -> Vec<Result<(), VouchError>> {
-        let Some(replicas) = self.0.replicas.get() else {
-            return Vec::new();
-        };
-        let mut doubted = replicas.statuses();
-        doubted.retain(ReplicaStatus::is_doubted);
-        let groups = doubted.iter().map(|replica| replica.group);
-        groups.map(|group| replicas.vouch(group)).collect()
+    pub fn commons(&self) -> Option<&Commons> {
+        self.0.holdings.get().map(|it| it.commons())
+    }
+
+    async fn inventory(&self) -> Inventory {
+        match self.0.holdings.get() {
+            Some(holdings) => holdings.inventory().await,
+            None => Inventory::default(),
+        }
+    }
+
+    async fn vouch(self, boot: BootId) -> Option<Vec<Result<(), VouchError>>> {
+        match self.0.holdings.get() {
+            _ if boot != self.0.boot => None,
+            Some(holdings) => Some(holdings.vouch_for_all().await),
+            None => Some(Vec::new()),
+        }
+    }
+
+    async fn recover(self, Recover { boot, group, order }: Recover) -> bool {
+        match self.0.holdings.get().filter(|_| boot == self.0.boot) {
+            Some(holdings) => holdings.recover(group, order).await,
+            None => false,
+        }
     }
 }
 

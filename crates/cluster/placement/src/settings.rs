@@ -13,6 +13,8 @@ pub struct Settings {
     pub calm: Duration,
     /// A shard that is larger is split. This bounds how long one copy takes.
     pub max_shard_bytes: u64,
+    /// A shard that gets more is split, if its leader has a core that leads nothing.
+    pub busy_requests_per_second: u32,
     /// The cluster versions that this node reports. Tests set it, to stand for another release.
     pub versions: VersionRange,
 }
@@ -23,6 +25,7 @@ impl Default for Settings {
             replace_after: Duration::from_secs(60),
             calm: Duration::from_secs(10),
             max_shard_bytes: 32 << 30,
+            busy_requests_per_second: 10_000,
             versions: VersionRange::THIS_BUILD,
         }
     }

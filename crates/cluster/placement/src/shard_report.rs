@@ -47,6 +47,11 @@ pub struct Timeline {
 }
 
 impl ShardReport {
+    /// Whether it leads a group that has a majority, and yet needs `ledgerline recover`.
+    pub fn awaits_an_order(&self) -> bool {
+        self.is_stranded || self.lacks_outcome
+    }
+
     /// That of a copy which a node keeps on its disk, though the shard has left it.
     pub fn unopened(shard: ShardId) -> Self {
         Self {

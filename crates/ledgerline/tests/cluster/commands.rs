@@ -51,7 +51,10 @@ async fn local_start_returns_when_every_coordinator_serves_and_status_describes_
     assert_eq!(nodes[7], last);
     let exports = printed(cluster.command("local env"));
     assert!(exports.contains(&format!("export PGPORT={}\n", cluster.sql_port(0))));
-    assert!(printed(cluster.command("status")).contains("of 3 shards led"));
+    // There is one for each core of each data node.
+    let shards = cluster.status().unwrap().shards.len();
+    assert!(shards > 0 && shards.is_multiple_of(3));
+    assert!(printed(cluster.command("status")).contains(&format!("of {shards} shards led")));
 }
 
 #[tokio::test]

@@ -74,8 +74,13 @@ impl TestCluster {
             security,
             ..Shape::default()
         };
+        let mut cluster = Cluster::create(Path::new(BINARY), folder.path(), shape).unwrap();
+        // The documented limits, and several cores, whatever this machine has.
+        cluster.set_default("LEDGERLINE_MEMORY", "1GiB");
+        cluster.set_default("LEDGERLINE_THREADS", "2");
+        cluster.found_with(data_nodes);
         Self {
-            cluster: Cluster::create(Path::new(BINARY), folder.path(), shape).unwrap(),
+            cluster,
             undertaker: undertaker(folder.path()),
             _folder: folder,
             _room: room,

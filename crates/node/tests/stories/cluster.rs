@@ -1,7 +1,8 @@
 //! A simulated cluster whose nodes are called by name: `oracle-1`, `data-1`, `coordinator-1`.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
+use std::num::NonZeroU8;
 use std::panic::UnwindSafe;
 use std::time::Duration;
 
@@ -21,6 +22,7 @@ const POLL: Duration = Duration::from_millis(100);
 pub struct Cluster<'a> {
     pub sim: &'a Sim,
     machines: RefCell<BTreeMap<String, Machine>>,
+    has_sized_founder: Cell<bool>,
 }
 
 /// Tells `story` under several seeds.
@@ -74,7 +76,11 @@ fn boot(machine: Machine, config: Config) -> impl Future<Output = Result<Node, S
 impl<'a> Cluster<'a> {
     pub fn new(sim: &'a Sim) -> Self {
         let machines = RefCell::default();
-        Self { sim, machines }
+        Self {
+            sim,
+            machines,
+            has_sized_founder: Cell::default(),
+        }
     }
 
     pub fn machine(&self, name: &str) -> Machine {
@@ -85,6 +91,18 @@ impl<'a> Cluster<'a> {
 
     fn oracles(&self) -> Vec<Address> {
         ORACLES.map(|name| self.machine(name).address()).into()
+    }
+
+    /// Drawn at each start, since a folder must open with any number of cores. The smallest founder
+    /// decides how many shards there are, and data-3 makes that one to a node.
+    fn draw_threads(&self, name: &str) -> NonZeroU8 {
+        let is_founder = name == DATA[2] && !self.has_sized_founder.replace(true);
+        let threads = if is_founder {
+            1
+        } else {
+            self.sim.random().pick(&[1, 2, 3])
+        };
+        NonZeroU8::new(threads).unwrap()
     }
 
     pub fn config(&self, name: &str) -> Config {
@@ -101,7 +119,10 @@ impl<'a> Cluster<'a> {
             join: self.oracles(),
             sql_address: None,
             zone: None,
-            settings: Settings::default(),
+            settings: Settings {
+                threads: self.draw_threads(name),
+                ..Settings::default()
+            },
         }
     }
 

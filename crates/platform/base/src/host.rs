@@ -55,6 +55,8 @@ pub trait Scheduler {
     fn end_of_turn(&self, phase: Phase) -> LocalFuture<'static, ()>;
     /// Runs `job` where it cannot hold up this thread.
     fn offload(&self, pool: Pool, job: Box<dyn FnOnce() + Send>);
+    /// Starts a further event loop, which shares this one's clock and lasts as long as the process.
+    fn start_thread(&self, name: &'static str, main: Box<dyn FnOnce(Host) + Send>);
     /// Ends the process at once, saying why.
     fn halt(&self, reason: &str) -> !;
     /// Replaces the process with a fresh run of the same program, as abruptly as a crash would.
@@ -124,6 +126,12 @@ impl Host {
 
     pub fn spawn(&self, task: impl Future<Output = ()> + 'static) {
         self.0.spawn(Box::pin(task));
+    }
+
+    /// Starts a further thread of tasks, and calls `main` there. Threads talk through channels, and
+    /// the simulator decides when each one that is woken runs.
+    pub fn start_thread(&self, name: &'static str, main: impl FnOnce(Host) + Send + 'static) {
+        self.0.start_thread(name, Box::new(main));
     }
 
     /// Runs `task` at once, while its data is still in the cache, and spawns it only if it must wait.

@@ -97,6 +97,13 @@ impl GroupId {
     }
 }
 
+impl ShardId {
+    /// `None` for a number that no shard can have, as a malformed message may bear.
+    pub fn group(self) -> Option<GroupId> {
+        self.0.checked_add(GroupId::FIRST_SHARD).map(GroupId)
+    }
+}
+
 impl Generation {
     /// Whether no client is served in it, because a recovery is under way. Such generations are odd.
     pub fn is_fenced(self) -> bool {

@@ -5,6 +5,7 @@
 //!                                             ^ from here on, clients are turned away at once
 //! ```
 
+use std::num::NonZeroU8;
 use std::os::fd::{AsRawFd, RawFd};
 
 use rustix::process::{Resource, getrlimit};
@@ -30,6 +31,12 @@ pub fn max_sessions() -> usize {
     limit
         .saturating_sub(max_strangers() + reserve(limit))
         .max(1)
+}
+
+/// How many threads the node's own descriptors are enough for, in a small cluster.
+pub fn max_threads() -> NonZeroU8 {
+    const EACH: usize = 32;
+    NonZeroU8::new((reserve(limit()) / EACH) as u8).expect("the reserve is 96 to 4096")
 }
 
 /// The most callers of one port who have yet to show who they are.

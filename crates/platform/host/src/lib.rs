@@ -1,4 +1,4 @@
-//! The real machine as a [`base::Host`]: one thread of tasks, TCP, the system's clocks, and a few
+//! The real machine as a [`base::Host`]: threads of tasks, TCP, the system's clocks, and a few
 //! threads of lower priority for offloaded jobs.
 //!
 //! A frame is delivered only if its checksum holds, and bad bytes end only their own connection.
@@ -7,6 +7,7 @@
 //! of what the frames say, nor of the disk.
 
 pub mod allocator;
+pub mod capacity;
 mod cores;
 pub mod descriptors;
 mod door;

@@ -1,4 +1,4 @@
-//! The node's thread, and the [`World`](base::host::World) that its tasks see.
+//! A node's thread, and the [`World`](base::host::World) that its tasks see.
 
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -58,13 +58,14 @@ pub fn run<T: Send + 'static>(
     let thread = thread::Builder::new().name("node".into());
     let thread = thread
         .stack_size(STACK_BYTES)
-        .spawn(|| run_here(credentials, main))?;
+        .spawn(|| run_here(since_boot(), credentials, main))?;
     thread
         .join()
         .unwrap_or_else(|reason| panic::resume_unwind(reason))
 }
 
 fn run_here<T: 'static>(
+    started: Duration,
     credentials: Option<Credentials>,
     main: impl AsyncFnOnce(Host) -> T + 'static,
 ) -> io::Result<T> {
@@ -74,7 +75,7 @@ fn run_here<T: 'static>(
     let mut seed = [0; 32];
     getrandom::fill(&mut seed).map_err(|error| io::Error::other(error.to_string()))?;
     let host = Host::new(Rc::new(Machine {
-        started: since_boot(),
+        started,
         random: RefCell::new(StdRng::from_seed(seed)),
         turns: turns.clone(),
         credentials,
@@ -148,6 +149,18 @@ impl Scheduler for Machine {
             Pool::Moderate => MODERATE_POOL.spawn_blocking(|| run_costly(job)),
             Pool::Costly => COSTLY_POOL.spawn_blocking(|| run_costly(job)),
         };
+    }
+
+    fn start_thread(&self, name: &'static str, main: Box<dyn FnOnce(Host) + Send>) {
+        let (started, credentials) = (self.started, self.credentials.clone());
+        let fail = |error| process::halt(&format!("cannot start a thread: {error}"));
+        let for_ever = async |host| {
+            main(host);
+            std::future::pending::<()>().await;
+        };
+        let thread = thread::Builder::new().name(name.into());
+        let run = move || run_here(started, credentials, for_ever).unwrap_or_else(fail);
+        (thread.stack_size(STACK_BYTES).spawn(run)).map_or_else(fail, drop);
     }
 
     fn halt(&self, reason: &str) -> ! {

@@ -22,6 +22,7 @@ mod pacer;
 mod relay;
 mod replies;
 mod server;
+mod switch;
 mod wire;
 
 use serde::de::DeserializeOwned;
@@ -36,6 +37,7 @@ pub use method::Method;
 pub use outages::Outages;
 pub use replies::{Replies, Tag};
 pub use server::{Responder, Server};
+pub use switch::{Port, PortId, Switch};
 
 /// Something that one node sends to another.
 pub trait Message: Serialize + DeserializeOwned + 'static {

@@ -9,6 +9,7 @@ use crate::detour::Detour;
 use crate::dialer::{Dialer, Dialing};
 use crate::pacer::Pacer;
 use crate::relay::{Hop, Lane, Relayed};
+use crate::switch::Uplink;
 use crate::wire::{Endpoint, Wire};
 use crate::{LatestGeneration, Link, Outages};
 
@@ -17,6 +18,8 @@ pub struct Links(Rc<State>);
 
 struct State {
     endpoint: Endpoint,
+    /// A data node's core makes its connections through this.
+    uplink: Option<Uplink>,
     pacer: Rc<Pacer>,
     links: SharedCell<HashMap<(Address, Lane), Link>>,
     relays: SharedCell<Box<Relays>>,
@@ -35,6 +38,15 @@ impl Links {
 
     /// The links of a further thread, which add to its node's `outages` and `generation`.
     pub fn sharing(host: &Host, outages: Outages, generation: LatestGeneration) -> Self {
+        Self::through(host, outages, generation, None)
+    }
+
+    pub(crate) fn through(
+        host: &Host,
+        outages: Outages,
+        generation: LatestGeneration,
+        uplink: Option<Uplink>,
+    ) -> Self {
         Self(Rc::new(State {
             endpoint: Endpoint {
                 host: host.clone(),
@@ -42,6 +54,7 @@ impl Links {
                 generation,
                 outages,
             },
+            uplink,
             pacer: Rc::default(),
             links: SharedCell::default(),
             relays: SharedCell::new(Box::new(|_| Vec::new())),
@@ -87,6 +100,10 @@ impl Links {
         self.link(address, Lane::Bulk)
     }
 
+    pub(crate) fn is_of_a_core(&self) -> bool {
+        self.0.uplink.is_some()
+    }
+
     pub(crate) fn endpoint(&self) -> &Endpoint {
         &self.0.endpoint
     }
@@ -117,12 +134,16 @@ impl Links {
 
     fn dialer(&self, to: &Address, lane: Lane) -> Dialer {
         let (host, to) = (self.endpoint().host.clone(), to.clone());
-        let vetting = self.0.vetting.clone();
+        let (vetting, uplink) = (self.0.vetting.clone(), self.0.uplink.clone());
         Dialer::new(move || -> Dialing {
-            let (connecting, vetting) = (host.network().connect(&to), vetting.clone());
+            let connecting = match &uplink {
+                Some(uplink) => uplink.connect(&host, &to, lane),
+                None => host.network().connect(&to),
+            };
             if lane == Lane::Quick {
                 return connecting;
             }
+            let vetting = vetting.clone();
             Box::pin(async move {
                 let connection = connecting.await?;
                 let is_passed = vetting.borrow()();

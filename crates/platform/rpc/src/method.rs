@@ -106,7 +106,46 @@ pub enum Method {
     LatestDraw = 57,
 }
 
+/// Whom a message is for. Unless that is the node, its body begins with the shard's or the group's id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Addressee {
+    Node,
+    Shard,
+    Group,
+}
+
 impl Method {
+    pub fn addressee(self) -> Addressee {
+        match self {
+            Self::Raft | Self::Snapshot => Addressee::Group,
+            Self::Read
+            | Self::Scan
+            | Self::Recall
+            | Self::Write
+            | Self::Rewind
+            | Self::Attest
+            | Self::Prepare
+            | Self::Watch
+            | Self::Finish
+            | Self::KeepAlive
+            | Self::Fused
+            | Self::Verify
+            | Self::Parcel
+            | Self::Inherit
+            | Self::Advance
+            | Self::Holders
+            | Self::Muster
+            | Self::Precede
+            | Self::TestLocks
+            | Self::Allot
+            | Self::RenewWatch
+            | Self::Inspect
+            | Self::ReadNewest
+            | Self::Discards => Addressee::Shard,
+            _ => Addressee::Node,
+        }
+    }
+
     /// Whether this is an operator's order, which a node's own certificate does not allow.
     pub fn is_administrative(self) -> bool {
         matches!(

@@ -19,7 +19,7 @@ use crate::pacer::Pacer;
 use crate::wire::Endpoint;
 
 /// A frame takes no more parcels once it is this fraction of the largest: 256 KiB.
-const FULL_FRAMES_IN_LARGEST: usize = 256;
+pub const FULL_FRAMES_IN_LARGEST: usize = 256;
 /// With this much unsent, further parcels are refused.
 const MAX_QUEUED_BYTES: usize = 128 << 20;
 /// A large request waits while more than this fraction of the largest frame is unsent: 1 MiB.

@@ -13,13 +13,14 @@ use base::effort::{self, BUDGET, Fault, SLICE};
 use base::host::Pool;
 use base::network::{Connection, Incoming, Listener};
 use base::waiting::Observer;
-use base::{Address, HashMap, KeyId, Phase, SharedCell};
+use base::{Address, HashMap, Host, KeyId, Phase, SharedCell};
 use bytes::Bytes;
 use futures_lite::future::or;
 use serde::Serialize;
 use tokio::sync::oneshot;
 
 use crate::frame::{Body, CallId, Label, Parcels, Verbatim};
+use crate::method::Addressee;
 use crate::outbox::{Outbox, WIDE_BYTES};
 use crate::relay::{Hop, Probe};
 use crate::{CallError, Links, Message, Method, Request};
@@ -119,6 +120,10 @@ fn forbid(order: Label) -> Option<Label> {
 impl Server {
     pub fn listen(links: &Links, address: &Address) -> io::Result<Self> {
         let listener = links.endpoint().host.network().listen(address)?;
+        Ok(Self::accepting(links, listener))
+    }
+
+    pub(crate) fn accepting(links: &Links, listener: Box<dyn Listener>) -> Self {
         let server = Self {
             links: links.clone(),
             handlers: Rc::default(),
@@ -130,7 +135,7 @@ impl Server {
             pass_on(&onward, body, caller)
         });
         links.endpoint().host.spawn(server.clone().accept(listener));
-        Ok(server)
+        server
     }
 
     /// Handles each `M` as it is read, in place of any earlier handler.
@@ -210,22 +215,18 @@ impl Server {
         method: Method,
         handler: impl Fn(&Bytes, Option<Caller>) -> Result<(), Malformed> + 'static,
     ) {
+        let can_come = !self.links.is_of_a_core()
+            || method.addressee() != Addressee::Node
+            || matches!(method, Method::Probe | Method::Relay);
+        assert!(can_come, "`Method::addressee` gives {method:?} to no core");
         self.handlers.borrow_mut().insert(method, Rc::new(handler));
     }
 
     async fn accept(self, mut listener: Box<dyn Listener>) {
+        let host = &self.links.endpoint().host;
         loop {
-            match listener.accept().await {
-                Ok(connection) => self
-                    .links
-                    .endpoint()
-                    .host
-                    .spawn(self.clone().converse(connection)),
-                Err(error) => {
-                    tracing::warn!(%error, "cannot accept a connection");
-                    self.links.endpoint().host.sleep(ACCEPT_PAUSE).await;
-                }
-            }
+            let connection = next_connection(host, &mut *listener).await;
+            host.spawn(self.clone().converse(connection));
         }
     }
 
@@ -316,6 +317,16 @@ impl Server {
         }
         let handler = self.handlers.borrow().get(&method).cloned();
         handler.ok_or(CallError::NotServed)
+    }
+}
+
+pub(crate) async fn next_connection(host: &Host, listener: &mut dyn Listener) -> Connection {
+    loop {
+        match listener.accept().await {
+            Ok(connection) => return connection,
+            Err(error) => tracing::warn!(%error, "cannot accept a connection"),
+        }
+        host.sleep(ACCEPT_PAUSE).await;
     }
 }
 

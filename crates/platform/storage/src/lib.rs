@@ -22,6 +22,17 @@ pub struct Disk {
     pub store: Rc<dyn Store>,
 }
 
+impl Disk {
+    /// Makes a handle on the same disk, on the thread that is to use it.
+    pub fn share(&self) -> impl FnOnce() -> Self + Send + use<> {
+        let (log, store) = (self.log.share(), self.store.share());
+        || Self {
+            log: log(),
+            store: store(),
+        }
+    }
+}
+
 /// The disk is full, failing or damaged. A node that meets this halts.
 #[derive(Clone, Debug, thiserror::Error)]
 #[error("the disk failed: {0}")]

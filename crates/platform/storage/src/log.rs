@@ -1,6 +1,7 @@
 //! One log, and one fsync, shared by all the Raft groups of a node.
 
 use std::ops::Range;
+use std::rc::Rc;
 
 use base::{GroupId, LocalFuture, Term};
 use bytes::Bytes;
@@ -47,6 +48,9 @@ pub struct Recovered {
 }
 
 pub trait Log {
+    /// Makes a handle on the same log, on the thread that is to use it.
+    fn share(&self) -> Box<dyn FnOnce() -> Rc<dyn Log> + Send>;
+
     /// The groups that completed writes have left a record for, in order.
     fn groups(&self) -> Vec<GroupId>;
 

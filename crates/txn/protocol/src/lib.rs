@@ -101,6 +101,18 @@ pub struct Child {
     pub replicas: Vec<Address>,
 }
 
+impl Child {
+    /// How to name a shard of `map` to routers that may not have that map.
+    pub fn of(map: &placement::ClusterMap, child: &placement::ShardInfo) -> Self {
+        let (shard, slots) = (child.id, child.slots);
+        let nodes = child.holders().filter_map(|id| map.find_node(id));
+        Self {
+            route: Route { shard, slots },
+            replicas: nodes.map(|node| node.address.clone()).collect(),
+        }
+    }
+}
+
 #[derive(Serialize, Deserialize)]
 pub struct ToShard<V> {
     pub route: Route,

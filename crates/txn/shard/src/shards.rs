@@ -1,4 +1,4 @@
-//! The shards of one data node: opens their replicas, and tells them what the map wants.
+//! The shards of one of a data node's cores: opens their replicas, and tells them what the map wants.
 
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -6,8 +6,7 @@ use std::rc::Rc;
 use base::{HashMap, Host, ShardId, Slot, SlotRange, codec};
 use multiraft::{GroupSpec, Replicas};
 use placement::{Bulletin, ClusterMap, ShardInfo, ShardReport};
-use protocol::{BulkLane, Router};
-use protocol::{Child, Route};
+use protocol::{BulkLane, Child, Router};
 use rpc::Server;
 use storage::Store;
 use tokio::sync::Semaphore;
@@ -29,21 +28,14 @@ pub fn forced_recovery_commands(
     next: Option<&ShardInfo>,
     losses: usize,
 ) -> Vec<Vec<u8>> {
-    let relinquish = next.map(|next| {
-        let (shard, slots) = (next.id, next.slots);
-        let replicas = next.holders().map(|id| map.node(id).address.clone());
-        Command::Split(Step::Relinquish(Child {
-            route: Route { shard, slots },
-            replicas: replicas.collect(),
-        }))
-    });
+    let relinquish = next.map(|next| Command::Split(Step::Relinquish(Child::of(map, next))));
     let commands = relinquish
         .into_iter()
         .chain((0..losses).map(|_| Command::ForcedRecovery));
     commands.map(|command| codec::encode(&command)).collect()
 }
 
-/// What all the leaders on a data node share.
+/// What all the leaders on one of a data node's cores share.
 pub struct DataNode {
     pub host: Host,
     pub store: Rc<dyn Store>,
@@ -126,9 +118,9 @@ impl Shards {
 
     /// Has `parent` hand the upper part of its slots to `child`, whose group must be established.
     /// Only a leader acts, so this is to be repeated until a report shows how it ended.
-    pub fn split_off(&self, parent: ShardId, child: &ShardInfo) {
+    pub fn split_off(&self, parent: ShardId, child: Child) {
         if let Some(replica) = self.replica(parent) {
-            replica.split_off(self.node.router.introduce(child));
+            replica.split_off(child);
         }
     }
 

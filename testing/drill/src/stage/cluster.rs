@@ -51,6 +51,9 @@ impl Cluster {
             ..local::Shape::default()
         };
         let mut local = local::Cluster::create(&std::env::current_exe()?, folder, shape)?;
+        // A drill means the same on any machine.
+        local.set_default("LEDGERLINE_MEMORY", "1GiB");
+        local.set_default("LEDGERLINE_THREADS", "2");
         for (variable, value) in HASTE {
             local.set_default(variable, value);
         }

@@ -6,12 +6,14 @@ mod stores;
 mod whereabouts;
 
 use std::cell::Cell;
+use std::future::pending;
 use std::rc::Rc;
 use std::time::Duration;
 
 use base::{GroupId, Host};
 use node::{Admin, Config, InitOptions, Role, Settings, ShardStatus};
 use rpc::{Label, Method};
+use send_wrapper::SendWrapper;
 use simhost::{Conditions, Fate, Frame, Machine, Network, Sim, Stream};
 
 pub use self::member::Member;
@@ -243,9 +245,14 @@ impl Cluster {
     /// A stream to the SQL port of `self.coordinators[place]`, unless nothing listens there.
     pub fn dial(&self, place: usize) -> Option<Stream> {
         let coordinator = &self.coordinators[place];
-        let service = coordinator.node()?.sql()?;
+        let front = coordinator.node()?.front()?.clone();
         let (near, far) = self.network.stream(&self.outside, coordinator);
-        coordinator.host().spawn(async move { service.serve(far) });
+        let far = SendWrapper::new(far);
+        coordinator.host().spawn(async move {
+            front.deal(|service, headcount| {
+                service.serve_watched(far.take(), headcount.beside(|| Box::pin(pending())), None);
+            });
+        });
         Some(near)
     }
 

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use base::{GroupId, LocalFuture};
 use bytes::Bytes;
+use send_wrapper::SendWrapper;
 use storage::{DiskError, Durability, Entry, Log, LogChange, Recovered};
 
 use super::{DiskFault, Handle};
@@ -124,6 +125,11 @@ fn apply(groups: &mut Groups, write: &Write) {
 }
 
 impl Log for Handle {
+    fn share(&self) -> Box<dyn FnOnce() -> Rc<dyn Log> + Send> {
+        let handle = SendWrapper::new(self.clone());
+        Box::new(move || Rc::new(handle.take()))
+    }
+
     fn groups(&self) -> Vec<GroupId> {
         let state = self.device.log.borrow();
         let recorded = state.visible.iter().filter(|(_, log)| log.record.is_some());

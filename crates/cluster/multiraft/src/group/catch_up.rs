@@ -124,7 +124,7 @@ async fn catch_up(context: Rc<Context>, link: Link, queue: Weak<RefCell<Queue>>)
     let next = || queue.upgrade()?.borrow_mut().next();
     while let Some((envelope, owed_bytes)) = next() {
         if owed_bytes > 0 {
-            context.throttle.admit(owed_bytes).await;
+            context.throttle(owed_bytes).await;
         }
         link.send(&envelope);
     }

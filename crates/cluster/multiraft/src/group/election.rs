@@ -91,7 +91,7 @@ impl Group {
 
     fn timeout(&self) -> usize {
         let is_vacant = self.ambition.vacant_term == Some(self.term());
-        let rank = match self.context.health.is_sick() {
+        let rank = match self.context.commons.is_sick() {
             true => self.rank() + SICK_RANK,
             false => self.rank(),
         };

@@ -155,7 +155,7 @@ impl Group {
             Condition::Leaving
         } else if !self.recovery.is_over() || !self.pace.is_keeping_up {
             Condition::Behind
-        } else if self.context.health.is_sick() {
+        } else if self.context.commons.is_sick() {
             Condition::Sick
         } else {
             Condition::Fit

@@ -156,7 +156,7 @@ impl Group {
     fn abandon_handover(&mut self) {
         base::rare!("replica: a leader gave up handing over");
         tracing::info!(group = %self.id, "gave up handing over the lead");
-        let is_sick = self.context.health.is_sick();
+        let is_sick = self.context.commons.is_sick();
         if is_sick {
             // Its own slowness is the likely cause, so the others had better hold an election.
             self.tell_voters(&Message::Resigned);
@@ -193,7 +193,7 @@ impl Group {
             let ready = staying.filter(|&peer| is_ready(peer, HURRIED_TICKS));
             return ready.min_by_key(|&peer| !is_well(peer));
         }
-        if leader_state.is_serving && self.context.health.is_sick() {
+        if leader_state.is_serving && self.context.commons.is_sick() {
             // Seen from a slow leader, every follower is more than a tick behind.
             let is_abreast = |peer| self.progress(peer).matched >= self.raft.raft_log.committed;
             let is_steady = |peer| leader_state.followers[&peer].steady_ticks >= HURRIED_TICKS;

@@ -177,7 +177,7 @@ impl Group {
         self.tick_syncs();
         if self.leader_state.is_some() {
             if self.id == GroupId::ORACLE {
-                self.context.health.has_led_oracle.set(true);
+                self.context.commons.has_led_oracle.raise();
             }
             self.close_shipments();
             self.tick_handover();

@@ -218,7 +218,7 @@ impl Courier {
     }
 
     async fn deliver(&self, chunk: &Chunk) -> ControlFlow<End> {
-        self.context.throttle.admit(chunk.records.len()).await;
+        self.context.throttle(chunk.records.len()).await;
         let mut timeout = RECEIPT_TIMEOUT;
         for _ in (0..MAX_ATTEMPTS).take_while(|_| self.end.strong_count() > 0) {
             match self.link.call(chunk, timeout).await {

@@ -13,6 +13,7 @@ mod verdict;
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use base::{Host, Instant, NodeId, Signal};
@@ -22,7 +23,7 @@ use serde::{Deserialize, Serialize};
 use storage::{Durability, Log};
 
 use self::verdict::{MARGIN, Verdict, Vitals};
-use crate::{Delays, Member, Sickness};
+use crate::{Commons, Delays, Member};
 
 /// The pause between samples at a node that logs nothing, and is not the oracle's primary.
 const IDLE_PAUSE: Duration = Duration::from_secs(2);
@@ -62,15 +63,17 @@ pub struct Health {
     answered: Signal,
     /// When the next sample is to be taken, or the present one was.
     due: Cell<Instant>,
-    /// Whether the log has been written since the last sample. An idle disk is left idle.
-    pub has_logged: Cell<bool>,
-    /// Whether this node has led the oracle since the last sample. That is work, but logs little.
-    pub has_led_oracle: Cell<bool>,
-    pub is_cut_off: Cell<bool>,
+    commons: Arc<Commons>,
 }
 
 impl Health {
-    pub fn serve(host: &Host, links: &Links, server: &Server, log: Rc<dyn Log>) -> Rc<Self> {
+    pub fn serve(
+        host: &Host,
+        links: &Links,
+        server: &Server,
+        log: Rc<dyn Log>,
+        commons: Arc<Commons>,
+    ) -> Rc<Self> {
         let health = Rc::new(Self {
             host: host.clone(),
             links: links.clone(),
@@ -80,28 +83,15 @@ impl Health {
             nearest: Cell::default(),
             answered: Signal::default(),
             due: host.now().into(),
-            has_logged: Cell::default(),
-            has_led_oracle: Cell::default(),
-            is_cut_off: Cell::default(),
+            commons,
         });
         let this = health.clone();
         server.on_request(move |Pulse, responder| responder.reply(&this.vitals()));
         health
     }
 
-    pub fn sickness(&self) -> Option<Sickness> {
-        match self.is_cut_off.get() {
-            true => Some(Sickness::CutOff),
-            false => self.verdict.borrow().sickness(),
-        }
-    }
-
-    pub fn is_sick(&self) -> bool {
-        self.sickness().is_some()
-    }
-
-    /// Takes samples for ever. `neighbours` are the other members of this node's groups.
-    pub async fn watch(self: Rc<Self>, neighbours: impl Fn() -> Vec<Member>) {
+    /// Takes samples for ever.
+    pub async fn watch(self: Rc<Self>) {
         let (mut last, mut last_at) = (Some(Delays::default()), self.host.now());
         loop {
             let worst = self.verdict.borrow().vitals().delay;
@@ -110,13 +100,13 @@ impl Health {
             let due = self.host.now() + self.draw_pause(is_calm);
             self.due.set(due);
             self.host.sleep_until(due).await;
-            let has_logged = self.has_logged.take();
-            let is_busy = self.has_led_oracle.take() || has_logged;
+            let has_logged = self.commons.has_logged.take();
+            let is_busy = self.commons.has_led_oracle.take() || has_logged;
             let is_well = is_calm && !self.verdict.borrow().vitals().is_sick;
             if is_well && !is_busy && due - last_at < IDLE_PAUSE {
                 continue;
             }
-            let asked = self.choose(neighbours(), is_well);
+            let asked = self.choose(self.commons.neighbours(), is_well);
             let is_disk_of_interest = has_logged || last.is_some_and(|it| it.sync > QUICK);
             let sync = async {
                 match is_disk_of_interest {
@@ -147,7 +137,7 @@ impl Health {
     fn vitals(&self) -> Vitals {
         let mut vitals = self.verdict.borrow().vitals();
         vitals.delay = vitals.delay.max(self.host.now() - self.due.get());
-        vitals.is_sick = self.is_sick();
+        vitals.is_sick = self.commons.is_sick();
         vitals
     }
 
@@ -203,6 +193,7 @@ impl Health {
         let mut verdict = self.verdict.borrow_mut();
         let was_slow = verdict.sickness().is_some();
         verdict.observe(sample, step, &neighbours);
+        self.commons.set_slowness(verdict.sickness());
         match (was_slow, verdict.sickness()) {
             (false, Some(sickness)) => {
                 base::rare!("replica: a node finds itself slow");

@@ -1,9 +1,10 @@
-//! Splits shards that are too large, and finds followers for the children of a wave.
+//! Splits shards that are too large or too busy, and finds followers for the children of a wave.
 
 use std::collections::BTreeSet;
 
 use super::Usage;
 use super::draft::{Draft, Fate, Seats};
+use super::level::TOLERANCE;
 use crate::MAX_SHARDS;
 use crate::layout::{replica_set, ring};
 
@@ -19,14 +20,38 @@ pub(super) fn halve_the_large(draft: &mut Draft, usage: &[Usage], max_bytes: u64
     );
     for (place, usage) in usage.iter().enumerate() {
         let piece = draft.pieces[place];
-        let is_wide = piece.width() * total > max_bytes * NARROWEST_LARGE_SHARD
-            && piece.slots.first < piece.slots.last;
-        let is_free = piece.fate == Fate::Stays
-            && piece.seats.iter().all(|&it| draft.nodes[it].is_available())
-            && draft.has_time(place, &piece.seats);
-        if usage.bytes > max_bytes && is_wide && is_free && draft.pieces.len() < MAX_SHARDS {
-            draft.cut(place, 0.5, piece.seats);
+        let is_wide = piece.width() * total > max_bytes * NARROWEST_LARGE_SHARD;
+        if usage.bytes > max_bytes && is_wide {
+            halve_if_free(draft, place);
         }
+    }
+}
+
+/// One core serves a shard, so a busy node is given one to lead for each of its cores, busiest first.
+/// A shard that is no wider than a core's share is busy for its hot rows, which no split would part.
+pub(super) fn halve_the_busy(draft: &mut Draft, usage: &[Usage], requests_per_second: u32) {
+    let rate = |place: &usize| usage[*place].requests_per_second;
+    let mut busy =
+        Vec::from_iter((0..usage.len()).filter(|it| rate(it) > requests_per_second.into()));
+    busy.sort_by(|one, other| rate(other).total_cmp(&rate(one)));
+    for place in busy {
+        let piece = draft.pieces[place];
+        let leader = &draft.nodes[piece.seats[0]];
+        let led = (leader.held.iter()).filter(|&&it| draft.pieces[it].seats[0] == piece.seats[0]);
+        let is_wide = piece.width() * (draft.active * leader.threads) as f64 > 1.0 + TOLERANCE;
+        if led.count() < leader.threads && is_wide {
+            halve_if_free(draft, place);
+        }
+    }
+}
+
+fn halve_if_free(draft: &mut Draft, place: usize) {
+    let piece = draft.pieces[place];
+    let is_free = piece.fate == Fate::Stays
+        && piece.seats.iter().all(|&it| draft.nodes[it].is_available())
+        && draft.has_time(place, &piece.seats);
+    if is_free && piece.slots.first < piece.slots.last && draft.pieces.len() < MAX_SHARDS {
+        draft.cut(place, 0.5, piece.seats);
     }
 }
 

@@ -54,6 +54,7 @@ impl Weight {
 pub(super) struct Node<'a> {
     pub info: &'a NodeInfo,
     pub is_up: bool,
+    pub threads: usize,
     pub level: Weight,
     /// The places of its pieces in [`Draft::pieces`].
     pub held: Vec<usize>,
@@ -119,6 +120,8 @@ pub(super) struct Draft<'a> {
     pub pieces: Vec<Piece<'a>>,
     /// How many nodes there are to share among.
     pub active: usize,
+    /// How many cores they have, beyond the first of each.
+    pub further_threads: usize,
     /// The work of all slots, were they all like the usual shard's.
     pub usual_work: f64,
 }
@@ -128,13 +131,16 @@ impl<'a> Draft<'a> {
         let nodes = map.nodes_of(Role::Data).map(|info| Node {
             info,
             is_up: load.up.contains(&info.id),
+            threads: load.threads.get(&info.id).map_or(1, |&it| it.into()),
             level: Weight::default(),
             held: Vec::new(),
             steps: 0,
         });
         let nodes: Vec<_> = nodes.collect();
+        let active = nodes.iter().filter(|node| node.is_active());
         let mut draft = Self {
-            active: nodes.iter().filter(|node| node.is_active()).count().max(1),
+            further_threads: active.clone().map(|it| it.threads.saturating_sub(1)).sum(),
+            active: active.count().max(1),
             nodes,
             pieces: Vec::new(),
             usual_work: 0.0,

@@ -214,7 +214,8 @@ impl Search<'_, '_> {
     fn part(&self, piece: &Piece, from: usize, to: usize) -> Option<f64> {
         let draft = self.draft;
         let least = NARROWEST / draft.active as f64 / piece.width();
-        let has_room = draft.pieces.len() < MAX_SHARDS.min(MAX_SHARDS_PER_NODE * draft.active);
+        let most = MAX_SHARDS_PER_NODE * draft.active + 2 * draft.further_threads;
+        let has_room = draft.pieces.len() < MAX_SHARDS.min(most);
         if piece.fate != Fate::Stays || least > 0.5 || !has_room {
             return None;
         }

@@ -426,3 +426,26 @@ proptest! {
         end_apart_and_still(&places, shards, events, hot, fat);
     }
 }
+
+#[test]
+fn busy_nodes_come_to_lead_a_shard_for_each_core_and_no_more() {
+    for (nodes, threads) in [(3, 2), (3, 4), (5, 3), (12, 8)] {
+        let mut world = World::of(nodes);
+        world.threads = threads;
+        let cost = world.settle();
+        assert_eq!(
+            cost.splits,
+            nodes as usize * usize::from(threads - 1),
+            "{cost:?}"
+        );
+        assert_eq!((cost.splits_in_place, cost.moves), (cost.splits, 0));
+        assert_eq!(world.most_led(), usize::from(threads));
+    }
+}
+
+#[test]
+fn shards_that_are_not_busy_are_not_split_for_idle_cores() {
+    let mut world = World::of(3);
+    (world.threads, world.settings.busy_requests_per_second) = (4, u32::MAX);
+    assert_eq!(world.settle().waves, 0);
+}

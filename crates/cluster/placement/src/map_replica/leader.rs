@@ -3,7 +3,7 @@
 //! Several may be under way at once. Each is checked again as it is applied, so a leader proposes
 //! and then looks at what the map has become.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use base::{GroupId, KeyId, NodeId, ShardId, codec};
@@ -11,7 +11,7 @@ use multiraft::{Deposed, Leadership, Replicas};
 
 use super::State;
 use crate::admission::Verdict;
-use crate::layout::{DEFAULT_SHARDS_PER_NODE, lay_out};
+use crate::layout::{default_shards, lay_out};
 use crate::map::Change;
 use crate::messages::{AskReport, Divide, Join, LayOut, Setback, Stand, TIMEOUT};
 use crate::{ClusterMap, MAX_SHARDS, NodeInfo, REPLICAS, Refusal, Report, Role, Standing};
@@ -88,9 +88,8 @@ impl Leader<'_> {
             if nodes.len() < request.data_nodes.max(REPLICAS) {
                 return Err(Setback::TooFewDataNodes(nodes.len()));
             }
-            let count = request
-                .shards
-                .unwrap_or(nodes.len() * DEFAULT_SHARDS_PER_NODE);
+            let (nodes, threads): (Vec<_>, Vec<_>) = nodes.into_iter().unzip();
+            let count = (request.shards).unwrap_or(default_shards(threads.into_iter()));
             let shards = lay_out(&nodes, count.clamp(1, MAX_SHARDS));
             self.propose(&Change::LayOut(shards)).await?;
         }
@@ -126,14 +125,14 @@ impl Leader<'_> {
         Ok(child.map(|child| child.id))
     }
 
-    /// In order of name, so that the layout does not depend on who joined first.
-    fn data_nodes_up<'a>(&self, map: &'a ClusterMap) -> Vec<&'a NodeInfo> {
+    /// Each with its threads. In order of name, so that the layout does not depend on who joined first.
+    fn data_nodes_up<'a>(&self, map: &'a ClusterMap) -> Vec<(&'a NodeInfo, u8)> {
         let roll = self.map_replica.roll.borrow();
         let fresh = roll.fresh(self.map_replica.host.now());
-        let up: BTreeSet<_> = fresh.map(|(_, report)| &report.profile).collect();
-        let mut nodes: Vec<_> = map.nodes_of(Role::Data).collect();
-        nodes.retain(|node| up.contains(&node.profile()));
-        nodes.sort_by_key(|node| &node.name);
+        let up = BTreeMap::from_iter(fresh.map(|(_, report)| (&report.profile, report.threads)));
+        let nodes = map.nodes_of(Role::Data);
+        let mut nodes = Vec::from_iter(nodes.filter_map(|it| Some((it, *up.get(&it.profile())?))));
+        nodes.sort_by_key(|(node, _)| &node.name);
         nodes
     }
 

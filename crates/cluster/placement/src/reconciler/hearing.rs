@@ -11,6 +11,7 @@ use crate::{ClusterMap, Report, Role, ShardInfo, ShardReport, Split};
 
 pub(crate) struct Hearing<'a> {
     pub up: BTreeSet<NodeId>,
+    pub threads: BTreeMap<NodeId, u8>,
     shards: BTreeMap<ShardId, Vec<(&'a ReplicaStatus, &'a ShardReport)>>,
     /// The nodes that keep an unopened copy of each shard.
     old_copies: BTreeMap<ShardId, Vec<NodeId>>,
@@ -23,11 +24,13 @@ impl<'a> Hearing<'a> {
         let by_name: BTreeMap<_, _> = by_name.collect();
         let (mut up, mut shards) = (BTreeSet::new(), BTreeMap::<_, Vec<_>>::new());
         let mut old_copies = BTreeMap::<_, Vec<_>>::new();
+        let mut threads = BTreeMap::new();
         for node in map.nodes_of(Role::Data) {
             let Some(&report) = by_name.get(&(&node.name, &node.address)) else {
                 continue;
             };
             up.insert(node.id);
+            threads.insert(node.id, report.threads);
             for shard in &report.shards {
                 let replica = report.replica(shard.shard.into());
                 let words = shards.entry(shard.shard).or_default();
@@ -39,6 +42,7 @@ impl<'a> Hearing<'a> {
         }
         Self {
             up,
+            threads,
             shards,
             old_copies,
         }

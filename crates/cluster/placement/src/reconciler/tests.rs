@@ -90,6 +90,7 @@ impl Watch {
                     starting: None,
                     replicas: replicas.collect(),
                     shards: shards.collect(),
+                    threads: 1,
                 }
             });
         reports.collect()

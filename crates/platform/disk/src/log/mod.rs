@@ -19,6 +19,7 @@ mod writer;
 use std::fmt::Display;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
+use std::rc::Rc;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::{fs, io};
 
@@ -51,6 +52,7 @@ impl Sizes {
     };
 }
 
+#[derive(Clone)]
 pub struct SharedLog {
     shared: Arc<Shared>,
     writer: Arc<Worker<Write>>,
@@ -128,6 +130,11 @@ fn sync_all(path: &Path) -> io::Result<()> {
 }
 
 impl Log for SharedLog {
+    fn share(&self) -> Box<dyn FnOnce() -> Rc<dyn Log> + Send> {
+        let log = self.clone();
+        Box::new(|| Rc::new(log))
+    }
+
     fn groups(&self) -> Vec<GroupId> {
         layout::groups(&self.shared.engine)
     }

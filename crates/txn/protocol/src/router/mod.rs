@@ -86,17 +86,6 @@ impl Router {
         children.iter().for_each(|child| route_cache.learn(child));
     }
 
-    /// How to name a shard of the map to routers that may not have that map.
-    pub fn introduce(&self, child: &placement::ShardInfo) -> Child {
-        let (shard, slots) = (child.id, child.slots);
-        let map = self.0.placement.map();
-        let nodes = child.holders().filter_map(|id| map.find_node(id));
-        Child {
-            route: Route { shard, slots },
-            replicas: nodes.map(|node| node.address.clone()).collect(),
-        }
-    }
-
     /// Sends `verb` to the shard's likely leader, or loses it.
     pub fn send(&self, route: Route, verb: impl Verb) {
         if let Some(link) = self.guess(route.shard) {

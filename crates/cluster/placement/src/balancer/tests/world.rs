@@ -36,6 +36,7 @@ pub struct World {
     pub fat: Vec<(Slot, f64)>,
     /// Each shard's requests are misread by up to this part, anew each time.
     pub noise: f64,
+    pub threads: u8,
     dice: u64,
 }
 
@@ -49,6 +50,7 @@ impl World {
             hot: Vec::new(),
             fat: Vec::new(),
             noise: 0.0,
+            threads: 1,
             dice: 1,
         };
         places.iter().for_each(|&place| world.join_at(place));
@@ -102,6 +104,7 @@ impl World {
         let usage = Some(usage.collect());
         let nodes = self.map.nodes().iter().map(|node| node.id);
         let load = Load {
+            threads: nodes.clone().map(|node| (node, self.threads)).collect(),
             up: nodes.filter(|node| !self.down.contains(node)).collect(),
             led: shards.iter().map(|shard| shard.id).collect(),
             usage,

@@ -1,0 +1,133 @@
+//! What all of a node's groups share, on whichever of its threads they run.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use base::{GroupId, Host};
+use rpc::{Links, Server};
+use storage::Log;
+
+use crate::health::Health;
+use crate::throttle::Throttle;
+use crate::{Member, ReplicaStatus, Settings, Sickness};
+
+/// A node has one health and one rate of copying.
+pub struct Commons {
+    pub(crate) throttle: Throttle,
+    /// Whether the log has been written since health was last sampled. An idle disk is left idle.
+    pub(crate) has_logged: Flag,
+    /// Whether this node has led the oracle since then. That is work, but logs little.
+    pub(crate) has_led_oracle: Flag,
+    is_cut_off: AtomicBool,
+    is_slow: AtomicBool,
+    slowness: Mutex<Option<Sickness>>,
+    boards: Mutex<Vec<Arc<Mutex<Board>>>>,
+}
+
+/// What one thread shows the others of its groups, as of its last turn.
+#[derive(Default)]
+pub(crate) struct Board {
+    pub statuses: BTreeMap<GroupId, ReplicaStatus>,
+    /// As of its last tick.
+    pub neighbours: Vec<Member>,
+}
+
+/// Raised often and taken seldom, so it is written only when it changes.
+#[derive(Default)]
+pub(crate) struct Flag(AtomicBool);
+
+impl Flag {
+    pub fn raise(&self) {
+        if !self.0.load(Relaxed) {
+            self.0.store(true, Relaxed);
+        }
+    }
+
+    pub fn take(&self) -> bool {
+        self.0.swap(false, Relaxed)
+    }
+}
+
+impl Commons {
+    /// Starts watching the node's health, on this thread.
+    pub fn start(
+        host: &Host,
+        links: &Links,
+        server: &Server,
+        log: Rc<dyn Log>,
+        settings: &Settings,
+    ) -> Arc<Self> {
+        let commons = Arc::new(Self {
+            throttle: Throttle::new(settings.copy_bytes_per_second),
+            has_logged: Flag::default(),
+            has_led_oracle: Flag::default(),
+            is_cut_off: AtomicBool::default(),
+            is_slow: AtomicBool::default(),
+            slowness: Mutex::default(),
+            boards: Mutex::default(),
+        });
+        host.spawn(Health::serve(host, links, server, log, commons.clone()).watch());
+        commons
+    }
+
+    /// Says whether this node lacks a direct link to the oracles, which its leaders depend on.
+    pub fn set_cut_off(&self, is_cut_off: bool) {
+        if self.is_cut_off.swap(is_cut_off, Relaxed) != is_cut_off && is_cut_off {
+            base::rare!("replica: a node finds itself cut off from the oracles");
+            tracing::warn!("this node {}", Sickness::CutOff);
+        }
+    }
+
+    /// Why this node avoids leading, if it does.
+    pub fn sickness(&self) -> Option<Sickness> {
+        match self.is_cut_off.load(Relaxed) {
+            true => Some(Sickness::CutOff),
+            false => *lock(&self.slowness),
+        }
+    }
+
+    /// One for each open group, in order of id, as its thread's last turn left it.
+    pub fn statuses(&self) -> Vec<ReplicaStatus> {
+        let boards = lock(&self.boards);
+        let all = BTreeMap::from_iter(boards.iter().flat_map(|it| lock(it).statuses.clone()));
+        all.into_values().collect()
+    }
+
+    pub(crate) fn is_sick(&self) -> bool {
+        self.is_cut_off.load(Relaxed) || self.is_slow.load(Relaxed)
+    }
+
+    pub(crate) fn set_slowness(&self, slowness: Option<Sickness>) {
+        self.is_slow.store(slowness.is_some(), Relaxed);
+        *lock(&self.slowness) = slowness;
+    }
+
+    pub(crate) fn add_board(&self) -> Arc<Mutex<Board>> {
+        let board = Arc::<Mutex<_>>::default();
+        lock(&self.boards).push(board.clone());
+        board
+    }
+
+    /// The other members of this node's groups, each once.
+    pub(crate) fn neighbours(&self) -> Vec<Member> {
+        each_once(
+            lock(&self.boards)
+                .iter()
+                .flat_map(|it| lock(it).neighbours.clone()),
+        )
+    }
+}
+
+pub(crate) fn each_once(members: impl Iterator<Item = Member>) -> Vec<Member> {
+    let mut members = Vec::from_iter(members);
+    members.sort_by_key(|member| member.node);
+    members.dedup_by_key(|member| member.node);
+    members
+}
+
+pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("no holder of this lock panics")
+}

@@ -121,6 +121,8 @@ struct Recovery<'a, Confirm> {
     agreed: RecoveryPlan,
     /// The groups whose survivors have taken their orders.
     done: BTreeSet<GroupId>,
+    /// Whether the last survey showed an obstacle.
+    has_failed: bool,
     /// Those that had leaders, when the cluster was last judged.
     slots_seen: Option<Vec<base::SlotRange>>,
     deadline: Instant,
@@ -147,6 +149,7 @@ impl Admin {
             word,
             agreed: RecoveryPlan::default(),
             done: BTreeSet::new(),
+            has_failed: false,
             slots_seen: None,
             deadline: self.host.now() + RECOVERY_TIMEOUT,
         };
@@ -210,7 +213,11 @@ impl<Confirm: FnMut(&RecoveryPlan) -> bool> Recovery<'_, Confirm> {
             self.renew_timeout();
             return Ok(false);
         }
-        match scene.outcome(&self.agreed, is_late) {
+        let outcome = scene.outcome(&self.agreed, is_late);
+        let had_failed = std::mem::replace(&mut self.has_failed, matches!(outcome, Some(Err(_))));
+        match outcome {
+            // A group whose lead is changing hands seems for a moment to have no copy.
+            Some(Err(_)) if self.agreed.is_under_way() && !had_failed && !is_late => Ok(false),
             Some(Ok(())) => self.conclude(scene, fence).await,
             // The shards that have a copy need not wait for one that has none.
             Some(Err(error)) if fence.is_up() && scene.has_heard_every_group() => {

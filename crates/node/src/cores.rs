@@ -210,7 +210,14 @@ impl Seed {
         let peers = (Router::new(host, links, map), oracle, bulletin);
         host.spawn(jobs.do_with(Core {
             host: host.clone(),
-            shards: Shards::start(host, &replicas, store, server, peers, settings.shard),
+            shards: Shards::start(
+                host,
+                &replicas,
+                store,
+                (links, server),
+                peers,
+                settings.shard,
+            ),
             replicas,
         }));
     }

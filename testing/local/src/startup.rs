@@ -139,7 +139,6 @@ impl<'a> Startup<'a> {
             shards: self.cluster.shards,
             data_nodes: Some(self.cluster.shape().data_nodes),
             timeout: TIMEOUT,
-            ..InitOptions::default()
         };
         match self.admin.init(options).await {
             Ok(_) | Err(InitError::AlreadyFounded) => self.cluster.clone().revise(|plan| {

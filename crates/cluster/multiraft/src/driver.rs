@@ -59,7 +59,7 @@ impl Driver {
             flush: None,
             flush_at_bytes: draw_flush_bytes(context),
             lull: (0, 0),
-            next_tick: context.host.sleep(TICK),
+            next_tick: context.links.pause(TICK),
         }
     }
 
@@ -94,7 +94,7 @@ impl Driver {
         }
         if self.next_tick.as_mut().poll(task).is_ready() {
             events.ticked = true;
-            self.next_tick = host.sleep(TICK);
+            self.next_tick = self.context.links.pause(TICK);
         }
         let has_work = self.context.agenda.has_work(task.waker());
         if has_work || events.ticked || events.flushed || !events.synced.is_empty() {

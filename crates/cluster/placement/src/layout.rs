@@ -15,11 +15,18 @@ use crate::{NodeInfo, ShardInfo};
 /// How many replicas each Raft group has.
 pub const REPLICAS: usize = 3;
 pub const MAX_SHARDS: usize = 8192;
+/// Nodes that share a machine may each take it for their own. Together they lead about this many at most.
+const MAX_FIRST_SHARDS_PER_MACHINE: usize = 12;
 
-/// One for each core to lead. More would only thin its batches. Nodes get equal shares, so the
-/// smallest decides.
-pub(crate) fn default_shards(threads: impl ExactSizeIterator<Item = u8>) -> usize {
-    threads.len() * threads.min().map_or(1, usize::from).max(1)
+/// One for each core to lead, given each node's threads. More would only thin its batches. Nodes get
+/// equal shares, so the smallest decides.
+pub(crate) fn default_shards(nodes: &[(&NodeInfo, u8)]) -> usize {
+    let mut sharing = BTreeMap::<_, usize>::new();
+    (nodes.iter()).for_each(|(node, _)| *sharing.entry(node.machine()).or_default() += 1);
+    let cores = nodes.iter().map(|&(node, threads)| {
+        usize::from(threads).min(MAX_FIRST_SHARDS_PER_MACHINE / sharing[&node.machine()])
+    });
+    nodes.len() * cores.min().unwrap_or(1).max(1)
 }
 
 /// Divides the slots among `count` shards on `nodes`, of which there are at least [`REPLICAS`].

@@ -27,7 +27,11 @@ pub struct Cluster<'a> {
 
 /// Tells `story` under several seeds.
 pub fn tell(story: impl AsyncFn(&Cluster)) {
-    for seed in 0..SEEDS {
+    tell_often(SEEDS, story);
+}
+
+fn tell_often(seeds: u64, story: impl AsyncFn(&Cluster)) {
+    for seed in 0..seeds {
         println!("seed {seed}");
         let sim = &Sim::new(seed);
         sim.run(story(&Cluster::new(sim)));
@@ -36,10 +40,19 @@ pub fn tell(story: impl AsyncFn(&Cluster)) {
 
 /// The story must pass, and must fail with each of `bugs` planted.
 pub fn tell_catching(bugs: &[&'static str], story: impl AsyncFn(&Cluster) + Copy + UnwindSafe) {
-    tell(story);
+    tell_often_catching(SEEDS, bugs, story);
+}
+
+/// The same, for bugs that few seeds reach.
+pub fn tell_often_catching(
+    seeds: u64,
+    bugs: &[&'static str],
+    story: impl AsyncFn(&Cluster) + Copy + UnwindSafe,
+) {
+    tell_often(seeds, story);
     for bug in bugs {
         base::probe::plant(Some(bug));
-        let outcome = std::panic::catch_unwind(move || tell(story));
+        let outcome = std::panic::catch_unwind(move || tell_often(seeds, story));
         base::probe::plant(None);
         assert!(outcome.is_err(), "{bug} went unnoticed");
     }

@@ -10,7 +10,9 @@ use rpc::{Label, Method};
 use simhost::Fate;
 use workload::connection::{Connection, Login};
 
-use crate::cluster::{A_WHILE, Cluster, DATA, Recover, integers, tell, tell_catching};
+use crate::cluster::{
+    A_WHILE, Cluster, DATA, Recover, integers, tell, tell_catching, tell_often_catching,
+};
 use crate::last_copy::{add_to_every_row, count, fill, leave_behind, recover, replace};
 
 const CHILDREN: [&str; 3] = ["data-4", "data-5", "data-6"];
@@ -195,7 +197,7 @@ fn a_node_that_missed_a_split_of_its_own_shard_is_enough_for_both_halves() {
 
 #[test]
 fn a_child_that_is_sent_its_rows_again_gives_way_to_a_child_of_its_own() {
-    tell_catching(&["forget-an-order-as-rows-arrive"], async |cluster| {
+    tell_often_catching(48, &["forget-an-order-as-rows-arrive"], async |cluster| {
         start(cluster).await;
         let child = split_without_one(cluster, CHILDREN).await;
         let next = split_onto(cluster, child, DATA).await;

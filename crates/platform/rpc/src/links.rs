@@ -2,6 +2,7 @@
 
 use std::io;
 use std::rc::Rc;
+use std::time::Duration;
 
 use base::{Address, ClusterId, HashMap, Host, LocalFuture, SharedCell};
 
@@ -98,6 +99,19 @@ impl Links {
     /// A link with a connection of its own, so that long copies hold up nothing else.
     pub fn bulk_to(&self, address: &Address) -> Link {
         self.link(address, Lane::Bulk)
+    }
+
+    /// The pause between two rounds of messages. A node's cores end theirs together, so that the
+    /// messages share frames.
+    pub fn pause(&self, period: Duration) -> LocalFuture<'static, ()> {
+        let host = &self.endpoint().host;
+        let soonest = host.now().since_start + period / 2;
+        match soonest.as_nanos().checked_rem(period.as_nanos()) {
+            Some(past) if self.is_of_a_core() => {
+                host.sleep(period / 2 + period - Duration::from_nanos(past as u64))
+            }
+            _ => host.sleep(period),
+        }
     }
 
     pub(crate) fn is_of_a_core(&self) -> bool {

@@ -7,7 +7,7 @@ use base::{HashMap, Host, ShardId, Slot, SlotRange, codec};
 use multiraft::{GroupSpec, Replicas};
 use placement::{Bulletin, ClusterMap, ShardInfo, ShardReport};
 use protocol::{BulkLane, Child, Router};
-use rpc::Server;
+use rpc::{Links, Server};
 use storage::Store;
 use tokio::sync::Semaphore;
 
@@ -38,6 +38,7 @@ pub fn forced_recovery_commands(
 /// What all the leaders on one of a data node's cores share.
 pub struct DataNode {
     pub host: Host,
+    pub links: Links,
     pub store: Rc<dyn Store>,
     pub replicas: Replicas,
     pub oracle: oracle::Client,
@@ -68,13 +69,14 @@ impl Shards {
         host: &Host,
         replicas: &Replicas,
         store: Rc<dyn Store>,
-        server: &Server,
+        (links, server): (&Links, &Server),
         (router, oracle, bulletin): (Router, oracle::Client, Bulletin),
         settings: Settings,
     ) -> Self {
         let footprint = NodeFootprint::new(settings.max_locked_bytes, settings.max_waiting_bytes);
         let node = DataNode {
             host: host.clone(),
+            links: links.clone(),
             store,
             replicas: replicas.clone(),
             oracle,

@@ -88,8 +88,8 @@ impl Leader<'_> {
             if nodes.len() < request.data_nodes.max(REPLICAS) {
                 return Err(Setback::TooFewDataNodes(nodes.len()));
             }
-            let (nodes, threads): (Vec<_>, Vec<_>) = nodes.into_iter().unzip();
-            let count = (request.shards).unwrap_or(default_shards(threads.into_iter()));
+            let count = (request.shards).unwrap_or_else(|| default_shards(&nodes));
+            let nodes = Vec::from_iter(nodes.into_iter().map(|(node, _)| node));
             let shards = lay_out(&nodes, count.clamp(1, MAX_SHARDS));
             self.propose(&Change::LayOut(shards)).await?;
         }

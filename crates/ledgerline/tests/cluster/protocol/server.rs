@@ -39,7 +39,7 @@ impl Server {
         Self::of(start_cluster())
     }
 
-    /// A server of its own, whose coordinator deals its clients among that many threads in turn.
+    /// A server of its own, whose coordinator deals its clients among that many threads.
     pub fn with_threads(threads: usize) -> Self {
         let (cluster, name) = (start_cluster(), "coordinator-1");
         let mut restart = Command::new(BINARY);
@@ -54,11 +54,13 @@ impl Server {
             let names = fs::read_dir(&tasks).unwrap().flatten().filter_map(name);
             names.filter(|name| name == "clients\n").count()
         };
-        let has_all = || (further_threads() == threads - 1).then_some(());
+        let server = Self::of(cluster);
+        let _one_for_each = Vec::from_iter((0..threads).map(|_| server.connect()));
+        let has_all = || (further_threads() == threads).then_some(());
         Runtime::new()
             .unwrap()
             .block_on(eventually("its threads run", has_all));
-        Self::of(cluster)
+        server
     }
 
     fn of(cluster: TestCluster) -> Self {

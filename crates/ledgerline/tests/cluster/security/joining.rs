@@ -217,10 +217,8 @@ async fn a_stranger_cannot_found_a_cluster_whose_nodes_are_waiting() {
     for flags in [&own_authority, "--insecure"] {
         assert_refused(fleet.run(&format!("init --wait 1 {flags}")), "gave up");
     }
-    let founded = printed(fleet.run("init"));
-    // On a busy machine, the fourth data node may enrol too late to be counted.
-    let all_led = ["3 of 3 shards led", "4 of 4 shards led"];
-    assert!(all_led.iter().any(|it| founded.contains(it)), "{founded}");
+    let founded = printed(fleet.run("init --shards 4"));
+    assert!(founded.contains(" 4 of 4 shards led"), "{founded}");
     fleet.all_up(9, "").await;
 }
 

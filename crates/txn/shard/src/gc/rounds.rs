@@ -73,7 +73,7 @@ pub async fn go_round(node: Rc<DataNode>, replicas: impl Fn() -> Vec<Rc<Replica>
                 tend_table_tombstones(&replicas(), cleared, outlived.unwrap_or_default()).await;
         }
         let pause = answers.iter().map(|answer| answer.repeat_after).min();
-        node.host.sleep(pause.unwrap_or(TIMEOUT)).await;
+        node.links.pause(pause.unwrap_or(TIMEOUT)).await;
     }
 }
 

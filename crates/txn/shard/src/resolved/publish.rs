@@ -28,7 +28,7 @@ pub struct Spreading {
 
 pub async fn publish(node: Rc<DataNode>, replicas: impl Fn() -> Vec<Rc<Replica>>) {
     loop {
-        node.host.sleep(node.settings.resolve_every).await;
+        node.links.pause(node.settings.resolve_every).await;
         if node.bulletin.is_fenced()
             || !replicas().iter().any(|replica| replica.is_due_to_resolve())
         {

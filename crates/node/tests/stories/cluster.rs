@@ -1,7 +1,8 @@
 //! A simulated cluster whose nodes are called by name: `oracle-1`, `data-1`, `coordinator-1`.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
+use std::num::NonZeroU8;
 use std::panic::UnwindSafe;
 use std::time::Duration;
 
@@ -21,11 +22,16 @@ const POLL: Duration = Duration::from_millis(100);
 pub struct Cluster<'a> {
     pub sim: &'a Sim,
     machines: RefCell<BTreeMap<String, Machine>>,
+    has_sized_founder: Cell<bool>,
 }
 
 /// Tells `story` under several seeds.
 pub fn tell(story: impl AsyncFn(&Cluster)) {
-    for seed in 0..SEEDS {
+    tell_often(SEEDS, story);
+}
+
+fn tell_often(seeds: u64, story: impl AsyncFn(&Cluster)) {
+    for seed in 0..seeds {
         println!("seed {seed}");
         let sim = &Sim::new(seed);
         sim.run(story(&Cluster::new(sim)));
@@ -34,10 +40,19 @@ pub fn tell(story: impl AsyncFn(&Cluster)) {
 
 /// The story must pass, and must fail with each of `bugs` planted.
 pub fn tell_catching(bugs: &[&'static str], story: impl AsyncFn(&Cluster) + Copy + UnwindSafe) {
-    tell(story);
+    tell_often_catching(SEEDS, bugs, story);
+}
+
+/// The same, for bugs that few seeds reach.
+pub fn tell_often_catching(
+    seeds: u64,
+    bugs: &[&'static str],
+    story: impl AsyncFn(&Cluster) + Copy + UnwindSafe,
+) {
+    tell_often(seeds, story);
     for bug in bugs {
         base::probe::plant(Some(bug));
-        let outcome = std::panic::catch_unwind(move || tell(story));
+        let outcome = std::panic::catch_unwind(move || tell_often(seeds, story));
         base::probe::plant(None);
         assert!(outcome.is_err(), "{bug} went unnoticed");
     }
@@ -74,7 +89,11 @@ fn boot(machine: Machine, config: Config) -> impl Future<Output = Result<Node, S
 impl<'a> Cluster<'a> {
     pub fn new(sim: &'a Sim) -> Self {
         let machines = RefCell::default();
-        Self { sim, machines }
+        Self {
+            sim,
+            machines,
+            has_sized_founder: Cell::default(),
+        }
     }
 
     pub fn machine(&self, name: &str) -> Machine {
@@ -85,6 +104,18 @@ impl<'a> Cluster<'a> {
 
     fn oracles(&self) -> Vec<Address> {
         ORACLES.map(|name| self.machine(name).address()).into()
+    }
+
+    /// Drawn at each start, since a folder must open with any number of cores. The smallest founder
+    /// decides how many shards there are, and data-3 makes that one to a node.
+    fn draw_threads(&self, name: &str) -> NonZeroU8 {
+        let is_founder = name == DATA[2] && !self.has_sized_founder.replace(true);
+        let threads = if is_founder {
+            1
+        } else {
+            self.sim.random().pick(&[1, 2, 3])
+        };
+        NonZeroU8::new(threads).unwrap()
     }
 
     pub fn config(&self, name: &str) -> Config {
@@ -101,7 +132,10 @@ impl<'a> Cluster<'a> {
             join: self.oracles(),
             sql_address: None,
             zone: None,
-            settings: Settings::default(),
+            settings: Settings {
+                threads: self.draw_threads(name),
+                ..Settings::default()
+            },
         }
     }
 

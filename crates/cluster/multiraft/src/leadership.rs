@@ -36,6 +36,7 @@ struct LeadershipState {
     /// Shared by all who have asked for a confirmation since the last round left.
     next_round: RefCell<Option<Outcome>>,
     is_copying: Cell<bool>,
+    is_resting: Cell<bool>,
     applied: Cell<Position>,
     /// The index up to which this replica's own log is synced.
     synced: Cell<u64>,
@@ -204,6 +205,7 @@ impl Leadership {
             scratch: Cell::default(),
             next_round: RefCell::default(),
             is_copying: Cell::default(),
+ is_resting: Cell::default(),
             applied: Cell::default(),
             synced: Cell::default(),
             sync_ended: Signal::default(),
@@ -222,6 +224,23 @@ impl Leadership {
 
     pub(crate) fn is_copying(&self) -> bool {
         self.0.is_copying.get()
+    }
+
+    pub(crate) fn is_resting(&self) -> bool {
+        self.0.is_resting.get()
+    }
+
+    pub(crate) fn rest(&self, host: &base::Host, span: std::time::Duration) {
+        if !self.0.is_resting.replace(true) {
+            let (state, rest) = (self.0.clone(), host.sleep(span));
+            host.spawn(async move {
+                rest.await;
+                state.is_resting.set(false);
+                if !state.drafts.borrow().is_empty() {
+                    state.agenda.add(state.group);
+                }
+            });
+        }
     }
 
     pub(crate) fn has_drafts(&self) -> bool {

@@ -36,7 +36,7 @@ impl Poller {
     /// Pauses until there is work. `sleep` must resolve once `has_work` is true.
     pub async fn pause(&mut self, has_work: impl Fn() -> bool, sleep: impl Future<Output = ()>) {
         let began = Instant::now();
-        if self.is_busy && !has_work() && self.may_poll(began) {
+        if base::knob(7) > 0 && self.is_busy && !has_work() && self.may_poll(began) {
             while !has_work() && began.elapsed() < MAX_POLL {
                 // The runtime looks at the sockets, and runs whatever they wake.
                 tokio::task::yield_now().await;

@@ -48,14 +48,14 @@ impl Pacer {
     pub async fn await_slot(&self, host: &Host) {
         let cost = match self.peers.get() {
             MANY_PEERS.. => WIDE_FRAME_COST,
-            _ if self.open_calls.get() >= BUSY_CALLS => FRAME_COST,
+            _ if self.open_calls.get() >= base::knob(1) as usize => Duration::from_micros(base::knob(0)),
             _ => return,
         };
         let now = host.now();
         let slot = self.paid_at.get().max(now);
         self.paid_at.set(slot + cost);
-        if slot > now + cost * BURST_FRAMES {
-            host.sleep(slot - now - cost * BURST_FRAMES).await;
+        if slot > now + cost * base::knob(2) as u32 {
+            host.sleep(slot - now - cost * base::knob(2) as u32).await;
         }
     }
 }

@@ -68,6 +68,7 @@ impl Coordinator {
                     let outcomes = threads[thread].1.clone();
                     committer.admit(Queued { job, outcomes }, now);
                 }
+ if base::knob(8) > 0 && handed_in.is_empty() { host.sleep(std::time::Duration::from_micros(base::knob(8))).await; }
             }
         });
         commit_queue

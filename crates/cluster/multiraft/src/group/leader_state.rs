@@ -57,10 +57,10 @@ impl LeaderState {
     fn is_gathering(&self, unapplied_bytes: usize) -> bool {
         let can_grow = !self.leadership.has_full_draft() && !self.handover.is_under_way();
         let most_in_flight = match unapplied_bytes {
-            ..BUSY_BYTES => MAX_ENTRIES_IN_FLIGHT,
+            it if it < base::knob(5) as usize => MAX_ENTRIES_IN_FLIGHT,
             _ => 1,
         };
-        self.proposals.len() >= most_in_flight && can_grow
+        (self.proposals.len() >= most_in_flight || self.leadership.is_resting()) && can_grow
     }
 }
 
@@ -179,6 +179,7 @@ impl Group {
             && let Some(draft) = leader_state.leadership.take_draft()
         {
             let bytes = draft.commands.len() + ENTRY_OVERHEAD_BYTES;
+            if base::knob(6) > 0 { leader_state.leadership.rest(&self.context.host, std::time::Duration::from_micros(base::knob(6))); }
             room = room.saturating_sub(bytes);
             (leader_state.followers.values_mut()).for_each(|it| it.note_growth(bytes));
             let entry = eraftpb::Entry {

@@ -51,7 +51,7 @@ impl<G: Gathered> Batches<G> {
                 reply: OnceCell::new(),
                 answered: Signal::default(),
             });
-            host.spawn(self.clone().dispatch(batch.clone(), sender()));
+            host.spawn(self.clone().dispatch(host.clone(), batch.clone(), sender()));
             batch
         });
         batch.clone()
@@ -59,18 +59,22 @@ impl<G: Gathered> Batches<G> {
 
     async fn dispatch(
         self: Rc<Self>,
+        host: Host,
         batch: Rc<Batch<G>>,
         send: impl AsyncFnOnce(G) -> Result<G::Reply, Unavailable>,
     ) {
-        let has_room = || self.in_flight.get() < G::MAX_IN_FLIGHT;
+        let has_room = || self.in_flight.get() < G::MAX_IN_FLIGHT.min(base::knob(3) as usize);
         self.landed.wait_until(has_room).await;
         self.in_flight.update(|count| count + 1);
         let is_this = |gathering: &mut Rc<Batch<G>>| Rc::ptr_eq(gathering, &batch);
         self.gathering.borrow_mut().take_if(is_this);
 
+        let began = host.now();
         let reply = send(batch.request.replace(G::default())).await;
         batch.reply.get_or_init(|| reply);
         batch.answered.notify();
+        let end = began + std::time::Duration::from_micros(base::knob(4));
+        if host.now() < end { host.sleep_until(end).await; }
         self.in_flight.update(|count| count - 1);
         self.landed.notify();
     }

@@ -28,8 +28,10 @@ impl Connection<'_> {
         let declared = declared.collect::<Result<Vec<_>, _>>()?;
         let timeout = self.time_left();
         let stop = interruption(&self.service.host, &self.seat, timeout);
-        let work = pin!(self.session.prepare(parse.statement, parse.text, &declared));
-        or(contained(&self.service.host, work), stop).await?;
+        {
+            let work = pin!(self.session.prepare(parse.statement, parse.text, &declared));
+            or(contained(&self.service.host, work), stop).await?;
+        }
         if let Some(prepared) = self.session.statement(parse.statement)?.prepared.clone() {
             self.adopt_cursor(prepared.statement())?;
         }

@@ -19,6 +19,8 @@ const MIN_CORES: usize = 8;
 pub struct Poller {
     cores: usize,
     is_busy: bool,
+    woke: Instant,
+    period: Duration,
     has_spare_cores: bool,
     next_look: Instant,
 }
@@ -26,8 +28,10 @@ pub struct Poller {
 impl Poller {
     pub fn new() -> Self {
         Self {
-            cores: thread::available_parallelism().map_or(1, usize::from),
+            cores: if std::env::var("XP").is_ok_and(|it| it == "0") {1} else {thread::available_parallelism().map_or(1, usize::from)},
             is_busy: false,
+            woke: Instant::now(),
+            period: Duration::from_micros(std::env::var(format!("N{}", thread::current().name().unwrap_or(""))).map_or(0, |it| it.parse().unwrap())),
             has_spare_cores: false,
             next_look: Instant::now(),
         }
@@ -36,6 +40,9 @@ impl Poller {
     /// Pauses until there is work. `sleep` must resolve once `has_work` is true.
     pub async fn pause(&mut self, has_work: impl Fn() -> bool, sleep: impl Future<Output = ()>) {
         let began = Instant::now();
+        if self.is_busy && !self.period.is_zero() {
+            thread::sleep((self.woke + self.period).saturating_duration_since(began));
+        }
         if self.is_busy && !has_work() && self.may_poll(began) {
             while !has_work() && began.elapsed() < MAX_POLL {
                 // The runtime looks at the sockets, and runs whatever they wake.
@@ -43,6 +50,7 @@ impl Poller {
             }
         }
         sleep.await;
+        self.woke = Instant::now();
         self.is_busy = began.elapsed() < SHORT_PAUSE;
     }
 

@@ -32,7 +32,7 @@ The last was not in the plan. An `async fn` that takes a future by value holds i
 ## Gathering more, which mostly lost
 
 My guess was that, with a shard to a core, small frames and log entries were the next cost, since waking threads took a fifth of the servers' time.
-So each kind of pacing got a knob, turned under a steady `idempotent` load on a quiet 32-core machine, with 12 shards. The commit is "Race the ways of gathering under load, with knobs", on the branch `batches-race`.
+So each kind of pacing got a knob, turned under a steady `idempotent` load on a quiet 32-core machine, with 12 shards. The commit is "Race the ways of gathering under load, with knobs".
 
 | thousands a second | 64 clients | 1,024 clients |
 |---|---|---|

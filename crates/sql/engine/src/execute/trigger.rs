@@ -2,6 +2,8 @@
 //! transaction if they are deferred. The actions of foreign keys add to their statement's queue.
 
 use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::ops::Range;
 use std::rc::Rc;
 
 use catalog::{
@@ -10,7 +12,7 @@ use catalog::{
 use coordinator::Transaction;
 use parser::ast::definition::{Behavior, Definition, Truncate};
 use parser::ast::plpgsql::TRIGGER_VARIABLES;
-use planner::PlanContext;
+use planner::{Departure, PlanContext};
 use types::{Array, SqlError, Type, Value};
 
 use super::{Context, Executor, Parameters, Run};
@@ -35,16 +37,81 @@ pub struct Firing {
 pub struct TransitionTables(RefCell<[Vec<Value>; 2]>);
 
 /// What one statement has fired, and has yet to.
+///
+/// In PostgreSQL the actions of foreign keys are triggers in this same queue. A trigger that reads a
+/// transition table closes it, and a later action on that table begins the event anew. Here all actions
+/// run first, but each has its *place* in the queue, and so fills the transition table that it would there.
 #[derive(Default)]
 pub struct TriggerQueue {
-    /// The events that have begun, and whose BEFORE STATEMENT triggers have therefore fired.
-    begun: Vec<(Oid, TriggerEvent, Rc<TransitionTables>)>,
-    waiting: Vec<Firing>,
+    open: Vec<OpenEvent>,
+    waiting: BTreeMap<u64, Firing>,
+    last_place: u64,
+    /// The firings before this place count as having happened.
+    reached: u64,
+}
+
+/// An event whose BEFORE STATEMENT triggers have fired, and whose transition tables may still grow.
+struct OpenEvent {
+    table: Oid,
+    event: TriggerEvent,
+    transition_tables: Rc<TransitionTables>,
+    /// The latest place of each of its AFTER STATEMENT triggers.
+    endings: BTreeMap<Oid, u64>,
 }
 
 impl TriggerQueue {
     pub fn is_empty(&self) -> bool {
         self.waiting.is_empty()
+    }
+
+    pub fn has_begun(&self, table: Oid) -> bool {
+        self.open.iter().any(|it| it.table == table)
+    }
+
+    /// Gives places to the last of `departures`, which have none yet.
+    pub fn place(&mut self, departures: &mut [Departure]) {
+        let placed = departures.partition_point(|it| it.place.is_some());
+        for departure in &mut departures[placed..] {
+            self.last_place += 1;
+            departure.place = Some(self.last_place);
+        }
+    }
+
+    /// Whether it matters to an action that the firings at these places have happened.
+    pub fn has_boundary_in(&self, places: Range<u64>) -> bool {
+        self.waiting.range(places).any(|(_, it)| {
+            it.transition_tables.is_some() || it.definition().level == TriggerLevel::Statement
+        })
+    }
+
+    /// Closes the transition tables that the firings before `place` read.
+    pub fn reach(&mut self, place: u64) {
+        let passed = self.reached..place.max(self.reached);
+        self.reached = passed.end;
+        let firings = self.waiting.range(passed);
+        for read in firings.filter_map(|(_, it)| it.transition_tables.as_ref()) {
+            (self.open).retain(|it| !Rc::ptr_eq(&it.transition_tables, read));
+        }
+    }
+
+    fn event(&mut self, table: Oid, event: TriggerEvent) -> Option<&mut OpenEvent> {
+        (self.open.iter_mut()).find(|it| (it.table, it.event) == (table, event))
+    }
+
+    fn push(&mut self, firing: Firing) -> u64 {
+        self.last_place += 1;
+        self.waiting.insert(self.last_place, firing);
+        self.last_place
+    }
+
+    /// An AFTER STATEMENT trigger moves to the end, unless it counts as having fired.
+    fn push_ending(&mut self, firing: Firing) {
+        let (table, event, trigger) = (firing.table.oid, firing.event, firing.trigger);
+        let place = self.push(firing);
+        let earlier = (self.event(table, event)).and_then(|it| it.endings.insert(trigger, place));
+        if let Some(earlier) = earlier.filter(|it| *it >= self.reached) {
+            self.waiting.remove(&earlier);
+        }
     }
 }
 
@@ -163,12 +230,8 @@ impl Context<'_> {
         table: Oid,
         event: TriggerEvent,
     ) -> Option<Rc<TransitionTables>> {
-        let queue = self.run.triggers.borrow();
-        queue
-            .begun
-            .iter()
-            .find(|it| (it.0, it.1) == (table, event))
-            .map(|it| it.2.clone())
+        let queue = &mut self.run.triggers.borrow_mut();
+        Some(queue.event(table, event)?.transition_tables.clone())
     }
 
     /// Fires the BEFORE STATEMENT triggers of an event, unless the statement has done so already.
@@ -181,11 +244,12 @@ impl Context<'_> {
         if self.transition_tables(table.oid, event).is_some() {
             return Ok(());
         }
-        self.run
-            .triggers
-            .borrow_mut()
-            .begun
-            .push((table.oid, event, Rc::default()));
+        self.run.triggers.borrow_mut().open.push(OpenEvent {
+            table: table.oid,
+            event,
+            transition_tables: Rc::default(),
+            endings: BTreeMap::new(),
+        });
         for firing in self
             .statement_firings(table, (event, assigned), TriggerTiming::Before)
             .await?
@@ -206,23 +270,21 @@ impl Context<'_> {
             .statement_firings(table, (event, assigned), TriggerTiming::After)
             .await?
         {
-            let waiting = &mut self.run.triggers.borrow_mut().waiting;
-            waiting.retain(|it| (it.trigger, it.event) != (firing.trigger, event));
-            waiting.push(firing);
+            self.run.triggers.borrow_mut().push_ending(firing);
         }
         Ok(())
     }
 
     pub(super) fn fire_later(&self, firing: Firing) -> Result<(), SqlError> {
         self.retain(firing.size_bytes())?;
-        self.run.triggers.borrow_mut().waiting.push(firing);
+        self.run.triggers.borrow_mut().push(firing);
         Ok(())
     }
 
     /// For the end of the statement. As in PostgreSQL, what is deferred is set aside before any fires.
     pub(super) async fn fire_waiting(&self) -> Result<(), Failure> {
         let waiting = std::mem::take(&mut self.run.triggers.borrow_mut().waiting);
-        for firing in self.defer_firings(waiting)? {
+        for firing in self.defer_firings(waiting.into_values().collect())? {
             self.fire(&firing).await?;
         }
         Ok(())

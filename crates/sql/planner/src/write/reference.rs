@@ -52,6 +52,8 @@ pub struct Departure {
     pub link: Link,
     /// What it has in their place, unless it was deleted.
     pub successor: Option<Vec<Value>>,
+    /// Its place among the statement's AFTER triggers, once it has been given one.
+    pub place: Option<u64>,
 }
 
 impl Reference {
@@ -136,6 +138,7 @@ impl Reference {
         (!values.iter().any(Value::is_null)).then(|| Departure {
             link: self.link(values, End::Parent),
             successor: new.map(referred),
+            place: None,
         })
     }
 

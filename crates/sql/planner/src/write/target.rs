@@ -53,11 +53,13 @@ impl Target {
             .filter_map(|(constraint, _)| Reference::new(table, constraint, catalog));
         let children = (catalog.referrers(table.oid))
             .filter_map(|(child, constraint, _)| Reference::new(child, constraint, catalog));
+        let mut children = Vec::from_iter(children.map(Rc::new));
+        children.sort_by_key(|it| it.oid);
         Self {
             table: table.clone(),
             catalog: catalog.clone(),
             parents: parents.map(Rc::new).collect(),
-            children: children.map(Rc::new).collect(),
+            children,
             draws_keys,
         }
     }

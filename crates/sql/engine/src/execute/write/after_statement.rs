@@ -171,7 +171,8 @@ impl Context<'_> {
         Ok(())
     }
 
-    pub(super) fn note_departures(&self, departures: Vec<Departure>) -> Result<(), SqlError> {
+    pub(super) fn note_departures(&self, mut departures: Vec<Departure>) -> Result<(), SqlError> {
+        self.run.triggers.borrow_mut().place(&mut departures);
         self.retain(departures.iter().map(|it| it.link.size_bytes()).sum())?;
         (self.run.after_statement.borrow_mut().departures).extend(departures);
         Ok(())

@@ -9,6 +9,7 @@
 //! or deleted by then. One that only feeds a join counts as having run before the join's first row.
 
 mod after_statement;
+mod cascade;
 mod change;
 mod deferred;
 mod insert;

@@ -14,6 +14,7 @@ use coordinator::{Change, Isolation, Written};
 use planner::{Batch, Departure, End, Link, Node, PlanContext};
 use types::{SqlError, SqlState, Value, key};
 
+use super::cascade::ActionOrder;
 use crate::Failure;
 use crate::execute::{Context, Parameters, Row, Run, Stream};
 use crate::interface::Nowhere;
@@ -28,6 +29,7 @@ impl Context<'_> {
     /// actions change, and those of one parent in the order in which they were made.
     pub(super) async fn keep_references(&self) -> Result<(), Failure> {
         let mut turns = Turns::default();
+        let order = self.action_order();
         loop {
             let departures = mem::take(&mut self.run.after_statement.borrow_mut().departures);
             if departures.iter().all(is_passive) {
@@ -41,7 +43,7 @@ impl Context<'_> {
                     let links = step.into_iter().map(|departure| departure.link);
                     self.check(self.defer(links.collect())?).await?;
                 } else {
-                    self.peeking(self.act_on(step)).await?;
+                    self.peeking(self.act_on(step, order)).await?;
                 }
             }
         }
@@ -63,13 +65,16 @@ impl Context<'_> {
     }
 
     /// What these actions lead to is left in the after-statement queue, for the next turn.
-    async fn act_on(&self, mut departures: Vec<Departure>) -> Result<(), Failure> {
-        let kind = |it: &Departure| {
-            let acts = it.action() != ReferentialAction::Restrict;
-            (acts, it.link.reference.oid, it.successor.is_some())
-        };
-        departures.sort_by_key(kind);
-        for alike in departures.chunk_by(|a, b| kind(a) == kind(b)) {
+    async fn act_on(
+        &self,
+        mut departures: Vec<Departure>,
+        order: ActionOrder,
+    ) -> Result<(), Failure> {
+        let batches = order.batches(&mut departures, &self.run.triggers.borrow());
+        for alike in batches {
+            if let (ActionOrder::ByPlace, Some(place)) = (order, alike[0].place) {
+                self.run.triggers.borrow_mut().reach(place);
+            }
             let links = || alike.iter().map(|departure| departure.link.clone());
             match (alike[0].action(), &alike[0].successor) {
                 (ReferentialAction::Restrict, _) => {

@@ -18,6 +18,9 @@ use crate::execute::watch::Watch;
 use crate::execute::{Context, Row};
 use crate::{Failure, RowSink};
 
+/// A row's triggers fire by name, and PostgreSQL's for the actions of foreign keys begin so.
+const ACTION_TRIGGER_NAME: &str = "RI_ConstraintTrigger_a";
+
 /// What a write keeps if its statement calls any routine.
 pub(super) struct Reentrant {
     /// Those of its table's rows.
@@ -336,10 +339,14 @@ impl<'a, S: RowSink> Writer<'a, '_, S> {
                 .add(&rows);
         }
         for trigger in self.row_triggers(change, TriggerTiming::After) {
+            if trigger.name.as_str() > ACTION_TRIGGER_NAME {
+                (cx.run.triggers.borrow_mut()).place(&mut self.effects.departures);
+            }
             if self.is_due(trigger, change, &rows).await? {
                 cx.fire_later(cx.firing(table, trigger, event, rows.clone()))?;
             }
         }
+        (cx.run.triggers.borrow_mut()).place(&mut self.effects.departures);
         Ok(())
     }
 

@@ -4,11 +4,13 @@ use types::{
     Expr, Label, Modifier, Operation, Service, SqlError, SqlState, Type, Value, Volatility,
 };
 
-use crate::scope::{Clause, KnownField, RecordKind, Scope, Typed, syntax_error};
+use crate::scope::{Clause, KnownField, Provenance, RecordKind, Scope, Typed, syntax_error};
 use crate::{Bound, ResultColumn};
 
 /// PostgreSQL's for the type of a literal that nothing has settled.
 const UNKNOWN_OID: i64 = 705;
+
+type UnreadField = (Typed, ResultColumn, Option<Provenance>);
 
 impl Scope<'_> {
     /// Makes a record of values whose types are settled.
@@ -56,6 +58,20 @@ impl Scope<'_> {
         value: &Typed,
         name: Option<&str>,
     ) -> Bound<Option<Vec<(Typed, ResultColumn)>>> {
+        let fields = self.unread_fields(value, name)?;
+        let read = |(value, column, source)| {
+            self.views.note_read(source);
+            (value, column)
+        };
+        Ok(fields.map(|it| it.into_iter().map(read).collect()))
+    }
+
+    /// Likewise, but a view that is being defined does not yet depend on them.
+    pub fn unread_fields(
+        &mut self,
+        value: &Typed,
+        name: Option<&str>,
+    ) -> Bound<Option<Vec<UnreadField>>> {
         let Some(kind) = self.kind_of(value).map(|it| &self.records[it]) else {
             return Ok(None);
         };
@@ -64,11 +80,8 @@ impl Scope<'_> {
         let wanted =
             (kind.fields.iter()).filter(|it| name.is_none_or(|name| it.column.name == name));
         let field = |it: &KnownField| {
-            self.views.note_read(it.source);
-            (
-                it.column.typed(field_of(value, it.place)),
-                it.column.clone(),
-            )
+            let field = it.column.typed(field_of(value, it.place));
+            (field, it.column.clone(), it.source)
         };
         Ok(Some(wanted.map(field).collect()))
     }
@@ -91,7 +104,17 @@ impl Scope<'_> {
             return Some(known);
         }
         let columns = self.resolver.row_columns(ty)?;
-        index(self.record_modifier(columns.iter().map(ResultColumn::like).collect()))
+        let owner = self.resolver.type_owner((ty, None));
+        let row = owner.and_then(|it| self.views.note_row(it, &columns));
+        let field = |(place, column)| KnownField {
+            place,
+            column: ResultColumn::like(column),
+            source: row.map(|row| Provenance::Field(row, place)),
+        };
+        index(self.modifier_of(RecordKind {
+            width: columns.len(),
+            fields: columns.iter().enumerate().map(field).collect(),
+        }))
     }
 
     /// What `pg_typeof` gives, if that is no [`Type`]: a domain, or `unknown`.

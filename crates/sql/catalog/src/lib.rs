@@ -64,7 +64,7 @@ pub use trigger::{Firing, Trigger, TriggerEvent, TriggerLevel, TriggerTiming};
 pub use typing::FullType;
 pub use user_type::{Domain, Form, Label, UserType};
 pub use verifier::Verifier;
-pub use view::{View, ViewColumn, ViewLiteral, ViewSource, ViewType};
+pub use view::{View, ViewColumn, ViewLiteral, ViewRow, ViewSource, ViewType};
 
 /// The version of PostgreSQL whose behaviour Ledgerline follows.
 pub const POSTGRES_VERSION: &str = "15.0";

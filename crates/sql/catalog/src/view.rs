@@ -28,6 +28,9 @@ pub struct View {
     pub search_path: Vec<Oid>,
     /// The enums, and the relations outside FROM, that its text spells.
     pub mentions: Vec<Oid>,
+    /// `None` if it has neither these nor mentions, or was stored by a release that did not note them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rows: Option<Vec<ViewRow>>,
     pub comment: Option<String>,
 }
 
@@ -63,6 +66,17 @@ pub struct ViewSource {
     pub relies_on_key: bool,
 }
 
+/// A row type whose values a view's query takes apart, as it does those that a function in FROM returns.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ViewRow {
+    /// The table, view or composite type.
+    pub owner: Oid,
+    /// The fields that the query reads, which keep their names and their types.
+    pub read: Vec<String>,
+    /// How many of the leading fields it knows by their places, through a list of aliases.
+    pub aliased: usize,
+}
+
 /// A type that is not built in, or an array of one, that a view's query names.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ViewType {
@@ -87,6 +101,10 @@ pub struct ViewLiteral {
 }
 
 impl View {
+    pub fn row_of(&self, owner: Oid) -> Option<&ViewRow> {
+        self.rows.iter().flatten().find(|it| it.owner == owner)
+    }
+
     pub fn type_spelled(&self, schema: Option<&str>, name: &str) -> Option<crate::FullType> {
         let is_spelled = |it: &&ViewType| it.schema.as_deref() == schema && it.name == name;
         self.types
@@ -97,5 +115,14 @@ impl View {
 
     pub fn literal(&self, text: &str, ty: Type) -> Option<&ViewLiteral> {
         (self.literals.iter()).find(|it| it.text == text && it.ty == ty)
+    }
+}
+
+impl ViewRow {
+    /// The positions of the fields that are read, among all of their owner's `columns`.
+    pub fn positions_in(&self, columns: &[crate::Column]) -> Vec<usize> {
+        let is_read =
+            |at: &usize| columns[*at].is_visible() && self.read.contains(&columns[*at].name);
+        (0..columns.len()).filter(is_read).collect()
     }
 }

@@ -3,7 +3,7 @@
 //! A stored value carries the names and the types of its fields. So a type's fields cannot change
 //! while a definition uses it.
 
-use catalog::{Catalog, Column, Form, FullType, Object, Oid, UserType};
+use catalog::{Catalog, Column, Form, FullType, Object, Oid, UserType, View};
 use parser::ast::QualifiedName;
 use parser::ast::definition::{Action, ColumnAction, ColumnDefinition};
 use types::{Expr, Operation, SqlError, SqlState, Type, Value};
@@ -108,7 +108,12 @@ impl Editor<'_> {
             let mut others = after
                 .objects()
                 .filter(|it| old.is_some() && it.oid() != oid);
-            if let Some(user) = others.find(|it| row_types_in(it).into_iter().any(holds_it)) {
+            let change = old.as_deref().zip(new.as_deref());
+            let is_user = |it: &Object| {
+                row_types_in(it).into_iter().any(holds_it)
+                    || matches!((it, change), (Object::View(view), Some(change)) if would_misread(after, view, oid, change))
+            };
+            if let Some(user) = others.find(|it| is_user(it)) {
                 let (kind, user) = (user.kind_word(), user.name());
                 return Err(SqlError::unsupported(format!(
                     "changing the fields of type \"{name}\" while {kind} \"{user}\" uses it"
@@ -133,6 +138,33 @@ impl Editor<'_> {
             ))),
         }
     }
+}
+
+/// Whether the text of `view` could mean something else, once the fields of `owner` go from `old` to `new`.
+fn would_misread(
+    catalog: &Catalog,
+    view: &View,
+    owner: Oid,
+    (old, new): (&[Column], &[Column]),
+) -> bool {
+    let Some(row) = view.row_of(owner) else {
+        let routines = view.mentions.iter().filter_map(|it| catalog.routine(*it));
+        let mut types = routines
+            .flat_map(|it| catalog.used_by(it))
+            .filter_map(|it| catalog.object(it)?.own_type());
+        return view.rows.is_none()
+            && types.any(|(ty, domain)| catalog.types_within(ty, domain).contains(&owner));
+    };
+    let Ok(spelling) = parser::spelling(&view.query) else {
+        return true;
+    };
+    let is_lost = |it: &Column| row.read.contains(&it.name) && !new.contains(it);
+    let could_capture = |it: &Column| {
+        old.iter().all(|known| known.name != it.name)
+            && (spelling.words.contains(&it.name) || spelling.has_natural_join || spelling.has_star)
+    };
+    let aliased = |all| <[Column]>::iter(all).take(row.aliased).map(|it| &it.name);
+    old.iter().any(is_lost) || new.iter().any(could_capture) || !aliased(old).eq(aliased(new))
 }
 
 /// The composite types, and the arrays of those, whose values an object keeps or makes.

@@ -250,6 +250,12 @@ impl List<'_> {
                 Tie::Blocks,
             );
         }
+        for row in view.rows.iter().flatten() {
+            let table = self.catalog.table(row.owner);
+            let read = table.map_or(Vec::new(), |it| row.positions_in(&it.columns));
+            let read = read.into_iter().map(|it| Piece::Column(it).of(row.owner));
+            self.add(whole, read.chain([Part::whole(row.owner)]), Tie::Blocks);
+        }
         (view.columns.iter()).for_each(|it| self.add_use_of_type(whole, it.ty, it.modifier));
         (view.literals.iter()).for_each(|it| self.add_use_of_type(whole, it.ty, None));
         let mentioned = view.mentions.iter().copied();

@@ -72,7 +72,10 @@ impl Editor<'_> {
     fn check_nothing_computes_from(&self, table: &Table, at: usize) -> Bound<()> {
         let mut sources = self.catalog().views().flat_map(|view| &view.sources);
         let generates = |column: &Column| matches!(&column.source, Source::Generated(value) if columns_read(value).contains(&at));
-        let user = if sources.any(|it| it.relation == table.oid && it.read.contains(&at)) {
+        let mut rows = self.catalog().views().filter_map(|it| it.row_of(table.oid));
+        let user = if sources.any(|it| it.relation == table.oid && it.read.contains(&at))
+            || rows.any(|it| it.read.contains(&table.columns[at].name))
+        {
             "a view or rule"
         } else if table.columns.iter().any(generates) {
             "a generated column"

@@ -65,6 +65,7 @@ impl Editor<'_> {
             literals: query.wording.named_literals(),
             types: query.wording.types,
             search_path: self.names.schemas().map(|it| it.oid).collect(),
+            rows: Some(query.rows).filter(|it| !it.is_empty() || !query.mentions.is_empty()),
             mentions: query.mentions,
             comment: None,
         };

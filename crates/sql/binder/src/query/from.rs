@@ -107,6 +107,7 @@ impl Scope<'_> {
         };
         if let Some(alias) = alias {
             item.rename(alias)?;
+            self.views.note_aliases(&item, alias.columns.len());
         }
         if side == Side::Nullable {
             item.witness = Some(Expr::Column(first + witness(&mut relation)));

@@ -5,11 +5,11 @@ use types::{Expr, Function, Operation, SqlError, Type};
 
 use super::sets::{holds_set, misplaced_set, returns_set};
 use crate::algebra::{ProjectSet, Relation, SetCall};
-use crate::scope::{Clause, Item, Scope, Typed, syntax_error};
+use crate::scope::{Clause, Item, Provenance, Scope, Typed, syntax_error};
 use crate::user_type::plain_arguments;
 use crate::{Bound, ResultColumn};
 
-type Fields = Vec<(Expr, ResultColumn)>;
+type Fields = Vec<(Expr, ResultColumn, Option<Provenance>)>;
 
 impl Scope<'_> {
     /// The item's columns begin at `first` in the row of the level around this one.
@@ -24,10 +24,12 @@ impl Scope<'_> {
         let written: Vec<_> = functions.iter().flat_map(one_array_each).collect();
         let sole_alias = alias.filter(|_| written.len() == 1);
         let (mut calls, mut columns, mut is_scalar) = (Vec::new(), Vec::new(), false);
-        let (mut outputs, mut width) = (Vec::new(), 0);
+        let (mut outputs, mut sources, mut width) = (Vec::new(), Vec::new(), 0);
+        let mut row_type = None;
         for FromFunction { call, definitions } in &written {
             let mut add_records = |(call, fields): (Expr, Fields)| {
-                for (output, column) in fields {
+                for (output, column, source) in fields {
+                    sources.push((columns.len(), source));
                     outputs.push(output);
                     columns.push(column);
                 }
@@ -43,6 +45,11 @@ impl Scope<'_> {
             }
             let value = defined.map_or_else(|| self.bind(call), Ok)?;
             if !definitions.is_empty() || self.gives_whole_records(&value)? {
+                if let (Some(Type::Composite(oid)), 1, false) =
+                    (value.ty, written.len(), ordinality)
+                {
+                    row_type = Some(catalog::Oid(oid));
+                }
                 add_records(self.composite_rows(value, width)?);
                 width += 1;
                 continue;
@@ -64,20 +71,14 @@ impl Scope<'_> {
             columns.push(ResultColumn::new("ordinality", Type::BigInt));
             outputs.push(Expr::Column(width));
         }
-        let item = Item {
+        let mut item = Item {
             is_scalar,
+            row_type,
             ..Item::new(Some(self.default_name(&written[0].call)), columns, first)
         };
-        let relation = Relation::ProjectSet(Box::new(ProjectSet {
-            input: Relation::unit(),
-            calls,
-            ordinality,
-        }));
-        let as_they_are = (0..relation.width()).map(Expr::Column);
-        match outputs.iter().cloned().eq(as_they_are) {
-            true => Ok((relation, item)),
-            false => Ok((relation.project(outputs), item)),
-        }
+        (sources.into_iter()).for_each(|(at, source)| item.columns[at].source = source);
+        item.own_columns = row_type.map(|_| item.columns.clone());
+        Ok((rows_of_calls(calls, ordinality, outputs), item))
     }
 
     fn gives_whole_records(&mut self, call: &Typed) -> Bound<bool> {
@@ -91,8 +92,8 @@ impl Scope<'_> {
             expr: Expr::Column(source),
             ..value
         };
-        let fields = self.fields(&whole)?.into_iter().flatten();
-        let fields = fields.map(|(field, column)| {
+        let fields = self.unread_fields(&whole, None)?.into_iter().flatten();
+        let fields = fields.map(|(field, column, source)| {
             // Only a column definition list can ask for more than the call has seen to.
             let asked = self
                 .resolver
@@ -104,6 +105,7 @@ impl Scope<'_> {
                     origin: None,
                     ..column
                 },
+                source,
             )
         });
         let fields = fields.collect();
@@ -120,7 +122,7 @@ impl Scope<'_> {
         if !definitions.is_empty() {
             let objects = self.record_source(call)?;
             let fields = definitions.iter().map(|it| self.defined_column(source, it));
-            return Ok(Some((objects, fields.collect::<Bound<_>>()?)));
+            return Ok(Some((objects, unsourced(fields.collect::<Bound<_>>()?))));
         }
         let Expression::Call(call) = call else {
             return Ok(None);
@@ -143,7 +145,7 @@ impl Scope<'_> {
         let objects = self.record_source(&Expression::Call(listing))?;
         Ok(Some((
             objects,
-            self.populated(name, &base, &Expr::Column(source))?,
+            unsourced(self.populated(name, &base, &Expr::Column(source))?),
         )))
     }
 
@@ -225,7 +227,10 @@ impl Scope<'_> {
         if inner.iter().any(holds_set) {
             return Err(misplaced_set("the arguments of functions in FROM"));
         }
-        match self.fields(&value)?.filter(|fields| fields.len() > 1) {
+        match self
+            .unread_fields(&value, None)?
+            .filter(|fields| fields.len() > 1)
+        {
             Some(fields) => Ok((value.expr, fields.into_iter().map(|it| it.1).collect())),
             None if value.ty == Some(Type::Record) && self.fields(&value)?.is_none() => Err(
                 SqlError::unsupported("a function in FROM that gives records of unnamed fields"),
@@ -238,6 +243,27 @@ impl Scope<'_> {
                 Ok((self.settle(value)?.0, vec![column]))
             }
         }
+    }
+}
+
+fn unsourced(fields: Vec<(Expr, ResultColumn)>) -> Fields {
+    Vec::from_iter(
+        fields
+            .into_iter()
+            .map(|(value, column)| (value, column, None)),
+    )
+}
+
+fn rows_of_calls(calls: Vec<SetCall>, ordinality: bool, outputs: Vec<Expr>) -> Relation {
+    let relation = Relation::ProjectSet(Box::new(ProjectSet {
+        input: Relation::unit(),
+        calls,
+        ordinality,
+    }));
+    let as_they_are = (0..relation.width()).map(Expr::Column);
+    match outputs.iter().cloned().eq(as_they_are) {
+        true => relation,
+        false => relation.project(outputs),
     }
 }
 

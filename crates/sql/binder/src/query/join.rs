@@ -96,6 +96,7 @@ impl Scope<'_> {
         if let Some(alias) = &join.alias {
             self.forbid_named_lock(&alias.name, "a join")?;
             whole.rename(alias)?;
+            self.views.note_aliases(&whole, alias.columns.len());
             self.level_mut().items.truncate(start);
         }
         self.level_mut().items.push(whole);

@@ -2,14 +2,14 @@
 
 use std::rc::Rc;
 
-use catalog::{Namespace, Needs, Oid, View, ViewSource};
+use catalog::{Namespace, Needs, Oid, View, ViewRow, ViewSource};
 use parser::ast::{self, QualifiedName, Statement};
 use types::{Expr, SqlError, SqlState};
 
 use super::{Query, Surroundings, Wording};
 use crate::inputs::{Inference, Inputs};
 use crate::relation::{Named, relation, relation_on};
-use crate::scope::{Boundary, Item, ItemColumn, Level, Scope};
+use crate::scope::{Boundary, Item, ItemColumn, Level, Provenance, Scope};
 use crate::{Bound, ResultColumn};
 
 /// Whose text is being bound.
@@ -18,15 +18,24 @@ pub enum Views {
     /// The statement's.
     #[default]
     Outside,
-    /// That of a view that is being made, whose sources so far are these.
-    Defining(Vec<ViewSource>),
+    /// That of a view that is being made.
+    Defining(Noted),
     Expanding(Rc<View>),
+}
+
+/// What a new view has read so far.
+#[derive(Default)]
+pub struct Noted {
+    sources: Vec<ViewSource>,
+    /// Each with the names of all its fields.
+    rows: Vec<(ViewRow, Vec<String>)>,
 }
 
 /// What the catalog must keep of a view's query, beside its text.
 pub struct ViewQuery {
     pub columns: Vec<ResultColumn>,
     pub sources: Vec<ViewSource>,
+    pub rows: Vec<ViewRow>,
     pub mentions: Vec<catalog::Oid>,
     /// See [`View::base`].
     pub base: Option<Oid>,
@@ -37,7 +46,7 @@ pub struct ViewQuery {
 pub fn view_query(query: &ast::Query, names: &Namespace) -> Bound<ViewQuery> {
     let mut inputs = Inputs::new(&[], Inference::FirstUse);
     let mut scope = Scope::new(names, &mut inputs);
-    scope.views = Views::Defining(Vec::new());
+    scope.views = Views::Defining(Noted::default());
     let mut columns = scope.query_here(query)?.columns;
     for column in &mut columns {
         column.modifier = column.lasting_modifier();
@@ -46,7 +55,7 @@ pub fn view_query(query: &ast::Query, names: &Namespace) -> Bound<ViewQuery> {
     let base = only_source(query).filter(|_| scope.level().keeps_rows);
     let needs = scope.take_needs();
     let wording = scope.wording;
-    let Views::Defining(sources) = scope.views else {
+    let Views::Defining(Noted { sources, rows }) = scope.views else {
         unreachable!("expanding a view puts this back")
     };
     if inputs.has_parameters() {
@@ -58,6 +67,7 @@ pub fn view_query(query: &ast::Query, names: &Namespace) -> Bound<ViewQuery> {
         base: base.map(|source| source.relation),
         columns,
         sources,
+        rows: rows.into_iter().map(|(row, _)| row).collect(),
         mentions,
         wording,
         needs,
@@ -99,7 +109,7 @@ impl Views {
         item: &mut Item,
         first: usize,
     ) {
-        let (Self::Defining(sources), Some(relation)) = (self, found.oid()) else {
+        let (Self::Defining(Noted { sources, .. }), Some(relation)) = (self, found.oid()) else {
             return;
         };
         let known = sources.iter().position(|it| is_spelled(it, name));
@@ -107,7 +117,7 @@ impl Views {
         let mut columns = Vec::new();
         for column in &mut item.columns {
             let position = position(column, first);
-            column.source = Some((index, position));
+            column.source = Some(Provenance::Column(index, position));
             columns.resize(position, None);
             columns.push(Some(column.description.name.clone()));
         }
@@ -124,19 +134,61 @@ impl Views {
     }
 
     pub fn note_reliance_on_key(&mut self, table: Oid) {
-        if let Self::Defining(sources) = self {
+        if let Self::Defining(Noted { sources, .. }) = self {
             for source in sources.iter_mut().filter(|it| it.relation == table) {
                 source.relies_on_key = true;
             }
         }
     }
 
-    /// `source` is [that of a column](ItemColumn::source).
-    pub fn note_read(&mut self, source: Option<(usize, usize)>) {
-        if let (Self::Defining(sources), Some((index, position))) = (self, source)
-            && !sources[index].read.contains(&position)
-        {
-            sources[index].read.push(position);
+    /// Notes that rows of `owner`, which has these `fields`, are taken apart. Returns its place among those.
+    pub fn note_row(&mut self, owner: Oid, fields: &[catalog::Column]) -> Option<usize> {
+        let Self::Defining(Noted { rows, .. }) = self else {
+            return None;
+        };
+        rows.iter().position(|it| it.0.owner == owner).or_else(|| {
+            let (read, aliased) = (Vec::new(), 0);
+            let names = fields.iter().map(|it| it.name.clone()).collect();
+            rows.push((
+                ViewRow {
+                    owner,
+                    read,
+                    aliased,
+                },
+                names,
+            ));
+            Some(rows.len() - 1)
+        })
+    }
+
+    pub fn note_read(&mut self, source: Option<Provenance>) {
+        let Self::Defining(Noted { sources, rows }) = self else {
+            return;
+        };
+        match source {
+            Some(Provenance::Column(source, at)) if !sources[source].read.contains(&at) => {
+                sources[source].read.push(at);
+            }
+            Some(Provenance::Field(row, at)) => {
+                let (row, names) = &mut rows[row];
+                if !row.read.contains(&names[at]) {
+                    row.read.push(names[at].clone());
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Notes that the first `count` columns of `item` are named by their places.
+    pub fn note_aliases(&mut self, item: &Item, count: usize) {
+        let Self::Defining(Noted { rows, .. }) = self else {
+            return;
+        };
+        for (column, left) in item.columns.iter().zip((1..=count).rev()) {
+            // Aliases that reach past a row's last field would take in a new one.
+            if let Some(Provenance::Field(row, at)) = column.source {
+                rows[row].0.aliased = rows[row].0.aliased.max(at + left);
+            }
         }
     }
 }

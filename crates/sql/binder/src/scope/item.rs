@@ -36,8 +36,16 @@ pub struct ItemColumn {
     pub description: ResultColumn,
     /// Reads the row of FROM.
     pub value: Expr,
-    /// While a view is being defined: the source and the position that naming this reads.
-    pub source: Option<(usize, usize)>,
+    /// While a view is being defined: what naming this reads.
+    pub source: Option<Provenance>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Provenance {
+    /// One of the view's sources, and a position in it.
+    Column(usize, usize),
+    /// One of the row types that the view takes apart, and a place in it.
+    Field(usize, usize),
 }
 
 impl Item {

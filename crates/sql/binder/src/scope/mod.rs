@@ -15,7 +15,7 @@ use catalog::{Namespace, Needs};
 use parser::ast::Subquery;
 use types::{Expr, Modifier, SqlError, SqlState, Type};
 
-pub use item::{Item, ItemColumn};
+pub use item::{Item, ItemColumn, Provenance};
 pub use level::{Boundary, Capture, Level, PlacedTable};
 
 use crate::algebra::Nested;
@@ -69,7 +69,7 @@ pub struct KnownField {
     pub place: usize,
     pub column: ResultColumn,
     /// See [`ItemColumn::source`].
-    pub source: Option<(usize, usize)>,
+    pub source: Option<Provenance>,
 }
 
 /// The part of a statement being bound. The strings are the names that errors give it.

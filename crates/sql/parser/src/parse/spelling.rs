@@ -20,6 +20,7 @@ pub struct Spelling {
     pub bare_qualifiers: Vec<String>,
     /// Whether a NATURAL JOIN reads columns without naming them.
     pub has_natural_join: bool,
+    pub has_star: bool,
     /// The relation before each `.*` that is spread into columns, or `None` if it could be any.
     swept: Vec<Option<String>>,
     /// The names that stand alone or before `.*`, and so could be those of whole rows.
@@ -270,6 +271,7 @@ impl Reader {
                 "sval" => self.spelling.words.extend(part.as_str().map(str::to_owned)),
                 "ColumnDef" => self.note_type(&part["type_name"]),
                 "is_natural" => self.spelling.has_natural_join |= part == true,
+                "AStar" => self.spelling.has_star = true,
                 "ResTarget" => {
                     (self.spelling.swept).extend(star_in(&part["val"]).filter(Option::is_some))
                 }

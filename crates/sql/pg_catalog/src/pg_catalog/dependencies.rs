@@ -266,6 +266,18 @@ impl<'a> Dependencies<'a> {
                 None => self.add_object(address, source.relation),
             }
         }
+        for row in view.rows.iter().flatten() {
+            match self.mirror.catalog().table(row.owner) {
+                _ if row.read.is_empty() => {}
+                Some(table) => self.add_columns(
+                    address,
+                    table,
+                    &row.positions_in(&table.columns),
+                    NEEDS_CASCADE,
+                ),
+                None => self.add_object(address, row.owner),
+            }
+        }
         (view.mentions.iter()).for_each(|oid| self.add_object(address, *oid));
         for literal in &view.literals {
             self.add_indexes(address, &Expr::Constant(literal.value.clone()));

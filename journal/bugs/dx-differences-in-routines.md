@@ -13,4 +13,3 @@ It gets the table's value and the owner's name. PostgreSQL gives `42501`.
 
 **The smaller ones.**
 - A volatile function in `ROWS FROM` is called again for each outer row, if another beside it is lateral.
-- An `UPDATE` that matches no row does not check its new value against a domain. PostgreSQL gives `23514`.

@@ -71,7 +71,7 @@ impl Scope<'_> {
             (None, Expr::Constant(Value::Text(text))) => self.read_literal(&text, to),
             (None, Expr::Parameter(index)) => {
                 self.inputs.infer(index, to)?;
-                self.finish_input(Expr::Parameter(index), to)
+                self.read_parameter(index, to)
             }
             (None, Expr::Apply(mark @ Operation::Collate(_), mut operands)) => {
                 let value = self.convert(Typed::unknown(operands.remove(0)), to)?;
@@ -120,7 +120,7 @@ impl Scope<'_> {
                 let value = self.template(ty)?.finish_input(ty, &value, &style)?;
                 let mut constant = Expr::Constant(value);
                 self.mark_type(&mut constant, ty);
-                return Ok(constant.guarded(ty, self.resolver.field_guards(ty)));
+                return self.check_input(constant.guarded(ty, self.resolver.field_guards(ty)));
             }
             scalar if scalar.is_reference() => {
                 let value = self.literal_as_then(text, ty).unwrap_or(value);
@@ -135,6 +135,14 @@ impl Scope<'_> {
             self.mark_type(&mut constant, ty);
         }
         Ok(constant)
+    }
+
+    pub fn read_parameter(&mut self, index: usize, ty: Type) -> Bound<Expr> {
+        let value = self.finish_input(Expr::Parameter(index), ty)?;
+        match value {
+            Expr::Apply(Operation::Guarded(..), _) => self.check_input(value),
+            _ => Ok(value),
+        }
     }
 
     /// Makes a value of type `ty` out of what [`wire`] read as one. See [`Type::needs_catalog`].
@@ -226,6 +234,7 @@ impl Scope<'_> {
         if to == Type::Record && typed.ty.is_some_and(Type::is_row) {
             return Ok(typed);
         }
+        let is_read = self.is_read_by_domain(&typed, (to, modifier));
         let fields = typed.modifier.filter(|_| to.scalar() == Type::Record);
         let (collation, base) = (typed.collation, self.resolver.base_modifier(to, modifier));
         let mut expr = match (typed.ty, to, base) {
@@ -239,7 +248,10 @@ impl Scope<'_> {
         if let Some(base) = base {
             expr = Expr::Apply(Operation::Cut(to, base), vec![expr]);
         }
-        let expr = self.resolver.constrain(expr, to, modifier);
+        expr = self.resolver.constrain(expr, to, modifier);
+        if is_read {
+            expr = self.check_input(expr)?;
+        }
         Ok(Typed {
             modifier: modifier.or(fields),
             ..Typed::new(expr, to).deriving(collation)
@@ -312,6 +324,7 @@ impl Scope<'_> {
             name, ty, modifier, ..
         } = column;
         let base = self.resolver.base_modifier(*ty, *modifier);
+        let is_read = self.is_read_by_domain(&typed, (*ty, *modifier));
         let typed = read_by_fields(typed, *ty, base)?;
         let expr = self.convert_for_storage(typed, *ty, |from| {
             mismatch(format!(
@@ -319,8 +332,10 @@ impl Scope<'_> {
             ))
             .with_hint("You will need to rewrite or cast the expression.")
         })?;
-        Ok(self
-            .resolver
-            .constrain(fit(expr, *ty, base), *ty, *modifier))
+        let expr = (self.resolver).constrain(fit(expr, *ty, base), *ty, *modifier);
+        match is_read {
+            true => self.check_input(expr),
+            false => Ok(expr),
+        }
     }
 }

@@ -99,9 +99,11 @@ impl Scope<'_> {
         let expr = Expr::Parameter(index);
         Ok(match self.inputs.parameter(index) {
             Some(ty) if let Some(domain) = self.resolver.domain_declared_as(ty) => {
-                self.cast_typed(Typed::new(expr, Type::Text), domain)?
+                let mut value = self.cast_typed(Typed::new(expr, Type::Text), domain)?;
+                value.expr = self.check_input(value.expr)?;
+                value
             }
-            Some(ty) => Typed::new(self.finish_input(expr, ty)?, ty),
+            Some(ty) => Typed::new(self.read_parameter(index, ty)?, ty),
             None => Typed::unknown(expr),
         })
     }

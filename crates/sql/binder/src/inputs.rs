@@ -34,6 +34,8 @@ pub struct Inputs {
     pub environment: Option<std::rc::Rc<crate::Environment>>,
     /// The slots of those that it reads, by parameter.
     pub variables: Vec<usize>,
+    /// See [`crate::BoundStatement::input_checks`].
+    pub checks: Vec<Expr>,
 }
 
 impl Inputs {
@@ -49,6 +51,7 @@ impl Inputs {
             time_literals: TimeLiterals::Absolute,
             environment: None,
             variables: Vec::new(),
+            checks: Vec::new(),
         }
     }
 

@@ -21,6 +21,7 @@ mod description;
 pub mod example;
 mod expression;
 mod extension;
+mod input_checks;
 mod inputs;
 mod needs;
 mod query;
@@ -73,6 +74,8 @@ pub struct BoundStatement {
     pub slots: usize,
     /// In a routine, the variable that each parameter stands for.
     pub variables: Vec<parser::ast::plpgsql::Slot>,
+    /// To be evaluated before it runs, for the errors of their domains.
+    pub input_checks: Vec<Expr>,
     /// Whether it may run. Whoever runs it must ask: binding refuses nothing for want of a privilege.
     pub permit: Rc<Permit>,
 }
@@ -128,6 +131,7 @@ fn bind_with(
     let (slots, time_literals) = (inputs.count(), inputs.time_literals);
     let again = inputs.for_another_try();
     let variables = std::mem::take(&mut inputs.variables);
+    let input_checks = std::mem::take(&mut inputs.checks);
     let parameters = inputs.finish()?;
     if let Some(inputs) = again {
         return bind_with(names, inputs, bind);
@@ -143,6 +147,7 @@ fn bind_with(
         work,
         is_explained: false,
         variables,
+        input_checks,
         nested,
         slots,
         permit: Permit::new(names.actor, needs, names.catalog.clone()).into(),

@@ -134,6 +134,12 @@ impl Resolver {
             .map(|_| catalog.type_oid(ty, modifier))
     }
 
+    /// What lies beneath the domain that a type is, or is an array of.
+    pub fn domain_base(&self, ty: Type, modifier: Option<Modifier>) -> Option<Type> {
+        modifier?.as_domain()?;
+        Some(self.types(ty, modifier).domain_of(ty, modifier)?.1.ty)
+    }
+
     /// A client declares a parameter's type by an OID, which does not tell a domain from an enum.
     pub fn domain_declared_as(&self, ty: Type) -> Option<FullType> {
         let Type::Enum(oid) = ty else { return None };

@@ -297,6 +297,11 @@ impl Engine {
                 .await?
                 == Admission::Granted
             {
+                if !plan.input_checks.is_empty() {
+                    let session_state = invocation.session_state;
+                    Box::pin((self.executor).check_inputs(&plan, &parameters, session_state, txn))
+                        .await?;
+                }
                 return Ok((plan, parameters));
             }
         }
@@ -541,14 +546,18 @@ fn misreads_parameters(invocation: Invocation<'_>, plan: &Plan) -> bool {
         && !reads_alike(described, &plan.description))
 }
 
-/// The invocation's parameters as `plan` takes them, if that is all that its client was told it is.
+/// The invocation's parameters as `plan` takes them, if that is all that its client was told it is,
+/// and they are seen to pass its checks.
 pub(crate) fn parameters_if_suited(
     plan: &Plan,
     invocation: Invocation<'_>,
 ) -> Option<Arc<[Value]>> {
     match invocation.origin {
         Origin::Bound(described) if !suits_its_client(&plan.description, described) => None,
-        _ => parameters_for(plan, invocation),
+        _ => parameters_for(plan, invocation).filter(|parameters| {
+            (plan.input_checks.iter())
+                .all(|it| it.is_pure() && it.evaluate_alone(parameters).is_ok())
+        }),
     }
 }
 

@@ -63,6 +63,8 @@ pub struct Plan {
     /// Those, and every other relation, schema and type on whose definition it rests.
     pub used: Vec<Oid>,
     pub permit: Rc<Permit>,
+    /// See [`BoundStatement::input_checks`].
+    pub input_checks: Vec<types::Expr>,
     /// Whether it can be part of a blind transaction.
     pub is_blind: bool,
     /// The routine and its operands, if it is only `SELECT f(..)`.
@@ -125,6 +127,7 @@ pub fn plan(mut statement: BoundStatement, catalog: &Rc<Catalog>) -> Planned<Pla
         root,
         plan_context: Rc::new(plan_context),
         permit: statement.permit,
+        input_checks: statement.input_checks,
         template: None,
     };
     plan.template = Template::of(&plan);

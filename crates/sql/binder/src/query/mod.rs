@@ -88,6 +88,13 @@ impl Scope<'_> {
         for (position, unknown) in &mut source.unknowns {
             let target = targets.get(*position);
             types[*position] = target.map_or(Type::Text, |it| it.ty);
+            let value = Typed::unknown(unknown.clone());
+            if let Some(column) = target
+                && self.is_read_by_domain(&value, (column.ty, column.modifier))
+            {
+                // For the sake of its checks.
+                self.assign(value, column)?;
+            }
             // The column's fields say what a bare number counts.
             if let Expr::Constant(Value::Text(text)) = unknown
                 && let Some((Type::Interval, Some(fields))) = target.map(|it| (it.ty, it.modifier))

@@ -122,6 +122,20 @@ impl Executor {
         }
     }
 
+    /// Fails if a parameter or a literal breaks its domain.
+    pub async fn check_inputs(
+        &self,
+        plan: &Plan,
+        parameters: &std::sync::Arc<[types::Value]>,
+        session_state: &SessionState,
+        txn: &mut Transaction,
+    ) -> Result<(), Failure> {
+        let run = Run::new(&plan.plan_context, parameters, txn);
+        let cx = Context::new(self, session_state, &run, txn);
+        cx.evaluate_alone(&plan.input_checks, parameters).await?;
+        Ok(())
+    }
+
     /// The commit timestamp, or `None` if the transaction wrote nothing.
     pub async fn commit(
         &self,

@@ -1,0 +1,47 @@
+//! The constraints of domains that PostgreSQL checks as it reads a statement's inputs, and so even if
+//! no row reaches them.
+//!
+//! | input | checked when it is read |
+//! |---|---|
+//! | a parameter whose type is a domain | all of it |
+//! | a quoted array or row | its elements and fields |
+//! | any other constant | nothing |
+
+use catalog::FullType;
+use types::{Expr, Value};
+
+use crate::Bound;
+use crate::query::Views;
+use crate::scope::{Clause, Scope, Typed};
+
+impl Scope<'_> {
+    /// Whether reading `value` as one of this type runs the checks of the type's own domain.
+    pub fn is_read_by_domain(&self, value: &Typed, (ty, modifier): FullType) -> bool {
+        let is_text = value.ty.is_none()
+            && matches!(
+                value.expr,
+                Expr::Parameter(_) | Expr::Constant(Value::Text(_))
+            );
+        is_text
+            && (self.resolver.domain_base(ty, modifier))
+                .is_some_and(|base| base != ty || self.inputs.is_undeclared(value))
+    }
+
+    /// Has `input`, which reads no columns, evaluated before the statement runs.
+    pub fn check_input(&mut self, input: Expr) -> Bound<Expr> {
+        // A definition's text is bound again whenever it is used, but was read only once.
+        if matches!(self.clause(), Clause::Stored(_)) || matches!(self.views, Views::Expanding(_)) {
+            return Ok(input);
+        }
+        if input.is_pure() && !has_parameter(&input) {
+            input.evaluate_alone(&[])?;
+        } else {
+            self.inputs.checks.push(input.clone());
+        }
+        Ok(input)
+    }
+}
+
+fn has_parameter(expr: &Expr) -> bool {
+    matches!(expr, Expr::Parameter(_)) || expr.operands().iter().any(has_parameter)
+}

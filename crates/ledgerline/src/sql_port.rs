@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use base::Address;
-use host::{Acceptor, Door, Ticket};
+use host::{Acceptor, Door, Headway, Ticket, Watchdog};
 use node::Headcount;
 use pgwire::{Authenticator, Caller, HangUp, Opening, Seats, Service};
 use tls::Credentials;
@@ -39,6 +39,7 @@ pub struct Encrypted {
     stream: tls::Stream<net::TcpStream>,
     address: SocketAddr,
     end_point: Option<Arc<[u8]>>,
+    headway: Headway,
 }
 
 impl SqlPort {
@@ -47,9 +48,19 @@ impl SqlPort {
             return bind(address).map(Self::Insecure);
         };
         let (credentials, seats) = (node.credentials.clone(), service.seats());
-        let greet = move |socket, from| greet(socket, from, credentials.clone(), seats.clone());
+        let headway = Headway::default();
+        let grace = (HANDSHAKE_GRACE, headway.clone());
+        let greet = move |socket, from| {
+            greet(
+                socket,
+                from,
+                credentials.clone(),
+                seats.clone(),
+                headway.clone(),
+            )
+        };
         Ok(Self::Secure {
-            door: Door::open_with(bind, address, HANDSHAKE_GRACE, greet)?,
+            door: Door::open_with(bind, address, grace, greet)?,
             authenticator: node.authenticator(),
         })
     }
@@ -78,23 +89,33 @@ async fn greet(
     address: SocketAddr,
     credentials: Credentials,
     seats: Arc<Seats>,
+    headway: Headway,
 ) -> io::Result<Option<Encrypted>> {
     if pgwire::negotiate(&mut socket, &seats).await? != Opening::Tls {
         return Ok(None);
     }
+    if socket.peek(&mut [0]).await? > 0 {
+        headway.note_step();
+    }
     let server = credentials.sql_server();
     let stream = server.answer(socket).await?;
+    headway.note_step();
     Ok(Some(Encrypted {
         stream: stream.map_socket(TcpStream::into_std)?,
         address,
         end_point: server.end_point,
+        headway,
     }))
 }
 
 /// The connection keeps this beside its socket, and so for no longer than that is open.
 fn watch(socket: &net::TcpStream, headcount: Headcount) -> HangUp {
     let descriptor = socket.as_raw_fd();
-    headcount.beside(move || Box::pin(host::until_hung_up(descriptor)))
+    let watchdog = Watchdog::start(descriptor);
+    headcount.beside(move || {
+        let _kept = &watchdog;
+        Box::pin(host::until_hung_up(descriptor))
+    })
 }
 
 impl Client {
@@ -106,7 +127,9 @@ impl Client {
                 TcpStream::from_std(socket).map(|it| service.serve_watched(it, hang_up, from))
             }
             Self::Secure(client, mut ticket, authenticator) => {
+                let headway = client.headway;
                 let caller = Caller {
+                    on_proof: Box::new(move || headway.note_login()),
                     authenticator,
                     address: client.address,
                     source: ticket.source(),

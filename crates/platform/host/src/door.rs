@@ -11,7 +11,7 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
 use crate::handshakes::ANSWERING;
-use crate::lobby::{Lobby, Ticket};
+use crate::lobby::{Headway, Lobby, Ticket};
 use crate::{Acceptor, descriptors};
 
 /// Refusals cost a stranger nothing, so no more than this many a second are logged one by one.
@@ -34,14 +34,14 @@ impl<T: Send + 'static> Door<T> {
     where
         Greeting: Future<Output = io::Result<Option<T>>> + Send + 'static,
     {
-        Self::open_with(Acceptor::bind, address, grace, greet)
+        Self::open_with(Acceptor::bind, address, (grace, Headway::default()), greet)
     }
 
-    /// The same, on the socket that `bind` makes.
+    /// The same, on the socket that `bind` makes, and with more grace while callers make `headway`.
     pub fn open_with<Greeting>(
         bind: impl FnOnce(&Address) -> io::Result<Acceptor>,
         address: &Address,
-        grace: Duration,
+        (grace, headway): (Duration, Headway),
         greet: impl Fn(TcpStream, SocketAddr) -> Greeting + Send + 'static,
     ) -> io::Result<Self>
     where
@@ -50,7 +50,7 @@ impl<T: Send + 'static> Door<T> {
         let _there = ANSWERING.enter();
         let acceptor = bind(address)?;
         let capacity = descriptors::max_strangers();
-        let (lobby, (owner, greeted)) = (Lobby::new(capacity), mpsc::channel(capacity));
+        let (lobby, (owner, greeted)) = (Lobby::new(capacity, headway), mpsc::channel(capacity));
         let refusals = Arc::new(Refusals::at(address));
         let mut accepting = JoinSet::new();
         accepting.spawn(async move {

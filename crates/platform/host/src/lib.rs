@@ -14,6 +14,7 @@ mod door;
 pub mod enrolment;
 mod frames;
 mod handshakes;
+mod liveness;
 mod lobby;
 mod machine;
 mod polling;
@@ -25,6 +26,7 @@ mod wide_frames;
 
 pub use cores::avoid_interrupted_core;
 pub use door::Door;
-pub use lobby::Ticket;
+pub use liveness::Watchdog;
+pub use lobby::{Headway, Ticket};
 pub use machine::run;
 pub use sockets::{Acceptor, until_hung_up};

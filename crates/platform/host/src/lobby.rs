@@ -4,6 +4,10 @@
 //! caller from the address that holds the most, but never one that is still within its grace. So
 //! a flood cannot keep places, nor push out a client that answers promptly: it can only make
 //! newcomers wait, in the order of the kernel's queue.
+//!
+//! A pool that opens thousands of connections at once is slow to answer on each. To displace those
+//! would only have them come back and start over. So nobody is displaced while the crowd as a whole is
+//! making [`Headway`].
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap};
@@ -17,8 +21,40 @@ use tokio::time::{Instant, timeout_at};
 /// How long a caller may take to show who it is, however much room there is.
 const MAX_STAY: Duration = Duration::from_secs(15);
 
+/// How far ahead displacing can be put off.
+const MAX_RESPITE: Duration = Duration::from_secs(1);
+/// Any stranger can take two steps, so a full lobby of them buys eight seconds at the very most.
+const RESPITE_FOR_A_STEP: Duration = Duration::from_millis(2);
+const RESPITE_FOR_A_LOGIN: Duration = Duration::from_millis(100);
+
+/// The time until which a port's callers have earned the right to keep their places.
+#[derive(Clone, Default)]
+pub struct Headway(Arc<Mutex<Option<Instant>>>);
+
+impl Headway {
+    /// A caller has begun its handshake, or ended it.
+    pub fn note_step(&self) {
+        self.put_off(RESPITE_FOR_A_STEP);
+    }
+
+    pub fn note_login(&self) {
+        self.put_off(RESPITE_FOR_A_LOGIN);
+    }
+
+    fn put_off(&self, respite: Duration) {
+        let (mut end, now) = (self.end(), Instant::now());
+        let left = end.map_or(Duration::ZERO, |end| end - now);
+        *end = Some(now + MAX_RESPITE.min(left + respite));
+    }
+
+    fn end(&self) -> MutexGuard<'_, Option<Instant>> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
 pub struct Lobby {
     capacity: usize,
+    headway: Headway,
     places: Mutex<Places>,
     vacated: Notify,
 }
@@ -44,9 +80,10 @@ pub struct Ticket {
 }
 
 impl Lobby {
-    pub fn new(capacity: usize) -> Arc<Self> {
+    pub fn new(capacity: usize, headway: Headway) -> Arc<Self> {
         Arc::new(Self {
             capacity,
+            headway,
             places: Mutex::default(),
             vacated: Notify::new(),
         })
@@ -81,8 +118,9 @@ impl Lobby {
             Some((callers.len(), Reverse(*callers.keys().next()?), *source))
         });
         let (_, Reverse(key), source) = oldest.max().expect("a full lobby has a caller");
-        if key.0 > Instant::now() {
-            return Err(key.0);
+        let soonest = self.headway.end().map_or(key.0, |end| end.max(key.0));
+        if soonest > Instant::now() {
+            return Err(soonest);
         }
         places.remove(source, key);
         Ok(())
@@ -163,7 +201,7 @@ mod tests {
 
     #[tokio::test]
     async fn a_flood_displaces_its_own_oldest_caller_and_not_an_older_one_from_elsewhere() {
-        let lobby = Lobby::new(3);
+        let lobby = Lobby::new(3, Headway::default());
         let mut tickets = Vec::new();
         for source in [CLIENT, FLOODER, FLOODER, FLOODER] {
             tickets.push(lobby.enter(source, Duration::ZERO).await);
@@ -173,8 +211,19 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn nobody_is_displaced_until_others_have_stopped_logging_in() {
+        let (headway, began) = (Headway::default(), Instant::now());
+        let lobby = Lobby::new(1, headway.clone());
+        let mut slow = lobby.enter(CLIENT, Duration::ZERO).await;
+        (0..1000).for_each(|_| headway.note_login());
+        assert!(*headway.end() <= Some(Instant::now() + MAX_RESPITE));
+        let _newcomer = lobby.enter(CLIENT, LONG).await;
+        assert!(is_displaced(&mut slow) && began.elapsed() >= MAX_RESPITE);
+    }
+
+    #[tokio::test]
     async fn a_caller_within_its_grace_makes_a_newcomer_wait_until_it_leaves() {
-        let lobby = Lobby::new(1);
+        let lobby = Lobby::new(1, Headway::default());
         let mut first = lobby.enter(CLIENT, Duration::ZERO).await;
         first.extend(LONG);
         assert!(lobby.make_room().is_err() && !is_displaced(&mut first));

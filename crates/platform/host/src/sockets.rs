@@ -10,18 +10,15 @@ use base::network::{Connection, Listener};
 use base::{Address, LocalFuture};
 use futures_lite::future::poll_once;
 use rustix::io::Errno;
-use rustix::net::sockopt;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
-use crate::{descriptors, frames};
+use crate::{descriptors, frames, liveness};
 
-/// Connections that may wait to be accepted. Client pools open thousands at once.
-const BACKLOG: u32 = 4096;
+/// Connections that may wait to be accepted, if `net.core.somaxconn` allows. Client pools open
+/// thousands at once.
+const BACKLOG: u32 = 16 << 10;
 /// The wait after a failed accept. Running out of files would otherwise be a busy loop.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
-/// How long a connection may be silent before the kernel asks whether its peer still exists.
-const KEEPALIVE_AFTER: Duration = Duration::from_secs(30);
-const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
 
 /// A listening socket that outlasts failed accepts.
 pub struct Acceptor {
@@ -142,9 +139,7 @@ pub async fn dial(address: &Address) -> io::Result<TcpStream> {
 fn tune(stream: TcpStream) -> io::Result<TcpStream> {
     // Senders batch for themselves, so the kernel has nothing to gain by waiting.
     stream.set_nodelay(true)?;
-    sockopt::set_socket_keepalive(&stream, true)?;
-    sockopt::set_tcp_keepidle(&stream, KEEPALIVE_AFTER)?;
-    sockopt::set_tcp_keepintvl(&stream, KEEPALIVE_INTERVAL)?;
+    liveness::probe_when_idle(&stream)?;
     Ok(stream)
 }
 

@@ -143,6 +143,7 @@ impl Monitor {
                 far,
                 None,
                 Caller {
+                    on_proof: Box::new(|| ()),
                     authenticator,
                     address,
                     source,

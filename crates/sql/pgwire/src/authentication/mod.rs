@@ -48,6 +48,8 @@ pub struct Caller {
     pub end_point: Option<Arc<[u8]>>,
     /// Resolves when it may stay no longer. It is dropped once the client has logged in.
     pub eviction: LocalFuture<'static, ()>,
+    /// Called when it has proved that it knows its password.
+    pub on_proof: Box<dyn Fn()>,
 }
 
 /// What a proof is checked against, and why it must fail if it must.
@@ -166,6 +168,7 @@ pub async fn authenticate(
     let message = || format!("password authentication failed for user \"{name}\"");
     let signature = verdict.map_err(|_| SqlError::new(SqlState::INVALID_PASSWORD, message()))?;
     output.replies.finish_sasl(&signature);
+    (caller.on_proof)();
     Ok(())
 }
 

@@ -98,10 +98,8 @@ impl Scope<'_> {
         }
         let expr = Expr::Parameter(index);
         Ok(match self.inputs.parameter(index) {
-            Some(ty) if let Some(domain) = self.resolver.domain_declared_as(ty) => {
-                let mut value = self.cast_typed(Typed::new(expr, Type::Text), domain)?;
-                value.expr = self.check_input(value.expr)?;
-                value
+            Some(ty) if let Some((sent, domain)) = self.resolver.domain_declared_as(ty) => {
+                self.read_as_domain(Typed::new(expr, sent), domain)?
             }
             Some(ty) => Typed::new(self.read_parameter(index, ty)?, ty),
             None => Typed::unknown(expr),

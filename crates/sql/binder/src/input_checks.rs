@@ -11,6 +11,7 @@ use catalog::FullType;
 use types::{Expr, Value};
 
 use crate::Bound;
+use crate::coerce::fit;
 use crate::query::Views;
 use crate::scope::{Clause, Scope, Typed};
 
@@ -25,6 +26,17 @@ impl Scope<'_> {
         is_text
             && (self.resolver.domain_base(ty, modifier))
                 .is_some_and(|base| base != ty || self.inputs.is_undeclared(value))
+    }
+
+    /// Unlike a cast, this cuts nothing short.
+    pub fn read_as_domain(&mut self, sent: Typed, (ty, modifier): FullType) -> Bound<Typed> {
+        let base = self.resolver.base_modifier(ty, modifier);
+        let value = fit(self.convert_explicitly(sent, ty)?, ty, base);
+        let value = self.check_input(self.resolver.constrain(value, ty, modifier))?;
+        Ok(Typed {
+            modifier,
+            ..Typed::new(value, ty)
+        })
     }
 
     /// Has `input`, which reads no columns, evaluated before the statement runs.

@@ -50,7 +50,7 @@ pub use routine::{
     Environment, ValueType, VariableName, conversion, declared_type, fields_of, row_type_of,
     support_call,
 };
-pub use type_name::named_type;
+pub use type_name::{named_type, parameter_type};
 pub use write::{
     Choice, Deed, Insertion, Load, Merging, OnConflict, Resolution, Write, WriteKind, assignment,
     constraints_to_set, stored_in,
@@ -165,7 +165,14 @@ pub fn arguments(execute: &Execute, types: &[Type], names: &Namespace) -> Bound<
     let mut scope = Scope::new(names, &mut inputs);
     let scope = scope.enter(Clause::Plain("EXECUTE parameter"));
     let pairs = arguments.iter().zip(types);
-    let bound = pairs.map(|(argument, &ty)| scope.argument("EXECUTE", argument, ty));
+    let bound = pairs.map(
+        |(argument, &ty)| match scope.resolver.domain_declared_as(ty) {
+            Some((sent, (base, _))) => {
+                Ok(scope.argument("EXECUTE", argument, base)?.cast(base, sent))
+            }
+            None => scope.argument("EXECUTE", argument, ty),
+        },
+    );
     let bound = bound.collect::<Bound<_>>()?;
     if inputs.has_parameters() {
         return Err(SqlError::unsupported(

@@ -140,13 +140,20 @@ impl Resolver {
         Some(self.types(ty, modifier).domain_of(ty, modifier)?.1.ty)
     }
 
-    /// A client declares a parameter's type by an OID, which does not tell a domain from an enum.
-    pub fn domain_declared_as(&self, ty: Type) -> Option<FullType> {
-        let Type::Enum(oid) = ty else { return None };
-        Some((
+    /// A client declares a parameter's type by an OID, which does not tell a domain from an enum. So
+    /// its value comes as text, or an array of that. Returns which, and the true type.
+    pub fn domain_declared_as(&self, ty: Type) -> Option<(Type, FullType)> {
+        let Type::Enum(oid) = ty.scalar() else {
+            return None;
+        };
+        let (base, domain) = (
             self.user_type(Oid(oid))?.domain()?.ty,
             Some(Modifier::domain(oid)),
-        ))
+        );
+        Some(match ty == ty.scalar() {
+            true => (Type::Text, (base, domain)),
+            false => (Type::Text.array()?, (base.array()?, domain)),
+        })
     }
 
     pub fn routine(&self, oid: Oid) -> Option<&Rc<Routine>> {

@@ -17,6 +17,16 @@ pub fn named_type(names: &Namespace, written: &TypeName) -> Bound<(Type, Option<
     resolve_type(&Resolver::new(names), written)
 }
 
+/// As a client would declare it. See [`Resolver::domain_declared_as`].
+pub fn parameter_type(names: &Namespace, written: &TypeName) -> Bound<Type> {
+    let (ty, modifier) = named_type(names, written)?;
+    match names.catalog.domain_of(ty, modifier) {
+        Some((named, domain)) if domain.ty == ty => Ok(Type::Enum(named.oid.0)),
+        Some((named, _)) => array_of(Type::Enum(named.oid.0)),
+        None => Ok(ty),
+    }
+}
+
 pub fn resolve_type(resolver: &Resolver, written: &TypeName) -> Bound<(Type, Option<Modifier>)> {
     let TypeName {
         schema,

@@ -193,7 +193,8 @@ impl Session {
     /// Runs PREPARE.
     pub async fn prepare_by_sql(&mut self, prepare: &Prepare) -> Result<(), Failure> {
         let names = self.names().await?;
-        let declared = (prepare.types.iter()).map(|it| Ok(Some(binder::named_type(&names, it)?.0)));
+        let declared =
+            (prepare.types.iter()).map(|it| binder::parameter_type(&names, it).map(Some));
         let declared = declared.collect::<Result<Vec<_>, SqlError>>()?;
         self.prepare(&prepare.name, &prepare.text, &declared).await
     }

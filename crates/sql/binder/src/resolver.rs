@@ -74,6 +74,14 @@ impl Resolver {
         self.note_relation(self.names.relation(schema, name))
     }
 
+    /// `None` unless `table` is partitioned.
+    pub fn router(&self, table: &Rc<catalog::Table>) -> Option<Rc<catalog::Router>> {
+        let (catalog, router) = (&self.names.catalog, self.names.catalog.router(table)?);
+        (catalog.descendants(table.oid).into_iter())
+            .for_each(|it| self.note(it.oid, Depth::Definition));
+        Some(router)
+    }
+
     pub fn view(&self, oid: Oid) -> Option<&Rc<View>> {
         match self.relation(oid)? {
             Relation::View(view) => Some(view),

@@ -25,10 +25,12 @@ mod interpreter;
 mod meaning;
 mod namespace;
 mod object;
+mod partition;
 mod permit;
 mod protection;
 mod rights;
 mod role;
+mod router;
 mod routine;
 mod sequence;
 mod table;
@@ -50,10 +52,12 @@ pub use interpreter::Interpreter;
 pub use meaning::{Depth, Meaning};
 pub use namespace::{Namespace, SearchPath};
 pub use object::{Object, Oid, Schema};
+pub use partition::{Bound as PartitionBound, Partition, Partitioning, RangeEnd, Strategy};
 pub use permit::{Actor, Need, Needs, Permit, Terms, Use};
 pub use protection::Protection;
 pub use rights::{Extent, Rights, denied, denied_for};
 pub use role::{Membership, Role};
+pub use router::{Leaf, Router, repositioned};
 pub use routine::{
     Aggregation, Body, Parameter, ParameterMode, Routine, RoutineKind, RoutineType, Stability,
     Support, Traits,

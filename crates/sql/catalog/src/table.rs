@@ -47,6 +47,10 @@ pub struct Table {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub triggers: Vec<crate::Trigger>,
     pub persistence: Persistence,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub partitioning: Option<crate::Partitioning>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub partition: Option<crate::Partition>,
     /// Storage parameters, as `name=value`.
     pub options: Vec<String>,
     pub comment: Option<String>,
@@ -106,6 +110,8 @@ impl Table {
             constraints: Vec::new(),
             triggers: Vec::new(),
             persistence: Persistence::Permanent,
+            partitioning: None,
+            partition: None,
             options: Vec::new(),
             comment: None,
             row_rules: Constraints::default(),
@@ -129,6 +135,14 @@ impl Table {
         });
         let mut checks: Vec<_> = checks.collect();
         checks.sort_by(|a, b| a.name.cmp(&b.name));
+        let belongs = self
+            .partition
+            .as_ref()
+            .and_then(|it| Expr::all(it.conditions.clone()));
+        checks.extend(belongs.map(|condition| Check {
+            name: String::new(),
+            condition,
+        }));
         let positions = 0..self.columns.len();
         self.row_rules = Constraints {
             table: self.name.clone(),

@@ -92,6 +92,8 @@ impl<'a> Class<'a> {
     pub fn kind(self) -> char {
         match self {
             Self::BuiltIn(relation) if relation.is_view() => 'v',
+            Self::Made(Table(_)) if self.is_partitioned() => 'p',
+            _ if self.is_partitioned() => 'I',
             Self::Made(Table(_)) | Self::BuiltIn(_) => 'r',
             Self::Made(Index(..)) => 'i',
             Self::Made(View(_)) => 'v',

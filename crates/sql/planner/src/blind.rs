@@ -102,6 +102,7 @@ impl Plan {
 pub(crate) fn is_blind(write: &Write, writes: usize) -> bool {
     let each = write.blind_method.as_ref();
     match &write.method {
+        _ if write.routing.is_some() => false,
         // Alone, a query's rows are seldom few. Beside other writes, they are mostly those writes'.
         Method::Insert(insert) => {
             (matches!(insert.given, Given::Listed(_)) || writes > 1)

@@ -93,7 +93,7 @@ pub fn comparison(condition: &Expr) -> Option<(&Expr, Comparison, &Expr)> {
     }
 }
 
-fn mirrored(comparison: Comparison) -> Comparison {
+pub fn mirrored(comparison: Comparison) -> Comparison {
     match comparison {
         Comparison::Less => Comparison::Greater,
         Comparison::LessOrEqual => Comparison::GreaterOrEqual,

@@ -137,7 +137,7 @@ pub fn plan(mut statement: BoundStatement, catalog: &Rc<Catalog>) -> Planned<Pla
 fn written_by(root: &Root, plan_context: &PlanContext) -> Vec<Rc<Table>> {
     let mut tables = match root {
         Root::Write(write) => write.reach(&plan_context.catalog),
-        Root::Load(load) => load.write.target.with_parents(),
+        Root::Load(load) => load.write.reach(&plan_context.catalog),
         Root::Query(_) | Root::Declare(..) | Root::Explain(_) | Root::Utility => Vec::new(),
     };
     for table in &plan_context.common_tables {

@@ -330,7 +330,9 @@ impl Lock {
 pub struct LockTarget {
     pub table: Rc<Table>,
     pub lock: coordinator::Lock,
-    /// Where the table's key is in the row.
+    /// If the table is partitioned.
+    pub router: Option<Rc<catalog::Router>>,
+    /// Where the table's key is in the row, or else the router's locating columns.
     pub key: Vec<usize>,
     /// Places in the row, each with the table's column that goes there.
     pub fills: Vec<(usize, usize)>,

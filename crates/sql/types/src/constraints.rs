@@ -64,6 +64,12 @@ impl Constraints {
         }
         for Check { name, condition } in &self.checks {
             if evaluate(condition)?.truth()? == Some(false) {
+                // That of a partition has no name.
+                if name.is_empty() {
+                    let message =
+                        format!("new row for relation \"{table}\" violates partition constraint");
+                    return Err(self.blame(SqlError::new(SqlState::CHECK_VIOLATION, message), row)?);
+                }
                 let message = format!(
                     "new row for relation \"{table}\" violates check constraint \"{name}\""
                 );

@@ -112,8 +112,8 @@ impl Increment {
         let term = |assignment: &Assignment| {
             let column = assignment.column;
             let (old, new) = (row.column(column).ok()?, new.column(column).ok()?);
-            // Nothing that is added to NaN can be taken away again.
-            if new.is_nan() {
+            // Nothing that is added to NaN or infinity can be taken away again.
+            if new.is_special() {
                 return None;
             }
             if assignment.only_stamps() {

@@ -62,6 +62,7 @@ pub use groups::Groups;
 pub use increment::{Bounds, Increment, Reservation};
 pub use inet::Inet;
 pub use library::declaration::Pattern;
+pub use library::placement::remainder as partition_remainder;
 pub use library::{Function, Rows};
 pub use locale::{Collation, Locale};
 pub use merger::Merger;

@@ -52,6 +52,8 @@ pub enum Type {
     Varbit,
     /// It has a name only where its extension has been created.
     Citext,
+    /// A `ctid`, held as its text.
+    Tid,
 }
 
 /// What an array holds: any type but another array. See [`Type::array`] and [`Type::element`].
@@ -147,6 +149,7 @@ entries! {
     Bit          1560 1561 "bit"          "bit"                         -1 Bits;
     Varbit       1562 1563 "varbit"       "bit varying"                 -1 Bits;
     Citext       13900 13901 "citext"     "citext"                      -1 String;
+    Tid          27   1010 "tid"          "tid"                         6  Other;
 }
 
 impl Type {

@@ -74,6 +74,14 @@ impl Editor<'_> {
                 self.relocate(oid, Some(self.schema_named(schema)?), None)
             }
             (_, Action::SetOwner(role)) => self.set_owner(oid, self.role(role)?),
+            (Kind::Table, Action::Attach(name, Some(bound))) => {
+                self.attach_partition(oid, self.find(Kind::Table, name)?, bound, false)
+            }
+            (Kind::Table, Action::Detach(name)) => self.detach_partition(oid, name),
+            (Kind::Table, Action::Column(_, ColumnAction::SetType { .. })) => self
+                .with_partitions(oid)
+                .into_iter()
+                .try_for_each(|it| self.alter_table(it, action)),
             (Kind::Table, _) => self.alter_table(oid, action),
             (Kind::Sequence, Action::Sequence(options)) => {
                 self.configure_sequence(self.sequence(oid), options)
@@ -173,6 +181,7 @@ impl Editor<'_> {
         };
         match action {
             Action::Rename(name) => self.rename_index(table.oid, oid, name),
+            Action::Attach(name, _) => self.attach_index_partition(table.oid, oid, name),
             Action::SetOwner(_) => {
                 (self.notices).push("an index always has its table's owner".to_owned());
                 Ok(())

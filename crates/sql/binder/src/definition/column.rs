@@ -119,16 +119,21 @@ impl Editor<'_> {
         }
         let table = self.table(oid);
         self.check_generated_columns(&table)?;
-        let column = &table.columns[position];
+        self.fill_column(oid, position);
+        Ok(())
+    }
+
+    /// Has the rows that a table has already take their values of a new column from its source.
+    pub fn fill_column(&mut self, oid: Oid, position: usize) {
+        let column = &self.table(oid).columns[position];
         if column.source == Source::Null && column.domain_default.is_none() {
-            return Ok(());
+            return;
         }
         let (value, conversion) = (column.default(), self.conversion(oid));
         conversion.must_rewrite |= matches!(column.source, Source::Generated(_)) || is_volatile(&value)
 // A domain's constraints bind only if there are rows.
 || column.domain_default.as_ref().is_some_and(|it| it.operands().len() > 1);
         conversion.values.insert(position, value);
-        Ok(())
     }
 }
 

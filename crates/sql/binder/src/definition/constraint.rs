@@ -29,6 +29,9 @@ impl Editor<'_> {
             }
             ConstraintKind::ForeignKey(key) => {
                 let key = self.foreign_key(&table, key)?;
+                if self.table(key.parent).partitioning.is_some() {
+                    return Err(super::partition::unreferable());
+                }
                 (Rule::ForeignKey(key.clone()), key.columns, "fkey")
             }
         };

@@ -92,6 +92,7 @@ pub fn dependencies(catalog: &Catalog, object: &Object) -> Vec<Dependency> {
     match object {
         Object::Table(table) => {
             list.add_columns(table);
+            list.add_inheritance(table);
             list.add_rules(table);
             list.add_triggers(table);
         }
@@ -164,6 +165,30 @@ impl List<'_> {
                     self.add(Part::whole(*sequence), [part], Tie::Belongs)
                 }
                 Source::Generated(value) => self.add_expression(part, value, Tie::Blocks),
+            }
+        }
+    }
+
+    /// A partition goes with its parent, and what it has from its parent goes with the parent's.
+    fn add_inheritance(&mut self, table: &Table) {
+        let Some((partition, parent)) = table
+            .partition
+            .as_ref()
+            .and_then(|it| Some((it, self.catalog.table(it.parent)?)))
+        else {
+            return;
+        };
+        let mut tie =
+            |own: Piece, its: Piece, tie| self.add(own.of(table.oid), [its.of(parent.oid)], tie);
+        tie(Piece::Whole, Piece::Whole, Tie::Follows);
+        for (at, source) in table.positions_in(parent).into_iter().enumerate() {
+            source
+                .into_iter()
+                .for_each(|it| tie(Piece::Column(at), Piece::Column(it), Tie::Follows));
+        }
+        for &(copy, original) in &partition.inherited {
+            for piece in [Piece::Index, Piece::Constraint, Piece::Trigger] {
+                tie(piece(copy), piece(original), Tie::Belongs);
             }
         }
     }

@@ -139,6 +139,16 @@ impl Editor<'_> {
         let at = place_of(&enumeration, from)?;
         check_label(&enumeration, to)?;
         self.check_not_in_composite(oid, "renaming a label of")?;
+        let mut keys = self
+            .before()
+            .tables()
+            .flat_map(|it| &it.partitioning)
+            .flat_map(|it| &it.keys);
+        if keys.any(|it| it.ty.scalar() == Type::Enum(oid.0)) {
+            return Err(SqlError::unsupported(
+                "renaming a label of a partition key's type",
+            ));
+        }
         enumeration.labels[at].name = to.to_owned();
         let (number, name) = (enumeration.labels[at].rank, to.into());
         let label = Value::Label(types::Label { number, name });

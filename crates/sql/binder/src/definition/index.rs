@@ -19,6 +19,11 @@ impl Editor<'_> {
     pub fn create_index(&mut self, create: &CreateIndex, state: IndexState) -> Bound<()> {
         let table = self.table_named(&create.table)?;
         self.require_ownership(table.oid)?;
+        if table.partitioning.is_some() && state != IndexState::Ready {
+            return Err(SqlError::unsupported(
+                "indexing a partitioned table concurrently",
+            ));
+        }
         let mut keys = Vec::new();
         for key in &create.keys {
             let (value, ty) = self.index_key(&key.value, &table)?;

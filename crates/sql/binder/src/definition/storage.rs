@@ -25,11 +25,26 @@ impl Editor<'_> {
     pub fn truncate(&mut self, truncate: &Truncate) -> Bound<()> {
         let tables = truncate.tables.iter().map(|it| self.find(Kind::Table, it));
         let mut tables: Vec<Oid> = tables.collect::<Bound<_>>()?;
+        for name in &truncate.only {
+            if self.table_named(name)?.partitioning.is_some() {
+                return super::refuse(
+                    SqlState::WRONG_OBJECT_TYPE,
+                    "cannot truncate only a partitioned table",
+                );
+            }
+        }
+        let mut partitions = Vec::new();
         let catalog = self.before();
         let mut next = 0;
         while let Some(&parent) = tables.get(next) {
             next += 1;
-            self.require(Privileges::TRUNCATE, parent)?;
+            if !partitions.contains(&parent) {
+                self.require(Privileges::TRUNCATE, parent)?;
+            }
+            for partition in catalog.partitions_of(&self.table(parent)) {
+                partitions.push(partition.oid);
+                tables.extend((!tables.contains(&partition.oid)).then_some(partition.oid));
+            }
             base::effort::progress(EFFORT_FOR_AN_ENTRY);
             for (child, ..) in catalog.referrers(parent) {
                 base::effort::progress(tables.len());
@@ -66,6 +81,10 @@ impl Editor<'_> {
             Some(Relation::Index(table, _)) => table.oid,
             _ => oid,
         };
+        if self.table(table).partitioning.is_some() {
+            return Err(SqlError::unsupported("REINDEX of a partitioned table")
+                .with_hint("Name each partition."));
+        }
         self.change_table(table, |editor, table| {
             let indexes = table.indexes.iter_mut();
             for index in indexes.filter(|it| kind == Kind::Table || it.oid == oid) {
@@ -100,6 +119,12 @@ impl Editor<'_> {
             }
         }
         while let Some((oid, role)) = ahead.pop() {
+            let partitions = self
+                .catalog()
+                .table(oid)
+                .into_iter()
+                .flat_map(|it| self.catalog().partitions_of(it));
+            ahead.extend(partitions.map(|it| (it.oid, catalog::Role::LEDGERLINE)));
             (self.before().rights(role)).require(any_of, &self.object(oid), Extent::Whole)?;
             if lock.mode == TableLock::AccessExclusive && self.catalog().table(oid).is_some() {
                 self.seized.insert(oid);

@@ -26,7 +26,19 @@ impl Editor<'_> {
 
         // All columns come first, since anything else may name any of them.
         let mut firsts = Vec::new();
-        for element in &create.elements {
+        let inherited = create.partition_of.as_ref().map(|(parent, _)| {
+            let including = parser::ast::definition::LikeParts {
+                defaults: true,
+                generated: true,
+                ..Default::default()
+            };
+            TableElement::Like(Like {
+                table: parent.clone(),
+                including,
+            })
+        });
+        let elements = || inherited.iter().chain(&create.elements);
+        for element in elements() {
             firsts.push(table.columns.len());
             for column in self.columns_of(element)? {
                 append(&mut table, column)?;
@@ -35,7 +47,7 @@ impl Editor<'_> {
         }
         self.put(table);
         let mut constraints = Vec::new();
-        for (element, &first) in create.elements.iter().zip(&firsts) {
+        for (element, &first) in elements().zip(&firsts) {
             match element {
                 TableElement::Column(column) => {
                     constraints.extend(&column.constraints);
@@ -49,6 +61,12 @@ impl Editor<'_> {
             }
         }
         self.check_generated_columns(&self.table(oid))?;
+        if let Some((strategy, keys)) = &create.partition_by {
+            self.partition_by(oid, *strategy, keys)?;
+        }
+        if let Some((parent, bound)) = &create.partition_of {
+            self.attach_partition(self.find(Kind::Table, parent)?, oid, bound, true)?;
+        }
         self.add_first_constraints(oid, constraints)
     }
 

@@ -38,6 +38,10 @@ pub enum Work {
         table: Oid,
         value: Expr,
     },
+    /// Finds that every row of a partition is within its bound.
+    Confine {
+        table: Oid,
+    },
     Build {
         index: Oid,
     },
@@ -225,6 +229,14 @@ fn settle_key(table: &mut Table) -> bool {
     let is_hidden = |column: &Column| column.presence == Presence::Hidden;
     let hidden = table.columns.iter().position(is_hidden);
     let primary = table.primary_index.as_ref().and_then(|it| it.columns());
+    // A partitioned table stores no rows, but reads the hidden column of any partition that has one.
+    if table.partitioning.is_some() {
+        if hidden.is_none() {
+            table.columns.push(hidden_column());
+        }
+        table.key = primary.unwrap_or(vec![hidden.unwrap_or(table.columns.len() - 1)]);
+        return false;
+    }
     let key = match (primary, hidden) {
         (Some(key), Some(hidden)) => {
             table.columns[hidden].presence = Presence::Dropped;
@@ -233,12 +245,16 @@ fn settle_key(table: &mut Table) -> bool {
         (Some(key), None) => key,
         (None, Some(hidden)) => vec![hidden],
         (None, None) => {
-            table.columns.push(Column {
-                presence: Presence::Hidden,
-                ..Column::new("row", Type::Uuid)
-            });
+            table.columns.push(hidden_column());
             vec![table.columns.len() - 1]
         }
     };
     std::mem::replace(&mut table.key, key) != table.key
+}
+
+fn hidden_column() -> Column {
+    Column {
+        presence: Presence::Hidden,
+        ..Column::new("row", Type::Uuid)
+    }
 }

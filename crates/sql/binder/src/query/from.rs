@@ -73,7 +73,13 @@ impl Scope<'_> {
         let first = self.level().width;
         let ((mut relation, mut item), lateral, alias) = match item {
             FromItem::Join(join) => return self.join(join, side),
-            FromItem::Named { name, alias, .. } => {
+            FromItem::Named {
+                name,
+                alias,
+                is_only,
+                ..
+            } => {
+                self.check_only(name, *is_only)?;
                 (self.named(name, alias.as_ref(), side)?, Vec::new(), alias)
             }
             FromItem::Subquery {
@@ -138,6 +144,19 @@ impl Scope<'_> {
         self.beside(|scope| scope.settled(query, around))
     }
 
+    /// `ONLY` changes nothing, except that it would leave a partitioned table no rows.
+    pub fn check_only(&self, name: &QualifiedName, is_only: bool) -> Bound<()> {
+        match is_only.then(|| {
+            self.resolver
+                .relation_named(name.schema.as_deref(), &name.name)
+        }) {
+            Some(Some(catalog::Relation::Table(it))) if it.partitioning.is_some() => Err(
+                types::SqlError::unsupported("ONLY before a partitioned table"),
+            ),
+            _ => Ok(()),
+        }
+    }
+
     fn named(
         &mut self,
         name: &QualifiedName,
@@ -162,7 +181,10 @@ impl Scope<'_> {
         let (relation, mut item) = match &found {
             Named::Table(table) => {
                 self.place_table(table, called, side);
-                (Relation::Scan(table.clone()), table_item(table, first))
+                (
+                    Relation::Scan(table.clone()),
+                    table_item(table, self.resolver.router(table), first),
+                )
             }
             Named::View(view) => {
                 let Query { relation, columns } = self.expand_view(view, called)?;
@@ -204,7 +226,7 @@ impl Scope<'_> {
         let item = Item {
             name: Some(name.to_owned()),
             schema: schema.filter(|_| alias.is_none()),
-            ..table_item(table, self.level().width)
+            ..table_item(table, self.resolver.router(table), self.level().width)
         };
         self.place_table(table, name, Side::Preserved);
         self.add_item(item, &relation);
@@ -230,7 +252,7 @@ impl Scope<'_> {
     }
 }
 
-fn table_item(table: &Table, first: usize) -> Item {
+fn table_item(table: &Rc<Table>, router: Option<Rc<catalog::Router>>, first: usize) -> Item {
     let column = |(position, column): (usize, &catalog::Column)| {
         let description = ResultColumn {
             modifier: column.modifier,
@@ -243,6 +265,12 @@ fn table_item(table: &Table, first: usize) -> Item {
     Item {
         columns: table.visible_columns().map(column).collect(),
         oid: Some(table.oid.0),
+        stored: Some(crate::scope::StoredItem {
+            table: table.clone(),
+            first,
+            router,
+            xmax: None,
+        }),
         row_type: Some(table.oid.of_row_type()),
         ..Item::default()
     }

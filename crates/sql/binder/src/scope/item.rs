@@ -23,6 +23,8 @@ pub struct Item {
     pub needs_qualifier: bool,
     /// The value of the hidden column `tableoid`.
     pub oid: Option<u32>,
+    /// If it is a table.
+    pub stored: Option<StoredItem>,
     /// How many earlier items, of any level, [share a constant](Self::shares_a_constant) with it.
     pub repeats: usize,
     /// Null just when an outer join has put nulls in place of its row.
@@ -70,6 +72,12 @@ impl Item {
 
     /// One that `*` leaves out.
     pub fn hidden_column(&self, name: &str) -> Option<ItemColumn> {
+        if let Some(column) = self.stored.as_ref().and_then(|it| it.system_column(name)) {
+            return Some(ItemColumn {
+                value: self.unless_absent(column.value),
+                ..column
+            });
+        }
         let oid = self.oid.filter(|_| name == "tableoid")?;
         let value = self.spell_apart(Expr::Constant(i64::from(oid).into()));
         Some(ItemColumn {
@@ -136,5 +144,42 @@ impl ItemColumn {
 
     pub fn typed(&self) -> Typed {
         self.description.typed(self.value.clone())
+    }
+}
+
+/// What the system columns of a table are made from.
+pub struct StoredItem {
+    pub table: std::rc::Rc<catalog::Table>,
+    /// Where its columns begin in the row of FROM.
+    pub first: usize,
+    pub router: Option<std::rc::Rc<catalog::Router>>,
+    /// It is known only for the rows that an INSERT returns.
+    pub xmax: Option<Expr>,
+}
+
+impl StoredItem {
+    fn system_column(&self, name: &str) -> Option<ItemColumn> {
+        let key = || {
+            self.table
+                .key
+                .iter()
+                .map(|at| Expr::Column(self.first + at))
+                .collect()
+        };
+        let (value, ty, number) = match (name, &self.router) {
+            ("tableoid", Some(router)) => (router.leaf_oid(self.first), Type::Oid, -6),
+            ("ctid", None) => (Expr::row_id(key()), Type::Tid, -1),
+            ("xmax", None) => (self.xmax.clone()?, Type::Oid, -4),
+            _ => return None,
+        };
+        let description = ResultColumn {
+            origin: Some((self.table.oid, number)),
+            ..ResultColumn::new(name, ty)
+        };
+        Some(ItemColumn {
+            description,
+            value,
+            source: None,
+        })
     }
 }

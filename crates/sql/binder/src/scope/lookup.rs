@@ -19,8 +19,8 @@ impl Scope<'_> {
 
     pub fn column_of_item(&mut self, ColumnName { table, name }: &ColumnName) -> Bound<Found> {
         // It would be kept as a number, which a table has no longer once it is restored or copied.
-        if let (Clause::Stored(place), "tableoid") = (self.clause(), name.as_str()) {
-            return Err(SqlError::unsupported(format!("tableoid in {place}")));
+        if let (Clause::Stored(place), "tableoid" | "ctid") = (self.clause(), name.as_str()) {
+            return Err(SqlError::unsupported(format!("{name} in {place}")));
         }
         if let Some(table) = table {
             let (depth, item) = self.item(table)?;

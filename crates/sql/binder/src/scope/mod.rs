@@ -15,7 +15,7 @@ use catalog::{Namespace, Needs};
 use parser::ast::Subquery;
 use types::{Expr, Modifier, SqlError, SqlState, Type};
 
-pub use item::{Item, ItemColumn, Provenance};
+pub use item::{Item, ItemColumn, Provenance, StoredItem};
 pub use level::{Boundary, Capture, Level, PlacedTable};
 
 use crate::algebra::Nested;

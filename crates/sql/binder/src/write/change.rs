@@ -17,6 +17,7 @@ impl Scope<'_> {
     pub fn update(&mut self, update: &ast::Update) -> Bound<Described> {
         self.with(&update.with, |scope| {
             let subject = scope.subject(&update.table.name, "update")?;
+            scope.check_only(&update.table.name, update.table.is_only)?;
             let own_rows = scope.add_subject(&subject, update.table.alias.as_deref());
             let choice = scope.choose(&subject, own_rows, &update.from, &update.filter)?;
             let kind = WriteKind::Update(choice, scope.assignments(&update.assignments, &subject)?);
@@ -27,6 +28,7 @@ impl Scope<'_> {
     pub fn delete(&mut self, delete: &ast::Delete) -> Bound<Described> {
         self.with(&delete.with, |scope| {
             let subject = scope.subject(&delete.table.name, "delete from")?;
+            scope.check_only(&delete.table.name, delete.table.is_only)?;
             let own_rows = scope.add_subject(&subject, delete.table.alias.as_deref());
             let choice = scope.choose(&subject, own_rows, &delete.using, &delete.filter)?;
             scope.need_on(&subject, Privileges::DELETE, &[]);

@@ -11,6 +11,8 @@ use crate::scope::{Clause, Scope};
 pub struct OnConflict {
     /// Unique indexes, in the table's order.
     pub arbiters: Vec<Oid>,
+    /// Whether it names none, and so means a partition's own too.
+    pub is_for_any_index: bool,
     /// `None` for DO NOTHING.
     pub resolution: Option<Resolution>,
 }
@@ -51,6 +53,7 @@ impl Scope<'_> {
         let resolution = clause.resolution.as_ref();
         Ok(OnConflict {
             arbiters,
+            is_for_any_index: matches!(clause.arbiter, Arbiter::All),
             resolution: (resolution.map(|it| self.resolution(it, subject))).transpose()?,
         })
     }

@@ -68,6 +68,28 @@ impl Scope<'_> {
         kind: WriteKind,
         list: &[Output],
     ) -> Bound<Described> {
+        let stored = self
+            .level_mut()
+            .items
+            .first_mut()
+            .and_then(|it| it.stored.as_mut());
+        if let (WriteKind::Insert(insertion), Some(stored)) = (&kind, stored) {
+            // An upsert puts one more value after each row that it returns.
+            let may_update = insertion
+                .on_conflict
+                .iter()
+                .any(|it| it.resolution.is_some());
+            stored.xmax = Some(if may_update {
+                Expr::Column(table.columns.len())
+            } else {
+                Expr::Constant(0.into())
+            });
+        }
+        if matches!(kind, WriteKind::Merge(..)) && table.partitioning.is_some() {
+            return Err(types::SqlError::unsupported(
+                "MERGE into a partitioned table",
+            ));
+        }
         let outputs = self.enter(Clause::Plain("RETURNING")).outputs(list)?;
         let outputs = (!list.is_empty()).then_some((outputs.exprs, outputs.columns));
         let (returning, columns) = outputs.unzip();

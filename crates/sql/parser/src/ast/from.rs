@@ -17,6 +17,8 @@ impl PartialEq for Location {
 pub enum FromItem {
     /// A table, a view or a WITH query.
     Named {
+        /// Whether it follows `ONLY`.
+        is_only: bool,
         name: QualifiedName,
         alias: Option<Alias>,
         location: Location,

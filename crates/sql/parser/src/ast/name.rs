@@ -20,6 +20,8 @@ impl fmt::Display for QualifiedName {
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct TableReference {
+    /// Whether it follows `ONLY`.
+    pub is_only: bool,
     pub name: QualifiedName,
     pub alias: Option<String>,
 }

@@ -57,6 +57,7 @@ pub fn copy(statement: pg::CopyStmt) -> Parsed<Statement> {
 fn select_returned(body: WithBody) -> Query {
     let name = "written".to_owned();
     let table = TableReference {
+        is_only: false,
         name: QualifiedName {
             schema: None,
             name: name.clone(),
@@ -84,6 +85,7 @@ fn select_columns(table: TableReference, columns: Vec<String>) -> Query {
         columns.into_iter().map(output).collect()
     };
     let from = vec![FromItem::Named {
+        is_only: false,
         name: table.name,
         alias: None,
         location: Location::default(),

@@ -12,6 +12,7 @@ pub fn item(node: NodeEnum) -> Parsed<FromItem> {
     let _level = nesting::descend(1)?;
     match node {
         NodeEnum::RangeVar(mut relation) => Ok(FromItem::Named {
+            is_only: !relation.inh,
             alias: alias(relation.alias.take())?,
             location: location(relation.location),
             name: node::table(Some(relation))?.name,

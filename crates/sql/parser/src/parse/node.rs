@@ -91,12 +91,11 @@ pub fn qualified_name(mut words: Vec<String>) -> Parsed<QualifiedName> {
 }
 
 pub fn table(relation: Option<pg::RangeVar>) -> Parsed<TableReference> {
-    // No table has children, so ONLY (`inh`) selects the same rows either way.
     let pg::RangeVar {
         catalogname,
         schemaname,
         relname,
-        inh: _,
+        inh,
         relpersistence,
         alias,
         location: _,
@@ -122,7 +121,11 @@ pub fn table(relation: Option<pg::RangeVar>) -> Parsed<TableReference> {
         schema: non_empty(schemaname),
         name: relname,
     };
-    Ok(TableReference { name, alias })
+    Ok(TableReference {
+        is_only: !inh,
+        name,
+        alias,
+    })
 }
 
 /// The grammar writes a missing name as an empty one.

@@ -5,7 +5,7 @@ use types::{Type, Value};
 use crate::Mirror;
 
 impl Mirror {
-    pub(super) fn constant(&self, value: &Value, ty: Option<Type>) -> String {
+    pub(crate) fn constant(&self, value: &Value, ty: Option<Type>) -> String {
         let ty = match (value, ty) {
             (_, Some(ty)) => ty,
             (Value::Null, None) => return "NULL".to_owned(),

@@ -32,6 +32,12 @@ impl Mirror {
             Layout::Exact => self.qualified(table.schema, &table.name),
             Layout::Pretty => self.table_name(table),
         };
+        let table_name = table
+            .partitioning
+            .as_ref()
+            .map_or("", |_| "ONLY ")
+            .to_owned()
+            + &table_name;
         let (name, method) = (quote(&index.name), indexes::method(index.method).1);
         let keys = list((index.keys.iter()).map(|key| {
             self.index_key(table, key, layout)
@@ -75,7 +81,7 @@ impl Mirror {
         }
     }
 
-    pub(super) fn index_key(&self, table: &Table, key: &IndexKey, layout: Layout) -> String {
+    pub(crate) fn index_key(&self, table: &Table, key: &IndexKey, layout: Layout) -> String {
         self.printer(table, layout).index_key(&key.value, key.ty)
     }
 

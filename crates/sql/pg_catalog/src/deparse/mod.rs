@@ -40,6 +40,8 @@ pub enum Stored {
     DomainDefault(Oid),
     /// Those of a routine's parameters.
     Defaults(Oid),
+    /// Of a partition.
+    Bound(Oid),
 }
 
 impl fmt::Display for Stored {
@@ -49,6 +51,7 @@ impl fmt::Display for Stored {
             Self::Check(constraint) => write!(f, "check {constraint}"),
             Self::Defaults(routine) => write!(f, "defaults {routine}"),
             Self::Keys(index) => write!(f, "keys {index}"),
+            Self::Bound(table) => write!(f, "bound {table}"),
             Self::DomainDefault(domain) => write!(f, "domain {domain}"),
             Self::Predicate(index) => write!(f, "predicate {index}"),
         }
@@ -64,6 +67,7 @@ impl Stored {
             "check" => Some(Self::Check(oid)),
             "defaults" => Some(Self::Defaults(oid)),
             "keys" => Some(Self::Keys(oid)),
+            "bound" => Some(Self::Bound(oid)),
             "domain" => Some(Self::DomainDefault(oid)),
             "predicate" => Some(Self::Predicate(oid)),
             _ => None,
@@ -98,6 +102,7 @@ impl Mirror {
                 let column = table.columns.iter().find(|it| it.number == number)?;
                 self.default_of(table, column, layout)
             }
+            Stored::Bound(oid) => self.partition_bound(oid),
             Stored::DomainDefault(oid) => {
                 let domain = self.catalog().user_type(oid)?.domain()?;
                 Some(

@@ -4,7 +4,6 @@ use catalog::Oid;
 
 /// Each one's OID, that of its array or else 0, and its name in `pg_type`.
 const TYPES: &[(u32, u32, &str)] = &[
-    (27, 1010, "tid"),
     (28, 1011, "xid"),
     (29, 1012, "cid"),
     (71, 210, "pg_type"),

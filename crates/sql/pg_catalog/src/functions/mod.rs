@@ -23,6 +23,11 @@ impl Mirror {
         Ok(match inquiry {
             Inquiry::Find(ty) => self.find_reference(ty, given.text(0).unwrap_or_default())?,
             Inquiry::Privilege(guarded) => self.has_privilege(guarded, operands)?.into(),
+            Inquiry::PartitionKey => given.oid(0).and_then(|it| self.partition_key(it)).into(),
+            Inquiry::PartitionConstraint => given
+                .oid(0)
+                .and_then(|it| self.partition_constraint(it))
+                .into(),
             Inquiry::AclLines => self.acl_lines(operands.first())?,
             Inquiry::SerialSequence => self.serial_sequence(given)?.into(),
             _ => self.describe(inquiry, given).into(),

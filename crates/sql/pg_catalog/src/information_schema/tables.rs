@@ -217,7 +217,9 @@ fn octet_length(it: &Attribute<'_>) -> Option<usize> {
 
 /// The standard counts views as tables.
 fn tables(mirror: &Mirror) -> impl Iterator<Item = Class<'_>> {
-    let tables = mirror.classes().filter(|it| matches!(it.kind(), 'r' | 'v'));
+    let tables = mirror
+        .classes()
+        .filter(|it| matches!(it.kind(), 'r' | 'p' | 'v'));
     tables.filter(|it| mirror.shows(*it, Extent::AnyColumn, Privileges::all()))
 }
 

@@ -31,9 +31,6 @@ pub const RELATIONS: &[Definition] = &[
         pg_foreign_table 3118: ftrelid oid, ftserver oid, ftoptions _text
     },
     relation! {
-        pg_inherits 2611: inhrelid oid, inhparent oid, inhseqno int4, inhdetachpending bool
-    },
-    relation! {
         pg_init_privs 3394: objoid oid, classoid oid, objsubid int4, privtype char, initprivs _text
     },
     relation! {
@@ -45,10 +42,6 @@ pub const RELATIONS: &[Definition] = &[
     },
     relation! {
         pg_parameter_acl 6243: oid oid, parname text, paracl _text
-    },
-    relation! {
-        pg_partitioned_table 3350: partrelid oid, partstrat char, partnatts int2, partdefid oid,
-        partattrs int2vector, partclass oidvector, partcollation oidvector, partexprs text
     },
     relation! {
         pg_policies 12018: schemaname name, tablename name, policyname name, permissive text,

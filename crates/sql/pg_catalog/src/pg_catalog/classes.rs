@@ -41,15 +41,18 @@ pub const RELATIONS: &[Definition] = &[
         relpersistence char = persistence(class),
         relkind char = class.kind(),
         relnatts int2 = class.attributes().len(),
-        relchecks int2 = class.table().map_or(0, |table| table.row_rules.checks.len()),
+        relchecks int2 = class.table().map_or(0, |table| {
+            // A partition's bound is checked too, and has no name.
+            table.row_rules.checks.iter().filter(|it| !it.name.is_empty()).count()
+        }),
         relhasrules bool = class.kind() == 'v',
         relhastriggers bool = has_triggers(mirror, class),
-        relhassubclass bool = false,
+        relhassubclass bool = class.is_partitioned(),
         relrowsecurity bool = false,
         relforcerowsecurity bool = false,
         relispopulated bool = true,
         relreplident char = if class.table().is_some() { 'd' } else { 'n' },
-        relispartition bool = false,
+        relispartition bool = class.parent().is_some(),
         relrewrite oid = NO_OID,
         relfrozenxid oid = 0,
         relminmxid oid = 0,
@@ -59,7 +62,7 @@ pub const RELATIONS: &[Definition] = &[
             Class::Made(Index(_, index)) => unless_empty(&index.options),
             _ => None,
         },
-        relpartbound text,
+        relpartbound text = class.bound(),
     },
     relation! {
         pg_attribute 1249, Catalog |mirror| for it in mirror.classes().flat_map(Class::attributes) =>
@@ -86,8 +89,8 @@ pub const RELATIONS: &[Definition] = &[
         },
         attgenerated char = if let Source::Generated(_) = it.source() { "s" } else { "" },
         attisdropped bool = it.is_dropped(),
-        attislocal bool = true,
-        attinhcount int4 = 0,
+        attislocal bool = it.class.bound().is_none(),
+        attinhcount int4 = i32::from(it.class.bound().is_some()),
         attcollation oid = pg_type::collation_named(it.ty, it.collation),
         attacl _text = mirror.acl_items(it.acl()),
         attoptions _text = (it.column.filter(|column| column.is_reservable))

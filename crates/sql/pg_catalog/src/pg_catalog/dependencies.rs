@@ -177,6 +177,9 @@ impl<'a> Dependencies<'a> {
 
     fn add_class(&mut self, class: Class<'_>) {
         let address = (PG_CLASS, class.oid(), 0);
+        let parent = class.parent().filter(|_| class.table().is_some());
+        self.found
+            .extend(parent.map(|it| (address, (PG_CLASS, it, 0), GOES_TOO)));
         match class {
             Class::BuiltIn(_) => {}
             Class::Made(Index(table, index)) => {

@@ -34,7 +34,7 @@ pub const RELATIONS: &[Definition] = &[
         indisexclusion bool = false,
         indimmediate bool = true,
         indisclustered bool = false,
-        indisvalid bool = index.is_complete(),
+        indisvalid bool = index.is_complete() && mirror.covers_partitions(table, index),
         indcheckxmin bool = false,
         indisready bool = index.state >= IndexState::WriteOnly,
         indislive bool = true,
@@ -110,7 +110,7 @@ const CONSTRAINTS: Definition = relation! {
     conrelid oid = table.map_or(NO_OID, |it| it.oid),
     contypid oid = domain.map_or(NO_OID, |it| it.oid),
     conindid oid = it.index().or(it.foreign_key().map(|key| key.parent_index)).unwrap_or(NO_OID),
-    conparentid oid = NO_OID,
+    conparentid oid = original(table, it).filter(|_| it.condition().is_none()).unwrap_or(NO_OID),
     confrelid oid = it.foreign_key().map_or(NO_OID, |key| key.parent),
     confupdtype char = it.foreign_key().map_or(' ', |key| letter(key.on_update)),
     confdeltype char = it.foreign_key().map_or(' ', |key| letter(key.on_delete)),
@@ -118,8 +118,8 @@ const CONSTRAINTS: Definition = relation! {
         Match::Simple => 's',
         Match::Full => 'f',
     }),
-    conislocal bool = true,
-    coninhcount int4 = 0,
+    conislocal bool = original(table, it).is_none(),
+        coninhcount int4 = i32::from(original(table, it).is_some()),
     connoinherit bool = it.is_no_inherit || !matches!(it.rule, Rule::Check(_)),
     conkey _int2 = table.and_then(|table| numbers(table, &constrained_columns(table, it))),
     confkey _int2 = it.foreign_key().and_then(|key| {
@@ -143,6 +143,10 @@ fn all_constraints(
             .domain_constraints()
             .map(|(domain, it)| (None, Some(domain), it)),
     )
+}
+
+fn original(table: Option<&Table>, constraint: &Constraint) -> Option<Oid> {
+    super::partitions::original_of(table?, constraint.oid)
 }
 
 pub fn method(method: IndexMethod) -> Method {

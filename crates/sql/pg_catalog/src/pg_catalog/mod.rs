@@ -6,6 +6,7 @@ mod databases;
 mod dependencies;
 pub mod extensions;
 pub mod indexes;
+pub mod partitions;
 pub mod pg_type;
 mod roles;
 pub mod routines;
@@ -25,6 +26,7 @@ pub const RELATIONS: &[&[Definition]] = &[
     dependencies::RELATIONS,
     extensions::RELATIONS,
     indexes::RELATIONS,
+    partitions::RELATIONS,
     roles::RELATIONS,
     routines::RELATIONS,
     user_routines::RELATIONS,

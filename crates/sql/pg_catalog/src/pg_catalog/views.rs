@@ -9,7 +9,7 @@ use crate::relation::Definition;
 
 pub const RELATIONS: &[Definition] = &[
     relation! {
-        pg_tables 12033, Catalog |mirror| for it in mirror.classes().filter(|it| it.kind() == 'r') =>
+        pg_tables 12033, Catalog |mirror| for it in mirror.classes().filter(|it| matches!(it.kind(), 'r' | 'p')) =>
         schemaname name = mirror.schema_name(it.schema()),
         tablename name = it.name(),
         tableowner name = mirror.role_name(it.owner()),

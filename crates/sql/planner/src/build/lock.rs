@@ -28,6 +28,13 @@ impl Planner {
                 .all(|it| it.id != target.table.id)
             {
                 self.plan_context.locked.push(target.table.clone());
+                let partitions = Vec::from_iter(
+                    self.catalog()
+                        .descendants(target.table.oid)
+                        .into_iter()
+                        .cloned(),
+                );
+                self.plan_context.locked.extend(partitions);
             }
         }
         self.plan_context.takes_rows = true;
@@ -68,6 +75,8 @@ impl Planner {
     }
 
     fn lock_found(&mut self, lock: &tree::Lock, conditions: &[Expr], mut below: Demand) -> Built {
+        let catalog = self.catalog().clone();
+        let key_of = |it: &Target| key_of(it, &catalog);
         let keys: Ids = lock.targets.iter().flat_map(key_of).collect();
         let bringing = lock.targets.iter().filter(|(target, _)| brings_row(target));
         let brought: Ids = bringing.flat_map(|(_, columns)| columns.clone()).collect();
@@ -80,6 +89,7 @@ impl Planner {
             let (filter, is_whole) = row_filter(target, conditions);
             LockTarget {
                 table: locked.table.clone(),
+                router: catalog.router(&locked.table),
                 lock: request(locked),
                 key: (key_of(target).iter().map(|&id| place_of(id, &layout))).collect(),
                 fills: (layout.iter().enumerate())
@@ -113,7 +123,14 @@ fn row_filter((target, columns): &Target, conditions: &[Expr]) -> (Option<Arc<Ro
     (own.map(|it| filter(it).into()), others.is_empty())
 }
 
-fn key_of((target, columns): &Target) -> Vec<Id> {
+fn key_of((target, columns): &Target, catalog: &catalog::Catalog) -> Vec<Id> {
+    if let Some(router) = catalog.router(&target.table) {
+        return router
+            .locating
+            .iter()
+            .map(|&position| columns[position])
+            .collect();
+    }
     Vec::from_iter(target.table.key.iter().map(|&position| columns[position]))
 }
 

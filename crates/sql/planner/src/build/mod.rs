@@ -12,6 +12,7 @@ mod inverted;
 mod join;
 mod lock;
 mod order;
+mod partitions;
 mod probe;
 mod rows;
 mod scan;

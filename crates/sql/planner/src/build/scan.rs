@@ -45,6 +45,9 @@ pub(super) struct Store {
 
 impl Planner {
     pub(super) fn scan(&mut self, scan: &Scan, mut demand: Demand) -> Built {
+        if let Some(router) = self.catalog().router(&scan.table) {
+            return self.scan_partitions(scan, &router, demand);
+        }
         let is_fixed = |by: &Expr| {
             let mut fixed = demand.conditions.iter().filter_map(fixed_column);
             !by.reads_columns() || fixed.any(|(id, _)| *by == Expr::Column(id))
@@ -77,7 +80,7 @@ impl Planner {
         self.meet(built, rest)
     }
 
-    fn purpose_of(&self, scan: &Scan) -> Purpose {
+    pub(super) fn purpose_of(&self, scan: &Scan) -> Purpose {
         let columns = scan.first..scan.first + scan.table.columns.len();
         (self.locked_scans.range(columns).next()).map_or(Purpose::Read, |_| Purpose::Lock)
     }

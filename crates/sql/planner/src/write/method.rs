@@ -19,7 +19,8 @@ impl Planner {
     pub(crate) fn write(&mut self, write: binder::Write) -> Planned<Write> {
         let catalog = self.catalog().clone();
         self.plan_context.reentry.add_write(&write, &catalog);
-        let firings = crate::Firings::of(&write).on(&write.table);
+        let events = crate::Firings::of(&write);
+        let firings = events.clone().on(&write.table);
         let binder::Write {
             table,
             kind,
@@ -28,12 +29,13 @@ impl Planner {
         self.plan_context.takes_rows |=
             !matches!(&kind, WriteKind::Insert(it) if it.on_conflict.is_none());
         self.plan_context.targets.push(table.id);
+        (self.plan_context.targets).extend(catalog.descendants(table.oid).iter().map(|it| it.id));
         let draws_keys = matches!(&kind, WriteKind::Insert(it) if it.draws_keys);
         let target = Target::new(&table, self.catalog(), draws_keys);
-        let overlap = self.uses.overlap(table.oid);
+        let overlap = self.uses.overlap(table.root());
         self.plan_context.goes_row_by_row |=
             self.locks_between_changes(&kind, returning.as_deref(), overlap);
-        let must_see_rows = overlap.is_read || firings.is_some();
+        let must_see_rows = overlap.is_read || firings.is_some() || table.partitioning.is_some();
         let tag: fn(_) -> _ = match kind {
             WriteKind::Insert(_) => CommandTag::Insert,
             WriteKind::Update(..) => CommandTag::Update,
@@ -47,6 +49,7 @@ impl Planner {
             must_see_rows,
         )?;
         let mut write = Write {
+            routing: None,
             target,
             method,
             blind_method: None,
@@ -55,7 +58,9 @@ impl Planner {
             overlap,
             firings,
         };
-        let blind_method = blind_method.filter(|it| write.may_mutate_blind(&it.mutate));
+        write.route(&events, &mut self.plan_context.reentry, &catalog);
+        let blind_method =
+            blind_method.filter(|it| write.routing.is_none() && write.may_mutate_blind(&it.mutate));
         write.blind_method = blind_method.map(Box::new);
         Ok(write)
     }

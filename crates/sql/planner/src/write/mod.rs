@@ -10,6 +10,7 @@ mod each;
 mod method;
 mod overlap;
 mod reference;
+mod routing;
 mod target;
 mod upsert;
 
@@ -27,6 +28,7 @@ pub use children::{action, any_child};
 pub use each::MutateEach;
 pub use overlap::{Overlap, Uses};
 pub use reference::{Departure, End, Link, Reference};
+pub use routing::Routing;
 pub use target::{Effects, NewRow, Target};
 pub use upsert::{Claim, Upsert};
 
@@ -36,6 +38,8 @@ use crate::{Firings, Reentry};
 pub struct Write {
     pub target: Target,
     pub method: Method,
+    /// If its table is partitioned. It then has no [`Method::Mutate`].
+    pub routing: Option<Box<Routing>>,
     /// What a blind transaction may try in place of `method`.
     pub blind_method: Option<Box<MutateEach>>,
     /// These read each row as it was written, or as it was before being deleted, followed by the
@@ -115,7 +119,8 @@ impl Load {
         };
         reentry.add_calls(&load.completion, catalog);
         reentry.add_table(&load.table, &firings, catalog);
-        let write = Write {
+        let mut write = Write {
+            routing: None,
             target: Target::new(&load.table, catalog, load.draws_keys),
             method: Method::Insert(Insert {
                 given: Given::Listed(Vec::new()),
@@ -126,8 +131,9 @@ impl Load {
             returning: None,
             tag: CommandTag::Copy,
             overlap: Overlap::default(),
-            firings: firings.on(&load.table),
+            firings: firings.clone().on(&load.table),
         };
+        write.route(&firings, reentry, catalog);
         Self {
             write,
             sent: load.sent,
@@ -139,6 +145,14 @@ impl Load {
 impl Write {
     /// Its table, and every other that it may write, lock or look into for a foreign key.
     pub fn reach(&self, catalog: &Catalog) -> Vec<Rc<Table>> {
+        if let Some(routing) = &self.routing {
+            let reached = routing.writes.iter().flat_map(|it| it.reach(catalog));
+            let own = catalog
+                .descendants(self.target.table.oid)
+                .into_iter()
+                .chain([&self.target.table]);
+            return own.cloned().chain(reached).collect();
+        }
         match &self.method {
             Method::Mutate(it) if it.mutation.echo != Echo::Before => {
                 vec![self.target.table.clone()]

@@ -70,7 +70,7 @@ impl Uses {
     }
 
     fn add_write(&mut self, write: &mut binder::Write) {
-        let count = self.tables.entry(write.table.oid).or_default();
+        let count = self.tables.entry(write.table.root()).or_default();
         count.writes += 1;
         count.choices += usize::from(matches!(
             write.kind,
@@ -85,10 +85,10 @@ impl Uses {
         while let Some((relation, is_in_step)) = unseen.pop() {
             let mut is_lateral = false;
             match relation {
-                Relation::Scan(table) => self.tables.entry(table.oid).or_default().scans += 1,
+                Relation::Scan(table) => self.tables.entry(table.root()).or_default().scans += 1,
                 Relation::Lock(lock) => {
                     for target in &lock.targets {
-                        let count = self.tables.entry(target.table.oid).or_default();
+                        let count = self.tables.entry(target.table.root()).or_default();
                         count.is_locked = true;
                         count.is_locked_in_step |= is_in_step;
                     }

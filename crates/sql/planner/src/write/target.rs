@@ -52,6 +52,8 @@ impl Target {
         let parents = (table.foreign_keys())
             .filter_map(|(constraint, _)| Reference::new(table, constraint, catalog));
         let children = (catalog.referrers(table.oid))
+            // A partitioned child's rows are seen to by its partitions' own foreign keys.
+            .filter(|it| it.0.partitioning.is_none())
             .filter_map(|(child, constraint, _)| Reference::new(child, constraint, catalog));
         let mut children = Vec::from_iter(children.map(Rc::new));
         children.sort_by_key(|it| it.oid);

@@ -11,6 +11,7 @@ use super::NewRow;
 pub struct Upsert {
     /// The unique indexes that have a say, in order. `None` is the primary key.
     pub arbiters: Vec<Option<Index>>,
+    pub(super) is_for_any_index: bool,
     /// `None` for DO NOTHING.
     pub resolution: Option<Resolution>,
 }
@@ -23,6 +24,7 @@ impl Upsert {
         let arbiter = |oid| table.indexes.iter().find(|it| it.oid == oid).cloned();
         Self {
             arbiters: clause.arbiters.into_iter().map(arbiter).collect(),
+            is_for_any_index: clause.is_for_any_index,
             resolution: clause.resolution,
         }
     }

@@ -30,14 +30,14 @@ pub(super) enum Moments {
         sum: f64,
         squares: f64,
     },
-    /// One of the numerics was NaN.
+    /// One of the numerics was not finite.
     Undefined,
 }
 
 impl Moments {
     pub(super) fn of(value: &Value) -> Result<Self, SqlError> {
         Ok(match value {
-            _ if value.is_nan() => Self::Undefined,
+            _ if value.is_special() => Self::Undefined,
             Value::Numeric(sum) => Self::Exact {
                 count: 1,
                 squares: square_unscaled(sum)?,

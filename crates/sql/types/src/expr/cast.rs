@@ -90,8 +90,8 @@ pub(crate) fn cast(value: &Value, to: Type, style: &Style) -> Result<Value, SqlE
             Type::Integer => i64::from(label.number as i32).into(),
             _ => from_integer(label.number, to)?,
         },
-        (Value::Numeric(numeric), _) if to.is_integer() && numeric.is_nan() => {
-            let message = format!("cannot convert NaN to {to}");
+        (Value::Numeric(numeric), _) if to.is_integer() && !numeric.is_finite() => {
+            let message = format!("cannot convert {numeric} to {to}");
             return Err(SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, message));
         }
         (Value::Numeric(numeric), _) if to.is_integer() => {

@@ -203,6 +203,8 @@ pub enum Inquiry {
     FunctionBody,
     IsFunctionVisible,
     TriggerDefinition,
+    PartitionKey,
+    PartitionConstraint,
 }
 
 /// What a question about privileges is asked of.

@@ -34,7 +34,9 @@ const GREATEST_INTEGER: u8 = ZERO + 8;
 const NEGATIVE_NUMERIC: u8 = 0x30;
 const ZERO_NUMERIC: u8 = 0x31;
 const POSITIVE_NUMERIC: u8 = 0x32;
-const NAN_NUMERIC: u8 = 0x33;
+const MINUS_INFINITY: u8 = 0x2f;
+const INFINITY: u8 = 0x33;
+const NAN_NUMERIC: u8 = 0x34;
 const TEXT: u8 = 0x40;
 const END: u8 = 0x00;
 
@@ -134,6 +136,11 @@ fn push(value: &Value, bytes: &mut Buffer) {
             bytes.extend_from_slice(&integer.to_be_bytes()[skipped.into()..]);
         }
         Value::Numeric(numeric) if numeric.is_nan() => bytes.push(NAN_NUMERIC),
+        Value::Numeric(numeric) if !numeric.is_finite() => bytes.push(if numeric.sign().is_lt() {
+            MINUS_INFINITY
+        } else {
+            INFINITY
+        }),
         Value::Numeric(numeric) => push_numeric(&numeric.to_scientific(), bytes),
         Value::Text(text) => push_text(text, bytes),
         _ => rare::push(value, bytes),
@@ -176,6 +183,8 @@ fn take(bytes: &mut &[u8], levels: usize) -> Option<Value> {
         NEGATIVE_NUMERIC => take_numeric(bytes, Ordering::Less, 0xff)?.into(),
         ZERO_NUMERIC => Numeric::from(0).into(),
         NAN_NUMERIC => Numeric::nan().into(),
+        INFINITY => Numeric::infinity().into(),
+        MINUS_INFINITY => Numeric::infinity().negate().into(),
         POSITIVE_NUMERIC => take_numeric(bytes, Ordering::Greater, 0)?.into(),
         TEXT => {
             let text = take_until(bytes, END)?.iter().map(|byte| byte - 1);

@@ -105,13 +105,13 @@ impl<'a> Arguments<'a> {
         self.read(index, Value::as_integer)
     }
 
-    /// Never NaN. A function that gives a numeric is not called with that.
+    /// A finite one. A function that gives a numeric is called with no other.
     pub fn numeric(&self, index: usize) -> Answer<&'a Numeric> {
         match self.values.get(index) {
-            Some(Value::Numeric(numeric)) if !numeric.is_nan() => Ok(numeric),
-            Some(Value::Numeric(_)) => {
-                Err(SqlError::unsupported("NaN as an argument of this function"))
-            }
+            Some(Value::Numeric(numeric)) if numeric.is_finite() => Ok(numeric),
+            Some(Value::Numeric(_)) => Err(SqlError::unsupported(
+                "NaN or infinity as an argument of this function",
+            )),
             _ => Err(SqlError::ill_typed()),
         }
     }
@@ -152,9 +152,9 @@ impl Value {
         }
     }
 
-    /// Whether it is the numeric NaN.
-    pub fn is_nan(&self) -> bool {
-        matches!(self, Self::Numeric(it) if it.is_nan())
+    /// Whether it is a numeric's NaN or one of its infinities.
+    pub(crate) fn is_special(&self) -> bool {
+        matches!(self, Self::Numeric(it) if !it.is_finite())
     }
 
     pub fn as_double(&self) -> Option<f64> {

@@ -198,7 +198,7 @@ fn constants(library: &mut Library) {
         ),
         // There is no such object.
         (
-            "pg_get_ruledef pg_get_partkeydef \
+            "pg_get_ruledef \
           pg_get_statisticsobjdef pg_get_statisticsobjdef_columns(oid, bool?) -> text",
             Value::Null,
         ),

@@ -92,23 +92,16 @@ impl Function {
     pub(crate) fn call(self, returns: Type, operands: &[Value]) -> Answer {
         match self.body() {
             Body::Strict(_) if operands.iter().any(Value::is_null) => Ok(Value::Null),
-            Body::Strict(_) if returns == Type::Numeric && operands.iter().any(Value::is_nan) => {
-                Ok(self.of_nan(operands).into())
+            Body::Strict(_)
+                if returns == Type::Numeric && operands.iter().any(Value::is_special) =>
+            {
+                Ok(Numeric::of_special(self.name(), operands)?.into())
             }
             Body::Strict(body) | Body::Lenient(body) => {
                 assert!(!base::planted!("panic-in-a-function"), "a planted bug");
                 body(&self.arguments(returns, operands)?)
             }
             _ => Err(SqlError::ill_typed()),
-        }
-    }
-
-    /// As in POSIX, one to any power is one, and so is anything to the power of zero.
-    fn of_nan(self, operands: &[Value]) -> Numeric {
-        let is = |value: &Value, number: i128| *value == Value::Numeric(number.into());
-        match (self.name(), operands) {
-            ("^" | "pow" | "power", [base, exponent]) if is(base, 1) || is(exponent, 0) => 1.into(),
-            _ => Numeric::nan(),
         }
     }
 

@@ -32,7 +32,7 @@ pub(super) fn define(library: &mut Library) {
     });
     library.function("factorial(int8) -> numeric", |a| factorial(a.integer(0)?));
     library.function("min_scale(numeric) -> int4", |a| {
-        (!a[0].is_nan())
+        (!a[0].is_special())
             .then(|| Ok(i64::from(least_scale(a.numeric(0)?))))
             .transpose()
     });

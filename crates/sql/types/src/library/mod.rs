@@ -27,6 +27,7 @@ mod mathematics;
 mod networks;
 mod numbers;
 mod pictures;
+pub(crate) mod placement;
 mod records;
 mod regex;
 mod sequences;
@@ -61,6 +62,7 @@ const FAMILIES: &[fn(&mut Library)] = &[
     networks::define,
     numbers::define,
     pictures::define,
+    placement::define,
     records::define,
     regex::define,
     sequences::define,

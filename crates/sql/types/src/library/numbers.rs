@@ -91,7 +91,7 @@ fn define_rounding(library: &mut Library) {
     });
     library.function("floor(float8) -> float8", |a| Ok(a.double(0)?.floor()));
     library.function("scale(numeric) -> int4", |a| {
-        (!a[0].is_nan())
+        (!a[0].is_special())
             .then(|| Ok(i64::from(a.numeric(0)?.scale())))
             .transpose()
     });

@@ -20,12 +20,9 @@ const MAX_EXPONENT: u32 = i32::MAX as u32 / 2 - 1;
 const POSITIVE: u16 = 0x0000;
 const NEGATIVE: u16 = 0x4000;
 const NAN: u16 = 0xc000;
-const NOT_FINITE: [u16; 2] = [0xd000, 0xf000];
+const INFINITY: u16 = 0xd000;
+const MINUS_INFINITY: u16 = 0xf000;
 const NOT_FINITE_WORDS: [&str; 6] = ["inf", "+inf", "-inf", "infinity", "+infinity", "-infinity"];
-
-fn not_finite() -> SqlError {
-    SqlError::unsupported("a numeric that is infinite")
-}
 
 impl FromStr for Numeric {
     type Err = SqlError;
@@ -40,7 +37,11 @@ impl FromStr for Numeric {
             .iter()
             .any(|word| word.eq_ignore_ascii_case(signed))
         {
-            return Err(not_finite());
+            return Ok(if signed.starts_with('-') {
+                Self::infinity().negate()
+            } else {
+                Self::infinity()
+            });
         }
         let (whole, rest) = split_digits(signed.strip_prefix(['+', '-']).unwrap_or(signed));
         let (fraction, rest) = rest.strip_prefix('.').map_or(("", rest), split_digits);
@@ -75,6 +76,12 @@ impl fmt::Display for Numeric {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         if self.is_nan() {
             return f.write_str("NaN");
+        } else if !self.is_finite() {
+            return f.write_str(if self.sign().is_lt() {
+                "-Infinity"
+            } else {
+                "Infinity"
+            });
         }
         let scale = self.scale as usize;
         if scale == 0 {
@@ -149,15 +156,22 @@ impl Numeric {
         let fits = coefficient.most_digits() <= MAX_WHOLE_DIGITS + scale + 1;
         match fits && scale <= MAX_SCALE {
             true => Some(Self { coefficient, scale }),
-            false => (scale as u16 == super::NAN_SCALE as u16).then(Self::nan),
+            false => [Self::nan(), Self::infinity(), Self::infinity().negate()]
+                .into_iter()
+                .find(|it| *it.to_bytes() == *bytes),
         }
     }
 
     /// PostgreSQL's binary format: the number of groups, the weight of the first, the sign, the
     /// scale, and the groups, each in 16 bits.
     pub(crate) fn write_binary(&self, out: &mut impl BufMut) {
-        if self.is_nan() {
-            return [0, 0, NAN, 0].into_iter().for_each(|it| out.put_u16(it));
+        if !self.is_finite() {
+            let sign = match self.sign() {
+                _ if self.is_nan() => NAN,
+                Ordering::Less => MINUS_INFINITY,
+                _ => INFINITY,
+            };
+            return [0, 0, sign, 0].into_iter().for_each(|it| out.put_u16(it));
         }
         let Scientific {
             sign,
@@ -199,7 +213,8 @@ impl Numeric {
             POSITIVE | NEGATIVE if i32::from(scale) > MAX_SCALE => return invalid("scale"),
             POSITIVE | NEGATIVE => {}
             NAN => return Ok(Self::nan()),
-            _ if NOT_FINITE.contains(&sign) => return Err(not_finite()),
+            INFINITY => return Ok(Self::infinity()),
+            MINUS_INFINITY => return Ok(Self::infinity().negate()),
             _ => return invalid("sign"),
         }
         let mut digits = String::new();

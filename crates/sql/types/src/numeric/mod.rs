@@ -1,12 +1,13 @@
 //! PostgreSQL's `numeric`: exact decimals that remember how many places they show.
 //!
 //! Results have PostgreSQL's digits, scale and limits. NaN equals itself, sorts above every number,
-//! and comes out of whatever it goes into. The infinities are refused on input.
+//! and comes out of whatever it goes into. See [`special`] for that and the infinities.
 
 mod coefficient;
 mod formats;
 mod powers;
 mod precision;
+mod special;
 
 use std::cmp::Ordering;
 
@@ -21,6 +22,8 @@ const MAX_WHOLE_DIGITS: i32 = 131_072;
 const MAX_SCALE: i32 = 16_383;
 /// Marks NaN.
 const NAN_SCALE: i32 = -1;
+/// Marks the infinity that has the coefficient's sign.
+const INFINITE_SCALE: i32 = -2;
 /// A quotient aims for this many significant digits, but is given no more places than that.
 const QUOTIENT_DIGITS: i32 = 16;
 const MAX_QUOTIENT_SCALE: i32 = 1000;
@@ -31,7 +34,7 @@ const GROUP_DIGITS: i32 = 4;
 #[derive(Clone, Debug)]
 pub struct Numeric {
     coefficient: Coefficient,
-    /// From 0 to [`MAX_SCALE`], or else [`NAN_SCALE`].
+    /// From 0 to [`MAX_SCALE`], unless it is [special](special).
     scale: i32,
 }
 
@@ -58,17 +61,6 @@ impl Numeric {
             coefficient: coefficient.append_zeros(scale.min(0).unsigned_abs()),
             scale: scale.max(0),
         })
-    }
-
-    pub(crate) fn nan() -> Self {
-        Self {
-            coefficient: 1.into(),
-            scale: NAN_SCALE,
-        }
-    }
-
-    pub fn is_nan(&self) -> bool {
-        self.scale == NAN_SCALE
     }
 
     pub(crate) fn heap_bytes(&self) -> usize {
@@ -103,7 +95,8 @@ impl Numeric {
 
     /// The nearest integer, if it fits.
     pub(crate) fn to_integer(&self) -> Option<i128> {
-        (!self.is_nan()).then(|| self.coefficient_at(0, Rounding::HalfAwayFromZero).small())?
+        self.is_finite()
+            .then(|| self.coefficient_at(0, Rounding::HalfAwayFromZero).small())?
     }
 
     pub(crate) fn negate(&self) -> Self {
@@ -124,16 +117,16 @@ impl Numeric {
     }
 
     pub(crate) fn add(&self, other: &Self) -> Result<Self, SqlError> {
-        if self.is_nan() || other.is_nan() {
-            return Ok(Self::nan());
+        if let Some(sum) = self.unless_finite(other, |a, b| a + b) {
+            return Ok(sum);
         }
         let (left, right, scale) = self.align(other);
         Self::new(left.add(&right), scale)
     }
 
     pub(crate) fn multiply(&self, other: &Self) -> Result<Self, SqlError> {
-        if self.is_nan() || other.is_nan() {
-            return Ok(Self::nan());
+        if let Some(product) = self.unless_finite(other, |a, b| a * b) {
+            return Ok(product);
         }
         let exact = Self {
             coefficient: self.coefficient.multiply(&other.coefficient),
@@ -143,8 +136,11 @@ impl Numeric {
     }
 
     pub(crate) fn divide(&self, divisor: &Self) -> Result<Self, SqlError> {
-        if self.is_nan() || divisor.is_nan() {
-            return Ok(Self::nan());
+        if let Some(quotient) = self.unless_finite(divisor, |a, b| a / b) {
+            let is_defined = self.is_nan() || divisor.sign().is_ne();
+            return is_defined
+                .then_some(quotient)
+                .ok_or_else(SqlError::division_by_zero);
         }
         let scale = self.quotient_scale(divisor);
         self.divide_to(divisor, scale, Rounding::HalfAwayFromZero)
@@ -172,14 +168,21 @@ impl Numeric {
         if divisor.sign().is_eq() {
             return Err(SqlError::division_by_zero());
         }
+        if !self.is_finite() || !divisor.is_finite() {
+            return Ok(if self.is_finite() {
+                self.clone()
+            } else {
+                Self::nan()
+            });
+        }
         let (dividend, divisor, scale) = self.align(divisor);
         Self::new(dividend.remainder(&divisor), scale)
     }
 
     /// Rounds to `scale` places, or to tens, hundreds and so on if that is negative.
     pub(crate) fn round(&self, scale: i32, rounding: Rounding) -> Result<Self, SqlError> {
-        if self.is_nan() {
-            return Ok(Self::nan());
+        if !self.is_finite() {
+            return Ok(self.clone());
         }
         let scale = scale.clamp(-MAX_WHOLE_DIGITS - 1, MAX_SCALE);
         Self::new(self.coefficient_at(scale, rounding), scale)
@@ -273,8 +276,18 @@ impl Ord for Numeric {
         if self.scale == other.scale {
             return self.coefficient.compare(&other.coefficient);
         }
-        if self.is_nan() || other.is_nan() {
-            return self.is_nan().cmp(&other.is_nan());
+        if !self.is_finite() || !other.is_finite() {
+            let rank = |it: &Self| {
+                (
+                    it.is_nan(),
+                    if it.is_finite() {
+                        Ordering::Equal
+                    } else {
+                        it.sign()
+                    },
+                )
+            };
+            return rank(self).cmp(&rank(other));
         }
         // Aligning is slow when the scales lie far apart, and then the sizes mostly decide.
         let whole_digits = |it: &Self| it.coefficient.most_digits() - it.scale;

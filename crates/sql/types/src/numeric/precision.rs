@@ -47,7 +47,10 @@ impl Precision {
     pub fn fit(self, numeric: &Numeric) -> Result<Numeric, SqlError> {
         let (digits, scale) = self.parts();
         let rounded = numeric.round(scale, Rounding::HalfAwayFromZero)?;
-        if rounded.is_nan() || rounded.sign().is_eq() || rounded.whole_digits() <= digits - scale {
+        if rounded.is_nan()
+            || rounded.sign().is_eq()
+            || (rounded.is_finite() && rounded.whole_digits() <= digits - scale)
+        {
             return Ok(rounded);
         }
         let bound = match digits - scale {

@@ -187,6 +187,14 @@ impl Zone {
         Offset::from_abbreviation(name).map_or_else(|| Self::named(name), |it| Ok(Self::fixed(it)))
     }
 
+    /// Its name, unless it is a mere offset or rule.
+    pub fn iana_name(&self) -> Option<&str> {
+        match &self.0 {
+            Rules::Fixed(offset, _) => (offset.0 == 0).then_some("UTC"),
+            Rules::Changing(zone, ..) => zone.iana_name(),
+        }
+    }
+
     pub(crate) fn from_interval(east: Interval) -> Result<Self, SqlError> {
         if east.months != 0 || east.days != 0 {
             let message = format!("interval time zone \"{east}\" must not include months or days");

@@ -24,6 +24,7 @@ pub(super) fn read(ty: Type, mut bytes: &[u8]) -> Result<Value, SqlError> {
         | Type::Varchar
         | Type::Bpchar
         | Type::Citext
+        | Type::Tid
         | Type::Name
         | Type::Json
         | Type::Enum(_)
@@ -160,6 +161,9 @@ pub(super) fn write(value: &Value, ty: Type, out: &mut impl BufMut) {
         Value::Numeric(numeric) => numeric.write_binary(out),
         Value::Text(text) if matches!(ty, Type::Bit | Type::Varbit) => {
             out.put_slice(&bits::to_binary(text))
+        }
+        Value::Text(text) if ty == Type::Tid => {
+            out.put_slice(&xxhash_rust::xxh3::xxh3_64(text.as_bytes()).to_be_bytes()[..6])
         }
         Value::Text(text) if ty == Type::Char => out.put_u8(byte_of_char(text)),
         Value::Text(text)

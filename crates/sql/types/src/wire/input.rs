@@ -34,6 +34,10 @@ pub fn parse_in(ty: Type, text: &str, style: &Style) -> Result<Value, SqlError> 
         }
         Type::Json => json::check(text).map(|_| text)?.into(),
         Type::Jsonb => Value::Jsonb(text.parse()?),
+        Type::Tid => {
+            return Err(SqlError::unsupported("reading a ctid")
+                .with_hint("Name the row by its primary key."));
+        }
         Type::Void => "".into(),
         Type::Record => return Err(anonymous_input()),
         Type::Array(_) | Type::Int2Vector | Type::OidVector => {

@@ -71,7 +71,10 @@ pub fn write(value: &Value, ty: Type, format: Format, style: &Style, out: &mut V
     if let Value::Text(text) = value
         && !matches!(
             (ty, format),
-            (Type::Char | Type::Bit | Type::Varbit, Format::Binary)
+            (
+                Type::Char | Type::Tid | Type::Bit | Type::Varbit,
+                Format::Binary
+            )
         )
     {
         return append(out, text.as_bytes());

@@ -108,6 +108,22 @@ impl Executor {
         Ok(())
     }
 
+    /// Whether it makes an index on each of a table's partitions. Those are built in one transaction.
+    pub async fn indexes_partitions(
+        &self,
+        definition: &Definition,
+        session_state: &SessionState,
+    ) -> Result<bool, Failure> {
+        let Command::CreateIndex(create) = &definition.command else {
+            return Ok(false);
+        };
+        let names =
+            session_state.names_in(self.catalogs.latest(session_state.database_oid).await?.0);
+        let found = names.relation(create.table.schema.as_deref(), &create.table.name);
+        Ok(!create.is_concurrent
+            && matches!(found, Some(Relation::Table(it)) if it.partitioning.is_some()))
+    }
+
     /// Runs one that commits by itself, outside any transaction of the session's. Returns the
     /// timestamp of its last commit, if it has made any.
     pub async fn define_apart(

@@ -102,6 +102,30 @@ impl Context<'_> {
         self.has_row(table, is_null(is_null(value))).await.map(drop)
     }
 
+    pub(super) async fn validate_bound(&self, table: &Table) -> Result<(), Failure> {
+        let belongs = Expr::Apply(
+            Operation::And,
+            table
+                .partition
+                .iter()
+                .flat_map(|it| it.conditions.clone())
+                .collect(),
+        );
+        if !self
+            .has_row(table, Expr::Apply(Operation::Not, vec![belongs]))
+            .await?
+        {
+            return Ok(());
+        }
+        let message = format!(
+            "partition constraint of relation \"{}\" is violated by some row",
+            table.name
+        );
+        Err(SqlError::new(SqlState::CHECK_VIOLATION, message)
+            .with_table(&table.name)
+            .into())
+    }
+
     pub(super) async fn validate_position(&self, sequence: Oid) -> Result<(), Failure> {
         let sequence = self
             .run

@@ -128,6 +128,7 @@ impl Context<'_> {
             Work::Guard { table, value } => {
                 self.run_guards(table_in(catalog, table), value).await?
             }
+            Work::Confine { table } => self.validate_bound(table_in(catalog, table)).await?,
             Work::Validate { constraint } => self.validate(constraint).await?,
             Work::Carry { from, sequence } => {
                 let new = catalog.sequence(sequence).expect("it is the catalog's");

@@ -15,7 +15,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use base::{Instant, Key};
 use bytes::Bytes;
-use catalog::Table;
+use catalog::{Leaf, Table};
 use coordinator::{Availability, Change, IfHeld, Isolation, Mode, Search, TxnError, Written};
 use planner::{Lock, LockTarget};
 use types::{SqlError, Value, key};
@@ -76,22 +76,31 @@ impl Locking {
     async fn lock(&self, cx: &Context<'_>, mut rows: Vec<Row>) -> Result<Vec<Row>, Failure> {
         (rows.iter_mut()).for_each(|row| row.resize(self.lock.width, Value::Null));
         for (target, search) in self.lock.targets.iter().zip(&self.searches) {
-            let keys: Vec<_> = rows.iter().map(|row| key_in(target, row)).collect();
+            let homes = rows.iter().map(|row| locate(target, row));
+            let (leaves, keys): (Vec<_>, Vec<_>) = homes.collect::<Result<_, _>>()?;
+            let table = |place: usize| leaves[place].map_or(&target.table, |it| &it.table);
             let mut turns: Vec<usize> = (0..keys.len()).collect();
             if !self.lock.is_ordered && keys.len() > MAX_ROWS_IN_TURN {
-                turns.sort_by_key(|&place| (keys[place].slot(), &keys[place]));
+                turns.sort_by_key(|&place| (table(place).id, keys[place].slot(), &keys[place]));
             }
-            let in_turn: Vec<_> = turns.iter().map(|&place| keys[place].clone()).collect();
-            let written = lock_keys(cx, &target.table, &in_turn, target.lock, Some(search)).await?;
+            let search = Some(search).filter(|_| target.router.is_none());
+            let mut written = Vec::with_capacity(keys.len());
+            for run in turns.chunk_by(|a, b| table(*a).id == table(*b).id) {
+                let in_turn: Vec<_> = run.iter().map(|&place| keys[place].clone()).collect();
+                written.extend(lock_keys(cx, table(run[0]), &in_turn, target.lock, search).await?);
+            }
             let mut written: Vec<_> = turns.into_iter().zip(written).collect();
             written.sort_by_key(|(place, _)| *place);
             let mut locked = Vec::with_capacity(rows.len());
-            for (mut row, (_, written)) in rows.into_iter().zip(written) {
+            for (mut row, (place, written)) in rows.into_iter().zip(written) {
                 let Written::Locked(stored) = written else {
                     continue;
                 };
                 if let Some(stored) = stored {
-                    let values = target.table.decode(&stored)?;
+                    let mut values = table(place).decode(&stored)?;
+                    if let Some(leaf) = leaves[place] {
+                        values = leaf.row_for_parent(&values);
+                    }
                     (target.fills.iter())
                         .for_each(|&(at, column)| row[at] = values[column].clone());
                 }
@@ -174,11 +183,13 @@ impl Locking {
             let wanted = (free.len() + window).min(cx.batch_rows());
             self.read_ahead(cx, wanted).await?;
             let untested = self.ahead.range(free.len()..wanted.min(self.ahead.len()));
-            let keys = Vec::from_iter(untested.map(|row| key_in(target, row)));
+            let keys = untested
+                .map(|row| Ok(locate(target, row)?.1))
+                .collect::<Result<Vec<_>, SqlError>>()?;
             if keys.is_empty() {
                 return Ok(());
             }
-            let found = cx.found(self.searches.first());
+            let found = cx.found(self.searches.first().filter(|_| target.router.is_none()));
             let tested = (cx.txn().await).test_locks(found, target.lock.mode, keys.clone());
             let tested = tested.await?;
             if tested.contains(&Availability::Stale) {
@@ -233,8 +244,16 @@ impl Source for Locking {
     }
 }
 
-fn key_in(target: &LockTarget, row: &[Value]) -> Key {
-    key::encode(target.table.id, target.key.iter().map(|&it| &row[it]))
+/// The partition that has a row, if its table has partitions, and the row's key.
+fn locate<'t>(target: &'t LockTarget, row: &[Value]) -> Result<(Option<&'t Leaf>, Key), SqlError> {
+    let values = target.key.iter().map(|&it| &row[it]);
+    let Some(router) = &target.router else {
+        return Ok((None, key::encode(target.table.id, values)));
+    };
+    let mut whole = vec![Value::Null; target.table.columns.len()];
+    (router.locating.iter().zip(values)).for_each(|(at, value)| whole[*at] = value.clone());
+    let leaf = &router.leaves[router.route(&whole)?];
+    Ok((Some(leaf), leaf.table.key_of(&leaf.row_from_parent(&whole))))
 }
 
 /// The row at each of `keys` that could be locked.

@@ -171,6 +171,9 @@ impl<S: RowSink> Writer<'_, '_, S> {
         {
             return self.mutate_each(each, joined).await;
         }
+        if let Some(routing) = &self.write.routing {
+            return Box::pin(self.rewrite_routed(routing, rewrite)).await;
+        }
         let may_repeat = rewrite.may_repeat || self.write.overlap.is_written;
         let mut found = Stream::open(&rewrite.rows, self.parameters);
         while let Some(rows) = self.next_to_lock(&mut found).await? {

@@ -72,7 +72,7 @@ impl<'a> Loader<'a> {
         let services = shared.services();
         self.count += 1;
         if self.waiting.0.is_empty()
-            && !shared.run.plan_context.reentry.happens
+            && !shared.needs_a_writer()
             && let Ok(values) = services.row_at_once(&shared.load.completion, &sent, &[])
         {
             return shared.add(values, line, &mut self.batch);
@@ -101,7 +101,7 @@ impl<'a> Loader<'a> {
         self.waiting_bytes = 0;
         async move {
             let (cx, table) = (shared.context(txn), &shared.load.write.target.table);
-            if shared.run.plan_context.reentry.happens {
+            if shared.needs_a_writer() {
                 return Box::pin(shared.insert_each(&cx, waiting, lines)).await;
             }
             let rows = cx.evaluate(&shared.load.completion, &waiting, &[]).await;
@@ -139,7 +139,11 @@ impl Shared<'_> {
         Context::new(self.executor, self.session_state, &self.run, txn)
     }
 
-    /// For a table with triggers, or whose defaults or checks call routines.
+    fn needs_a_writer(&self) -> bool {
+        self.run.plan_context.reentry.happens || self.load.write.routing.is_some()
+    }
+
+    /// For a table with partitions or triggers, or whose defaults or checks call routines.
     async fn insert_each(
         &self,
         cx: &Context<'_>,
@@ -148,7 +152,20 @@ impl Shared<'_> {
     ) -> Result<(), Failure> {
         let mut sink = crate::interface::Nowhere;
         let mut writer = super::Writer::new(cx, &self.load.write, &self.run.parameters, &mut sink);
-        writer.begin_reentrant().await?;
+        if self.run.plan_context.reentry.happens {
+            writer.begin_reentrant().await?;
+        }
+        if let Some(routing) = &self.load.write.routing {
+            writer
+                .insert_routed(
+                    routing,
+                    cx.evaluate(&self.load.completion, &sent, &[]).await?,
+                )
+                .await?;
+            self.left_out
+                .update(|it| it + sent.len() as u64 - writer.count);
+            return writer.end_reentrant().await;
+        }
         for (sent, line) in sent.into_iter().zip(lines) {
             let values = cx
                 .evaluate(&self.load.completion, &[sent], &[])

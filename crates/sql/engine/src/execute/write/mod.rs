@@ -17,6 +17,7 @@ mod late;
 mod load;
 mod merge;
 mod pace;
+mod partitions;
 mod references;
 mod row;
 mod superseded;

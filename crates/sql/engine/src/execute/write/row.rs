@@ -214,7 +214,7 @@ impl<'a, S: RowSink> Writer<'a, '_, S> {
     }
 
     /// Returns whether the change is to go ahead.
-    async fn fire_before(
+    pub(super) async fn fire_before(
         &self,
         old: Option<&[Value]>,
         mut new: Option<&mut Row>,

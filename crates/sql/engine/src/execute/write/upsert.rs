@@ -83,6 +83,12 @@ impl<S: RowSink> Writer<'_, '_, S> {
         self.propose(upsert, proposals).await
     }
 
+    /// RETURNING tells an inserted row from an updated one by whether its `xmax` is 0.
+    fn with_xmax(&self, mut row: Row, xmax: i64) -> Row {
+        row.extend(self.write.returning.as_ref().map(|_| xmax.into()));
+        row
+    }
+
     async fn propose<'u>(
         &mut self,
         upsert: &'u Upsert,
@@ -145,7 +151,7 @@ impl<S: RowSink> Writer<'_, '_, S> {
         for winner in winners {
             let row = self.insert_admitted(winner.row, &winner.claimed)?;
             self.note_inserted(&row).await?;
-            outcomes.push((winner.place, row));
+            outcomes.push((winner.place, self.with_xmax(row, 0)));
             if self.is_full() {
                 self.send_all().await?;
             }
@@ -345,7 +351,7 @@ impl<S: RowSink> Writer<'_, '_, S> {
                 continue;
             };
             cx.touch(&self.table().key_of(&new))?;
-            outcomes.push((place, new));
+            outcomes.push((place, self.with_xmax(new, 1)));
             if self.is_full() {
                 self.send_all().await?;
             }

@@ -10,6 +10,8 @@ pub struct Alter {
     pub kind: Kind,
     pub name: QualifiedName,
     pub if_exists: bool,
+    /// Whether a table's partitions are left as they are.
+    pub is_only: bool,
     pub actions: Vec<Action>,
 }
 
@@ -39,6 +41,9 @@ pub enum Action {
     },
     RenameConstraint(String, String),
     ValidateConstraint(String),
+    /// With no bound if it is an index.
+    Attach(QualifiedName, Option<catalog::PartitionBound<Expression>>),
+    Detach(QualifiedName),
     DeferConstraint(String, Deferral),
     SetFiring(super::Triggers, catalog::Firing),
     Sequence(Vec<SequenceOption>),

@@ -190,6 +190,8 @@ pub enum Subject {
 #[derive(Clone, Debug, PartialEq)]
 pub struct Truncate {
     pub tables: Vec<QualifiedName>,
+    /// Those of them that follow `ONLY`.
+    pub only: Vec<QualifiedName>,
     pub restarts_identity: bool,
     pub behavior: Behavior,
 }

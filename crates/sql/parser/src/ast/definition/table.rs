@@ -13,6 +13,8 @@ pub struct CreateTable {
     pub if_not_exists: bool,
     pub elements: Vec<TableElement>,
     pub options: Vec<StorageOption>,
+    pub partition_by: Option<(catalog::Strategy, Vec<Expression>)>,
+    pub partition_of: Option<(QualifiedName, catalog::PartitionBound<Expression>)>,
     /// What `AS` fills it from.
     pub source: Option<Box<Query>>,
 }
@@ -99,7 +101,7 @@ pub struct Like {
 }
 
 /// What `LIKE` copies besides names, types and `NOT NULL`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct LikeParts {
     pub comments: bool,
     pub checks: bool,
@@ -115,6 +117,8 @@ pub struct CreateIndex {
     pub table: QualifiedName,
     pub if_not_exists: bool,
     pub is_concurrent: bool,
+    /// Whether the table's partitions are left without it.
+    pub is_only: bool,
     pub uniqueness: Uniqueness,
     pub method: IndexMethod,
     pub keys: Vec<IndexKey>,

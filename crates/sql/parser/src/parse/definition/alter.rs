@@ -22,6 +22,7 @@ pub fn relation(statement: pg::AlterTableStmt) -> Parsed<Command> {
         objtype: _,
         missing_ok,
     } = statement;
+    let is_only = relation.as_ref().is_some_and(|it| !it.inh);
     let name = super::relation(relation)?;
     let actions = node::each(cmds, |node| match node {
         NodeEnum::AlterTableCmd(command) => action(*command, &name.name),
@@ -31,6 +32,7 @@ pub fn relation(statement: pg::AlterTableStmt) -> Parsed<Command> {
         kind,
         name,
         if_exists: missing_ok,
+        is_only,
         actions,
     }))
 }
@@ -65,6 +67,7 @@ fn action(command: pg::AlterTableCmd, table: &str) -> Parsed<Action> {
             if_exists,
             behavior,
         },
+        (_, Some(NodeEnum::PartitionCmd(it))) => partition(subtype, it)?,
         (Type::AtValidateConstraint, _) => Action::ValidateConstraint(name),
         (Type::AtAlterConstraint, Some(NodeEnum::AtalterConstraint(it))) => defer(it)?,
         (Type::AtChangeOwner, _) => Action::SetOwner(role(node::present(newowner)?)?),
@@ -82,6 +85,24 @@ fn action(command: pg::AlterTableCmd, table: &str) -> Parsed<Action> {
         _ if let Some(action) = super::trigger::set_firing(subtype, &name) => action,
         (_, given) => Action::Column(name, column_action(subtype, given)?),
     })
+}
+
+fn partition(subtype: pg::AlterTableType, command: pg::PartitionCmd) -> Parsed<Action> {
+    // Detaching moves no rows, so it is as quick without CONCURRENTLY.
+    let pg::PartitionCmd {
+        name,
+        bound,
+        concurrent: _,
+    } = command;
+    let name = super::relation(name)?;
+    match subtype {
+        pg::AlterTableType::AtAttachPartition => Ok(Action::Attach(
+            name,
+            bound.map(super::partition::bound).transpose()?,
+        )),
+        pg::AlterTableType::AtDetachPartition => Ok(Action::Detach(name)),
+        _ => Err(unsupported(subtype)),
+    }
 }
 
 fn column_action(subtype: pg::AlterTableType, given: Option<NodeEnum>) -> Parsed<ColumnAction> {
@@ -254,6 +275,7 @@ pub fn alone(kind: Kind, name: QualifiedName, action: Action) -> Alter {
         kind,
         name,
         if_exists: false,
+        is_only: false,
         actions: vec![action],
     }
 }

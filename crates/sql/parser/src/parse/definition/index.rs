@@ -44,6 +44,7 @@ pub fn create(statement: pg::IndexStmt) -> Parsed<Command> {
     let predicate = where_clause.map(|it| expression(node::open(*it)?));
     Ok(Command::CreateIndex(CreateIndex {
         name: node::non_empty(idxname),
+        is_only: table.as_ref().is_some_and(|it| !it.inh),
         table: relation(table)?,
         if_not_exists,
         is_concurrent: concurrent,

@@ -7,6 +7,7 @@ mod column;
 mod constraint;
 mod index;
 mod object;
+mod partition;
 pub mod routine;
 mod sequence;
 mod table;

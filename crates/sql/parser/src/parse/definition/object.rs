@@ -59,6 +59,7 @@ pub fn update_extension(
         kind: Kind::Extension,
         name: super::bare(extname),
         if_exists: false,
+        is_only: false,
         actions: Vec::new(),
     }))
 }

@@ -39,6 +39,7 @@ pub fn alter(statement: pg::AlterSeqStmt) -> Parsed<Command> {
     Ok(Command::Alter(Alter {
         kind: Kind::Sequence,
         name: relation(sequence)?,
+        is_only: false,
         if_exists: missing_ok,
         actions: vec![Action::Sequence(options(given)?)],
     }))

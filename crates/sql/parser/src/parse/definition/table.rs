@@ -30,10 +30,15 @@ pub fn create(statement: pg::CreateStmt) -> Parsed<Command> {
         access_method,
         if_not_exists,
     } = statement;
-    let is_partitioned = partbound.is_some() || partspec.is_some();
+    let has_columns = table_elts
+        .iter()
+        .any(|it| matches!(it.node, Some(NodeEnum::ColumnDef(_))));
     refuse([
-        (is_partitioned, "a partitioned table"),
-        (!inh_relations.is_empty(), "INHERITS"),
+        (
+            partbound.is_some() && has_columns,
+            "an option on a column in PARTITION OF",
+        ),
+        (partbound.is_none() && !inh_relations.is_empty(), "INHERITS"),
         (of_typename.is_some(), "a typed table"),
     ])?;
     let (name, persistence) = new_relation(relation)?;
@@ -50,6 +55,10 @@ pub fn create(statement: pg::CreateStmt) -> Parsed<Command> {
         if_not_exists,
         elements,
         options: storage_options(options)?,
+        partition_by: partspec.map(super::partition::keys).transpose()?,
+        partition_of: relations(inh_relations)?
+            .pop()
+            .zip(partbound.map(super::partition::bound).transpose()?),
         source: None,
     }))
 }
@@ -129,6 +138,8 @@ fn from_query(query: pg::SelectStmt, into: pg::IntoClause) -> Parsed<CreateTable
         if_not_exists: false,
         elements: vec![columns],
         options: storage_options(options)?,
+        partition_by: None,
+        partition_of: None,
         source: (!skip_data).then_some(query),
     })
 }
@@ -139,7 +150,9 @@ pub fn truncate(statement: pg::TruncateStmt) -> Parsed<Command> {
         restart_seqs,
         behavior: how,
     } = statement;
+    let is_only = |it: &&pg::Node| matches!(&it.node, Some(NodeEnum::RangeVar(it)) if !it.inh);
     Ok(Command::Truncate(Truncate {
+        only: relations(tables.iter().filter(is_only).cloned().collect())?,
         tables: relations(tables)?,
         restarts_identity: restart_seqs,
         behavior: behavior(how),

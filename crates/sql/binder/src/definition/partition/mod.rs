@@ -1,0 +1,311 @@
+//! PARTITION BY, PARTITION OF, ATTACH and DETACH.
+
+mod bound;
+mod inherit;
+
+use catalog::{Oid, Partition, PartitionBound, Partitioning, Relation, Strategy, Table};
+use parser::ast::definition::Kind;
+use parser::ast::{Expression, QualifiedName};
+use types::{SqlError, SqlState};
+
+use super::editor::Editor;
+use super::index::key_on;
+use super::refuse;
+use crate::Bound;
+
+/// A statement is planned for every partition, and asks each whether it can be passed over.
+const MAX_PARTITIONS: usize = 1024;
+const MAX_LEVELS: usize = 8;
+
+impl Editor<'_> {
+    pub fn partition_by(
+        &mut self,
+        oid: Oid,
+        strategy: Strategy,
+        written: &[Expression],
+    ) -> Bound<()> {
+        let invalid = |message| refuse(SqlState::INVALID_OBJECT_DEFINITION, message);
+        if strategy == Strategy::List && written.len() > 1 {
+            return invalid("cannot use \"list\" partition strategy with more than one column");
+        }
+        let (table, mut keys) = (self.table(oid), Vec::new());
+        for key in written {
+            let (value, ty) = self.index_key(key, &table)?;
+            let read = super::expression::columns_read(&value);
+            if read.is_empty()
+                || read
+                    .iter()
+                    .any(|at| matches!(table.columns[*at].source, catalog::Source::Generated(_)))
+            {
+                return invalid("cannot use a constant or a generated column as partition key");
+            }
+            if !value.is_pure() || (strategy == Strategy::Hash && !ty.has_partition_hash()) {
+                return Err(SqlError::unsupported(format!(
+                    "this partition key of type {ty}"
+                )));
+            }
+            keys.push(key_on(value, ty)?);
+        }
+        self.change_table(oid, |_, it| {
+            it.partitioning = Some(Partitioning {
+                strategy,
+                keys,
+                partitions: Vec::new(),
+            })
+        });
+        Ok(())
+    }
+
+    /// A table that `is_new` is given its parent's checks. Any other must have them.
+    pub fn attach_partition(
+        &mut self,
+        parent: Oid,
+        child: Oid,
+        bound: &PartitionBound<Expression>,
+        is_new: bool,
+    ) -> Bound<()> {
+        self.require_ownership(parent)?;
+        self.require_ownership(child)?;
+        let (above, below) = (self.table(parent), self.table(child));
+        let Some(partitioning) = &above.partitioning else {
+            return refuse(
+                SqlState::INVALID_OBJECT_DEFINITION,
+                format!("table \"{}\" is not partitioned", above.name),
+            );
+        };
+        let bound = self.partition_bound(partitioning, bound, &below.name)?;
+        self.check_attachable(&above, &below)?;
+        inherit::check_columns(&above, &below)?;
+        let mut checks = above
+            .constraints
+            .iter()
+            .filter(|it| !is_new && it.condition().is_some());
+        if let Some(check) = checks.find(|it| below.constraint_named(&it.name).is_none()) {
+            return refuse(
+                SqlState::DATATYPE_MISMATCH,
+                format!("child table is missing constraint \"{}\"", check.name),
+            );
+        }
+        self.change_table(parent, |_, it| {
+            let all = &mut it.partitioning.as_mut().expect("it was checked").partitions;
+            all.insert(all.partition_point(|it| it.0 < bound), (bound, child));
+        });
+        let partition = Partition {
+            parent,
+            root: above.root(),
+            conditions: Vec::new(),
+            inherited: Vec::new(),
+        };
+        self.change_table(child, |_, it| it.partition = Some(partition));
+        self.inherit_parts(None, &above, child)
+    }
+
+    fn check_attachable(&self, parent: &Table, child: &Table) -> Bound<()> {
+        if child.partition.is_some() {
+            return refuse(
+                SqlState::WRONG_OBJECT_TYPE,
+                format!("\"{}\" is already a partition", child.name),
+            );
+        }
+        if parent.root() == child.oid {
+            return refuse(
+                SqlState::DUPLICATE_TABLE,
+                "circular inheritance not allowed",
+            );
+        }
+        let catalog = self.catalog();
+        let level = |table: &Table| {
+            std::iter::successors(Some(table), |it| {
+                Some(&**catalog.table(it.partition.as_ref()?.parent)?)
+            })
+            .count()
+        };
+        let below = catalog.descendants(child.oid);
+        let levels = level(parent) + below.iter().map(|it| level(it)).max().unwrap_or(1);
+        if catalog.descendants(parent.root()).len() + below.len() >= MAX_PARTITIONS
+            || levels > MAX_LEVELS
+        {
+            let message = format!(
+                "a table can have at most {MAX_PARTITIONS} partitions, in at most {MAX_LEVELS} levels"
+            );
+            return refuse(SqlState::PROGRAM_LIMIT_EXCEEDED, message);
+        }
+        Ok(())
+    }
+
+    pub fn detach_partition(&mut self, parent: Oid, name: &QualifiedName) -> Bound<()> {
+        let child = self.table_named(name)?;
+        let Some(partition) = child.partition.as_ref().filter(|it| it.parent == parent) else {
+            let message = format!(
+                "relation \"{}\" is not a partition of relation \"{}\"",
+                child.name,
+                self.table(parent).name
+            );
+            return refuse(SqlState::UNDEFINED_TABLE, message);
+        };
+        self.change_table(child.oid, |_, it| {
+            it.triggers
+                .retain(|it| partition.original_of(it.oid).is_none());
+            it.partition = None;
+        });
+        Ok(())
+    }
+
+    /// `ALTER INDEX .. ATTACH PARTITION`, by which a dump joins the indexes that it has made one by one.
+    pub fn attach_index_partition(
+        &mut self,
+        parent: Oid,
+        original: Oid,
+        name: &QualifiedName,
+    ) -> Bound<()> {
+        let copy = self.find(Kind::Index, name)?;
+        self.require_ownership(copy)?;
+        let (parent, Some(Relation::Index(child, index))) =
+            (self.table(parent), self.catalog().relation(copy))
+        else {
+            unreachable!("it was found as an index")
+        };
+        let partition = child
+            .partition
+            .as_ref()
+            .filter(|it| it.parent == parent.oid);
+        let message = format!("cannot attach index \"{name}\" as a partition of this index");
+        match partition.map(|it| (it.copy_of(original), it.original_of(copy))) {
+            Some((Some(attached), _)) if attached == copy => Ok(()),
+            Some((None, None)) if inherit::are_alike((&parent, original), (child, index.oid)) => {
+                self.change_table(child.oid, |_, it| {
+                    inherit::link_index(&parent, original, it, copy)
+                });
+                Ok(())
+            }
+            Some((None, None)) => refuse(SqlState::INVALID_OBJECT_DEFINITION, message),
+            _ => refuse(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message),
+        }
+    }
+
+    /// Has the partitions of each table that the statement has changed follow it, and the other way round.
+    /// With `is_only`, they are given none of its new indexes, constraints and defaults.
+    pub fn settle_partitions(&mut self, is_only: bool) -> Bound<()> {
+        let (before, after) = (self.before(), self.names.catalog.clone());
+        let versions = self
+            .touched
+            .iter()
+            .flat_map(|it| before.table(*it).into_iter().chain(after.table(*it)));
+        let kin = versions.filter(|it| it.partition.is_some() || it.partitioning.is_some());
+        let roots = std::collections::BTreeSet::from_iter(
+            kin.filter_map(|it| Some(after.table(it.root())?.root())),
+        );
+        roots
+            .into_iter()
+            .try_for_each(|root| self.settle_tree(root, is_only))
+    }
+
+    fn settle_tree(&mut self, oid: Oid, is_only: bool) -> Bound<()> {
+        let mut table = Table::clone(&self.table(oid));
+        let Some(partitioning) = &mut table.partitioning else {
+            return Ok(());
+        };
+        let parent_of = |it| Some(self.catalog().table(it)?.partition.as_ref()?.parent);
+        partitioning
+            .partitions
+            .retain(|it| parent_of(it.1) == Some(oid));
+        let partitioning = partitioning.clone();
+        self.check_keys(&table, &partitioning)?;
+        self.put_if_changed(table.clone());
+        for (bound, child) in &partitioning.partitions {
+            if let Some(old) = self.before().table(oid) {
+                self.inherit_columns(old, &table, *child, is_only)?;
+                if !is_only {
+                    self.inherit_parts(Some(old), &table, *child)?;
+                }
+            }
+            self.confine(&table, bound, *child);
+            self.settle_tree(*child, is_only)?;
+        }
+        Ok(())
+    }
+
+    fn check_keys(&self, table: &Table, partitioning: &Partitioning) -> Bound<()> {
+        for at in partitioning
+            .keys
+            .iter()
+            .flat_map(|it| super::expression::columns_read(&it.value))
+        {
+            let (is, was) = (
+                &table.columns[at],
+                self.before().table(table.oid).map(|it| &it.columns[at]),
+            );
+            if let Some(was) = was.filter(|was| {
+                (was.ty, was.modifier, was.presence) != (is.ty, is.modifier, is.presence)
+            }) {
+                let message = format!(
+                    "cannot drop or alter column \"{}\" because it is part of the partition key of relation \"{}\"",
+                    was.name, table.name
+                );
+                return refuse(SqlState::INVALID_TABLE_DEFINITION, message);
+            }
+        }
+        let has_keys = |index: &catalog::Index| {
+            (partitioning.keys.iter()).all(|key| {
+                key.column().is_some() && index.keys.iter().any(|it| it.value == key.value)
+            })
+        };
+        if !table
+            .all_indexes()
+            .filter(|it| it.is_unique())
+            .all(has_keys)
+        {
+            return refuse(
+                SqlState::FEATURE_NOT_SUPPORTED,
+                "unique constraint on partitioned table must include all partitioning columns",
+            );
+        }
+        Ok(())
+    }
+
+    /// Works out a partition's conditions, and has its rows checked if those have become stricter.
+    fn confine(&mut self, parent: &Table, bound: &PartitionBound, oid: Oid) {
+        let mut child = Table::clone(&self.table(oid));
+        let (places, partitioning) = (
+            parent.positions_in(&child),
+            parent.partitioning.as_ref().expect("it has partitions"),
+        );
+        let keys = Vec::from_iter(partitioning.keys.iter().map(|it| it.value.unmarked()));
+        let above = parent.partition.iter().flat_map(|it| it.conditions.clone());
+        let conditions = above.chain(partitioning.conditions(bound, &keys));
+        let conditions =
+            Vec::from_iter(conditions.map(|it| catalog::repositioned(&it, &|at| places[at])));
+        let parts = inherit::parts(&child);
+        let partition = child.partition.as_mut().expect("it is one");
+        if self.before().table(oid).is_some()
+            && conditions != partition.conditions
+            && !conditions
+                .iter()
+                .all(|it| partition.conditions.contains(it))
+        {
+            self.work.push(super::Work::Confine { table: oid });
+        }
+        (partition.root, partition.conditions) = (parent.root(), conditions);
+        partition.inherited.retain(|it| parts.contains(&it.0));
+        self.put_if_changed(child);
+    }
+
+    /// A table, its partitions and theirs.
+    pub fn with_partitions(&self, oid: Oid) -> Vec<Oid> {
+        [oid]
+            .into_iter()
+            .chain(self.catalog().descendants(oid).iter().map(|it| it.oid))
+            .collect()
+    }
+
+    /// A table that is put is also locked.
+    fn put_if_changed(&mut self, table: Table) {
+        if *self.table(table.oid) != table {
+            self.put(table);
+        }
+    }
+}
+
+pub fn unreferable() -> SqlError {
+    SqlError::unsupported("a foreign key that refers to a partitioned table")
+}

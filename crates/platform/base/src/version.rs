@@ -26,7 +26,7 @@ pub struct VersionRange {
 }
 
 impl VersionRange {
-    pub const THIS_BUILD: Self = Self::new(5, 5);
+    pub const THIS_BUILD: Self = Self::new(6, 6);
 
     pub const fn new(oldest: u8, newest: u8) -> Self {
         let (oldest, newest) = (ClusterVersion(oldest), ClusterVersion(newest));

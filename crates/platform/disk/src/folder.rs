@@ -9,12 +9,13 @@ use storage::DiskError;
 use crate::failure::failure;
 
 /// Raised with every change to what is stored, since encodings carry no tags.
-const FORMAT: &str = "ledgerline folder, format 5\n";
+const FORMAT: &str = "ledgerline folder, format 6\n";
 /// Folders of these are opened in place. They get the new mark first, which keeps earlier releases away.
-const EARLIER_FORMATS: [&str; 3] = [
+const EARLIER_FORMATS: [&str; 4] = [
     "ledgerline folder, format 2\n",
     "ledgerline folder, format 3\n",
     "ledgerline folder, format 4\n",
+    "ledgerline folder, format 5\n",
 ];
 const FORMAT_FILE: &str = "FORMAT";
 const FORMAT_DRAFT_FILE: &str = "FORMAT.draft";

@@ -108,7 +108,7 @@ fn a_folder_of_the_first_format_is_refused_untouched_and_nobody_is_told_to_empty
 
 #[test]
 fn a_folder_of_an_earlier_format_is_taken_up_and_marked_so_that_its_own_version_refuses_it() {
-    for format in [2, 3, 4] {
+    for format in [2, 3, 4, 5] {
         let folder = TempDir::new().unwrap();
         let mark = folder.path().join("FORMAT");
         let earlier = format!("ledgerline folder, format {format}\n");
@@ -119,7 +119,7 @@ fn a_folder_of_an_earlier_format_is_taken_up_and_marked_so_that_its_own_version_
         assert_eq!(fs::read_to_string(&mark).unwrap(), earlier);
         drop(in_use);
         Folder::claim(folder.path()).unwrap();
-        assert_eq!(fs::read(mark).unwrap(), b"ledgerline folder, format 5\n");
+        assert_eq!(fs::read(mark).unwrap(), b"ledgerline folder, format 6\n");
     }
 }
 

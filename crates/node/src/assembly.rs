@@ -4,7 +4,7 @@ use std::rc::Rc;
 
 use base::{GroupId, Host, NodeId};
 use multiraft::{Commons, GroupSpec, ReplicaStatus, Replicas};
-use placement::{ClusterMap, Holdings, MapReplica, Membership, OracleCommits, Reporter, Role};
+use placement::{ClusterMap, Holdings, MapReplica, Membership, Reporter, Role};
 use rpc::{Links, Server, Switch};
 use storage::{Disk, DiskError};
 
@@ -16,7 +16,8 @@ use crate::holdings::DataHoldings;
 use crate::identity::{Identity, claim_store};
 use crate::incarnation::SavedIncarnation;
 use crate::old_copies::OldCopies;
-use crate::positions::{SavedPositions, Witnessed};
+use crate::oracle_membership::Word;
+use crate::positions::{SavedPositions, Witnessed, report_reliance};
 use crate::{Config, Front, StartError, cutoff, oracle_membership, stop};
 
 /// A running node. It runs for as long as its host does, whether or not this is kept.
@@ -192,33 +193,28 @@ impl Assembly {
                 .oracle_membership
                 .newcomers()
                 .any(|it| it.id == id);
-            let commits = match may_be_wiped && bootstrap_record.established && !is_newcomer {
-                true => Some(
-                    oracle_membership::recall_commits(&self.host, &self.links, &bootstrap_record)
-                        .await,
-                ),
-                false if may_be_wiped || !bootstrap_record.established => {
-                    Some(OracleCommits::default())
-                }
-                false => None,
+            let word = match may_be_wiped && bootstrap_record.established && !is_newcomer {
+                true => Word::recall(&self.host, &self.links, &bootstrap_record).await,
+                false if may_be_wiped || !bootstrap_record.established => Word::default(),
+                false => Word::awaited(),
             };
-            self.take_seat(&bootstrap_record, commits, &replicas, store, &map_replica);
+            self.take_seat(&bootstrap_record, word, &replicas, store, &map_replica);
             oracle_membership::follow(notary, replicas).await;
         });
         Ok(node)
     }
 
-    /// Without `commits`, it seeks them once the replicas are open.
+    /// Seeks what `word` lacks once the replicas are open.
     fn take_seat(
         &self,
         bootstrap_record: &BootstrapRecord,
-        commits: Option<OracleCommits>,
+        word: Word,
         replicas: &Replicas,
         store: Rc<dyn storage::Store>,
         map_replica: &MapReplica,
     ) {
         let (host, server, settings) = (&self.host, &self.server, self.config.settings.clone());
-        let (awaits_word, commits) = (commits.is_none(), commits.unwrap_or_default());
+        let (awaits_word, commits) = (word.lacks.is_some(), word.commits);
         let group = |id, committed| GroupSpec {
             committed,
             awaits_word,
@@ -244,9 +240,10 @@ impl Assembly {
             bootstrap_record.first_map(),
             settings.placement,
         );
-        if awaits_word {
+        if let Some(witnesses) = word.lacks {
             let (links, bootstrap_record) = (self.links.clone(), bootstrap_record.clone());
             host.spawn(oracle_membership::tell_commits(
+                witnesses,
                 host.clone(),
                 links,
                 bootstrap_record,
@@ -263,10 +260,11 @@ impl Assembly {
             ..
         } = &self;
         let incarnation = self.incarnation(&disk)?;
+        let reliance = report_reliance(&disk, reporter)?;
         let saved_positions = SavedPositions::load(disk.log.clone(), reporter)?;
         let (placement, saved) = self.join_with(&disk, identity, &incarnation).await?;
         let oracle = oracle_membership::oracle_client(host, links, &placement);
-        let witnessed = Witnessed::ask(host, &oracle, reporter, &*disk.log).await;
+        let witnessed = Witnessed::ask(host, &oracle, reporter, &*disk.log, reliance).await;
         host.spawn(saved_positions.keep_up(host.clone(), reporter.clone()));
 
         let id = placement.membership().node;

@@ -1,6 +1,7 @@
 //! Keeps an oracle node as the [`OracleMembership`] would have it, and everyone else in touch with the
 //! oracles as they are replaced.
 
+use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 use std::rc::Rc;
 use std::time::Duration;
@@ -30,24 +31,53 @@ pub(crate) fn has_history(disk: &Disk, group: GroupId) -> Result<bool, DiskError
     Ok(has_state || !disk.log.recover(group)?.indexes.is_empty())
 }
 
-/// Asks the other nodes how far the oracles had got, for one that has lost its disk.
-pub(crate) async fn recall_commits(
-    host: &Host,
-    links: &Links,
-    bootstrap_record: &BootstrapRecord,
-) -> OracleCommits {
-    recall(RECALL_TIMEOUT, host, links, bootstrap_record).await
+/// The data nodes that an oracle must hear from before it helps to elect a leader.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Witnesses {
+    /// Any one, and those that answer with it.
+    Running,
+    /// Most oracles have lost their disks, and any one data node may be alone in knowing of a decision.
+    All,
 }
 
-/// The same for one whose disk may be old. Its replicas are open, so its own map says who the nodes are.
+/// What an oracle that starts knows of how far its groups had got.
+#[derive(Default)]
+pub(crate) struct Word {
+    pub commits: OracleCommits,
+    pub lacks: Option<Witnesses>,
+}
+
+impl Word {
+    /// For an oracle whose disk may be old.
+    pub fn awaited() -> Self {
+        let (commits, lacks) = (OracleCommits::default(), Some(Witnesses::Running));
+        Self { commits, lacks }
+    }
+
+    /// Asks the other nodes, for an oracle that has lost its disk.
+    pub async fn recall(host: &Host, links: &Links, bootstrap_record: &BootstrapRecord) -> Self {
+        recall(RECALL_TIMEOUT, host, links, bootstrap_record).await
+    }
+}
+
+/// Gives an oracle's open replicas the word that they await. Its own map says who the nodes are.
 /// If that was never flushed, those that run make themselves known by their heartbeats.
 pub(crate) async fn tell_commits(
+    witnesses: Witnesses,
     host: Host,
     links: Links,
     bootstrap_record: BootstrapRecord,
     replicas: Replicas,
 ) {
-    let commits = recall(RECALL_PAUSE * 2, &host, &links, &bootstrap_record).await;
+    let mut commits = OracleCommits::default();
+    loop {
+        let word = recall(RECALL_PAUSE * 2, &host, &links, &bootstrap_record).await;
+        commits = commits.raised_to(word.commits);
+        if word.lacks != Some(witnesses) {
+            break;
+        }
+        host.sleep(RECALL_PAUSE).await;
+    }
     replicas.tell_committed(GroupId::ORACLE, commits.oracle);
     replicas.tell_committed(GroupId::MAP, commits.map);
 }
@@ -60,7 +90,7 @@ async fn recall(
     host: &Host,
     links: &Links,
     bootstrap_record: &BootstrapRecord,
-) -> OracleCommits {
+) -> Word {
     let (mut commits, began) = (OracleCommits::default(), host.now());
     loop {
         let survey = Survey::take(links, &bootstrap_record.oracle_membership.addresses())
@@ -80,16 +110,33 @@ async fn recall(
         let ask = |it: &Report| links.to(&it.profile.address).call(&AskReport, TIMEOUT);
         let fresh = Vec::from_iter(join_all(witnesses.map(ask)).await.into_iter().flatten());
         let has_heard = is_led || !fresh.is_empty() || base::planted!("recall-in-haste");
+        let has_log = |it: &&Report| it.replica(GroupId::ORACLE).is_some_and(|it| it.synced > 0);
+        let has_most_logs = ours.clone().filter(has_log).count() >= 2;
         let known = ours
             .chain(&fresh)
             .filter(|it| it.cluster == Some(bootstrap_record.cluster));
         commits = known.fold(commits, |all, it| all.raised_to(it.oracle_commits));
-        let has_map = (survey.and_then(|it| it.map)).is_some_and(|it| it.is_established());
-        if has_heard && (has_map || host.now() - began > timeout) {
-            return commits;
+        let map = survey
+            .and_then(|it| it.map)
+            .filter(|it| it.is_established());
+        if has_heard && (map.is_some() || host.now() - began > timeout) {
+            let is_proven = is_led
+                || has_most_logs
+                || map.is_some_and(|map| has_every_holder(&map, &fresh))
+                || base::planted!("refill-oracles-with-a-data-node-unheard");
+            let lacks = (!is_proven).then_some(Witnesses::All);
+            return Word { commits, lacks };
         }
         host.sleep(RECALL_PAUSE).await;
     }
+}
+
+fn has_every_holder(map: &ClusterMap, reports: &[Report]) -> bool {
+    let heard = BTreeSet::from_iter(reports.iter().map(|it| &it.profile.address));
+    let mut holders = map
+        .groups()
+        .flat_map(|it| map.without_evicted(it.holders()));
+    holders.all(|node| heard.contains(&map.node(node).address))
 }
 
 /// Aims this oracle's replicas at each new replica set.

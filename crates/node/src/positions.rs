@@ -4,8 +4,8 @@
 //! left looks whole. But the oracle logs each shard's position with every decision, and a shard logs the
 //! oracle's with every finish. So a group that restarts asks the other side how far it must reach.
 //!
-//! A data node opens no shard until the map has a leader. So it also keeps what they know of the oracles
-//! in a record of its own, which it reports from the moment that it starts.
+//! A data node opens no shard until the map has a leader. So it reads their logs for what they know of the
+//! oracles, and reports that from the moment that it starts.
 
 use std::collections::BTreeMap;
 use std::rc::Rc;
@@ -13,13 +13,28 @@ use std::time::Duration;
 
 use base::{GroupId, Host, codec};
 use multiraft::{GroupSpec, Position};
+use oracle::Reliance;
 use placement::{OracleCommits, Reporter};
-use storage::{DiskError, Durability, Log, LogChange};
+use storage::{Disk, DiskError, Durability, Log, LogChange};
 
 /// The pause between looks at whether the record should change.
 const REVIEW_PAUSE: Duration = Duration::from_millis(250);
 /// How long a node that starts waits for the oracle, before it says so.
 const TIMEOUT: Duration = Duration::from_secs(1);
+
+const ORACLES_ARE_BEHIND: &str = "its shards have commits that the oracles have lost, since two oracles \
+    went on from old folders while it was down; put back every folder from one backup";
+
+/// Reports how far the oracle's log must reach, to hold every decision that the shards on `disk` acted on.
+pub(crate) fn report_reliance(disk: &Disk, reporter: &Reporter) -> Result<Reliance, DiskError> {
+    let reliance = match base::planted!("forget-how-far-the-oracles-had-got") {
+        true => Reliance::default(),
+        false => shard::reliance_of(disk)?,
+    };
+    let (oracle, map) = (reliance.position.map(|it| (it.term, it.index)), None);
+    reporter.note_oracle_commits(OracleCommits { oracle, map });
+    Ok(reliance)
+}
 
 /// What a data node that starts has learnt of how far its shards had got.
 pub(crate) enum Witnessed {
@@ -37,6 +52,7 @@ impl Witnessed {
         oracle: &oracle::Client,
         reporter: &Reporter,
         log: &dyn Log,
+        reliance: Reliance,
     ) -> Self {
         while !base::planted!("start-without-the-oracles-record") {
             let incarnation = reporter.bulletin().incarnation();
@@ -46,6 +62,13 @@ impl Witnessed {
                 return Self::Nothing { is_empty };
             }
             match host.timeout(TIMEOUT, oracle.recorded()).await {
+                Ok(Ok(recorded))
+                    if recorded.has_lost(reliance)
+                        && !base::planted!("join-oracles-that-are-behind") =>
+                {
+                    reporter.waiting(ORACLES_ARE_BEHIND);
+                    host.sleep(TIMEOUT).await;
+                }
                 Ok(Ok(recorded)) => return Self::UpTo(recorded.shards),
                 _ => {
                     reporter.waiting("the oracle has no primary, to say how far the shards had got")
@@ -70,7 +93,7 @@ impl Witnessed {
     }
 }
 
-/// A data node's record of how far the oracles' two groups had got.
+/// A data node's record of how far the map's group had got. Earlier formats put the oracle's here too.
 pub(crate) struct SavedPositions {
     log: Rc<dyn Log>,
     saved: OracleCommits,
@@ -93,25 +116,15 @@ impl SavedPositions {
         Ok(Self { log, saved })
     }
 
-    /// The oracle's log grows even while the cluster is idle, so only what the shards rest on is saved.
     pub async fn keep_up(mut self, host: Host, reporter: Reporter) {
         loop {
             host.sleep(REVIEW_PAUSE).await;
-            let known = self.saved.raised_to(reporter.positions_relied_on().await);
-            if known != self.saved {
-                // A shard that has finished anything logs its resolved timestamp soon, which syncs this.
-                let durability = match known.map == self.saved.map {
-                    true => Durability::Buffered,
-                    false => Durability::Synced,
-                };
-                let record = LogChange::SetRecord(codec::encode(&known).into());
-                host.or_halt(
-                    (self
-                        .log
-                        .write(vec![(GroupId::POSITIONS, record)], durability))
-                    .await,
-                );
-                self.saved = known;
+            let map = reporter.map_position();
+            if map > self.saved.map {
+                self.saved.map = map;
+                let record = LogChange::SetRecord(codec::encode(&self.saved).into());
+                let changes = vec![(GroupId::POSITIONS, record)];
+                host.or_halt(self.log.write(changes, Durability::Synced).await);
             }
         }
     }

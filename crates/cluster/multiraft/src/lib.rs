@@ -40,6 +40,7 @@ mod replicas;
 mod spec;
 mod status;
 mod throttle;
+mod unopened;
 
 pub use commons::Commons;
 pub use context::Settings;
@@ -52,3 +53,4 @@ pub use message::Position;
 pub use replicas::Replicas;
 pub use spec::{Founding, GroupSpec, Member, ReplicaSet, StateMachine};
 pub use status::{Delays, ReplicaStatus, Role, Sickness, VouchError, Wait};
+pub use unopened::visit_unsaved_entries;

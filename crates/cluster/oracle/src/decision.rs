@@ -128,4 +128,6 @@ pub struct Recorded {
     pub oracle: Position,
     /// What the stored decisions take, keys included.
     pub bytes: u64,
+    /// The latest since any forced recovery, oldest first.
+    pub successions: Vec<crate::Succession>,
 }

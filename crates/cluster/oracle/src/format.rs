@@ -4,10 +4,11 @@ use base::{GroupId, Key, Timestamp, codec};
 use multiraft::Position;
 use serde::{Deserialize, Serialize};
 
-use crate::{CatalogEpoch, Draw, Outcome, Ticket};
+use crate::{CatalogEpoch, Draw, Outcome, Succession, Ticket};
 
 pub const LIMITS_KEY: &[u8] = b"limits";
 pub const LINEAGE_KEY: &[u8] = b"lineage";
+pub const SUCCESSIONS_KEY: &[u8] = b"terms";
 pub const RETENTION_KEY: &[u8] = b"retention";
 /// Followed by a [`PageNumber`].
 const PAGE_PREFIX: u8 = b'p';
@@ -43,6 +44,8 @@ pub enum Command {
     Draw(Key, Draw),
     /// A primary's first command, with a number that it drew at random.
     Lead(u64),
+    /// Its second.
+    Succeed(Succession),
 }
 
 impl Command {

@@ -31,6 +31,7 @@ mod primary;
 mod protocol;
 mod receipts;
 mod server;
+mod successions;
 
 use std::time::Duration;
 
@@ -44,6 +45,7 @@ pub use lineage::LatestTerm;
 pub use machine::forced_recovery_commands;
 pub use multiraft::Position;
 pub use server::serve;
+pub use successions::{Reliance, Succession};
 
 /// A timestamp, and the state of the schema at that time.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

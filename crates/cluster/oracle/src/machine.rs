@@ -17,6 +17,7 @@ use crate::positions::Positions;
 use crate::primary::{Decider, Issuer, Primary};
 use crate::protocol::{Grant, Progress};
 use crate::receipts::Receipts;
+use crate::successions::Successions;
 use crate::{Outcome, Settings, Stamp, Ticket};
 
 /// Allows for timestamps that were issued and that no shard had yet seen.
@@ -36,6 +37,7 @@ pub struct Applied {
     positions: RefCell<Positions>,
     draws: RefCell<Draws>,
     lineage: RefCell<Lineage>,
+    successions: RefCell<Successions>,
 }
 
 impl Applied {
@@ -47,6 +49,7 @@ impl Applied {
             positions: RefCell::default(),
             draws: RefCell::default(),
             lineage: RefCell::default(),
+            successions: RefCell::default(),
             settings,
         }
     }
@@ -65,6 +68,10 @@ impl Applied {
 
     pub fn lineage(&self) -> Ref<'_, Lineage> {
         self.lineage.borrow()
+    }
+
+    pub fn successions(&self) -> Ref<'_, Successions> {
+        self.successions.borrow()
     }
 
     pub fn outcome(&self, ticket: Ticket) -> Option<Outcome> {
@@ -127,6 +134,7 @@ impl StateMachine for Machine {
         self.applied.positions.replace(Positions::load(store)?);
         self.applied.draws.replace(Draws::load(store)?);
         self.applied.lineage.replace(Lineage::load(store)?);
+        self.applied.successions.replace(Successions::load(store)?);
         Ok(())
     }
 
@@ -140,6 +148,7 @@ impl StateMachine for Machine {
             Command::ForcedRecovery { last_used } => {
                 self.limits.ceiling = self.limits.ceiling.max(last_used) + FORCED_RECOVERY_MARGIN;
                 self.limits.catalog.0 += self.limits.catalog.leap_at(self.limits.ceiling);
+                self.applied.successions.borrow_mut().clear();
             }
             Command::Decide(records) => {
                 (records.iter()).for_each(|(ticket, record)| pages.insert(ticket, record));
@@ -157,6 +166,7 @@ impl StateMachine for Machine {
             Command::DeletePages(end) => pages.delete_below(end),
             Command::Receipt(_) => {}
             Command::Lead(nonce) => self.applied.lineage.borrow_mut().extend(nonce),
+            Command::Succeed(it) => self.applied.successions.borrow_mut().push(it),
         }
     }
 
@@ -168,6 +178,7 @@ impl StateMachine for Machine {
         self.applied.positions.borrow_mut().save(batch);
         self.applied.draws.borrow_mut().save(batch);
         self.applied.lineage.borrow_mut().save(batch);
+        self.applied.successions.borrow_mut().save(batch);
     }
 
     fn is_witness(&self) -> bool {
@@ -186,6 +197,7 @@ impl StateMachine for Machine {
         // Nothing is issued until a reservation is committed, and that is logged after this.
         drop(leadership.propose(codec::encode(&Command::Lead(host.random()))));
         let issuer = Rc::new(Issuer::new(host, leadership.clone(), self.limits, window));
+        issuer.log_succession();
         let decider = Rc::new(Decider::new(
             host,
             leadership,

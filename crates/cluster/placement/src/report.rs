@@ -175,12 +175,9 @@ impl Reporter {
         self.0.oracle_commits.update(|it| it.raised_to(heard));
     }
 
-    /// How far the oracles' logs must reach, to hold all that this data node has acted on.
-    pub async fn positions_relied_on(&self) -> OracleCommits {
-        OracleCommits {
-            map: self.0.oracle_commits.get().map,
-            ..relied_on_by(&self.inventory().await.shards)
-        }
+    /// The latest entry that the map's group is known to have committed.
+    pub fn map_position(&self) -> Option<(Term, u64)> {
+        self.0.oracle_commits.get().map
     }
 
     /// What this node's own replicas have applied, if it is an oracle.

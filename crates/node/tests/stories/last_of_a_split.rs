@@ -382,28 +382,49 @@ fn a_parent_that_missed_nested_splits_goes_on_and_so_does_a_copy_of_it_later() {
     });
 }
 
-/// The oracles lose their record of the split, and a power cut takes the evidence of that.
+/// A shard splits, and then it and the oracles lose the two disks that knew of that.
+async fn lose_the_record_of_a_split(cluster: &Cluster<'_>, has_commit: bool) {
+    let (holders, others) = fill_one_shard(cluster).await;
+    cluster.sim.sleep(A_WHILE / 5).await;
+    cluster.crash(&[holders[2], ORACLES[2]]);
+    cluster.sim.sleep(A_WHILE / 5).await;
+    let child = split_onto(cluster, ShardId(0), others[..].try_into().unwrap()).await;
+    cluster.admin().await_child(child).await.unwrap();
+    cluster.sim.sleep(A_WHILE / 10).await;
+    if has_commit {
+        add_to_every_row(cluster).await;
+        cluster.sim.sleep(A_WHILE / 1000).await;
+    }
+
+    let all = [&everyone()[..], &CHILDREN].concat();
+    (all.iter()).for_each(|name| cluster.machine(name).cut_power());
+    cluster.wipe(&[&holders[..2], &ORACLES[..2]].concat());
+    cluster.start(&all);
+}
+
+async fn go_back_to_before_the_split(cluster: &Cluster<'_>) {
+    let plan = cluster.admin().go_back(|_| true).await.unwrap();
+    assert!(matches!(plan.loss, Some(Loss::After(_))), "{plan:?}");
+    assert_eq!(count(cluster).await, [20, 20]);
+    add_to_every_row(cluster).await;
+    assert_eq!(count(cluster).await, [20, 40]);
+}
+
+#[test]
+fn a_commit_at_a_child_is_discarded_if_its_parent_and_the_oracles_missed_the_split() {
+    tell(async |cluster| {
+        lose_the_record_of_a_split(cluster, true).await;
+        cluster.settled().await;
+        go_back_to_before_the_split(cluster).await;
+    });
+}
+
+/// With no commit since, no shard can show that the oracles are behind.
 #[test]
 fn a_parent_that_leads_though_it_missed_its_split_is_behind() {
     tell_catching(&["trust-a-parent-that-leads"], async |cluster| {
-        let (holders, others) = fill_one_shard(cluster).await;
-        cluster.crash(&[holders[2], ORACLES[2]]);
-        cluster.sim.sleep(A_WHILE / 5).await;
-        let child = split_onto(cluster, ShardId(0), others[..].try_into().unwrap()).await;
-        cluster.admin().await_child(child).await.unwrap();
-        cluster.sim.sleep(A_WHILE / 10).await;
-        add_to_every_row(cluster).await;
-        cluster.sim.sleep(A_WHILE / 1000).await;
-
-        let all = [&everyone()[..], &CHILDREN].concat();
-        (all.iter()).for_each(|name| cluster.machine(name).cut_power());
-        cluster.wipe(&[&holders[..2], &ORACLES[..2]].concat());
-        cluster.start(&all);
+        lose_the_record_of_a_split(cluster, false).await;
         cluster.settled().await;
-        let plan = cluster.admin().go_back(|_| true).await.unwrap();
-        assert!(matches!(plan.loss, Some(Loss::After(_))), "{plan:?}");
-        assert_eq!(count(cluster).await, [20, 20]);
-        add_to_every_row(cluster).await;
-        assert_eq!(count(cluster).await, [20, 40]);
+        go_back_to_before_the_split(cluster).await;
     });
 }

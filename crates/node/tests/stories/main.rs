@@ -7,6 +7,7 @@ mod cores;
 mod disks;
 mod format;
 mod founding;
+mod four_disks;
 mod generations;
 mod joining;
 mod known_bugs;

@@ -27,7 +27,7 @@ async fn now(cluster: &Cluster<'_>) -> Timestamp {
 }
 
 /// The rows are in two shards, which share no node. Returns the nodes of each.
-async fn fill_two_shards(cluster: &Cluster<'_>) -> [Vec<&'static str>; 2] {
+pub async fn fill_two_shards(cluster: &Cluster<'_>) -> [Vec<&'static str>; 2] {
     let (holders, others) = fill_one_shard(cluster).await;
     split(cluster, ShardId(0), others[..].try_into().unwrap()).await;
     [holders, others]

@@ -40,6 +40,7 @@ mod locks;
 mod machine;
 mod mvcc;
 mod page_turns;
+mod reliance;
 mod replica;
 mod resolved;
 mod shards;
@@ -52,6 +53,7 @@ use std::time::Duration;
 
 pub use deadlock::serve_deadlock_detector;
 pub use mvcc::versions::{Version, Versions};
+pub use reliance::reliance_of;
 pub use resolved::{AskDiscards, Bookmark, Discard, DiscardPage, Fate};
 pub use shards::{Shards, forced_recovery_commands};
 

@@ -27,6 +27,7 @@ use base::{BootId, GroupId, NodeId, Term};
 use raft::{INVALID_ID, Raft, StateRole};
 use storage::{Batch, DiskError, LogChange};
 
+pub use self::apply::Mark;
 use self::apply::{Contents, Pace};
 use self::election::Ambition;
 pub use self::forced_recovery::{ForcedRecovery, Remnant, TERMS_LEAPT};

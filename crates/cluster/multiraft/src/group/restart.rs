@@ -154,7 +154,8 @@ impl Group {
         if !mem::take(&mut self.recovery.awaits_word) {
             return;
         }
-        self.recovery.committed = entry.map(|(term, index)| Position { term, index });
+        let entry = entry.map(|(term, index)| Position { term, index });
+        self.recovery.committed = self.recovery.committed.max(entry);
         // The entry may be later than the answers so far.
         let best = best_log(self.reports().map(|(_, it)| it)).max(self.last_position());
         if Some(best) < self.recovery.committed {

@@ -200,6 +200,7 @@ impl Decider {
             watermark: pages.watermark(),
             oracle: oracle.max(self.leadership.applied()),
             bytes: pages.stored_bytes(),
+            successions: self.applied.successions().all(),
         })
     }
 

@@ -12,7 +12,7 @@ use rpc::Links;
 use crate::format::{Command, Limits};
 use crate::pace::Pace;
 use crate::protocol::WallClock;
-use crate::{CatalogEpoch, Stamp};
+use crate::{CatalogEpoch, Stamp, Succession};
 
 /// How long the other oracles have to say what time it is.
 const CLOCK_TIMEOUT: Duration = Duration::from_millis(200);
@@ -135,6 +135,19 @@ impl Issuer {
     /// No earlier primary has issued anything later, and no successor will issue anything earlier.
     pub fn issued(&self) -> Timestamp {
         self.issued.get()
+    }
+
+    /// Must come before anything is issued.
+    pub fn log_succession(&self) {
+        let (now, wall_clock) = (self.host.now(), self.host.wall_clock());
+        let command = Command::Succeed(Succession {
+            term: self.leadership.term(),
+            // It has applied an entry of its own term.
+            inherited: self.leadership.applied().index.saturating_sub(1),
+            ceiling: self.issued.get(),
+            resumed: self.pace.borrow_mut().read(now, wall_clock),
+        });
+        drop(self.leadership.propose(codec::encode(&command)));
     }
 
     /// Gives back what is left of the window, so that the successor's timestamps do not jump.

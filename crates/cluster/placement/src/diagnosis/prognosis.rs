@@ -119,8 +119,9 @@ impl Survey {
         let is_opening = |it: &Report| it.replica(group).is_none() && !is_unseated(it);
         let is_any_opening = up.iter().filter_map(|it| self.of(it)).any(is_opening);
         // An empty replica of a shard has no witness while the oracle is lost, and may have had commits.
+        // Nor has an empty oracle enough of them, while another is empty and a data node is down.
         let has_lost_commits = replicas.iter().any(|(_, it)| match it.waiting {
-            Some(Wait::Witness) => group.shard().is_some(),
+            Some(Wait::Witness) => group.shard().is_some() || it.synced == 0,
             _ => it.waiting == Some(Wait::CommitsLost),
         });
         let statuses = Vec::from_iter(replicas.iter().map(|(_, it)| *it));

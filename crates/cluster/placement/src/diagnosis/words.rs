@@ -59,7 +59,10 @@ pub fn explain(members: &[Member], map: &ClusterMap) -> String {
         it.report.is_some_and(|it| it.profile.role == Role::Oracle)
             && it.wait() == Some(&Wait::Witness)
     };
-    if members.iter().any(is_unwitnessed) {
+    let is_empty = |it: &Member| it.replica.is_some_and(|it| it.synced == 0);
+    if members.iter().any(|it| is_unwitnessed(it) && is_empty(it)) {
+        text += " Start every data node.";
+    } else if members.iter().any(is_unwitnessed) {
         text += " Start any data node.";
     }
     if !down.is_empty() {

@@ -1,0 +1,113 @@
+//! Tells whether the oracles' log continues the one on which a data node's shards have acted.
+//!
+//! Oracles that restart ask the data nodes how far their log must reach, but cannot wait for every one.
+//! If two were put back from old disks, and all who know better are down, they go on without some
+//! decisions. A data node that starts later must find that out, though the log has grown again meanwhile.
+//!
+//! So each primary logs where its predecessors' entries end, and which timestamps it skips:
+//!
+//! ```text
+//! lost:  term 1 ... 100 | 101 ... 150      timestamps up to 70
+//! kept:  term 1 ... 100 | term 2 ...       timestamps up to 50, and from 90
+//! ```
+//!
+//! A shard that rests on entry 150 of term 1 belongs to the lost history. So does one that has timestamp
+//! 70, which shows it even if both histories had a term 2.
+
+use std::collections::VecDeque;
+use std::mem;
+
+use base::{GroupId, Term, Timestamp, codec};
+use multiraft::Position;
+use serde::{Deserialize, Serialize};
+use storage::{Batch, DiskError, Space, View};
+
+use crate::Recorded;
+use crate::format::SUCCESSIONS_KEY;
+
+/// A loss is forgotten after this many elections.
+const MAX_SUCCESSIONS: usize = 1024;
+
+/// What a data node's shards have taken from the oracles.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Reliance {
+    /// A committed entry of the oracle's log.
+    pub position: Option<Position>,
+    /// The timestamp of their latest write.
+    pub issued: Timestamp,
+}
+
+/// How one primary took over.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Succession {
+    pub term: Term,
+    /// No entry of an earlier term was committed after this index.
+    pub inherited: u64,
+    /// No earlier primary issued a timestamp above this,
+    pub ceiling: Timestamp,
+    /// and all later timestamps are above this.
+    pub resumed: Timestamp,
+}
+
+impl Succession {
+    fn rules_out(&self, Reliance { position, issued }: Reliance) -> bool {
+        position.is_some_and(|it| it.term < self.term && it.index > self.inherited)
+            || self.ceiling < issued && issued <= self.resumed
+    }
+}
+
+impl Recorded {
+    /// Whether the oracles have lost something of `reliance`, which must be older than this summary.
+    pub fn has_lost(&self, reliance: Reliance) -> bool {
+        // The first may follow a forced recovery, which has dealt with all that came before.
+        (self.successions.iter().skip(1)).any(|it| it.rules_out(reliance))
+            || reliance.position > Some(self.oracle)
+    }
+}
+
+/// The latest successions in the committed log, oldest first.
+#[derive(Default)]
+pub struct Successions {
+    latest: VecDeque<Succession>,
+    is_unsaved: bool,
+}
+
+impl Successions {
+    pub fn load(store: &dyn View) -> Result<Self, DiskError> {
+        let saved = store.get(GroupId::ORACLE, Space::State, SUCCESSIONS_KEY)?;
+        let latest = saved.map(|bytes| codec::decode(&bytes)).transpose()?;
+        Ok(Self {
+            latest: latest.unwrap_or_default(),
+            is_unsaved: false,
+        })
+    }
+
+    pub fn push(&mut self, succession: Succession) {
+        if self.latest.len() == MAX_SUCCESSIONS {
+            self.latest.pop_front();
+        }
+        self.latest.push_back(succession);
+        self.is_unsaved = true;
+    }
+
+    pub fn clear(&mut self) {
+        self.latest.clear();
+        self.is_unsaved = true;
+    }
+
+    pub fn all(&self) -> Vec<Succession> {
+        self.latest.clone().into()
+    }
+
+    pub fn save(&mut self, batch: &mut Batch) {
+        if mem::take(&mut self.is_unsaved) {
+            let latest = codec::encode(&self.latest);
+            batch.put(
+                GroupId::ORACLE,
+                Space::State,
+                &[SUCCESSIONS_KEY],
+                &[&latest],
+            );
+        }
+    }
+}

@@ -12,4 +12,3 @@ It gets the table's value and the owner's name. PostgreSQL gives `42501`.
 **Fix.** It is now a stream, as a client's cursor is, and is evaluated at each `FETCH`. A stream reads ahead, so one that has consulted the role or a setting refuses a later fetch under another, with `0A000`. The test is `tests/sql/postgres/fetchers.slt`.
 
 **The smaller ones.**
-- A volatile function in `ROWS FROM` is called again for each outer row, if another beside it is lateral.

@@ -4,7 +4,7 @@ use parser::ast::{Alias, Call, CallArguments, Expression, FromFunction, TypeName
 use types::{Expr, Function, Operation, SqlError, Type};
 
 use super::sets::{holds_set, misplaced_set, returns_set};
-use crate::algebra::{ProjectSet, Relation, SetCall};
+use crate::algebra::{Relation, SetCall};
 use crate::scope::{Clause, Item, Provenance, Scope, Typed, syntax_error};
 use crate::user_type::plain_arguments;
 use crate::{Bound, ResultColumn};
@@ -78,7 +78,8 @@ impl Scope<'_> {
         };
         (sources.into_iter()).for_each(|(at, source)| item.columns[at].source = source);
         item.own_columns = row_type.map(|_| item.columns.clone());
-        Ok((rows_of_calls(calls, ordinality, outputs), item))
+        let rows = self.function_scan(calls, ordinality)?;
+        Ok((rows.project(outputs), item))
     }
 
     fn gives_whole_records(&mut self, call: &Typed) -> Bound<bool> {
@@ -252,19 +253,6 @@ fn unsourced(fields: Vec<(Expr, ResultColumn)>) -> Fields {
             .into_iter()
             .map(|(value, column)| (value, column, None)),
     )
-}
-
-fn rows_of_calls(calls: Vec<SetCall>, ordinality: bool, outputs: Vec<Expr>) -> Relation {
-    let relation = Relation::ProjectSet(Box::new(ProjectSet {
-        input: Relation::unit(),
-        calls,
-        ordinality,
-    }));
-    let as_they_are = (0..relation.width()).map(Expr::Column);
-    match outputs.iter().cloned().eq(as_they_are) {
-        true => relation,
-        false => relation.project(outputs),
-    }
 }
 
 /// The name that a function gives its one column, if it does.

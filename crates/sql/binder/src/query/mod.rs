@@ -12,6 +12,7 @@ mod deferred;
 mod frame;
 mod from;
 mod function;
+mod function_scan;
 mod grouping;
 mod groups;
 mod inline;

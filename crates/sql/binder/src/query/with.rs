@@ -92,50 +92,67 @@ impl Scope<'_> {
     fn define(&mut self, table: &ast::CommonTable, entry: Option<(usize, usize)>) -> Bound<State> {
         let reads = self.working_reads.len();
         let is_outermost = self.levels.len() == 1 && self.views.allow_writes();
-        let ((mut body, mut columns), captures) = self.descend(Boundary::Closed, |scope| {
+        let ((body, mut columns), captures) = self.descend(Boundary::Closed, |scope| {
             scope.with_body(&table.body, entry, is_outermost)
         })?;
         if let Some(columns) = &mut columns {
             rename(&table.name, columns, &table.columns)?;
         }
-        let (height, has_effects) = match &mut body {
-            CommonTableBody::Query(query) => {
-                (self.budget.height(query)?, self.must_run_apart(query))
-            }
-            CommonTableBody::Write(_) => (self.budget.tallest + 1, true),
-        };
-        self.budget.common_table_heights.push(height);
         let captures = captures
             .into_iter()
             .map(|Capture { slot, value }| (slot, value));
-        let (mut slots, mut arguments): (Vec<_>, Vec<_>) = captures.unzip();
-        if has_effects {
-            for run in self.name_of_run(&arguments) {
-                slots.push(self.inputs.slot());
-                arguments.push(run);
-            }
-        }
-        self.usages.push(Usage {
-            reads: 0,
-            has_effects,
-            materialization: table.materialization,
-        });
-        self.nested.common_tables.push(CommonTable {
-            name: table.name.clone(),
-            body,
-            slots,
-        });
+        let ((slots, arguments), name) = (captures.unzip(), table.name.clone());
+        let common = CommonTable { name, body, slots };
+        let (index, arguments) = self.add_common_table(common, arguments, table.materialization)?;
         Ok(State::Bound(Rc::new(Defined {
-            index: self.usages.len() - 1,
+            index,
             columns,
             arguments,
             working_reads: self.working_reads.split_off(reads),
         })))
     }
 
+    /// Returns its index, and the arguments with which to read it.
+    pub(super) fn add_common_table(
+        &mut self,
+        mut table: CommonTable,
+        mut arguments: Vec<Expr>,
+        materialization: Materialization,
+    ) -> Bound<(usize, Vec<Expr>)> {
+        let (height, has_effects) = match &mut table.body {
+            CommonTableBody::Query(query) => {
+                (self.budget.height(query)?, self.must_run_apart(query))
+            }
+            CommonTableBody::Write(_) => (self.budget.tallest + 1, true),
+        };
+        self.budget.common_table_heights.push(height);
+        if has_effects {
+            for run in self.name_of_run(&arguments) {
+                table.slots.push(self.inputs.slot());
+                arguments.push(run);
+            }
+        }
+        self.usages.push(Usage {
+            reads: 0,
+            has_effects,
+            materialization,
+        });
+        self.nested.common_tables.push(table);
+        Ok((self.usages.len() - 1, arguments))
+    }
+
     /// Values that are drawn anew for each outer row from which any of `arguments` comes. The rows of
     /// a WITH query are kept by its arguments, and one with effects must run again even for equal ones.
     fn name_of_run(&mut self, arguments: &[Expr]) -> Vec<Expr> {
+        let (depth, columns) = self.nearest_columns(arguments).unwrap_or_default();
+        // Its operand has each drawn where that is read, which may be at different joins.
+        let draw = |value| Expr::Apply(Operation::Service(Service::RowKey), vec![value]);
+        let draws = columns.into_iter().map(draw);
+        draws.map(|it| self.carry(depth - 1, it)).collect()
+    }
+
+    /// The innermost columns from which any of `arguments` comes, and the level that captures them.
+    pub(super) fn nearest_columns(&self, arguments: &[Expr]) -> Option<(usize, Vec<Expr>)> {
         let mut wanted = arguments.to_vec();
         for depth in (1..self.levels.len()).rev() {
             let captures = self.levels[depth].captures.iter();
@@ -143,14 +160,11 @@ impl Scope<'_> {
             let (columns, further): (Vec<_>, Vec<_>) =
                 (read.map(|it| it.value.clone())).partition(Expr::reads_columns);
             if !columns.is_empty() {
-                // Its operand has each drawn where that is read, which may be at different joins.
-                let draw = |value| Expr::Apply(Operation::Service(Service::RowKey), vec![value]);
-                let draws = columns.into_iter().map(draw);
-                return draws.map(|it| self.carry(depth - 1, it)).collect();
+                return Some((depth, columns));
             }
             wanted.extend(further);
         }
-        Vec::new()
+        None
     }
 
     fn with_body(

@@ -2,18 +2,20 @@
 //!
 //! The data nodes stand in a ring, with those of one machine or zone as far apart as they can be. Shards
 //! are spaced evenly round it, and each is held by its leader and the next nodes that are apart.
-//! So a node shares shards with only four neighbours, whatever the size of the cluster: its Raft
+//! So a node shares shards with only four neighbours, or with five copies eight, whatever the size of the cluster: its Raft
 //! traffic batches well, and few triples of failed nodes can take a shard with them.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use base::{ShardId, Slot, SlotRange};
 
 use crate::{NodeInfo, ShardInfo};
 
-/// How many replicas each Raft group has.
+/// How many oracles there are, and how many [copies](crate::ClusterMap::copies) a shard has by default.
 pub const REPLICAS: usize = 3;
+/// The other number of copies with which a cluster can be founded.
+pub const MAX_COPIES: usize = 5;
 pub const MAX_SHARDS: usize = 8192;
 /// Nodes that share a machine may each take it for their own. Together they lead about this many at most.
 const MAX_FIRST_SHARDS_PER_MACHINE: usize = 12;
@@ -29,13 +31,13 @@ pub(crate) fn default_shards(nodes: &[(&NodeInfo, u8)]) -> usize {
     nodes.len() * cores.min().unwrap_or(1).max(1)
 }
 
-/// Divides the slots among `count` shards on `nodes`, of which there are at least [`REPLICAS`].
-pub(crate) fn lay_out(nodes: &[&NodeInfo], count: usize) -> Vec<ShardInfo> {
-    assert!(nodes.len() >= REPLICAS && (1..=MAX_SHARDS).contains(&count));
+/// Divides the slots among `count` shards on `nodes`, of which there are at least `copies`.
+pub(crate) fn lay_out(nodes: &[&NodeInfo], count: usize, copies: usize) -> Vec<ShardInfo> {
+    assert!(nodes.len() >= copies && (1..=MAX_SHARDS).contains(&count));
     let ring = ring(nodes);
     let boundary = |shard: usize| ((shard as u64) << u32::BITS) / count as u64;
     let shards = (0..count).map(|shard| {
-        let replicas = replica_set(&ring, shard * ring.len() / count);
+        let replicas = replica_set(&ring, shard * ring.len() / count, copies);
         let slots = SlotRange {
             first: Slot(boundary(shard) as u32),
             last: Slot((boundary(shard + 1) - 1) as u32),
@@ -71,10 +73,14 @@ fn deal<'a, Suit: Ord>(
 }
 
 /// The node at `leader` in the ring, and the next ones that are as far apart as any.
-pub(crate) fn replica_set<'a>(ring: &[&'a NodeInfo], leader: usize) -> Vec<&'a NodeInfo> {
+pub(crate) fn replica_set<'a>(
+    ring: &[&'a NodeInfo],
+    leader: usize,
+    copies: usize,
+) -> Vec<&'a NodeInfo> {
     let mut candidates = [&ring[leader..], &ring[..leader]].concat();
     let mut chosen: Vec<&NodeInfo> = Vec::new();
-    while chosen.len() < REPLICAS {
+    while chosen.len() < copies {
         let with = |place: &usize| likeness(&chosen, candidates[*place]);
         let next = (0..candidates.len()).min_by_key(with);
         chosen.push(candidates.remove(next.expect("a ring has enough nodes")));
@@ -82,7 +88,7 @@ pub(crate) fn replica_set<'a>(ring: &[&'a NodeInfo], leader: usize) -> Vec<&'a N
     chosen
 }
 
-/// How many copies are on the machine, and in the zone, of an earlier one. The first matters more.
+/// How many pairs of copies share a machine, and how many a zone. The first matters more.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Crowding {
     machines: usize,
@@ -98,27 +104,36 @@ pub(crate) fn crowding(nodes: &[&NodeInfo]) -> Crowding {
 }
 
 /// No replica set of these nodes is less crowded than this.
-pub(crate) fn least_crowding(nodes: &[&NodeInfo]) -> Crowding {
-    let machines: BTreeSet<_> = nodes.iter().map(|node| node.machine()).collect();
-    let zones: BTreeSet<_> = nodes.iter().map(|node| &node.zone).collect();
+pub(crate) fn least_crowding(nodes: &[&NodeInfo], copies: usize) -> Crowding {
     Crowding {
-        machines: REPLICAS.saturating_sub(machines.len()),
-        zones: REPLICAS.saturating_sub(zones.len()),
+        machines: fewest_pairs(nodes.iter().map(|node| node.machine()), copies),
+        zones: fewest_pairs(nodes.iter().map(|node| &node.zone), copies),
     }
+}
+
+/// How many pairs of `copies` must share a place, given the place of each node.
+fn fewest_pairs(places: impl Iterator<Item = impl Ord>, copies: usize) -> usize {
+    let mut sizes = BTreeMap::<_, usize>::new();
+    places.for_each(|place| *sizes.entry(place).or_default() += 1);
+    let mut costs = Vec::from_iter(sizes.into_values().flat_map(|size| 0..size.min(copies)));
+    costs.sort_unstable();
+    costs.iter().take(copies).sum()
 }
 
 fn likeness(earlier: &[&NodeInfo], node: &NodeInfo) -> Crowding {
     Crowding {
         machines: earlier
             .iter()
-            .any(|it| it.machine() == node.machine())
-            .into(),
-        zones: earlier.iter().any(|it| it.zone == node.zone).into(),
+            .filter(|it| it.machine() == node.machine())
+            .count(),
+        zones: earlier.iter().filter(|it| it.zone == node.zone).count(),
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
+
     use base::NodeId;
     use proptest::collection::vec;
     use proptest::prelude::*;
@@ -143,7 +158,7 @@ mod tests {
             key: None,
         });
         let nodes: Vec<_> = nodes.collect();
-        let shards = lay_out(&nodes.iter().collect::<Vec<_>>(), count);
+        let shards = lay_out(&nodes.iter().collect::<Vec<_>>(), count, REPLICAS);
         (nodes, shards)
     }
 

@@ -148,6 +148,11 @@ impl ClusterMap {
         host.network().bar(self.version, self.barred_keys());
     }
 
+    /// How many replicas every shard has. It is chosen as the cluster is laid out.
+    pub fn copies(&self) -> usize {
+        (self.shards.first()).map_or(crate::REPLICAS, |it| it.replicas.len())
+    }
+
     /// The shards in slot order. There are none until the cluster is laid out.
     pub fn shards(&self) -> &[ShardInfo] {
         &self.shards

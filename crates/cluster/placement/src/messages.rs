@@ -90,6 +90,7 @@ pub struct LayOut {
     /// How many data nodes must be up.
     pub data_nodes: usize,
     pub shards: Option<usize>,
+    pub copies: usize,
 }
 
 /// Asks the map's leader to change a node's standing, if that is still `from`. The reply is its

@@ -18,7 +18,7 @@ use self::gauge::Gauge;
 pub(crate) use self::hearing::Hearing;
 use crate::balancer::Load;
 use crate::map::Change;
-use crate::{ClusterMap, NodeInfo, REPLICAS, Role, Settings, ShardInfo, Split, Stage, Standing};
+use crate::{ClusterMap, NodeInfo, Role, Settings, ShardInfo, Split, Stage, Standing};
 
 /// If more than one in this many nodes are silent, and more than one, the likely cause is a
 /// partition or a power cut. That will end by itself, and copying all they hold would swamp the rest.
@@ -120,7 +120,7 @@ fn move_back(map: &ClusterMap, shard: &ShardInfo, heard: &Hearing) -> Option<Cha
     (!map_replicas.is_empty()).then(|| Change::Move {
         shard: shard.id,
         replica_set: shard.replica_set,
-        replicas: replicas.take(REPLICAS).collect(),
+        replicas: replicas.take(map.copies()).collect(),
     })
 }
 

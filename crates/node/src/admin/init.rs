@@ -82,7 +82,11 @@ impl Admin {
         let deadline = self.host.now() + options.timeout;
         let (oracles, present) = self.persist(deadline, || self.muster(at_least)).await?;
         let data_nodes = options.data_nodes.unwrap_or(present);
-        let request = LayOut { data_nodes, shards };
+        let request = LayOut {
+            data_nodes,
+            shards,
+            copies: REPLICAS,
+        };
         let laid_out = self
             .persist(deadline, || self.found(&oracles, &request))
             .await?;

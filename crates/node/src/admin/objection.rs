@@ -1,7 +1,7 @@
 //! What is checked before a node is drained or removed, and how a refusal is put.
 //!
 //! These checks spare an operator a drain that could never end. Safety does not rest on them: the
-//! map itself keeps three data nodes active, and removes none that holds anything.
+//! map itself keeps a data node active for each copy, and removes none that holds anything.
 
 use std::collections::BTreeSet;
 
@@ -68,31 +68,34 @@ pub enum Objection {
     )]
     LastCoordinator { name: String, join: Address },
     #[error(
-        "removing {name} would leave {left} data nodes, and each shard needs {REPLICAS}\n\
+        "removing {name} would leave {left} data nodes, and each shard needs {copies}\n\
          hint: add a node first: ledgerline start --role data --join {join}"
     )]
     TooFew {
         name: String,
+        copies: usize,
         left: usize,
         join: Address,
     },
     #[error(
-        "only {running} other data nodes are running, and the shards of {name} need {REPLICAS}\n\
+        "only {running} other data nodes are running, and the shards of {name} need {copies}\n\
          hint: bring back {down}, or add a node: ledgerline start --role data --join {join}"
     )]
     TooFewRunning {
         name: String,
+        copies: usize,
         running: usize,
         down: String,
         join: Address,
     },
     #[error(
-        "without {name}, a shard's {REPLICAS} copies would have to share {left} {place}, \
+        "without {name}, a shard's {copies} copies would have to share {left} {place}, \
          and could fail together\n\
          hint: first add a node in its place, or accept that with --force"
     )]
     Crowded {
         name: String,
+        copies: usize,
         left: usize,
         place: &'static str,
     },
@@ -147,16 +150,23 @@ pub(super) fn check_drain(
     let others: Vec<_> = others
         .filter(|it| it.standing == Standing::Active)
         .collect();
-    if others.len() < REPLICAS {
+    let copies = map.copies();
+    if others.len() < copies {
         let left = others.len();
-        return Err(Objection::TooFew { name, left, join });
+        return Err(Objection::TooFew {
+            name,
+            copies,
+            left,
+            join,
+        });
     }
     let (running, down): (Vec<&NodeInfo>, Vec<_>) =
         others.iter().partition(|it| survey.of(it).is_some());
-    if running.len() < REPLICAS {
+    if running.len() < copies {
         let (running, down) = (running.len(), down[0].name.clone());
         return Err(Objection::TooFewRunning {
             name,
+            copies,
             running,
             down,
             join,
@@ -171,20 +181,25 @@ pub(super) fn check_drain(
         }
     }
     match spread {
-        Spread::Keep => check_spread(node, &others),
+        Spread::Keep => check_spread(node, &others, copies),
         Spread::Forgo => Ok(()),
     }
 }
 
-fn check_spread(node: &NodeInfo, others: &[&NodeInfo]) -> Result<(), Objection> {
+fn check_spread(node: &NodeInfo, others: &[&NodeInfo], copies: usize) -> Result<(), Objection> {
     let check = |[one, many]: [&'static str; 2], place_of: fn(&NodeInfo) -> Option<&str>| {
         let places: BTreeSet<_> = others.iter().map(|other| place_of(other)).collect();
-        if places.len() >= REPLICAS || places.contains(&place_of(node)) {
+        if places.len() >= copies || places.contains(&place_of(node)) {
             return Ok(());
         }
         let (name, left) = (node.name.clone(), places.len());
         let place = if left == 1 { one } else { many };
-        Err(Objection::Crowded { name, left, place })
+        Err(Objection::Crowded {
+            name,
+            copies,
+            left,
+            place,
+        })
     };
     check(["machine", "machines"], |node| Some(node.machine()))?;
     check(["zone", "zones"], |node| node.zone.as_deref())

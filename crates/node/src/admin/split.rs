@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use base::{ShardId, Slot, SlotRange};
 use placement::messages::Divide;
-use placement::{ClusterMap, REPLICAS, Role, Standing, Unavailable};
+use placement::{ClusterMap, Role, Standing, Unavailable};
 
 use super::Admin;
 
@@ -31,7 +31,7 @@ pub enum SplitError {
     NoSuchNode(String),
     #[error(
         "the cluster map would not split shard {0}\n\
-         hint: it must not be splitting already, and its child needs {REPLICAS} different active nodes"
+         hint: it must not be splitting already, and its child needs a different active node for each copy"
     )]
     Refused(ShardId),
     #[error("the cluster map has no leader\nhint: `ledgerline status` says what it waits for")]

@@ -64,7 +64,7 @@ pub(super) fn seat_in_a_ring(draft: &mut Draft, children: &[usize]) {
         .iter()
         .map(|&it| draft.pieces[it].seats[0])
         .collect();
-    if leaders.len() < crate::REPLICAS {
+    if leaders.len() < draft.copies {
         return;
     }
     let infos: Vec<_> = leaders.iter().map(|&it| draft.nodes[it].info).collect();
@@ -74,8 +74,12 @@ pub(super) fn seat_in_a_ring(draft: &mut Draft, children: &[usize]) {
         let leader = ring
             .iter()
             .position(|it| draft.place_of(it.id) == before[0]);
-        let chosen = replica_set(&ring, leader.expect("every leader is in the ring"));
-        let seats: Seats = std::array::from_fn(|seat| draft.place_of(chosen[seat].id));
+        let chosen = replica_set(
+            &ring,
+            leader.expect("every leader is in the ring"),
+            draft.copies,
+        );
+        let seats: Seats = chosen.iter().map(|it| draft.place_of(it.id)).collect();
         if draft.crowding(&seats) <= draft.crowding(&before) && draft.has_time(child, &seats) {
             draft.seat(child, seats);
         }

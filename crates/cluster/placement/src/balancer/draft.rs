@@ -6,7 +6,7 @@ use super::level::TOLERANCE;
 use super::{Load, Usage};
 use crate::layout::{Crowding, crowding};
 use crate::map::Change;
-use crate::{ClusterMap, NodeInfo, REPLICAS, Role, ShardInfo, Standing};
+use crate::{ClusterMap, MAX_COPIES, NodeInfo, Role, ShardInfo, Standing};
 
 /// The most moves and splits that one node takes part in at a time. A doubling needs three.
 pub(super) const MAX_STEPS_PER_NODE: usize = 6;
@@ -16,7 +16,7 @@ const LEAST_REQUESTS_PER_SECOND: f64 = 1000.0;
 const LEAST_BYTES: f64 = 16e6;
 
 /// A replica set, as places in [`Draft::nodes`]. The first leads.
-pub(super) type Seats = [usize; REPLICAS];
+pub(super) type Seats = tinyvec::ArrayVec<[usize; MAX_COPIES]>;
 
 /// What is evened out.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -120,6 +120,8 @@ pub(super) struct Draft<'a> {
     pub pieces: Vec<Piece<'a>>,
     /// How many nodes there are to share among.
     pub active: usize,
+    /// How many seats each piece has.
+    pub copies: usize,
     /// How many cores they have, beyond the first of each.
     pub further_threads: usize,
     /// The work of all slots, were they all like the usual shard's.
@@ -141,12 +143,13 @@ impl<'a> Draft<'a> {
         let mut draft = Self {
             further_threads: active.clone().map(|it| it.threads.saturating_sub(1)).sum(),
             active: active.count().max(1),
+            copies: map.copies(),
             nodes,
             pieces: Vec::new(),
             usual_work: 0.0,
         };
         let usage = load.usage.as_deref().unwrap_or_default();
-        let weigh = scale(usage, draft.active);
+        let weigh = scale(usage, draft.active, draft.copies);
         let weights = Vec::from_iter(map.shards().iter().enumerate().map(|(place, shard)| {
             weigh(usage.get(place).copied().unwrap_or_default(), shard.slots)
         }));
@@ -156,7 +159,11 @@ impl<'a> Draft<'a> {
             draft.add(Piece {
                 shard,
                 slots: shard.slots,
-                seats: std::array::from_fn(|seat| draft.place_of(shard.replicas[seat])),
+                seats: shard
+                    .replicas
+                    .iter()
+                    .map(|it| draft.place_of(*it))
+                    .collect(),
                 weight,
                 is_fat: weight.of(Measure::Data) - density * width(shard.slots) > TOLERANCE,
                 fate: match (load.led.contains(&shard.id), shard.is_moving()) {
@@ -171,7 +178,7 @@ impl<'a> Draft<'a> {
 
     pub fn changes(&self) -> Vec<Change> {
         let change = |piece: &Piece| {
-            let replicas = piece.seats.map(|node| self.nodes[node].info.id).to_vec();
+            let replicas = Vec::from_iter(piece.seats.iter().map(|&node| self.nodes[node].info.id));
             match piece.fate {
                 Fate::Moves if replicas != piece.shard.replicas => Some(Change::Move {
                     shard: piece.shard.id,
@@ -199,7 +206,8 @@ impl<'a> Draft<'a> {
     }
 
     pub fn crowding(&self, seats: &Seats) -> Crowding {
-        crowding(&seats.map(|node| self.nodes[node].info))
+        let padded = seats.into_inner().map(|node| self.nodes[node].info);
+        crowding(&padded[..seats.len()])
     }
 
     /// How many of `seats` share no shard with `newcomer` yet.
@@ -301,7 +309,7 @@ fn usual_density(shards: &[ShardInfo], weights: &[Weight], measure: Measure) -> 
 }
 
 /// Weighs one of the shards that have these usages, against a fair share among `nodes`.
-fn scale(all: &[Usage], nodes: usize) -> impl Fn(Usage, SlotRange) -> Weight {
+fn scale(all: &[Usage], nodes: usize, copies: usize) -> impl Fn(Usage, SlotRange) -> Weight {
     let nodes = nodes as f64;
     let requests: f64 = all.iter().map(|it| it.requests_per_second).sum();
     let bytes: f64 = all.iter().map(|it| it.bytes).sum();
@@ -318,7 +326,7 @@ fn scale(all: &[Usage], nodes: usize) -> impl Fn(Usage, SlotRange) -> Weight {
                     requests,
                     LEAST_REQUESTS_PER_SECOND,
                 ),
-            nodes * share(usage.bytes, bytes, LEAST_BYTES) / REPLICAS as f64,
+            nodes * share(usage.bytes, bytes, LEAST_BYTES) / copies as f64,
         ])
     }
 }

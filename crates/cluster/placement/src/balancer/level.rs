@@ -8,7 +8,7 @@ use std::cmp::Ordering;
 
 use super::children::seat_in_a_ring;
 use super::draft::{Draft, Fate, Measure, Piece, Seats};
-use crate::{MAX_SHARDS, REPLICAS};
+use crate::MAX_SHARDS;
 
 /// How far from its share a node may be, and how far apart two must be for one to give to the other.
 /// A step about halves their gap, so noise must then be half of this to provoke another.
@@ -204,7 +204,7 @@ impl Search<'_, '_> {
         let may_leave = |seat: &usize| self.measure == Measure::Work || before[*seat] == from;
         let is_apart = |seat: &usize| draft.crowding(&without(*seat)) <= draft.crowding(&before);
         let data = |seat: &usize| draft.level(before[*seat], Measure::Data);
-        let seats = (0..REPLICAS).rev().filter(may_leave).filter(is_apart);
+        let seats = (0..draft.copies).rev().filter(may_leave).filter(is_apart);
         seats
             .max_by(|a, b| data(a).total_cmp(&data(b)))
             .map(without)

@@ -3,7 +3,6 @@
 use std::cmp::Reverse;
 
 use super::draft::{Draft, Fate, Measure, Seats};
-use crate::REPLICAS;
 use crate::layout::{Crowding, least_crowding};
 
 /// A node is as good a choice as one with this much less data, for each new neighbour that it spares.
@@ -12,7 +11,7 @@ const STRANGER: f64 = 0.1;
 /// Plans as much as the nodes have time for. True if there was nothing that could be mended.
 pub(super) fn mend(draft: &mut Draft) -> bool {
     let nodes: Vec<_> = draft.available().map(|it| draft.nodes[it].info).collect();
-    let attainable = least_crowding(&nodes);
+    let attainable = least_crowding(&nodes, draft.copies);
     let mut pieces: Vec<_> = (0..draft.pieces.len()).collect();
     pieces.retain(|&piece| draft.pieces[piece].fate != Fate::Stalled);
     pieces.sort_by_cached_key(|&piece| {
@@ -38,14 +37,14 @@ fn urgency(draft: &Draft, node: usize) -> usize {
     match (draft.nodes[node].is_active(), draft.nodes[node].is_up) {
         (true, _) => 0,
         (false, true) => 1,
-        (false, false) => REPLICAS + 1,
+        (false, false) => draft.copies + 1,
     }
 }
 
 /// The piece's replica set without the nodes that are not active, as far as there are others.
 fn vacate(draft: &Draft, piece: usize) -> Option<Seats> {
     let before = draft.pieces[piece].seats;
-    let mut order: Vec<_> = (0..REPLICAS).collect();
+    let mut order: Vec<_> = (0..draft.copies).collect();
     order.retain(|&seat| !draft.nodes[before[seat]].is_active());
     order.sort_by_key(|&seat| Reverse(urgency(draft, before[seat])));
     let mut seats = before;
@@ -63,7 +62,7 @@ fn spread(draft: &Draft, piece: usize, attainable: Crowding) -> Option<Seats> {
     if crowding <= attainable || !is_whole || draft.pieces[piece].fate != Fate::Stays {
         return None;
     }
-    let replica_sets = (1..REPLICAS).filter_map(|seat| refill(draft, piece, before, seat));
+    let replica_sets = (1..draft.copies).filter_map(|seat| refill(draft, piece, before, seat));
     let best = replica_sets.min_by_key(|seats| draft.crowding(seats))?;
     (draft.crowding(&best) < crowding).then_some(best)
 }
@@ -96,7 +95,7 @@ fn refill(draft: &Draft, piece: usize, seats: Seats, seat: usize) -> Option<Seat
 fn choose_leader(draft: &Draft, before: Seats, mut seats: Seats) -> Seats {
     if seats[0] != before[0] {
         let work = |seat: &usize| draft.level(seats[*seat], Measure::Work);
-        let fit = (0..REPLICAS).filter(|&seat| draft.nodes[seats[seat]].is_available());
+        let fit = (0..draft.copies).filter(|&seat| draft.nodes[seats[seat]].is_available());
         let idlest = fit.min_by(|a, b| work(a).total_cmp(&work(b)));
         seats.swap(0, idlest.unwrap_or(0));
     }

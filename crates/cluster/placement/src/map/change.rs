@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 use super::{
     ClusterMap, Establishment, NodeInfo, Profile, Role, ShardInfo, Split, Stage, Standing,
 };
+use crate::MAX_SHARDS;
 use crate::admission::Verdict;
-use crate::{MAX_SHARDS, REPLICAS};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Change {
@@ -181,7 +181,7 @@ impl ClusterMap {
             _ if self.nodes[place].role == Role::Coordinator => {
                 to == Standing::Removed && from != to
             }
-            (Standing::Active | Standing::Lost, Standing::Draining) => active >= REPLICAS,
+            (Standing::Active | Standing::Lost, Standing::Draining) => active >= self.copies(),
             (Standing::Draining | Standing::Lost | Standing::Evicted, Standing::Removed) => {
                 !self.groups().any(|shard| shard.is_held_by(node))
             }
@@ -197,7 +197,7 @@ impl ClusterMap {
     fn aim(&mut self, id: ShardId, replica_set: u64, replicas: Vec<NodeId>) -> Option<()> {
         let shard = self.shard(id).filter(|it| it.replica_set == replica_set)?;
         let may_hold = |node: &NodeId| shard.is_held_by(*node) || self.is_active(*node);
-        let is_sound = is_full(&replicas) && replicas.iter().all(may_hold);
+        let is_sound = is_full(&replicas, self.copies()) && replicas.iter().all(may_hold);
         if !is_sound || replicas == shard.replicas || !self.is_established() {
             return None;
         }
@@ -217,7 +217,8 @@ impl ClusterMap {
         let whole = self.shard(parent)?.slots;
         let is_upper_part =
             whole.first < slots.first && whole.contains(slots.first) && whole.last == slots.last;
-        let is_sound = is_full(&replicas) && replicas.iter().all(|node| self.is_active(*node));
+        let is_sound =
+            is_full(&replicas, self.copies()) && replicas.iter().all(|node| self.is_active(*node));
         let has_room = self.shards.len() + self.splits.len() < MAX_SHARDS;
         let is_free = self.is_established() && self.split_of(parent).is_none();
         (is_upper_part && is_sound && has_room && is_free).then(|| {
@@ -264,8 +265,8 @@ impl ClusterMap {
 }
 
 /// Whether `replicas` names as many different nodes as a group has.
-fn is_full(replicas: &[NodeId]) -> bool {
-    replicas.len() == REPLICAS && (1..REPLICAS).all(|it| !replicas[..it].contains(&replicas[it]))
+fn is_full(replicas: &[NodeId], copies: usize) -> bool {
+    replicas.len() == copies && (1..copies).all(|it| !replicas[..it].contains(&replicas[it]))
 }
 
 #[cfg(test)]

@@ -85,12 +85,13 @@ impl Leader<'_> {
         let map = self.map_replica.map()?;
         if map.shards().is_empty() {
             let nodes = self.data_nodes_up(&map);
-            if nodes.len() < request.data_nodes.max(REPLICAS) {
+            let copies = request.copies.clamp(REPLICAS, crate::MAX_COPIES);
+            if nodes.len() < request.data_nodes.max(copies) {
                 return Err(Setback::TooFewDataNodes(nodes.len()));
             }
             let count = (request.shards).unwrap_or_else(|| default_shards(&nodes));
             let nodes = Vec::from_iter(nodes.into_iter().map(|(node, _)| node));
-            let shards = lay_out(&nodes, count.clamp(1, MAX_SHARDS));
+            let shards = lay_out(&nodes, count.clamp(1, MAX_SHARDS), copies);
             self.propose(&Change::LayOut(shards)).await?;
         }
         Ok(self.map_replica.map()?.shards().len())

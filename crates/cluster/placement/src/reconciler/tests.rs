@@ -27,7 +27,11 @@ impl Watch {
                 zone: None,
             }));
         }
-        let shards = lay_out(&map.nodes().iter().collect::<Vec<_>>(), nodes);
+        let shards = lay_out(
+            &map.nodes().iter().collect::<Vec<_>>(),
+            nodes,
+            crate::REPLICAS,
+        );
         map.apply(Change::LayOut(shards));
         map.apply(Change::Establish);
         Self {

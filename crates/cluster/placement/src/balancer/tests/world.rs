@@ -55,7 +55,7 @@ impl World {
         };
         places.iter().for_each(|&place| world.join_at(place));
         let nodes: Vec<_> = world.map.nodes().iter().collect();
-        world.make(Change::LayOut(lay_out(&nodes, shards)));
+        world.make(Change::LayOut(lay_out(&nodes, shards, crate::REPLICAS)));
         world.make(Change::Establish);
         world
     }

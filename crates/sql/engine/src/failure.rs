@@ -30,6 +30,9 @@ pub enum Cause {
     Interrupted,
     /// It may have committed, so it must never be run again.
     OutcomeUnknown,
+    /// The same, and only its commit would have confirmed its numbers. Its sequences may have been
+    /// altered, and may give those to others, so the session must end without showing them.
+    NumbersUnconfirmed,
 }
 
 impl From<SqlError> for Failure {
@@ -260,6 +263,15 @@ impl Failure {
             TxnError::OutcomeUnknown => TxnError::Interrupted(Interruption::LocksLost).into(),
             error => error.into(),
         }
+    }
+
+    /// The failure of a blind commit that went unanswered.
+    pub(crate) fn of_unknown_blind_commit(has_drawn: bool) -> Self {
+        let mut failure = Self::from(TxnError::OutcomeUnknown);
+        if has_drawn && !base::planted!("show-unconfirmed-numbers") {
+            failure.cause = Cause::NumbersUnconfirmed;
+        }
+        failure
     }
 
     pub(crate) fn index_under_construction(index: &str) -> Self {

@@ -2,10 +2,11 @@
 
 use futures_util::future::join_all;
 use rpc::Method;
+use sim::{Protocol, Reply};
 use simhost::{Conditions, Fate};
 
 use crate::stage::{
-    Bank, MILLISECOND, Passage, Teller, count_sent, divert, state, tell, tell_catching,
+    Bank, MILLISECOND, Passage, Teller, count_sent, divert, state, tap, tell, tell_catching,
 };
 
 const PAY: &str = "UPDATE accounts SET balance = balance + 1 WHERE id = bob";
@@ -13,6 +14,7 @@ const OVERDRAW: &str = "UPDATE accounts SET balance = balance + -99999 WHERE id 
 const POST: &str = "INSERT INTO posts DEFAULT VALUES RETURNING id";
 const MAIL: &str = "INSERT INTO mails DEFAULT VALUES RETURNING id";
 const DRAW: &str = "SELECT nextval('posts_id_seq')";
+const ALTER: &str = "ALTER SEQUENCE posts_id_seq CACHE 1";
 const REHEARSALS: i64 = 4;
 
 async fn number(teller: &mut Teller, statements: &[&str]) -> i64 {
@@ -67,6 +69,59 @@ fn so_does_one_whose_transaction_has_no_template() {
     let recall = "INSERT INTO mails VALUES (-currval('mails_id_seq'))";
     tell_catching(&["draw-ahead-of-the-lock"], async |bank| {
         assert_follows(bank, &[MAIL, recall, PAY, POST], &[PAY, POST], "COMMIT").await;
+    });
+}
+
+#[test]
+fn a_number_of_an_altered_sequence_is_not_shown_when_the_outcome_is_unknown() {
+    let recall = "INSERT INTO mails VALUES (-currval('posts_id_seq')) RETURNING -id";
+    for whole in [&[PAY, POST][..], &[PAY, POST, recall]] {
+        tell_catching(&["show-unconfirmed-numbers"], async |bank| {
+            let (mut teller, mut other) = (rehearse(bank, whole).await, bank.reader().await);
+            other.run("ROLLBACK").await.unwrap();
+            let (cluster, coordinator) = (&bank.cluster, &bank.cluster.coordinators[0]);
+            let [draw, decide] = [Method::Advance, Method::LogDecisions].map(Passage::Sent);
+            divert(cluster, coordinator, draw, Fate::Hold);
+            let request = [teller.spell(&whole.join("; ")).as_str().into()];
+            let late = teller.client.send(&request, Protocol::Simple);
+            let late = bank.stalled(10 * MILLISECOND, late).await;
+            other.run(ALTER).await.unwrap();
+            let others = number(&mut other, &[DRAW]).await;
+            cluster.network.release();
+            divert(cluster, coordinator, decide, Fate::Lose);
+            let replies = late.await;
+            let mut shown = Vec::from_iter(replies.succeeded.iter().flat_map(Reply::integers));
+            assert_eq!(state(replies.last()), "40003");
+            cluster.heal();
+            let recalled = teller.run("SELECT currval('posts_id_seq')").await;
+            shown.extend(recalled.iter().flat_map(Reply::integers));
+            assert!(!shown.contains(&vec![others]), "{others} is in {shown:?}");
+        });
+    }
+}
+
+#[test]
+fn a_number_of_an_altered_sequence_does_not_commit_under_the_new_definition() {
+    tell_catching(&["gather-again-in-another-epoch"], async |bank| {
+        let whole = [POST];
+        let (mut teller, mut other) = (rehearse(bank, &whole).await, bank.teller().await);
+        let (cluster, mut is_first) = (&bank.cluster, true);
+        tap(cluster, &cluster.coordinators[0], move |passages| {
+            let is_a_draw = passages.contains(&Passage::Sent(Method::Advance));
+            match is_a_draw && std::mem::take(&mut is_first) {
+                true => Fate::Hold,
+                false => Fate::Deliver,
+            }
+        });
+        let late = number(&mut teller, &whole);
+        let late = bank.stalled(10 * MILLISECOND, late).await;
+        other.run(ALTER).await.unwrap();
+        let others = number(&mut other, &[DRAW]).await;
+        for _ in 0..REHEARSALS {
+            number(&mut other, &whole).await;
+        }
+        cluster.network.release();
+        assert_ne!(late.await, others);
     });
 }
 

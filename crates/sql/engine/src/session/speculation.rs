@@ -218,7 +218,7 @@ impl SpeculationState {
             }
             Err(BlindError::OutcomeUnknown(known)) => {
                 *echoes = Some(known);
-                return Err(TxnError::OutcomeUnknown.into());
+                return Err(Failure::of_unknown_blind_commit(has_drawn));
             }
             Err(BlindError::Overtaken) if retries < MAX_BACKDATING_RETRIES => {
                 match Box::pin(make_ready_to_draw_again(engine, session_state)).await {

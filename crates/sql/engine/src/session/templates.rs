@@ -8,12 +8,12 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use coordinator::{Blind, BlindError, CatalogEpoch, Group, TxnError};
+use coordinator::{Blind, BlindError, CatalogEpoch, Group};
 use parser::ast::{Access, IsolationLevel, Sequel, SessionStatement, Statement, TransactionMode};
 use smallvec::SmallVec;
 use stats::Ending;
+use types::Value;
 use types::time::Style;
-use types::{SqlError, Value};
 
 use super::speculation::{
     Answer, MAX_BACKDATING_RETRIES, SpeculationState, make_ready_to_draw_again, must_backdate_all,
@@ -64,7 +64,7 @@ pub struct Pipeline {
 /// What came of committing a [`Pipeline`]. The rows are for the [`LateRows`] of its statements.
 pub enum PipelineOutcome {
     Committed(Vec<Bytes>),
-    Unknown(Vec<Bytes>, SqlError),
+    Unknown(Vec<Bytes>, Failure),
     /// It has left no trace. Its first transaction may be tried again, with fewer others.
     Refused,
     /// It has left no trace, and its first transaction must be run in the plain way.
@@ -90,6 +90,10 @@ impl Pipeline {
         self.calls.extend(next.calls);
         self.tally = next.tally;
         Ok(())
+    }
+
+    pub fn catalog_epoch(&self) -> CatalogEpoch {
+        self.group.catalog_epoch()
     }
 
     /// Whether it must be gathered again, once its numbers have been [drawn](Session::draw_for).
@@ -324,7 +328,8 @@ impl Session {
             .coordinator()
             .commit_blind(blind, timeouts)
             .await;
-        if !self.session_state.blind_draws.borrow().is_empty() {
+        let has_drawn = !self.session_state.blind_draws.borrow().is_empty();
+        if has_drawn {
             let numbers = (&pipeline.tally, &pipeline.track_record.forecast);
             if Box::pin(self.settle_numbers(numbers, outcome.as_ref().err(), is_group)).await {
                 self.activity().retry();
@@ -342,7 +347,7 @@ impl Session {
                 PipelineOutcome::Committed(commit.echoes)
             }
             Err(BlindError::OutcomeUnknown(echoes)) if !base::planted!("retry-unknown-outcome") => {
-                PipelineOutcome::Unknown(echoes, Failure::from(TxnError::OutcomeUnknown).error)
+                PipelineOutcome::Unknown(echoes, Failure::of_unknown_blind_commit(has_drawn))
             }
             Err(error) => {
                 self.activity()

@@ -20,7 +20,7 @@ use std::time::Duration;
 
 use base::effort;
 use base::waiting::{Observer, announced};
-use engine::{Block, Charge, Lookahead, Reported, Session, Severity};
+use engine::{Block, Cause, Charge, Lookahead, Reported, Session, Severity};
 use futures_lite::future::{or, poll_once};
 use types::SqlError;
 
@@ -181,7 +181,13 @@ impl<'a> Connection<'a> {
             }
             self.note_start(&mut attempt);
             self.note_step(&mut attempt);
-            let outcome = self.step().await;
+            let outcome = match self.step().await {
+                Err(Error::Statement(failure)) if failure.cause == Cause::NumbersUnconfirmed => {
+                    self.take_back_answers(attempt);
+                    return Err(Error::Fatal(failure.error));
+                }
+                outcome => outcome,
+            };
             if !self.session.is_provisional() {
                 let echoes = self.session.take_echoes();
                 (self.output.fill_gaps(echoes.as_deref())).map_err(Error::Fatal)?;

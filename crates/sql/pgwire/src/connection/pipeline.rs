@@ -6,7 +6,7 @@
 
 use base::effort;
 use base::waiting::announced;
-use engine::{Pipeline, PipelineOutcome};
+use engine::{Cause, Failure, Pipeline, PipelineOutcome};
 use futures_lite::future::{or, poll_once};
 
 use super::Connection;
@@ -76,7 +76,7 @@ impl Connection<'_> {
                 self.output.fill_gaps(Some(&echoes)).map_err(Error::Fatal)?;
             }
             // An error for the first would tell the client that the others were not run.
-            PipelineOutcome::Unknown(_, error) if count > 1 => {
+            PipelineOutcome::Unknown(_, Failure { error, .. }) if count > 1 => {
                 base::rare!("postgres: the outcome of several transactions is unknown");
                 self.output.rewind(mark);
                 if !base::planted!("blame-the-first-of-a-group") {
@@ -84,7 +84,11 @@ impl Connection<'_> {
                 }
                 self.fail(error);
             }
-            PipelineOutcome::Unknown(echoes, error) => {
+            PipelineOutcome::Unknown(_, failure) if failure.cause == Cause::NumbersUnconfirmed => {
+                self.output.rewind(mark);
+                return Err(Error::Fatal(failure.error));
+            }
+            PipelineOutcome::Unknown(echoes, Failure { error, .. }) => {
                 self.output.take_back_tag(end.before_commit);
                 self.skip_to(end);
                 self.output.fill_gaps(Some(&echoes)).map_err(Error::Fatal)?;
@@ -118,11 +122,18 @@ impl Connection<'_> {
         }
         self.output.rewind(mark);
         let (pipeline, count, _) = gathered;
+        let epoch = pipeline.catalog_epoch();
         let drawing = announced(&self.service.host, self.session.draw_for(pipeline));
         let stop = interruption(&self.service.host, &self.seat, self.time_left());
         let drawn = Box::pin(or(async { Ok(drawing.await) }, stop)).await?;
         let gathered = drawn.ok().and_then(|()| self.gather_all(count));
-        if gathered.as_ref().is_some_and(|it| !it.0.lacks_numbers()) {
+        // Its commit must confirm the definitions under which it drew.
+        let is_ready = |(pipeline, ..): &Gathered| {
+            !pipeline.lacks_numbers()
+                && (pipeline.catalog_epoch() == epoch
+                    || base::planted!("gather-again-in-another-epoch"))
+        };
+        if gathered.as_ref().is_some_and(is_ready) {
             return Ok(gathered);
         }
         self.output.rewind(mark);

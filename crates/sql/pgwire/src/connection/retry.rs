@@ -125,6 +125,12 @@ impl Connection<'_> {
         }
     }
 
+    /// Takes back the answers of a blind transaction that will not be run again.
+    pub(super) fn take_back_answers(&mut self, attempt: Attempt) {
+        let start = (attempt.start).expect("provisional answers never outlast their batch");
+        self.output.rewind(start.output);
+    }
+
     fn go_back(&mut self, start: Start, cause: Cause) {
         self.session.rewind(start.session, cause);
         self.progress = start.progress;
@@ -144,6 +150,6 @@ fn is_worth_a_retry(cause: Cause, start: &Start) -> bool {
         Cause::Conflict | Cause::Deadlock | Cause::Interrupted => true,
         Cause::Redefined => !start.session.follows_a_preparation(),
         Cause::OutcomeUnknown => base::planted!("retry-unknown-outcome"),
-        Cause::Refused => false,
+        Cause::Refused | Cause::NumbersUnconfirmed => false,
     }
 }

@@ -7,6 +7,7 @@
 //! the next one's, and so could deadlock where its client could not.
 
 use base::{HashMap, Key};
+use oracle::CatalogEpoch;
 use protocol::{Backdated, Change};
 use types::Echo;
 
@@ -50,6 +51,10 @@ impl Group {
             merged: first,
             uses: HashMap::default(),
         }
+    }
+
+    pub fn catalog_epoch(&self) -> CatalogEpoch {
+        self.merged.catalog
     }
 
     /// How many rows its transactions send back.

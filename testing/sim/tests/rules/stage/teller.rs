@@ -32,11 +32,15 @@ impl Teller {
 
     /// Runs a simple query, in which `alice`, `bob` and `carol` stand for their ids.
     pub async fn run(&mut self, sql: &str) -> Result<Reply, Failure> {
+        self.client.execute(&self.spell(sql)).await
+    }
+
+    /// Puts the accounts' ids in place of their names.
+    pub fn spell(&self, sql: &str) -> String {
         let names = ["alice", "bob", "carol"].into_iter().zip(self.ids);
-        let sql = names.fold(sql.to_owned(), |sql, (name, id)| {
+        names.fold(sql.to_owned(), |sql, (name, id)| {
             sql.replace(name, &id.to_string())
-        });
-        self.client.execute(&sql).await
+        })
     }
 
     /// Adds to one account, as a statement with a round trip of its own.

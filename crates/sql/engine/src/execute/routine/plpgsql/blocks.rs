@@ -15,7 +15,8 @@ fn catches(handler: &Handler, failure: &Failure) -> bool {
         .conditions
         .iter()
         .any(|condition| match (condition, failure.cause) {
-            (_, Cause::Interrupted | Cause::OutcomeUnknown | Cause::Redefined) => false,
+            (_, Cause::Interrupted | Cause::Redefined) => false,
+            (_, Cause::OutcomeUnknown | Cause::NumbersUnconfirmed) => false,
             (Some(named), _) => named.covers(state),
             (None, Cause::Refused) => {
                 ![SqlState::QUERY_CANCELED, SqlState::ASSERT_FAILURE].contains(&state)

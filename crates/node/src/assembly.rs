@@ -54,6 +54,11 @@ impl Node {
         self.placement.as_ref().map(placement::Client::map)
     }
 
+    /// Lets another thread follow that map.
+    pub fn map_feed(&self) -> Option<placement::Feed> {
+        Some(placement::Feed::open(&self.host, self.placement.as_ref()?))
+    }
+
     /// Has an oracle `act` just before it halts, should it hear that it has been removed.
     pub fn on_removal_of_oracle(&self, act: impl FnOnce() + 'static) {
         if let Some(notary) = &self.notary {

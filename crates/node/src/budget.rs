@@ -106,6 +106,7 @@ impl Budget {
         // These are for each core.
         let (shard, core_bytes) = (&mut settings.shard, (spare_bytes - store_bytes) / cores);
         shard.max_locked_bytes = core_bytes / 14 * 9;
+        shard.max_tail_bytes = shard.max_tail_bytes.min(core_bytes / 16);
         // Any core has room for two of the largest writes.
         shard.max_waiting_bytes = (core_bytes / 4 * 3).max(256 << 20);
         // These are for each of a node's several replicas, and gain nothing from being larger.

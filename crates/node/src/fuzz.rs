@@ -75,6 +75,7 @@ fn bodies_of(method: Method) -> Bodies {
         Method::Prepare => Bodies::request::<ToShard<verb::Prepare>>(),
         Method::Watch => Bodies::request::<ToShard<verb::Watch>>(),
         Method::RenewWatch => Bodies::request::<ToShard<verb::RenewWatch>>(),
+        Method::ReadChanges => Bodies::request::<ToShard<verb::changes::ReadChanges>>(),
         Method::ReadNewest => Bodies::request::<ToShard<verb::ReadNewest>>(),
         Method::Finish => Bodies::request::<ToShard<verb::Finish>>(),
         Method::KeepAlive => Bodies::request::<ToShard<verb::KeepAlive>>(),

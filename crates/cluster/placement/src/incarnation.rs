@@ -79,6 +79,7 @@ struct Board {
     is_fenced: AtomicBool,
     gaps_end: AtomicU64,
     wanted: AtomicU64,
+    is_disk_filling: AtomicBool,
 }
 
 impl Bulletin {
@@ -112,6 +113,15 @@ impl Bulletin {
 
     pub fn want(&self, resolved: Timestamp) {
         self.0.wanted.fetch_max(resolved.0, SeqCst);
+    }
+
+    /// Whether this node's own disk [is filling](crate::DiskSpace::is_filling).
+    pub fn is_disk_filling(&self) -> bool {
+        self.0.is_disk_filling.load(SeqCst)
+    }
+
+    pub fn note_disk(&self, disk: Option<crate::DiskSpace>) {
+        (self.0.is_disk_filling).store(disk.is_some_and(|it| it.is_filling()), SeqCst);
     }
 
     fn posted(&self) -> MutexGuard<'_, Option<Incarnation>> {

@@ -164,6 +164,7 @@ impl Reporter {
     }
 
     pub fn note_vitals(&self, vitals: Vitals) {
+        self.bulletin().note_disk(vitals.disk);
         self.0.vitals.replace(vitals);
     }
 

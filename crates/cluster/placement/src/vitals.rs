@@ -18,6 +18,19 @@ pub struct DiskSpace {
     pub total_bytes: u64,
 }
 
+impl DiskSpace {
+    /// A disk is filling once it has less than both this share free, in percent, and this many bytes.
+    pub const FILLING: (u64, u64) = (10, 64 << 30);
+
+    pub fn is_below(self, (percent, bytes): (u64, u64)) -> bool {
+        self.free_bytes < (self.total_bytes / 100 * percent).min(bytes)
+    }
+
+    pub fn is_filling(self) -> bool {
+        self.is_below(Self::FILLING)
+    }
+}
+
 /// Something that will stop a node unless an operator acts.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Warning {

@@ -76,6 +76,7 @@ impl TableId {
     pub const DATABASE_USE: Self = Self(9);
     pub const REPLACEMENT_MARKERS: Self = Self(12);
     pub const OVERSIZE_MARKS: Self = Self(20);
+    pub const HISTORY_HOLDS: Self = Self(21);
 }
 
 impl GroupId {

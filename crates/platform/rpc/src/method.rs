@@ -87,6 +87,7 @@ pub enum Method {
     TestLocks = 47,
     Allot = 48,
     RenewWatch = 49,
+    ReadChanges = 70,
     ReadNewest = 100,
 
     // To the oracle nodes.
@@ -139,6 +140,7 @@ impl Method {
             | Self::TestLocks
             | Self::Allot
             | Self::RenewWatch
+            | Self::ReadChanges
             | Self::Inspect
             | Self::ReadNewest
             | Self::Discards => Addressee::Shard,

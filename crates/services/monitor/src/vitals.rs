@@ -11,9 +11,7 @@ use crate::{Monitor, Setup};
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// A warning that still stands is logged again after this many looks.
 const REMINDER_LOOKS: u64 = 3600;
-/// A disk is filling once it has less than both this share free, in percent, and this many bytes.
-const FILLING: (u64, u64) = (10, 64 << 30);
-/// It is nearly full below these. One compaction may need more.
+/// A disk is nearly full below this share, in percent, and this many bytes. One compaction may need more.
 const NEARLY_FULL: (u64, u64) = (5, 512 << 20);
 
 impl Monitor {
@@ -68,10 +66,8 @@ impl Setup {
 }
 
 fn lack_of_room(disk: DiskSpace) -> Option<Warning> {
-    let is_below = |(percent, bytes): &(u64, u64)| {
-        disk.free_bytes < (disk.total_bytes / 100 * percent).min(*bytes)
-    };
-    let level = [NEARLY_FULL, FILLING].into_iter().find(is_below)?;
+    let levels = [NEARLY_FULL, DiskSpace::FILLING];
+    let level = levels.into_iter().find(|it| disk.is_below(*it))?;
     Some(Warning {
         text: format!(
             "has a disk that is over {}% full; make room, or it stops",

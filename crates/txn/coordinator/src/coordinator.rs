@@ -106,6 +106,10 @@ impl Coordinator {
         Ok(retry)
     }
 
+    pub fn router(&self) -> &Router {
+        &self.0.router
+    }
+
     pub async fn now(&self) -> Result<Timestamp, TxnError> {
         Ok(self.0.oracle.now().await?.timestamp)
     }

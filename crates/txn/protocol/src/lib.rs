@@ -1,5 +1,6 @@
 //! What can be asked of a shard's leader, in the order in which a transaction asks it.
 
+pub mod changes;
 mod commit;
 pub mod deadlock;
 pub mod gc;

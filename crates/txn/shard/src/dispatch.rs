@@ -133,7 +133,7 @@ impl Shards {
         }
     }
 
-    async fn answer<V: Verb, T, Work>(
+    pub(crate) async fn answer<V: Verb, T, Work>(
         &self,
         route: Route,
         verb: V,

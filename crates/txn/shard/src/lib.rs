@@ -5,7 +5,7 @@
 //! `verbs` has a file for each request.
 //!
 //! The lower layers are `mvcc`, `locks` and `machine`, in that order. Each knows only those before it.
-//! Above them are `leader`, `verbs`, `split`, `gc` and `resolved`, which the data node puts together.
+//! Above them are `leader`, `verbs`, `split`, `gc`, `resolved` and `changes`, which the data node puts together.
 //!
 //! Invariants:
 //! - A row has one uncommitted write, its lock holder's, or else any number of additions that
@@ -27,6 +27,7 @@
 //!
 //! This crate knows nothing of tables, SQL or clients.
 
+mod changes;
 mod deadlock;
 mod dispatch;
 pub mod fuzz;
@@ -94,6 +95,8 @@ pub struct Settings {
     pub lot_bytes: usize,
     /// and starts afresh if this much is waiting.
     pub max_backlog_bytes: usize,
+    /// A shard whose changes are being read keeps this much of the latest in memory.
+    pub max_tail_bytes: usize,
 }
 
 impl Default for Settings {
@@ -115,6 +118,7 @@ impl Default for Settings {
             page_bytes: 512 << 10,
             lot_bytes: 128 << 10,
             max_backlog_bytes: 64 << 20,
+            max_tail_bytes: 32 << 20,
         }
     }
 }

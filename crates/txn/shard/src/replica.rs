@@ -14,6 +14,7 @@ use multiraft::{Deposed, Leadership, StateMachine};
 use placement::{ShardReport, Timeline};
 use storage::{Batch, DiskError, View};
 
+use crate::changes::Readers;
 use crate::gc::Garbage;
 use crate::leader::Leader;
 use crate::machine::handover_state::HandoverState;
@@ -32,6 +33,7 @@ pub struct Replica {
     /// What it starts with if its log is empty. A child starts with nothing.
     founding_slots: Option<SlotRange>,
     pub state: RefCell<Replicated>,
+    pub readers: Readers,
     leader_term: RefCell<Option<Rc<LeaderTerm>>>,
     leader: RefCell<Option<Rc<Leader>>>,
     changed: Signal,
@@ -93,6 +95,7 @@ impl Replica {
             shard,
             founding_slots,
             state: Replicated::new(shard.into()).into(),
+            readers: Readers::default(),
             leader_term: RefCell::default(),
             leader: RefCell::default(),
             changed: Signal::default(),

@@ -8,6 +8,7 @@ mod additions;
 mod advisory;
 mod backdating;
 mod blind;
+mod changes;
 mod commits;
 mod containment;
 mod crowds;

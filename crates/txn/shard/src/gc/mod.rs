@@ -13,6 +13,7 @@
 
 mod compaction_filter;
 mod leaps;
+mod named_holds;
 mod purge;
 mod rounds;
 mod safe_point;

@@ -8,6 +8,7 @@ use std::time::Duration;
 use base::{SlotRange, Timestamp};
 use oracle::Ticket;
 
+use super::named_holds::NamedHolds;
 use super::safe_point::{GetSafePoint, SafePoint};
 use super::tickets::TicketBounds;
 use crate::mvcc::bounds::Bounds;
@@ -20,12 +21,13 @@ const TIMEOUT: Duration = Duration::from_secs(1);
 pub async fn go_round(node: Rc<DataNode>, replicas: impl Fn() -> Vec<Rc<Replica>>) {
     let (mut news, mut reached, mut has_changed) =
         (GetSafePoint::default(), Bounds::default(), true);
-    let mut forgotten = Timestamp::ZERO;
+    let (mut forgotten, holds) = (Timestamp::ZERO, NamedHolds::default());
     // A recovery picks its moment by the history that is there. The node restarts afterwards.
     while !node.bulletin.is_fenced() {
         // Looked at first, so that the timestamp is above all that has changed.
         for replica in replicas() {
             has_changed |= mem::take(&mut replica.state.borrow_mut().has_changed);
+            replica.tidy_changes();
         }
         if has_changed || reached.horizon.min(reached.watermark).min(forgotten) < news.goal {
             let Ok(now) = node.oracle.now().await else {
@@ -37,10 +39,11 @@ pub async fn go_round(node: Rc<DataNode>, replicas: impl Fn() -> Vec<Rc<Replica>
             news.goal = news.now.timestamp;
         }
         note_progress(&mut news, &replicas());
+        news.is_disk_filling = node.bulletin.is_disk_filling();
 
         let answers = ask_safe_point_services(&node, &news).await;
         (answers.iter()).for_each(|answer| node.bulletin.want(answer.goal));
-        if let Some(bounds) = (answers.iter().filter_map(|it| it.bounds)).reduce(cautious) {
+        if let Some(bounds) = allowed(&node, &answers, &holds, reached).await {
             reached = bounds;
             replicas().iter().for_each(|replica| replica.raise(bounds));
         }
@@ -75,6 +78,24 @@ pub async fn go_round(node: Rc<DataNode>, replicas: impl Fn() -> Vec<Rc<Replica>
         let pause = answers.iter().map(|answer| answer.repeat_after).min();
         node.links.pause(pause.unwrap_or(TIMEOUT)).await;
     }
+}
+
+/// How far the bounds may rise from those that this node has `reached`.
+async fn allowed(
+    node: &DataNode,
+    answers: &[SafePoint],
+    holds: &NamedHolds,
+    reached: Bounds,
+) -> Option<Bounds> {
+    let mut bounds = answers.iter().filter_map(|it| it.bounds).reduce(cautious)?;
+    let now = answers
+        .iter()
+        .map(|it| it.now)
+        .max_by_key(|it| it.timestamp)?;
+    let lapsed = answers.iter().map(|it| it.lapsed).max()?;
+    let limit = holds.limit(node, now, [lapsed, reached.horizon]).await;
+    bounds.horizon = bounds.horizon.min(limit);
+    Some(bounds)
 }
 
 fn note_progress(news: &mut GetSafePoint, replicas: &[Rc<Replica>]) {

@@ -44,6 +44,7 @@ pub struct GetSafePoint {
     pub cutoffs: Vec<(SlotRange, Timestamp)>,
     /// For each leader, the time through which its slots need no dropped table's tombstone.
     pub cleared: Vec<(SlotRange, Timestamp)>,
+    pub is_disk_filling: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -59,6 +60,8 @@ pub struct SafePoint {
     pub cleared: Timestamp,
     /// Every shard has logged a cutoff this high, and so was up after this time.
     pub outlived: Timestamp,
+    /// A named hold below this keeps nothing.
+    pub lapsed: Timestamp,
 }
 
 impl Message for GetSafePoint {
@@ -108,6 +111,8 @@ struct SafePointService {
     resolved: Watermark,
     cleared: Watermark,
     outlived: Watermark,
+    /// Some data node's disk counts as filling before this round.
+    filling_until: u32,
 }
 
 impl SafePointService {
@@ -131,7 +136,15 @@ impl SafePointService {
             resolved,
             cutoffs,
             cleared,
+            is_disk_filling,
         } = news;
+        if is_disk_filling {
+            self.filling_until = self.rounds.saturating_add(LISTENING_ROUNDS);
+        }
+        let hold_life = match self.rounds < self.filling_until {
+            true => self.settings.retention + self.settings.round(),
+            false => self.settings.longest_snapshot,
+        };
         self.now = cmp::max_by_key(self.now, now, |stamp| stamp.timestamp);
         (self.leaps).note(now.timestamp, at, wall, self.settings.round() / 2);
         self.goal = self.goal.max(goal);
@@ -153,6 +166,7 @@ impl SafePointService {
         SafePoint {
             cleared: self.cleared.reached,
             outlived: self.outlived.reached,
+            lapsed: self.ago(hold_life, at),
             repeat_after: self.settings.round(),
             now: self.now,
             goal: self.goal,

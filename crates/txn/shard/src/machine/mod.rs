@@ -14,6 +14,7 @@ mod retained_rows;
 pub mod rollback;
 mod sizes;
 mod split_state;
+pub mod tail;
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -36,6 +37,7 @@ use self::holding::{Holding, Step};
 pub use self::retained_rows::{RetainedRows, item_kept_for};
 use self::rollback::Rollback;
 pub use self::split_state::SplitState;
+use self::tail::Tail;
 use crate::locks::{Lot, RowLocks, own_history, undo_log};
 use crate::mvcc::bounds::Bounds;
 use crate::mvcc::part::{Fold, PartId};
@@ -165,6 +167,8 @@ pub struct Replicated {
     saved_pieces: u32,
     /// The leader reads this too.
     pub spills: Rc<RefCell<Spills>>,
+    /// This replica's own, while anyone reads its changes. It is never saved.
+    pub tail: Option<Tail>,
 }
 
 type LoggedWrite<'a> = (Key, RowWrite<&'a [u8]>);
@@ -216,6 +220,7 @@ impl Replicated {
             pieces: Vec::new(),
             saved_pieces: 0,
             spills: Rc::default(),
+            tail: None,
         }
     }
 
@@ -390,11 +395,18 @@ impl Replicated {
             }
             Command::OwnVersions(txn) => own_history::store(group, txn, command, batch)?,
             Command::Undo(undo) => self.undo(undo, batch),
-            Command::Resolve(through) => self.resolved = self.resolved.max(through),
+            Command::Resolve(through) => self.resolve(through),
             Command::RollBack(step) => self.roll_back(group, step, batch),
             Command::Split(step) => self.apply_step(step, batch)?,
         }
         Ok(())
+    }
+
+    fn resolve(&mut self, through: Timestamp) {
+        self.resolved = self.resolved.max(through);
+        if let Some(tail) = &mut self.tail {
+            tail.seal(self.resolved);
+        }
     }
 
     fn add_to_handover_state(&mut self, offset: usize, bytes: &[u8]) {
@@ -429,6 +441,13 @@ impl Replicated {
     }
 
     fn commit(&mut self, key: &Key, write: &RowWrite<&[u8]>, at: Timestamp, batch: &mut Batch) {
+        if let Some(tail) = &mut self.tail {
+            tail.record(at, key, write);
+        }
+        self.store(key, write, at, batch);
+    }
+
+    fn store(&mut self, key: &Key, write: &RowWrite<&[u8]>, at: Timestamp, batch: &mut Batch) {
         self.last_commit = self.last_commit.max(at);
         (self.holding.sizes).grow(key.table(), write.growth_bytes(key));
         write.commit(self.group, key, at, batch);
@@ -444,7 +463,7 @@ impl Replicated {
 
     fn spill(&mut self, txn: TxnId, rows: &[LoggedWrite], batch: &mut Batch) {
         for (key, write) in rows {
-            self.commit(key, write, txn.start(), batch);
+            self.store(key, write, txn.start(), batch);
         }
         let keys = rows.iter().map(|(key, _)| key);
         self.spills.borrow_mut().cover(self.group, txn, keys, batch);
@@ -470,7 +489,13 @@ impl Replicated {
                     self.commit(&key, &write, at, batch);
                 }
             }
-            Changes::Spilled => (self.spills.borrow_mut()).commit(self.group, txn, at, batch),
+            Changes::Spilled => {
+                let mut spills = self.spills.borrow_mut();
+                if let Some(tail) = &mut self.tail {
+                    tail.record_spill(at, spills.spans_of(txn));
+                }
+                spills.commit(self.group, txn, at, batch);
+            }
             Changes::Addition(..) => {}
         }
     }

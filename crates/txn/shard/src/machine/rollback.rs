@@ -45,6 +45,7 @@ impl Replicated {
             }
             Rollback::End(Gap { cut, resumed }) => {
                 self.take_parts();
+                self.tail = None;
                 self.spills.borrow_mut().drop_after(group, cut, batch);
                 self.ticket_cutoff = self.ticket_cutoff.max(resumed);
                 self.resolved = self.resolved.max(resumed);

@@ -57,6 +57,7 @@ impl Replicated {
             // Their records are among the stored keys.
             spills: _,
             last_purged: _,
+            tail: _,
         } = self;
         let lease = match base::planted!("split-without-the-lease") {
             true => Timestamp::ZERO,
@@ -85,6 +86,7 @@ impl Replicated {
     }
 
     pub(super) fn apply_step(&mut self, step: Step, batch: &mut Batch) -> Result<(), Malformed> {
+        let held = self.holding.slots();
         match step {
             Step::Found(slots) => self.holding.found(slots),
             Step::Pause(served) => self.lease = served,
@@ -111,6 +113,7 @@ impl Replicated {
                 _ => self.is_compaction_filter_stale = true,
             },
         }
+        self.tail.take_if(|_| self.holding.slots() != held);
         Ok(())
     }
 

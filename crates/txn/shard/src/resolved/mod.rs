@@ -16,7 +16,7 @@ mod export;
 mod outcomes;
 mod publish;
 mod rollback;
-mod walk;
+pub(crate) mod walk;
 
 pub use export::{AskDiscards, Bookmark, Discard, DiscardPage, Fate};
 pub(crate) use outcomes::LostOutcome;

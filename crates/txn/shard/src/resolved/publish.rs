@@ -1,4 +1,5 @@
-//! A data node's leaders log their resolved timestamps, for as long as anything commits anywhere.
+//! A data node's leaders log their resolved timestamps, for as long as anything commits anywhere, or
+//! anyone reads their changes.
 
 use std::cell::Cell;
 use std::pin::pin;
@@ -85,7 +86,9 @@ impl Replica {
         if has_parts {
             leader.log_oracle_position(oracle.position());
         }
-        leader.log(&Command::Resolve(now)).await.ok()
+        leader.log(&Command::Resolve(now)).await.ok()?;
+        self.readers.wake();
+        Some(())
     }
 
     /// If this replica leads: some slots, and what each of their voters has resolved on its own disk.

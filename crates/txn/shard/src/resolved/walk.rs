@@ -1,9 +1,11 @@
-//! Goes through the versions of a shard that are later than some moment, a page at a time.
+//! Goes through the versions of a shard that are later than some moment, a page at a time. A recovery
+//! lists and retracts them, and a reader of changes catches up by them.
 
 use std::ops::ControlFlow;
 
 use base::{GroupId, Key, SlotRange, Timestamp};
 use bytes::Bytes;
+use protocol::changes::ChangeRef;
 use serde::{Deserialize, Serialize};
 use storage::{DiskError, Space, View};
 
@@ -20,6 +22,14 @@ pub struct Cursor {
 }
 
 impl Cursor {
+    pub fn at(key: Vec<u8>) -> Self {
+        Self { key, passed: None }
+    }
+
+    pub fn into_key(self) -> Vec<u8> {
+        self.key
+    }
+
     /// The same place, once the versions that were passed have been taken back.
     pub fn after_rollback(self) -> Self {
         let passed = None;
@@ -36,12 +46,23 @@ pub struct Late {
     pub replaced: Option<Version>,
 }
 
+/// Which versions a walk finds.
+#[derive(Clone)]
+pub struct Scope {
+    pub slots: SlotRange,
+    /// The key before which it ends.
+    pub end: Option<Vec<u8>>,
+    /// They had not committed by this,
+    pub after: Timestamp,
+    /// and had by this. Without it, they need not have committed at all.
+    pub through: Option<Timestamp>,
+}
+
 struct Walk {
     store: Box<dyn View + Send + Sync>,
     group: GroupId,
-    slots: SlotRange,
+    scope: Scope,
     spills: Spills,
-    cut: Timestamp,
     max_rows: usize,
     max_bytes: usize,
 }
@@ -53,16 +74,39 @@ pub struct Page {
     bytes: usize,
 }
 
+impl Page {
+    /// Those of its versions that have committed.
+    pub fn changes(&self) -> impl Iterator<Item = ChangeRef<'_>> {
+        self.versions.iter().filter_map(|it| {
+            Some(ChangeRef {
+                commit: it.committed?,
+                key: it.key.as_bytes(),
+                before: it.replaced.as_ref().and_then(|old| old.row.as_deref()),
+                after: it.version.row.as_deref(),
+            })
+        })
+    }
+}
+
 impl Replica {
     /// Reads off this thread the next of the versions in `slots` that had not committed by `cut`.
     pub(super) async fn later_than(&self, cut: Timestamp, slots: SlotRange, from: Cursor) -> Page {
+        let scope = Scope {
+            slots,
+            end: None,
+            after: cut,
+            through: None,
+        };
+        self.walk(scope, from).await
+    }
+
+    pub async fn walk(&self, scope: Scope, from: Cursor) -> Page {
         let (node, group) = (&self.node, self.shard.into());
         let walk = Walk {
             store: node.store.freeze(group),
             spills: node.host.or_halt(Spills::load(&*node.store, group)),
             group,
-            slots,
-            cut,
+            scope,
             max_rows: node.settings.page_rows,
             max_bytes: node.settings.spill_bytes,
         };
@@ -79,7 +123,7 @@ impl Walk {
             if examined > self.max_rows {
                 let (key, passed) = (key.to_vec(), None);
                 page.next = Some(Cursor { key, passed });
-            } else if Key::slot_in(key).is_some_and(|slot| self.slots.contains(slot)) {
+            } else if Key::slot_in(key).is_some_and(|slot| self.scope.slots.contains(slot)) {
                 let passed = from.passed.filter(|_| key == from.key);
                 outcome = self.add_row(key, stored, passed, &mut page);
             }
@@ -88,7 +132,8 @@ impl Walk {
                 false => ControlFlow::Continue(()),
             }
         };
-        (self.store).scan(self.group, Space::Latest, &from.key, None, &mut visit)?;
+        let end = self.scope.end.as_deref();
+        (self.store).scan(self.group, Space::Latest, &from.key, end, &mut visit)?;
         outcome.map(|()| page)
     }
 
@@ -119,15 +164,19 @@ impl Walk {
                 base::rare!("shard: a rollback spares a sequence");
                 break;
             }
+            passed = Some(stamp);
+            let committed = self.commit_of(stamp);
+            if (self.scope.through).is_some_and(|last| committed.is_none_or(|at| at > last)) {
+                continue;
+            }
             let rows = next.iter().chain([&version]).flat_map(|it| &it.row);
             page.bytes += size_of::<Late>() + key.len() + rows.map(Bytes::len).sum::<usize>();
             page.versions.push(Late {
                 key: versions::key(key)?,
                 version,
-                committed: self.commit_of(stamp),
+                committed,
                 replaced: next.clone(),
             });
-            passed = Some(stamp);
         }
         Ok(())
     }
@@ -142,6 +191,7 @@ impl Walk {
     }
 
     fn is_kept(&self, stamp: Timestamp) -> bool {
-        self.commit_of(stamp).is_some_and(|at| at <= self.cut)
+        self.commit_of(stamp)
+            .is_some_and(|at| at <= self.scope.after)
     }
 }

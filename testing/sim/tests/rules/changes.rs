@@ -1,0 +1,246 @@
+//! The stream gives every committed change once and in order, and a hold keeps them for it.
+
+use std::time::Duration;
+
+use base::Timestamp;
+use changes::{Change, Filter, Holds, Stream, StreamError};
+use coordinator::Coordinator;
+use futures_util::future::join_all;
+use node::Settings;
+use placement::{DiskSpace, Vitals};
+use protocol::Router;
+use storage::Space;
+
+use crate::history;
+use crate::stage::{
+    Alice, Bank, Bob, Carol, MILLISECOND, SECOND, balance_in, tell_catching, tell_with,
+};
+
+impl Bank<'_> {
+    fn coordinator(&self) -> Coordinator {
+        let (host, node) = (self.cluster.host(), self.cluster.coordinators[0].node());
+        let map = node.unwrap().map_feed().unwrap().follow(&host, &self.links);
+        let router = Router::new(&host, &self.links, map);
+        Coordinator::new(&host, self.oracle.clone(), router)
+    }
+
+    fn stream_after(&self, moment: Timestamp) -> Stream {
+        Stream::after(self.coordinator().router(), moment, Filter::default())
+    }
+
+    /// One that is past all that has committed, so that the shards have tails.
+    async fn live_stream(&self) -> (Timestamp, Stream) {
+        let start = self.now().await;
+        let mut stream = self.stream_after(start);
+        assert_eq!(self.drain(&mut stream).await, []);
+        (start, stream)
+    }
+
+    /// Reads as far as the present.
+    async fn drain(&self, stream: &mut Stream) -> Vec<Change> {
+        let (now, mut changes, mut resolved) = (self.now().await, Vec::new(), Timestamp::ZERO);
+        while resolved < now {
+            let batch = self.within(30 * SECOND, stream.next()).await.unwrap();
+            assert!(batch.changes.iter().all(|it| it.commit > resolved));
+            changes.extend(batch.changes);
+            resolved = batch.resolved;
+        }
+        assert!(changes.is_sorted_by(|a, b| (a.commit, &a.key) < (b.commit, &b.key)));
+        changes
+    }
+
+    /// Pays Bob and Carol 1 each, so many times at once.
+    async fn pay_both(&self, times: usize) {
+        let pay = async |_| {
+            let additions = [(Alice, -2), (Bob, 1), (Carol, 1)];
+            self.teller().await.transfer(&additions).await.unwrap()
+        };
+        join_all((0..times).map(pay)).await;
+    }
+
+    fn check_payments(&self, changes: &[Change], times: i64) {
+        let commits = Vec::from_iter(changes.chunk_by(|a, b| a.commit == b.commit));
+        assert_eq!(commits.len() as i64, times);
+        for (commit, done) in commits.into_iter().zip(0..) {
+            for (account, amount) in [(Alice, -2), (Bob, 1), (Carol, 1)] {
+                let change = commit
+                    .iter()
+                    .find(|it| it.key == self.key(account))
+                    .unwrap();
+                let rows = [&change.before, &change.after];
+                let balances = rows.map(|it| balance_in(it.as_ref().unwrap()));
+                assert_eq!(balances, [done, done + 1].map(|it| 100 + amount * it));
+            }
+        }
+    }
+
+    fn backlog_keys(&self) -> usize {
+        let mut count = 0;
+        for node in &*self.cluster.data_nodes {
+            for group in self.cluster.groups() {
+                let mut visit = |_: &[u8], _: &[u8]| {
+                    count += 1;
+                    std::ops::ControlFlow::Continue(())
+                };
+                let store = node.drive().inspect();
+                (store.scan(group, Space::Local, &[0], Some(&[1]), &mut visit)).unwrap();
+            }
+        }
+        count
+    }
+}
+
+#[test]
+fn a_live_reader_and_a_late_one_get_the_same_whole_transfers() {
+    tell_catching(&["read-only-the-tail"], async |bank| {
+        let start = bank.now().await;
+        bank.pay_both(10).await;
+        let mut stream = bank.stream_after(start);
+        let mut changes = bank.drain(&mut stream).await;
+        bank.pay_both(10).await;
+        changes.extend(bank.drain(&mut stream).await);
+        bank.check_payments(&changes, 20);
+        assert_eq!(bank.drain(&mut bank.stream_after(start)).await, changes);
+
+        assert!(bank.backlog_keys() > 0);
+        bank.sim.sleep(30 * SECOND).await;
+        assert_eq!(bank.backlog_keys(), 0);
+    });
+}
+
+#[test]
+fn a_reader_that_keeps_up_has_no_shard_walked() {
+    tell_catching(&[], async |bank| {
+        let (_, mut stream) = bank.live_stream().await;
+        bank.pay_both(10).await;
+        let drained = bank.within(600 * MILLISECOND, bank.drain(&mut stream));
+        bank.check_payments(&drained.await, 10);
+        assert_eq!(bank.backlog_keys(), 0);
+    });
+}
+
+#[test]
+fn a_reader_that_falls_behind_the_tail_misses_nothing() {
+    let mut settings = Settings::default();
+    (settings.shard.max_tail_bytes, settings.shard.page_bytes) = (700, 10);
+    tell_with(settings, &["evict-changes-unnoticed"], async |bank| {
+        let (_, mut stream) = bank.live_stream().await;
+        for _ in 0..10 {
+            bank.pay_both(2).await;
+            bank.sim.sleep(300 * MILLISECOND).await;
+        }
+        bank.check_payments(&bank.drain(&mut stream).await, 20);
+    });
+}
+
+#[test]
+fn a_stream_goes_on_across_a_split_and_a_failover() {
+    tell_catching(&["merge-past-the-slowest-shard"], async |bank| {
+        let (_, mut stream) = bank.live_stream().await;
+        bank.pay_both(3).await;
+        let mut changes = bank.drain(&mut stream).await;
+        bank.pay_both(3).await;
+        bank.split_off(bank.halves()[1]).await;
+        bank.pay_both(3).await;
+        bank.kill_leader(Alice).await;
+        changes.extend(bank.drain(&mut stream).await);
+        bank.check_payments(&changes, 9);
+    });
+}
+
+#[test]
+fn a_spill_comes_at_its_commit_with_its_additions_and_one_that_is_undone_never() {
+    let mut settings = Settings::default();
+    (settings.shard.spill_bytes, settings.shard.page_rows) = (700, 7);
+    tell_with(settings, &["leave-a-spill-out-of-the-tail"], async |bank| {
+        let (mut large, mut undone) = (bank.teller().await, bank.teller().await);
+        let reservable = "ALTER TABLE accounts ALTER balance SET (reservable = true)";
+        large.run(reservable).await.unwrap();
+        let (start, mut stream) = bank.live_stream().await;
+        let insert = |first| {
+            format!(
+                "BEGIN; INSERT INTO accounts SELECT {first} + n, 0 FROM generate_series(1, 50) n"
+            )
+        };
+        large.run("BEGIN").await.unwrap();
+        large.add(Alice, 1).await.unwrap();
+        large.run(&insert(1000)).await.unwrap();
+        undone.run(&insert(2000)).await.unwrap();
+        bank.teller()
+            .await
+            .transfer(&[(Bob, -1), (Carol, 1)])
+            .await
+            .unwrap();
+        large.run("COMMIT").await.unwrap();
+        large
+            .run("DELETE FROM accounts WHERE id = 1001")
+            .await
+            .unwrap();
+
+        let changes = bank.drain(&mut stream).await;
+        let sizes = changes
+            .chunk_by(|a, b| a.commit == b.commit)
+            .map(<[_]>::len);
+        assert_eq!(Vec::from_iter(sizes), [2, 51, 1]);
+        bank.kill_leader(Alice).await;
+        assert_eq!(bank.drain(&mut bank.stream_after(start)).await, changes);
+    });
+}
+
+async fn is_too_old(bank: &Bank<'_>, moment: Timestamp) -> bool {
+    bank.pay_both(1).await;
+    bank.pass_ages().await;
+    bank.stream_after(moment).next().await.err() == Some(StreamError::TooOld)
+}
+
+#[test]
+fn a_hold_keeps_changes_through_restarts_until_it_advances_or_is_released() {
+    history::tell(&["ignore-named-holds"], async |bank| {
+        let holds = Holds::new(&bank.coordinator());
+        let start = holds.create("a", Vec::new()).await.unwrap().unwrap();
+        assert_eq!(holds.create("a", Vec::new()).await.unwrap(), None);
+        bank.pay_both(5).await;
+        for node in bank.cluster.oracles.iter().chain(&*bank.cluster.data_nodes) {
+            node.crash();
+            node.start();
+        }
+        bank.sim.sleep(12 * SECOND).await;
+        assert!(!is_too_old(bank, start).await);
+        bank.check_payments(&bank.drain(&mut bank.stream_after(start)).await, 6);
+
+        let later = bank.now().await;
+        assert!(holds.advance("a", later).await.unwrap());
+        assert!(is_too_old(bank, start).await && !is_too_old(bank, later).await);
+        assert!(holds.release("a").await.unwrap());
+        assert!(is_too_old(bank, later).await);
+        assert_eq!(holds.list().await.unwrap(), []);
+    });
+}
+
+#[test]
+fn an_abandoned_hold_lapses_with_age_or_as_a_disk_fills() {
+    history::tell(&[], async |bank| {
+        let holds = Holds::new(&bank.coordinator());
+        let old = holds.create("old", Vec::new()).await.unwrap().unwrap();
+        bank.sim.sleep(Duration::from_secs(60)).await;
+        assert!(is_too_old(bank, old).await);
+
+        let expiring = |hold: &mut changes::Hold| hold.expires = Some(hold.position + 15 * SECOND);
+        let brief = holds.create_with("brief", expiring).await.unwrap().unwrap();
+        assert!(!is_too_old(bank, brief).await && is_too_old(bank, brief).await);
+        assert_eq!(holds.list().await.unwrap().len(), 1);
+
+        let young = holds.create("young", Vec::new()).await.unwrap().unwrap();
+        assert!(!is_too_old(bank, young).await);
+        let disk = Some(DiskSpace {
+            free_bytes: 9 << 30,
+            total_bytes: 100 << 30,
+        });
+        let node = bank.cluster.data_nodes[0].node().unwrap();
+        node.reporter().note_vitals(Vitals {
+            disk,
+            ..Vitals::default()
+        });
+        assert!(is_too_old(bank, young).await);
+    });
+}

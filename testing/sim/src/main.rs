@@ -10,7 +10,7 @@ use std::time::{Duration, Instant, SystemTime};
 use base::probe;
 use clap::Parser;
 use indicatif::{ProgressBar, ProgressStyle};
-use sim::{Bill, Fault, Finding, Findings, Search};
+use sim::{Bill, Fault, Finding, Findings, Fleet, Search};
 use simhost::Sim;
 
 #[global_allocator]
@@ -59,6 +59,9 @@ struct Options {
     /// Switch on each planted bug in turn, and show how soon it is caught
     #[arg(long, conflicts_with = "plant")]
     planted: bool,
+    /// Instead, count the packets of this many data nodes, with 2,000 transfers a second for each
+    #[arg(long, value_name = "DATA_NODES", exclusive = true, value_parser = clap::value_parser!(u16).range(3..))]
+    packets: Option<u16>,
     /// Stop after this many failures
     #[arg(long, default_value_t = 1)]
     failures: usize,
@@ -80,6 +83,11 @@ fn bill(name: &str) -> Result<Bill, String> {
 
 fn main() -> ExitCode {
     let options = Options::parse();
+    if let Some(count) = options.packets {
+        let (data_nodes, rate) = (count.into(), 2000 * u32::from(count));
+        println!("{}", Fleet { data_nodes, rate }.count_packets());
+        return ExitCode::SUCCESS;
+    }
     let passed = match (options.seed, options.plant) {
         _ if !cfg!(debug_assertions) => {
             eprintln!("error: a release build has no checks to run; use `./dev sim`");

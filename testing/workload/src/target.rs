@@ -17,7 +17,7 @@ use crate::connection::{Connection, Error, Login, Statement};
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// Logins under way at one coordinator. Each hashes its password for milliseconds, so thousands
 /// that started together would all run out of time together.
-const MAX_LOGINS: usize = 64;
+pub(crate) const MAX_LOGINS: usize = 64;
 
 pub type TcpConnection = Connection<Either<TcpStream, tls::Stream<TcpStream>>>;
 type Watcher = dyn Fn(&str, &Error) + Send + Sync;

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::Context;
 use clap::{Parser, value_parser};
+use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 
 use super::bank::{Bank, claim_run_number};
@@ -16,6 +17,7 @@ use super::traffic::{Traffic, split_id};
 use super::transfer::Shown;
 use super::{Counts, Event, Mix, Operation, Posting, Record, Report, SecondReport, Skew};
 use crate::session::Session;
+use crate::target::MAX_LOGINS;
 use crate::threads::Threads;
 use crate::{Percentiles, Target};
 
@@ -134,9 +136,14 @@ impl Run {
         };
         let threads = Threads::for_clients(options.clients.into())?;
         let mut connecting = JoinSet::new();
+        // A login's time limit counts its wait for a turn, which the last of thousands would overrun.
+        let turns = Arc::new(Semaphore::new(MAX_LOGINS * target.coordinators().len()));
         for number in 0..usize::from(options.clients) {
-            let session = Client::connect(target.clone(), number);
-            let numbered = async move { (number, session.await) };
+            let (session, turns) = (Client::connect(target.clone(), number), turns.clone());
+            let numbered = async move {
+                let _turn = turns.acquire().await;
+                (number, session.await)
+            };
             connecting.spawn_on(numbered, threads.of_client(number));
         }
         let sessions = connecting.join_all().await;

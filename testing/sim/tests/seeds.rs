@@ -128,7 +128,7 @@ fn shortcut(bug: &str) -> Option<Fault> {
         | "start-without-the-oracles-record"
         | "trust-a-last-copy"
         | "trust-the-last-oracle" => Fault::Disaster,
-        "join-two-shipments" => Fault::ResendSnapshot,
+        "skip-lost-pages" => Fault::ResendSnapshot,
         "go-by-the-highest-configuration" => Fault::CallOffMove,
         "vouch-for-a-half-caught-up-replica" => Fault::Blackout,
         "commit-past-a-closed-gate" | "commit-under-any-schema" | "commit-whatever-was-read" => {

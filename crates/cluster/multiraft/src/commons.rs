@@ -11,12 +11,15 @@ use rpc::{Links, Server};
 use storage::Log;
 
 use crate::health::Health;
+use crate::permits::Permits;
 use crate::throttle::Throttle;
 use crate::{Member, ReplicaStatus, Settings, Sickness};
 
 /// A node has one health and one rate of copying.
 pub struct Commons {
     pub(crate) throttle: Throttle,
+    pub(crate) sending: Permits,
+    pub(crate) receiving: Permits,
     /// Whether the log has been written since health was last sampled. An idle disk is left idle.
     pub(crate) has_logged: Flag,
     /// Whether this node has led the oracle since then. That is work, but logs little.
@@ -62,6 +65,8 @@ impl Commons {
     ) -> Arc<Self> {
         let commons = Arc::new(Self {
             throttle: Throttle::new(settings.copy_bytes_per_second),
+            sending: Permits::default(),
+            receiving: Permits::default(),
             has_logged: Flag::default(),
             has_led_oracle: Flag::default(),
             is_cut_off: AtomicBool::default(),

@@ -15,6 +15,8 @@ use crate::commons::{Board, Commons};
 /// The unit of all timeouts. Ticks are counted as they are run, and missed ones are never made up,
 /// so a node that was starved or frozen does not wake up and blame its peers.
 pub const TICK: Duration = Duration::from_millis(100);
+/// A thread with more groups divides this many groups' caches among them.
+const MAX_FULL_CACHES: usize = 16;
 
 #[derive(Clone, Debug)]
 pub struct Settings {
@@ -32,7 +34,7 @@ pub struct Settings {
     /// How much log a group keeps for a member that lags. One further behind needs a snapshot.
     pub log_tail_bytes: usize,
     pub snapshot_chunk_bytes: usize,
-    /// How fast a node sends and receives copies, all of them together.
+    /// How fast a node sends and receives copies, all of them together, at most.
     pub copy_bytes_per_second: usize,
 }
 
@@ -46,7 +48,7 @@ impl Default for Settings {
             flush_every_bytes: 128 << 20,
             log_tail_bytes: 128 << 20,
             snapshot_chunk_bytes: 512 << 10,
-            copy_bytes_per_second: 32 << 20,
+            copy_bytes_per_second: 400 << 20,
         }
     }
 }
@@ -64,12 +66,20 @@ pub struct Context {
     pub is_leaving: Cell<bool>,
     /// For how long the store has had no room, if it has none in this turn.
     pub congested_ticks: Cell<Option<u32>>,
+    pub group_count: Cell<usize>,
     pub turn_ended: Signal,
 }
 
 impl Context {
     /// Waits for a turn to copy `bytes`.
     pub fn throttle(&self, bytes: usize) -> LocalFuture<'static, ()> {
-        self.commons.throttle.admit(&self.host, bytes)
+        let turn = self.commons.throttle.book(self.host.now(), bytes);
+        self.host.sleep_until(turn)
+    }
+
+    /// How much of one group's newest log is kept in memory.
+    pub fn cache_bytes(&self) -> usize {
+        let groups = self.group_count.get().max(MAX_FULL_CACHES);
+        self.settings.cache_bytes * MAX_FULL_CACHES / groups
     }
 }

@@ -12,7 +12,7 @@ use std::mem;
 use std::rc::Rc;
 use std::task::{self, Poll};
 
-use base::{BootId, GroupId, LocalFuture, Phase};
+use base::{BootId, GroupId, Instant, LocalFuture, Phase};
 use storage::{DiskError, Durability};
 
 use crate::Member;
@@ -28,12 +28,13 @@ const TRICKLES_IN_A_FLUSH: usize = 128;
 pub type Groups = BTreeMap<GroupId, Group>;
 
 type DiskWork = LocalFuture<'static, Result<(), DiskError>>;
+type LogWrite = (DiskWork, Instant, Vec<(GroupId, BootId)>);
 
 pub struct Driver {
     context: Rc<Context>,
     writes: Writes,
-    /// Log writes under way, oldest first, each with the groups that wait for its sync.
-    log_writes: VecDeque<(DiskWork, Vec<(GroupId, BootId)>)>,
+    /// Log writes under way, oldest first, each with its start and the groups that wait for its sync.
+    log_writes: VecDeque<LogWrite>,
     flush: Option<DiskWork>,
     /// The next flush is due at this much. It varies, so that nodes do not flush together.
     flush_at_bytes: usize,
@@ -68,6 +69,7 @@ impl Driver {
             let events = poll_fn(|task| self.poll_events(task)).await;
             self.context.host.end_of_turn(Phase::Act).await;
             let groups = &mut groups.borrow_mut();
+            self.context.group_count.set(groups.len());
             self.check_store(&events);
             self.take_in(&events, groups);
             self.respond(&events, groups);
@@ -78,10 +80,11 @@ impl Driver {
     fn poll_events(&mut self, task: &mut task::Context<'_>) -> Poll<Events> {
         let host = &self.context.host;
         let mut events = Events::default();
-        while let Some((write, groups)) = self.log_writes.front_mut()
+        while let Some((write, began, groups)) = self.log_writes.front_mut()
             && let Poll::Ready(result) = write.as_mut().poll(task)
         {
             host.or_halt(result);
+            (self.context.commons.throttle).note_delay(host.now() - *began);
             events.synced.append(groups);
             self.log_writes.pop_front();
         }
@@ -196,7 +199,8 @@ impl Driver {
         };
         let changes = mem::take(&mut self.writes.log);
         let write = self.context.disk.log.write(changes, durability);
-        self.log_writes.push_back((write, waiting));
+        self.log_writes
+            .push_back((write, self.context.host.now(), waiting));
         self.context.commons.has_logged.raise();
     }
 

@@ -245,7 +245,7 @@ impl GroupLog {
 
     /// Brings the cache within its bound, as far as it can with the disk holding only `synced`.
     pub fn trim_cache(&mut self, synced: u64) {
-        let surplus = self.start_of_tail(self.context.settings.cache_bytes);
+        let surplus = self.start_of_tail(self.context.cache_bytes());
         let count = (surplus.min(synced) + 1).saturating_sub(self.cached_from());
         self.cache.drain(..count as usize);
     }

@@ -2,12 +2,13 @@
 //! reaches the parser behind `raft`'s messages.
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use base::{Address, BootId, GroupId, NodeId, Term, codec};
 use bytes::Bytes;
 use rpc::Method;
 use serde::{Deserialize, Serialize};
-use storage::Entry;
+use storage::{Entry, Space};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::configuration::Configuration;
@@ -159,18 +160,37 @@ pub enum Condition {
     Sick,
 }
 
-/// A piece of a snapshot.
+/// A piece of a snapshot, or else the question where its next should begin.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Chunk {
     pub label: Label,
-    pub sequence: u64,
     /// The group's as of the snapshot.
     pub configuration: Rc<Configuration>,
+    pub page: Option<Page>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Page {
+    /// Of all that comes before it.
+    pub after: Digest,
     /// For each key: its space, then the key and the value as [`push_bytes`] writes them.
     pub records: Bytes,
-    /// Of all that has been shipped, up to the end of this chunk.
+    pub end: Bookmark,
+}
+
+/// A place in a snapshot. The receiver stores this with the records that lead up to it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Bookmark {
     pub digest: Digest,
-    pub is_last: bool,
+    /// The next record's space and key, unless there is none.
+    pub next: Option<(Space, Vec<u8>)>,
+}
+
+impl Bookmark {
+    pub fn start() -> Self {
+        let (digest, next) = (Digest::default(), Some((Space::REPLICATED[0], Vec::new())));
+        Self { digest, next }
+    }
 }
 
 /// The count and the hash of the records in a run of chunks. Each end works out its own.
@@ -195,7 +215,7 @@ impl Digest {
 pub struct Label {
     pub group: GroupId,
     pub from: NodeId,
-    /// Two shipments from one position may differ in their garbage, and so in where their chunks end.
+    /// Names the sender's frozen view. The chunks of two views must never be joined.
     pub nonce: Nonce,
     pub ticket: Ticket,
     pub term: Term,
@@ -205,15 +225,20 @@ pub struct Label {
     pub log_base: Position,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Receipt {
-    SendNext,
-    /// The receiver is making a snapshot durable.
+    SendFrom(Bookmark),
+    /// The page is stored. No other may take its place in the sender's window for this long.
+    Taken(Duration),
+    /// The receiver has as many snapshots coming as it takes at once.
+    Busy,
+    /// The receiver waits for its disk, or the page is not the next.
     AskAgain,
     /// The receiver can go on from the sender's log.
     Done,
     /// The receiver has cut its log at this committed entry, which is past the snapshot.
     TooOld(Position),
+    /// The receiver does not know the sender for its leader, or the chunk is unsound.
     Refused,
 }
 

@@ -75,19 +75,14 @@ impl Replicas {
             agenda: Rc::default(),
             is_leaving: false.into(),
             congested_ticks: None.into(),
+            group_count: 0.into(),
             turn_ended: Signal::default(),
         });
         let agenda = context.agenda.clone();
         server.on_message(move |envelope| agenda.post(Mail::Envelope(envelope)));
-        let receiver = context.clone();
-        server.on_request(move |chunk: Chunk, responder| {
-            let turn = receiver.throttle(chunk.records.len());
-            let agenda = receiver.agenda.clone();
-            receiver.host.spawn(async move {
-                turn.await;
-                agenda.post(Mail::Chunk(chunk, responder));
-            });
-        });
+        let agenda = context.agenda.clone();
+        server
+            .on_request(move |chunk: Chunk, responder| agenda.post(Mail::Chunk(chunk, responder)));
 
         let owned = Rc::default();
         let groups = Rc::downgrade(&owned);

@@ -1,32 +1,92 @@
-//! Holds all of a node's copying, in and out, to one rate, so that it leaves room for transactions.
+//! Holds all of a node's copying, in and out, to the rate that its transactions can bear.
+//!
+//! As in TCP's congestion control, the rate grows by a step in each period of copying, and is halved
+//! after one in which a sync of the log or a round trip was slow. See journal/refills.md.
 
 use std::sync::Mutex;
 use std::time::Duration;
 
-use base::{Host, Instant, LocalFuture};
+use base::Instant;
 
-use crate::commons::lock;
+use crate::commons::{Flag, lock};
+
+/// A transfer waits for several syncs and round trips, and should end within 50 ms.
+const TOLERABLE_DELAY: Duration = Duration::from_millis(20);
+/// A shard that lacks a copy is at risk, so copying never yields altogether.
+const MIN_BYTES_PER_SECOND: usize = 32 << 20;
+const PERIOD: Duration = Duration::from_millis(100);
+const STEPS_TO_THE_MOST: usize = 32;
 
 pub struct Throttle {
+    max_bytes_per_second: usize,
+    was_delayed: Flag,
+    state: Mutex<State>,
+}
+
+struct State {
     bytes_per_second: usize,
-    /// When the bytes admitted so far will have been paid for.
-    paid_at: Mutex<Instant>,
+    period_ends_at: Instant,
+    /// When the bytes booked so far will have been paid for.
+    paid_at: Instant,
 }
 
 impl Throttle {
-    pub fn new(bytes_per_second: usize) -> Self {
+    pub fn new(max_bytes_per_second: usize) -> Self {
         Self {
-            bytes_per_second,
-            paid_at: Mutex::default(),
+            max_bytes_per_second,
+            was_delayed: Flag::default(),
+            state: Mutex::new(State {
+                bytes_per_second: MIN_BYTES_PER_SECOND,
+                period_ends_at: Instant::default(),
+                paid_at: Instant::default(),
+            }),
         }
     }
 
-    /// Takes a place in the queue now, and resolves once all before it have been paid for.
-    pub fn admit(&self, host: &Host, bytes: usize) -> LocalFuture<'static, ()> {
-        let mut paid_at = lock(&self.paid_at);
-        let turn = host.now().max(*paid_at);
-        let cost = Duration::from_secs_f64(bytes as f64 / self.bytes_per_second as f64);
-        *paid_at = turn + cost;
-        host.sleep_until(turn)
+    /// Something that transactions wait for has taken this long.
+    pub fn note_delay(&self, delay: Duration) {
+        if delay > TOLERABLE_DELAY {
+            self.was_delayed.raise();
+        }
+    }
+
+    /// Takes a place in the queue, and says when all before it will have been paid for.
+    pub fn book(&self, now: Instant, bytes: usize) -> Instant {
+        let mut state = lock(&self.state);
+        if now >= state.period_ends_at {
+            let rate = match self.was_delayed.take() {
+                true => state.bytes_per_second / 2,
+                false => state.bytes_per_second + self.max_bytes_per_second / STEPS_TO_THE_MOST,
+            };
+            state.bytes_per_second =
+                (rate.max(MIN_BYTES_PER_SECOND)).min(self.max_bytes_per_second);
+            state.period_ends_at = now + PERIOD;
+        }
+        let turn = now.max(state.paid_at);
+        state.paid_at =
+            turn + Duration::from_secs_f64(bytes as f64 / state.bytes_per_second as f64);
+        turn
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How many MiB are copied in the tenth second, if each sync takes `sync`.
+    fn rate_beside(sync: Duration) -> usize {
+        let (throttle, mut now, mut mib) = (Throttle::new(400 << 20), Instant::default(), 0);
+        while now.since_start.as_secs() < 10 {
+            mib += usize::from(now.since_start.as_secs() == 9);
+            throttle.note_delay(sync);
+            now = throttle.book(now, 1 << 20);
+        }
+        mib
+    }
+
+    #[test]
+    fn copying_speeds_up_only_while_syncs_are_quick() {
+        assert_eq!(rate_beside(Duration::from_millis(2)), 400);
+        assert_eq!(rate_beside(Duration::from_millis(40)), 32);
     }
 }

@@ -10,7 +10,7 @@ use storage::{Batch, DiskError, Entry, Space, View};
 use super::{Group, Writes};
 use crate::configuration::Configuration;
 use crate::log::{self, GroupLog};
-use crate::message::{Digest, Label, Position};
+use crate::message::Position;
 
 const MARK_KEY: &[u8] = b"applied";
 /// The position of the last entry whose writes are in the store, saved or not.
@@ -42,14 +42,8 @@ pub enum Contents {
     /// Every command up to `applied`, which the log contains. The store alone, without the state
     /// machine's memory, holds those up to `saved`.
     Whole { applied: Position, saved: Position },
-    /// Nothing that the log could add to.
+    /// Nothing that the log could add to, such as part of a snapshot.
     Useless,
-    /// The chunks of a snapshot before the one numbered `next`.
-    Receiving {
-        label: Label,
-        next: u64,
-        digest: Digest,
-    },
     /// All of a snapshot, not yet durable.
     Received(Position),
 }
@@ -89,14 +83,14 @@ impl Contents {
     pub fn saved(&self) -> Option<Position> {
         match self {
             Self::Whole { saved, .. } => Some(*saved),
-            Self::Useless | Self::Receiving { .. } | Self::Received(_) => None,
+            Self::Useless | Self::Received(_) => None,
         }
     }
 
     pub fn applied(&self) -> Option<Position> {
         match self {
             Self::Whole { applied, .. } => Some(*applied),
-            Self::Useless | Self::Receiving { .. } | Self::Received(_) => None,
+            Self::Useless | Self::Received(_) => None,
         }
     }
 }

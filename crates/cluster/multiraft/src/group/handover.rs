@@ -202,7 +202,7 @@ impl Group {
         if leader_state
             .followers
             .values()
-            .any(|f| f.shipment.is_some())
+            .any(|f| f.shipment.as_ref().is_some_and(|it| it.is_moving()))
         {
             return None;
         }

@@ -5,18 +5,74 @@
 //! contents. The log is untouched until the new contents are flushed, so the replica goes on voting
 //! by all that it ever acknowledged.
 //!
-//! Each chunk brings the sender's digest of the shipment so far. A copy that does not match is never
-//! marked whole, and the leader sends another.
+//! Each page brings the sender's digest of the shipment so far. A copy that does not match is never
+//! marked whole, and is sent again. Each is stored in one batch with its [`Bookmark`], so after a
+//! crash the sender can go on from whatever is left.
 
 use std::sync::Arc;
 
 use base::{GroupId, codec};
 use raft::{INVALID_ID, StateRole, eraftpb};
-use storage::{Batch, CompactionFilter, Space};
+use storage::{Batch, CompactionFilter, DiskError, Space, Store};
 
 use super::apply::{Contents, Mark};
 use super::{Group, Writes};
-use crate::message::{Chunk, Digest, Label, MAX_COUNT, Position, Receipt};
+use crate::message::{Bookmark, Chunk, Label, MAX_COUNT, Nonce, Page, Position, Receipt};
+use crate::permits::Permit;
+
+const BOOKMARK_KEY: &[u8] = b"bookmark";
+/// A sender that is silent for this long makes way for others.
+const PERMIT_TICKS: u32 = 20;
+
+pub struct Installer {
+    /// The shipment of which the store has a part, and where that ends.
+    part: Option<(Nonce, Bookmark)>,
+    permit: Option<Permit>,
+    silent_ticks: u32,
+}
+
+impl Installer {
+    pub fn recover(store: &dyn Store, group: GroupId) -> Result<Self, DiskError> {
+        let part = store.get(group, Space::Local, BOOKMARK_KEY)?;
+        if part.is_some() {
+            keep_all(store, group);
+        }
+        Ok(Self {
+            part: part.map(|it| codec::decode(&it)).transpose()?,
+            permit: None,
+            silent_ticks: 0,
+        })
+    }
+
+    pub fn tick(&mut self) {
+        self.silent_ticks = self.silent_ticks.saturating_add(1);
+        self.permit.take_if(|_| self.silent_ticks > PERMIT_TICKS);
+    }
+
+    fn bookmark_in(&self, shipment: Nonce) -> Option<&Bookmark> {
+        let (nonce, bookmark) = self.part.as_ref()?;
+        (*nonce == shipment).then_some(bookmark)
+    }
+}
+
+/// Empties a replica's store, and marks it as needing a snapshot.
+pub fn clear_contents(group: GroupId, batch: &mut Batch) {
+    if !base::planted!("leave-half-a-snapshot-unmarked") {
+        Mark::HalfInstalled.write(group, batch);
+    }
+    batch.delete(group, Space::Local, &[BOOKMARK_KEY]);
+    for space in Space::REPLICATED {
+        batch.clear_space(group, space);
+    }
+}
+
+/// After a forced recovery, the old compaction filter may be of a history that went further than
+/// the snapshot's.
+fn keep_all(store: &dyn Store, group: GroupId) {
+    if !base::planted!("sift-a-snapshot-as-before") {
+        store.sift(group, Arc::new(KeepAll));
+    }
+}
 
 /// The compaction filter of a store that is being installed.
 struct KeepAll;
@@ -32,31 +88,50 @@ impl Group {
         if !self.is_from_leader(&chunk.label) || !chunk.configuration.is_sound() {
             return Receipt::Refused;
         }
-        let offer = chunk.label;
-        let before = match self.contents {
+        let label = chunk.label;
+        match self.contents {
             Contents::Received(_) => return Receipt::AskAgain,
-            Contents::Whole { applied, .. } if self.can_follow_log(applied, offer.log_base) => {
+            Contents::Whole { applied, .. } if self.can_follow_log(applied, label.log_base) => {
                 return Receipt::Done;
             }
-            Contents::Receiving { label, next, .. } if label == offer && chunk.sequence < next => {
-                return Receipt::SendNext;
-            }
-            _ if !self.store_has_room() => return Receipt::AskAgain,
-            Contents::Receiving {
-                label,
-                next,
-                digest,
-            } if label == offer && chunk.sequence == next => digest,
-            _ if offer.position.index < self.log().base().index => {
+            _ if label.position.index < self.log().base().index => {
                 return Receipt::TooOld(self.log().base());
             }
-            _ if chunk.sequence == 0 => {
-                self.begin_install(&mut writes.store);
-                Digest::default()
-            }
-            _ => return Receipt::Refused,
+            Contents::Whole { .. } | Contents::Useless => {}
+        }
+        if !self.hold_permit(&label) {
+            return Receipt::Busy;
+        }
+        // Other groups' commands must not have to wait for the flushes of a copy.
+        if !self.context.disk.store.has_room_to_spare() {
+            return Receipt::AskAgain;
+        }
+        let bookmark = self.installer.bookmark_in(label.nonce).cloned();
+        let (is_first, bookmark) = (bookmark.is_none(), bookmark.unwrap_or_else(Bookmark::start));
+        let Some(page) = &chunk.page else {
+            return Receipt::SendFrom(bookmark);
         };
-        self.store_chunk(chunk, before, writes)
+        if page.after != bookmark.digest && !base::planted!("skip-lost-pages") {
+            return Receipt::AskAgain;
+        }
+        if is_first {
+            keep_all(&*self.context.disk.store, self.id);
+            clear_contents(self.id, &mut writes.store);
+            self.contents = Contents::Useless;
+        }
+        self.store_page(chunk, page, writes)
+    }
+
+    fn hold_permit(&mut self, label: &Label) -> bool {
+        let (installer, permits) = (&mut self.installer, &self.context.commons.receiving);
+        installer.silent_ticks = 0;
+        if installer.permit.is_none() {
+            installer.permit = match installer.bookmark_in(label.nonce) {
+                Some(_) => Some(permits.take_again(label.from)),
+                None => permits.try_take(label.from),
+            };
+        }
+        installer.permit.is_some()
     }
 
     /// The snapshot is durable: fits the log to it and puts it to use.
@@ -94,44 +169,32 @@ impl Group {
         applied.index >= base.index || self.raft.raft_log.match_term(base.index, base.term.0)
     }
 
-    /// After a forced recovery, the old compaction filter may be of a history that went further than
-    /// the snapshot's.
-    fn begin_install(&self, batch: &mut Batch) {
-        if !base::planted!("sift-a-snapshot-as-before") {
-            self.context.disk.store.sift(self.id, Arc::new(KeepAll));
+    fn store_page(&mut self, chunk: &Chunk, page: &Page, writes: &mut Writes) -> Receipt {
+        let (label, batch) = (chunk.label, &mut writes.store);
+        let count = put_records(self.id, &page.records, batch);
+        let is_right = count.map(|it| page.after.then(it, &page.records)) == Some(page.end.digest);
+        let now = self.context.host.now();
+        let turn = (self.context.commons.throttle).book(now, page.records.len());
+        if is_right && page.end.next.is_some() {
+            let part = self.installer.part.insert((label.nonce, page.end.clone()));
+            batch.put(
+                self.id,
+                Space::Local,
+                &[BOOKMARK_KEY],
+                &[&codec::encode(part)],
+            );
+            return Receipt::Taken(turn - now);
         }
-        if !base::planted!("leave-half-a-snapshot-unmarked") {
-            Mark::HalfInstalled.write(self.id, batch);
-        }
-        for space in Space::REPLICATED {
-            batch.clear_space(self.id, space);
-        }
-    }
-
-    fn store_chunk(&mut self, chunk: &Chunk, before: Digest, writes: &mut Writes) -> Receipt {
-        let label = chunk.label;
-        let count = put_records(self.id, &chunk.records, &mut writes.store);
-        let digest = count.map(|count| before.then(count, &chunk.records));
-        let is_right = |it: &Digest| *it == chunk.digest || base::planted!("join-two-shipments");
-        let Some(digest) = digest.filter(is_right) else {
+        batch.delete(self.id, Space::Local, &[BOOKMARK_KEY]);
+        (self.installer.part, self.installer.permit) = (None, None);
+        if !is_right {
             tracing::warn!(
                 group = %self.id, of = self.id.name(),
                 "a snapshot differs from what was sent, and is dropped"
             );
-            self.contents = Contents::Useless;
             return Receipt::Refused;
-        };
-        if !chunk.is_last {
-            let next = chunk.sequence + 1;
-            self.contents = Contents::Receiving {
-                label,
-                next,
-                digest,
-            };
-            return Receipt::SendNext;
         }
-        Mark::Applied(label.position, chunk.configuration.clone())
-            .write(self.id, &mut writes.store);
+        Mark::Applied(label.position, chunk.configuration.clone()).write(self.id, batch);
         self.contents = Contents::Received(label.position);
         writes.snapshot_awaits_flush = true;
         Receipt::AskAgain

@@ -83,6 +83,11 @@ impl Follower {
         }
     }
 
+    /// What it saved up while it waited for its turn is void.
+    pub fn begin_shipment(&mut self, shipment: Shipment) {
+        (self.shipment, self.catch_up_queue) = (Some(shipment), CatchUpQueue::default());
+    }
+
     pub fn is_silent(&self) -> bool {
         self.silent_ticks >= SILENT_TICKS
     }
@@ -226,6 +231,7 @@ impl Group {
         {
             *follower = Follower {
                 silent_ticks: follower.silent_ticks,
+                shipment: follower.shipment.take(),
                 ..Follower::default()
             };
             leader_state.handover.forget(peer);

@@ -31,6 +31,7 @@ pub use self::apply::Mark;
 use self::apply::{Contents, Pace};
 use self::election::Ambition;
 pub use self::forced_recovery::{ForcedRecovery, Remnant, TERMS_LEAPT};
+use self::install::Installer;
 use self::leader_state::LeaderState;
 use self::persist::Syncs;
 use self::restart::Recovery;
@@ -63,6 +64,7 @@ pub struct Group {
     peers: BTreeMap<NodeId, Peer>,
     recovery: Recovery,
     contents: Contents,
+    installer: Installer,
     /// The store held the writes of entries up to this index when the replica was opened.
     shown_at_start: u64,
     pace: Pace,
@@ -114,6 +116,7 @@ impl Group {
             peers: BTreeMap::new(),
             recovery,
             contents,
+            installer: Installer::recover(&*context.disk.store, spec.id)?,
             shown_at_start,
             pace: Pace::default(),
             ambition: Ambition::default(),
@@ -176,6 +179,7 @@ impl Group {
         self.tick_recovery();
         self.tick_pace();
         self.tick_syncs();
+        self.installer.tick();
         if self.leader_state.is_some() {
             if self.id == GroupId::ORACLE {
                 self.context.commons.has_led_oracle.raise();

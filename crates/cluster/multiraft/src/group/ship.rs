@@ -1,45 +1,31 @@
 //! Sending a snapshot to a follower that the log cannot help.
 //!
-//! A task streams a frozen view of the store, reading one chunk while the last is on its way, so
-//! memory is bounded whatever the group's size. The entries after the snapshot are kept meanwhile.
+//! A [courier](crate::courier) streams a frozen view of the store, so memory is bounded whatever the
+//! group's size. The entries after the snapshot are kept meanwhile.
 //!
 //! The view is frozen straight after a save. At any other time the store has the rows of later
 //! commands than its saved state, and the copy would make no sense without the entries in between.
 //! That is so after a restart too, until the entries that the store shows have been applied again.
 
-use std::cell::Cell;
-use std::ops::ControlFlow;
-use std::rc::{Rc, Weak};
-use std::sync::Arc;
-use std::time::Duration;
-
-use base::{GroupId, NodeId, codec};
-use bytes::Bytes;
-use rpc::Link;
-use storage::{DiskError, Space, View};
+use base::NodeId;
 
 use super::{Group, raft_id};
-use crate::configuration::Configuration;
-use crate::context::{Context, TICK};
-use crate::message::{Chunk, Condition, Digest, Label, Nonce, Position, Receipt, push_bytes};
+use crate::courier::{Delivery, End};
+use crate::message::{Condition, Label, Nonce, Position};
+use crate::permits::Permit;
 
-/// How often one chunk is sent, a tick apart, before the whole snapshot is given up.
-const MAX_ATTEMPTS: u32 = 600;
-/// How long to wait for a receipt. It grows with each call that fails, to suit a slow link.
-const RECEIPT_TIMEOUT: Duration = Duration::from_secs(1);
-
-/// A snapshot on its way. Dropping this stops it.
+/// A snapshot on its way. Once begun, it outlasts its follower's silence or restart. Dropping this stops it.
 pub struct Shipment {
     pub position: Position,
-    end: Rc<Cell<Option<End>>>,
+    delivery: Delivery,
+    /// Others may have it while the follower is silent.
+    permit: Option<Permit>,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum End {
-    Delivered,
-    /// See [`Receipt::TooOld`].
-    TooOld(Position),
-    Failed,
+impl Shipment {
+    pub fn is_moving(&self) -> bool {
+        self.permit.is_some()
+    }
 }
 
 impl Group {
@@ -98,35 +84,36 @@ impl Group {
         ) else {
             return;
         };
-        let follower = leader_state
-            .followers
-            .get_mut(&peer)
-            .expect("it is a follower");
-        let to = &self.peers[&peer];
-        tracing::info!(group = %self.id, of = self.id.name(), to = %peer, position.index, "sending a snapshot");
-        let end = Rc::default();
-        let nonce = match base::planted!("join-two-shipments") {
-            true => Nonce(0),
-            false => Nonce(self.context.host.random()),
+        let Some(permit) = self.context.commons.sending.try_take(peer) else {
+            return;
         };
-        let courier = Courier {
-            context: self.context.clone(),
-            link: self.context.links.bulk_to(&to.address).direct(),
-            view: self.context.disk.store.freeze(self.id).into(),
-            label: Label {
-                group: self.id,
-                from: self.context.node,
-                nonce,
-                ticket,
-                term: leader_state.leadership.term(),
-                position,
-                log_base,
+        let label = Label {
+            group: self.id,
+            from: self.context.node,
+            nonce: match base::planted!("join-two-shipments") {
+                true => Nonce(0),
+                false => Nonce(self.context.host.random()),
             },
-            configuration: self.raft.store().configuration_at(position.index).clone(),
-            end: Rc::downgrade(&end),
+            ticket,
+            term: leader_state.leadership.term(),
+            position,
+            log_base,
         };
-        follower.shipment = Some(Shipment { position, end });
-        self.context.host.spawn(courier.run());
+        let link = self.context.links.bulk_to(&self.peers[&peer].address);
+        let configuration = self.raft.store().configuration_at(position.index).clone();
+        let follower = leader_state.followers.get_mut(&peer);
+        follower
+            .expect("it is a follower")
+            .begin_shipment(Shipment {
+                position,
+                delivery: Delivery::start(
+                    &self.context,
+                    (peer, link.direct()),
+                    label,
+                    configuration,
+                ),
+                permit: Some(permit),
+            });
     }
 
     fn close_shipment(&mut self, peer: NodeId) {
@@ -145,17 +132,33 @@ impl Group {
         if is_silent || has_caught_up {
             follower.grace_bytes = 0;
         }
-        let is_over = |shipment: &mut Shipment| is_silent || shipment.end.get().is_some();
-        let Some(Shipment { position, end }) = follower.shipment.take_if(is_over) else {
+        let ticket = self.peers[&peer].held.filter(|_| follower.is_prompt());
+        let Some(shipment) = &mut follower.shipment else {
             return;
         };
-        if let Some(End::TooOld(committed)) = end.get() {
-            // With no store the follower acknowledges nothing, so this leader may have no other way to learn.
-            (self.raft.raft_log).maybe_commit(committed.index, committed.term.0);
+        if let Some(ticket) = ticket {
+            shipment.delivery.show(ticket);
+            (shipment.permit).get_or_insert_with(|| self.context.commons.sending.take_again(peer));
+        } else if is_silent {
+            shipment.permit = None;
         }
-        if end.get() != Some(End::Delivered) {
-            base::rare!("replica: a snapshot was given up");
+        let in_vain = (is_silent && !shipment.delivery.has_begun()).then_some(End::Failed);
+        let (position, Some(end)) = (shipment.position, shipment.delivery.end().or(in_vain)) else {
             return;
+        };
+        follower.shipment = None;
+        match end {
+            End::Delivered => {}
+            End::TooOld(committed) => {
+                // With no store the follower acknowledges nothing, so this leader may have no other way to learn.
+                (self.raft.raft_log).maybe_commit(committed.index, committed.term.0);
+                return;
+            }
+            End::Declined => return,
+            End::Failed => {
+                base::rare!("replica: a snapshot was given up");
+                return;
+            }
         }
         follower.condition = Some(Condition::Behind);
         follower.grace_bytes = 2 * self.raft.store().bytes_after(position.index);
@@ -165,116 +168,4 @@ impl Group {
         self.raft.send_append(raft_id(peer));
         self.follow_raft();
     }
-}
-
-struct Courier {
-    context: Rc<Context>,
-    link: Link,
-    view: Arc<dyn View + Send + Sync>,
-    label: Label,
-    configuration: Rc<Configuration>,
-    end: Weak<Cell<Option<End>>>,
-}
-
-/// Where the next chunk begins: a place in [`Space::REPLICATED`], and a key.
-type Cursor = (usize, Vec<u8>);
-
-/// What one chunk takes from the store.
-struct Page {
-    records: Bytes,
-    digest: Digest,
-    /// Where the next begins, unless this is the last.
-    rest: Option<Cursor>,
-}
-
-impl Courier {
-    async fn run(self) {
-        let outcome = self.ship().await;
-        if let Some(end) = self.end.upgrade() {
-            end.set(Some(outcome));
-        }
-    }
-
-    async fn ship(&self) -> End {
-        let mut reading = Some(self.read(Cursor::default(), Digest::default()));
-        let mut sequence = 0;
-        while let Some(page) = reading {
-            let page = self.context.host.or_halt(page.await);
-            reading = page.rest.map(|cursor| self.read(cursor, page.digest));
-            let chunk = Chunk {
-                label: self.label,
-                sequence,
-                configuration: self.configuration.clone(),
-                records: page.records,
-                digest: page.digest,
-                is_last: reading.is_none(),
-            };
-            if let ControlFlow::Break(end) = self.deliver(&chunk).await {
-                return end;
-            }
-            sequence += 1;
-        }
-        End::Failed
-    }
-
-    async fn deliver(&self, chunk: &Chunk) -> ControlFlow<End> {
-        self.context.throttle(chunk.records.len()).await;
-        let mut timeout = RECEIPT_TIMEOUT;
-        for _ in (0..MAX_ATTEMPTS).take_while(|_| self.end.strong_count() > 0) {
-            match self.link.call(chunk, timeout).await {
-                Ok(Receipt::SendNext) => return ControlFlow::Continue(()),
-                Ok(Receipt::Done) => return ControlFlow::Break(End::Delivered),
-                Ok(Receipt::TooOld(base)) => return ControlFlow::Break(End::TooOld(base)),
-                Ok(Receipt::Refused) => break,
-                Ok(Receipt::AskAgain) => {}
-                Err(_) => timeout += RECEIPT_TIMEOUT,
-            }
-            self.context.host.sleep(TICK).await;
-        }
-        ControlFlow::Break(End::Failed)
-    }
-
-    fn read(
-        &self,
-        from: Cursor,
-        before: Digest,
-    ) -> impl Future<Output = Result<Page, DiskError>> + use<> {
-        let (view, group) = (self.view.clone(), self.label.group);
-        let max_bytes = self.context.settings.snapshot_chunk_bytes;
-        let job = move || read_page(&*view, group, from, before, max_bytes);
-        self.context.host.offload(job)
-    }
-}
-
-fn read_page(
-    view: &dyn View,
-    group: GroupId,
-    from: Cursor,
-    before: Digest,
-    max_bytes: usize,
-) -> Result<Page, DiskError> {
-    let (first_space, mut start) = from;
-    let (mut records, mut count, mut rest) = (Vec::new(), 0, None);
-    for (place, space) in Space::REPLICATED.into_iter().enumerate().skip(first_space) {
-        view.scan(group, space, &start, None, &mut |key, value| {
-            if !records.is_empty() && records.len() + key.len() + value.len() > max_bytes {
-                rest = Some((place, key.to_vec()));
-                return ControlFlow::Break(());
-            }
-            codec::encode_into(&space, &mut records);
-            push_bytes(&mut records, key);
-            push_bytes(&mut records, value);
-            count += 1;
-            ControlFlow::Continue(())
-        })?;
-        if rest.is_some() {
-            break;
-        }
-        start.clear();
-    }
-    Ok(Page {
-        digest: before.then(count, &records),
-        records: records.into(),
-        rest,
-    })
 }

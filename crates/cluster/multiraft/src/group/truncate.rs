@@ -19,7 +19,7 @@ impl Group {
     pub fn flush_began(&mut self) {
         self.retention.flushing = match self.contents {
             Contents::Whole { saved, .. } | Contents::Received(saved) => Some(saved),
-            Contents::Useless | Contents::Receiving { .. } => None,
+            Contents::Useless => None,
         };
     }
 

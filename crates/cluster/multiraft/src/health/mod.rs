@@ -118,6 +118,7 @@ impl Health {
             last = round_trip.map(|round_trip| Delays { round_trip, sync });
             let step = self.host.now() - std::mem::replace(&mut last_at, self.host.now());
             if let Some(sample) = last {
+                self.commons.throttle.note_delay(sample.round_trip);
                 self.judge(sample, step);
             }
         }

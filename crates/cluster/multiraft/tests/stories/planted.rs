@@ -6,7 +6,7 @@ use base::probe;
 
 use crate::{disks, moves, restarts, snapshots};
 
-const CATCHERS: [(&str, fn()); 20] = [
+const CATCHERS: [(&str, fn()); 21] = [
     (
         "acknowledge-before-fsync",
         disks::a_follower_acknowledges_only_what_it_has_synced,
@@ -29,7 +29,11 @@ const CATCHERS: [(&str, fn()); 20] = [
     ),
     (
         "join-two-shipments",
-        snapshots::a_snapshot_that_is_sent_again_after_a_compaction_skips_no_key,
+        snapshots::a_snapshot_does_not_go_on_from_where_another_was,
+    ),
+    (
+        "skip-lost-pages",
+        snapshots::a_snapshot_goes_on_from_where_it_was_after_a_partition_or_its_receivers_restart,
     ),
     (
         "leave-half-a-snapshot-unmarked",

@@ -143,6 +143,75 @@ pub fn the_log_outlasts_whatever_the_store_has_not_flushed() {
     });
 }
 
+fn slow_copies() -> Settings {
+    Settings {
+        copy_bytes_per_second: 2000,
+        ..tiny()
+    }
+}
+
+fn commands_stored(cluster: &Cluster, node: usize) -> usize {
+    let store = cluster.machines[node].drive().inspect();
+    toy::contents(&*store, GROUP).unwrap().0.len()
+}
+
+async fn c_has_most_of_a_snapshot(cluster: &Cluster) {
+    cluster.commit_among(&[A], 400).await;
+    cluster.sim.wait_until(|| cluster.log_length(A) < 50).await;
+    cluster.restart_empty(C);
+    cluster
+        .sim
+        .wait_until(|| commands_stored(cluster, C) > 250)
+        .await;
+    assert_eq!(cluster.status(C).waiting, Some(Wait::Snapshot));
+}
+
+#[test]
+pub fn a_snapshot_goes_on_from_where_it_was_after_a_partition_or_its_receivers_restart() {
+    for restarts in [false, true] {
+        tell(&slow_copies(), async |cluster| {
+            c_has_most_of_a_snapshot(cluster).await;
+            cluster.isolate(C);
+            let machine = &cluster.machines[C];
+            machine.run(machine.disk().store.flush()).await.unwrap();
+            cluster.commit_among(&[A], 100).await;
+            cluster.sim.sleep(Duration::from_secs(5)).await;
+            if restarts {
+                cluster.restart(C);
+            }
+            cluster.sim.network().heal();
+            let is_refilled = || {
+                assert!(commands_stored(cluster, C) > 250, "it began again");
+                cluster.is_recovered(C)
+            };
+            cluster.sim.wait_until(is_refilled).await;
+            cluster.settle().await;
+        });
+    }
+}
+
+#[test]
+pub fn a_snapshot_does_not_go_on_from_where_another_was() {
+    tell(&slow_copies(), async |cluster| {
+        c_has_most_of_a_snapshot(cluster).await;
+        cluster.isolate(C);
+        cluster.commit_among(&[A], 100).await;
+        cluster.restart(A);
+        cluster.settle().await;
+    });
+}
+
+#[test]
+fn a_follower_that_dies_during_a_snapshot_holds_the_log_only_for_a_while() {
+    tell(&slow_copies(), async |cluster| {
+        c_has_most_of_a_snapshot(cluster).await;
+        cluster.machines[C].crash();
+        cluster.commit_among(&[A], 200).await;
+        cluster.sim.sleep(Duration::from_mins(1)).await;
+        cluster.sim.wait_until(|| cluster.log_length(A) < 50).await;
+    });
+}
+
 struct EmptyValues;
 
 impl CompactionFilter for EmptyValues {
@@ -155,8 +224,8 @@ impl CompactionFilter for EmptyValues {
     }
 }
 
-/// A's store begins with garbage. Once that has reached an empty C, it is cut off for long enough
-/// that the snapshot is given up. Meanwhile A compacts them away, and logs nothing.
+/// A's store begins with garbage. Once that has reached an empty C, it is cut off, so that some
+/// of the snapshot must be read again. Meanwhile A compacts them away, and logs nothing.
 async fn a_compaction_comes_between_two_shipments(cluster: &Cluster, garbage: u16) {
     cluster.commit_among(&[A], 200).await;
     cluster.sim.sleep(A_LONG_TIME).await;
@@ -177,7 +246,7 @@ async fn a_compaction_comes_between_two_shipments(cluster: &Cluster, garbage: u1
 }
 
 #[test]
-pub fn a_snapshot_that_is_sent_again_after_a_compaction_skips_no_key() {
+fn a_snapshot_that_is_sent_again_after_a_compaction_skips_no_key() {
     tell(&tiny(), async |cluster| {
         a_compaction_comes_between_two_shipments(cluster, 100).await;
         let held =

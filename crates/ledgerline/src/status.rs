@@ -228,6 +228,7 @@ mod tests {
             ..GroupStatus::default()
         };
         let mut status = ClusterStatus {
+            room: Default::default(),
             cluster_version: None,
             cluster: Some(ClusterId(1)),
             established: true,

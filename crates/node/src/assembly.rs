@@ -18,6 +18,7 @@ use crate::incarnation::SavedIncarnation;
 use crate::old_copies::OldCopies;
 use crate::oracle_membership::Word;
 use crate::positions::{SavedPositions, Witnessed, report_reliance};
+use crate::repair::Repairer;
 use crate::{Config, Front, StartError, cutoff, oracle_membership, stop};
 
 /// A running node. It runs for as long as its host does, whether or not this is kept.
@@ -132,12 +133,17 @@ pub async fn start(host: &Host, config: Config, disk: Option<Disk>) -> Result<No
         server,
         switch,
     };
-    match (assembly.config.role, disk) {
+    let repairer = assembly.look_after(disk.as_ref()).await?;
+    let node = match (assembly.config.role, disk) {
         (Role::Oracle, Some(disk)) => assembly.oracle(disk, identity).await,
         (Role::Data, Some(disk)) => assembly.data(disk, identity).await,
         (Role::Coordinator, _) => assembly.coordinator().await,
         (role, None) => Err(StartError::NoDisk(role)),
+    }?;
+    if let Some(repairer) = repairer {
+        host.spawn(repairer.watch(node.clone()));
     }
+    Ok(node)
 }
 
 /// What every role has.
@@ -152,6 +158,19 @@ struct Assembly {
 }
 
 impl Assembly {
+    /// Has the state of the disk reported, and drops whatever is known to be damaged.
+    async fn look_after(&self, disk: Option<&Disk>) -> Result<Option<Repairer>, DiskError> {
+        let disk = disk.filter(|_| self.config.role != Role::Coordinator);
+        let Some((disk, medium)) = disk.and_then(|it| Some((it.clone(), it.store.medium()?)))
+        else {
+            return Ok(None);
+        };
+        self.reporter.watch(medium.clone());
+        let repairer = Repairer::new(&self.host, &self.links, self.config.profile(), disk, medium);
+        repairer.drop_the_damaged().await?;
+        Ok(Some(repairer))
+    }
+
     async fn oracle(self, disk: Disk, identity: Option<Identity>) -> Result<Node, StartError> {
         let Self {
             host,

@@ -29,6 +29,7 @@ mod mailbox;
 mod old_copies;
 mod oracle_membership;
 mod positions;
+mod repair;
 mod stop;
 
 pub use admin::{

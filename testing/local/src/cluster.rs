@@ -201,6 +201,16 @@ impl Cluster {
         Ok(self.process(name).map_or(Ok(()), |it| it.signal(signal))?)
     }
 
+    /// Makes all of a node's writes to files fail, until it is started again. It needs no privilege.
+    pub fn fill_disk(&self, name: &str) -> std::io::Result<()> {
+        use rustix::process::{Pid, Resource, Rlimit, prlimit};
+        let pid = self.pid(name).and_then(|it| Pid::from_raw(it as i32));
+        let pid = pid.ok_or(std::io::ErrorKind::NotFound)?;
+        let (current, maximum) = (Some(0), Some(0));
+        prlimit(Some(pid), Resource::Fsize, Rlimit { current, maximum })?;
+        Ok(())
+    }
+
     /// Ends a node, even a frozen one, and waits until its ports and its folder are free.
     pub fn kill(&self, name: &str) -> Result<(), Error> {
         self.signal(name, Signal::KILL)?;

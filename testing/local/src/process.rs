@@ -90,10 +90,12 @@ fn folder_inode(record: &Path) -> io::Result<u64> {
     reason = "the standard library cannot start a new session"
 )]
 fn detach(command: &mut Command) {
-    // SAFETY: between fork and exec, this makes two system calls and touches no memory.
+    // SAFETY: between fork and exec, this makes three system calls and touches no memory.
     unsafe {
         command.pre_exec(|| {
             rustix::process::setsid()?;
+            // A write past a limit on files' sizes then fails, as on a full disk.
+            libc::signal(libc::SIGXFSZ, libc::SIG_IGN);
             // Kernels before 5.11 refuse this, and leave only what we inherited ourselves open.
             let close_on_exec = libc::CLOSE_RANGE_CLOEXEC;
             libc::syscall(libc::SYS_close_range, 3, libc::c_uint::MAX, close_on_exec);

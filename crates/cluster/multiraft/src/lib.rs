@@ -49,6 +49,7 @@ pub use context::Settings;
 pub use discard::groups_on_disk;
 pub use group::{
     ForcedRecovery, LeadershipClaim, LeadershipConfirmation, Remnant, TERMS_LEAPT, Witness,
+    clear_contents,
 };
 pub use leadership::{Appended, Deposed, Leadership};
 pub use message::Position;

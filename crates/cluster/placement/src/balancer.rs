@@ -2,7 +2,8 @@
 //!
 //! Mending comes first (`mend`): a copy on a lost node, then one on a draining node, then two copies
 //! that could fail together. Only when nothing is left to mend or under way does it even things out
-//! (`level`), in waves, each of which is measured before the next is planned.
+//! (`level`), in waves, each of which is measured before the next is planned. No step sends a copy to a
+//! disk that lacks the room, and one that is filling gives some away (`space`).
 //!
 //! It settles because each step narrows the gap between two nodes by far more than noise can widen
 //! it, and because evening out the data never moves a leader, so never undoes evening out the work.
@@ -11,6 +12,7 @@ mod children;
 mod draft;
 mod level;
 mod mend;
+mod space;
 #[cfg(test)]
 mod tests;
 
@@ -30,6 +32,10 @@ pub(crate) struct Load {
     pub up: BTreeSet<NodeId>,
     /// How many cores each of those has for its shards.
     pub threads: BTreeMap<NodeId, u8>,
+    /// That of each node whose disk is known.
+    pub headroom: BTreeMap<NodeId, crate::Headroom>,
+    /// The size of each of the map's shards, in order.
+    pub bytes: Vec<u64>,
     /// The shards that have a leader. No other can be moved.
     pub led: BTreeSet<ShardId>,
     /// For each of the map's shards, in order. `None` until it has been measured for long enough,
@@ -54,6 +60,7 @@ pub(crate) fn plan(map: &ClusterMap, load: &Load, settings: &Settings) -> Vec<Ch
     let mut draft = Draft::new(map, load);
     let is_sound = mend::mend(&mut draft);
     if let Some(usage) = load.usage.as_ref().filter(|_| is_sound && map.is_still()) {
+        space::relieve(&mut draft);
         children::halve_the_large(&mut draft, usage, settings.max_shard_bytes);
         children::halve_the_busy(&mut draft, usage, settings.busy_requests_per_second);
         level::level(&mut draft);

@@ -10,6 +10,7 @@ use rpc::{CallError, Links, Server};
 use crate::edition::{Edition, Update};
 use crate::map::MAX_WITNESSES;
 use crate::messages::{AskMap, Heartbeat, JOIN_TIMEOUT, Join, News, Setback, TIMEOUT};
+use crate::room::{Room, SharedRoom};
 use crate::{
     ClusterMap, ClusterStatus, Membership, NodeInfo, Refusal, Reporter, Role, Survey, Unavailable,
 };
@@ -30,6 +31,7 @@ struct State {
     links: Links,
     edition: SharedCell<Edition>,
     changed: Signal,
+    room: SharedRoom,
 }
 
 impl Client {
@@ -58,7 +60,7 @@ impl Client {
             host.sleep(pause).await;
         };
         links.set_cluster(map.cluster());
-        let client = Self::of(host, links, id, map);
+        let client = Self::of(host, links, id, map, SharedRoom::default());
         let this = client.clone();
         server.on_request(move |News { update }, responder| {
             this.absorb(update);
@@ -73,7 +75,13 @@ impl Client {
         Ok(client)
     }
 
-    pub(crate) fn of(host: &Host, links: &Links, id: NodeId, map: Rc<ClusterMap>) -> Self {
+    pub(crate) fn of(
+        host: &Host,
+        links: &Links,
+        id: NodeId,
+        map: Rc<ClusterMap>,
+        room: SharedRoom,
+    ) -> Self {
         map.enforce(host);
         let state = Rc::new(State {
             id,
@@ -81,6 +89,7 @@ impl Client {
             links: links.clone(),
             edition: SharedCell::new(Edition::new(map)),
             changed: Signal::default(),
+            room,
         });
         let client = Rc::downgrade(&state);
         links.set_relays(move |peer| {
@@ -99,6 +108,15 @@ impl Client {
     /// The newest version that this node has seen.
     pub fn map(&self) -> Rc<ClusterMap> {
         self.0.edition.borrow().map().clone()
+    }
+
+    /// How near the cluster's disks are to full, as last heard.
+    pub fn room(&self) -> Room {
+        self.0.room.get()
+    }
+
+    pub(crate) fn shared_room(&self) -> SharedRoom {
+        self.0.room.clone()
     }
 
     /// Waits for a version of which `holds` is true.
@@ -219,7 +237,13 @@ impl Client {
                     self.leave_a_lost_past();
                 }
                 let is_awaited = !self.map().is_established() || self.map().is_busy(self.0.id);
-                let pause = if is_awaited { EAGER_PAUSE } else { HEARTBEAT };
+                reply.room.into_iter().for_each(|it| self.0.room.set(it));
+                let is_tight = self.room().max(heartbeat.report.room()) > Room::Ample;
+                let pause = if is_awaited || is_tight {
+                    EAGER_PAUSE
+                } else {
+                    HEARTBEAT
+                };
                 self.0.host.sleep(pause.max(spacing)).await;
             }
             // A crowd must not fall upon oracles that are holding an election.

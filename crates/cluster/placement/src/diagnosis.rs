@@ -35,10 +35,15 @@ impl Survey {
         let oracle_membership = map.oracle_membership();
         let oracles = || oracle_membership.holders();
         let shards = map.shards().iter().map(|shard| self.shard(map, shard));
+        let rooms = map
+            .members()
+            .filter_map(|it| Some((it.id, self.of(it)?.room())));
+        let rooms = BTreeMap::from_iter(rooms);
         let mut status = ClusterStatus {
             cluster: Some(map.cluster()),
             cluster_version: Some(map.cluster_version()),
             established: self.established,
+            room: map.room(|node| rooms.get(&node).copied()),
             nodes: self.nodes(),
             oracle: self.group(map, GroupId::ORACLE, oracles()),
             map: self.group(map, GroupId::MAP, oracles()),
@@ -146,6 +151,7 @@ impl Survey {
             cluster: None,
             cluster_version: None,
             established: false,
+            room: crate::Room::Ample,
             nodes,
             oracle: group.clone(),
             map: group,

@@ -12,6 +12,7 @@ use crate::{Client, ClusterMap};
 #[derive(Clone)]
 pub struct Feed {
     id: NodeId,
+    room: crate::room::SharedRoom,
     /// The version from which each thread starts.
     first: Arc<ClusterMap>,
     /// Asks for whatever follows a version. The queue holds at most one request for each thread.
@@ -25,6 +26,7 @@ impl Feed {
         let feed = Self {
             id: client.membership().node,
             first: Arc::new(ClusterMap::clone(&client.map())),
+            room: client.shared_room(),
             requests,
         };
         let (here, client) = (host.clone(), client.clone());
@@ -42,7 +44,13 @@ impl Feed {
     /// A copy of the map for the thread of `host`, whose `links` then speak for the cluster.
     pub fn follow(&self, host: &Host, links: &Links) -> Client {
         links.set_cluster(self.first.cluster());
-        let client = Client::of(host, links, self.id, ClusterMap::clone(&self.first).into());
+        let client = Client::of(
+            host,
+            links,
+            self.id,
+            ClusterMap::clone(&self.first).into(),
+            self.room.clone(),
+        );
         let (copy, requests) = (client.clone(), self.requests.clone());
         host.spawn(async move {
             loop {

@@ -115,13 +115,13 @@ impl Bulletin {
         self.0.wanted.fetch_max(resolved.0, SeqCst);
     }
 
-    /// Whether this node's own disk [is filling](crate::DiskSpace::is_filling).
+    /// Whether this node's own disk is full enough to be warned of.
     pub fn is_disk_filling(&self) -> bool {
         self.0.is_disk_filling.load(SeqCst)
     }
 
-    pub fn note_disk(&self, disk: Option<crate::DiskSpace>) {
-        (self.0.is_disk_filling).store(disk.is_some_and(|it| it.is_filling()), SeqCst);
+    pub(crate) fn note_disk(&self, disk: Option<crate::Headroom>) {
+        (self.0.is_disk_filling).store(disk.is_some_and(|it| it.warning().is_some()), SeqCst);
     }
 
     fn posted(&self) -> MutexGuard<'_, Option<Incarnation>> {

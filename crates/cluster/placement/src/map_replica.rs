@@ -48,6 +48,8 @@ struct State {
     founding: Cell<Founding>,
     leadership: RefCell<Option<Leadership>>,
     roll: RefCell<Roll>,
+    /// As of its last round, while it leads.
+    room: Cell<Option<crate::Room>>,
     door: Door,
     audience: Audience,
     /// Notified when the map changes or a heartbeat arrives.
@@ -71,6 +73,7 @@ impl MapReplica {
             founding: Cell::new(Founding::Allowed),
             leadership: RefCell::default(),
             roll: RefCell::default(),
+            room: Cell::default(),
             door: Door::default(),
             audience: Audience::default(),
             news: Signal::default(),
@@ -226,6 +229,7 @@ impl State {
             update: self.edition().update_for(beat.version),
             commits: own.own_commits(),
             is_listed,
+            room: self.room.get(),
             generation: self.links.generation().get(),
             last_commit: own.bulletin().wanted(),
             spacing: self.roll.borrow().spacing(),

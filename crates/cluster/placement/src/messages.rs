@@ -72,6 +72,8 @@ pub(crate) struct HeartbeatReply {
     pub generation: Generation,
     /// The latest that it has heard of from any shard.
     pub last_commit: Timestamp,
+    /// The cluster's, unless this map replica has yet to hear from all.
+    pub room: Option<crate::Room>,
     /// Whether its map has the sender, under that id.
     pub is_listed: bool,
     /// The least pause before the next heartbeat, which grows with the cluster.

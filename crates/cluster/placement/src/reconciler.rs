@@ -31,6 +31,7 @@ pub(crate) struct Reconciler {
     /// For how long each active node has not been heard, as far as that counts against it.
     silences: BTreeMap<NodeId, Duration>,
     gauge: Gauge,
+    room: crate::Room,
 }
 
 impl Reconciler {
@@ -38,12 +39,14 @@ impl Reconciler {
         Self {
             gauge: Gauge::new(settings.calm),
             silences: BTreeMap::new(),
+            room: crate::Room::Ample,
             settings,
         }
     }
 
     /// The changes that record what has happened, having watched for `span` since the last review.
     pub fn review(&mut self, map: &ClusterMap, heard: &Hearing, span: Duration) -> Vec<Change> {
+        self.room = heard.room(map);
         let mut changes = self.standings(map, heard, span);
         changes.extend(map.members().filter_map(|node| succeed(map, node)));
         let moving = map.shards().iter().filter(|shard| shard.is_moving());
@@ -61,12 +64,19 @@ impl Reconciler {
         changes
     }
 
+    /// The cluster's, as of the last review.
+    pub fn room(&self) -> crate::Room {
+        self.room
+    }
+
     /// For a review that found nothing to record.
     pub fn load(&mut self, map: &ClusterMap, heard: &Hearing, span: Duration) -> Load {
         let shards = map.shards().iter().map(|shard| shard.id);
         Load {
             up: heard.up.clone(),
             threads: heard.threads.clone(),
+            headroom: heard.headroom.clone(),
+            bytes: shards.clone().map(|it| heard.bytes_of(it)).collect(),
             led: shards.filter(|&shard| heard.is_led(shard)).collect(),
             usage: self.gauge.read(map, heard, span),
         }

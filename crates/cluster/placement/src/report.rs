@@ -104,6 +104,7 @@ struct State {
     map: RefCell<Option<MapSource>>,
     starting: RefCell<Option<String>>,
     vitals: RefCell<Vitals>,
+    medium: OnceCell<Rc<dyn storage::Medium>>,
     holdings: OnceCell<Rc<dyn Holdings>>,
 }
 
@@ -129,6 +130,7 @@ impl Reporter {
             map: RefCell::default(),
             starting: RefCell::new(Some("it is starting".into())),
             vitals: RefCell::default(),
+            medium: OnceCell::new(),
             holdings: OnceCell::new(),
         }));
         let this = reporter.clone();
@@ -164,8 +166,12 @@ impl Reporter {
     }
 
     pub fn note_vitals(&self, vitals: Vitals) {
-        self.bulletin().note_disk(vitals.disk);
         self.0.vitals.replace(vitals);
+    }
+
+    /// Each report will say how the node's disk is.
+    pub fn watch(&self, medium: Rc<dyn storage::Medium>) {
+        assert!(self.0.medium.set(medium).is_ok(), "a node has one disk");
     }
 
     pub fn note_cluster(&self, cluster: ClusterId) {
@@ -216,7 +222,7 @@ impl Reporter {
         let Inventory { replicas, shards } = self.inventory().await;
         let mut unreachable = self.0.outages.peers();
         unreachable.truncate(MAX_UNREACHABLE);
-        Report {
+        let mut report = Report {
             profile: self.0.profile.clone(),
             boot: self.0.boot,
             versions: self.0.versions,
@@ -231,7 +237,12 @@ impl Reporter {
             sickness: self.commons().and_then(Commons::sickness),
             unreachable,
             vitals: self.0.vitals.borrow().clone(),
+        };
+        if let Some(medium) = self.0.medium.get() {
+            report.add_state_of(&**medium);
+            self.bulletin().note_disk(report.headroom());
         }
+        report
     }
 
     pub fn commons(&self) -> Option<&Commons> {

@@ -15,6 +15,9 @@ pub struct ClusterStatus {
     pub cluster_version: Option<ClusterVersion>,
     /// Whether founding has finished.
     pub established: bool,
+    /// How near its disks are to full.
+    #[serde(default)]
+    pub room: crate::Room,
     pub nodes: Vec<NodeStatus>,
     /// The group that issues timestamps. Its leader is the primary.
     pub oracle: GroupStatus,

@@ -2,33 +2,17 @@
 
 use base::Address;
 use serde::{Deserialize, Serialize};
+use storage::{Damage, DiskSpace, Medium};
+
+use crate::Report;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Vitals {
     /// Where it serves its metrics, if it does.
     pub http_address: Option<Address>,
     pub disk: Option<DiskSpace>,
+    pub damage: Option<Damage>,
     pub warnings: Vec<Warning>,
-}
-
-/// That of the file system which holds a node's folder.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct DiskSpace {
-    pub free_bytes: u64,
-    pub total_bytes: u64,
-}
-
-impl DiskSpace {
-    /// A disk is filling once it has less than both this share free, in percent, and this many bytes.
-    pub const FILLING: (u64, u64) = (10, 64 << 30);
-
-    pub fn is_below(self, (percent, bytes): (u64, u64)) -> bool {
-        self.free_bytes < (self.total_bytes / 100 * percent).min(bytes)
-    }
-
-    pub fn is_filling(self) -> bool {
-        self.is_below(Self::FILLING)
-    }
 }
 
 /// Something that will stop a node unless an operator acts.
@@ -38,4 +22,17 @@ pub struct Warning {
     pub text: String,
     /// Whether that could happen at any moment, so that the cluster is not called healthy.
     pub is_urgent: bool,
+}
+
+impl Report {
+    pub(crate) fn add_state_of(&mut self, medium: &dyn Medium) {
+        (self.vitals.disk, self.vitals.damage) = (medium.space(), medium.damage());
+        let of_room = self.headroom().and_then(|it| it.warning());
+        let of_damage = self.vitals.damage.is_some().then(|| Warning {
+            text: "has a damaged file, which it replaces once the other copies are up and sound"
+                .into(),
+            is_urgent: true,
+        });
+        (self.vitals.warnings).extend(of_room.into_iter().chain(of_damage));
+    }
 }

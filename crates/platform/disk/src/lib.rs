@@ -14,6 +14,16 @@ use std::rc::Rc;
 
 pub use folder::{CERTIFICATES, Folder, FolderError};
 use storage::{Disk, DiskError};
+pub use store::damage::has_found_damage;
+
+/// If it is damage that has kept the store from opening, moves it aside, and says so. A node can refill
+/// from its peers, and until then it has more to offer with only its log than if it stayed down.
+pub fn set_aside_if_damaged(folder: &Folder, error: &DiskError) -> bool {
+    let path = folder.path().join("store");
+    error.0.starts_with(&format!("{}: ", path.display()))
+        && store::damage::is_corruption(error)
+        && store::medium::set_aside(&path).is_ok()
+}
 
 /// Opens, or creates, the log and the store in `folder`. The store keeps its write buffers and its
 /// cache within `memory_bytes`.

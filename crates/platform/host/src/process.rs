@@ -4,6 +4,7 @@ use std::backtrace::Backtrace;
 use std::io::{self, Write};
 use std::os::unix::process::CommandExt;
 use std::process::Command;
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::{env, panic, thread};
 
@@ -78,8 +79,26 @@ pub fn log_last_words() {
     LOGS_LAST_WORDS.store(true, Ordering::Relaxed);
 }
 
+static WOULD_RESTARTING_HELP: OnceLock<fn() -> bool> = OnceLock::new();
+
+/// Has [`halt`] restart the process instead, whenever `would_help` says so.
+pub fn restart_rather_than_halt_if(would_help: fn() -> bool) {
+    WOULD_RESTARTING_HELP.get_or_init(|| would_help);
+}
+
 /// Says why, and ends the process as a crash would.
 pub fn halt(reason: &str) -> ! {
+    if WOULD_RESTARTING_HELP.get().is_some_and(|it| it()) {
+        tracing::warn!(
+            "restarting, since {}",
+            reason.lines().next().unwrap_or_default()
+        );
+        restart()
+    }
+    end_saying(reason)
+}
+
+fn end_saying(reason: &str) -> ! {
     if LOGS_LAST_WORDS.load(Ordering::Relaxed) {
         tracing::error!("{reason}");
         exit(1)
@@ -99,7 +118,7 @@ pub fn restart() -> ! {
         command.arg0(name);
     }
     let error = command.args(words).exec();
-    halt(&format!(
+    end_saying(&format!(
         "cannot restart: {error}\nhint: start this node again, as before"
     ))
 }

@@ -8,6 +8,7 @@
 mod compaction_filter;
 mod keys;
 mod log;
+mod medium;
 mod store;
 
 use std::rc::Rc;
@@ -15,6 +16,7 @@ use std::rc::Rc;
 pub use compaction_filter::CompactionFilter;
 pub use keys::{compare, split_stamp};
 pub use log::{Durability, Entry, Log, LogChange, Recovered};
+pub use medium::{Damage, DiskSpace, Medium};
 pub use store::{Batch, Change, SharedStore, Space, Store, Stretch, View, Visitor};
 
 /// One node's log and store.

@@ -145,6 +145,11 @@ pub trait Store: View {
         self.freeze(stretch.group)
     }
 
+    /// `None` if this store is a layer above another.
+    fn medium(&self) -> Option<Rc<dyn crate::Medium>> {
+        None
+    }
+
     /// Makes every batch written before this call durable.
     fn flush(&self) -> LocalFuture<'static, Result<(), DiskError>>;
 }

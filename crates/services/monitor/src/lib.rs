@@ -17,7 +17,6 @@ mod metrics;
 mod readiness;
 mod vitals;
 
-use std::path::PathBuf;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -36,8 +35,6 @@ pub struct Setup {
     pub name: String,
     pub role: Role,
     pub oracles: Vec<Address>,
-    /// Where it keeps its rows or its log, if it has any.
-    pub folder: Option<PathBuf>,
     pub credentials: Option<Credentials>,
     /// That of a secure coordinator.
     pub authenticator: Option<Arc<Authenticator>>,

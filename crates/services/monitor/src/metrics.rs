@@ -4,7 +4,7 @@ use std::fmt;
 use std::time::Duration;
 
 use node::{ClusterStatus, Node, NodeState, Role};
-use placement::{DiskSpace, Health, Report};
+use placement::{Headroom, Health, Report};
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet, text};
 use prometheus_client::metrics::MetricType;
@@ -23,7 +23,7 @@ struct Readings {
     role: Role,
     started: Duration,
     is_ready: bool,
-    disk: Option<DiskSpace>,
+    disk: Option<Headroom>,
     expiries: Vec<Expiry>,
     /// Absent until the node has started.
     report: Option<Report>,
@@ -54,7 +54,7 @@ impl Monitor {
             role: self.setup.role,
             started: self.started,
             is_ready,
-            disk: self.setup.disk_space(),
+            disk: report.as_ref().and_then(Report::headroom),
             expiries: self.setup.expiries(),
             report,
             load: load.flatten(),
@@ -100,12 +100,17 @@ impl Readings {
         page.gauge(
             "ledgerline_disk_free_bytes",
             "Room left for the node's folder",
-            self.disk.map(|it| it.free_bytes as f64),
+            self.disk.map(|it| it.space.free_bytes as f64),
+        )?;
+        page.gauge(
+            "ledgerline_disk_reserve_bytes",
+            "With less room than this, the disk is nearly full",
+            self.disk.map(|it| it.reserve_bytes as f64),
         )?;
         page.gauge(
             "ledgerline_disk_size_bytes",
             "Size of that file system",
-            self.disk.map(|it| it.total_bytes as f64),
+            self.disk.map(|it| it.space.total_bytes as f64),
         )?;
         let ends = self
             .expiries
@@ -251,6 +256,11 @@ fn of_load(load: &Load, page: &mut Page) -> fmt::Result {
 }
 
 fn of_cluster(cluster: &ClusterStatus, page: &mut Page) -> fmt::Result {
+    page.gauge(
+        "ledgerline_cluster_full",
+        "Whether new rows are refused for want of room",
+        Some((cluster.room >= placement::Room::Full).into()),
+    )?;
     let health = cluster.health();
     page.gauge(
         "ledgerline_cluster_available",

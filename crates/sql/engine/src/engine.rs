@@ -91,6 +91,7 @@ impl Engine {
                 catalogs: Catalogs::new(
                     host,
                     &coordinator,
+                    &placement,
                     &settings,
                     first_locale,
                     Executor::interpreter(itself.clone()),

@@ -33,6 +33,7 @@ mod memory;
 mod notices;
 mod prepared;
 mod readiness;
+mod room;
 mod session;
 mod template_check;
 mod track_record;

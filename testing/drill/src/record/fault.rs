@@ -65,6 +65,8 @@ pub enum Harm {
     Standoff,
     FlipLog,
     FlipStore,
+    /// Its disk takes no more writes, until it has been given room and started again.
+    Fill,
     /// Its clock is stepped. Only a fault from elsewhere does this.
     #[value(skip)]
     Clock,
@@ -183,8 +185,11 @@ impl Harm {
     }
 
     pub fn is_to_disk(self) -> bool {
-        use Harm::{FlipLog, FlipStore, Rollback, Standoff, Wipe};
-        matches!(self, Wipe | Rollback | Standoff | FlipLog | FlipStore)
+        use Harm::{Fill, FlipLog, FlipStore, Rollback, Standoff, Wipe};
+        matches!(
+            self,
+            Wipe | Rollback | Standoff | FlipLog | FlipStore | Fill
+        )
     }
 }
 
@@ -213,6 +218,7 @@ impl fmt::Display for Fault {
             Harm::Standoff => format!("standoff on {victim}"),
             Harm::FlipLog => format!("damage {victim}'s log"),
             Harm::FlipStore => format!("damage {victim}'s store"),
+            Harm::Fill => format!("fill {victim}'s disk"),
             Harm::Clock => format!("step the clock of {victim}"),
             Harm::Overload => "overload".into(),
             Harm::Restart if self.victim == Victim::All => "rolling restart".into(),

@@ -164,6 +164,10 @@ impl Cluster {
         Ok(self.local().launch(name)?)
     }
 
+    pub fn fill_disk(&self, name: &str) -> Result<()> {
+        Ok(self.local().fill_disk(name)?)
+    }
+
     pub fn freeze(&self, name: &str) -> Result<()> {
         Ok(self.local().signal(name, Signal::STOP)?)
     }

@@ -33,6 +33,7 @@ impl Stage<'_> {
             Harm::Standoff => self.stand_off(fault, status),
             Harm::FlipLog => self.flip(fault, &folders::TO_LOG),
             Harm::FlipStore => self.flip(fault, &folders::TO_STORE),
+            Harm::Fill => self.fill(node),
             Harm::Overload => self.overload(fault),
             Harm::Restart => self.restart(fault),
             Harm::Grow => self.grow(fault),
@@ -145,6 +146,14 @@ impl Stage<'_> {
         let file = file.file_name().unwrap_or_default().display();
         fault.remark = Some(format!("with {file} damaged, {outcome}"));
         self.wipe(node)
+    }
+
+    fn fill(&mut self, node: &str) -> Result<()> {
+        self.cluster.fill_disk(node)?;
+        self.stop.sleep(self.hold)?;
+        let runs_on = || self.cluster.last_words(node).is_none();
+        self.await_status(|_| runs_on().then(|| format!("{node} runs on with a full disk")))?;
+        self.cluster.launch(node)
     }
 
     fn overload(&mut self, fault: &mut Fault) -> Result<()> {

@@ -14,7 +14,8 @@ const PARTITIONS: &str = "cut:coordinator,mute:data,deafen:data,mute:primary,dea
 const GREY: &str = "cut-link:coordinator,cut-link:data,cut-link:primary,cut-link:standby,\
                     cut-oracles:data,slow:data,starve:data,slow:primary";
 const DISKS: &str = "kill:all,wipe:data,wipe:primary,rollback:data,rollback:primary,standoff:data,\
-                     standoff:primary,flip-log:data,flip-store:data,flip-log:primary";
+                     standoff:primary,flip-log:data,flip-store:data,flip-log:primary,\
+                     fill:data,fill:primary";
 const CHANGES: &str = "restart:all,restart:coordinator,grow:data,kill-splitting:data,drain:data,\
                        kill-moving:data,lose:data,replace:primary";
 const LOSSES: &str = "blackout:all,last-copy:data,last-copy:primary";

@@ -6,9 +6,13 @@ use std::time::Duration;
 
 use multiraft::Wait;
 use simhost::{DiskFault, Fate};
+use storage::Damage;
 
 use super::{MAX_AMBUSH, Saboteur};
 use crate::cluster::Member;
+
+/// No write is refused yet.
+const JUST_OVER_THE_RESERVE_BYTES: u64 = 600 << 20;
 
 impl Saboteur {
     pub(super) async fn slow_disk(&self) {
@@ -27,10 +31,36 @@ impl Saboteur {
 
     pub(super) async fn break_disk(&self) {
         use DiskFault::*;
-        let (victim, fault) = (
-            self.holder(),
-            self.random.pick(&[Full, FailedSync, Unreadable]),
-        );
+        let fault = self.random.pick(&[Full, FailedSync, Unreadable]);
+        self.fail_disk(&self.holder(), fault).await;
+    }
+
+    pub(super) async fn fill_disk(&self) {
+        let victim = self.holder();
+        tracing::info!("{}'s disk is filling", victim.name());
+        victim.drive().fill_up_to(JUST_OVER_THE_RESERVE_BYTES);
+        self.linger().await;
+        self.fail_disk(&victim, DiskFault::Full).await;
+    }
+
+    pub(super) async fn rot_store(&self) {
+        let (group, trio) = self.trio();
+        let victim = self.random.pick(&trio);
+        if !self.bereave(&victim) {
+            return;
+        }
+        let damage = (self.random).pick(&[Damage::Groups(group..=group), Damage::Everything]);
+        tracing::info!("{}'s store rots: {damage:?}", victim.name());
+        victim.drive().rot(damage);
+        if self.random.chance(0.7) {
+            // As if a read had met the damage.
+            self.kill(&victim);
+            victim.revive();
+        }
+        self.linger().await;
+    }
+
+    async fn fail_disk(&self, victim: &Member, fault: DiskFault) {
         tracing::info!("{}'s disk: {fault:?}", victim.name());
         victim.drive().fail(fault);
         self.linger().await;
@@ -162,7 +192,7 @@ impl Saboteur {
         let mut bereaved = self.bereaved.borrow_mut();
         bereaved.retain(|_, member| match member.is_buried() {
             true => self.cluster.is_holder(member),
-            false => !member.has_caught_up(),
+            false => !member.has_caught_up() || member.drive().is_rotten(),
         });
         Some(bereaved.get(&like.role())?.name().to_owned())
     }

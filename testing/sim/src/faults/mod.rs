@@ -52,6 +52,10 @@ pub enum Fault {
     DriftClock,
     SlowDisk,
     BreakDisk,
+    /// A disk fills, so that the balancer takes copies off it, until its node halts.
+    FillDisk,
+    /// A scrub finds damage, and the node replaces those copies.
+    RotStore,
     /// A disk is wiped, torn or replaced by an old copy.
     LoseData,
     /// The same, just after a commit whose only other holder is then cut off.
@@ -252,6 +256,8 @@ impl Saboteur {
             Fault::DriftClock => self.drift_clock().await,
             Fault::SlowDisk => self.slow_disk().await,
             Fault::BreakDisk => self.break_disk().await,
+            Fault::FillDisk => self.fill_disk().await,
+            Fault::RotStore => self.rot_store().await,
             Fault::LoseData => self.lose_data().await,
             Fault::LoseLastCopy => self.lose_last_copy().await,
             Fault::LoseLeaderInBlackout => self.lose_leader_in_blackout().await,

@@ -7,7 +7,6 @@ use changes::{Change, Filter, Holds, Stream, StreamError};
 use coordinator::Coordinator;
 use futures_util::future::join_all;
 use node::Settings;
-use placement::{DiskSpace, Vitals};
 use protocol::Router;
 use storage::Space;
 
@@ -232,15 +231,7 @@ fn an_abandoned_hold_lapses_with_age_or_as_a_disk_fills() {
 
         let young = holds.create("young", Vec::new()).await.unwrap().unwrap();
         assert!(!is_too_old(bank, young).await);
-        let disk = Some(DiskSpace {
-            free_bytes: 9 << 30,
-            total_bytes: 100 << 30,
-        });
-        let node = bank.cluster.data_nodes[0].node().unwrap();
-        node.reporter().note_vitals(Vitals {
-            disk,
-            ..Vitals::default()
-        });
+        bank.cluster.data_nodes[0].drive().fill_up_to(5 << 30);
         assert!(is_too_old(bank, young).await);
     });
 }

@@ -1,6 +1,7 @@
 //! A drive in memory, which forgets in a crash whatever it never promised to keep.
 
 mod log;
+mod medium;
 mod sifted;
 mod store;
 
@@ -61,6 +62,9 @@ struct Device {
     store: RefCell<StoreState>,
     latency: RefCell<RangeInclusive<Duration>>,
     fault: Cell<Option<DiskFault>>,
+    free_bytes: Cell<Option<u64>>,
+    damage: RefCell<Option<storage::Damage>>,
+    has_set_aside: Cell<bool>,
     is_congested: Cell<bool>,
     is_compaction_put_off: Cell<bool>,
     /// Counts crashes, to tell the present process's handles from earlier ones.
@@ -102,6 +106,9 @@ impl Drive {
             store: RefCell::default(),
             latency: RefCell::new(USUAL_LATENCY),
             fault: Cell::default(),
+            free_bytes: Cell::default(),
+            damage: RefCell::default(),
+            has_set_aside: Cell::default(),
             is_congested: Cell::default(),
             is_compaction_put_off: Cell::default(),
             life: Cell::default(),
@@ -164,6 +171,8 @@ impl Drive {
     /// Ends any fault or slowness, even for the syncs and flushes that have begun.
     pub fn mend(&self) {
         self.0.fault.set(None);
+        self.0.free_bytes.take();
+        self.0.damage.take();
         self.0.is_congested.set(false);
         self.0.is_compaction_put_off.set(false);
         self.0.latency.replace(USUAL_LATENCY);

@@ -251,6 +251,10 @@ impl Store for Handle {
         Ok(())
     }
 
+    fn medium(&self) -> Option<Rc<dyn storage::Medium>> {
+        Some(Rc::new(self.clone()))
+    }
+
     fn has_room(&self) -> bool {
         !self.device.is_congested.get()
     }

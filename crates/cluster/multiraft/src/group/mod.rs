@@ -32,6 +32,7 @@ use self::apply::{Contents, Pace};
 use self::election::Ambition;
 pub use self::forced_recovery::{ForcedRecovery, Remnant, TERMS_LEAPT};
 use self::install::Installer;
+pub use self::install::clear_contents;
 use self::leader_state::LeaderState;
 use self::persist::Syncs;
 use self::restart::Recovery;

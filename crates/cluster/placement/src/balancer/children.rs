@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use super::Usage;
 use super::draft::{Draft, Fate, Seats};
 use super::level::TOLERANCE;
+use super::space::Margin;
 use crate::MAX_SHARDS;
 use crate::layout::{replica_set, ring};
 
@@ -49,6 +50,7 @@ fn halve_if_free(draft: &mut Draft, place: usize) {
     let piece = draft.pieces[place];
     let is_free = piece.fate == Fate::Stays
         && piece.seats.iter().all(|&it| draft.nodes[it].is_available())
+        && draft.can_inherit(&piece.seats, &piece, 0.5)
         && draft.has_time(place, &piece.seats);
     if is_free && piece.slots.first < piece.slots.last && draft.pieces.len() < MAX_SHARDS {
         draft.cut(place, 0.5, piece.seats);
@@ -80,7 +82,12 @@ pub(super) fn seat_in_a_ring(draft: &mut Draft, children: &[usize]) {
             draft.copies,
         );
         let seats: Seats = chosen.iter().map(|it| draft.place_of(it.id)).collect();
-        if draft.crowding(&seats) <= draft.crowding(&before) && draft.has_time(child, &seats) {
+        let fits =
+            (seats.iter()).all(|&it| draft.can_hold(it, &draft.pieces[child], Margin::USUAL));
+        if fits
+            && draft.crowding(&seats) <= draft.crowding(&before)
+            && draft.has_time(child, &seats)
+        {
             draft.seat(child, seats);
         }
     }

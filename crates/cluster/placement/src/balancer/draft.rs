@@ -56,6 +56,9 @@ pub(super) struct Node<'a> {
     pub is_up: bool,
     pub threads: usize,
     pub level: Weight,
+    pub headroom: Option<crate::Headroom>,
+    /// Of the copies that are planned for it.
+    pub arriving_bytes: f64,
     /// The places of its pieces in [`Draft::pieces`].
     pub held: Vec<usize>,
     steps: usize,
@@ -92,6 +95,7 @@ pub(super) struct Piece<'a> {
     pub slots: SlotRange,
     pub seats: Seats,
     pub weight: Weight,
+    pub bytes: f64,
     /// Its shard holds a lump: more data than its slots account for, by more than the tolerance.
     pub is_fat: bool,
     pub fate: Fate,
@@ -135,6 +139,8 @@ impl<'a> Draft<'a> {
             is_up: load.up.contains(&info.id),
             threads: load.threads.get(&info.id).map_or(1, |&it| it.into()),
             level: Weight::default(),
+            headroom: load.headroom.get(&info.id).copied(),
+            arriving_bytes: 0.0,
             held: Vec::new(),
             steps: 0,
         });
@@ -165,6 +171,7 @@ impl<'a> Draft<'a> {
                     .map(|it| draft.place_of(*it))
                     .collect(),
                 weight,
+                bytes: (load.bytes.get(draft.pieces.len())).map_or(0.0, |&it| it as f64),
                 is_fat: weight.of(Measure::Data) - density * width(shard.slots) > TOLERANCE,
                 fate: match (load.led.contains(&shard.id), shard.is_moving()) {
                     (false, _) => Fate::Stalled,
@@ -251,6 +258,7 @@ impl<'a> Draft<'a> {
             },
             seats,
             weight: whole.weight.times(part),
+            bytes: whole.bytes * part,
             fate: Fate::Inherits,
             ..whole
         });
@@ -287,6 +295,11 @@ impl<'a> Draft<'a> {
     }
 
     fn bear(&mut self, piece: &Piece, sign: f64) {
+        for &node in piece.seats.iter() {
+            if !self.has_copy(node, piece) {
+                self.nodes[node].arriving_bytes += sign * piece.bytes;
+            }
+        }
         for measure in [Measure::Work, Measure::Data] {
             for &node in measure.bearers(&piece.seats) {
                 self.nodes[node].level.0[measure as usize] += sign * piece.weight.of(measure);

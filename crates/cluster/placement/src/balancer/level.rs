@@ -8,6 +8,7 @@ use std::cmp::Ordering;
 
 use super::children::seat_in_a_ring;
 use super::draft::{Draft, Fate, Measure, Piece, Seats};
+use super::space::Margin;
 use crate::MAX_SHARDS;
 
 /// How far from its share a node may be, and how far apart two must be for one to give to the other.
@@ -163,6 +164,11 @@ impl Search<'_, '_> {
                 return None;
             }
         };
+        let has_room = match way {
+            Way::Probe | Way::Cut => draft.can_inherit(&seats, piece, part),
+            Way::Copy | Way::Free => draft.can_hold(to, piece, Margin::USUAL),
+        };
+        has_room.then_some(())?;
         let amount = weight * part;
         let parent = (way <= Way::Cut).then_some(&piece.seats[..1]);
         Some(Step {

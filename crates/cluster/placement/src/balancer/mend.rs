@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 
 use super::draft::{Draft, Fate, Measure, Seats};
+use super::space::Margin;
 use crate::layout::{Crowding, least_crowding};
 
 /// A node is as good a choice as one with this much less data, for each new neighbour that it spares.
@@ -49,7 +50,7 @@ fn vacate(draft: &Draft, piece: usize) -> Option<Seats> {
     order.sort_by_key(|&seat| Reverse(urgency(draft, before[seat])));
     let mut seats = before;
     for seat in order {
-        seats = refill(draft, piece, seats, seat).unwrap_or(seats);
+        seats = refill(draft, piece, seats, seat, Margin::NONE).unwrap_or(seats);
     }
     (seats != before).then(|| choose_leader(draft, before, seats))
 }
@@ -62,13 +63,20 @@ fn spread(draft: &Draft, piece: usize, attainable: Crowding) -> Option<Seats> {
     if crowding <= attainable || !is_whole || draft.pieces[piece].fate != Fate::Stays {
         return None;
     }
-    let replica_sets = (1..draft.copies).filter_map(|seat| refill(draft, piece, before, seat));
+    let replica_sets =
+        (1..draft.copies).filter_map(|seat| refill(draft, piece, before, seat, Margin::USUAL));
     let best = replica_sets.min_by_key(|seats| draft.crowding(seats))?;
     (draft.crowding(&best) < crowding).then_some(best)
 }
 
-/// Gives one seat to another node: one apart from the rest, with time, little data and old neighbours.
-fn refill(draft: &Draft, piece: usize, seats: Seats, seat: usize) -> Option<Seats> {
+/// Gives one seat to another node that has room: one apart from the rest, with time, little data and old neighbours.
+pub(super) fn refill(
+    draft: &Draft,
+    piece: usize,
+    seats: Seats,
+    seat: usize,
+    margin: Margin,
+) -> Option<Seats> {
     let with = |node| {
         let mut seats = seats;
         seats[seat] = node;
@@ -83,7 +91,10 @@ fn refill(draft: &Draft, piece: usize, seats: Seats, seat: usize) -> Option<Seat
     let cost = |node| {
         draft.level(node, Measure::Data) + STRANGER * draft.strangers(node, &with(node)) as f64
     };
-    let candidates = || draft.available().filter(|node| !seats.contains(node));
+    let is_fit = |&node: &usize| {
+        !seats.contains(&node) && draft.can_hold(node, &draft.pieces[piece], margin)
+    };
+    let candidates = || draft.available().filter(is_fit);
     let best = candidates().map(|node| rank(&node)).min()?;
     let finalists = candidates().filter(|node| rank(node) == best);
     let costs = finalists.map(|node| (cost(node), node));
@@ -92,7 +103,7 @@ fn refill(draft: &Draft, piece: usize, seats: Seats, seat: usize) -> Option<Seat
 }
 
 /// If the leader has left, puts first the running member with the least work.
-fn choose_leader(draft: &Draft, before: Seats, mut seats: Seats) -> Seats {
+pub(super) fn choose_leader(draft: &Draft, before: Seats, mut seats: Seats) -> Seats {
     if seats[0] != before[0] {
         let work = |seat: &usize| draft.level(seats[*seat], Measure::Work);
         let fit = (0..draft.copies).filter(|&seat| draft.nodes[seats[seat]].is_available());

@@ -1,5 +1,6 @@
 //! The balancer at work on imagined clusters.
 
+mod sizes;
 mod world;
 
 use std::collections::BTreeSet;

@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::Serialize;
 
-use crate::{ClusterStatus, GroupStatus, NodeState, NodeStatus, Role, Standing};
+use crate::{ClusterStatus, GroupStatus, NodeState, NodeStatus, Role, Room, Standing};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "lowercase")]
@@ -70,7 +70,9 @@ impl ClusterStatus {
         });
         let nodes = || self.nodes.iter();
         [
-            nodes().flat_map(NodeStatus::troubles).collect(),
+            (refusal(self.room).into_iter())
+                .chain(nodes().flat_map(NodeStatus::troubles))
+                .collect(),
             nodes()
                 .filter_map(|it| waits(&it.name, &it.waiting))
                 .collect(),
@@ -114,6 +116,17 @@ impl NodeStatus {
             .map(|it| format!("{} {it}", self.name))
             .collect()
     }
+}
+
+fn refusal(room: Room) -> Option<String> {
+    let (what, advice) = match room {
+        Room::Ample | Room::Tight => return None,
+        Room::Full => ("add or change", "delete rows, drop tables"),
+        Room::Exhausted => ("add, change or delete", "drop tables"),
+    };
+    Some(format!(
+        "the cluster has too little room to {what} rows; {advice} or add data nodes"
+    ))
 }
 
 fn departure(node: &NodeStatus) -> Option<String> {

@@ -15,6 +15,7 @@ use crate::{ClusterMap, Settings, balancer};
 const LEAST_PAUSE: Duration = Duration::from_millis(100);
 /// In a large cluster, where heartbeats are far apart, rounds are too.
 const ROUNDS_PER_HEARTBEAT: u32 = 5;
+const ROUNDS_TO_HEAR_ALL: u32 = 3 * ROUNDS_PER_HEARTBEAT;
 
 impl State {
     pub(super) async fn make_rounds(self: Rc<Self>, settings: Settings) {
@@ -22,14 +23,18 @@ impl State {
             let leader = || self.leader().ok().filter(|_| self.is_established());
             let leader = self.news.wait_for(leader).await;
             let mut reconciler = Reconciler::new(settings.clone());
+            let mut rounds = 0;
             while leader.leadership.is_current() {
                 // A round counts for its pause and no more, so that a map replica that was itself
                 // frozen does not blame the nodes for their silence.
                 let pause = LEAST_PAUSE.max(self.roll.borrow().period() / ROUNDS_PER_HEARTBEAT);
                 self.host.sleep(pause).await;
                 let changes = self.round(&mut reconciler, &settings, pause).await;
+                rounds = ROUNDS_TO_HEAR_ALL.min(rounds + 1);
+                (self.room).set((rounds == ROUNDS_TO_HEAR_ALL).then(|| reconciler.room()));
                 leader.propose_all(&changes).await;
             }
+            self.room.take();
         }
     }
 

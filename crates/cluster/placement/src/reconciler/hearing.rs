@@ -7,11 +7,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use base::{NodeId, ShardId};
 use multiraft::ReplicaStatus;
 
-use crate::{ClusterMap, Report, Role, ShardInfo, ShardReport, Split};
+use crate::{ClusterMap, Headroom, Report, Role, Room, ShardInfo, ShardReport, Split};
 
 pub(crate) struct Hearing<'a> {
     pub up: BTreeSet<NodeId>,
     pub threads: BTreeMap<NodeId, u8>,
+    pub headroom: BTreeMap<NodeId, Headroom>,
     shards: BTreeMap<ShardId, Vec<(&'a ReplicaStatus, &'a ShardReport)>>,
     /// The nodes that keep an unopened copy of each shard.
     old_copies: BTreeMap<ShardId, Vec<NodeId>>,
@@ -24,13 +25,14 @@ impl<'a> Hearing<'a> {
         let by_name: BTreeMap<_, _> = by_name.collect();
         let (mut up, mut shards) = (BTreeSet::new(), BTreeMap::<_, Vec<_>>::new());
         let mut old_copies = BTreeMap::<_, Vec<_>>::new();
-        let mut threads = BTreeMap::new();
+        let (mut threads, mut headroom) = (BTreeMap::new(), BTreeMap::new());
         for node in map.nodes_of(Role::Data) {
             let Some(&report) = by_name.get(&(&node.name, &node.address)) else {
                 continue;
             };
             up.insert(node.id);
             threads.insert(node.id, report.threads);
+            headroom.extend(report.headroom().map(|it| (node.id, it)));
             for shard in &report.shards {
                 let replica = report.replica(shard.shard.into());
                 let words = shards.entry(shard.shard).or_default();
@@ -43,9 +45,23 @@ impl<'a> Hearing<'a> {
         Self {
             up,
             threads,
+            headroom,
             shards,
             old_copies,
         }
+    }
+
+    pub fn room(&self, map: &ClusterMap) -> Room {
+        if self.headroom.values().all(|it| it.room() == Room::Ample) {
+            return Room::Ample;
+        }
+        let room = |node| self.headroom.get(&node).map_or(Room::Ample, |it| it.room());
+        map.room(|node| self.up.contains(&node).then(|| room(node)))
+    }
+
+    pub fn bytes_of(&self, shard: ShardId) -> u64 {
+        let sizes = self.words(shard).iter().map(|(_, it)| it.bytes);
+        sizes.max().unwrap_or(0)
     }
 
     pub fn is_led(&self, shard: ShardId) -> bool {

@@ -12,6 +12,7 @@ use rocksdb::{
 use storage::{DiskError, Space};
 
 use super::compaction_filters::CompactionFilters;
+use super::damage::DamageNote;
 use super::key::{Family, Prefix};
 use super::options::Tuning;
 use crate::failure::failure;
@@ -29,6 +30,7 @@ pub fn reading(snapshot: &Snapshot<'_>) -> ReadOptions {
 pub struct Database {
     path: PathBuf,
     pub rocks: DB,
+    pub damage: DamageNote,
     pub compaction_filters: CompactionFilters,
 }
 
@@ -42,6 +44,7 @@ impl Database {
         let rocks = DB::open_cf_descriptors(&tuning.database(), path, families);
         Ok(Self {
             path: path.to_owned(),
+            damage: DamageNote::read(path),
             rocks: rocks.map_err(|error| failure(path, error))?,
             compaction_filters,
         })
@@ -97,6 +100,15 @@ impl Database {
     }
 
     pub fn checked<T>(&self, result: Result<T, rocksdb::Error>) -> Result<T, DiskError> {
-        result.map_err(|error| failure(&self.path, error))
+        result.map_err(|error| self.failure(error))
+    }
+
+    pub fn failure(&self, error: impl std::fmt::Display) -> DiskError {
+        self.damage.consider(&error);
+        failure(&self.path, error)
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
     }
 }

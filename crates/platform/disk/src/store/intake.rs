@@ -53,7 +53,7 @@ impl Intake {
         }
         self.database.wait_for_compaction()?;
         self.write(groups)
-            .map_err(|error| failure(&self.folder, error))?;
+            .map_err(|error| self.database.failure(error))?;
         self.reaper.note_stored(&self.manifest);
         Ok(())
     }

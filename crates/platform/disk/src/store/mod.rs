@@ -13,15 +13,19 @@
 mod backlog;
 mod compaction_filters;
 mod cursor;
+pub mod damage;
 mod database;
 mod draft;
 mod frozen;
 mod intake;
 mod key;
+pub mod medium;
 mod merge;
 mod options;
+mod patrol;
 mod pressure;
 mod run;
+mod scrubber;
 mod segments;
 mod sifter;
 mod stack;
@@ -44,8 +48,8 @@ use self::frozen::Frozen;
 use self::intake::Intake;
 use self::key::Prefix;
 use self::options::Tuning;
+use self::patrol::Patrol;
 use self::run::{Size, Update};
-use self::sifter::Sifter;
 use self::stack::Stack;
 use crate::failure::failure;
 use crate::log::Barrier;
@@ -63,7 +67,7 @@ struct Shared {
     backlog: Arc<Backlog>,
     merger: Worker<(SharedRecent, Space)>,
     flusher: Worker<()>,
-    _sifter: Sifter,
+    _patrols: [Patrol; 2],
     /// Kept, so that each read need not allocate its own.
     read_options: ReadOptions,
 }
@@ -75,8 +79,16 @@ impl RocksStore {
             (Arc::new(Database::open(path, &tuning)?), tuning.flush_bytes);
         let intake = Intake::open(path, database.clone(), tuning)?;
         let backlog = Arc::new(Backlog::new(flush_bytes, intake.manifest.groups.clone()));
+        let (sifted, scrubbed, reaper) =
+            (database.clone(), database.clone(), intake.reaper.clone());
+        let sifter = Patrol::start("sifter", move |pause| {
+            sifter::go_round(&sifted, &reaper, pause)
+        });
+        let scrubber = Patrol::start("scrubber", move |pause| {
+            scrubber::go_round(&scrubbed, pause)
+        });
         Ok(Self::new(Arc::new(Shared {
-            _sifter: Sifter::start(database.clone(), intake.reaper.clone()).map_err(failed)?,
+            _patrols: [sifter.map_err(failed)?, scrubber.map_err(failed)?],
             merger: Worker::start("merge", Merger(backlog.clone())).map_err(failed)?,
             flusher: Worker::start("flush", Flusher(backlog.clone(), intake, log))
                 .map_err(failed)?,
@@ -200,6 +212,10 @@ impl Store for RocksStore {
 
     fn freeze(&self, group: GroupId) -> Box<dyn View + Send + Sync> {
         Box::new(self.frozen(group, &Space::ALL))
+    }
+
+    fn medium(&self) -> Option<Rc<dyn storage::Medium>> {
+        Some(Rc::new(medium::StoreFolder(self.shared.database.clone())))
     }
 
     fn flush(&self) -> LocalFuture<'static, Result<(), DiskError>> {

@@ -5,10 +5,6 @@
 //! waste for ever. Each round cuts a space into a fixed number of stretches and samples each, so
 //! looking costs the same however large the store is.
 
-use std::io;
-use std::sync::Arc;
-use std::sync::mpsc::{self, RecvTimeoutError};
-use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use rocksdb::perf::{self, PerfContext, PerfMetric, PerfStatsLevel};
@@ -44,30 +40,7 @@ const MAX_SAMPLE_KEYS: u64 = 4 << 10;
 /// One compaction takes no more than this, unless one stretch does, so that closing is not held up.
 const MAX_RUN_BYTES: u64 = 512 << 20;
 
-/// Dropping it waits for the compaction under way.
-pub struct Sifter(Option<(mpsc::Sender<()>, JoinHandle<()>)>);
-
-impl Sifter {
-    pub fn start(database: Arc<Database>, reaper: Arc<Reaper>) -> io::Result<Self> {
-        let (line, closed) = mpsc::channel();
-        let is_open_after =
-            move |pause| closed.recv_timeout(pause) == Err(RecvTimeoutError::Timeout);
-        let thread = thread::Builder::new().name("sifter".into());
-        let thread = thread.spawn(move || go_round(&database, &reaper, is_open_after))?;
-        Ok(Self(Some((line, thread))))
-    }
-}
-
-impl Drop for Sifter {
-    fn drop(&mut self) {
-        if let Some((line, thread)) = self.0.take() {
-            drop(line);
-            drop(thread.join());
-        }
-    }
-}
-
-fn go_round(database: &Database, reaper: &Reaper, is_open_after: impl Fn(Duration) -> bool) {
+pub fn go_round(database: &Database, reaper: &Reaper, is_open_after: impl Fn(Duration) -> bool) {
     perf::set_perf_stats(PerfStatsLevel::EnableCount);
     let (mut flushes, mut flushed_at) = (0, Instant::now());
     let (mut ended, mut took) = (Instant::now(), Duration::ZERO);

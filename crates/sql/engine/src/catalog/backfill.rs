@@ -36,6 +36,7 @@ impl Catalogs {
         rows: &[Vec<Value>],
         sponsor: &Sponsor,
     ) -> Result<(), Failure> {
+        crate::room::check_growth(self.placement.room())?;
         let (mut batches, mut bytes) = (vec![Vec::new()], 0);
         for values in rows {
             for entry in table.entries(index, values, catalog)? {

@@ -26,6 +26,7 @@ const IDLE_AFTER: Duration = Duration::from_secs(5);
 pub struct Catalogs {
     pub(super) host: Host,
     pub(super) coordinator: Coordinator,
+    pub(super) placement: placement::Client,
     pub(super) oids: Rc<Oids>,
     /// That of the built-in databases.
     first_locale: Locale,
@@ -59,6 +60,7 @@ impl Catalogs {
     pub fn new(
         host: &Host,
         coordinator: &Coordinator,
+        placement: &placement::Client,
         settings: &Settings,
         first_locale: Locale,
         interpreter: catalog::Interpreter,
@@ -69,6 +71,7 @@ impl Catalogs {
             sessions,
             host: host.clone(),
             coordinator: coordinator.clone(),
+            placement: placement.clone(),
             oids: Rc::default(),
             first_locale,
             interpreter,

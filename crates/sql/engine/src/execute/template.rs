@@ -62,6 +62,7 @@ impl Follower<'_> {
         plan: &Plan,
         template: &Template,
     ) -> Result<(CommandTag, LateRows), Unexpected> {
+        Unexpected::unless(self.services.executor.placement.room() < placement::Room::Full)?;
         let (mut answer, mut picked) = (None, Vec::new());
         for &place in &template.writes {
             let write = place.write_in(plan).ok_or(Unexpected)?;

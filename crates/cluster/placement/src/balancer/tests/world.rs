@@ -8,7 +8,9 @@ use crate::balancer::draft::MAX_STEPS_PER_NODE;
 use crate::balancer::{Load, Usage, plan};
 use crate::layout::lay_out;
 use crate::map::Change;
-use crate::{ClusterMap, NodeInfo, Profile, Role, Settings, ShardInfo, Standing};
+use crate::{
+    ClusterMap, DiskSpace, Headroom, NodeInfo, Profile, Role, Settings, ShardInfo, Standing,
+};
 
 const MAX_WAVES: usize = 60;
 /// Of the whole cluster, and enough not to be taken for noise.
@@ -37,6 +39,10 @@ pub struct World {
     /// Each shard's requests are misread by up to this part, anew each time.
     pub noise: f64,
     pub threads: u8,
+    /// One copy of all the data.
+    pub bytes: f64,
+    /// The size of each disk that is known.
+    pub disks: BTreeMap<NodeId, f64>,
     dice: u64,
 }
 
@@ -51,6 +57,8 @@ impl World {
             fat: Vec::new(),
             noise: 0.0,
             threads: 1,
+            bytes: BYTES,
+            disks: BTreeMap::new(),
             dice: 1,
         };
         places.iter().for_each(|&place| world.join_at(place));
@@ -98,7 +106,7 @@ impl World {
     pub fn plan(&mut self) -> Vec<Change> {
         let shards = self.map.shards().to_vec();
         let usage = shards.iter().map(|shard| Usage {
-            bytes: BYTES * share(shard.slots, &self.fat),
+            bytes: self.bytes * share(shard.slots, &self.fat),
             requests_per_second: REQUESTS_PER_SECOND * share(shard.slots, &self.hot) * self.error(),
         });
         let usage = Some(usage.collect());
@@ -107,9 +115,24 @@ impl World {
             threads: nodes.clone().map(|node| (node, self.threads)).collect(),
             up: nodes.filter(|node| !self.down.contains(node)).collect(),
             led: shards.iter().map(|shard| shard.id).collect(),
+            headroom: (self.disks.keys().map(|&it| (it, self.headroom(it)))).collect(),
+            bytes: shards.iter().map(|it| self.bytes_of(it) as u64).collect(),
             usage,
         };
         plan(&self.map, &load, &self.settings)
+    }
+
+    pub fn bytes_of(&self, shard: &ShardInfo) -> f64 {
+        self.bytes * share(shard.slots, &self.fat)
+    }
+
+    pub fn headroom(&self, node: NodeId) -> Headroom {
+        let stored: f64 = self.held_by(node).map(|it| self.bytes_of(it)).sum();
+        let space = DiskSpace {
+            free_bytes: (self.disks[&node] - stored) as u64,
+            total_bytes: self.disks[&node] as u64,
+        };
+        Headroom::new(space, stored as u64)
     }
 
     /// Begins what the balancer asks for, and counts it.

@@ -209,6 +209,7 @@ impl Context<'_> {
     async fn insert_all(&self, table: &Table, changes: Vec<(Key, Change)>) -> Result<(), Failure> {
         let mut changes = changes.into_iter().peekable();
         while changes.peek().is_some() {
+            crate::room::check_growth(self.executor.placement.room())?;
             let (mut batch, mut bytes) = (Vec::new(), 0);
             while bytes < MAX_BATCH_BYTES
                 && batch.len() < self.batch_rows()

@@ -1,0 +1,67 @@
+//! Stores in which a scrub finds damage.
+
+use base::{GroupId, ShardId};
+use storage::Damage;
+
+use crate::cluster::{A_WHILE, Cluster, DATA, integers, node, tell, tell_catching};
+
+async fn found_with_rows(cluster: &Cluster<'_>) {
+    cluster.found().await;
+    let rows = "CREATE TABLE t AS SELECT generate_series(1, 30) id, repeat('x', 50000)";
+    cluster.connect().await.query(rows).await.unwrap();
+    // The stores are flushed, and the logs cut.
+    cluster.sim.sleep(A_WHILE).await;
+}
+
+async fn assert_whole(cluster: &Cluster<'_>) {
+    let connection = &mut cluster.connect().await;
+    assert_eq!(integers(connection, "SELECT count(*) FROM t").await, [30]);
+}
+
+fn in_shard(shard: u32) -> Damage {
+    let group = GroupId::from(ShardId(shard));
+    Damage::Groups(group..=group)
+}
+
+#[test]
+fn a_damaged_copy_is_refilled_with_no_operator_and_can_then_stand_in_for_another() {
+    for (victim, other, damage) in [
+        ("data-1", "data-2", in_shard(1)),
+        ("data-1", "data-2", Damage::Everything),
+        ("oracle-1", "oracle-2", Damage::Everything),
+    ] {
+        tell(async |cluster| {
+            found_with_rows(cluster).await;
+            let machine = cluster.machine(victim);
+            machine.drive().rot(damage.clone());
+            cluster.sim.sleep(A_WHILE).await;
+            cluster.healthy().await;
+            assert!(!machine.drive().is_rotten() && !machine.drive().has_set_aside());
+            cluster.crash(&[other]);
+            assert_whole(cluster).await;
+        });
+    }
+}
+
+#[test]
+fn a_damaged_copy_is_kept_while_it_is_needed_and_the_status_says_so() {
+    tell_catching(&["drop-a-damaged-copy-unasked"], async |cluster| {
+        found_with_rows(cluster).await;
+        cluster.crash(&["data-2"]);
+        cluster.machine("data-1").drive().rot(in_shard(1));
+        let status = cluster.settled().await;
+        assert!(node(&status, "data-1").troubles()[0].contains("damaged"));
+        assert_whole(cluster).await;
+    });
+}
+
+#[test]
+fn copies_that_are_all_damaged_are_all_kept() {
+    tell_catching(&["drop-a-damaged-copy-unasked"], async |cluster| {
+        found_with_rows(cluster).await;
+        (DATA.iter()).for_each(|it| cluster.machine(it).drive().rot(in_shard(1)));
+        cluster.start(&DATA);
+        cluster.sim.sleep(A_WHILE).await;
+        assert_whole(cluster).await;
+    });
+}

@@ -1,0 +1,102 @@
+//! The store's folder as a [`Medium`].
+//!
+//! To clear a group is not enough to be rid of a damaged file, since compaction would still read it.
+//! RocksDB can drop a file unread below level 0, where nearly all of a large store lies, and a file has
+//! the keys of few groups. Damage anywhere else costs the whole store.
+
+use std::ops::RangeInclusive;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::{fs, io, thread};
+
+use base::GroupId;
+use rocksdb::LiveFile;
+use storage::{Damage, DiskError, DiskSpace, Medium, Space};
+
+use super::database::Database;
+use super::key::Family;
+use crate::failure::failure;
+use crate::folder::sync;
+
+pub struct StoreFolder(pub Arc<Database>);
+
+fn aside(store: &Path) -> PathBuf {
+    store.with_extension("damaged")
+}
+
+/// Fails if another is there already.
+pub fn set_aside(store: &Path) -> io::Result<()> {
+    fs::rename(store, aside(store))?;
+    sync(store.parent().expect("a store is within a node's folder"))
+}
+
+impl StoreFolder {
+    fn damaged_file(&self) -> Option<LiveFile> {
+        let (error, files) = (self.0.damage.text()?, self.0.rocks.live_files().ok()?);
+        files.into_iter().find(|it| error.contains(&it.name))
+    }
+}
+
+impl Medium for StoreFolder {
+    fn space(&self) -> Option<DiskSpace> {
+        let found = rustix::fs::statvfs(self.0.path()).ok()?;
+        Some(DiskSpace {
+            free_bytes: found.f_bavail.saturating_mul(found.f_frsize),
+            total_bytes: found.f_blocks.saturating_mul(found.f_frsize),
+        })
+    }
+
+    fn damage(&self) -> Option<Damage> {
+        self.0.damage.text()?;
+        let groups = self.damaged_file().and_then(|it| groups_in(&it));
+        Some(groups.map_or(Damage::Everything, Damage::Groups))
+    }
+
+    fn drop_damaged_file(&self) -> Result<(), DiskError> {
+        let database = &self.0;
+        if let Some(file) = self.damaged_file()
+            && let Some(family) = database.rocks.cf_handle(&file.column_family_name)
+            && let (Some(first), Some(last)) = (file.start_key, file.end_key)
+        {
+            database.checked(database.rocks.delete_file_in_range_cf(family, first, last))?;
+        }
+        match self.damaged_file() {
+            Some(_) => Err(failure(database.path(), "a damaged file is in use")),
+            None => Ok(()),
+        }
+    }
+
+    fn forget_damage(&self) -> Result<(), DiskError> {
+        (self.0.damage.clear()).map_err(|error| failure(self.0.path(), error))
+    }
+
+    fn set_aside(&self) -> Result<(), DiskError> {
+        let store = self.0.path();
+        let _there_is_seldom_one = fs::remove_dir_all(aside(store));
+        set_aside(store).map_err(|error| failure(store, error))
+    }
+
+    fn has_set_aside(&self) -> bool {
+        aside(self.0.path()).exists()
+    }
+
+    fn drop_set_aside(&self) {
+        let path = aside(self.0.path());
+        let remove = move || {
+            if let Err(error) = fs::remove_dir_all(&path) {
+                tracing::warn!(%error, "cannot remove {}", path.display());
+            }
+        };
+        let _or_else_at_the_next_boot = thread::Builder::new().name("remover".into()).spawn(remove);
+    }
+}
+
+/// `None` unless the file can be dropped with those shards' replicated spaces.
+fn groups_in(file: &LiveFile) -> Option<RangeInclusive<GroupId>> {
+    let mut names = Space::REPLICATED.iter().map(|it| Family::Space(*it).name());
+    (file.level > 0 && names.any(|it| it == file.column_family_name)).then_some(())?;
+    let group =
+        |key: &Option<Vec<u8>>| Some(GroupId(u32::from_be_bytes(*key.as_ref()?.first_chunk()?)));
+    let (first, last) = (group(&file.start_key)?, group(&file.end_key)?);
+    first.shard().map(|_| first..=last)
+}

@@ -1,0 +1,53 @@
+//! What lies beneath a store: how much room is left there, and what has rotted.
+
+use std::ops::RangeInclusive;
+
+use base::GroupId;
+use serde::{Deserialize, Serialize};
+
+use crate::DiskError;
+
+/// That of the file system which holds a node's folder.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskSpace {
+    pub free_bytes: u64,
+    pub total_bytes: u64,
+}
+
+/// What a store must give up, to be rid of a file that has failed a checksum.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Damage {
+    /// The replicated spaces of these.
+    Groups(RangeInclusive<GroupId>),
+    Everything,
+}
+
+impl Damage {
+    pub fn touches(&self, group: GroupId) -> bool {
+        match self {
+            Self::Groups(groups) => groups.contains(&group),
+            Self::Everything => true,
+        }
+    }
+}
+
+pub trait Medium {
+    fn space(&self) -> Option<DiskSpace>;
+
+    /// What scrubbing or any other read has found, in this boot or an earlier one.
+    fn damage(&self) -> Option<Damage>;
+
+    /// Its groups must have been cleared, and that flushed.
+    fn drop_damaged_file(&self) -> Result<(), DiskError>;
+
+    /// Until this is called, a store that has dropped its damaged file counts as damaged throughout.
+    fn forget_damage(&self) -> Result<(), DiskError>;
+
+    /// Moves the whole store out of the way, so that the next boot finds an empty one. This boot must end.
+    fn set_aside(&self) -> Result<(), DiskError>;
+
+    fn has_set_aside(&self) -> bool;
+
+    /// Frees, in the background, what was set aside.
+    fn drop_set_aside(&self);
+}

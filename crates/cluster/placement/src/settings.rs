@@ -11,7 +11,7 @@ pub struct Settings {
     /// How long the load is measured, with no node joining and nothing moving, before it is evened
     /// out. Nodes that join less than this apart are given their shares together.
     pub calm: Duration,
-    /// A shard that is larger is split. This bounds how long one copy takes.
+    /// A shard that is larger is split, unless the nodes have many already.
     pub max_shard_bytes: u64,
     /// A shard that gets more is split, if its leader has a core that leads nothing.
     pub busy_requests_per_second: u32,

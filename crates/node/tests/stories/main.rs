@@ -24,3 +24,4 @@ mod serving;
 mod status;
 mod versions;
 mod whole_books;
+mod year;

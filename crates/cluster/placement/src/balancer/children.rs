@@ -13,12 +13,17 @@ use crate::layout::{replica_set, ring};
 /// average hold less than this part of the limit is large for that reason, and is left alone.
 const NARROWEST_LARGE_SHARD: f64 = 1.0 / 8.0;
 
+/// Past these, shards grow larger instead of more numerous. Each costs its nodes heartbeats and thins
+/// their batches, while all that its size costs is a longer copy. See journal/large-maps.md.
+const MAX_LARGE_SHARDS_PER_NODE: usize = 64;
+const MAX_LARGE_SHARDS: usize = MAX_SHARDS / 4 * 3;
+
 /// Both halves stay where they are, so no node gains or loses.
 pub(super) fn halve_the_large(draft: &mut Draft, usage: &[Usage], max_bytes: u64) {
-    let (total, max_bytes) = (
-        usage.iter().map(|it| it.bytes).sum::<f64>(),
-        max_bytes as f64,
-    );
+    let total: f64 = usage.iter().map(|it| it.bytes).sum();
+    let most = MAX_LARGE_SHARDS.min(MAX_LARGE_SHARDS_PER_NODE * draft.active);
+    // Shards grow alike, so without the tolerance all could be just at the limit.
+    let max_bytes = (max_bytes as f64).max(2.0 * (1.0 + TOLERANCE) * total / most as f64);
     for (place, usage) in usage.iter().enumerate() {
         let piece = draft.pieces[place];
         let is_wide = piece.width() * total > max_bytes * NARROWEST_LARGE_SHARD;

@@ -1,0 +1,23 @@
+# Refills
+
+**The problem.** A wiped node refilled at 32 MiB a second. With 384 shards it never did, and took twice its `--memory`. A pause of two seconds sent it back to the start.
+
+## What changed
+
+| cause | change |
+|---|---|
+| Every shard sent at once. | Permits: twelve snapshots out of a node and twelve in, and four for one peer. |
+| The receiver queued chunks at its throttle. The sender repeated those that waited, and each repeat was charged. | The receiver stores a page at once, and its receipt says how long to hold that place in the window. Nothing queues. |
+| One chunk at a time. | A window of four. |
+| A shipment was dropped when its follower fell silent or restarted. | The receiver stores a bookmark in each page's batch. The sender keeps its view for a minute, and asks where to go on. |
+| A fixed rate. | Additive increase to 400 MiB a second. It halves, as far as 32, after a sync or a round trip of over 20 ms. |
+| Each group cached 4 MiB of log. | A thread's groups share sixteen groups' worth. |
+
+**A wrong first try.** Any shipment outlasted silence. But one is often opened in the 200 ms after a follower dies, and it then held the log for a minute. Five stories failed. Now only one that has begun is kept.
+
+## Not built
+
+- **Going on from another sender's bookmark.** The copy would join two moments, and be sound only once the log between them was applied. That is a new state for votes and forced recovery to get wrong.
+  A sender's crash costs only the shards on their way.
+- **Scattering each node's shards over the whole cluster.** A node's shards have four neighbours, so that Raft's messages batch and few triples of failures lose a shard. A wiped node draws on all four, which can send more than it can take.
+  A lost node's copies go to nine or ten others. See [large maps](large-maps.md).

@@ -1,9 +1,10 @@
-//! A node's files are damaged while it is down. It repairs itself or stops, and serves no damage.
+//! A node's files are damaged. It repairs itself or stops, and serves no damage.
 
 use std::fs;
+use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
-use node::NodeState;
+use node::{Health, NodeState};
 
 use crate::bank::Bank;
 use crate::fixture::{TestCluster, eventually};
@@ -67,4 +68,43 @@ async fn a_flipped_bit_in_the_store_loses_nothing() {
     cluster.kill(VICTIM).unwrap();
     flip_bits(&cluster, "store", |name| name.starts_with("MANIFEST"));
     survives_damage(&cluster, bank).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn rot_in_a_running_nodes_rows_is_found_and_repaired_with_no_operator() {
+    let cluster = TestCluster::start().await;
+    let rows =
+        "CREATE TABLE cold AS SELECT g, repeat(md5(g::text), 32) FROM generate_series(1, 20000) g";
+    cluster.connect(0).await.batch_execute(rows).await.unwrap();
+    let victim = cluster.node(VICTIM).unwrap();
+    let (path, bytes) = eventually("the rows are flushed", || {
+        let files = fs::read_dir(victim.dir.join("store")).unwrap().flatten();
+        let mut files = files.filter_map(|it| Some((it.path(), it.metadata().ok()?.len())));
+        files.find(|(path, bytes)| path.extension() == Some("sst".as_ref()) && *bytes > 10 << 20)
+    })
+    .await;
+    let file = fs::File::options().write(true).open(path).unwrap();
+    for ninth in 1..9 {
+        file.write_all_at(b"rot", bytes / 9 * ninth).unwrap();
+    }
+
+    eventually("the victim drops the damage, and leads again", || {
+        let log = fs::read_to_string(&victim.log).unwrap();
+        log.split_once("refilled")?.1.find(": leads")
+    })
+    .await;
+    let is_healthy = || {
+        cluster
+            .status()
+            .ok()
+            .filter(|it| it.health() == Health::Healthy)
+    };
+    eventually("the victim is refilled", is_healthy).await;
+    cluster.kill("data-2").unwrap();
+    let client = cluster.connect(0).await;
+    let count = "SELECT count(*) FROM cold WHERE repeat = repeat(md5(g::text), 32)";
+    assert_eq!(
+        client.query_one(count, &[]).await.unwrap().get::<_, i64>(0),
+        20_000
+    );
 }

@@ -35,7 +35,8 @@ impl Bank<'_> {
         tap(&self.cluster, &leader, move |passages| {
             let is_chunk = passages.contains(&Passage::Sent(Method::Snapshot));
             chunks += usize::from(is_chunk);
-            match is_chunk && chunks > 1 {
+            // The very first only asks where to begin.
+            match is_chunk && chunks > 2 {
                 true => Fate::Lose,
                 false => Fate::Deliver,
             }

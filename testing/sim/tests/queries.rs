@@ -216,19 +216,17 @@ fn those_who_lock_in_one_order_never_deadlock_whichever_shards_their_rows_are_on
 }
 
 #[test]
-fn whatever_holds_rows_counts_them_and_whatever_streams_need_not() {
+fn whatever_holds_rows_counts_them_and_whatever_streams_or_spills_need_not() {
     let mut settings = Settings::default();
     settings.sql.max_held_bytes = 1 << 20;
     tell(settings, async |_, _, mut db| {
         let with =
             "WITH RECURSIVE many AS NOT MATERIALIZED (SELECT generate_series(1, 100000) AS n)";
         for sql in [
-            " SELECT count(*) FROM many a FULL JOIN many b USING (n)",
             " SELECT max(t) FROM (SELECT repeat('x', 1000000 + n) AS t FROM many) t",
-            " SELECT count(*) FROM (SELECT DISTINCT n FROM many) t",
-            " SELECT count(*) FROM (SELECT n FROM many GROUP BY n) t",
-            " SELECT count(*) FROM (TABLE many EXCEPT ALL TABLE many) t",
             " SELECT max(c) FROM (SELECT count(*) OVER () AS c FROM many) t",
+            " SELECT count(*) FROM many a JOIN many b ON a.n * 0 = b.n * 0",
+            " SELECT array_length(array_agg(n), 1) FROM many GROUP BY n * 0",
             " SELECT 0 NOT IN (TABLE many)",
             " SELECT 0 > ANY (TABLE many)",
             " SELECT array_length(array_agg(n), 1) FROM many",
@@ -244,6 +242,12 @@ fn whatever_holds_rows_counts_them_and_whatever_streams_need_not() {
         for sql in [
             " SELECT count(*) FROM many LEFT JOIN accounts ON id = n % 100",
             " SELECT n FROM many ORDER BY -n LIMIT 1",
+            " SELECT count(*) FROM many a FULL JOIN many b USING (n)",
+            " SELECT count(*) FROM (SELECT DISTINCT n FROM many) t",
+            " SELECT count(*) FROM (SELECT n FROM many GROUP BY n) t",
+            " SELECT count(*) FROM (TABLE many INTERSECT ALL TABLE many) t",
+            " SELECT max(c) FROM (SELECT count(*) OVER (ORDER BY n) AS c FROM many) t",
+            " SELECT max(c) FROM (SELECT max(n) OVER (ORDER BY n ROWS 99 PRECEDING) AS c FROM many) t",
             ", up(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM up WHERE n < 100000) SELECT max(n) FROM up",
         ] {
             assert_eq!(

@@ -71,8 +71,8 @@ fn a_statement_that_must_hold_too_much_fails_alone() {
     tell(settings, async |db, _| {
         fill(db).await;
         for sql in [
-            "SELECT id FROM t ORDER BY n",
-            "SELECT DISTINCT id FROM t",
+            "SELECT array_agg(id ORDER BY n) FROM t",
+            "SELECT count(*) OVER (), id FROM t",
             "UPDATE t SET id = id + 100",
         ] {
             assert_eq!(state(db.execute(sql).await), "53200", "{sql}");
@@ -93,8 +93,8 @@ fn statements_share_a_coordinators_memory_and_leave_room_for_small_ones() {
     let mut settings = Settings::default();
     settings.sql.max_all_held_bytes = 1_500_000;
     tell(settings, async |db, _| {
-        let sorted = "SELECT repeat('x', 10000) || id FROM t ORDER BY 1";
-        let declare = |name| format!("DECLARE {name} CURSOR FOR {sorted}; MOVE 1 IN {name}");
+        let held = "SELECT *, count(*) OVER () FROM (SELECT repeat('x', 10000) || id FROM t OFFSET 0) wide";
+        let declare = |name| format!("DECLARE {name} CURSOR FOR {held}; MOVE 1 IN {name}");
         fill(db).await;
         run(
             db,
@@ -102,7 +102,7 @@ fn statements_share_a_coordinators_memory_and_leave_room_for_small_ones() {
         )
         .await;
         assert_eq!(run(db, "SELECT id FROM t ORDER BY n").await.len(), 100);
-        run(db, &format!("DECLARE c CURSOR FOR {sorted}")).await;
+        run(db, &format!("DECLARE c CURSOR FOR {held}")).await;
         assert_eq!(state(db.execute("MOVE 1 IN c").await), "53200");
         run(db, &format!("ROLLBACK; BEGIN; {}", declare("d"))).await;
     });

@@ -27,6 +27,7 @@ mod machine;
 mod network;
 mod process;
 mod random;
+mod scratch;
 mod sim;
 mod trace;
 mod world;

@@ -12,6 +12,7 @@ use tokio::sync::{Mutex, OwnedMutexGuard, oneshot};
 
 use crate::effort::{self, Fault, memory};
 use crate::network::Network;
+use crate::scratch::{Scratch, ScratchFile};
 use crate::{Instant, Limits};
 
 /// A boxed future that stays on its thread.
@@ -69,9 +70,9 @@ pub trait Entropy {
 }
 
 /// Everything that a host provides.
-pub trait World: Clock + Scheduler + Entropy + Network {}
+pub trait World: Clock + Scheduler + Entropy + Network + Scratch {}
 
-impl<T: Clock + Scheduler + Entropy + Network> World for T {}
+impl<T: Clock + Scheduler + Entropy + Network + Scratch> World for T {}
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 #[error("timed out")]
@@ -254,6 +255,10 @@ impl Host {
     /// A span between half of `span` and all of it, so that retries do not march in step.
     pub fn jitter(&self, span: Duration) -> Duration {
         span / 2 + span * (self.random() % 512) as u32 / 1024
+    }
+
+    pub fn scratch_file(&self) -> std::io::Result<Arc<dyn ScratchFile>> {
+        self.0.scratch_file()
     }
 
     pub fn limits(&self) -> Limits {

@@ -11,6 +11,7 @@ mod key;
 mod limits;
 pub mod network;
 pub mod probe;
+pub mod scratch;
 mod signal;
 mod time;
 mod version;

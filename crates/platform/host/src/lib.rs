@@ -19,6 +19,7 @@ mod lobby;
 mod machine;
 mod polling;
 pub mod process;
+pub mod scratch;
 mod secure;
 mod sockets;
 mod turn;

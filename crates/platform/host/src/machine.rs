@@ -183,6 +183,12 @@ fn run_costly(job: Box<dyn FnOnce() + Send>) {
     }
 }
 
+impl base::scratch::Scratch for Machine {
+    fn scratch_file(&self) -> io::Result<std::sync::Arc<dyn base::scratch::ScratchFile>> {
+        crate::scratch::create()
+    }
+}
+
 impl Entropy for Machine {
     fn random(&self) -> u64 {
         self.random.borrow_mut().next_u64()

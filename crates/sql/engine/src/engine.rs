@@ -35,12 +35,13 @@ const MAX_SHORT_TEXT_BYTES: usize = 8 << 10;
 pub struct Settings {
     /// The most rows that a statement reads by key, writes, or hands on after sorting, in one go.
     pub max_batch_rows: usize,
-    /// The most that one sort, grouping or cursor may hold, or one UPDATE of primary keys.
+    /// The most that one statement may hold in memory.
     pub max_held_bytes: usize,
     /// The limit of the coordinator's [`Memory`], which holds all of those and more.
     pub max_all_held_bytes: usize,
     /// The most memory that one database's definitions may take, on each thread.
     pub max_catalog_bytes: usize,
+    pub scratch: crate::execute::Quota,
     pub templates: crate::Templates,
 }
 
@@ -51,6 +52,7 @@ impl Default for Settings {
             max_held_bytes: 1 << 30,
             max_all_held_bytes: 2 << 30,
             max_catalog_bytes: 1 << 30,
+            scratch: crate::execute::Quota::new(32 << 30),
             templates: match cfg!(debug_assertions) {
                 true => crate::Templates::Check,
                 false => crate::Templates::Follow,

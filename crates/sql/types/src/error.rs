@@ -107,6 +107,8 @@ impl SqlState {
     pub const COLLATION_MISMATCH: Self = Self(*b"42P21");
     pub const INDETERMINATE_COLLATION: Self = Self(*b"42P22");
     pub const INSUFFICIENT_RESOURCES: Self = Self(*b"53000");
+    pub const CONFIGURATION_LIMIT_EXCEEDED: Self = Self(*b"53400");
+    pub const IO_ERROR: Self = Self(*b"58030");
     pub const DISK_FULL: Self = Self(*b"53100");
     pub const OUT_OF_MEMORY: Self = Self(*b"53200");
     pub const TOO_MANY_CONNECTIONS: Self = Self(*b"53300");

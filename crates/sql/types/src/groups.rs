@@ -78,16 +78,27 @@ impl Groups {
         self.size_bytes
     }
 
-    /// A row for each group: its key, then its aggregates.
+    /// Each group's key and partial aggregates, in the order of the keys.
+    pub fn into_partials(self) -> impl Iterator<Item = (Vec<Value>, Vec<Accumulator>)> {
+        self.partials.into_iter()
+    }
+
     pub(crate) fn finish(self, aggregates: &[Aggregate]) -> Result<Vec<Vec<Value>>, SqlError> {
-        let finish = |(mut row, partials): (Vec<Value>, Vec<Accumulator>)| {
-            for (partial, aggregate) in partials.iter().zip(aggregates) {
-                base::effort::progress(partial.size_bytes());
-                row.push(partial.finish(aggregate)?);
-            }
-            Ok(row)
-        };
-        self.partials.into_iter().map(finish).collect()
+        let finish = |group| Self::finish_one(group, aggregates);
+        self.into_partials().map(finish).collect()
+    }
+
+    /// A group's row: its key, then its aggregates.
+    pub fn finish_one(
+        (mut row, partials): (Vec<Value>, Vec<Accumulator>),
+        aggregates: &[Aggregate],
+    ) -> Result<Vec<Value>, SqlError> {
+        row.reserve_exact(partials.len());
+        for (partial, aggregate) in partials.iter().zip(aggregates) {
+            base::effort::progress(partial.size_bytes());
+            row.push(partial.finish(aggregate)?);
+        }
+        Ok(row)
     }
 }
 

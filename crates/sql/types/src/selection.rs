@@ -114,7 +114,7 @@ impl<'a> Kept<'a> {
 }
 
 impl Limit {
-    fn count(&self, parameters: &[Value]) -> Option<usize> {
+    pub fn count(&self, parameters: &[Value]) -> Option<usize> {
         let (Self::First(count) | Self::Top(count)) = self;
         match count.evaluate_alone(parameters) {
             Ok(Value::Integer(count)) => count.try_into().ok(),

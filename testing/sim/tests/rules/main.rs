@@ -43,6 +43,7 @@ mod spills;
 mod splits;
 mod stage;
 mod stamps;
+mod temporary_files;
 mod timestamps;
 mod unstored;
 mod watches;

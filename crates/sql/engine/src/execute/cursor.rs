@@ -14,6 +14,8 @@ use planner::{Node, Plan};
 use types::row;
 
 use super::memory::Share;
+use super::spill::Sorter;
+use super::stream::Finished;
 use super::{Context, Executor, Row, Run, Stream};
 use crate::authorization::Planned;
 use crate::{Audience, Failure, RowSink, SessionState};
@@ -37,9 +39,26 @@ struct Rows {
 }
 
 /// All the rows of a query, which need no transaction any more.
-pub struct Held {
-    rows: VecDeque<Row>,
-    _share: Share,
+pub struct Held(Finished);
+
+impl Held {
+    const BATCH_ROWS: u64 = 4096;
+
+    pub(super) fn new(rows: Vec<Row>, share: Share) -> Self {
+        Self(Finished::of(rows, share))
+    }
+
+    /// Sends `sink` the next `wanted` rows, or as many as there are, and counts them.
+    pub async fn fetch(&mut self, wanted: u64, sink: &mut impl RowSink) -> Result<u64, Failure> {
+        let mut sent = 0;
+        while let most @ 1.. = (wanted - sent).min(Self::BATCH_ROWS)
+            && let Some(rows) = self.0.next(most as usize).await?
+        {
+            sent += rows.len() as u64;
+            sink.rows(rows).await?;
+        }
+        Ok(sent)
+    }
 }
 
 impl Reading {
@@ -48,27 +67,10 @@ impl Reading {
     }
 
     /// Has the next fetch begin with these rows, which it has given before.
-    pub(super) fn put_back(&mut self, Held { mut rows, .. }: Held) {
-        self.rows.ahead_bytes += size_bytes(rows.make_contiguous());
-        rows.append(&mut self.rows.ahead);
-        self.rows.ahead = rows;
-    }
-}
-
-impl Held {
-    pub(super) fn new(rows: VecDeque<Row>, share: Share) -> Self {
-        Self {
-            rows,
-            _share: share,
-        }
-    }
-
-    /// Sends `sink` the next `wanted` rows, or as many as there are, and counts them.
-    pub async fn fetch(&mut self, wanted: u64, sink: &mut impl RowSink) -> Result<u64, Failure> {
-        let count = wanted.min(self.rows.len() as u64);
-        sink.rows(self.rows.drain(..count as usize).collect())
-            .await?;
-        Ok(count)
+    pub(super) fn put_back(&mut self, rows: Vec<Row>) {
+        self.rows.ahead_bytes += size_bytes(&rows);
+        let later = std::mem::replace(&mut self.rows.ahead, rows.into());
+        self.rows.ahead.extend(later);
     }
 }
 
@@ -141,8 +143,29 @@ impl Executor {
         session_state: &SessionState,
         txn: &mut Transaction,
     ) -> Result<Held, Failure> {
-        self.read_to_end(&mut reading, session_state, txn).await?;
-        Ok(Held::new(reading.rows.ahead, reading.rows.share))
+        let (cx, rows) = (
+            Context::new(self, session_state, &reading.run, txn),
+            &mut reading.rows,
+        );
+        let (mut first, mut bytes) = (Vec::new(), 0);
+        while bytes <= self.run_bytes()
+            && cx.hold(&mut rows.share, bytes + rows.ahead_bytes).is_ok()
+        {
+            let Some(more) = rows.take(&cx, u64::MAX).await? else {
+                cx.finish().await?;
+                return Ok(Held::new(first, std::mem::take(&mut rows.share)));
+            };
+            bytes += size_bytes(&more);
+            first.extend(more);
+        }
+        rows.share = Share::default();
+        let mut spool = Sorter::of_rows(&self.spill_resources(), Vec::new());
+        spool.add_rows(first).await?;
+        while let Some(more) = rows.take(&cx, u64::MAX).await? {
+            spool.add_rows(more).await?;
+        }
+        cx.finish().await?;
+        Ok(Held(Finished::Sorted(spool.finish().await?.into())))
     }
 
     async fn read_to_end(

@@ -49,13 +49,15 @@ impl Share {
         if statement.get() <= max_bytes {
             return memory.check(0, statement.get());
         }
-        let detail = format!(
-            "A statement may hold {max_bytes} bytes of rows to sort, group, join, move or fetch later."
-        );
-        Err(SqlError::new(SqlState::OUT_OF_MEMORY, "out of memory")
-            .with_detail(detail)
-            .with_hint("Narrow it with WHERE or LIMIT, or order it by the primary key."))
+        Err(too_much(max_bytes))
     }
+}
+
+pub(super) fn too_much(max_bytes: usize) -> SqlError {
+    let detail = format!("A statement may hold {max_bytes} bytes of rows that cannot go to disk.");
+    SqlError::new(SqlState::OUT_OF_MEMORY, "out of memory")
+        .with_detail(detail)
+        .with_hint("Narrow it with WHERE or LIMIT, or give the coordinator more --memory.")
 }
 
 /// Counts rows as they are kept. It is a [`Share`] that only grows.
@@ -85,6 +87,18 @@ impl MemoryReservation {
 
     pub fn check(&mut self, cx: &Context<'_>) -> Result<(), SqlError> {
         cx.hold(&mut self.share, self.bytes)
+    }
+
+    /// Checks it, for a holder that may be able to go to disk. Such a one leaves a quarter of the
+    /// statement's memory to those that cannot.
+    pub fn must_spill(&mut self, cx: &Context<'_>, can_spill: bool) -> Result<bool, SqlError> {
+        let checked = self.check(cx);
+        if !can_spill {
+            return checked.map(|()| false);
+        }
+        let in_statement = cx.run.kept.held_bytes.get().map_or(0, |it| it.get());
+        let is_crowded = in_statement > cx.executor.settings.max_held_bytes / 4 * 3;
+        Ok(checked.is_err() || (is_crowded && self.bytes > cx.executor.run_bytes()))
     }
 
     pub fn keep(&mut self, cx: &Context<'_>, rows: &[Row]) -> Result<(), SqlError> {

@@ -13,6 +13,7 @@ mod locking;
 mod memory;
 mod routine;
 mod services;
+mod spill;
 mod stream;
 mod subquery;
 mod template;
@@ -34,6 +35,7 @@ pub use cursor::{Held, Reading};
 pub use routine::{Calls, Remainder};
 pub use services::{BlindDraws, Draws, Sequences, Services, Tally};
 
+pub use spill::Quota;
 pub use stream::Stream;
 pub use template::{Follower, Unexpected};
 pub use watch::{SavepointNumber, Watches};

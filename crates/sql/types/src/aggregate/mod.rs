@@ -182,7 +182,20 @@ impl Accumulator {
         Ok(())
     }
 
-    pub(crate) fn merge(&mut self, other: Self) -> Result<(), SqlError> {
+    /// Whether merging it gives just what feeding its rows would. Floats are rounded at each step.
+    pub fn merges_exactly(&self) -> bool {
+        let is_exact = |value: &Value| !matches!(value, Value::Real(_) | Value::Double(_));
+        match &self.0 {
+            State::Count(_) | State::Least(_) | State::Greatest(_) => true,
+            State::Sum(sum) => sum.others.as_ref().is_none_or(is_exact),
+            State::Fold(_, value) => is_exact(value),
+            State::Moments(moments) => !matches!(**moments, Moments::Rounded { .. }),
+            State::Distinct(..) | State::Rows(..) => false,
+        }
+    }
+
+    /// Counts in the rows of `other`, as if they came after its own.
+    pub fn merge(&mut self, other: Self) -> Result<(), SqlError> {
         match (&mut self.0, other.0) {
             (State::Count(count), State::Count(more)) => {
                 *count = count.saturating_add(more);

@@ -26,11 +26,11 @@ pub enum Remainder {
 impl Cursor {
     pub fn into_remainder(self) -> Option<(Vec<ResultColumn>, Remainder)> {
         let columns = self.outcome.columns().filter(|_| !self.is_taken)?.to_vec();
-        let held = self.outcome.rows.held_after(self.position);
+        let (rows, share) = self.outcome.rows.after(self.position);
         let Some(mut reading) = self.outcome.unread else {
-            return Some((columns, Remainder::Read(held)));
+            return Some((columns, Remainder::Read(Held::new(rows, share))));
         };
-        reading.put_back(held);
+        reading.put_back(rows);
         Some((columns, Remainder::Unread(reading)))
     }
 }

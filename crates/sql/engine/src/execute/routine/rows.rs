@@ -41,8 +41,8 @@ impl Rows {
         &self.all
     }
 
-    pub(super) fn held_after(self, count: usize) -> crate::execute::Held {
-        crate::execute::Held::new(self.all.into_iter().skip(count).collect(), self.share)
+    pub(super) fn after(self, count: usize) -> (Vec<Row>, Share) {
+        (self.all.into_iter().skip(count).collect(), self.share)
     }
 
     /// The first value of the first row, or else null.

@@ -205,7 +205,7 @@ impl Source for Recursing {
     async fn pull(&mut self, cx: &Context<'_>, wanted: usize) -> Pulled {
         if let Some(mut rows) = self.round.take(cx, wanted).await? {
             if self.recursive.duplicates == Duplicates::Drop {
-                self.seen.keep_new(cx, &mut rows, Row::clone)?;
+                self.seen.keep_new(cx, &mut rows)?;
             }
             self.latest.1.keep(cx, &rows)?;
             self.latest.0.extend_from_slice(&rows);

@@ -1,63 +1,113 @@
 //! The operators that must see all of their input before they give a row: sorting and grouping.
 
 use std::rc::Rc;
-use std::sync::Arc;
 use std::vec;
 
 use async_trait::async_trait;
 use base::host::Pool;
 use planner::{Aggregate, Sort};
-use types::{Merger, Selected, Selection, Selector, SqlError};
+use types::{Merger, Output, Selected, Selection, Selector, SqlError};
 
 use super::{Pulled, Source, Stream};
-use crate::Failure;
 use crate::execute::memory::Share;
+use crate::execute::spill::{Sorted, Sorter};
 use crate::execute::{Context, Parameters, Row};
 
-/// More than this is finished on another thread, so that other connections are not held up.
+/// More than this is left to other threads, so that other connections are not held up.
 const MAX_INLINE_BYTES: usize = 1 << 20;
 const MAX_MODERATE_BYTES: usize = 32 << 20;
 
 /// Rows that are ready to go.
-pub struct Finished {
-    rows: vec::IntoIter<Row>,
-    _share: Share,
+pub enum Finished {
+    InMemory {
+        rows: vec::IntoIter<Row>,
+        _share: Share,
+    },
+    Sorted(Box<Sorted>),
 }
 
 impl Finished {
-    pub fn next(&mut self, wanted: usize) -> Option<Vec<Row>> {
-        (self.rows.len() > 0).then(|| self.rows.by_ref().take(wanted).collect())
+    pub fn of(rows: Vec<Row>, share: Share) -> Self {
+        Self::InMemory {
+            rows: rows.into_iter(),
+            _share: share,
+        }
+    }
+
+    pub async fn next(&mut self, wanted: usize) -> Pulled {
+        Ok(match self {
+            Self::InMemory { rows, .. } => (rows.len() > 0).then(|| rows.take(wanted).collect()),
+            Self::Sorted(sorted) => sorted.take(wanted).await?,
+        })
     }
 }
 
-pub async fn finish(
-    cx: &Context<'_>,
-    merger: Merger<'_>,
+/// Combines what a selection has made of some rows. If that grows large, it goes to a [`Sorter`].
+pub struct Gathering<'a> {
+    selection: &'a Selection,
+    parameters: &'a Parameters,
+    merger: Merger<'a>,
     share: Share,
-    selection: &Arc<Selection>,
-    parameters: &Parameters,
-) -> Result<Finished, Failure> {
-    let rows = if merger.size_bytes() <= MAX_INLINE_BYTES {
-        merger.finish()?
-    } else {
-        let pool = match merger.size_bytes() {
-            ..=MAX_MODERATE_BYTES => Pool::Moderate,
+    sorter: Option<Box<Sorter>>,
+}
+
+impl<'a> Gathering<'a> {
+    pub fn new(selection: &'a Selection, parameters: &'a Parameters) -> Self {
+        Self {
+            selection,
+            parameters,
+            merger: Merger::new(selection, parameters),
+            share: Share::default(),
+            sorter: None,
+        }
+    }
+
+    pub async fn absorb(&mut self, cx: &Context<'_>, mut more: Selected) -> Result<(), SqlError> {
+        let (selection, parameters) = (self.selection, self.parameters);
+        let sorter = match &mut self.sorter {
+            Some(sorter) => sorter,
+            none => {
+                self.merger.absorb(more)?;
+                let bytes = self.merger.size_bytes();
+                let held = cx.hold(&mut self.share, bytes);
+                let is_one_group =
+                    matches!(&selection.output, Output::Groups { keys, .. } if keys.is_empty());
+                if is_one_group
+                    || (held.is_ok() && bytes <= MAX_INLINE_BYTES.min(cx.executor.run_bytes()))
+                {
+                    return held;
+                }
+                let merger = Merger::new(selection, parameters);
+                more = std::mem::replace(&mut self.merger, merger).unfinished();
+                self.share = Share::default();
+                none.insert(
+                    Sorter::of_selection(&cx.executor.spill_resources(), selection, parameters)
+                        .into(),
+                )
+            }
+        };
+        Box::pin(sorter.absorb(more)).await
+    }
+
+    pub async fn finish(self, cx: &Context<'_>) -> Result<Finished, SqlError> {
+        if let Some(sorter) = self.sorter {
+            return Ok(Finished::Sorted(Box::pin(sorter.finish()).await?.into()));
+        }
+        let pool = match self.merger.size_bytes() {
+            ..=MAX_INLINE_BYTES => return Ok(Finished::of(self.merger.finish()?, self.share)),
+            bytes if bytes <= MAX_MODERATE_BYTES => Pool::Moderate,
             _ => Pool::Costly,
         };
-        let (all, selection) = (merger.unfinished(), selection.clone());
-        let parameters = parameters.clone();
+        let (selection, parameters) = (self.selection.clone(), self.parameters.clone());
+        let all = self.merger.unfinished();
         let finish = move || {
             let mut merger = Merger::new(&selection, &parameters);
             merger.absorb(all)?;
             merger.finish()
         };
         let finishing = cx.executor.host.compute_in(pool, u64::MAX, finish);
-        finishing.await.map_err(SqlError::from)??
-    };
-    Ok(Finished {
-        rows: rows.into_iter(),
-        _share: share,
-    })
+        Ok(Finished::of(finishing.await??, self.share))
+    }
 }
 
 pub struct Sorting {
@@ -82,14 +132,17 @@ impl Source for Sorting {
         if self.sorted.is_none() {
             let (selection, parameters) = (&self.sort.selection, &self.parameters);
             let mut input = Stream::open(&self.sort.input, parameters);
-            let (mut merger, mut share) = (Merger::new(selection, parameters), Share::default());
+            let mut gathering = Gathering::new(selection, parameters);
             while let Some(rows) = input.next(cx).await? {
-                merger.absorb(Selected::Rows(rows))?;
-                cx.hold(&mut share, merger.size_bytes())?;
+                gathering.absorb(cx, Selected::Rows(rows)).await?;
             }
-            self.sorted = Some(finish(cx, merger, share, selection, parameters).await?);
+            self.sorted = Some(gathering.finish(cx).await?);
         }
-        Ok(self.sorted.as_mut().and_then(|rows| rows.next(wanted)))
+        self.sorted
+            .as_mut()
+            .expect("it was just made")
+            .next(wanted)
+            .await
     }
 }
 
@@ -115,14 +168,18 @@ impl Source for Grouping {
         if self.groups.is_none() {
             let (selection, parameters) = (&self.aggregate.selection, &self.parameters);
             let mut input = Stream::open(&self.aggregate.input, parameters);
-            let (mut merger, mut share) = (Merger::new(selection, parameters), Share::default());
+            let mut gathering = Gathering::new(selection, parameters);
             while let Some(rows) = input.next(cx).await? {
                 let selector = Selector::new(selection, parameters);
-                merger.absorb(cx.select(selector, &rows, Selector::feed_whole)?)?;
-                cx.hold(&mut share, merger.size_bytes())?;
+                let groups = cx.select(selector, &rows, Selector::feed_whole)?;
+                gathering.absorb(cx, groups).await?;
             }
-            self.groups = Some(finish(cx, merger, share, selection, parameters).await?);
+            self.groups = Some(gathering.finish(cx).await?);
         }
-        Ok(self.groups.as_mut().and_then(|rows| rows.next(wanted)))
+        self.groups
+            .as_mut()
+            .expect("it was just made")
+            .next(wanted)
+            .await
     }
 }

@@ -8,9 +8,11 @@ use base::HashMap;
 use planner::{HashJoin, JoinKind, Pairing};
 use types::{Columns, Expr, SqlError, Value};
 
+use super::spilled_join::SpilledJoin;
 use super::{Pulled, Source, Stream};
 use crate::Failure;
 use crate::execute::memory::MemoryReservation;
+use crate::execute::spill::Reordered;
 use crate::execute::{Context, Parameters, Row};
 
 /// The most that is hashed only to save time.
@@ -49,43 +51,16 @@ pub fn goes_alone(kind: JoinKind, has_partner: bool) -> bool {
     }
 }
 
-pub struct Hashing {
-    join: Rc<HashJoin>,
-    parameters: Parameters,
-    left: Stream,
-    right: Option<Hashed>,
-    /// Left rows, each with its bucket if it has one.
-    waiting: VecDeque<(Row, Option<usize>)>,
-    /// How much of its bucket the first of those has been tried with, and whether any matched.
-    tried: usize,
-    has_partner: bool,
-    /// How many right rows have been looked at since the left side ended.
-    swept: usize,
-}
-
 #[derive(Default)]
 pub struct Hashed {
     rows: Vec<Row>,
     is_matched: Vec<bool>,
     buckets: Vec<Vec<usize>>,
     bucket_of: HashMap<Row, usize>,
-    reservation: MemoryReservation,
+    pub reservation: MemoryReservation,
 }
 
 impl Hashed {
-    async fn of(
-        cx: &Context<'_>,
-        join: &HashJoin,
-        parameters: &Parameters,
-    ) -> Result<Self, Failure> {
-        let (mut hashed, mut input) = (Self::default(), Stream::open(&join.right, parameters));
-        while let Some(rows) = input.next(cx).await? {
-            hashed.extend(cx, &join.right_key, rows, parameters).await?;
-            hashed.reservation.check(cx)?;
-        }
-        Ok(hashed)
-    }
-
     pub async fn extend(
         &mut self,
         cx: &Context<'_>,
@@ -108,7 +83,7 @@ impl Hashed {
         places.into_iter().flatten().map(|&place| &self.rows[place])
     }
 
-    fn add(&mut self, row: Row, key: Row) {
+    pub fn add(&mut self, row: Row, key: Row) {
         if !key.iter().any(Value::is_null) {
             let bucket = self.bucket_of.entry(key).or_insert_with_key(|key| {
                 self.reservation.add_key(key);
@@ -123,13 +98,28 @@ impl Hashed {
     }
 }
 
-impl Hashing {
-    pub fn new(join: &Rc<HashJoin>, parameters: &Parameters) -> Self {
+/// Pairs left rows with hashed right ones.
+pub struct Matching {
+    right: Hashed,
+    waiting: VecDeque<Waiting>,
+    /// How much of its bucket the first of those has been tried with, and whether any matched.
+    tried: usize,
+    has_partner: bool,
+    /// How many right rows have been looked at since the left side ended.
+    swept: usize,
+}
+
+struct Waiting {
+    row: Row,
+    bucket: Option<usize>,
+    /// Follows each row that comes of it.
+    tag: Option<Value>,
+}
+
+impl Matching {
+    pub fn new(right: Hashed) -> Self {
         Self {
-            join: join.clone(),
-            parameters: parameters.clone(),
-            left: Stream::open(&join.left, parameters),
-            right: None,
+            right,
             waiting: VecDeque::new(),
             tried: 0,
             has_partner: false,
@@ -137,53 +127,25 @@ impl Hashing {
         }
     }
 
-    /// One that takes over the rest of the left rows from another join.
-    pub fn taking_over(
-        join: &Rc<HashJoin>,
-        parameters: &Parameters,
-        left: Stream,
-        right: Hashed,
-    ) -> Self {
-        Self {
-            left,
-            right: Some(right),
-            ..Self::new(join, parameters)
-        }
+    pub fn waiting(&self) -> usize {
+        self.waiting.len()
     }
 
-    /// False if no more left rows can make a difference.
-    async fn read_left(&mut self, cx: &Context<'_>, wanted: usize) -> Result<bool, Failure> {
-        let (join, parameters) = (&self.join, &self.parameters);
-        let rows = self.left.take(cx, wanted).await?;
-        let keeps_right = matches!(join.pairing.kind, JoinKind::Right | JoinKind::Full);
-        if self.right.is_none() && (rows.is_some() || keeps_right) {
-            self.right = Some(Hashed::of(cx, join, parameters).await?);
-        }
-        let (Some(rows), Some(right)) = (rows, &self.right) else {
-            return Ok(false);
-        };
-        if right.buckets.is_empty() && !goes_alone(join.pairing.kind, false) {
-            return Ok(false);
-        }
-        let keys = cx.evaluate(&join.left_key, &rows, parameters).await?;
-        let buckets = keys.iter().map(|key| right.bucket_of.get(key).copied());
-        self.waiting.extend(rows.into_iter().zip(buckets));
-        Ok(true)
+    pub fn add(&mut self, row: Row, key: &[Value], tag: Option<Value>) {
+        let bucket = self.right.bucket_of.get(key).copied();
+        self.waiting.push_back(Waiting { row, bucket, tag });
     }
 
     /// The next pairs to try, by their places. `None` on the right ends a left row's.
-    fn candidates(&mut self, most: usize) -> Vec<(usize, Option<usize>)> {
-        let right = self
-            .right
-            .as_ref()
-            .expect("it is read before any row waits");
-        let one_will_do = !self.join.pairing.kind.gives_pairs();
+    fn candidates(&mut self, join: &HashJoin, most: usize) -> Vec<(usize, Option<usize>)> {
+        let right = &self.right;
+        let one_will_do = !join.pairing.kind.gives_pairs();
         let mut candidates = Vec::new();
-        for (place, (_, bucket)) in self.waiting.iter().enumerate() {
+        for (place, Waiting { bucket, .. }) in self.waiting.iter().enumerate() {
             let mut rest = bucket.map_or(&[][..], |bucket| &right.buckets[bucket][self.tried..]);
             if one_will_do && place == 0 && self.has_partner {
                 rest = &[];
-            } else if one_will_do && self.join.condition.is_none() {
+            } else if one_will_do && join.condition.is_none() {
                 rest = &rest[..rest.len().min(1)];
             }
             let room = most.saturating_sub(candidates.len());
@@ -198,9 +160,55 @@ impl Hashing {
         candidates
     }
 
+    /// Tries one batch of pairs.
+    pub async fn step(
+        &mut self,
+        cx: &Context<'_>,
+        join: &HashJoin,
+        parameters: &Parameters,
+    ) -> Result<Vec<Row>, Failure> {
+        let candidates = self.candidates(join, cx.batch_rows());
+        cx.breathe(candidates.len());
+        let (pairing, waiting, right) = (&join.pairing, &self.waiting, &mut self.right);
+        let mut truths = Vec::new().into_iter();
+        if let Some(condition) = &join.condition {
+            let pair = |&(left, row): &(usize, Option<usize>)| {
+                Some(Pair(&waiting[left].row, &right.rows[row?]))
+            };
+            let pairs: Vec<_> = candidates.iter().filter_map(pair).collect();
+            truths = (cx.test(condition, &pairs, parameters).await?).into_iter();
+        }
+        let (mut rows, mut ended) = (Vec::new(), 0);
+        for (left, partner) in candidates {
+            let mut give = |partner: &[Value]| {
+                let mut row = joined(pairing, &waiting[left].row, partner);
+                row.extend(waiting[left].tag.clone());
+                rows.push(row);
+            };
+            match partner {
+                Some(_) if truths.next() == Some(false) => {}
+                Some(partner) => {
+                    self.has_partner = true;
+                    right.is_matched[partner] = true;
+                    if pairing.kind.gives_pairs() {
+                        give(&right.rows[partner]);
+                    }
+                }
+                None => {
+                    ended += 1;
+                    if goes_alone(pairing.kind, std::mem::take(&mut self.has_partner)) {
+                        give(&[]);
+                    }
+                }
+            }
+        }
+        self.waiting.drain(..ended);
+        Ok(rows)
+    }
+
     /// The next right rows that found no partner, if they are wanted.
-    fn sweep(&mut self, most: usize) -> Option<Vec<Row>> {
-        let (right, pairing) = (self.right.as_ref()?, &self.join.pairing);
+    pub fn sweep(&mut self, pairing: &Pairing, most: usize) -> Option<Vec<Row>> {
+        let right = &self.right;
         let places = self.swept..right.rows.len().min(self.swept + most);
         if places.is_empty() || !matches!(pairing.kind, JoinKind::Right | JoinKind::Full) {
             return None;
@@ -214,48 +222,97 @@ impl Hashing {
     }
 }
 
+pub struct Hashing {
+    join: Rc<HashJoin>,
+    parameters: Parameters,
+    left: Stream,
+    right: Right,
+}
+
+enum Right {
+    Unread,
+    Hashed(Matching),
+    /// It did not fit, and these are all the rows of the join.
+    Spilled(Reordered),
+}
+
+impl Hashing {
+    pub fn new(join: &Rc<HashJoin>, parameters: &Parameters) -> Self {
+        Self {
+            join: join.clone(),
+            parameters: parameters.clone(),
+            left: Stream::open(&join.left, parameters),
+            right: Right::Unread,
+        }
+    }
+
+    /// One that takes over the rest of the left rows from another join.
+    pub fn taking_over(
+        join: &Rc<HashJoin>,
+        parameters: &Parameters,
+        left: Stream,
+        right: Hashed,
+    ) -> Self {
+        Self {
+            left,
+            right: Right::Hashed(Matching::new(right)),
+            ..Self::new(join, parameters)
+        }
+    }
+
+    async fn read_right(&mut self, cx: &Context<'_>) -> Result<Right, Failure> {
+        let (join, parameters) = (&*self.join, &self.parameters);
+        let (mut hashed, mut input) = (Hashed::default(), Stream::open(&join.right, parameters));
+        // Spilling reads every left row, wanted or not.
+        let can_spill = !join.right_key.is_empty() && !join.left.has_effects;
+        while let Some(rows) = input.next(cx).await? {
+            hashed.extend(cx, &join.right_key, rows, parameters).await?;
+            if hashed.reservation.must_spill(cx, can_spill)? {
+                input.put_back(cx, std::mem::take(&mut hashed).rows);
+                let spilled = SpilledJoin {
+                    cx,
+                    join,
+                    parameters,
+                };
+                return Box::pin(spilled.run(&mut self.left, &mut input))
+                    .await
+                    .map(Right::Spilled);
+            }
+        }
+        Ok(Right::Hashed(Matching::new(hashed)))
+    }
+}
+
 #[async_trait(?Send)]
 impl Source for Hashing {
     async fn pull(&mut self, cx: &Context<'_>, wanted: usize) -> Pulled {
-        if self.waiting.is_empty() && (self.swept > 0 || !self.read_left(cx, wanted).await?) {
-            return Ok(self.sweep(cx.batch_rows()));
-        }
-        let candidates = self.candidates(cx.batch_rows());
-        cx.breathe(candidates.len());
-        let right = self
-            .right
-            .as_mut()
-            .expect("it is read before any row waits");
-        let (pairing, waiting) = (&self.join.pairing, &self.waiting);
-        let mut truths = Vec::new().into_iter();
-        if let Some(condition) = &self.join.condition {
-            let pair = |&(left, row): &(usize, Option<usize>)| {
-                Some(Pair(&waiting[left].0, &right.rows[row?]))
-            };
-            let pairs: Vec<_> = candidates.iter().filter_map(pair).collect();
-            truths = (cx.test(condition, &pairs, &self.parameters).await?).into_iter();
-        }
-        let (mut rows, mut ended) = (Vec::new(), 0);
-        for (left, partner) in candidates {
-            let left = &waiting[left].0;
-            match partner {
-                Some(_) if truths.next() == Some(false) => {}
-                Some(partner) => {
-                    self.has_partner = true;
-                    right.is_matched[partner] = true;
-                    if pairing.kind.gives_pairs() {
-                        rows.push(joined(pairing, left, &right.rows[partner]));
-                    }
+        let (join, parameters) = (&*self.join, &self.parameters);
+        let matching = match &mut self.right {
+            Right::Hashed(matching) => matching,
+            Right::Spilled(rows) => return Ok(rows.take(wanted).await?),
+            Right::Unread => {
+                match self.left.take(cx, wanted).await? {
+                    Some(rows) => self.left.put_back(cx, rows),
+                    None if matches!(join.pairing.kind, JoinKind::Right | JoinKind::Full) => {}
+                    None => return Ok(None),
                 }
-                None => {
-                    ended += 1;
-                    if goes_alone(pairing.kind, std::mem::take(&mut self.has_partner)) {
-                        rows.push(joined(pairing, left, &[]));
-                    }
-                }
+                self.right = self.read_right(cx).await?;
+                return self.pull(cx, wanted).await;
             }
+        };
+        if matching.waiting() == 0 {
+            let left_matters =
+                !matching.right.buckets.is_empty() || goes_alone(join.pairing.kind, false);
+            let rows = match left_matters {
+                true => self.left.take(cx, wanted).await?,
+                false => None,
+            };
+            let Some(rows) = rows else {
+                return Ok(matching.sweep(&join.pairing, cx.batch_rows()));
+            };
+            let keys = cx.evaluate(&join.left_key, &rows, parameters).await?;
+            (rows.into_iter().zip(keys)).for_each(|(row, key)| matching.add(row, &key, None));
         }
-        self.waiting.drain(..ended);
-        Ok(Some(rows))
+        matching.step(cx, join, parameters).await.map(Some)
     }
 }

@@ -15,7 +15,9 @@ mod passing;
 mod probe;
 mod read;
 mod sets;
+mod sliding;
 mod sources;
+mod spilled_join;
 mod window;
 
 use std::collections::VecDeque;
@@ -24,6 +26,7 @@ use async_trait::async_trait;
 use planner::{Node, Operator};
 
 pub use common::Spool;
+pub use gathered::Finished;
 pub use join::Pair;
 pub use probe::Probed;
 
@@ -125,6 +128,13 @@ impl Stream {
         Ok(Some(rows))
     }
 
+    /// Has it give these rows again, before any others.
+    fn put_back(&mut self, cx: &Context<'_>, rows: Vec<Row>) {
+        cx.note_activity(self.node.identity(), |activity| activity.rows -= rows.len());
+        let later = std::mem::replace(&mut self.surplus, rows.into());
+        self.surplus.extend(later);
+    }
+
     /// All the rest of its rows, and their claim on memory.
     pub async fn collect(
         mut self,
@@ -207,7 +217,7 @@ fn source(node: &Node, parameters: &Parameters) -> Box<dyn Source> {
         Operator::Aggregate(it) => Box::new(gathered::Grouping::new(it, parameters)),
         Operator::Sort(it) => Box::new(gathered::Sorting::new(it, parameters)),
         Operator::Window(it) => Box::new(window::Windowing::new(it, parameters)),
-        Operator::Distinct(it) => Box::new(sets::Deduplicating::new(it, parameters)),
+        Operator::Distinct(it) => Box::new(sets::Tallying::distinct(it, parameters)),
         Operator::Append(it) => Box::new(sets::Appending::new(it, parameters)),
         Operator::Tally(it) => Box::new(sets::Tallying::new(it, parameters)),
         Operator::Lock(it) => Box::new(lock::Locking::new(it, parameters)),

@@ -10,14 +10,13 @@ use base::Key;
 use bytes::Bytes;
 use coordinator::{Order, Pages, Scan};
 use planner::{Fetch, Reach, Read, Span};
-use types::{Direction, Merger, Output, Selected, Selection, Selector, SqlError, Value, key};
+use types::{Direction, Output, Selected, Selection, Selector, SqlError, Value, key};
 
-use super::gathered::{Finished, finish};
+use super::gathered::{Finished, Gathering};
 use super::lock::lock_rows;
 use super::{Pace, Pulled, Source, Stream};
 use crate::Failure;
 use crate::execute::gather::Use;
-use crate::execute::memory::Share;
 use crate::execute::{Context, Parameters, Row};
 
 /// How many spans that each lie in one shard are read at once.
@@ -50,7 +49,7 @@ impl Source for Reading {
             }
         }
         if let Feed::Grouped(groups) = &mut self.feed {
-            return Ok(groups.next(wanted));
+            return Box::pin(groups.next(wanted)).await;
         }
         let Some(page) = self.page(cx, wanted).await? else {
             return Ok(None);
@@ -105,12 +104,11 @@ impl Reading {
 
     async fn group(&mut self, cx: &Context<'_>) -> Result<Finished, Failure> {
         let (selection, parameters) = (self.read.selection.clone(), self.parameters.clone());
-        let (mut merger, mut share) = (Merger::new(&selection, &parameters), Share::default());
+        let mut gathering = Gathering::new(&selection, &parameters);
         while let Some(page) = self.page(cx, cx.batch_rows()).await? {
-            merger.absorb(page)?;
-            cx.hold(&mut share, merger.size_bytes())?;
+            gathering.absorb(cx, page).await?;
         }
-        finish(cx, merger, share, &selection, &parameters).await
+        Ok(gathering.finish(cx).await?)
     }
 
     async fn page(&mut self, cx: &Context<'_>, wanted: usize) -> Result<Option<Selected>, Failure> {

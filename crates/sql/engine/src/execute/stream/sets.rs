@@ -6,11 +6,12 @@ use async_trait::async_trait;
 use base::{HashMap, HashSet};
 use binder::algebra::SetOperator;
 use planner::{Append, Distinct, Tally};
-use types::Duplicates;
+use types::{Duplicates, Value};
 
 use super::{Pulled, Source, Stream, pick};
 use crate::Failure;
 use crate::execute::memory::MemoryReservation;
+use crate::execute::spill::{Reordered, Reordering, Sorted, Sorter, by_columns};
 use crate::execute::{Context, Parameters, Row};
 
 /// The rows that have been met so far.
@@ -21,50 +22,17 @@ pub struct Seen {
 }
 
 impl Seen {
-    /// Keeps the rows whose keys have not been met before.
-    pub fn keep_new(
-        &mut self,
-        cx: &Context<'_>,
-        rows: &mut Vec<Row>,
-        key: impl Fn(&Row) -> Row,
-    ) -> Result<(), Failure> {
+    /// Keeps the rows that have not been met before.
+    pub fn keep_new(&mut self, cx: &Context<'_>, rows: &mut Vec<Row>) -> Result<(), Failure> {
         rows.retain(|row| {
-            let key = key(row);
-            let is_new = !self.rows.contains(&key);
+            let is_new = !self.rows.contains(row);
             if is_new {
-                self.reservation.add_key(&key);
-                self.rows.insert(key);
+                self.reservation.add_key(row);
+                self.rows.insert(row.clone());
             }
             is_new
         });
         Ok(self.reservation.check(cx)?)
-    }
-}
-
-pub struct Deduplicating {
-    distinct: Rc<Distinct>,
-    input: Stream,
-    seen: Seen,
-}
-
-impl Deduplicating {
-    pub fn new(distinct: &Rc<Distinct>, parameters: &Parameters) -> Self {
-        Self {
-            distinct: distinct.clone(),
-            input: Stream::open(&distinct.input, parameters),
-            seen: Seen::default(),
-        }
-    }
-}
-
-#[async_trait(?Send)]
-impl Source for Deduplicating {
-    async fn pull(&mut self, cx: &Context<'_>, wanted: usize) -> Pulled {
-        let Some(mut rows) = self.input.take(cx, wanted).await? else {
-            return Ok(None);
-        };
-        (self.seen).keep_new(cx, &mut rows, |row| pick(row, &self.distinct.on))?;
-        Ok(Some(rows))
     }
 }
 
@@ -95,25 +63,136 @@ impl Source for Appending {
     }
 }
 
+/// Holds each left row against a count of the right rows like it. DISTINCT is an EXCEPT of nothing.
 pub struct Tallying {
-    tally: Rc<Tally>,
+    rule: Rule,
+    /// Without it, a row is its own key.
+    distinct: Option<Rc<Distinct>>,
     left: Stream,
-    right: Stream,
-    /// How many of each row the right side has that no left row has been held against.
-    counts: HashMap<Row, u64>,
+    right: Option<Stream>,
+    counts: HashMap<Row, i64>,
     reservation: MemoryReservation,
-    given: Seen,
+    /// All the rest of its rows, once the counts have outgrown memory.
+    spilled: Option<Box<Reordered>>,
+}
+
+#[derive(Clone, Copy)]
+struct Rule(SetOperator, Duplicates);
+
+impl Rule {
+    /// Whether a left row goes out. `count` is left as the next one like it must find it.
+    fn admits(self, count: &mut i64) -> bool {
+        let (is_matched, wants_matches) = (*count > 0, self.0 == SetOperator::Intersect);
+        *count = match self.1 {
+            Duplicates::Keep => *count - i64::from(is_matched),
+            Duplicates::Drop => i64::from(!wants_matches),
+        };
+        is_matched == wants_matches
+    }
 }
 
 impl Tallying {
-    pub fn new(tally: &Rc<Tally>, parameters: &Parameters) -> Self {
+    pub fn new(tally: &Tally, parameters: &Parameters) -> Self {
+        let rule = Rule(tally.operator, tally.duplicates);
         Self {
-            tally: tally.clone(),
-            left: Stream::open(&tally.left, parameters),
-            right: Stream::open(&tally.right, parameters),
+            right: Some(Stream::open(&tally.right, parameters)),
+            ..Self::alone(rule, Stream::open(&tally.left, parameters))
+        }
+    }
+
+    pub fn distinct(distinct: &Rc<Distinct>, parameters: &Parameters) -> Self {
+        let rule = Rule(SetOperator::Except, Duplicates::Drop);
+        Self {
+            distinct: Some(distinct.clone()),
+            ..Self::alone(rule, Stream::open(&distinct.input, parameters))
+        }
+    }
+
+    fn alone(rule: Rule, left: Stream) -> Self {
+        Self {
+            rule,
+            distinct: None,
+            left,
+            right: None,
             counts: HashMap::default(),
             reservation: MemoryReservation::default(),
-            given: Seen::default(),
+            spilled: None,
+        }
+    }
+
+    fn key_of(&self, row: &Row) -> Row {
+        (self.distinct.as_ref()).map_or_else(|| row.clone(), |it| pick(row, &it.on))
+    }
+
+    /// Lets `change` at the count of `key`. One of zero is not kept.
+    fn with_count<T>(&mut self, key: Row, change: impl FnOnce(&mut i64) -> T) -> T {
+        if let Some(count) = self.counts.get_mut(&key) {
+            return change(count);
+        }
+        let mut count = 0;
+        let outcome = change(&mut count);
+        if count > 0 {
+            self.reservation.add_key(&key);
+            self.counts.insert(key, count);
+        }
+        outcome
+    }
+
+    async fn spill(&mut self, cx: &Context<'_>) -> Result<Reordered, Failure> {
+        base::rare!("sql: a set of rows spills");
+        let width = self.counts.keys().next().map_or(0, Row::len);
+        let mut sorted = self.sort_the_rest(cx, width).await?;
+        let mut output = Reordering::new(&cx.executor.spill_resources());
+        let (mut key, mut count) = (Row::new(), 0);
+        while let Some(rows) = sorted.take(cx.batch_rows()).await? {
+            cx.breathe(rows.len());
+            for mut values in rows {
+                let row = values.split_off(width + 1);
+                let Some(Value::Integer(mark)) = values.pop() else {
+                    unreachable!("a number follows each key")
+                };
+                if values != key {
+                    (key, count) = (values, 0);
+                }
+                if mark <= 0 {
+                    count -= mark;
+                } else if self.rule.admits(&mut count) {
+                    output.add(mark.into(), row).await?;
+                }
+            }
+        }
+        drop(sorted);
+        Ok(output.finish().await?)
+    }
+
+    /// After each key comes minus a count, or else a left row's number, from 1, and the row.
+    async fn sort_the_rest(&mut self, cx: &Context<'_>, width: usize) -> Result<Sorted, Failure> {
+        let mut sorter = Sorter::of_rows(&cx.executor.spill_resources(), by_columns(0..width));
+        let marked = |key: Row, mark: i64, row: Row| -> Row {
+            key.into_iter().chain([mark.into()]).chain(row).collect()
+        };
+        self.reservation = MemoryReservation::default();
+        for (key, count) in std::mem::take(&mut self.counts) {
+            sorter.add_rows([marked(key, -count, Row::new())]).await?;
+            cx.breathe(1);
+        }
+        while let Some(rows) = self.next_right(cx).await? {
+            let rows = rows.into_iter().map(|key| marked(key, -1, Row::new()));
+            sorter.add_rows(rows).await?;
+        }
+        let mut numbers = 1..;
+        while let Some(rows) = self.left.next(cx).await? {
+            let rows = rows.into_iter().zip(&mut numbers);
+            let rows = rows.map(|(row, number)| marked(self.key_of(&row), number, row));
+            sorter.add_rows(rows).await?;
+        }
+        Ok(sorter.finish().await?)
+    }
+
+    async fn next_right(&mut self, cx: &Context<'_>) -> Pulled {
+        match &mut self.right {
+            Some(right) => right.next(cx).await,
+            None => Ok(None),
         }
     }
 }
@@ -121,26 +200,22 @@ impl Tallying {
 #[async_trait(?Send)]
 impl Source for Tallying {
     async fn pull(&mut self, cx: &Context<'_>, wanted: usize) -> Pulled {
-        while let Some(rows) = self.right.next(cx).await? {
+        if (self.reservation).must_spill(cx, !self.left.node.has_effects)? {
+            self.spilled = Some(Box::pin(self.spill(cx)).await?.into());
+        }
+        if let Some(spilled) = &mut self.spilled {
+            return Ok(spilled.take(wanted).await?);
+        }
+        if let Some(rows) = self.next_right(cx).await? {
             for row in rows {
-                if !self.counts.contains_key(&row) {
-                    self.reservation.add_key(&row);
-                }
-                *self.counts.entry(row).or_default() += 1;
+                self.with_count(row, |count| *count += 1);
             }
-            self.reservation.check(cx)?;
+            return Ok(Some(Vec::new()));
         }
-        let Some(mut rows) = self.left.take(cx, wanted).await? else {
-            return Ok(None);
-        };
-        if self.tally.duplicates == Duplicates::Drop {
-            self.given.keep_new(cx, &mut rows, Row::clone)?;
+        let (mut rows, rule) = (self.left.take(cx, wanted).await?, self.rule);
+        if let Some(rows) = &mut rows {
+            rows.retain(|row| self.with_count(self.key_of(row), |count| rule.admits(count)));
         }
-        rows.retain(|row| {
-            let count = self.counts.get_mut(row).filter(|count| **count > 0);
-            let is_matched = count.map(|count| *count -= 1).is_some();
-            is_matched == (self.tally.operator == SetOperator::Intersect)
-        });
-        Ok(Some(rows))
+        Ok(rows)
     }
 }

@@ -1,109 +1,181 @@
-//! Window functions. One partition is held at a time.
+//! Window functions. A row goes out as soon as the rows that it depends on have come, and is
+//! forgotten once no later one can depend on it.
 
 use std::ops::Range;
 use std::rc::Rc;
 
 use async_trait::async_trait;
-use binder::algebra::{WindowCall, WindowFunction};
+use binder::algebra::{FrameEdge, FrameExclusion, WindowCall, WindowFunction};
 use planner::Window;
-use types::{Accumulator, Aggregate, Expr, SqlError, SqlState, Value};
+use types::{Expr, SqlError, SqlState, Value, row};
 
 use super::frame::Partition;
-use super::{Pulled, Source, Stream};
+use super::sliding::{Input, Sliding};
+use super::{Pace, Pulled, Source, Stream};
 use crate::Failure;
-use crate::execute::memory::{MemoryReservation, Share};
+use crate::execute::memory::Share;
 use crate::execute::{Context, Parameters, Row};
 
 pub struct Windowing {
     window: Rc<Window>,
-    parameters: Parameters,
     input: Stream,
-    /// The partition that may not yet be whole.
-    open: Vec<Row>,
-    reservation: MemoryReservation,
-    /// That of the rows last given, which are held until they have all been taken.
-    given: MemoryReservation,
+    /// Rows that have been read, and are of later partitions.
+    ahead: std::vec::IntoIter<Row>,
+    partition: Partition,
+    is_whole: bool,
+    /// The place in it of the next row to go out.
+    next: usize,
+    progress: Vec<Progress>,
+    share: Share,
+}
+
+/// How far one call has got in the partition.
+#[derive(Default)]
+struct Progress {
+    /// Of its latest frame. As in PostgreSQL, neither edge ever moves back.
+    edges: Range<usize>,
+    sliding: Sliding,
 }
 
 impl Windowing {
     pub fn new(window: &Rc<Window>, parameters: &Parameters) -> Self {
         Self {
             window: window.clone(),
-            parameters: parameters.clone(),
             input: Stream::open(&window.input, parameters),
-            open: Vec::new(),
-            reservation: MemoryReservation::default(),
-            given: MemoryReservation::default(),
+            ahead: Vec::new().into_iter(),
+            partition: Partition::new(window, parameters),
+            is_whole: false,
+            next: 0,
+            progress: window.calls.iter().map(|_| Progress::default()).collect(),
+            share: Share::default(),
         }
     }
 
-    /// One or more whole partitions, or none at the end.
-    async fn partitions(&mut self, cx: &Context<'_>) -> Result<Vec<Row>, Failure> {
-        while let Some(rows) = self.input.next(cx).await? {
-            self.reservation.keep(cx, &rows)?;
-            let known = self.open.len().max(1);
-            self.open.extend(rows);
-            let is_start =
-                |&it: &usize| !self.window.are_together(&self.open[it - 1], &self.open[it]);
-            if let Some(start) = (known..self.open.len()).rfind(is_start) {
-                let last = self.open.split_off(start);
-                self.given = std::mem::take(&mut self.reservation);
-                self.reservation.keep(cx, &last)?;
-                return Ok(std::mem::replace(&mut self.open, last));
+    /// Gives the partition those of the rows ahead that are its own.
+    fn take_from_ahead(&mut self) {
+        if self.is_whole && self.next == self.partition.len() {
+            (self.is_whole, self.next) = (false, 0);
+            self.partition.clear();
+            self.progress.fill_with(Progress::default);
+        }
+        while let (false, Some(row)) = (self.is_whole, self.ahead.as_slice().first()) {
+            match self.partition.continues_with(row) {
+                true => self
+                    .partition
+                    .push(self.ahead.next().expect("it was just seen")),
+                false => self.is_whole = true,
             }
         }
-        self.given = std::mem::take(&mut self.reservation);
-        Ok(std::mem::take(&mut self.open))
+    }
+
+    /// The next row with its calls' values, unless that must wait for more rows.
+    fn complete_next(&mut self, cx: &Context<'_>) -> Result<Option<Row>, SqlError> {
+        let (partition, place, calls) = (&self.partition, self.next, &self.window.calls);
+        if place == partition.len() {
+            return Ok(None);
+        }
+        let mut first_needed = place;
+        for (call, progress) in calls.iter().zip(&mut self.progress) {
+            let needed = partition.needed(call, place, &mut progress.edges)?;
+            if !self.is_whole && needed.end > partition.len() {
+                return Ok(None);
+            }
+            first_needed = first_needed.min(needed.start);
+        }
+        let mut row = Row::with_capacity(partition.row(place).len() + calls.len());
+        row.extend_from_slice(partition.row(place));
+        let mut held = types::Held::default();
+        for (call, progress) in calls.iter().zip(&mut self.progress) {
+            let value = partition.value(cx, call, place, progress)?;
+            held.add(value.size_bytes())?;
+            row.push(value);
+            cx.breathe(1);
+        }
+        self.partition.forget_before(first_needed);
+        self.next += 1;
+        Ok(Some(row))
+    }
+
+    /// False at the end.
+    async fn read(&mut self, cx: &Context<'_>, wanted: usize) -> Result<bool, Failure> {
+        cx.hold(&mut self.share, self.partition.held_bytes())?;
+        match self.input.take(cx, wanted).await? {
+            Some(rows) => self.ahead = rows.into_iter(),
+            None if self.next == self.partition.len() => return Ok(false),
+            None => self.is_whole = true,
+        }
+        Ok(true)
     }
 }
 
 #[async_trait(?Send)]
 impl Source for Windowing {
-    async fn pull(&mut self, cx: &Context<'_>, _: usize) -> Pulled {
-        let mut rows = self.partitions(cx).await?;
-        let window = &self.window;
-        for rows in rows.chunk_by_mut(|a, b| window.are_together(a, b)) {
-            let partition = Partition::new(rows, &window.order, &self.parameters);
-            let mut columns = Vec::with_capacity(window.calls.len());
-            for call in &window.calls {
-                let (mut running, mut values) = (None, Vec::with_capacity(rows.len()));
-                for place in 0..rows.len() {
-                    let value = partition.value(cx, call, place, &mut running).await?;
-                    self.given.add_value(&value);
-                    self.given.check(cx)?;
-                    values.push(value);
-                    cx.breathe(1);
-                }
-                columns.push(values);
-            }
-            (rows.iter_mut()).for_each(|row| row.reserve_exact(columns.len()));
-            for values in columns {
-                (rows.iter_mut().zip(values)).for_each(|(row, value)| row.push(value));
+    async fn pull(&mut self, cx: &Context<'_>, wanted: usize) -> Pulled {
+        let (mut rows, mut bytes) = (Vec::new(), 0);
+        while rows.len() < wanted && bytes < Pace::BYTES {
+            self.take_from_ahead();
+            if let Some(row) = self.complete_next(cx)? {
+                bytes += row::held_bytes(&row);
+                rows.push(row);
+            } else if !self.is_whole && (!rows.is_empty() || !self.read(cx, wanted).await?) {
+                break;
             }
         }
         Ok((!rows.is_empty()).then_some(rows))
     }
 }
 
-/// An aggregate over the last row's frame, from which it can go on if the next only adds rows.
-struct Running {
-    accumulator: Accumulator,
-    over: Range<usize>,
-    value: Value,
-}
+impl Partition {
+    /// From the first row that the call may need after `place`, to the last that it must see for
+    /// `place`. That one may lie beyond those that have come.
+    fn needed(
+        &self,
+        call: &WindowCall,
+        place: usize,
+        edges: &mut Range<usize>,
+    ) -> Result<Range<usize>, SqlError> {
+        use WindowFunction as Function;
+        let around = |distance: &Expr, sign| {
+            let other = self.place_at(distance, place, sign)?;
+            let start = if distance.reads_columns() {
+                None
+            } else {
+                other
+            };
+            Ok(start.unwrap_or(0)..other.map_or(0, |it| it.saturating_add(1)))
+        };
+        match &call.function {
+            Function::RowNumber | Function::Rank | Function::DenseRank => Ok(place..place),
+            Function::PercentRank | Function::CumulativeDistribution | Function::Tile(_) => {
+                Ok(0..usize::MAX)
+            }
+            Function::Lag([_, distance, _]) => around(distance, -1),
+            Function::Lead([_, distance, _]) => around(distance, 1),
+            framed @ (Function::FirstValue(_)
+            | Function::LastValue(_)
+            | Function::NthValue(_)
+            | Function::Aggregate(_)) => {
+                self.advance_edges(&call.frame, place, edges)?;
+                let only_grows = matches!(framed, Function::Aggregate(_))
+                    && call.frame.start == FrameEdge::Unbounded
+                    && call.frame.exclusion == FrameExclusion::NoOthers;
+                Ok(if only_grows { edges.end } else { edges.start }..edges.end + 1)
+            }
+        }
+    }
 
-impl Partition<'_> {
     /// The call's value for the row at `place`.
-    async fn value(
+    fn value(
         &self,
         cx: &Context<'_>,
         call: &WindowCall,
         place: usize,
-        running: &mut Option<Running>,
+        Progress { edges, sliding }: &mut Progress,
     ) -> Result<Value, SqlError> {
         use WindowFunction as Function;
-        let (whole, size) = (|count: usize| Value::from(count as i64), self.rows.len());
-        let frame = || self.frame(&call.frame, place);
+        let (whole, size) = (|count: usize| Value::from(count as i64), self.len());
+        let frame = || self.frame(edges, call.frame.exclusion, place);
+        let places = || frame().into_iter().flatten();
         Ok(match &call.function {
             Function::RowNumber => whole(place + 1),
             Function::Rank => whole(self.peers(place).start + 1),
@@ -115,24 +187,29 @@ impl Partition<'_> {
             Function::Tile(buckets) => self.tile(buckets, place)?,
             Function::Lag(arguments) => self.neighbour(arguments, place, -1)?,
             Function::Lead(arguments) => self.neighbour(arguments, place, 1)?,
-            Function::FirstValue(value) => self.at(value, frame()?.into_iter().flatten().next())?,
-            Function::LastValue(value) => {
-                self.at(value, frame()?.into_iter().flatten().next_back())?
-            }
+            Function::FirstValue(value) => self.at(value, places().next())?,
+            Function::LastValue(value) => self.at(value, places().next_back())?,
             Function::NthValue([value, number]) => {
                 let state = SqlState::INVALID_ARGUMENT_FOR_NTH_VALUE;
                 let number = self.positive(number, place, ("nth_value", state))?;
-                let mut frame = frame()?.into_iter().flatten();
-                self.at(value, number.and_then(|number| frame.nth(number - 1)))?
+                self.at(value, number.and_then(|number| places().nth(number - 1)))?
             }
             Function::Aggregate(aggregate) => {
-                self.aggregate(cx, aggregate, frame()?, running).await?
+                let partition = self;
+                sliding.value(
+                    Input {
+                        cx,
+                        aggregate,
+                        partition,
+                    },
+                    frame(),
+                )?
             }
         })
     }
 
     fn at(&self, expr: &Expr, place: Option<usize>) -> Result<Value, SqlError> {
-        let value = |place: usize| expr.evaluate(&self.rows[place], self.parameters);
+        let value = |place: usize| expr.evaluate(self.row(place), &self.parameters);
         place.map_or(Ok(Value::Null), value)
     }
 
@@ -158,12 +235,25 @@ impl Partition<'_> {
             return Ok(Value::Null);
         };
         // The first few buckets have one row more than the rest.
-        let (least, larger) = (self.rows.len() / buckets, self.rows.len() % buckets);
+        let (least, larger) = (self.len() / buckets, self.len() % buckets);
         let bucket = match place.checked_sub(larger * (least + 1)) {
             None => place / (least + 1),
             Some(beyond) => larger + beyond / least,
         };
         Ok(Value::Integer(bucket as i64 + 1))
+    }
+
+    /// `None` if the distance is null, or leads before the first row.
+    fn place_at(
+        &self,
+        distance: &Expr,
+        place: usize,
+        sign: i64,
+    ) -> Result<Option<usize>, SqlError> {
+        let Value::Integer(distance) = self.at(distance, Some(place))? else {
+            return Ok(None);
+        };
+        Ok(place.checked_add_signed(distance.saturating_mul(sign) as isize))
     }
 
     fn neighbour(
@@ -172,45 +262,10 @@ impl Partition<'_> {
         place: usize,
         sign: i64,
     ) -> Result<Value, SqlError> {
-        let Value::Integer(distance) = self.at(distance, Some(place))? else {
-            return Ok(Value::Null);
-        };
-        let other = place.checked_add_signed(distance.saturating_mul(sign) as isize);
-        match other.filter(|&other| other < self.rows.len()) {
-            None => self.at(default, Some(place)),
-            other => self.at(value, other),
+        match self.place_at(distance, place, sign)? {
+            Some(other) if other < self.len() => self.at(value, Some(other)),
+            None if self.at(distance, Some(place))?.is_null() => Ok(Value::Null),
+            _ => self.at(default, Some(place)),
         }
-    }
-
-    async fn aggregate(
-        &self,
-        cx: &Context<'_>,
-        aggregate: &Aggregate,
-        [first, second, third]: [Range<usize>; 3],
-        running: &mut Option<Running>,
-    ) -> Result<Value, SqlError> {
-        let is_whole = second.is_empty() && third.is_empty();
-        let continues =
-            |last: &Running| last.over.start == first.start && last.over.end <= first.end;
-        let (mut accumulator, start) = match running.take().filter(continues) {
-            Some(last) if is_whole && last.over == first => {
-                return Ok(running.insert(last).value.clone());
-            }
-            Some(last) => (last.accumulator, last.over.end),
-            None => (Accumulator::new(aggregate), first.start),
-        };
-        let mut share = Share::default();
-        for place in (start..first.end).chain(second).chain(third) {
-            accumulator.feed(aggregate, &self.rows[place], self.parameters)?;
-            cx.hold(&mut share, accumulator.size_bytes())?;
-            cx.breathe(1);
-        }
-        let value = accumulator.finish(aggregate)?;
-        *running = is_whole.then(|| Running {
-            accumulator,
-            over: first,
-            value: value.clone(),
-        });
-        Ok(value)
     }
 }

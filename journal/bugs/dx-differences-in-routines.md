@@ -1,6 +1,6 @@
 # DX. A definer's cursor has its owner's rights, and three smaller differences
 
-Status: open
+Status: mended
 
 **How it showed.** A `SECURITY DEFINER` function runs `OPEN c FOR SELECT peek(), current_user`, where `peek` reads a table that only the owner may. Another role calls it, and fetches.
 It gets the table's value and the owner's name. PostgreSQL gives `42501`.
@@ -11,4 +11,5 @@ It gets the table's value and the owner's name. PostgreSQL gives `42501`.
 
 **Fix.** It is now a stream, as a client's cursor is, and is evaluated at each `FETCH`. A stream reads ahead, so one that has consulted the role or a setting refuses a later fetch under another, with `0A000`. The test is `tests/sql/postgres/fetchers.slt`.
 
-**The smaller ones.**
+**The smaller ones** now give PostgreSQL's results. A volatile function in `ROWS FROM` was called again for each outer row, if another beside it was lateral.
+A cascade of several levels filled one transition table. An `UPDATE` that matched no row did not check its new value against a domain.

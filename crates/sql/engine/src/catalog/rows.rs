@@ -17,7 +17,20 @@ pub struct TableRows(Pages);
 impl TableRows {
     /// Those for which `filter` holds, in no order.
     pub fn any(reader: &Reader, table: &Table, filter: Option<Expr>) -> Self {
-        Self::open(reader, table, KeySpan::table(table.id), filter, Order::Any)
+        Self::open(
+            reader,
+            table,
+            KeySpan::table(table.id),
+            filter,
+            Order::Any,
+            |_| true,
+        )
+    }
+
+    /// The same, with nulls in all but these columns.
+    pub fn only(columns: &[usize], reader: &Reader, table: &Table, filter: Expr) -> Self {
+        let (span, is_read) = (KeySpan::table(table.id), |it| columns.contains(&it));
+        Self::open(reader, table, span, Some(filter), Order::Any, is_read)
     }
 
     /// Those whose keys are not below `start`, in the order of their keys.
@@ -26,7 +39,7 @@ impl TableRows {
             start,
             ..KeySpan::table(table.id)
         };
-        Self::open(reader, table, span, None, Order::Sorted)
+        Self::open(reader, table, span, None, Order::Sorted, |_| true)
     }
 
     fn open(
@@ -35,14 +48,19 @@ impl TableRows {
         span: KeySpan,
         filter: Option<Expr>,
         order: Order,
+        is_read: impl Fn(usize) -> bool,
     ) -> Self {
+        let value = |column| match is_read(column) {
+            true => Expr::Column(column),
+            false => Expr::Constant(Value::Null),
+        };
         let by = |&column: &usize| SortKey {
             column,
             direction: Direction::Ascending,
             nulls: Nulls::Last,
         };
         let output = Output::Rows {
-            columns: (0..table.columns.len()).map(Expr::Column).collect(),
+            columns: (0..table.columns.len()).map(value).collect(),
             order: (table.key.iter().filter(|_| order == Order::Sorted).map(by)).collect(),
             limit: None,
         };

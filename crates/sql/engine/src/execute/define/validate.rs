@@ -3,6 +3,7 @@
 use std::rc::Rc;
 
 use catalog::{Column, Constraint, Oid, Rule, Table};
+use futures_util::{TryStreamExt, stream};
 use planner::Reference;
 use types::sequence::Position;
 use types::{Expr, Operation, SqlError, SqlState, Value, row};
@@ -10,6 +11,9 @@ use types::{Expr, Operation, SqlError, SqlState, Value, row};
 use crate::Failure;
 use crate::catalog::TableRows;
 use crate::execute::Context;
+
+/// How many pages of children have their parents looked up at once.
+const PAGES_AT_ONCE: usize = 4;
 
 impl Context<'_> {
     pub(super) async fn validate_not_null(
@@ -168,12 +172,12 @@ impl Context<'_> {
             reference.key.columns.iter().map(is_null).collect(),
         );
         let reader = &self.run.reader;
-        let mut rows = TableRows::any(
-            reader,
-            child,
-            Some(Expr::Apply(Operation::Not, vec![is_blank])),
-        );
-        while let Some(rows) = rows.next().await? {
+        let filter = Expr::Apply(Operation::Not, vec![is_blank]);
+        let rows = TableRows::only(&reference.key.columns, reader, child, filter);
+        let pages = stream::try_unfold(rows, async |mut rows| {
+            Ok(rows.next().await?.map(|page| (page, rows)))
+        });
+        let check = async |rows: Vec<Vec<Value>>| {
             let links = rows
                 .iter()
                 .filter_map(|row| reference.link_from(row).transpose());
@@ -181,10 +185,13 @@ impl Context<'_> {
             links.sort_by(|a, b| a.parent_key.cmp(&b.parent_key));
             links.dedup_by(|a, b| a.parent_key == b.parent_key);
             let keys: Vec<_> = links.iter().map(|it| it.parent_key.clone()).collect();
-            if let Some(orphan) = reader.get(&keys).await?.iter().position(Option::is_none) {
-                return Err(links[orphan].violation().into());
+            self.breathe(rows.len());
+            match reader.get(&keys).await?.iter().position(Option::is_none) {
+                Some(orphan) => Err(links[orphan].violation().into()),
+                None => Ok(()),
             }
-        }
-        Ok(())
+        };
+        let checks = pages.map_ok(&check).try_buffered(PAGES_AT_ONCE);
+        Box::pin(checks.try_collect()).await
     }
 }

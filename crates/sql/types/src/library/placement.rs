@@ -5,14 +5,16 @@
 
 use super::{Answer, Arguments, Library};
 use crate::{
-    AggregateFunction, Expr, Function, Inquiry, Operation, Service, SqlError, Type, Value, key,
+    AggregateFunction, Expr, Function, Inquiry, Operation, Service, SqlError, SqlState, Type,
+    Value, key,
 };
 
 const PARTITION_SEED: u64 = 0x7a5b_2236_7996_dcfd;
 
 pub(super) fn define(library: &mut Library) {
     library.lenient("_partition_remainder(int8, any...) -> int8", |a| {
-        remainder(&a[1..], a.integer(0)?)
+        let modulus = (!a[0].is_null()).then(|| a.integer(0)).transpose()?;
+        modulus.map(|it| remainder(&a[1..], it)).transpose()
     });
     library.service(
         "pg_get_partkeydef(oid) -> text",
@@ -44,7 +46,7 @@ pub fn remainder(keys: &[Value], modulus: i64) -> Answer<i64> {
     }
     all.checked_rem(modulus.cast_unsigned())
         .map(u64::cast_signed)
-        .ok_or_else(SqlError::ill_typed)
+        .ok_or_else(|| SqlError::new(SqlState::DIVISION_BY_ZERO, "division by zero"))
 }
 
 fn hash_of(key: &Value) -> Answer<u64> {
@@ -59,7 +61,10 @@ fn hash_of(key: &Value) -> Answer<u64> {
         Value::Padded(text) => lookup3(text.trimmed().as_bytes()),
         Value::Bytes(bytes) => lookup3(bytes),
         Value::Uuid(bytes) => lookup3(bytes),
-        _ => return Err(SqlError::ill_typed()),
+        _ => {
+            let message = "partitions by the hash of this type are not supported";
+            return Err(SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, message));
+        }
     })
 }
 

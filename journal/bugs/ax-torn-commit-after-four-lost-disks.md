@@ -23,6 +23,7 @@ Both went on from their old copies. `recover` found nothing to do, and the sum s
 **Not chosen.** Syncing the record before each finish would put a write on every commit's path, for what the log already has.
 Sending the primary's random number with each finish would make the third check exact, for about ten bytes a finish.
 Going by resolved timestamps too refused the nodes of a child that had lost no commit, and so kept `recover` from ending.
+And taking each primary's skipped span at its word shut a sound node out, when one with a fast clock issued nothing and its successor then used that span.
 
 **Test.** `four_disks`, in `node`, with a planted bug for each of the three.
 

@@ -45,22 +45,25 @@ pub struct Succession {
     pub inherited: u64,
     /// No earlier primary issued a timestamp above this,
     pub ceiling: Timestamp,
-    /// and all later timestamps are above this.
+    /// and this one issues none up to this.
     pub resumed: Timestamp,
 }
 
-impl Succession {
-    fn rules_out(&self, Reliance { position, issued }: Reliance) -> bool {
-        position.is_some_and(|it| it.term < self.term && it.index > self.inherited)
-            || self.ceiling < issued && issued <= self.resumed
-    }
+fn is_ruled_out(successions: &[Succession], Reliance { position, issued }: Reliance) -> bool {
+    // A primary that issued nothing binds no successor, whose clock may be behind its own.
+    let mut resumed = Timestamp(u64::MAX);
+    successions.iter().rev().any(|succession| {
+        resumed = resumed.min(succession.resumed);
+        position.is_some_and(|it| it.term < succession.term && it.index > succession.inherited)
+            || succession.ceiling < issued && issued <= resumed
+    })
 }
 
 impl Recorded {
     /// Whether the oracles have lost something of `reliance`, which must be older than this summary.
     pub fn has_lost(&self, reliance: Reliance) -> bool {
         // The first may follow a forced recovery, which has dealt with all that came before.
-        (self.successions.iter().skip(1)).any(|it| it.rules_out(reliance))
+        is_ruled_out(self.successions.get(1..).unwrap_or_default(), reliance)
             || reliance.position > Some(self.oracle)
     }
 }
@@ -109,5 +112,25 @@ impl Successions {
                 &[&latest],
             );
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn what_one_primary_skipped_its_successor_may_issue() {
+        let successions = [(2, 90), (3, 60)].map(|(term, resumed)| Succession {
+            term: Term(term),
+            inherited: 100 + term,
+            ceiling: Timestamp(50),
+            resumed: Timestamp(resumed),
+        });
+        let is_lost = |issued| {
+            let (position, issued) = (None, Timestamp(issued));
+            is_ruled_out(&successions, Reliance { position, issued })
+        };
+        assert_eq!([50, 55, 70].map(is_lost), [false, true, false]);
     }
 }

@@ -17,8 +17,9 @@ None but the last was built. The figures for the others are estimates, at 100,00
 | Send changes unsorted, and sort at the reader, as TiCDC does | The reader needs a disk as large as its backlog |
 | **A tail in memory, and one walk that is sorted in the leader's own store** | Chosen |
 
-The chosen design logs nothing and changes no stored format. Followers do no work. Tails and backlogs are caches, so failovers, splits and rollbacks need only drop them.
-Its price is one walk of a shard after each change of its leader, during which the stream waits.
+The chosen design logs no change twice. Tails and backlogs are caches, so splits, refills and rollbacks need only drop them.
+Its price is one walk of a shard when reading starts and after a split, during which the stream waits.
+At first only leaders kept tails, so every failover and every handover cost a walk too. Now a leader that is read logs `KeepTail`, and its followers keep tails of half the size.
 
 ## Decisions along the way
 

@@ -30,10 +30,12 @@ start_servers() {
   for part in crt key; do
     as_owner sh -c 'umask 077; cat >"$0"' "$postgres/server.$part" <"$CLUSTER/secrets/coordinator-1/node.$part"
   done
+  # As a subscriber it is a client too, which may read only its own folder.
+  as_owner tee "$postgres/root.crt" <"${PGSSLROOTCERT:?}" >/dev/null
   # Binding a port is the only test of it that nobody can overtake. These are below the ephemeral range.
   for POSTGRES_PORT in $(shuf -i 20000-29999 -n 10); do
-    as_owner pg_ctl start -s -w -D "$postgres" -l "$postgres/log" \
-      -o "-h $PGHOST -p $POSTGRES_PORT -k '' -c timezone=UTC -c jit=off -c fsync=off -c ssl=on" && return
+    PGSSLROOTCERT=$postgres/root.crt as_owner pg_ctl start -s -w -D "$postgres" -l "$postgres/log" \
+      -o "-h $PGHOST -p $POSTGRES_PORT -k '' -c timezone=UTC -c jit=off -c fsync=off -c ssl=on -c wal_level=logical" && return
   done
   return 1
 }

@@ -5,6 +5,7 @@
 //! coordinator, and whose every answer is recorded.
 
 mod closing;
+mod feed;
 mod lists;
 mod load;
 mod meter;
@@ -42,6 +43,7 @@ pub struct Recording {
     /// Of the runs that have finished.
     postings: Vec<quillpay::Record>,
     witnesses: JoinHandle<()>,
+    feed: JoinHandle<()>,
     scene: Arc<Scene>,
 }
 
@@ -66,6 +68,8 @@ impl Recording {
         let layout = runtime.block_on(tables::create(&target));
         let layout = layout.context("creating the drill's tables")?;
         let pace = runtime.block_on(load.pace(&target))?;
+        let follower = runtime.block_on(quillpay::Follower::start(&target));
+        let follower = follower.context("starting a change feed")?;
 
         let entries = Lines::create(&folder.join(CLIENTS_FILE))?;
         entries.add(Entry::Opening(Opening {
@@ -88,6 +92,7 @@ impl Recording {
         Ok(Self {
             runs: runs.collect::<Result<_, _>>()?,
             witnesses: scene.start_witnesses()?,
+            feed: feed::start(scene.clone(), follower)?,
             postings: Vec::new(),
             runtime,
             load,
@@ -122,6 +127,7 @@ impl Recording {
             self.finish_run(run);
         }
         self.witnesses.join().expect("no witness panicked");
+        self.feed.join().expect("no witness panicked");
         let scene = Arc::into_inner(self.scene).expect("every client has ended");
         let closing = self.runtime.block_on(closing::take(&scene, &self.postings));
         let closed = closing.map(|closing| scene.entries.add(Entry::Closing(closing)));

@@ -35,6 +35,7 @@ pub const TARGETS: &[Target] = &[
     // A short statement may expand views, or take the columns of the system's tables.
     Target::new("sql", engine::fuzz::script).holding(16 << 20),
     Target::new("startup", pgwire::fuzz::startup),
+    Target::new("replication", pgwire::fuzz::replication),
     Target::new("scram", pgwire::fuzz::scram),
     Target::new("requests", pgwire::fuzz::requests),
     Target::new("copy", pgwire::fuzz::copy),

@@ -5,6 +5,7 @@
 //! one Sync for the whole transaction. It has no clock and spawns nothing. Dropping one of its
 //! futures, or any error but [`Error::Server`], leaves the connection unusable.
 
+pub mod feed;
 mod login;
 mod messages;
 mod raw;

@@ -22,6 +22,8 @@ pub struct Login {
     pub password: Option<String>,
     /// `None` never asks for encryption.
     pub tls: Option<SqlClient>,
+    /// Whether to ask for a replication connection.
+    pub replicates: bool,
 }
 
 impl Default for Login {
@@ -31,6 +33,7 @@ impl Default for Login {
             database: "ledgerline".to_owned(),
             password: None,
             tls: None,
+            replicates: false,
         }
     }
 }
@@ -60,6 +63,7 @@ impl Login {
             database: variable("PGDATABASE").unwrap_or(default.database),
             password: variable("PGPASSWORD"),
             tls: Some(SqlClient::new(mode, roots.as_deref())?),
+            replicates: false,
         })
     }
 
@@ -76,7 +80,11 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
         end_point: Option<Vec<u8>>,
     ) -> Result<(), Error> {
         let parameters = [("user", &*login.user), ("database", &*login.database)];
-        frontend::startup_message(parameters, &mut self.outgoing)?;
+        let replication = login.replicates.then_some(("replication", "database"));
+        frontend::startup_message(
+            parameters.into_iter().chain(replication),
+            &mut self.outgoing,
+        )?;
         loop {
             match self.next_message().await? {
                 Message::AuthenticationOk => return Ok(()),

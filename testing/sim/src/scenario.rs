@@ -213,6 +213,7 @@ fn draw_settings(random: &Random) -> Settings {
     vary(random, &mut history.longest_snapshot, &[ms(2000), ms(5000)]);
     vary(random, &mut shard.lot_bytes, &[40, 300, 2000]);
     vary(random, &mut shard.max_backlog_bytes, &[500, 5000]);
+    shard.max_tail_bytes = shard.max_tail_bytes.min(shard.max_backlog_bytes);
     vary(random, &mut sql.max_batch_rows, &[1, 3]);
     vary(
         random,

@@ -55,6 +55,16 @@ pub enum Command {
         #[command(flatten)]
         database: Database,
     },
+    /// Copy the books through a change feed, check each transaction, and report the lag
+    Follow {
+        /// For how long
+        #[arg(long, default_value_t = 60)]
+        seconds: u64,
+        #[command(flatten)]
+        output: Output,
+        #[command(flatten)]
+        database: Database,
+    },
     /// Combine the JSON reports of load machines that ran at the same time
     Merge {
         /// Files that hold the output of `run --json`
@@ -130,6 +140,18 @@ impl Command {
                 drop(bar);
                 output.print(&found)?;
                 found.wrong_answers.expect_none()
+            }
+            Self::Follow {
+                seconds,
+                output,
+                database,
+            } => {
+                let mut follower = quillpay::Follower::start(&database.target()?).await?;
+                let started = Instant::now();
+                follower
+                    .follow(|_| started.elapsed().as_secs() < seconds)
+                    .await?;
+                output.print(&follower.finish().await?)
             }
             Self::Merge { reports, output } => {
                 let report = merge(&reports)?;

@@ -8,6 +8,7 @@
 mod audit;
 mod bank;
 mod client;
+mod follow;
 mod live;
 mod load;
 mod outbox;
@@ -28,6 +29,7 @@ mod verify;
 mod wrong;
 
 pub use client::{Event, Operation};
+pub use follow::{Followed, Follower};
 pub use live::{progress_bar, show_progress};
 pub use load::{LoadOptions, load};
 pub use posting::Posting;

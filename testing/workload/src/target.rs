@@ -61,6 +61,13 @@ impl Target {
         }
     }
 
+    /// The same database, through replication connections that nobody watches.
+    pub(crate) fn for_replication(&self) -> Self {
+        let mut target = self.clone();
+        (target.login.replicates, target.watcher) = (true, None);
+        target
+    }
+
     pub(crate) fn report(&self, coordinator: usize, error: &Error) {
         if let Some(watcher) = &self.watcher {
             watcher(&self.coordinators[coordinator], error);

@@ -80,6 +80,7 @@ struct Board {
     gaps_end: AtomicU64,
     wanted: AtomicU64,
     is_disk_filling: AtomicBool,
+    hold_warnings: Mutex<Vec<String>>,
 }
 
 impl Bulletin {
@@ -122,6 +123,28 @@ impl Bulletin {
 
     pub(crate) fn note_disk(&self, disk: Option<crate::Headroom>) {
         (self.0.is_disk_filling).store(disk.is_some_and(|it| it.warning().is_some()), SeqCst);
+    }
+
+    /// Replaces what this node reports of holds on history that seem abandoned.
+    pub fn warn_of_holds(&self, texts: Vec<String>) {
+        *self.0.hold_warnings.lock().expect("no holder panics") = texts;
+    }
+
+    pub(crate) fn with_warnings(&self, mut vitals: crate::Vitals) -> crate::Vitals {
+        let (texts, is_urgent) = (
+            self.0
+                .hold_warnings
+                .lock()
+                .expect("no holder panics")
+                .clone(),
+            false,
+        );
+        (vitals.warnings).extend(
+            texts
+                .into_iter()
+                .map(|text| crate::Warning { text, is_urgent }),
+        );
+        vitals
     }
 
     fn posted(&self) -> MutexGuard<'_, Option<Incarnation>> {

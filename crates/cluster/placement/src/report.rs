@@ -236,7 +236,9 @@ impl Reporter {
             shards,
             sickness: self.commons().and_then(Commons::sickness),
             unreachable,
-            vitals: self.0.vitals.borrow().clone(),
+            vitals: self
+                .bulletin()
+                .with_warnings(self.0.vitals.borrow().clone()),
         };
         if let Some(medium) = self.0.medium.get() {
             report.add_state_of(&**medium);

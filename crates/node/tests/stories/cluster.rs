@@ -159,11 +159,23 @@ impl<'a> Cluster<'a> {
     }
 
     pub async fn connect_through(&self, name: &str) -> Connection<Stream> {
+        self.log_in(name, &Login::default()).await
+    }
+
+    pub async fn connect_for_replication(&self) -> Connection<Stream> {
+        let login = Login {
+            replicates: true,
+            ..Login::default()
+        };
+        self.log_in("coordinator-2", &login).await
+    }
+
+    async fn log_in(&self, name: &str, login: &Login) -> Connection<Stream> {
         let node = self.launch(name, self.config(name)).await.unwrap();
         let (client, server) = (self.machine("client"), self.machine(name));
         let (near, far) = self.sim.network().stream(&client, &server);
         node.sql().unwrap().serve(far);
-        Connection::open(near, &Login::default()).await.unwrap()
+        Connection::open(near, login).await.unwrap()
     }
 
     pub fn crash(&self, names: &[&str]) {

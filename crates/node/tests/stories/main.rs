@@ -5,6 +5,7 @@ mod cluster;
 mod cold_copies;
 mod cores;
 mod disks;
+mod feeds;
 mod format;
 mod founding;
 mod four_disks;

@@ -14,7 +14,7 @@ use crate::cluster::{
 use crate::cold_copies::{Copies, fill_one_shard, split};
 use crate::last_copy::{COUNT, RESOLVING, add_to_every_row, count, fill, recover};
 
-async fn run(cluster: &Cluster<'_>, sql: &str) {
+pub async fn run(cluster: &Cluster<'_>, sql: &str) {
     cluster.connect().await.query(sql).await.unwrap();
 }
 
@@ -33,13 +33,13 @@ pub async fn fill_two_shards(cluster: &Cluster<'_>) -> [Vec<&'static str>; 2] {
     [holders, others]
 }
 
-async fn leave_the_third_behind(cluster: &Cluster<'_>, of: &[&str]) {
+pub async fn leave_the_third_behind(cluster: &Cluster<'_>, of: &[&str]) {
     cluster.sim.sleep(RESOLVING).await;
     cluster.crash(&of[2..]);
     cluster.sim.sleep(A_WHILE / 5).await;
 }
 
-fn lose_the_other_two(cluster: &Cluster<'_>, of: &[&str]) {
+pub fn lose_the_other_two(cluster: &Cluster<'_>, of: &[&str]) {
     cluster.crash(&of[..2]);
     cluster.start(&of[2..]);
 }

@@ -7,8 +7,8 @@ use imbl::{OrdMap, OrdSet};
 use types::{Expr, Locale, Operation, Type, Value};
 
 use crate::{
-    Cluster, Constraint, DefaultAcl, Extension, ForeignKey, Gate, Index, Object, Oid, Routine,
-    Schema, Sequence, Table, Trigger, UserType, View,
+    Cluster, Constraint, DefaultAcl, Extension, ForeignKey, Gate, Index, Object, Oid, Publication,
+    Routine, Schema, Sequence, Table, Trigger, UserType, View,
 };
 
 /// Listings are in the order of [`Oid`]s.
@@ -158,6 +158,7 @@ impl Catalog {
     accessors! {
         Schema: schemas, schema;
         Extension: extensions, extension;
+        Publication: publications, publication;
         Table: tables, table;
         View: views, view;
         Sequence: sequences, sequence;
@@ -379,7 +380,10 @@ impl Catalog {
                 self.references.extend(parents.map(|parent| (parent, oid)));
             }
             Object::Routine(it) => drop(self.routines.insert((it.name.clone(), it.schema, oid))),
-            Object::View(_) | Object::Sequence(_) | Object::DefaultAcl(_) => {}
+            Object::View(_)
+            | Object::Sequence(_)
+            | Object::DefaultAcl(_)
+            | Object::Publication(_) => {}
         }
         self.objects.insert(oid, object);
     }

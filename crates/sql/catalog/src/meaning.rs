@@ -83,6 +83,7 @@ impl Catalog {
                 | Object::Setting(_)
                 | Object::DefaultAcl(_)
                 | Object::Extension(_)
+                | Object::Publication(_)
                 | Object::Schema(_) => Substance::Nominal,
             },
         })

@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 use types::Type;
 
 use crate::{
-    Acl, Database, DefaultAcl, Extension, Grant, Privileges, Role, Routine, Sequence, Setting,
-    Table, UserType, View,
+    Acl, Database, DefaultAcl, Extension, Grant, Privileges, Publication, Role, Routine, Sequence,
+    Setting, Table, UserType, View,
 };
 
 /// Names an object for life. No two in a cluster share one, but for each database's `public`.
@@ -98,6 +98,7 @@ pub enum Object {
     Extension(Rc<Extension>),
     #[serde(rename = "Enum")]
     UserType(Rc<UserType>),
+    Publication(Rc<Publication>),
 }
 
 impl Object {
@@ -109,6 +110,7 @@ impl Object {
             Self::DefaultAcl(default) => default.oid,
             Self::Schema(schema) => schema.oid,
             Self::Extension(extension) => extension.oid,
+            Self::Publication(publication) => publication.oid,
             Self::Table(table) => table.oid,
             Self::View(view) => view.oid,
             Self::Sequence(sequence) => sequence.oid,
@@ -125,6 +127,7 @@ impl Object {
             Self::DefaultAcl(_) => "",
             Self::Schema(schema) => &schema.name,
             Self::Extension(extension) => &extension.name,
+            Self::Publication(publication) => &publication.name,
             Self::Table(table) => &table.name,
             Self::View(view) => &view.name,
             Self::Sequence(sequence) => &sequence.name,
@@ -142,6 +145,7 @@ impl Object {
             Self::DefaultAcl(it) => Rc::as_ptr(it).addr(),
             Self::Schema(it) => Rc::as_ptr(it).addr(),
             Self::Extension(it) => Rc::as_ptr(it).addr(),
+            Self::Publication(it) => Rc::as_ptr(it).addr(),
             Self::Table(it) => Rc::as_ptr(it).addr(),
             Self::View(it) => Rc::as_ptr(it).addr(),
             Self::Sequence(it) => Rc::as_ptr(it).addr(),
@@ -156,6 +160,7 @@ impl Object {
             Self::Database(_) | Self::Role(_) | Self::Setting(_) | Self::Schema(_) => None,
             Self::DefaultAcl(default) => default.schema,
             Self::Extension(extension) => extension.schema,
+            Self::Publication(_) => None,
             Self::Table(table) => Some(table.schema),
             Self::View(view) => Some(view.schema),
             Self::Sequence(sequence) => Some(sequence.schema),
@@ -195,5 +200,15 @@ macro_rules! wrap {
 }
 
 wrap!(
-    Routine, Database, DefaultAcl, Extension, Role, Setting, Schema, View, Sequence, UserType
+    Routine,
+    Database,
+    DefaultAcl,
+    Extension,
+    Role,
+    Setting,
+    Schema,
+    View,
+    Sequence,
+    UserType,
+    Publication
 );

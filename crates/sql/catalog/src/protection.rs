@@ -28,8 +28,9 @@ impl Object {
         let (kind, owner, acl) = match self {
             Self::Database(it) => (Securable::Database, it.owner, &it.acl),
             Self::Schema(it) => (Securable::Schema, it.owner, &it.acl),
-            // Like a database, it is of a kind that no default privileges apply to.
+            // Like a database, each is of a kind that no default privileges apply to.
             Self::Extension(it) => (Securable::Database, it.owner, &it.acl),
+            Self::Publication(it) => (Securable::Database, it.owner, &it.acl),
             Self::Table(it) => (Securable::Table, it.owner, &it.acl),
             Self::View(it) => (Securable::Table, it.owner, &it.acl),
             Self::Sequence(it) => (Securable::Sequence, it.owner, &it.acl),
@@ -53,6 +54,7 @@ impl Object {
             Self::Database(it) => fields!(it),
             Self::Schema(it) => fields!(it),
             Self::Extension(it) => fields!(it),
+            Self::Publication(it) => fields!(it),
             Self::Table(it) => fields!(it),
             Self::View(it) => fields!(it),
             Self::Sequence(it) => fields!(it),
@@ -116,6 +118,7 @@ impl Object {
             Self::DefaultAcl(_) => "default privileges",
             Self::Schema(_) => "schema",
             Self::Extension(_) => "extension",
+            Self::Publication(_) => "publication",
             Self::Table(_) => "table",
             Self::View(_) => "view",
             Self::Sequence(_) => "sequence",

@@ -15,7 +15,7 @@ pub struct Role {
     pub creates_roles: bool,
     pub creates_databases: bool,
     pub can_log_in: bool,
-    /// Kept as declared. There is no replication protocol for it to allow.
+    /// Whether it may use replication slots.
     pub replicates: bool,
     /// Kept as declared. There is no row security for it to bypass.
     pub bypasses_row_security: bool,

@@ -47,6 +47,11 @@ pub struct Table {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub triggers: Vec<crate::Trigger>,
     pub persistence: Persistence,
+    #[serde(default, skip_serializing_if = "crate::ReplicaIdentity::is_default")]
+    pub replica_identity: crate::ReplicaIdentity,
+    /// The storage that its last TRUNCATE gave it. By this a change feed tells one from a rewrite.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub emptied_into: Option<TableId>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub partitioning: Option<crate::Partitioning>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -110,6 +115,8 @@ impl Table {
             constraints: Vec::new(),
             triggers: Vec::new(),
             persistence: Persistence::Permanent,
+            replica_identity: crate::ReplicaIdentity::Default,
+            emptied_into: None,
             partitioning: None,
             partition: None,
             options: Vec::new(),

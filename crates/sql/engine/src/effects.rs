@@ -10,6 +10,8 @@ use crate::Cause;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Effect {
     SetSequence,
+    /// It has created, advanced or dropped a replication slot.
+    ChangedSlot,
     /// It has cancelled or ended another session.
     Signalled,
     TookSessionLock,
@@ -47,6 +49,7 @@ impl Effects {
         let mut forbidden = self.0.get();
         match effect {
             Effect::SetSequence
+            | Effect::ChangedSlot
             | Effect::Signalled
             | Effect::ReleasedSessionLock
             | Effect::MovedHeldCursor

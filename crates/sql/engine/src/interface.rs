@@ -53,6 +53,7 @@ pub struct SessionState {
     pub(crate) locks_charge: RefCell<crate::Charge>,
     pub(crate) shield: crate::Shield,
     pub(crate) effects: Effects,
+    pub(crate) replication: crate::replication::ReplicationState,
     /// Lives while the running statement could be taken back, and begin again unseen.
     pub(crate) attempt: Weak<Attempt>,
     /// Whether its transaction was opened by BEGIN, and so may stay open for long.

@@ -33,6 +33,7 @@ mod memory;
 mod notices;
 mod prepared;
 mod readiness;
+mod replication;
 mod room;
 mod session;
 mod template_check;
@@ -52,8 +53,8 @@ pub use parser::ast;
 pub use planner::CommandTag;
 pub use prepared::{Prepared, SimpleStatement};
 pub use session::{
-    Block, Checkpoint, Completion, Cursor, Described, Login, Lookahead, Pipeline, PipelineOutcome,
-    SavepointNumber, Session, Templated,
+    Block, Checkpoint, Completion, Cursor, Described, Login, Lookahead, NamedRow, Pipeline,
+    PipelineOutcome, SavepointNumber, Session, Templated,
 };
 pub use template_check::{TEMPLATE_DIFFERS, Templates};
 pub use variables::{Reported, Severity};

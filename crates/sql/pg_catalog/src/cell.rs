@@ -28,7 +28,7 @@ macro_rules! cells {
 }
 
 cells! {
-    i64, f64, Value, &str, String, Label => |it| it;
+    i64, f64, Value, &str, String, Label, types::Lsn => |it| it;
     i16, i32, u32 => |it| i64::from(it);
     u64, usize => |it| i64::try_from(it).ok();
     f32 => |it| Value::Real(Float(it.into()));

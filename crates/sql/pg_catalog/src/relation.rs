@@ -30,6 +30,7 @@ pub enum Source {
     Settings(fn(&[Setting]) -> Vec<Row>),
     Cursors(fn(&[Rc<OpenCursor>]) -> Vec<Row>),
     Cluster(fn(&ClusterStatus) -> Vec<Row>),
+    Slots(fn(&[crate::SlotRow]) -> Vec<Row>),
     Statistics(crate::Need, fn(&crate::Observed) -> Vec<Row>),
 }
 

@@ -1,5 +1,6 @@
 //! The fuzzer's ways into the client protocol. Each takes any bytes, and must not panic.
 
+pub use changefeed::fuzz as replication;
 use types::SqlError;
 
 pub use crate::authentication::fuzz as scram;

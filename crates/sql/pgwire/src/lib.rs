@@ -23,6 +23,7 @@ mod quota;
 mod service;
 mod socket;
 mod startup;
+mod walsender;
 mod wire;
 
 pub use authentication::{Authenticator, Caller};

@@ -145,6 +145,7 @@ struct Login<'a> {
     user: &'a str,
     database: &'a str,
     variables: Vec<(String, String)>,
+    replicates: bool,
     /// Extensions of the protocol, none of which we know.
     protocol_options: Vec<&'a str>,
 }
@@ -163,7 +164,11 @@ impl<'a> Login<'a> {
                 // These go first, so that a variable that is also named outright wins.
                 ("options", options) => drop(login.variables.splice(..0, switches(options)?)),
                 ("replication", "false" | "off" | "no" | "0") => {}
-                ("replication", _) => return Err(SqlError::unsupported("replication")),
+                ("replication", "database") => login.replicates = true,
+                ("replication", _) => {
+                    let hint = "For a change feed, connect with replication=database.";
+                    return Err(SqlError::unsupported("physical replication").with_hint(hint));
+                }
                 _ if name.starts_with("_pq_.") => login.protocol_options.push(name),
                 (_, text) => login.variables.push((name.to_owned(), text.to_owned())),
             }
@@ -194,7 +199,11 @@ async fn open_session(
         named => named,
     };
     let logging_in = Session::log_in(service.engine.clone(), user, database, &login.variables);
-    service.host.contain(logging_in).await?
+    let mut session = service.host.contain(logging_in).await??;
+    if login.replicates {
+        session.allow_replication().await?;
+    }
+    Ok(session)
 }
 
 fn audit(role: &str, caller: &Caller, outcome: &Result<Session, Error>) {

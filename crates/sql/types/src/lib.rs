@@ -29,6 +29,7 @@ pub mod json;
 pub mod key;
 mod library;
 mod locale;
+mod lsn;
 mod merger;
 mod modifier;
 mod mutation;
@@ -55,7 +56,7 @@ pub use effort::{Held, check_sendable};
 pub use error::{Provenance, Report, SqlError, SqlState};
 pub use expr::{
     Advice, Advisory, Arithmetic, Columns, Comparison, Expr, Guarded, Inquiry, Operation,
-    RoutineCall, Service, Sharing, Statistic, Test, Volatility,
+    Replication, RoutineCall, Service, Sharing, Statistic, Test, Volatility,
 };
 pub use float::Float;
 pub use groups::Groups;
@@ -65,6 +66,7 @@ pub use library::declaration::Pattern;
 pub use library::placement::remainder as partition_remainder;
 pub use library::{Function, Rows};
 pub use locale::{Collation, Locale};
+pub use lsn::Lsn;
 pub use merger::Merger;
 pub use modifier::Modifier;
 pub use mutation::{Action, Assignment, Echo, Mutation};

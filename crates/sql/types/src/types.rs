@@ -54,6 +54,9 @@ pub enum Type {
     Citext,
     /// A `ctid`, held as its text.
     Tid,
+    Lsn,
+    /// A transaction's id, held as an integer.
+    Xid8,
 }
 
 /// What an array holds: any type but another array. See [`Type::array`] and [`Type::element`].
@@ -150,6 +153,8 @@ entries! {
     Varbit       1562 1563 "varbit"       "bit varying"                 -1 Bits;
     Citext       13900 13901 "citext"     "citext"                      -1 String;
     Tid          27   1010 "tid"          "tid"                         6  Other;
+    Lsn          3220 3221 "pg_lsn"       "pg_lsn"                      8  Other;
+    Xid8         5069 271  "xid8"         "xid8"                        8  Other;
 }
 
 impl Type {

@@ -39,6 +39,7 @@ pub enum Value {
     Array(Arc<Array>),
     Record(Arc<Record>),
     Caseless(Caseless),
+    Lsn(crate::Lsn),
 }
 
 /// The derived form of a byte string has the same encoding, but goes a byte at a time.

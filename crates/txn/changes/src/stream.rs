@@ -188,7 +188,9 @@ impl Stream {
             Err(Refusal::TooOld) => return Err(StreamError::TooOld),
             Err(_) => return Err(StreamError::Unavailable),
         };
-        if *self.generation.get_or_insert(page.generation) != page.generation {
+        if *self.generation.get_or_insert(page.generation) != page.generation
+            && !base::planted!("merge-across-a-recovery")
+        {
             self.start_again();
             return Ok(());
         }

@@ -242,6 +242,19 @@ impl Cluster {
         Client::connect(stream, recorder, user, database).await
     }
 
+    /// What is said on this one is not on the record.
+    pub async fn connect_for_replication(
+        &self,
+        place: usize,
+    ) -> Result<pgclient::Connection<Stream>, pgclient::Error> {
+        let refused = || std::io::Error::from(std::io::ErrorKind::ConnectionRefused);
+        let login = pgclient::Login {
+            replicates: true,
+            ..Default::default()
+        };
+        pgclient::Connection::open(self.dial(place).ok_or_else(refused)?, &login).await
+    }
+
     /// A stream to the SQL port of `self.coordinators[place]`, unless nothing listens there.
     pub fn dial(&self, place: usize) -> Option<Stream> {
         let coordinator = &self.coordinators[place];

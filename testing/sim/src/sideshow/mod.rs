@@ -7,6 +7,7 @@ mod constraints;
 mod costly;
 mod default_level;
 mod definitions;
+mod feed;
 mod hot_rows;
 mod isolation;
 mod locked_audits;
@@ -54,6 +55,7 @@ pub const BILLS: &[Bill] = &[
     postings::POSTINGS,
     pipelines::PIPELINES,
     routines::ROUTINES,
+    feed::FEED,
 ];
 
 /// How a sideshow is named and made.
@@ -99,6 +101,9 @@ trait Sideshow {
 /// What a sideshow acts with.
 struct Stage<'a> {
     client: &'a mut Client,
+    cluster: &'a crate::Cluster,
+    /// The place of the client's.
+    coordinator: usize,
     random: &'a Random,
     host: &'a Host,
 }

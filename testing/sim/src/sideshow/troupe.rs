@@ -66,7 +66,7 @@ impl Troupe {
             changed: Signal::default(),
         });
         let mut client = cluster.connect(0).await.expect("a healthy cluster serves");
-        match troupe.show.open(&mut troupe.stage(&mut client)).await {
+        match troupe.show.open(&mut troupe.stage(&mut client, 0)).await {
             Ok(()) => {}
             Err(Halt::Failed(failure)) => {
                 return Err(troupe.violation(format!("it cannot open: {failure}")));
@@ -149,7 +149,7 @@ impl Troupe {
                 // A coordinator that is stopping turns newcomers away.
                 None => (self.cluster.connect(coordinator).await).or(Err(Failure::Disconnected))?,
             };
-            turn(&mut self.stage(&mut client)).await?;
+            turn(&mut self.stage(&mut client, coordinator)).await?;
             Ok(Line {
                 client,
                 coordinator,
@@ -193,10 +193,12 @@ impl Troupe {
         }
     }
 
-    fn stage<'a>(&'a self, client: &'a mut Client) -> Stage<'a> {
+    fn stage<'a>(&'a self, client: &'a mut Client, coordinator: usize) -> Stage<'a> {
         let (random, host) = (&self.random, &self.host);
         Stage {
             client,
+            cluster: &self.cluster,
+            coordinator,
             random,
             host,
         }

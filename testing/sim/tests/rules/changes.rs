@@ -108,12 +108,16 @@ fn a_live_reader_and_a_late_one_get_the_same_whole_transfers() {
 }
 
 #[test]
-fn a_reader_that_keeps_up_has_no_shard_walked() {
+fn a_reader_that_keeps_up_has_no_shard_walked_even_after_a_failover() {
     tell_catching(&[], async |bank| {
         let (_, mut stream) = bank.live_stream().await;
         bank.pay_both(10).await;
         let drained = bank.within(600 * MILLISECOND, bank.drain(&mut stream));
         bank.check_payments(&drained.await, 10);
+        bank.sim.sleep(SECOND).await;
+        bank.pay_both(5).await;
+        bank.kill_leader(Alice).await;
+        assert_eq!(bank.drain(&mut stream).await.len(), 15);
         assert_eq!(bank.backlog_keys(), 0);
     });
 }
@@ -223,6 +227,9 @@ fn an_abandoned_hold_lapses_with_age_or_as_a_disk_fills() {
         let old = holds.create("old", Vec::new()).await.unwrap().unwrap();
         bank.sim.sleep(Duration::from_secs(60)).await;
         assert!(is_too_old(bank, old).await);
+        let nodes = bank.cluster.admin().status().await.unwrap().nodes;
+        let warnings = Vec::from_iter(nodes.iter().flat_map(|it| &it.warnings));
+        assert!(matches!(&warnings[..], [only] if only.text.contains("\"old\"")));
 
         let expiring = |hold: &mut changes::Hold| hold.expires = Some(hold.position + 15 * SECOND);
         let brief = holds.create_with("brief", expiring).await.unwrap().unwrap();

@@ -144,6 +144,7 @@ impl Editor<'_> {
                 let at = target_column(&table, name)?;
                 if let ColumnAction::SetType { .. } = action {
                     super::trigger::check_retypable(&table, at)?;
+                    self.check_column_unpublished(oid, at)?;
                 }
                 return self.alter_column(oid, at, action);
             }
@@ -156,7 +157,9 @@ impl Editor<'_> {
             Action::DeferConstraint(name, deferral) => {
                 return self.defer_constraint(oid, name, *deferral);
             }
+            Action::SetReplicaIdentity(it) => return self.set_replica_identity(&table, it),
             Action::SetPersistence(persistence) => {
+                self.check_may_be_unlogged(&table, *persistence)?;
                 self.change_table(oid, |_, table| table.persistence = *persistence);
                 for sequence in self.sequences_of(oid) {
                     self.set_persistence(sequence, *persistence);
@@ -221,6 +224,7 @@ impl Editor<'_> {
         match &mut object {
             Object::Database(it) => Rc::make_mut(it).name.clone_from(&name),
             Object::Schema(it) => Rc::make_mut(it).name.clone_from(&name),
+            Object::Publication(it) => Rc::make_mut(it).name.clone_from(&name),
             Object::Extension(it) => Rc::make_mut(it).schema = schema,
             Object::Role(_) | Object::Setting(_) | Object::DefaultAcl(_) => {
                 unreachable!("it has no owner")
@@ -274,6 +278,7 @@ impl Editor<'_> {
                     Err(SqlError::unsupported("renaming the current database"))
                 }
                 Object::Database(_) => self.check_database_name(name),
+                Object::Publication(_) => self.check_publication_name(name),
                 _ => self.check_schema_name(name),
             };
         };

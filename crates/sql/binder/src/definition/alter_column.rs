@@ -27,6 +27,7 @@ impl Editor<'_> {
     fn change_column(&mut self, table: &mut Table, at: usize, action: &ColumnAction) -> Bound<()> {
         use ColumnAction::{DropNotNull, Rename, SetDefault, SetNotNull, SetType};
         let key = table.primary_index.as_ref().and_then(|it| it.columns());
+        let identity = table.identity_index().and_then(|it| it.columns());
         match (action, &table.columns[at].source) {
             (Rename(name), _) => {
                 check_column_name(table, name)?;
@@ -57,6 +58,10 @@ impl Editor<'_> {
             (DropNotNull, _) if key.is_some_and(|key| key.contains(&at)) => {
                 let state = SqlState::INVALID_TABLE_DEFINITION;
                 return complain(table, at, state, "is in a primary key");
+            }
+            (DropNotNull, _) if identity.is_some_and(|it| it.contains(&at)) => {
+                let state = SqlState::INVALID_TABLE_DEFINITION;
+                return complain(table, at, state, "is in index used as replica identity");
             }
             (DropNotNull, _) => table.columns[at].is_not_null = false,
             (ColumnAction::SetOptions(given), _) => {

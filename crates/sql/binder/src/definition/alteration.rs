@@ -437,6 +437,10 @@ fn names_of(catalog: &Catalog, object: &Object) -> Vec<Claim> {
             Some(catalog.database()),
             format!("extension {}", it.name),
         )],
+        Object::Publication(it) => vec![Claim::Name(
+            Some(catalog.database()),
+            format!("publication {}", it.name),
+        )],
         Object::UserType(it) => within(Some(it.schema)),
         _ => (Relation::all_in(object).into_iter())
             .map(|it| Claim::Name(Some(it.schema()), it.name().to_owned()))
@@ -530,6 +534,7 @@ fn essence(table: &Table) -> Table {
         oldest_reader: Version::default(),
         extended: None,
         persistence: Persistence::Permanent,
+        replica_identity: catalog::ReplicaIdentity::Default,
         options: Vec::new(),
         comment: None,
         ..table.clone()

@@ -84,6 +84,7 @@ impl Editor<'_> {
                 Object::Database(it) => &mut Rc::make_mut(it).comment,
                 Object::Role(it) => &mut Rc::make_mut(it).comment,
                 Object::Extension(it) => &mut Rc::make_mut(it).comment,
+                Object::Publication(it) => &mut Rc::make_mut(it).comment,
                 Object::Schema(it) => &mut Rc::make_mut(it).comment,
                 Object::Table(it) => &mut Rc::make_mut(it).comment,
                 Object::Routine(it) => &mut Rc::make_mut(it).comment,

@@ -23,6 +23,8 @@ pub enum Piece {
     Constraint(Oid),
     Index(Oid),
     Trigger(Oid),
+    /// A table's or a schema's, in a publication.
+    Membership(Oid),
 }
 
 pub struct Dependency {
@@ -80,7 +82,7 @@ pub fn dependencies(catalog: &Catalog, object: &Object) -> Vec<Dependency> {
     let mut list = List { catalog, all };
     let within = match object {
         Object::Setting(setting) => setting.database,
-        Object::Schema(_) => Some(catalog.database()),
+        Object::Schema(_) | Object::Publication(_) => Some(catalog.database()),
         Object::DefaultAcl(it) => it.schema.or(Some(catalog.database())),
         _ => object.schema(),
     };
@@ -98,6 +100,7 @@ pub fn dependencies(catalog: &Catalog, object: &Object) -> Vec<Dependency> {
         }
         Object::View(view) => list.add_view(view),
         Object::UserType(it) => list.add_type(it),
+        Object::Publication(it) => list.add_publication(it),
         Object::Routine(routine) => list.add(
             whole,
             catalog.used_by(routine).map(Part::whole),
@@ -146,6 +149,26 @@ impl List<'_> {
             self.add(part, [whole], Tie::Follows);
             (check.condition().into_iter())
                 .for_each(|it| self.add_expression(part, it, Tie::Blocks));
+        }
+    }
+
+    fn add_publication(&mut self, publication: &catalog::Publication) {
+        let part = |oid| Piece::Membership(oid).of(publication.oid);
+        for it in &publication.schemas {
+            self.add(part(it.oid), [Part::whole(it.schema)], Tie::Follows);
+        }
+        for it in &publication.tables {
+            self.add(
+                part(it.oid),
+                [it.table, publication.oid].map(Part::whole),
+                Tie::Follows,
+            );
+            let columns = it.columns_used().into_iter();
+            self.add(
+                part(it.oid),
+                columns.map(|at| Piece::Column(at).of(it.table)),
+                Tie::Blocks,
+            );
         }
     }
 

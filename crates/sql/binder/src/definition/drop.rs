@@ -115,6 +115,8 @@ impl Editor<'_> {
             self.remove(object);
         } else if self.catalog().table(object).is_some() {
             self.change_table(object, |_, table| remove_piece(table, piece));
+        } else if let Piece::Membership(oid) = piece {
+            self.leave_publication(object, oid);
         } else if self.catalog().user_type(object).is_some() {
             let mut named = self.user_type(object);
             match (&mut named.form, piece) {
@@ -183,6 +185,15 @@ impl Editor<'_> {
                 catalog.trigger(oid)?.1.name,
                 relation(object)?
             )),
+            (Piece::Whole, Object::Publication(it)) => Some(format!("publication {}", it.name)),
+            (Piece::Membership(oid), it) => {
+                let (_, entry) = catalog.published_tables().find(|it| it.1.oid == oid)?;
+                Some(format!(
+                    "publication of {} in publication {}",
+                    relation(entry.table)?,
+                    it.name()
+                ))
+            }
             (Piece::Whole, _) => relation(object),
             (Piece::Index(oid), _) => relation(oid),
             (Piece::Column(at), _) => column(at),
@@ -221,6 +232,7 @@ fn doom<'a>(
 fn remove_piece(table: &mut Table, piece: Piece) {
     match piece {
         Piece::Whole => unreachable!("a whole is removed from the catalog"),
+        Piece::Membership(_) => unreachable!("only a publication has those"),
         Piece::Column(at) => forget(&mut table.columns[at]),
         Piece::Default(at) => table.columns[at].source = Source::Null,
         Piece::Trigger(oid) => table.triggers.retain(|it| it.oid != oid),

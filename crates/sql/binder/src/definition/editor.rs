@@ -242,6 +242,10 @@ impl<'a> Editor<'a> {
                 )),
                 None => missing(SqlState::UNDEFINED_OBJECT),
             },
+            Kind::Publication => match self.catalog().publication_named(&name.name) {
+                Some(publication) => Ok(publication.oid),
+                None => missing(SqlState::UNDEFINED_OBJECT),
+            },
             Kind::Database => match self.catalog().cluster().database_named(&name.name) {
                 Some(database) => Ok(database.oid),
                 None => missing(SqlState::INVALID_CATALOG_NAME),

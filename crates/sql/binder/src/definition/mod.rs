@@ -29,6 +29,7 @@ mod options;
 mod ownership;
 mod partition;
 mod placement;
+mod publication;
 mod retype;
 mod role;
 mod routine;
@@ -170,6 +171,7 @@ impl Editor<'_> {
             Command::Comment(it) => self.comment(it),
             Command::Routine(it) => self.run_on_routine(it),
             Command::Trigger(it) => self.run_on_trigger(it),
+            Command::Publish(it) => self.publish(it),
             Command::Truncate(it) => self.truncate(it),
             Command::Reindex(kind, name) => self.reindex(*kind, name),
             Command::Lock(it) => self.lock(it),

@@ -44,6 +44,7 @@ impl Editor<'_> {
         match (object, object.schema()) {
             _ if self.rights().is_superuser() => Ok(()),
             (Object::Database(_), _) => self.require_createdb("change owner of"),
+            (Object::Publication(it), _) => self.check_publication_owner(it, owner),
             (_, None) => self.require(Privileges::CREATE, self.catalog().database()),
             (_, Some(schema)) => (self.before().rights(owner)).require(
                 Privileges::CREATE,

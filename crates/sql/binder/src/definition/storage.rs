@@ -60,7 +60,10 @@ impl Editor<'_> {
             }
         }
         for &table in &tables {
-            self.change_table(table, Self::renew_storage);
+            self.change_table(table, |editor, table| {
+                editor.renew_storage(table);
+                table.emptied_into = Some(table.id);
+            });
         }
         for sequence in catalog.sequences().filter(|_| truncate.restarts_identity) {
             if (sequence.owned_by).is_some_and(|owner| tables.contains(&owner.table)) {

@@ -13,6 +13,7 @@ mod guess;
 mod identity;
 mod idle;
 mod lookahead;
+mod replication;
 mod restart;
 mod restore;
 mod savepoints;
@@ -38,6 +39,7 @@ pub use control::Completion;
 pub use cursors::Cursor;
 pub use identity::Login;
 pub use lookahead::Lookahead;
+pub use replication::NamedRow;
 pub use restore::{Checkpoint, Undo};
 pub use statements::Described;
 pub use templates::{Pipeline, PipelineOutcome, Templated};
@@ -118,6 +120,7 @@ impl SessionState {
             locks_charge: executor.memory.room_for_locks().charge().into(),
             shield: Default::default(),
             effects: Default::default(),
+            replication: Default::default(),
             attempt: Default::default(),
             sequences: Default::default(),
             draws: Default::default(),

@@ -203,6 +203,7 @@ impl SessionState {
             locks_charge: _,
             last_commit: _,
             effects: _,
+            replication: _,
             // An entry lives as long as its cursor.
             declared: _,
             // These are set afresh for each block, transaction or statement.

@@ -100,6 +100,7 @@ static UNREPORTED: &[Variable] = &[
     variable("array_nulls", "on", Rule::Fixed),
     variable("bytea_output", "hex", Rule::Only(&["hex"])),
     LEAST_SEVERITY,
+    variable("data_directory_mode", "0700", Rule::Fact),
     variable("default_table_access_method", "heap", Rule::Only(&["heap"])),
     variable("default_tablespace", "", Rule::Only(&["", "pg_default"])),
     DEFAULT_ISOLATION,
@@ -120,6 +121,8 @@ static UNREPORTED: &[Variable] = &[
     variable("max_identifier_length", "63", Rule::Fact),
     variable("max_index_keys", "32", Rule::Fact),
     variable("max_prepared_transactions", "0", Rule::Fact),
+    variable("max_replication_slots", "64", Rule::Fact),
+    variable("max_wal_senders", "64", Rule::Fact),
     variable("quote_all_identifiers", "off", Rule::Fixed),
     variable(
         "password_encryption",
@@ -142,6 +145,8 @@ static UNREPORTED: &[Variable] = &[
     variable("track_activities", "on", Rule::Fixed),
     variable("track_counts", "on", Rule::Fixed),
     variable("transform_null_equals", "off", Rule::Fixed),
+    variable("wal_level", "logical", Rule::Fact),
+    variable("wal_sender_timeout", "1min", Rule::Fact),
 ];
 
 /// These govern only what Ledgerline does not have, so every value is honoured. Dumps set them.

@@ -381,7 +381,7 @@ mod tests {
                 "ALTER TABLE t ENABLE ROW LEVEL SECURITY",
                 "ALTER TABLE .. ENABLE ROW SECURITY is not supported",
             ),
-            ("DROP PUBLICATION p", "DROP PUBLICATION is not supported"),
+            ("DROP COLLATION c", "DROP COLLATION is not supported"),
         ];
         for (text, message) in refusals {
             assert_eq!(refusal(text).message, message);

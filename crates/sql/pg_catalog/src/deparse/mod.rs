@@ -42,6 +42,8 @@ pub enum Stored {
     Defaults(Oid),
     /// Of a partition.
     Bound(Oid),
+    /// That of a table's membership of a publication.
+    RowFilter(Oid),
 }
 
 impl fmt::Display for Stored {
@@ -50,6 +52,7 @@ impl fmt::Display for Stored {
             Self::Default(table, column) => write!(f, "default {table} {column}"),
             Self::Check(constraint) => write!(f, "check {constraint}"),
             Self::Defaults(routine) => write!(f, "defaults {routine}"),
+            Self::RowFilter(membership) => write!(f, "filter {membership}"),
             Self::Keys(index) => write!(f, "keys {index}"),
             Self::Bound(table) => write!(f, "bound {table}"),
             Self::DomainDefault(domain) => write!(f, "domain {domain}"),
@@ -66,6 +69,7 @@ impl Stored {
             "default" => Some(Self::Default(oid, words.next()?.parse().ok()?)),
             "check" => Some(Self::Check(oid)),
             "defaults" => Some(Self::Defaults(oid)),
+            "filter" => Some(Self::RowFilter(oid)),
             "keys" => Some(Self::Keys(oid)),
             "bound" => Some(Self::Bound(oid)),
             "domain" => Some(Self::DomainDefault(oid)),
@@ -129,6 +133,14 @@ impl Mirror {
                     .inputs()
                     .filter_map(|it| self.parameter_default(it)),
             )),
+            Stored::RowFilter(oid) => {
+                let (_, entry) = self
+                    .catalog()
+                    .published_tables()
+                    .find(|it| it.1.oid == oid)?;
+                let printer = self.printer(self.catalog().table(entry.table)?, layout);
+                Some(printer.whole(entry.filter.as_ref()?, Type::Boolean))
+            }
             Stored::Keys(oid) => {
                 let (printer, index) = index(oid)?;
                 let keys = index.keys.iter().filter(|key| key.column().is_none());

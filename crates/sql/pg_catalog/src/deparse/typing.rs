@@ -78,6 +78,7 @@ fn type_of_constant(value: &Value) -> Option<Type> {
         Value::Padded(_) => Type::Bpchar,
         Value::Caseless(_) => Type::Citext,
         Value::Bytes(_) => Type::Bytea,
+        Value::Lsn(_) => Type::Lsn,
         Value::Uuid(_) => Type::Uuid,
         Value::Inet(_) => Type::Inet,
         Value::Date(_) => Type::Date,

@@ -65,6 +65,15 @@ impl Mirror {
                     .comment
                     .into()
             }
+            Inquiry::IsPublishable => self
+                .class(oid?)?
+                .table()
+                .is_some_and(|it| it.is_publishable())
+                .into(),
+            Inquiry::IdentityIndex => {
+                let index = self.catalog().table(oid?)?.identity_index()?;
+                self.label(Type::RegClass, index.oid.0.into()).into()
+            }
             Inquiry::IsClassVisible => self.is_class_visible(self.class(oid?)?).into(),
             Inquiry::IsTypeVisible => self
                 .is_type_visible(self.catalog().type_with_oid(oid?)?)
@@ -206,6 +215,10 @@ impl Mirror {
         let all = self.catalog();
         let comments = [
             (
+                pg_catalog::replication::PG_PUBLICATION,
+                all.publication(oid).and_then(|it| it.comment.as_deref()),
+            ),
+            (
                 pg_catalog::PG_PROC,
                 all.routine(oid).and_then(|it| it.comment.as_deref()),
             ),
@@ -294,7 +307,10 @@ struct Given<'a>(&'a [Value]);
 
 impl<'a> Given<'a> {
     fn integer(self, place: usize) -> Option<i64> {
-        self.0.get(place)?.as_integer()
+        match self.0.get(place)? {
+            Value::Label(label) => Some(label.number),
+            other => other.as_integer(),
+        }
     }
 
     fn oid(self, place: usize) -> Option<Oid> {

@@ -56,20 +56,6 @@ pub const RELATIONS: &[Definition] = &[
         database name
     },
     relation! {
-        pg_publication 6104: oid oid, pubname name, pubowner oid, puballtables bool, pubinsert bool,
-        pubupdate bool, pubdelete bool, pubtruncate bool, pubviaroot bool
-    },
-    relation! {
-        pg_publication_namespace 6237: oid oid, pnpubid oid, pnnspid oid
-    },
-    relation! {
-        pg_publication_rel 6106: oid oid, prpubid oid, prrelid oid, prqual text, prattrs int2vector
-    },
-    relation! {
-        pg_publication_tables 12068: pubname name, schemaname name, tablename name, attnames _name,
-        rowfilter text
-    },
-    relation! {
         pg_range 3541: rngtypid oid, rngsubtype oid, rngmultitypid oid, rngcollation oid,
         rngsubopc oid, rngcanonical regproc, rngsubdiff regproc
     },
@@ -124,11 +110,6 @@ pub const RELATIONS: &[Definition] = &[
         pg_user_mapping 1418: oid oid, umuser oid, umserver oid, umoptions _text
     },
     relation! {
-        pg_replication_slots 12261: slot_name name, plugin name, slot_type text, datoid oid,
-        database name, temporary bool, active bool, active_pid int4, xmin int8, catalog_xmin int8,
-        restart_lsn text, confirmed_flush_lsn text, wal_status text, safe_wal_size int8, two_phase bool
-    },
-    relation! {
         pg_stat_archiver 12262: archived_count int8, last_archived_wal text,
         last_archived_time timestamptz, failed_count int8, last_failed_wal text,
         last_failed_time timestamptz, stats_reset timestamptz
@@ -136,12 +117,5 @@ pub const RELATIONS: &[Definition] = &[
     relation! {
         pg_stat_database_conflicts 12264: datid oid, datname name, confl_tablespace int8,
         confl_lock int8, confl_snapshot int8, confl_bufferpin int8, confl_deadlock int8
-    },
-    relation! {
-        pg_stat_replication 12265: pid int4, usesysid oid, usename name, application_name text,
-        client_addr inet, client_hostname text, client_port int4, backend_start timestamptz,
-        backend_xmin int8, state text, sent_lsn text, write_lsn text, flush_lsn text, replay_lsn text,
-        write_lag interval, flush_lag interval, replay_lag interval, sync_priority int4,
-        sync_state text, reply_time timestamptz
     },
 ];

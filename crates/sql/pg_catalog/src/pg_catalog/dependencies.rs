@@ -72,7 +72,16 @@ fn comments(mirror: &Mirror) -> impl Iterator<Item = (Address, &str)> {
     let routines = (catalog.routines()).map(move |it| (whole(super::PG_PROC, it.oid), &it.comment));
     let triggers =
         (mirror.triggers()).map(move |(_, it)| (whole(super::PG_TRIGGER, it.oid), &it.comment));
-    let constraints = constraints.chain(routines).chain(triggers);
+    let publications = (catalog.publications()).map(move |it| {
+        (
+            whole(super::replication::PG_PUBLICATION, it.oid),
+            &it.comment,
+        )
+    });
+    let constraints = constraints
+        .chain(routines)
+        .chain(triggers)
+        .chain(publications);
     let attributes = mirror.classes().flat_map(Class::attributes);
     (schemas
         .chain(types)

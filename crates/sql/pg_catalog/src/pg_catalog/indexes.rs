@@ -38,7 +38,7 @@ pub const RELATIONS: &[Definition] = &[
         indcheckxmin bool = false,
         indisready bool = index.state >= IndexState::WriteOnly,
         indislive bool = true,
-        indisreplident bool = false,
+        indisreplident bool = table.replica_identity == catalog::ReplicaIdentity::Index(index.oid),
         indkey int2vector = (index.keys.iter().map(IndexKey::column))
             .chain(index.included.iter().copied().map(Some))
             .map(|column| column.map_or(0, |column| table.columns[column].number))

@@ -8,6 +8,7 @@ pub mod extensions;
 pub mod indexes;
 pub mod partitions;
 pub mod pg_type;
+pub mod replication;
 mod roles;
 pub mod routines;
 mod user_routines;
@@ -27,6 +28,7 @@ pub const RELATIONS: &[&[Definition]] = &[
     extensions::RELATIONS,
     indexes::RELATIONS,
     partitions::RELATIONS,
+    replication::RELATIONS,
     roles::RELATIONS,
     routines::RELATIONS,
     user_routines::RELATIONS,

@@ -8,6 +8,7 @@ mod cursor;
 mod extended;
 mod pipeline;
 mod portal;
+mod replication;
 mod retry;
 mod simple;
 mod statement;

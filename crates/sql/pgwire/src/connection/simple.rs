@@ -33,6 +33,9 @@ impl Connection<'_> {
     pub(super) async fn start_query(&mut self, text: &str) -> Result<(), Error> {
         self.session.close_statement("");
         self.progress.portals.close("");
+        if self.session.takes_replication_commands() && Box::pin(self.replicate(text)).await? {
+            return Ok(());
+        }
         let host = &self.service.host;
         let stop = interruption(host, &self.seat, self.time_left());
         let statements = or(contained(host, pin!(self.session.parse(text))), stop).await?;

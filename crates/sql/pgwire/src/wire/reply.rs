@@ -31,6 +31,7 @@ pub enum Bare {
 pub enum Direction {
     In = b'G',
     Out = b'H',
+    Both = b'W',
 }
 
 /// Whole messages, one after another.

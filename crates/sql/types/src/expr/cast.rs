@@ -129,6 +129,7 @@ fn from_integer(integer: i64, to: Type) -> Result<Value, SqlError> {
         Type::Numeric => Numeric::from(i128::from(integer)).into(),
         Type::Real => Value::Real(Float((integer as f32).into())),
         Type::Double => (integer as f64).into(),
+        Type::Xid8 => integer.into(),
         Type::Oid if u32::try_from(integer).is_ok() => integer.into(),
         Type::Oid => {
             return Err(SqlError::new(

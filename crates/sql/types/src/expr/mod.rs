@@ -12,7 +12,8 @@ use serde::{Deserialize, Serialize};
 pub use self::arithmetic::Arithmetic;
 pub(crate) use self::cast::{cast, style};
 pub use self::service::{
-    Advice, Advisory, Guarded, Inquiry, RoutineCall, Service, Sharing, Statistic, Volatility,
+    Advice, Advisory, Guarded, Inquiry, Replication, RoutineCall, Service, Sharing, Statistic,
+    Volatility,
 };
 use crate::{Collation, Function, Modifier, SqlError, Type, Value};
 
@@ -134,6 +135,7 @@ impl Operation {
         match self {
             Self::Function(function, _) => function.returns_set(),
             Self::Service(Service::Routine(call)) => call.returns_set,
+            Self::Service(Service::Replication(it)) => it.returns_set(),
             other => other == Self::Service(Service::TransitionRows),
         }
     }

@@ -67,6 +67,7 @@ pub enum Service {
     RandomBytes,
     ClientAddress,
     ClientPort,
+    Replication(Replication),
 }
 
 /// Its operands are one for each input. If any input is polymorphic, a record of nulls follows that
@@ -140,11 +141,30 @@ impl Service {
             Self::Advisory(_) | Self::UnlockAll | Self::Sleep => Volatility::Volatile,
 
             Self::Statistics(statistic) => statistic.volatility(),
+            Self::Replication(Replication::PublishedTables) => Volatility::Stable,
+            Self::Replication(_) => Volatility::Volatile,
             Self::CheckIndex => Volatility::Volatile,
             Self::Random | Self::RandomUuid | Self::RandomBytes => Volatility::Volatile,
             Self::Routine(call) if call.is_volatile => Volatility::Volatile,
             Self::Routine(_) | Self::TransitionRows | Self::TriggerDepth => Volatility::Stable,
         }
+    }
+}
+
+/// What is asked of a change feed. `library::replication` gives each its name in SQL.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Replication {
+    CurrentLsn,
+    CreateSlot,
+    DropSlot,
+    AdvanceSlot,
+    Changes { consumes: bool, is_binary: bool },
+    PublishedTables,
+}
+
+impl Replication {
+    pub fn returns_set(self) -> bool {
+        matches!(self, Self::Changes { .. } | Self::PublishedTables)
     }
 }
 
@@ -205,6 +225,8 @@ pub enum Inquiry {
     TriggerDefinition,
     PartitionKey,
     PartitionConstraint,
+    IdentityIndex,
+    IsPublishable,
 }
 
 /// What a question about privileges is asked of.

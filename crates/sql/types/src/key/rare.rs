@@ -22,6 +22,7 @@ const LABEL: u8 = 0x4b;
 const ARRAY: u8 = 0x4c;
 const RECORD: u8 = 0x4d;
 const INET: u8 = 0x4e;
+const LSN: u8 = 0x4f;
 
 /// In a bytea, a 0 or a 1 is written as this and then itself plus one.
 const ESCAPE: u8 = 1;
@@ -45,6 +46,7 @@ pub(super) fn push(value: &Value, bytes: &mut Buffer) {
             bytes.extend([BYTES].into_iter().chain(escaped.flatten()).chain([END]));
         }
         Value::Uuid(raw) => tagged(UUID, raw, &[]),
+        Value::Lsn(lsn) => tagged(LSN, &lsn.0.to_be_bytes(), &[]),
         Value::Inet(inet) => tagged(INET, &inet.key(), &[]),
         Value::Date(Date(days)) => tagged(DATE, &[], &[i64::from(*days).into()]),
         Value::Time(Time(micros)) => tagged(TIME, &[], &[(*micros).into()]),
@@ -105,6 +107,7 @@ pub(super) fn take(tag: u8, bytes: &mut &[u8], levels: usize) -> Option<Value> {
             raw.into()
         }
         UUID => Value::Uuid(fixed(bytes)?),
+        LSN => crate::Lsn(u64::from_be_bytes(fixed(bytes)?)).into(),
         INET => Value::Inet(Inet::from_key(fixed(bytes)?)?),
         DATE => Date(integer(bytes)?).into(),
         TIME => Time(integer(bytes)?).into(),

@@ -5,7 +5,7 @@ use crate::AggregateFunction::{Average, Count, Max, Min, SumAsBigInt, SumAsNumer
 use crate::{AggregateFunction, Arithmetic, Array, Spread, SqlError, SqlState, Type, Value};
 
 const ORDERED: &str = "int2 int4 int8 numeric float4 float8 text bpchar oid \
-    inet date time timestamp timestamptz interval anyarray anyenum";
+    inet pg_lsn date time timestamp timestamptz interval anyarray anyenum";
 
 pub(super) fn define(library: &mut Library) {
     library.aggregate("count(any?) -> int8", Count);

@@ -179,13 +179,13 @@ fn session(library: &mut Library) {
     library.service("inet_client_addr() -> inet", Service::ClientAddress);
     library.service("inet_client_port() -> int4", Service::ClientPort);
     library.service("txid_current() -> int8", Service::TransactionId);
+    library.service("pg_current_xact_id() -> xid8", Service::TransactionId);
 }
 
 /// Those whose answer is the same in every Ledgerline.
 fn constants(library: &mut Library) {
     let constants: [(&str, Value); _] = [
         ("pg_is_in_recovery() -> bool", false.into()),
-        ("pg_relation_is_publishable(regclass) -> bool", false.into()),
         ("pg_is_other_temp_schema(oid) -> bool", false.into()),
         ("pg_my_temp_schema() -> oid", 0.into()),
         ("getdatabaseencoding() -> name", "UTF8".into()),
@@ -206,18 +206,6 @@ fn constants(library: &mut Library) {
     ];
     for (declaration, answer) in constants {
         library.function(declaration, move |_| Ok(answer.clone()));
-    }
-    // Monitoring tools apply these to the rows of views that are empty here.
-    for declaration in [
-        "pg_current_wal_lsn() -> text",
-        "pg_lsn(text) -> text",
-        "pg_wal_lsn_diff(text, text) -> numeric",
-    ] {
-        library.function(declaration, |_| {
-            Err::<Value, _>(crate::SqlError::unsupported(
-                "a position in PostgreSQL's write-ahead log",
-            ))
-        });
     }
     library.function("pg_encoding_to_char(int4) -> name", |a| {
         Ok(if a.integer(0)? == UTF8 { "UTF8" } else { "" })

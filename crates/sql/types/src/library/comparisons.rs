@@ -7,7 +7,7 @@ use super::Library;
 use crate::{Comparison, Operation};
 
 const ORDERED: &str = "bool int2 int4 int8 numeric float4 float8 text bpchar name char oid oidvector \
-    bytea uuid inet date time timestamp timestamptz interval jsonb bit varbit tid record anyarray anyenum";
+    bytea uuid inet pg_lsn xid8 date time timestamp timestamptz interval jsonb bit varbit tid record anyarray anyenum";
 
 pub(super) fn define(library: &mut Library) {
     for comparison in Comparison::ALL {

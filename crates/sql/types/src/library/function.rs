@@ -66,7 +66,10 @@ impl Function {
     }
 
     pub fn returns_set(self) -> bool {
-        matches!(self.body(), Body::Rows(_))
+        match self.body() {
+            Body::Operation(operation) => operation(Type::Record).returns_set(),
+            body => matches!(body, Body::Rows(_)),
+        }
     }
 
     /// What calls it, unless it is an aggregate.

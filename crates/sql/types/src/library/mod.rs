@@ -30,6 +30,7 @@ mod pictures;
 pub(crate) mod placement;
 mod records;
 mod regex;
+mod replication;
 mod sequences;
 mod sets;
 mod statistics;
@@ -65,6 +66,7 @@ const FAMILIES: &[fn(&mut Library)] = &[
     placement::define,
     records::define,
     regex::define,
+    replication::define,
     sequences::define,
     sets::define,
     statistics::define,

@@ -30,6 +30,7 @@ const RECORD: u8 = 27;
 const INET: u8 = 28;
 const JSONB_IN_PARTS: u8 = 29;
 const CASELESS: u8 = 30;
+const LSN: u8 = 31;
 
 /// Writes one part of an array or a record.
 type Push = fn(&mut RowWriter, &Value);
@@ -53,6 +54,7 @@ pub(super) fn write(value: &Value, row: &mut RowWriter) {
         Value::Padded(Padded(text)) => field(PADDED, text.as_bytes()),
         Value::Bytes(bytes) => field(BYTES, bytes),
         Value::Uuid(bytes) => field(UUID, bytes),
+        Value::Lsn(lsn) => field(LSN, &lsn.0.to_le_bytes()),
         Value::Inet(inet) => field(INET, &inet.to_bytes()),
         Value::Date(Date(days)) => field(DATE, &days.to_le_bytes()),
         Value::Time(Time(micros)) => field(TIME, &micros.to_le_bytes()),
@@ -100,6 +102,7 @@ pub(super) fn read(Field { tag, payload }: Field<'_>, levels: usize) -> Option<V
         CASELESS => Value::Caseless(crate::Caseless(str::from_utf8(payload).ok()?.into())),
         BYTES => payload.into(),
         UUID => Value::Uuid(payload.try_into().ok()?),
+        LSN => crate::Lsn(u64::from_le_bytes(payload.try_into().ok()?)).into(),
         INET => Value::Inet(Inet::from_bytes(payload)?),
         DATE => Date(i32::from_le_bytes(payload.try_into().ok()?)).into(),
         TIME => Time(micros()?).into(),

@@ -33,9 +33,9 @@ const INET_OPERATORS: &str = "+ - & | ~";
 const TYPES: &str = "
     aclitem box cid cidr circle cstring datemultirange daterange int4multirange int4range
     int8multirange int8range jsonpath line lseg macaddr macaddr8 money nummultirange numrange path
-    pg_lsn pg_snapshot point polygon refcursor regcollation regconfig regdictionary regoper
+    pg_snapshot point polygon refcursor regcollation regconfig regdictionary regoper
     regoperator tid timetz tsmultirange tsquery tsrange tstzmultirange tstzrange
-    tsvector txid_snapshot unknown xid xid8 xml";
+    tsvector txid_snapshot unknown xid xml";
 
 fn is_among(list: &str, name: &str) -> bool {
     list.split_whitespace().any(|listed| listed == name)

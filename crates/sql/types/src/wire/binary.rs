@@ -41,7 +41,7 @@ pub(super) fn read(ty: Type, mut bytes: &[u8]) -> Result<Value, SqlError> {
         Type::Boolean => Value::Boolean(take(rest)? != [0]),
         Type::SmallInt => Value::Integer(i16::from_be_bytes(take(rest)?).into()),
         Type::Integer => Value::Integer(int4(rest)?.into()),
-        Type::BigInt => Value::Integer(int8(rest)?),
+        Type::BigInt | Type::Xid8 => Value::Integer(int8(rest)?),
         Type::Oid
         | Type::RegClass
         | Type::RegType
@@ -53,6 +53,7 @@ pub(super) fn read(ty: Type, mut bytes: &[u8]) -> Result<Value, SqlError> {
         Type::Real => Value::Real(Float(f32::from_be_bytes(take(rest)?).into())),
         Type::Double => f64::from_be_bytes(take(rest)?).into(),
         Type::Char => given_char(u8::from_be_bytes(take(rest)?))?,
+        Type::Lsn => crate::Lsn(u64::from_be_bytes(take(rest)?)).into(),
         Type::Uuid => Value::Uuid(take(rest)?),
         Type::Date => match Date(int4(rest)?) {
             date @ (Date::INFINITY | Date::MINUS_INFINITY) => date.into(),
@@ -154,7 +155,7 @@ pub(super) fn write(value: &Value, ty: Type, out: &mut impl BufMut) {
             *integer,
             match ty {
                 Type::SmallInt => 2,
-                Type::BigInt => 8,
+                Type::BigInt | Type::Xid8 => 8,
                 _ => 4,
             },
         ),
@@ -172,6 +173,7 @@ pub(super) fn write(value: &Value, ty: Type, out: &mut impl BufMut) {
         Value::Real(Float(number)) => out.put_f32(*number as f32),
         Value::Double(Float(number)) => out.put_f64(*number),
         Value::Bytes(bytes) => out.put_slice(bytes),
+        Value::Lsn(lsn) => out.put_u64(lsn.0),
         Value::Uuid(bytes) => out.put_slice(bytes),
         Value::Inet(inet) => out.put_slice(&inet.to_bytes()),
         Value::Date(Date(days)) => out.put_i32(*days),

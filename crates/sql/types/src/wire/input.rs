@@ -27,6 +27,11 @@ pub fn parse_in(ty: Type, text: &str, style: &Style) -> Result<Value, SqlError> 
         Type::Name => text[..text.floor_char_boundary(MAX_NAME_BYTES)].into(),
         Type::Char => given_char(byte_of_char(text))?,
         Type::Bytea => bytea::parse(text)?.into(),
+        Type::Xid8 => match text.trim().parse::<i64>() {
+            Ok(id @ 0..) => id.into(),
+            _ => return Err(ty.invalid_syntax(text)),
+        },
+        Type::Lsn => Value::Lsn(text.parse()?),
         Type::Uuid => Value::Uuid(parse_uuid(text).ok_or_else(|| ty.invalid_syntax(text))?),
         Type::Inet => Value::Inet(Inet::parse(text).ok_or_else(|| ty.invalid_syntax(text))?),
         Type::Date | Type::Time | Type::Timestamp | Type::TimestampTz | Type::Interval => {

@@ -38,6 +38,7 @@ impl Value {
                 let (a, e) = ((bits >> 96) as u32, bits as u64 & (u64::MAX >> 16));
                 write!(f, "{a:08x}-{b:04x}-{c:04x}-{d:04x}-{e:012x}")
             }
+            Self::Lsn(lsn) => write!(f, "{lsn}"),
             Self::Inet(inet) => write!(f, "{inet}"),
             Self::Date(date) => write!(f, "{date}"),
             Self::Time(time) => write!(f, "{time}"),

@@ -62,7 +62,7 @@ impl Replica {
         }
         leader.check_horizon(position)?;
         request.page_bytes = request.page_bytes.min(node.settings.page_bytes);
-        self.readers.last.set((node.host.now(), position));
+        self.readers.note(leader, position);
         // A reader must learn that time has passed, even while nothing commits.
         node.bulletin.want(self.state.borrow().resolved);
 
@@ -82,7 +82,10 @@ impl Replica {
 
     /// `None` if the request must wait.
     fn source(self: &Rc<Self>, leader: &Rc<Leader>, request: &ReadChanges) -> Option<Source> {
-        let (from, start) = (&request.from, self.start_tail());
+        let (from, start) = (
+            &request.from,
+            self.start_tail(self.node.settings.max_tail_bytes),
+        );
         if from.commit <= start && !base::planted!("read-only-the-tail") {
             return self.backlog(leader, from, start).map(Source::Backlog);
         }
@@ -92,15 +95,18 @@ impl Replica {
     }
 
     /// Starts a tail unless there is one, and returns its start.
-    fn start_tail(&self) -> Timestamp {
+    pub(super) fn start_tail(&self, max_bytes: usize) -> Timestamp {
         let mut state = self.state.borrow_mut();
         // A backlog ends where the tail starts, and must leave no cursor in a span that was discarded.
         let start = match self.node.bulletin.is_discarded(state.last_commit) {
             true => state.resolved,
             false => state.last_commit,
         };
-        let fresh = || Tail::new(start, self.node.settings.max_tail_bytes);
-        state.tail.get_or_insert_with(fresh).start()
+        let tail = state
+            .tail
+            .get_or_insert_with(|| Tail::new(start, max_bytes));
+        tail.limit_to(max_bytes);
+        tail.start()
     }
 
     async fn read_spill(

@@ -15,6 +15,8 @@ use protocol::{Caller, Effect, Found, Read};
 use crate::shards::DataNode;
 
 const TIMEOUT: Duration = Duration::from_secs(1);
+/// A hold that is this far behind may have been abandoned.
+const STALE_MINUTES: u64 = 10;
 
 #[derive(Default)]
 pub struct NamedHolds {
@@ -22,19 +24,23 @@ pub struct NamedHolds {
     known: Cell<Stamp>,
     /// Of those that still count.
     oldest: Cell<Option<Timestamp>>,
+    /// Whether there are any, lapsed or not.
+    are_listed: Cell<bool>,
+    has_warned: Cell<bool>,
 }
 
 impl NamedHolds {
     /// How far they let a horizon rise. One that is below `lapsed` does not count, and nor does one that
-    /// some `horizon` has passed already.
+    /// some `horizon` has passed already. Only the leader of their row `warns` operators of those.
     pub async fn limit(
         &self,
         node: &DataNode,
         now: Stamp,
         [lapsed, horizon]: [Timestamp; 2],
+        warns: bool,
     ) -> Timestamp {
         let known = self.known.get();
-        if self.oldest.get().is_some() || now.catalog > known.catalog {
+        if self.are_listed.get() || now.catalog > known.catalog {
             if let Ok(Some((at, holds))) = node.host.timeout(TIMEOUT, read(node)).await {
                 let counts = |it: &&NamedHold| {
                     !it.has_expired(at.timestamp)
@@ -44,6 +50,14 @@ impl NamedHolds {
                 self.oldest
                     .set(holds.iter().filter(counts).map(|it| it.position).min());
                 self.known.set(at);
+                self.are_listed.set(!holds.is_empty());
+                if self.has_warned.replace(warns) || warns {
+                    let warnings = holds
+                        .iter()
+                        .filter_map(|it| warning(it, counts(&it), at.timestamp));
+                    node.bulletin
+                        .warn_of_holds(warnings.filter(|_| warns).collect());
+                }
             }
         } else if now.timestamp > known.timestamp {
             self.known.set(now);
@@ -53,6 +67,19 @@ impl NamedHolds {
             .into_iter()
             .fold(self.known.get().timestamp, Ord::min))
         .max(lapsed)
+    }
+}
+
+fn warning(hold: &NamedHold, counts: bool, now: Timestamp) -> Option<String> {
+    let subject = format!("the slot or backup {:?}", hold.name);
+    match counts {
+        true if hold.position >= now - Duration::from_mins(STALE_MINUTES) => None,
+        true => Some(format!(
+            "keeps history for {subject}, which is over {STALE_MINUTES} minutes behind; start its reader, or drop it"
+        )),
+        false => Some(format!(
+            "has given up history for {subject}, which fell too far behind; drop it"
+        )),
     }
 }
 

@@ -43,7 +43,7 @@ pub async fn go_round(node: Rc<DataNode>, replicas: impl Fn() -> Vec<Rc<Replica>
 
         let answers = ask_safe_point_services(&node, &news).await;
         (answers.iter()).for_each(|answer| node.bulletin.want(answer.goal));
-        if let Some(bounds) = allowed(&node, &answers, &holds, reached).await {
+        if let Some(bounds) = allowed(&node, &answers, &holds, reached, &replicas()).await {
             reached = bounds;
             replicas().iter().for_each(|replica| replica.raise(bounds));
         }
@@ -86,6 +86,7 @@ async fn allowed(
     answers: &[SafePoint],
     holds: &NamedHolds,
     reached: Bounds,
+    replicas: &[Rc<Replica>],
 ) -> Option<Bounds> {
     let mut bounds = answers.iter().filter_map(|it| it.bounds).reduce(cautious)?;
     let now = answers
@@ -93,7 +94,11 @@ async fn allowed(
         .map(|it| it.now)
         .max_by_key(|it| it.timestamp)?;
     let lapsed = answers.iter().map(|it| it.lapsed).max()?;
-    let limit = holds.limit(node, now, [lapsed, reached.horizon]).await;
+    let slot = protocol::gc::NamedHold::key().slot();
+    let warns = (replicas.iter().filter_map(|it| it.leader())).any(|it| it.slots.contains(slot));
+    let limit = holds
+        .limit(node, now, [lapsed, reached.horizon], warns)
+        .await;
     bounds.horizon = bounds.horizon.min(limit);
     Some(bounds)
 }

@@ -107,6 +107,8 @@ pub enum Command {
     /// Every commit up to this timestamp is earlier in the log.
     Resolve(Timestamp),
     RollBack(Rollback),
+    /// The leader's changes are being read, so its followers should keep tails too.
+    KeepTail,
 }
 
 /// Some of a transaction's prepared changes, which are finished together.
@@ -169,6 +171,8 @@ pub struct Replicated {
     pub spills: Rc<RefCell<Spills>>,
     /// This replica's own, while anyone reads its changes. It is never saved.
     pub tail: Option<Tail>,
+    /// Whether [`Command::KeepTail`] has come since the node last looked.
+    pub is_tail_wanted: bool,
 }
 
 type LoggedWrite<'a> = (Key, RowWrite<&'a [u8]>);
@@ -221,6 +225,7 @@ impl Replicated {
             saved_pieces: 0,
             spills: Rc::default(),
             tail: None,
+            is_tail_wanted: false,
         }
     }
 
@@ -395,6 +400,7 @@ impl Replicated {
             }
             Command::OwnVersions(txn) => own_history::store(group, txn, command, batch)?,
             Command::Undo(undo) => self.undo(undo, batch),
+            Command::KeepTail => self.is_tail_wanted = true,
             Command::Resolve(through) => self.resolve(through),
             Command::RollBack(step) => self.roll_back(group, step, batch),
             Command::Split(step) => self.apply_step(step, batch)?,
@@ -432,6 +438,7 @@ impl Replicated {
                 | Command::CutOffTickets(_)
                 | Command::Heard(_)
                 | Command::Resolve(_)
+                | Command::KeepTail
         );
         if let Command::Decide(_, outcome) | Command::Finish(_, outcome) = command
             && let Outcome::Committed(at) = outcome

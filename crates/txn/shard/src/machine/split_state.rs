@@ -58,6 +58,7 @@ impl Replicated {
             spills: _,
             last_purged: _,
             tail: _,
+            is_tail_wanted: _,
         } = self;
         let lease = match base::planted!("split-without-the-lease") {
             true => Timestamp::ZERO,

@@ -121,6 +121,11 @@ impl Tail {
         self.make_room();
     }
 
+    pub fn limit_to(&mut self, max_bytes: usize) {
+        self.max_bytes = max_bytes;
+        self.make_room();
+    }
+
     /// Evicts what no reader is served any more.
     pub fn forget(&mut self, horizon: Timestamp) {
         while (self.sealed.front()).is_some_and(|it| it.last_commit() < horizon) {

@@ -30,6 +30,7 @@ pub struct Spreading {
 pub async fn publish(node: Rc<DataNode>, replicas: impl Fn() -> Vec<Rc<Replica>>) {
     loop {
         node.links.pause(node.settings.resolve_every).await;
+        replicas().iter().for_each(|it| it.follow_readers());
         if node.bulletin.is_fenced()
             || !replicas().iter().any(|replica| replica.is_due_to_resolve())
         {

@@ -4,6 +4,7 @@
 mod advisory;
 mod blind_draws;
 mod draws;
+mod replication;
 mod sequence;
 mod statistics;
 mod system;
@@ -203,6 +204,7 @@ impl Context<'_> {
             Service::Routine(call) => Box::pin(self.call_for_each(call, calls)).await,
             Service::SequenceRow => self.sequence_rows(&calls).await,
             Service::Statistics(it) => Box::pin(self.statistics(it, &calls)).await,
+            Service::Replication(it) => Box::pin(self.replication(it, &calls)).await,
             Service::CheckIndex => self.check_indexes(&calls).await,
             Service::OracleTime => {
                 let now = || self.executor.coordinator.now();

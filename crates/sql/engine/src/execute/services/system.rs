@@ -140,6 +140,7 @@ impl Context<'_> {
                 compute(&open.collect::<Vec<_>>())
             }
             Source::Statistics(need, compute) => compute(&Box::pin(self.observe(need)).await?),
+            Source::Slots(compute) => compute(&Box::pin(self.slot_rows()).await?),
             Source::Cluster(compute) => compute(&self.executor.placement.status().await?),
         };
         Ok(Rc::new(rows.into()))

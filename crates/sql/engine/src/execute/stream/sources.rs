@@ -152,6 +152,10 @@ impl Expansion {
                         .into_iter()
                         .map(Ok),
                 ),
+                Some(Operation::Service(types::Service::Replication(it))) => {
+                    let rows = Box::pin(cx.replication_rows(it, values)).await?;
+                    Box::new(rows.into_iter().map(Ok))
+                }
                 Some(_) => cx.transition_rows(values[0] == true.into()),
                 None => Box::new(std::iter::once(Ok(values.to_vec()))),
             };

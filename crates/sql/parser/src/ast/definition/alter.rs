@@ -21,6 +21,7 @@ pub enum Action {
     SetSchema(String),
     SetOwner(Role),
     SetPersistence(Persistence),
+    SetReplicaIdentity(catalog::ReplicaIdentity<String>),
     SetOptions(Vec<StorageOption>),
     ResetOptions(Vec<String>),
     AddColumn {

@@ -2,6 +2,7 @@
 
 mod access;
 mod alter;
+mod publication;
 mod routine;
 mod table;
 
@@ -9,6 +10,7 @@ pub use access::{
     CreateRole, Grant, GrantRole, GrantTarget, NamedPrivilege, Password, RoleOptions, Verb,
 };
 pub use alter::{Action, Alter, ColumnAction, LabelPlace, SequenceOption};
+pub use publication::{Publish, PublishVerb, TableToPublish};
 pub use routine::{
     CreateAggregate, CreateRoutine, CreateTrigger, ParameterDefinition, RoutineBody,
     RoutineCommand, RoutineName, RoutineOption, TriggerAction, TriggerCommand, Triggers,
@@ -49,6 +51,7 @@ pub enum Command {
     Comment(Comment),
     Routine(Box<RoutineCommand>),
     Trigger(TriggerCommand),
+    Publish(Publish),
     Truncate(Truncate),
     Reindex(Kind, QualifiedName),
     Lock(LockTables),
@@ -67,6 +70,7 @@ pub enum Kind {
     Database,
     Role,
     Extension,
+    Publication,
     Schema,
     Table,
     Index,
@@ -82,6 +86,7 @@ impl Kind {
             Self::Database => "database",
             Self::Role => "role",
             Self::Extension => "extension",
+            Self::Publication => "publication",
             Self::Schema => "schema",
             Self::Table => "table",
             Self::Index => "index",

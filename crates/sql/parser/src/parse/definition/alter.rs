@@ -71,6 +71,7 @@ fn action(command: pg::AlterTableCmd, table: &str) -> Parsed<Action> {
         (Type::AtValidateConstraint, _) => Action::ValidateConstraint(name),
         (Type::AtAlterConstraint, Some(NodeEnum::AtalterConstraint(it))) => defer(it)?,
         (Type::AtChangeOwner, _) => Action::SetOwner(role(node::present(newowner)?)?),
+        (_, Some(NodeEnum::ReplicaIdentityStmt(it))) => super::publication::identity(it),
         (Type::AtSetLogged, _) => Action::SetPersistence(Persistence::Permanent),
         (Type::AtSetUnLogged, _) => Action::SetPersistence(Persistence::Unlogged),
         (Type::AtSetRelOptions, Some(it)) => Action::SetOptions(storage_options(node::list(it)?)?),

@@ -8,6 +8,7 @@ mod constraint;
 mod index;
 mod object;
 mod partition;
+mod publication;
 pub mod routine;
 mod sequence;
 mod table;
@@ -39,6 +40,8 @@ pub fn definition(node: NodeEnum, text: &str) -> Parsed<Definition> {
         NodeEnum::CreateSchemaStmt(it) => object::create_schema(it)?,
         NodeEnum::CreateExtensionStmt(it) => object::create_extension(it)?,
         NodeEnum::AlterExtensionStmt(it) => object::update_extension(it)?,
+        NodeEnum::CreatePublicationStmt(it) => publication::create(it)?,
+        NodeEnum::AlterPublicationStmt(it) => publication::alter(it)?,
         NodeEnum::CreateStmt(it) => table::create(it)?,
         NodeEnum::CreateTableAsStmt(it) => table::create_as(*it)?,
         NodeEnum::IndexStmt(it) => index::create(*it)?,
@@ -138,6 +141,7 @@ impl From<Command> for Definition {
             Kind::Database => ("ALTER DATABASE", "DROP DATABASE"),
             Kind::Role => ("ALTER ROLE", "DROP ROLE"),
             Kind::Extension => ("ALTER EXTENSION", "DROP EXTENSION"),
+            Kind::Publication => ("ALTER PUBLICATION", "DROP PUBLICATION"),
             Kind::Schema => ("ALTER SCHEMA", "DROP SCHEMA"),
             Kind::Table => ("ALTER TABLE", "DROP TABLE"),
             Kind::Index => ("ALTER INDEX", "DROP INDEX"),
@@ -166,6 +170,7 @@ impl From<Command> for Definition {
             Command::Comment(_) => "COMMENT",
             Command::Routine(it) => it.tag(),
             Command::Trigger(it) => it.tag(),
+            Command::Publish(it) => it.tag(),
             Command::Truncate(_) => "TRUNCATE TABLE",
             Command::Reindex(..) => "REINDEX",
             Command::Lock(_) => "LOCK TABLE",
@@ -192,6 +197,7 @@ fn kind(verb: &str, object: pg::ObjectType) -> Parsed<Kind> {
         Object::ObjectDatabase => Kind::Database,
         Object::ObjectRole => Kind::Role,
         Object::ObjectExtension => Kind::Extension,
+        Object::ObjectPublication => Kind::Publication,
         Object::ObjectSchema => Kind::Schema,
         Object::ObjectTable => Kind::Table,
         Object::ObjectIndex => Kind::Index,

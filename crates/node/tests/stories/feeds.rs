@@ -1,0 +1,86 @@
+//! A change feed never goes on from a past that `recover` has discarded.
+
+use simhost::Stream;
+use workload::connection::Error;
+use workload::connection::feed::{Event, Feed};
+
+use crate::cluster::{Cluster, tell, tell_catching};
+use crate::last_copy::{RESOLVING, add_to_every_row, recover};
+use crate::whole_books::{fill_two_shards, leave_the_third_behind, lose_the_other_two, run};
+
+async fn open(cluster: &Cluster<'_>, from: u64) -> Result<Feed<Stream>, Error> {
+    let connection = cluster.connect_for_replication().await;
+    connection.into_feed("s", from, "p").await
+}
+
+/// Returns the nodes of one shard, whose third copy is behind.
+async fn set_up(cluster: &Cluster<'_>) -> (Vec<&'static str>, u64) {
+    let [lost, _] = fill_two_shards(cluster).await;
+    run(cluster, "CREATE PUBLICATION p FOR TABLE t").await;
+    let mut connection = cluster.connect_for_replication().await;
+    let (start, _) = connection.create_slot("s").await.unwrap();
+    leave_the_third_behind(cluster, &lost).await;
+    (lost, start)
+}
+
+/// The new values of `n`, and the LSN of the end.
+async fn transaction(feed: &mut Feed<Stream>) -> Result<(Vec<String>, u64), Error> {
+    let mut values = Vec::new();
+    loop {
+        match feed.next().await? {
+            Event::Change(change) => values.extend(change.new.unwrap().remove(1)),
+            Event::Commit(end, _) => return Ok((values, end)),
+            _ => {}
+        }
+    }
+}
+
+#[test]
+fn a_consumer_that_was_given_a_discarded_commit_is_refused() {
+    tell(async |cluster| {
+        let (lost, start) = set_up(cluster).await;
+        add_to_every_row(cluster).await;
+        let mut feed = open(cluster, 0).await.unwrap();
+        let (_, end) = transaction(&mut feed).await.unwrap();
+        lose_the_other_two(cluster, &lost);
+        cluster.settled().await;
+        recover(cluster).await;
+        run(cluster, "UPDATE t SET n = 7").await;
+
+        assert!(transaction(&mut feed).await.is_err());
+        for from in [end, 0] {
+            let resumed = async { transaction(&mut open(cluster, from).await?).await };
+            let refusal = resumed.await.unwrap_err();
+            assert!(
+                refusal.has_code("55000") && refusal.to_string().contains("recover"),
+                "{refusal}"
+            );
+        }
+        let resumed = transaction(&mut open(cluster, start).await.unwrap()).await;
+        assert_eq!(resumed.unwrap().0, ["7"; 20]);
+    });
+}
+
+#[test]
+fn the_half_of_a_discarded_commit_that_was_read_ahead_is_never_given() {
+    tell_catching(&["merge-across-a-recovery"], async |cluster| {
+        let [lost, _] = fill_two_shards(cluster).await;
+        run(cluster, "CREATE PUBLICATION p FOR TABLE t").await;
+        run(
+            cluster,
+            "SELECT pg_create_logical_replication_slot('s', 'pgoutput')",
+        )
+        .await;
+        let mut feed = open(cluster, 0).await.unwrap();
+        let mut writer = cluster.connect().await;
+        cluster.sim.sleep(RESOLVING).await;
+        // The shard is lost before it resolves again, so the feed stops short of all that is discarded.
+        cluster.crash(&lost[2..]);
+        writer.query("UPDATE t SET n = 6").await.unwrap();
+        lose_the_other_two(cluster, &lost);
+        cluster.settled().await;
+        recover(cluster).await;
+        run(cluster, "UPDATE t SET n = 7").await;
+        assert_eq!(transaction(&mut feed).await.unwrap().0, ["7"; 20]);
+    });
+}

@@ -1,0 +1,78 @@
+//! A slot's changes, as its consumer takes them.
+
+use std::convert::Infallible;
+use std::rc::Rc;
+
+use base::{Generation, LocalFuture};
+use catalog::{Catalog, Table};
+use coordinator::{Reader, Transaction, TxnError};
+use futures_lite::future::or;
+use futures_util::stream::LocalBoxStream;
+use tokio::sync::mpsc;
+use types::time::Style;
+use types::{Lsn, SqlError, Value};
+
+use crate::decoder::Decoder;
+use crate::output::Output;
+use crate::{Chunk, Lease, Options};
+
+pub type RowPages = LocalBoxStream<'static, Result<Vec<Vec<Value>>, SqlError>>;
+
+/// What a feed needs of the SQL engine.
+pub trait History {
+    /// The slot's database, as `txn` sees it.
+    fn catalog<'a>(
+        &'a self,
+        txn: &'a Transaction,
+    ) -> LocalFuture<'a, Result<Rc<Catalog>, SqlError>>;
+
+    /// All of a table, with a value for each of its columns.
+    fn rows(&self, reader: &Reader, table: &Table) -> RowPages;
+}
+
+pub struct Feed<'a> {
+    lease: &'a Lease,
+    /// That in which it began.
+    generation: Generation,
+    decoding: LocalFuture<'a, Result<Infallible, TxnError>>,
+    chunks: mpsc::Receiver<Chunk>,
+}
+
+impl<'a> Feed<'a> {
+    /// Gives the commits from `from` on that the slot has not passed.
+    pub async fn open(
+        lease: &'a Lease,
+        from: Lsn,
+        options: Options,
+        style: Rc<Style>,
+        history: Rc<dyn History>,
+    ) -> Result<Self, TxnError> {
+        let (start, (sender, chunks)) = (lease.start(from).await?, mpsc::channel(1));
+        let (generation, publications) = (
+            lease.slots().coordinator.generation(),
+            options.publications.clone(),
+        );
+        let output = Output::new(options, style, start, sender);
+        let decoder = Decoder::open(lease, history, publications, start, output).await?;
+        let decoding = Box::pin(decoder.run());
+        Ok(Self {
+            lease,
+            generation,
+            decoding,
+            chunks,
+        })
+    }
+
+    /// Waits until there are messages, or time has moved on. Dropping the call loses nothing, but it
+    /// must not be made again after an error. It may [pause](base::effort::pause).
+    pub async fn next(&mut self) -> Result<Chunk, TxnError> {
+        let sent = async { Ok(self.chunks.recv().await.expect("it has not failed")) };
+        let chunk = or(sent, async {
+            self.decoding.as_mut().await.map(|never| match never {})
+        })
+        .await?;
+        self.lease.note_sent(chunk.resolved);
+        self.lease.enter(self.generation);
+        Ok(chunk)
+    }
+}

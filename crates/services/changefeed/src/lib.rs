@@ -1,0 +1,37 @@
+//! PostgreSQL's logical decoding, on the stream of committed changes: slots, `pgoutput` and `test_decoding`.
+//!
+//! ```text
+//! changes::Stream --> decoder --> relation --> output --> Feed::next
+//! stored rows         one commit   what is      a plugin's
+//!                     at a time    published    messages
+//! ```
+//!
+//! Invariants:
+//! - Transactions come whole and in the order of their commits, each under the catalog of its commit.
+//! - A commit's LSN follows from its timestamp alone, so it is the same for every slot and coordinator.
+//! - A slot advances only as far as its consumer has confirmed, and was sent.
+//! - A transaction gives the net change to each row, in an order that breaks no unique key.
+//! - Memory is bounded: a large transaction is read again, and never kept.
+//!
+//! This crate knows nothing of sockets or sessions, nor how a catalog is stored.
+
+mod command;
+mod decoder;
+mod feed;
+mod lease;
+pub mod lsn;
+mod options;
+mod output;
+mod pgoutput;
+mod relation;
+mod rewrite;
+mod slots;
+mod source;
+mod test_decoding;
+
+pub use command::{Command, SnapshotAction, fuzz};
+pub use feed::{Feed, History, RowPages};
+pub use lease::Lease;
+pub use options::{Given, Options, Plugin};
+pub use output::{Chunk, Message};
+pub use slots::{Client, Slot, Slots, Temporaries, User};

@@ -1,0 +1,49 @@
+//! What stands for positions in a write-ahead log: timestamps, doubled.
+//!
+//! ```text
+//!  ...  2t-4     2t-2     2t        2t+1
+//!       change   change   commit    end of the commit at t
+//! ```
+//!
+//! Consumers such as Debezium find their place within a transaction by the LSN of its last change that
+//! they kept, so each change needs its own. Those may lie below earlier commits, as in PostgreSQL. They
+//! are even, so that none is taken for the end of a transaction.
+
+use base::Timestamp;
+use types::Lsn;
+
+pub fn of_commit(commit: Timestamp) -> Lsn {
+    Lsn(2 * commit.0)
+}
+
+/// That of a change which is followed by at most `later` others of its transaction.
+pub fn of_change(commit: Timestamp, later: u64) -> Lsn {
+    Lsn(2 * (commit.0 - 1 - later))
+}
+
+/// Just past all that committed at or below `moment`.
+pub fn after(moment: Timestamp) -> Lsn {
+    Lsn(2 * moment.0 + 1)
+}
+
+/// The latest moment whose commits all lie below `lsn`.
+pub fn passed_by(lsn: Lsn) -> Timestamp {
+    Timestamp(lsn.0.saturating_sub(1) / 2)
+}
+
+/// A transaction's id. PostgreSQL reserves those below 3.
+pub fn xid(commit: Timestamp) -> u32 {
+    (commit.0 as u32).max(3)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_end_of_a_commit_confirms_it() {
+        let commit = Timestamp(100);
+        let places = [of_change(commit, 0), of_commit(commit), after(commit)];
+        assert_eq!(places.map(|it| passed_by(it).0), [98, 99, 100]);
+    }
+}

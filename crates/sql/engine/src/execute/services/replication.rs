@@ -1,0 +1,238 @@
+//! The functions and the views of replication slots and publications.
+
+use std::time::Duration;
+
+use base::Timestamp;
+use changefeed::{Given, Lease, Plugin, Slots, lsn};
+use pg_catalog::{SlotReader, SlotRow};
+use types::{Field, Lsn, Record, Replication, SqlError, SqlState, Type, Value};
+
+use super::advisory::void;
+use crate::Failure;
+use crate::effects::Effect;
+use crate::execute::{Context, Row};
+
+/// The most that one call returns of a slot's changes.
+const MAX_CHANGES_BYTES: usize = 256 << 20;
+
+impl Context<'_> {
+    pub(super) async fn replication(
+        &self,
+        function: Replication,
+        calls: &[Row],
+    ) -> Result<Vec<Value>, Failure> {
+        let mut answers = Vec::with_capacity(calls.len());
+        for operands in calls {
+            answers.push(match function {
+                _ if operands.contains(&Value::Null) => Value::Null,
+                Replication::CurrentLsn => {
+                    lsn::after(self.executor.coordinator.now().await?).into()
+                }
+                _ => self.change_slot(function, operands).await?,
+            });
+        }
+        Ok(answers)
+    }
+
+    async fn change_slot(
+        &self,
+        function: Replication,
+        operands: &[Value],
+    ) -> Result<Value, Failure> {
+        let (slots, state) = (self.permitted_slots().await?, self.session_state);
+        let (name, own) = (
+            operands[0].as_text().unwrap_or_default(),
+            &state.replication.temporaries,
+        );
+        state.effects.note(Effect::ChangedSlot);
+        let (column, position) = match (function, &operands[1..]) {
+            (
+                Replication::CreateSlot,
+                [
+                    Value::Text(plugin),
+                    Value::Boolean(is_temporary),
+                    Value::Boolean(false),
+                ],
+            ) => {
+                let start = slots
+                    .create(name, Plugin::named(plugin)?, is_temporary.then_some(own))
+                    .await?;
+                state.audit_slot("created", name);
+                ("lsn", lsn::after(start))
+            }
+            (Replication::CreateSlot, _) => {
+                return Err(SqlError::unsupported("a two-phase slot").into());
+            }
+            (Replication::AdvanceSlot, [Value::Lsn(to)]) => (
+                "end_lsn",
+                slots.acquire(name, own).await?.skip_to(*to).await?,
+            ),
+            (Replication::DropSlot, []) => {
+                slots.drop(name, own, false).await?;
+                state.audit_slot("dropped", name);
+                return Ok(void());
+            }
+            _ => return Err(SqlError::internal("a slot's function has the wrong operands").into()),
+        };
+        let fields = [("slot_name", Type::Name), (column, Type::Lsn)].map(|(name, ty)| Field {
+            name: name.into(),
+            ty,
+        });
+        Ok(Record::new(fields.into(), vec![name.into(), position.into()])?.into())
+    }
+
+    /// Answers one of those that return a set.
+    pub(in crate::execute) async fn replication_rows(
+        &self,
+        function: Replication,
+        operands: &[Value],
+    ) -> Result<Vec<Row>, Failure> {
+        if self.session_state.calls.are_confined() {
+            crate::execute::routine::confined::check_service(types::Service::Replication(
+                function,
+            ))?;
+        } else if self.run.reader.is_early() || self.run.reader.is_speculative() {
+            return Err(Failure::needs_snapshot());
+        }
+        let Some(name) = operands[0].as_text() else {
+            return Ok(Vec::new());
+        };
+        let Replication::Changes {
+            consumes,
+            is_binary,
+        } = function
+        else {
+            let missing = || {
+                SqlError::new(
+                    SqlState::UNDEFINED_OBJECT,
+                    format!("publication \"{name}\" does not exist"),
+                )
+            };
+            let publication = self
+                .run
+                .catalog
+                .publication_named(name)
+                .ok_or_else(missing)?;
+            return Ok(pg_catalog::published_tables(&self.run.catalog, publication));
+        };
+        let own = &self.session_state.replication.temporaries;
+        let lease = self.permitted_slots().await?.acquire(name, own).await?;
+        if !is_binary && lease.plugin() == Plugin::PgOutput {
+            let message = "logical decoding output plugin \"pgoutput\" produces binary output, but this function expects textual data";
+            return Err(SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, message).into());
+        }
+        let (rows, reached) = self.read_changes(&lease, &operands[1..], is_binary).await?;
+        if consumes {
+            self.session_state.effects.note(Effect::ChangedSlot);
+            lease.confirm(reached);
+        }
+        // If this fails, the changes come again. An error would lose them, should the slot have moved.
+        let _either_way = lease.release().await;
+        Ok(rows)
+    }
+
+    /// Whole transactions, and the moment up to which there are no others.
+    async fn read_changes(
+        &self,
+        lease: &Lease,
+        operands: &[Value],
+        is_binary: bool,
+    ) -> Result<(Vec<Row>, Timestamp), Failure> {
+        let now = self.executor.coordinator.now().await?;
+        let end = match operands[0] {
+            Value::Lsn(limit) if limit != Lsn(0) => lsn::passed_by(limit).min(now),
+            _ => now,
+        };
+        let max_rows = operands[1]
+            .as_integer()
+            .filter(|it| *it > 0)
+            .map_or(usize::MAX, |it| it as usize);
+        let mut feed = (self.session_state)
+            .open_feed(self.executor, lease, Lsn(0), &options(&operands[2..])?)
+            .await?;
+        let (mut rows, mut charge, mut reached) =
+            (Vec::new(), self.executor.memory.charge(), lease.confirmed());
+        while reached < end {
+            let chunk = feed.next().await?;
+            for message in chunk.messages.iter().take_while(|it| it.commit <= end) {
+                let bytes = &chunk.bytes[message.place.clone()];
+                let data = if is_binary {
+                    bytes.into()
+                } else {
+                    Value::from(&*String::from_utf8_lossy(bytes))
+                };
+                rows.push(vec![
+                    message.lsn.into(),
+                    i64::from(lsn::xid(message.commit)).into(),
+                    data,
+                ]);
+                if rows.len() >= max_rows && message.lsn == lsn::after(message.commit) {
+                    return Ok((rows, message.commit));
+                }
+            }
+            charge.try_set(
+                charge.bytes() + chunk.bytes.len() + chunk.messages.len() * size_of::<[Value; 5]>(),
+            )?;
+            if charge.bytes() > MAX_CHANGES_BYTES {
+                let message = format!("the changes take more than {MAX_CHANGES_BYTES} bytes");
+                let hint = "Give upto_nchanges, or use a replication connection.";
+                return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message)
+                    .with_hint(hint)
+                    .into());
+            }
+            reached = chunk.resolved;
+        }
+        Ok((rows, end))
+    }
+
+    async fn permitted_slots(&self) -> Result<Slots, SqlError> {
+        let role = self.services().current_role();
+        (self
+            .session_state
+            .require_replication(self.executor, role, "use replication slots"))
+        .await?;
+        Ok(self.session_state.slots(self.executor))
+    }
+
+    pub(super) async fn slot_rows(&self) -> Result<Vec<SlotRow>, Failure> {
+        let (slots, cluster, mut rows) = (
+            self.session_state.slots(self.executor),
+            self.run.catalog.cluster(),
+            Vec::new(),
+        );
+        let (listed, now) = (slots.list().await?, self.executor.coordinator.now().await?);
+        let lag = |moment: Timestamp| Duration::from_nanos(now.0.saturating_sub(moment.0));
+        for (hold, slot) in listed {
+            rows.push(SlotRow {
+                plugin: slot.plugin.name(),
+                database: (
+                    slot.database,
+                    cluster.database(slot.database).map(|it| it.name.clone()),
+                ),
+                keeper: slot.keeper,
+                confirmed: lsn::after(hold.position),
+                confirmed_lag: lag(hold.position),
+                is_lost: slots.is_lost(hold.position).await?,
+                name: hold.name,
+                reader: slot.user.map(|user| SlotReader {
+                    pid: user.client.pid,
+                    role: (user.client.role, cluster.role_name(user.client.role)),
+                    application: user.client.application,
+                    sent: lsn::after(user.sent),
+                    sent_lag: lag(user.sent),
+                }),
+            });
+        }
+        Ok(rows)
+    }
+}
+
+fn options(words: &[Value]) -> Result<Vec<Given>, SqlError> {
+    let pair = |pair: &[Value]| match pair {
+        [Value::Text(name), Value::Text(value)] => Ok((name.to_string(), Some(value.to_string()))),
+        _ => Err(SqlError::invalid_parameter(
+            "options must be pairs of a name and a value",
+        )),
+    };
+    words.chunks(2).map(pair).collect()
+}

@@ -42,6 +42,8 @@ impl Verb for Prepare {
 pub struct Fused<Changes = Vec<(Key, Change)>> {
     /// Its start is also its ticket.
     pub txn: TxnId,
+    /// Says who may wait for whom. Tickets cannot, since each commit queue has a long run of them.
+    pub seniority: TxnId,
     pub changes: Changes,
     pub backdated: Option<Backdated>,
     /// Whether it stands for several transactions, and so may change a row more than once.

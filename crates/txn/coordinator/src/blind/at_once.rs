@@ -14,7 +14,7 @@ use std::cell::Cell;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
-use base::{Instant, Key, SharedCell};
+use base::{Instant, Key, SharedCell, TxnId};
 use futures_lite::future::or;
 use oracle::{Decision, Unavailable, Verdict};
 use protocol::{Change, Fused, Refusal, Route, ToShard, Verb, are_bulky};
@@ -106,6 +106,9 @@ impl Committer {
     }
 
     fn launch(self: &Rc<Self>, mut flight: Flight) {
+        if let Some(recent) = self.shared().oracle.spare() {
+            flight.seniority = TxnId(recent.timestamp);
+        }
         flight.delegate(&self.proxies);
         let place = self.flights.borrow_mut().insert(flight);
         self.scatter(place);
@@ -331,6 +334,7 @@ fn request<'a, T, Changes: FromIterator<T>>(
     let here = changes.filter(|(key, _)| route.slots.contains(key.slot()));
     Fused {
         txn: flight.txn,
+        seniority: flight.seniority,
         changes: here.map(take).collect(),
         backdated: flight.queued.job.blind.backdated_in(route.slots),
         is_group: flight.queued.job.blind.is_group(),

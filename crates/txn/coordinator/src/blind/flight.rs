@@ -23,6 +23,8 @@ const KEEP_ALIVE_AFTER: Duration = Duration::from_millis(100);
 pub struct Flight {
     pub queued: Queued,
     pub txn: TxnId,
+    /// See [`protocol::Fused::seniority`].
+    pub seniority: TxnId,
     /// By when it must have prepared.
     pub deadline: Instant,
     pub decision: Decision,
@@ -66,6 +68,7 @@ impl Flight {
             queued,
             // Its start only names it, so its ticket will do for that too.
             txn: TxnId(ticket.0),
+            seniority: TxnId(ticket.0),
             deadline,
             phase: Phase::Preparing,
             since: now,

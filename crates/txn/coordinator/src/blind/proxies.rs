@@ -158,6 +158,7 @@ impl Proxy {
         let verb = Fused {
             is_group: false,
             txn,
+            seniority: txn,
             changes: vec![(parent.clone(), Change::KEY_SHARE)],
             backdated: Some(Backdated {
                 since,

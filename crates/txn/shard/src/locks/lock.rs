@@ -69,6 +69,14 @@ impl Want {
 }
 
 impl Lock {
+    /// Whoever is writing the row, unless it is in an escrow.
+    pub fn sole_writer(&self) -> Option<&Rc<Participant>> {
+        match &self.holders.hold {
+            Hold::Exclusive(writer, ..) => Some(writer),
+            Hold::Free | Hold::Shared(_) => None,
+        }
+    }
+
     pub fn as_seen_by(&self, reader: Caller) -> Option<Uncommitted> {
         let Caller { txn, snapshot, .. } = reader;
         let (committed, prepared) = match &self.holders.hold {

@@ -124,14 +124,6 @@ impl Locks {
         (self.rows.get(key)).is_some_and(|lock| !matches!(lock.holders.hold, Hold::Free))
     }
 
-    /// Whoever is writing the row, unless it is in an escrow.
-    pub fn sole_writer(&self, key: &Key) -> Option<&Rc<Participant>> {
-        match &self.rows.get(key)?.holders.hold {
-            Hold::Exclusive(writer, ..) => Some(writer),
-            Hold::Free | Hold::Shared(_) => None,
-        }
-    }
-
     /// The holders of the row who keep `asker` from `mode`.
     pub fn blockers(&self, asker: &Participant, key: &Key, mode: Mode) -> Vec<Rc<Participant>> {
         let lock = self.rows.get(key).into_iter();

@@ -7,7 +7,7 @@ use protocol::{
     Caller, Fused, OnConflict, Prepare, Principals, Progress, Refusal, Write, WriteBasis, Written,
 };
 
-use super::patience::outwait_elders;
+use super::patience::{Patience, outwait_elders};
 use super::prepare::{Preparing, prepare};
 use super::write::{IfLocked, write_rows};
 use crate::leader::Leader;
@@ -16,13 +16,20 @@ pub async fn fused(
     leader: Rc<Leader>,
     Fused {
         txn,
+        seniority,
         changes,
         backdated,
         is_group,
     }: Fused,
 ) -> Result<(Vec<Written>, Preparing), Refusal> {
-    if is_group {
-        outwait_elders(&leader, txn, &changes).await?;
+    // A lone one's backdated locks would be refused once an elder had committed.
+    if is_group || backdated.is_none() {
+        let patience = if is_group {
+            Patience::Lasting
+        } else {
+            Patience::Brief
+        };
+        outwait_elders(&leader, (txn, seniority), patience, &changes).await?;
     }
     let write = Write {
         caller: Caller {
@@ -32,7 +39,7 @@ pub async fn fused(
         },
         write_basis: WriteBasis::Blind,
         predecessor: None,
-        seniority: txn,
+        seniority,
         retry_age: None,
         only_reports: false,
         search: None,

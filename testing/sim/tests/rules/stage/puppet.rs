@@ -152,6 +152,7 @@ impl<'a> Puppet<'a> {
             is_group: false,
             backdated: None,
             txn: self.id,
+            seniority: self.id,
             changes: vec![self.change(account, amount)],
         }
     }

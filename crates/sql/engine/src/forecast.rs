@@ -55,6 +55,10 @@ impl Forecast {
 
     /// For one with backdated locks that had to be run in the ordinary way, and draw again.
     pub fn note_waste(&self) {
+        // It began before this rest. A lost leader fails hundreds at once, which says no more than one.
+        if self.rest.get() > 0 {
+            return;
+        }
         self.rest.set(self.penalty.get());
         self.penalty.update(|it| MAX_REST.min(2 * it + 1));
     }
@@ -97,6 +101,13 @@ mod tests {
         }
         forecast.note(usage(3));
         assert_eq!(forecast.counts_for(DRAWER), usage(3).counts);
+    }
+
+    #[test]
+    fn many_that_fail_together_hold_back_hardly_any() {
+        let forecast = Forecast::default();
+        (0..100).for_each(|_| forecast.note_waste());
+        assert_eq!((0..100).filter(|_| !forecast.is_worth_a_try()).count(), 1);
     }
 
     #[test]

@@ -114,3 +114,19 @@ fn an_outsiders_addition_waits_for_a_whole_wave() {
         second.await.unwrap();
     });
 }
+
+#[test]
+fn a_crowd_that_has_all_failed_at_once_comes_back_to_waves() {
+    tell(async |bank| {
+        let mut crowd = gather_a_crowd(bank).await;
+        let fault = async {
+            bank.sim.sleep(45 * HOP).await;
+            bank.kill_leader(Bob).await
+        };
+        zip(post_in_order(&mut crowd), fault).await;
+        let began = bank.sim.now();
+        post_in_order(&mut crowd).await;
+        let each = (bank.sim.now() - began) / (CLIENTS * EACH) as u32;
+        assert!(each < 3 * HOP, "{each:?}");
+    });
+}

@@ -18,7 +18,6 @@ use parser::ast::IsolationLevel;
 use planner::Plan;
 
 use super::slow_path;
-use crate::forecast::Forecast;
 use crate::track_record::TrackRecord;
 use crate::{CommandTag, Engine, Failure, Invocation, Prepared, RowSink, SessionState};
 
@@ -220,7 +219,10 @@ impl SpeculationState {
                 *echoes = Some(known);
                 return Err(Failure::of_unknown_blind_commit(has_drawn));
             }
-            Err(BlindError::Overtaken) if retries < MAX_BACKDATING_RETRIES => {
+            Err(BlindError::Overtaken)
+                if retries < MAX_BACKDATING_RETRIES
+                    && !session_state.blind_draws.borrow().is_bleak() =>
+            {
                 match Box::pin(make_ready_to_draw_again(engine, session_state)).await {
                     true => Self::Reopened(retries + 1),
                     false => Self::Ordinary,
@@ -303,7 +305,7 @@ async fn abandon_draws(engine: &Engine, session_state: &SessionState) {
 }
 
 /// Waits about as long as the rival needs to commit, and then takes a timestamp that is above that
-/// commit. Returns whether another try is worth while.
+/// commit. Returns false if the oracle is too slow for that.
 pub(super) async fn make_ready_to_draw_again(
     engine: &Engine,
     session_state: &SessionState,
@@ -313,9 +315,6 @@ pub(super) async fn make_ready_to_draw_again(
         engine.host(),
         engine.coordinator(),
     );
-    if own.borrow().forecast().is_none_or(Forecast::is_bleak) {
-        return false;
-    }
     base::rare!("sql: a blind transaction draws again");
     let now = async {
         let began = host.now();

@@ -24,6 +24,10 @@ use crate::forecast::Forecast;
 use crate::track_record::TrackRecord;
 use crate::{CommandTag, Failure, Invocation, LateRows, Origin, Prepared, Templates};
 
+/// How often one may draw again that has failed in a wave. Run in the ordinary way, it would hold the
+/// crowded row for as long as a whole wave does.
+const MAX_REDRAWS_IN_WAVES: u32 = 5;
+
 /// A transaction that is being gathered by templates.
 pub struct Templated {
     pub block: Block,
@@ -283,11 +287,16 @@ impl Session {
         &mut self,
         (tally, forecast): (&Tally, &Rc<Forecast>),
         error: Option<&BlindError>,
-        is_group: bool,
+        (is_group, may_join_a_wave): (bool, bool),
     ) -> bool {
         let (engine, state) = (&self.engine, &self.session_state);
         let redraws = std::mem::take(&mut self.redraws);
         state.blind_draws.borrow_mut().answer_to(forecast);
+        let max_redraws = match &*state.blind_draws.borrow() {
+            draws if draws.rank().is_some() => MAX_REDRAWS_IN_WAVES,
+            draws if draws.is_bleak() && !may_join_a_wave => 0,
+            _ => MAX_BACKDATING_RETRIES,
+        };
         match error {
             None | Some(BlindError::OutcomeUnknown(_)) => {
                 tally.charge_to(state);
@@ -298,9 +307,13 @@ impl Session {
                     .await;
             }
             Some(_) if is_group => self.give_back_numbers().await,
-            Some(BlindError::Overtaken) if redraws < MAX_BACKDATING_RETRIES => {
+            Some(BlindError::Overtaken) if redraws < max_redraws => {
                 let is_ready = Box::pin(make_ready_to_draw_again(engine, state)).await;
-                self.redraws = if is_ready { redraws + 1 } else { 0 };
+                self.redraws = if is_ready || may_join_a_wave {
+                    redraws + 1
+                } else {
+                    0
+                };
             }
             // The plain path gives them back.
             Some(_) => {}
@@ -316,7 +329,11 @@ impl Session {
     ) -> PipelineOutcome {
         let (mut blind, timeouts) = (pipeline.group.into_blind(), self.blind_timeouts());
         blind.set_rank(self.session_state.blind_draws.borrow().rank());
+        if self.redraws > 0 {
+            blind.note_redrawn();
+        }
         let (is_group, has_timeout) = (blind.is_group(), timeouts.at_most.is_some());
+        let kind = (is_group, blind.may_join_a_wave());
         let mut transactions = pipeline.calls.chunk_by(|_, next| !next.is_first);
         self.count(transactions.next().unwrap_or_default(), &pipeline.original);
         assert!(
@@ -331,7 +348,7 @@ impl Session {
         let has_drawn = !self.session_state.blind_draws.borrow().is_empty();
         if has_drawn {
             let numbers = (&pipeline.tally, &pipeline.track_record.forecast);
-            if Box::pin(self.settle_numbers(numbers, outcome.as_ref().err(), is_group)).await {
+            if Box::pin(self.settle_numbers(numbers, outcome.as_ref().err(), kind)).await {
                 self.activity().retry();
                 return PipelineOutcome::Refused;
             }

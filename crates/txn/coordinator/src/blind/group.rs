@@ -90,6 +90,7 @@ impl Group {
             upserts: _,
             is_group: _,
             rank: _,
+            has_redrawn: _,
             backdated,
             has_row_locks,
         } = next;

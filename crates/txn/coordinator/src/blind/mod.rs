@@ -60,6 +60,8 @@ pub struct Blind {
     /// If so, it might have to wait for a proxy that it had itself brought about.
     has_row_locks: bool,
     rank: Option<Rank>,
+    /// Whether it has been refused before, with other numbers.
+    has_redrawn: bool,
 }
 
 /// What a blind transaction expects `ON CONFLICT DO UPDATE` to do.
@@ -319,6 +321,7 @@ impl Coordinator {
             is_group: false,
             has_row_locks: false,
             rank: None,
+            has_redrawn: false,
         }
     }
 }

@@ -28,7 +28,8 @@ use super::{Blind, takes_a_turn};
 use crate::draw_queue::Job;
 use crate::{Coordinator, Transaction};
 
-/// A row is crowded once so many backdated additions to it have been refused within [`CROWD_TIME`].
+/// A row is crowded once so many backdated additions to it have been refused within [`CROWD_TIME`],
+/// or one has been refused twice. A crowd that has left the fast path makes few refusals.
 const CROWD: u32 = 4;
 /// It stays so for this long after a wave with several members.
 const CROWD_TIME: Duration = Duration::from_millis(200);
@@ -79,12 +80,15 @@ enum Member {
 }
 
 impl Blind {
-    pub fn added_rows(&self) -> AddedRows {
+    fn additions(&self) -> impl Iterator<Item = &(Key, Change)> {
         let adds = |it: &Change| matches!(it, Change::Mutate(it, _) if it.echo == Echo::Nothing && it.is_additive());
         let backdated = self.changes().take(self.backdated.map_or(0, |it| it.count));
-        let added = backdated.filter(|(_, change)| adds(change) && takes_a_turn(change));
+        backdated.filter(move |(_, change)| adds(change) && takes_a_turn(change))
+    }
+
+    pub fn added_rows(&self) -> AddedRows {
         let mut rows = AddedRows::new();
-        for (key, _) in added {
+        for (key, _) in self.additions() {
             if !rows.contains(key) {
                 rows.push(key.clone());
             }
@@ -95,6 +99,15 @@ impl Blind {
     /// All of its numbers must have been drawn with that rank.
     pub fn set_rank(&mut self, rank: Option<Rank>) {
         self.rank = rank;
+    }
+
+    pub fn note_redrawn(&mut self) {
+        self.has_redrawn = true;
+    }
+
+    /// Whether it has any [added rows](Self::added_rows).
+    pub fn may_join_a_wave(&self) -> bool {
+        self.additions().next().is_some()
     }
 }
 
@@ -117,7 +130,7 @@ impl Waves {
         {
             let count = refusals.entry(row.clone()).or_default();
             *count += 1;
-            if *count >= CROWD {
+            if *count >= CROWD || blind.has_redrawn {
                 crowded.insert(row, now + CROWD_TIME);
             }
         }

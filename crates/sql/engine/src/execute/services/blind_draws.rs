@@ -77,6 +77,11 @@ impl BlindDraws {
         self.forecast.as_deref().filter(|_| !self.is_empty())
     }
 
+    /// Whether drawing again is unlikely to help.
+    pub fn is_bleak(&self) -> bool {
+        self.forecast().is_none_or(Forecast::is_bleak)
+    }
+
     pub(super) fn is_worth_backdating(&self) -> bool {
         self.forecast.iter().all(|it| it.is_worth_a_try())
     }

@@ -10,6 +10,7 @@ mod ids;
 mod key;
 mod limits;
 pub mod network;
+pub mod prefetch;
 pub mod probe;
 pub mod scratch;
 mod signal;

@@ -51,6 +51,10 @@ impl Census {
         self.filter.as_ref().is_some_and(|it| !it.may_have(key))
     }
 
+    pub fn prefetch(&self, key: &[u8]) {
+        self.filter.iter().for_each(|it| it.prefetch(key));
+    }
+
     pub fn note_hit(&mut self) {
         self.idle_rounds = 0;
         self.credit += ROWS_FOR_A_CROWDED_HIT * usize::from(self.wants_a_filter());

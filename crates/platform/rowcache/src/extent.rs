@@ -3,6 +3,7 @@
 use std::ops::ControlFlow;
 
 use base::Direction;
+use base::prefetch::prefetch;
 use smallvec::SmallVec;
 use storage::Visitor;
 
@@ -51,12 +52,29 @@ impl Extent {
     /// That of the last leaf that starts by `key`, or else of the first. `key` is within the range.
     fn place_of(&self, key: &[u8]) -> usize {
         let head = head(key, self.shared_bytes);
-        let mut after = self.heads.partition_point(|it| *it <= head);
+        let mut after = partition_near(&self.heads, self.guess(head), |it| *it <= head);
         if self.heads[..after].last() == Some(&head) {
-            let tied = self.heads[..after].partition_point(|it| *it < head);
+            let tied = partition_near(&self.heads, after - 1, |it| *it < head);
             after = tied + self.leaves[tied..after].partition_point(|it| it.first_key() <= key);
         }
         after.saturating_sub(1)
+    }
+
+    /// Where `head` would be, were the heads evenly spread, as those of serial or random keys are.
+    fn guess(&self, head: u64) -> usize {
+        let [first, .., last] = self.heads[..] else {
+            return 0;
+        };
+        let share = (head.clamp(first, last) - first) as f64 / (last - first).max(1) as f64;
+        (share * (self.heads.len() - 1) as f64) as usize
+    }
+
+    pub fn prefetch_place(&self, key: &[u8]) {
+        const LIKELY_ERROR: usize = 6;
+        let guess = self.guess(head(key, self.shared_bytes));
+        let near = guess.saturating_sub(LIKELY_ERROR)..self.heads.len().min(guess + LIKELY_ERROR);
+        prefetch(&self.heads[near.clone()]);
+        prefetch(&self.leaves[near]);
     }
 
     pub fn leaf_of(&self, key: &[u8]) -> Option<&Leaf> {
@@ -147,4 +165,34 @@ fn head(key: &[u8], shared_bytes: usize) -> u64 {
         Some(whole) => *whole,
         None => std::array::from_fn(|place| rest.get(place).copied().unwrap_or(0)),
     })
+}
+
+/// As `partition_point`, by a galloping search that touches little memory if the point is near `guess`.
+fn partition_near(heads: &[u64], guess: usize, is_before: impl Fn(&u64) -> bool) -> usize {
+    let (mut low, mut high, mut step) = (guess, guess, 2);
+    while low > 0 && !is_before(&heads[low - 1]) {
+        (low, high, step) = (low.saturating_sub(step), low - 1, 2 * step);
+    }
+    while high < heads.len() && is_before(&heads[high]) {
+        (low, high, step) = (high + 1, heads.len().min(high + step), 2 * step);
+    }
+    low + heads[low..high].partition_point(is_before)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_search_finds_the_same_place_from_any_guess() {
+        for length in 0..40 {
+            let heads = Vec::from_iter((0..length).map(|it| it * it / 7));
+            for (guess, head) in
+                (0..=heads.len()).flat_map(|it| (0..230).map(move |head| (it, head)))
+            {
+                let place = heads.partition_point(|it| *it < head);
+                assert_eq!(partition_near(&heads, guess, |it| *it < head), place);
+            }
+        }
+    }
 }

@@ -4,6 +4,8 @@
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
+use base::prefetch::prefetch;
+
 use crate::budget::{Account, Charge};
 use crate::hash;
 
@@ -42,6 +44,10 @@ impl Filter {
     pub fn may_have(&self, key: &[u8]) -> bool {
         let (word, bits) = self.bits_of(key);
         word.load(Relaxed) & bits == bits
+    }
+
+    pub fn prefetch(&self, key: &[u8]) {
+        prefetch(self.bits_of(key).0);
     }
 
     fn bits_of(&self, key: &[u8]) -> (&AtomicU64, u64) {

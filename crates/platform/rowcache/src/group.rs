@@ -1,6 +1,5 @@
 //! What is cached of one group's rows, and what should be read next. It does no I/O.
 
-use std::hint::black_box;
 use std::sync::Arc;
 
 use base::{Direction, GroupId, HashMap, KeySpan, TableId};
@@ -107,21 +106,50 @@ impl Group {
         census.is_some_and(|it| it.rules_out(key))
     }
 
-    /// Each loop's reads depend only on the loop before, so the processor overlaps them.
+    /// Each loop reads only what the loop before has asked for.
     pub fn prefetch(&self, keys: &[&[u8]]) {
         for keys in keys.chunks(PREFETCHED_TOGETHER) {
-            black_box(keys.iter().filter(|key| self.rules_out(key)).count());
-            let leaves: SmallVec<[_; PREFETCHED_TOGETHER]> = (keys.iter())
-                .filter_map(|key| Some((key, self.residents.covering(key)?.leaf_of(key)?)))
-                .collect();
-            black_box(leaves.iter().map(|(_, leaf)| leaf.len()).sum::<usize>());
-            for (key, leaf) in leaves {
-                black_box(
-                    leaf.candidates(key)
-                        .next()
-                        .map(|place| leaf.row(place).0[0]),
-                );
+            let mut covered = SmallVec::<[_; PREFETCHED_TOGETHER]>::new();
+            for key in keys {
+                if let Some(census) = table_of(key).and_then(|table| self.censuses.get(&table)) {
+                    census.prefetch(key);
+                }
+                if let Some(extent) = self.residents.covering(key) {
+                    extent.prefetch_place(key);
+                    covered.push((key, extent));
+                }
             }
+            let leaves: SmallVec<[_; PREFETCHED_TOGETHER]> = (covered.into_iter())
+                .filter_map(|(key, extent)| Some((key, extent.leaf_of(key)?)))
+                .inspect(|(_, leaf)| leaf.prefetch_header())
+                .collect();
+            for (key, leaf) in leaves {
+                leaf.prefetch_row(key);
+            }
+        }
+    }
+
+    /// As a follower's is. Then no write concerns it.
+    pub fn is_empty(&self) -> bool {
+        self.residents.is_empty() && self.censuses.is_empty() && self.loading.is_none()
+    }
+
+    /// The store has these changes already.
+    pub fn apply_all<'a>(&mut self, mut changes: impl Iterator<Item = Change<'a>>) {
+        let key_of = |change: &Change<'a>| match *change {
+            Change::Put { key, .. } | Change::Delete { key } => Some(key),
+            Change::Clear => None,
+        };
+        loop {
+            let some: SmallVec<[_; PREFETCHED_TOGETHER]> =
+                changes.by_ref().take(PREFETCHED_TOGETHER).collect();
+            let keys: SmallVec<[_; PREFETCHED_TOGETHER]> = some.iter().filter_map(key_of).collect();
+            match some.len() {
+                0 => return,
+                1 => {}
+                _ => self.prefetch(&keys),
+            }
+            some.into_iter().for_each(|change| self.apply(change));
         }
     }
 
@@ -191,8 +219,7 @@ impl Group {
         }
     }
 
-    /// The store has this change already.
-    pub fn apply(&mut self, change: Change<'_>) {
+    fn apply(&mut self, change: Change<'_>) {
         let (key, value) = match change {
             Change::Put { key, value } => (key, Some(value)),
             Change::Delete { key } => (key, None),

@@ -9,6 +9,8 @@
 
 use std::sync::Arc;
 
+use base::prefetch::prefetch;
+
 use crate::{Row, hash};
 
 pub const MAX_ROWS: usize = 32;
@@ -96,6 +98,20 @@ impl Leaf {
     /// The places whose keys hash like `key`.
     pub fn candidates(&self, key: &[u8]) -> impl Iterator<Item = usize> + use<'_> {
         memchr::memchr_iter(tag(key), &self.0[TAGS_AT..][..self.len()])
+    }
+
+    /// Reads nothing of the leaf.
+    pub fn prefetch_header(&self) {
+        const MOST_BYTES: usize = OFFSETS_AT + size_of::<u16>() * (2 * MAX_ROWS + 1);
+        prefetch(&self.0[..self.0.len().min(MOST_BYTES)]);
+    }
+
+    /// Reads only its header.
+    pub fn prefetch_row(&self, key: &[u8]) {
+        for place in self.candidates(key) {
+            let [start, _, end] = self.offsets(place);
+            prefetch(&self.0[start..end]);
+        }
     }
 
     pub fn find(&self, key: &[u8]) -> Option<usize> {

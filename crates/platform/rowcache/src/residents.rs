@@ -65,6 +65,10 @@ impl Residents {
         }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.all.is_empty()
+    }
+
     pub fn covering(&self, key: &[u8]) -> Option<&Extent> {
         Some(&self.all[self.search(key).ok()?].extent)
     }

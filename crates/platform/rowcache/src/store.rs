@@ -133,10 +133,10 @@ impl Store for CachedStore {
             .filter(|it| it.1 == Space::Latest)
             .peekable();
         while let Some(&(id, ..)) = rows.peek() {
-            self.with(id, |group| {
-                while let Some((.., change)) = rows.next_if(|it| it.0 == id) {
-                    group.apply(change);
-                }
+            let changes = std::iter::from_fn(|| Some(rows.next_if(|it| it.0 == id)?.2));
+            self.with(id, |group| match group.is_empty() {
+                true => changes.for_each(drop),
+                false => group.apply_all(changes),
             });
         }
         self.cache.evict();
@@ -144,7 +144,9 @@ impl Store for CachedStore {
     }
 
     fn prefetch(&self, group: GroupId, keys: &[&[u8]]) {
-        self.with(group, |it| it.prefetch(keys));
+        if let Some(group) = self.groups.borrow().get(&group) {
+            group.lock().prefetch(keys);
+        }
     }
 
     fn needs_disk(&self, group: GroupId, key: &[u8]) -> bool {

@@ -8,10 +8,11 @@ use std::time::Duration;
 use base::waiting::Observer;
 use base::{Address, LocalFuture, ShardId, Slot, SlotRange};
 use multiraft::Deposed;
-use protocol::{Finish, Prepared, Refusal, Route, ToShard, Verb};
+use protocol::{Finish, Outcome, Prepared, Refusal, Route, ToShard, Verb};
 use rpc::{Method, Responder, Server};
 use serde::Serialize;
 
+use crate::fused_batch::FusedBatch;
 use crate::leader::{Leader, migration};
 use crate::replica::{LeaderTerm, Replica};
 use crate::verbs::{Finishing, Preparing};
@@ -20,6 +21,8 @@ use crate::{Shards, split, verbs};
 
 /// How long a request is held by a replica that is elected and, because of a split, not serving.
 const HOLD_TIMEOUT: Duration = Duration::from_secs(1);
+/// How many of an entry's waiters lie between the one that is served and the one that is prefetched.
+const PREFETCH_AHEAD: usize = 1;
 
 /// A prepare that is on its way through the log, with the rest of its request's answer.
 type Unacknowledged<Rest, Answer> = (Rest, Preparing, Responder<Result<Answer, Refusal>>);
@@ -36,17 +39,17 @@ impl Shards {
         self.serve(server, crate::leader::precedence::precede);
         self.serve(server, verbs::rewind);
         self.serve(server, verbs::attest);
-        self.serve_prepares(server, verbs::prepare, |(), prepared| prepared);
-        self.serve_prepares(server, verbs::fused, |written, prepared| {
-            (written, prepared)
-        });
+        server.on_costly_request(self.preparer(verbs::prepare, |(), prepared| prepared));
+        let serve_fused = self.preparer(verbs::fused, |written, prepared| (written, prepared));
+        let fused = FusedBatch::start(&self.node.host, self.node.store.clone(), serve_fused);
+        self.heed_finishes(server, fused.clone());
+        server.on_costly_request(move |request, responder| fused.push(request, responder));
         self.serve(server, verbs::verify);
         self.serve(server, verbs::watch);
         self.serve(server, verbs::renew_watch);
         self.serve(server, verbs::keep_alive);
         self.serve(server, verbs::holders);
         self.serve(server, verbs::advance);
-        self.heed_finishes(server);
         self.serve_children(server, split::receive);
         self.serve_children(server, split::inherit);
         self.serve_children(server, split::muster);
@@ -82,18 +85,18 @@ impl Shards {
         });
     }
 
-    /// Like `serve`, for a request that ends in a prepare. It runs in place until it has proposed
+    /// The handler of a request that ends in a prepare. It runs in place until it has proposed
     /// that, and then waits with the others of its entry.
-    fn serve_prepares<V: Verb + Send, Rest: 'static, Work>(
+    fn preparer<V: Verb + Send, Rest: 'static, Work>(
         &self,
-        server: &Server,
         propose: fn(Rc<Leader>, V) -> Work,
         answer_of: fn(Rest, Prepared) -> V::Answer,
-    ) where
+    ) -> impl Fn(ToShard<V>, Responder<Result<V::Answer, Refusal>>) + use<V, Rest, Work>
+    where
         Work: Future<Output = Result<(Rest, Preparing), Refusal>> + 'static,
     {
         let service = Rc::new((self.clone(), EntryWaiters::default()));
-        server.on_costly_request(move |ToShard { route, verb }, responder| {
+        move |ToShard { route, verb }, responder| {
             let (host, service) = (&service.0.node.host, service.clone());
             // Otherwise the last requests of a long frame would each give way, for one turn apiece.
             base::effort::start_slice();
@@ -113,7 +116,7 @@ impl Shards {
                     None => Box::pin(resume(leader, vec![(rest, preparing, responder)])).await,
                 }
             });
-        });
+        }
     }
 
     async fn acknowledge<Rest, Answer: Serialize>(
@@ -124,6 +127,10 @@ impl Shards {
     ) {
         let mut waiters = waiters.into_iter();
         while let Some((rest, preparing, responder)) = waiters.next() {
+            waiters
+                .as_slice()
+                .get(PREFETCH_AHEAD)
+                .inspect(|it| it.1.prefetch());
             let Ok(prepared) = leader.within_term(pin!(preparing.acknowledge())).await else {
                 let refusal = Err(self.redirection(leader.shard).await);
                 responder.reply(&refusal);
@@ -167,9 +174,13 @@ impl Shards {
     }
 
     /// Nobody waits for these, so their senders cannot be redirected. They are passed on.
-    fn heed_finishes(&self, server: &Server) {
+    fn heed_finishes(&self, server: &Server, fused: Rc<FusedBatch>) {
         let (shards, waiters) = (self.clone(), Rc::new(EntryWaiters::default()));
         server.on_message(move |finish: ToShard<Finish>| {
+            if finish.verb.outcome == Outcome::Aborted {
+                // Were it to overtake its prepare, the rows would stay locked until they were settled.
+                fused.serve_all();
+            }
             if let Some(leader) = shards.leader(finish.route.shard) {
                 return leader.heed_finish(&finish, &waiters);
             }
@@ -257,7 +268,11 @@ impl Leader {
             && let Some(finishing) = verbs::finish(self, finish.verb)
         {
             let conclude = async |leader: Rc<Self>, all: Vec<Finishing>| {
-                for finishing in all {
+                let mut all = all.into_iter();
+                while let Some(finishing) = all.next() {
+                    all.as_slice()
+                        .get(PREFETCH_AHEAD)
+                        .inspect(|it| it.prefetch(&leader));
                     let _deposed = leader.within_term(pin!(finishing.conclude(&leader))).await;
                 }
             };

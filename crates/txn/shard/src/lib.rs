@@ -30,6 +30,7 @@
 mod changes;
 mod deadlock;
 mod dispatch;
+mod fused_batch;
 pub mod fuzz;
 pub mod gc;
 pub mod inspect;

@@ -109,6 +109,10 @@ impl Locks {
         self.rows.get(key)
     }
 
+    pub fn prefetch(&self, key: &Key) {
+        self.rows.prefetch(key);
+    }
+
     /// The locks in a span that is not empty.
     pub fn within(&self, span: &KeySpan) -> impl DoubleEndedIterator<Item = (&Key, &Lock)> {
         self.rows.within(span)

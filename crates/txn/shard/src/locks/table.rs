@@ -8,6 +8,7 @@ use std::cell::{Cell, OnceCell};
 use std::collections::BTreeSet;
 use std::ops::Bound::{Excluded, Included};
 
+use base::prefetch::prefetch;
 use base::{Key, KeySpan};
 use hashbrown::HashTable;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -44,6 +45,12 @@ impl Table {
         Some(&self.locks.find(self.hash(key), |it| it.key == *key)?.lock)
     }
 
+    pub fn prefetch(&self, key: &Key) {
+        self.locks
+            .iter_hash(self.hash(key))
+            .for_each(|it| prefetch::<Entry>(it));
+    }
+
     pub fn get_mut(&mut self, key: &Key) -> Option<&mut Lock> {
         Some(
             &mut self
@@ -54,11 +61,12 @@ impl Table {
     }
 
     pub fn get_or_insert(&mut self, key: &Key) -> &mut Lock {
-        if self.get(key).is_some() {
+        let hash = self.hash(key);
+        if self.locks.find(hash, |it| it.key == *key).is_some() {
             return self.get_mut(key).expect("it is there");
         }
         self.keep_sorted(|sorted| sorted.insert(key.clone()));
-        let (hash, key, lock) = (self.hash(key), key.clone(), Lock::default());
+        let (key, lock) = (key.clone(), Lock::default());
         let entry = Box::new(Entry { hash, key, lock });
         &mut self
             .locks

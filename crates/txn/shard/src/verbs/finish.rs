@@ -5,6 +5,7 @@
 
 use std::rc::Rc;
 
+use base::prefetch::prefetch;
 use base::{Timestamp, TxnId};
 use multiraft::Appended;
 use protocol::{Finish, Mode, Outcome, Refusal};
@@ -32,10 +33,16 @@ pub fn finish(leader: &Rc<Leader>, request: Finish) -> Option<Finishing> {
         outcome,
         recorded,
     } = request;
+    let participant = leader
+        .locks
+        .borrow()
+        .participant(txn)
+        .inspect(|it| prefetch::<Participant>(it))
+        .cloned();
     leader.watches.borrow_mut().remove(txn);
     leader.finished.note(txn);
     leader.refusals.forget(txn);
-    let participant = leader.locks.borrow().participant(txn).cloned()?;
+    let participant = participant?;
     match participant.stage() {
         Stage::Writing | Stage::Failed(_) => {}
         Stage::Preparing { ticket } | Stage::Prepared { ticket } => {
@@ -81,6 +88,13 @@ pub async fn finish_and_conclude(leader: &Rc<Leader>, request: Finish) {
 impl Finishing {
     pub fn entry(&self) -> Appended {
         self.entry.clone()
+    }
+
+    pub fn prefetch(&self, leader: &Leader) {
+        prefetch(&*self.participant);
+        for key in self.unstored.iter().filter_map(|it| it.1.first()) {
+            leader.locks.borrow().prefetch(key);
+        }
     }
 
     pub async fn conclude(self, leader: &Rc<Leader>) {

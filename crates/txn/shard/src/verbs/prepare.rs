@@ -82,6 +82,10 @@ impl Preparing {
         self.entry.clone().filter(|_| self.room.is_none())
     }
 
+    pub fn prefetch(&self) {
+        self.participant.prefetch_stage();
+    }
+
     pub async fn acknowledge(self) -> Result<Prepared, Refusal> {
         let Self {
             leader,

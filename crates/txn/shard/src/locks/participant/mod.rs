@@ -11,6 +11,7 @@ mod state;
 use std::cell::{Cell, Ref, RefCell, RefMut};
 use std::sync::Arc;
 
+use base::prefetch::prefetch;
 use base::{Signal, Slot, TableId, Timestamp, TxnId};
 use protocol::{
     Caller, Edit, Effect, LockIncarnation, Principals, Progress, Refusal, Write, WriteBasis,
@@ -79,6 +80,12 @@ impl Participant {
         let mut onlooker = Self::new(txn, LockIncarnation::default());
         onlooker.state.get_mut().seniority = seniority;
         onlooker
+    }
+
+    /// Covers what a change of its stage touches.
+    pub fn prefetch_stage(&self) {
+        prefetch(&self.state);
+        prefetch(&self.changed);
     }
 
     pub fn state(&self) -> Ref<'_, TxnState> {
@@ -263,7 +270,10 @@ impl Participant {
     }
 
     pub fn note_owned(&self, table: TableId) {
-        self.state.borrow_mut().owned_tables.insert(table);
+        let tables = &mut self.state.borrow_mut().owned_tables;
+        if let Err(place) = tables.binary_search(&table) {
+            tables.insert(place, table);
+        }
     }
 
     pub fn undo_log_mut(&self) -> RefMut<'_, UndoLog> {

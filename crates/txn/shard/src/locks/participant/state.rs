@@ -1,10 +1,9 @@
 //! All that a transaction has at a shard beside its locks, and that the next leader needs too.
 
-use std::collections::BTreeSet;
-
 use base::{Slot, TableId, TxnId};
 use protocol::{LockIncarnation, Principals};
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use super::{LastWrite, Stage};
 use crate::locks::own_history::OwnHistory;
@@ -24,8 +23,8 @@ pub struct TxnState {
     /// How many write requests it has begun.
     pub writes: u32,
     pub last_write: LastWrite,
-    /// The tables in which it has taken the strongest lock on any row. See the leader's `owners`.
-    pub owned_tables: BTreeSet<TableId>,
+    /// The tables in which it has taken the strongest lock on any row, in order. See the leader's `owners`.
+    pub owned_tables: SmallVec<[TableId; 2]>,
     pub undo_log: UndoLog,
     pub history: OwnHistory,
 }
@@ -40,7 +39,7 @@ impl TxnState {
             principals: Principals::default(),
             writes: 0,
             last_write: LastWrite::default(),
-            owned_tables: BTreeSet::new(),
+            owned_tables: SmallVec::new(),
             undo_log: UndoLog::default(),
             history: OwnHistory::default(),
         }

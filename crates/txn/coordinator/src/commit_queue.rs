@@ -64,6 +64,7 @@ impl Coordinator {
                     threads.len() - 1
                 });
                 let now = host.now();
+                Blind::prefetch_all(jobs.iter().map(|it| &it.blind));
                 for job in jobs {
                     let outcomes = threads[thread].1.clone();
                     committer.admit(Queued { job, outcomes }, now);
@@ -81,6 +82,7 @@ impl Coordinator {
         (self.0.jobs).replace(Some(Gathering::start(&self.0.host, hand_in)));
         self.0.host.spawn(async move {
             while let Some(outcomes) = came_back.recv().await {
+                Blind::prefetch_all(outcomes.iter().map(|it| &it.0.blind));
                 for (job, outcome) in outcomes {
                     let _client_left = job.answer.send(outcome);
                 }

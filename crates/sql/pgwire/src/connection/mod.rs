@@ -16,10 +16,13 @@ mod template;
 
 use std::cell::Cell;
 use std::convert::Infallible;
+use std::future::poll_fn;
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
 use base::effort;
+use base::prefetch::Span;
 use base::waiting::{Observer, announced};
 use engine::{Block, Cause, Charge, Lookahead, Reported, Session, Severity};
 use futures_lite::future::{or, poll_once};
@@ -135,6 +138,17 @@ impl<'a> Connection<'a> {
 
     /// Serves the client until it leaves. Whatever it has not committed is then rolled back.
     pub async fn serve(&mut self) -> Result<Infallible, Error> {
+        // Hundreds of other connections have run since it was last woken.
+        let state = [Span::of(self), Span::of(self.input), Span::of(self.output)];
+        let mut serving = pin!(self.serve_batches());
+        poll_fn(|context| {
+            state.into_iter().for_each(Span::prefetch);
+            serving.as_mut().poll(context)
+        })
+        .await
+    }
+
+    async fn serve_batches(&mut self) -> Result<Infallible, Error> {
         if let Some(warning) = self.session.warning_for_a_dump() {
             self.output.replies.report(Severity::Warning, &warning);
         }

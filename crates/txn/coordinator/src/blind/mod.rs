@@ -26,6 +26,7 @@ mod waves;
 use std::sync::Arc;
 use std::time::Duration;
 
+use base::prefetch::prefetch;
 use base::{Key, SlotRange, Timestamp};
 use bytes::Bytes;
 use oracle::{CatalogEpoch, Stamp};
@@ -104,6 +105,22 @@ pub enum BlindError {
 impl Blind {
     pub fn catalog_epoch(&self) -> CatalogEpoch {
         self.catalog
+    }
+
+    /// For some that have come from another thread. Each loop reads what the one before has asked for.
+    pub(crate) fn prefetch_all<'a>(all: impl Iterator<Item = &'a Self> + Clone) {
+        all.clone().for_each(|it| prefetch(&it.rounds[..]));
+        let rounds = all.flat_map(|it| &it.rounds);
+        rounds.clone().for_each(|it| prefetch(&it[..]));
+        for (_, change) in rounds.flatten() {
+            match change {
+                Change::Insert(row) | Change::InsertOrFind(row, _) | Change::Put(Some(row)) => {
+                    prefetch(&row[..])
+                }
+                Change::Mutate(_, parameters) => prefetch(&parameters[..]),
+                _ => {}
+            }
+        }
     }
 
     pub fn rounds(&self) -> usize {

@@ -1,5 +1,6 @@
 //! What an operator can ask of a cluster, from a process that is no part of it.
 
+mod access;
 mod drain;
 mod init;
 mod objection;
@@ -16,6 +17,7 @@ use placement::messages::{AskReport, Setback, TIMEOUT};
 use placement::{ClusterStatus, Report, Survey, Unavailable};
 use rpc::{CallError, Links, Request};
 
+pub use self::access::{Access, AccessError};
 pub use self::drain::{Drain, Progress};
 pub use self::init::{InitError, InitOptions};
 pub use self::objection::{Objection, Spread};

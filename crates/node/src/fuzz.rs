@@ -68,6 +68,7 @@ fn bodies_of(method: Method) -> Bodies {
         Method::MapNews => placement::fuzz::MAP_NEWS,
         Method::Read => Bodies::request::<ToShard<verb::Read>>(),
         Method::Scan => Bodies::request::<ToShard<verb::Scan>>(),
+        Method::Export => Bodies::request::<ToShard<verb::Export>>(),
         Method::Recall => shard::fuzz::RECALL,
         Method::Write => Bodies::request::<ToShard<verb::Write>>(),
         Method::Rewind => Bodies::request::<ToShard<verb::Rewind>>(),

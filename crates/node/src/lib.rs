@@ -33,8 +33,9 @@ mod repair;
 mod stop;
 
 pub use admin::{
-    Admin, Archive, Drain, InitError, InitOptions, LastCopy, Later, Loss, Objection, Progress,
-    RecoverError, RecoveryPlan, SpareError, SplitError, SplitOrder, Spread, VouchError,
+    Access, AccessError, Admin, Archive, Drain, InitError, InitOptions, LastCopy, Later, Loss,
+    Objection, Progress, RecoverError, RecoveryPlan, SpareError, SplitError, SplitOrder, Spread,
+    VouchError,
 };
 pub use assembly::{Node, start};
 pub use budget::{Budget, Share};

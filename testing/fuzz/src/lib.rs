@@ -49,6 +49,7 @@ pub const TARGETS: &[Target] = &[
     Target::new("node_frame", node::fuzz::frame).holding(4 << 20),
     Target::new("node_body", node::fuzz::body).holding(4 << 20),
     Target::new("log_entry", node::fuzz::log_entry).holding(4 << 20),
+    Target::new("backup", backup::fuzz::file).holding(16 << 20),
     Target::new("enrolment", tls::fuzz::enrolment).holding(2 << 20),
     Target::new("token", tls::fuzz::token).holding(2 << 20),
 ];

@@ -31,6 +31,7 @@ mod layout;
 mod map;
 mod map_replica;
 pub mod messages;
+mod observer;
 mod reconciler;
 mod report;
 mod room;

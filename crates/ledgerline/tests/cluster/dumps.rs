@@ -12,7 +12,7 @@ const RESTORE_ALL: &str = r"
     sed -E '1,/^\\connect /{/^CREATE ROLE (ledgerline|postgres);$/d;}' all.sql |
         psql -X -v ON_ERROR_STOP=1 -d postgres";
 
-fn psql(cluster: &TestCluster, database: &str, statements: &str) -> Command {
+pub fn psql(cluster: &TestCluster, database: &str, statements: &str) -> Command {
     let mut psql = tool(cluster, 0, "psql -X -A -t -q -v VERBOSITY=sqlstate -d");
     psql.args([database, "-c", statements]);
     psql

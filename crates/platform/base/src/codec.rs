@@ -17,6 +17,15 @@ const SLACK_BYTES: usize = 64 << 10;
 #[error("malformed bytes: {0}")]
 pub struct Malformed(#[from] postcard::Error);
 
+/// Has a string of bytes encoded in one piece, where a slice would be taken a byte at a time.
+pub struct Raw<'a>(pub &'a [u8]);
+
+impl Serialize for Raw<'_> {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(self.0)
+    }
+}
+
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
     let mut bytes = Vec::with_capacity(128);
     encode_into(value, &mut bytes);

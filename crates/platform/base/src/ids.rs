@@ -65,6 +65,7 @@ id! {
 
 /// Ledgerline's own. Those that hold a user's rows are numbered from 16384.
 impl TableId {
+    pub const RESTORE: Self = Self(30);
     pub const DEFINITIONS: Self = Self(1);
     pub const TABLE_TOMBSTONES: Self = Self(2);
     pub const OID_COUNTER: Self = Self(3);

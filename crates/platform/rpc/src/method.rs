@@ -102,6 +102,7 @@ pub enum Method {
 
     // From an operator to the leader of a shard.
     Discards = 56,
+    Export = 78,
 
     // To the oracle nodes.
     LatestDraw = 57,
@@ -121,6 +122,7 @@ impl Method {
             Self::Raft | Self::Snapshot => Addressee::Group,
             Self::Read
             | Self::Scan
+            | Self::Export
             | Self::Recall
             | Self::Write
             | Self::Rewind
@@ -153,6 +155,7 @@ impl Method {
         matches!(
             self,
             Self::Found
+                | Self::Export
                 | Self::LayOut
                 | Self::Vouch
                 | Self::Stand

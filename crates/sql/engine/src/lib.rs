@@ -40,7 +40,7 @@ mod template_check;
 mod track_record;
 mod variables;
 
-pub use self::catalog::Shield;
+pub use self::catalog::{Image, Shield};
 pub use ::catalog::POSTGRES_VERSION;
 pub use ::catalog::{Role, Verifier};
 pub use binder::{Description, ResultColumn};

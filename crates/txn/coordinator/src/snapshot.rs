@@ -174,6 +174,11 @@ impl Transaction {
         }
     }
 
+    /// That in which its snapshot was taken.
+    pub fn generation(&self) -> Generation {
+        self.snapshot.generation
+    }
+
     /// Has a transaction that has yet to read or write do so as of an earlier time.
     pub fn import_snapshot(&mut self, timestamp: Timestamp) {
         assert!(timestamp <= self.id.start(), "a snapshot is of the past");

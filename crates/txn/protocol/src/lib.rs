@@ -3,6 +3,7 @@
 pub mod changes;
 mod commit;
 pub mod deadlock;
+mod export;
 pub mod gc;
 mod lane;
 mod mutations;
@@ -26,6 +27,7 @@ use types::{ColumnSet, Increment, Selected, SqlError, SqlState};
 pub use self::commit::{
     Backdated, Finish, Fused, Outcome, Prepare, Prepared, RenewWatch, Watch, Watched,
 };
+pub use self::export::{Export, Exported};
 pub use self::lane::{BulkLane, Room};
 pub use self::packed::PackedSelection;
 pub use self::precedence::{

@@ -136,6 +136,24 @@ async fn only_an_operator_gives_orders() {
     }
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn only_an_operator_backs_up_or_restores() {
+    let cluster = TestCluster::start().await;
+    let (operator, oracles) = (cluster.operator().unwrap(), cluster.oracle_addresses());
+    let (member, _, folder) = node_of(&operator, &operator, NODE_LIFETIME);
+    let reach = async move |host| node::Admin::new(&host, &oracles).access().await.err();
+    assert!(matches!(
+        host::run(Some(member), reach).unwrap(),
+        Some(node::AccessError::Forbidden)
+    ));
+    for words in ["backup --insecure --to", "restore --insecure --from"] {
+        assert_refused(
+            cluster.command(&format!("{words} {}", folder.path().display())),
+            "no oracle answers",
+        );
+    }
+}
+
 /// A node refuses an expired token by itself, but a thief would not.
 #[tokio::test(flavor = "multi_thread")]
 async fn an_oracle_certifies_no_holder_of_an_expired_token_and_gives_no_node_the_authority() {

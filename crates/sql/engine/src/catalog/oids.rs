@@ -37,8 +37,8 @@ impl Oids {
         Ok(Oid(first))
     }
 
-    async fn draw_block(size: u32, coordinator: &Coordinator) -> Result<(u32, u32), Failure> {
-        let counter = Counter {
+    pub fn counter() -> Counter {
+        Counter {
             key: key::encode(TableId::OID_COUNTER, [&Value::from("oid")]),
             progression: Progression {
                 origin: Position::Before(Oid::FIRST_FREE.0.into()),
@@ -47,8 +47,11 @@ impl Oids {
                 max: i64::MAX,
                 cycles: false,
             },
-        };
-        let run = coordinator.draw(counter, size.into()).await?;
+        }
+    }
+
+    async fn draw_block(size: u32, coordinator: &Coordinator) -> Result<(u32, u32), Failure> {
+        let run = coordinator.draw(Self::counter(), size.into()).await?;
         let first = run.and_then(|mut run| u32::try_from(run.next()?).ok());
         let block = first.and_then(|first| Some((first, first.checked_add(size)?)));
         let exhausted =

@@ -69,7 +69,7 @@ impl Entry {
         key::encode(self.table, &[integer(self.database), integer(self.oid)])
     }
 
-    fn row(self, definition: &impl Serialize) -> Result<Bytes, SqlError> {
+    pub fn row(self, definition: &impl Serialize) -> Result<Bytes, SqlError> {
         let text = serde_json::to_string(definition).map_err(damaged)?;
         if text.len() > MAX_DEFINITION_BYTES {
             let message = format!("a definition may take at most {MAX_DEFINITION_BYTES} bytes");

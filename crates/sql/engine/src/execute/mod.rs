@@ -33,7 +33,7 @@ pub use attempt::{Attempt, MAX_OTHER_CONFLICTS, may_meet_stale_rows, unless_mixe
 pub use context::{Context, Parameters, Row, Run};
 pub use cursor::{Held, Reading};
 pub use routine::{Calls, Remainder};
-pub use services::{BlindDraws, Draws, Sequences, Services, Tally};
+pub use services::{BlindDraws, Draws, Sequences, Services, Tally, counter};
 
 pub use spill::Quota;
 pub use stream::Stream;

@@ -10,6 +10,7 @@ mod beside;
 mod change;
 mod claim;
 mod costly;
+mod export;
 mod finish;
 mod fused;
 mod holders;
@@ -28,6 +29,7 @@ mod write;
 
 pub use advance::{OpenSequence, advance};
 pub use attest::attest;
+pub use export::export;
 pub use finish::{Finishing, finish, finish_and_conclude};
 pub use fused::fused;
 pub use holders::holders;

@@ -29,7 +29,7 @@ use crate::shards::DataNode;
 
 /// Finding an earlier version costs as much as passing this many rows, and counts so towards a page.
 /// Otherwise a page at an old snapshot could outlast its caller's timeout, every time.
-const ROWS_IN_A_LOOKUP: usize = 64;
+pub(super) const ROWS_IN_A_LOOKUP: usize = 64;
 
 /// A page ends after so much effort, so that costly scans take turns.
 const PAGE_EFFORT: u64 = 64 * SLICE;

@@ -370,7 +370,7 @@ pub fn oid_named(operand: &Value) -> Option<Oid> {
     }
 }
 
-pub(super) fn counter(sequence: &Sequence) -> Counter {
+pub fn counter(sequence: &Sequence) -> Counter {
     Counter {
         // By its OID, so that sequences are spread over the shards.
         key: key::encode(sequence.id, [&Value::Integer(sequence.oid.0.into())]),

@@ -1,0 +1,155 @@
+//! `ledgerline backup` and `restore`, as an operator runs them.
+
+mod s3;
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use indicatif::ProgressBar;
+use tempfile::TempDir;
+use workload::quillpay;
+
+use crate::bad_input::assert_refused;
+use crate::bank::Bank;
+use crate::commands::printed;
+use crate::dumps::psql;
+use crate::fixture::{TestCluster, ledgerline};
+use crate::tools::{output, tool};
+
+fn fixture(name: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR"))
+        .join("../../tests/formats")
+        .join(name)
+}
+
+fn ask(cluster: &TestCluster, statements: &str) -> String {
+    output(&mut psql(cluster, "ledgerline", statements))
+}
+
+/// Gives the cluster one of every kind of object.
+fn furnish(cluster: &TestCluster) {
+    for script in ["schema.sql", "backup.sql"] {
+        output(tool(cluster, 0, "psql -X -q -d ledgerline -f").arg(fixture(script)));
+    }
+}
+
+/// In the order of its lines, since that of a table's rows depends on its shards.
+fn dump(cluster: &TestCluster) -> Vec<String> {
+    let dump = output(&mut tool(cluster, 1, "pg_dumpall"));
+    let is_random = |line: &&str| line.starts_with('\\') && line.contains("restrict ");
+    let mut lines = Vec::from_iter(dump.lines().filter(|it| !is_random(it)).map(str::to_owned));
+    lines.sort();
+    lines
+}
+
+/// What [`furnish`] has made must work, and not merely look the same.
+fn assert_is_furnished(cluster: &TestCluster) {
+    let checks = "SELECT ledgerline.check_index('people_by_email'); TABLE sad_people; \
+                  INSERT INTO people (email) VALUES ('new@example.com') RETURNING id; \
+                  CREATE TABLE later (id int PRIMARY KEY); SELECT count(*) FROM later";
+    assert_eq!(ask(cluster, checks), "2\nann@example.com\n3\n0\n");
+    let twin = "INSERT INTO people (email) VALUES ('josé@example.com')";
+    assert_eq!(
+        psql(cluster, "ledgerline", twin).output().unwrap().stderr,
+        b"ERROR:  23505\n"
+    );
+    let mut as_app = psql(
+        cluster,
+        "shop",
+        "INSERT INTO orders (note) VALUES ('b'); SELECT * FROM orders ORDER BY id",
+    );
+    as_app.envs([("PGUSER", "app"), ("PGPASSWORD", "sesame")]);
+    assert_eq!(output(&mut as_app), "-15|B\n-10|A\n");
+}
+
+async fn larger_cluster() -> TestCluster {
+    let cluster = TestCluster::plan(4).await;
+    cluster.heal().await;
+    cluster
+}
+
+async fn assert_books_agree(cluster: &TestCluster) {
+    let books = quillpay::verify(&cluster.target(), &[], &ProgressBar::hidden()).await;
+    books.unwrap().wrong_answers.expect_none().unwrap();
+    assert_eq!(ask(cluster, "SELECT count(*) > 100 FROM transfers"), "t\n");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn everything_is_restored_into_a_cluster_of_another_size() {
+    let (folder, old) = (TempDir::new().unwrap(), TestCluster::start().await);
+    let place = folder.path().join("a/b").display().to_string();
+    furnish(&old);
+    printed(old.command(&format!("backup --to {place}")));
+    assert_refused(
+        old.command(&format!("backup --to {place}")),
+        "there is a backup there already",
+    );
+    assert_refused(old.command(&format!("restore --from {place}")), "not fresh");
+    let expected = dump(&old);
+    drop(old);
+
+    let new = larger_cluster().await;
+    printed(new.command(&format!("restore --from {place}")));
+    assert_eq!(dump(&new), expected);
+    assert_is_furnished(&new);
+    assert_refused(
+        new.command(&format!("restore --from {place}")),
+        "has finished already",
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_under_load_has_whole_books_and_is_refused_once_it_is_damaged() {
+    let (folder, old) = (TempDir::new().unwrap(), TestCluster::start().await);
+    let (place, bank) = (folder.path().display(), Bank::open(&old).await);
+    printed(old.command(&format!("backup --to {place}")));
+    bank.close().await;
+    drop(old);
+
+    let (new, restore) = (
+        TestCluster::start().await,
+        format!("restore --from {place}"),
+    );
+    let check = || ledgerline(&format!("backup --check --to {place}"));
+    let within = |folder: &Path| fs::read_dir(folder).unwrap().map(|it| it.unwrap().path());
+    let chunks = within(folder.path())
+        .filter(|it| it.is_dir())
+        .flat_map(|it| within(&it));
+    for (file, if_missing) in [
+        (chunks.max().unwrap(), "is missing"),
+        (folder.path().join("manifest"), "never finished"),
+    ] {
+        let sound = fs::read(&file).unwrap();
+        fs::write(&file, &sound[..sound.len() - 1]).unwrap();
+        assert_refused(check(), "fails its checksum");
+        assert_refused(new.command(&restore), "fails its checksum");
+        fs::remove_file(&file).unwrap();
+        assert_refused(check(), if_missing);
+        assert_refused(new.command(&restore), if_missing);
+        fs::write(&file, sound).unwrap();
+    }
+    assert_refused(
+        new.command(&format!("{restore} --as-of 2001-01-01T00:00Z")),
+        "covers only",
+    );
+    assert!(printed(check()).contains("is sound"));
+    printed(new.command(&restore));
+    assert_books_agree(&new).await;
+}
+
+#[test]
+fn a_bad_place_or_time_is_explained() {
+    assert_refused(
+        ledgerline("backup --check --to /no/such/folder"),
+        "there is no folder",
+    );
+    assert_refused(
+        ledgerline("backup --check --to ftp://a/b"),
+        "s3://BUCKET/PREFIX",
+    );
+    assert_refused(ledgerline("backup --check --to s3:///b"), "no valid bucket");
+    assert_refused(
+        ledgerline("restore --from a --as-of 2027-01-04T13:30"),
+        "with its zone",
+    );
+}

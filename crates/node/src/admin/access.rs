@@ -1,0 +1,84 @@
+//! Lets an operator's command read and write rows itself, as a coordinator does.
+
+use std::rc::Rc;
+
+use base::{Host, KeySpan, Slot, TableId, Timestamp};
+use coordinator::Coordinator;
+use futures_util::future::join_all;
+use placement::messages::TIMEOUT;
+use placement::{ClusterMap, Unavailable};
+use protocol::{Export, Router, ToShard};
+use rpc::{CallError, Links};
+
+use super::Admin;
+use crate::oracle_membership::oracle_client;
+
+#[derive(Clone)]
+pub struct Access {
+    pub host: Host,
+    pub coordinator: Coordinator,
+    pub router: Router,
+    /// About how much one copy of the rows took, when the cluster was reached.
+    pub size_bytes: u64,
+    placement: placement::Client,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum AccessError {
+    #[error(transparent)]
+    Unavailable(#[from] Unavailable),
+    #[error("the cluster is not founded yet\nhint: run `ledgerline init`")]
+    NotFounded,
+    #[error("only an operator's credentials allow this")]
+    Forbidden,
+}
+
+impl Access {
+    pub fn map(&self) -> Rc<ClusterMap> {
+        self.placement.map()
+    }
+}
+
+impl Admin {
+    /// What it starts runs for as long as the host does.
+    pub async fn access(&self) -> Result<Access, AccessError> {
+        let (survey, host) = (self.survey().await?, self.host.clone());
+        let map = survey.map.clone().filter(|it| it.is_established());
+        let links = Links::new(&host);
+        let (placement, refreshing) =
+            placement::Client::observe(&host, &links, map.ok_or(AccessError::NotFounded)?);
+        let router = Router::new(&host, &links, placement.clone());
+        check_credentials(&links, &router, &placement.map()).await?;
+        host.spawn(refreshing);
+        let oracle = oracle_client(&host, &links, &placement);
+        Ok(Access {
+            coordinator: Coordinator::new(&host, oracle, router.clone()),
+            size_bytes: survey.status().shards.iter().map(|it| it.bytes).sum(),
+            host,
+            router,
+            placement,
+        })
+    }
+}
+
+/// A router would take a refusal for an outage, and go on trying.
+async fn check_credentials(
+    links: &Links,
+    router: &Router,
+    map: &ClusterMap,
+) -> Result<(), AccessError> {
+    let (snapshot, span) = (Timestamp::ZERO, KeySpan::table(TableId(0)));
+    let (route, verb) = (router.route(Slot(0)), Export { snapshot, span });
+    let (request, nodes) = (
+        ToShard { route, verb },
+        [map.oracles(), map.witnesses()].concat(),
+    );
+    let answers = join_all(nodes.iter().map(|it| links.to(it).call(&request, TIMEOUT))).await;
+    match answers
+        .iter()
+        .any(|it| matches!(it, Err(CallError::Forbidden)))
+    {
+        true => Err(AccessError::Forbidden),
+        false => Ok(()),
+    }
+}

@@ -1,0 +1,84 @@
+//! How a backup or a restore can fail.
+
+use base::Timestamp;
+use coordinator::{Interruption, TxnError};
+use types::SqlError;
+
+use crate::{Damage, shown};
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("{0}")]
+    Repository(#[from] std::io::Error),
+    #[error("there is no backup there, or it was never finished")]
+    NoBackup,
+    #[error("the backup is damaged: its file {file} {damage}")]
+    Damaged { file: String, damage: Damage },
+    #[error("the backup was made by a later release\nhint: use that release, for the cluster too")]
+    LaterRelease,
+    #[error(
+        "there is a backup there already\n\
+         hint: name another place, or use --follow to go on with a backup that was following"
+    )]
+    Occupied,
+    #[error("the backup there is of another cluster\nhint: name another place")]
+    OtherCluster,
+    #[error("another process has taken this over")]
+    Superseded,
+    #[error(
+        "the cluster no longer has the history that the backup needs\n\
+         hint: begin a new backup in another place. What this one covers can still be restored"
+    )]
+    HistoryGone,
+    #[error(
+        "`ledgerline recover` has been run meanwhile, and may have discarded commits\n\
+         hint: run a restore again, or begin a new backup in another place"
+    )]
+    Recovered,
+    #[error("the backup covers only {} to {}", shown(*.from), shown(*.through))]
+    NotCovered { from: Timestamp, through: Timestamp },
+    #[error(
+        "the cluster is not fresh: something has been created or altered in it\n\
+         hint: found a new cluster, and keep applications away from it until the restore has ended"
+    )]
+    NotFresh,
+    #[error(
+        "the cluster has part of another backup, or of a later moment\n\
+         hint: run the restore that was interrupted again, or found a new cluster"
+    )]
+    OtherRestore,
+    #[error("a restore into this cluster has finished already")]
+    Restored,
+    /// Another try may well succeed.
+    #[error(
+        "the cluster does not serve: {0}\nhint: see `ledgerline status`, and then run this again"
+    )]
+    Unavailable(String),
+    #[error("{0}")]
+    Refused(String),
+}
+
+impl From<TxnError> for Error {
+    fn from(error: TxnError) -> Self {
+        match error {
+            TxnError::Interrupted(Interruption::Recovered) => Self::Recovered,
+            TxnError::TooOld => Self::HistoryGone,
+            TxnError::Sql(error) => error.into(),
+            other => Self::Unavailable(other.to_string()),
+        }
+    }
+}
+
+impl From<SqlError> for Error {
+    fn from(error: SqlError) -> Self {
+        use types::SqlState as State;
+        match error.state {
+            State::SNAPSHOT_TOO_OLD => Self::HistoryGone,
+            State::SERIALIZATION_FAILURE
+            | State::DEADLOCK_DETECTED
+            | State::INSUFFICIENT_RESOURCES
+            | State::CONNECTION_FAILURE => Self::Unavailable(error.to_string()),
+            _ => Self::Refused(error.to_string()),
+        }
+    }
+}

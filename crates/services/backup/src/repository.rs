@@ -1,0 +1,88 @@
+//! Where a backup's files are kept.
+
+use std::cell::{RefCell, RefMut};
+use std::collections::BTreeMap;
+use std::io;
+
+use async_trait::async_trait;
+use base::Host;
+use bytes::Bytes;
+use futures_util::{Stream, StreamExt, stream};
+
+use crate::format::{Chunk, MANIFEST};
+use crate::{Damage, Error, Manifest};
+
+/// How many chunks are fetched and decoded ahead of the one that is wanted.
+const READ_AHEAD: usize = 8;
+
+#[async_trait(?Send)]
+pub trait Repository {
+    /// `None` if there is no such file.
+    async fn get(&self, name: &str) -> io::Result<Option<Bytes>>;
+    /// Makes or replaces a file, wholly or not at all. Once this succeeds, it outlasts a power cut.
+    async fn put(&self, name: &str, contents: Bytes) -> io::Result<()>;
+}
+
+/// The simulator's.
+#[derive(Clone, Default)]
+pub struct InMemory(RefCell<BTreeMap<String, Bytes>>);
+
+impl InMemory {
+    pub fn files(&self) -> RefMut<'_, BTreeMap<String, Bytes>> {
+        self.0.borrow_mut()
+    }
+}
+
+#[async_trait(?Send)]
+impl Repository for InMemory {
+    async fn get(&self, name: &str) -> io::Result<Option<Bytes>> {
+        Ok(self.files().get(name).cloned())
+    }
+
+    async fn put(&self, name: &str, contents: Bytes) -> io::Result<()> {
+        self.files().insert(name.to_owned(), contents);
+        Ok(())
+    }
+}
+
+/// `None` until a snapshot has been finished there.
+pub async fn read_manifest(repository: &dyn Repository) -> Result<Option<Manifest>, Error> {
+    let file = repository.get(MANIFEST).await?;
+    let manifest = file.map(|it| Manifest::decode(&it)).transpose();
+    manifest.map_err(|damage| damage.in_file(MANIFEST))
+}
+
+/// What `digest` makes of each of these chunks, in order. It runs on other threads.
+pub fn read_chunks<T: Send + 'static>(
+    host: &Host,
+    repository: &dyn Repository,
+    files: impl Iterator<Item = String>,
+    digest: impl Fn(Chunk) -> Result<T, Damage> + Clone + Send + 'static,
+) -> impl Stream<Item = Result<T, Error>> {
+    let read = move |name: String| {
+        let digest = digest.clone();
+        async move {
+            let file = repository.get(&name).await?;
+            let file = file.ok_or_else(|| Damage::Missing.in_file(&name))?;
+            let work = move || {
+                Chunk::decode(&name, &file)
+                    .and_then(digest)
+                    .map_err(|it| it.in_file(&name))
+            };
+            host.offload(work).await
+        }
+    };
+    stream::iter(files).map(read).buffered(READ_AHEAD)
+}
+
+impl Damage {
+    fn in_file(self, name: &str) -> Error {
+        match self {
+            Self::Format(_) => Error::LaterRelease,
+            damage => Error::Damaged {
+                file: name.to_owned(),
+                damage,
+            },
+        }
+    }
+}

@@ -10,6 +10,7 @@
 //!   held to what a forced recovery promises.
 //! - The checker believes only what clients heard and what the stores hold at the end.
 
+mod backups;
 mod check;
 mod client;
 mod cluster;
@@ -22,6 +23,7 @@ mod search;
 mod sideshow;
 mod workload;
 
+pub use backups::{Operator, back_up_and_restore};
 pub use check::Violation;
 pub use client::{Client, Failure, Protocol, Replies, Reply, Request};
 pub use cluster::{Balancing, Cluster, Layout, Member};

@@ -91,7 +91,7 @@ fn stretches(last: i64) -> impl Iterator<Item = RangeInclusive<i64>> {
     bounded.chain([-i64::MAX..=-1, count * STRETCH_IDS..=i64::MAX])
 }
 
-async fn found(sim: &Sim, Scenario { layout, faults, .. }: &Scenario) -> Cluster {
+pub(crate) async fn found(sim: &Sim, Scenario { layout, faults, .. }: &Scenario) -> Cluster {
     let vary = |settings: &mut _| scenario::vary_node(sim.random(), settings);
     let cluster = Cluster::assemble(sim, layout, vary);
     let trouble = async {
@@ -125,7 +125,7 @@ impl<'a> Trial<'a> {
     }
 
     /// Creates the tables on a healthy cluster, and starts the load.
-    async fn on(sim: &'a Sim, cluster: Cluster, load: Load) -> Self {
+    pub(crate) async fn on(sim: &'a Sim, cluster: Cluster, load: Load) -> Self {
         const HEALTHY: &str = "a healthy cluster serves";
         let mut client = cluster.connect(0).await.expect(HEALTHY);
         let mut table_ids = Vec::new();
@@ -278,7 +278,10 @@ impl<'a> Trial<'a> {
         settings.any(|it| it.shard.max_crowd <= clients || it.postgres.max_running <= all)
     }
 
-    async fn endure(&self, Scenario { faults, span, .. }: &Scenario) -> Result<Summary, Violation> {
+    pub(crate) async fn endure(
+        &self,
+        Scenario { faults, span, .. }: &Scenario,
+    ) -> Result<Summary, Violation> {
         let (cluster, random) = (&self.cluster, self.sim.random().fork());
         let saboteur = Saboteur::new(cluster, &self.clients, faults.clone(), random);
         _ = self.sim.host().timeout(*span, saboteur.rampage()).await;
@@ -399,7 +402,7 @@ impl<'a> Trial<'a> {
     }
 
     /// `None` for a row of the catalog or of a scratch table.
-    fn decode(&self, (key, version): (Key, shard::Version)) -> Option<Version> {
+    pub(crate) fn decode(&self, (key, version): (Key, shard::Version)) -> Option<Version> {
         let mut tables = self.table_ids.iter();
         let (table, _) = tables.find(|(_, id)| *id == key.table())?;
         let integers = |values: Result<Vec<Value>, _>| -> Vec<i64> {

@@ -7,6 +7,7 @@
 mod additions;
 mod advisory;
 mod backdating;
+mod backups;
 mod blind;
 mod changes;
 mod commits;

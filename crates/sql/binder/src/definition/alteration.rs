@@ -420,7 +420,8 @@ fn beneath(catalog: &Catalog, view: Oid) -> BTreeSet<Oid> {
     found
 }
 
-fn names_of(catalog: &Catalog, object: &Object) -> Vec<Claim> {
+/// The names that whoever makes `object` must lock.
+pub fn names_of(catalog: &Catalog, object: &Object) -> Vec<Claim> {
     let within = |scope| vec![Claim::Name(scope, object.name().to_owned())];
     match object {
         Object::Database(_) => within(None),

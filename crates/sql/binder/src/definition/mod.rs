@@ -47,7 +47,7 @@ use parser::ast::definition::{Command, GrantTarget, Kind};
 use types::{SqlError, SqlState};
 
 pub use access_change::AccessChange;
-pub use alteration::{Alteration, Claim, Hold};
+pub use alteration::{Alteration, Claim, Hold, names_of};
 pub use dependency::depended_on;
 pub use work::Work;
 

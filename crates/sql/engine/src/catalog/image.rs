@@ -6,9 +6,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use base::{Key, TableId};
+use binder::definition::names_of;
 use bytes::Bytes;
 use catalog::{Catalog, Object, Oid, Sequence};
-use coordinator::{Change, Counter, Transaction};
+use coordinator::{Aim, Change, Counter, Mode, Transaction};
 use types::sequence::Position;
 use types::{Locale, SqlError, key};
 
@@ -124,8 +125,32 @@ impl Image {
         let entries: Vec<_> = definitions.map(entry_at).collect::<Result<_, _>>()?;
         let put = |(key, row): (&Key, &Bytes)| (key.clone(), Change::Put(Some(row.clone())));
         txn.changes_catalog();
+        txn.write(self.locks_on_names()?).await?;
         txn.write(self.rows().map(put).collect()).await?;
         announce(txn, entries).await
+    }
+
+    /// A client may be about to commit a namesake, in any database that a new cluster has.
+    fn locks_on_names(&self) -> Result<Vec<(Key, Change)>, SqlError> {
+        let (mut keys, founded) = (
+            BTreeSet::new(),
+            Catalog::founded(CLUSTER, Locale::default()),
+        );
+        for (key, row) in &self.rows {
+            if let Some(object) = object_in(key, row)?
+                && let Entry { database, .. } = entry_at(key)?
+                && database < Oid::FIRST_FREE
+            {
+                let catalog = founded.cluster_only(database);
+                keys.extend(
+                    names_of(&catalog, &object)
+                        .iter()
+                        .map(|it| stored::key_of(&catalog, it)),
+                );
+            }
+        }
+        let lock = |key| (key, Change::lock(Mode::Update, Aim::Key));
+        Ok(keys.into_iter().map(lock).collect())
     }
 }
 

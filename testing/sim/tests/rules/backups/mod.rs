@@ -1,0 +1,94 @@
+//! Backups and restores: under random faults, and at their worst moments.
+
+mod restores;
+
+use std::rc::Rc;
+
+use backup::InMemory;
+use base::probe;
+use sim::{Client, Cluster, Layout, Operator};
+use simhost::Sim;
+
+use crate::stage::{Alice, Bank, SECOND, prove};
+
+/// `BACKUP_SEEDS=100..500` searches further.
+#[test]
+fn a_backup_is_restored_exactly_whatever_fails() {
+    let seeds = std::env::var("BACKUP_SEEDS").unwrap_or("0..16".into());
+    let (first, end) = seeds.split_once("..").unwrap();
+    let seeds = first.parse().unwrap()..end.parse().unwrap();
+    let is_restored = |seed: &u64| {
+        println!("seed {seed}");
+        sim::back_up_and_restore(*seed).unwrap_or_else(|it| panic!("seed {seed}: {it}"))
+    };
+    assert!(2 * seeds.clone().filter(is_restored).count() >= seeds.count());
+}
+
+/// Tells a story about a new cluster.
+fn with_cluster<T>(story: impl AsyncFnOnce(&Sim, &Cluster, Operator) -> T) -> T {
+    let sim = Sim::new(0);
+    sim.run(async {
+        let cluster = Cluster::start(&sim, &Layout::default()).await;
+        let mut operator = Operator::new(&sim, "operator", &cluster);
+        (operator.settings.chunk_bytes, operator.settings.parallelism) = (100, 1);
+        story(&sim, &cluster, operator).await
+    })
+}
+
+async fn client(cluster: &Cluster, statements: &str) -> Client {
+    let mut client = cluster.connect(0).await.unwrap();
+    client.execute(statements).await.unwrap();
+    client
+}
+
+async fn back_up(operator: &Operator) -> Rc<InMemory> {
+    let repository = Rc::default();
+    operator
+        .run(&repository, async |job| job.back_up().await)
+        .await
+        .unwrap();
+    repository
+}
+
+/// What `query` gives once the backup is restored.
+fn restored(
+    repository: &Rc<InMemory>,
+    moment: Option<base::Timestamp>,
+    query: &str,
+) -> Vec<Vec<i64>> {
+    with_cluster(async |_, cluster, operator| {
+        operator
+            .run(repository, async move |job| job.restore(moment).await)
+            .await
+            .unwrap();
+        cluster
+            .connect(1)
+            .await
+            .unwrap()
+            .execute(query)
+            .await
+            .unwrap()
+            .integers()
+    })
+}
+
+#[test]
+fn a_backup_has_both_halves_of_a_transfer_that_one_shard_has_yet_to_finish() {
+    prove(&["back-up-only-what-is-stored"], |bug| {
+        let (sim, mut settings) = (Sim::new(0), node::Settings::default());
+        settings.shard.resolve_every = 3600 * SECOND;
+        let repository = sim.run(async {
+            let bank = Bank::open(&sim, settings).await;
+            probe::plant(bug);
+            let transfer = bank.prepared_transfer().await;
+            let outcome = protocol::Outcome::Committed(transfer.commit().await);
+            transfer.finish_by(bank.route(Alice), outcome).await;
+            back_up(&Operator::new(&sim, "operator", &bank.cluster)).await
+        });
+        drop(sim);
+        assert_eq!(
+            restored(&repository, None, "SELECT balance FROM accounts ORDER BY 1"),
+            [[90], [100], [110]]
+        );
+    });
+}

@@ -1,0 +1,127 @@
+//! What others can do to a cluster while it is being restored.
+
+use std::rc::Rc;
+
+use backup::{Error, InMemory, Progress};
+use base::probe;
+use sim::Operator;
+use simhost::Sim;
+
+use super::{back_up, client, with_cluster};
+use crate::stage::{SECOND, prove};
+
+const SUM: &str = "SELECT sum(n)::bigint FROM t";
+
+fn a_backup() -> Rc<InMemory> {
+    with_cluster(async |_, cluster, operator| {
+        client(cluster, "CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t SELECT generate_series(1, 100), 1").await;
+        back_up(&operator).await
+    })
+}
+
+fn restore(
+    operator: &Operator,
+    repository: &Rc<InMemory>,
+) -> impl Future<Output = Result<(), Error>> + use<> {
+    operator.run(repository, async |job| job.restore(None).await.map(drop))
+}
+
+/// Starts a restore, and freezes it once it has written some rows.
+async fn restore_in_part(
+    sim: &Sim,
+    operator: &Operator,
+    repository: &Rc<InMemory>,
+) -> impl Future<Output = Result<(), Error>> + use<> {
+    let outcome = restore(operator, repository);
+    sim.wait_until(|| {
+        matches!(
+            *operator.progress.borrow(),
+            Some(Progress::Restoring { done: 2.., .. })
+        )
+    })
+    .await;
+    operator.machine.pause();
+    outcome
+}
+
+#[test]
+fn an_interrupted_restore_shows_nothing_and_only_the_same_backup_can_finish_it() {
+    let (repository, mut other) = (a_backup(), None);
+    with_cluster(async |sim, _, operator| {
+        sim.sleep(SECOND).await;
+        back_up(&operator).await;
+        other = Some(back_up(&operator).await);
+    });
+    prove(&["restore-the-catalog-first"], |bug| {
+        with_cluster(async |sim, cluster, operator| {
+            probe::plant(bug);
+            drop(restore_in_part(sim, &operator, &repository).await);
+            let mut early = client(cluster, "SELECT 1").await;
+            assert_eq!(early.integer(SUM).await.unwrap_err().state(), Some("42P01"));
+            assert!(matches!(
+                restore(&operator, other.as_ref().unwrap()).await,
+                Err(Error::OtherRestore)
+            ));
+            restore(&operator, &repository).await.unwrap();
+            assert_eq!(early.integer(SUM).await, Ok(100));
+        });
+    });
+}
+
+#[test]
+fn a_restore_that_wakes_after_another_has_finished_overwrites_nothing() {
+    let repository = a_backup();
+    prove(&["restore-without-the-claim"], |bug| {
+        with_cluster(async |sim, cluster, sleeper| {
+            probe::plant(bug);
+            let outcome = restore_in_part(sim, &sleeper, &repository).await;
+            restore(&Operator::new(sim, "second", cluster), &repository)
+                .await
+                .unwrap();
+            let mut teller = client(cluster, "UPDATE t SET n = 2").await;
+            sleeper.machine.resume();
+            assert!(matches!(outcome.await, Err(Error::Superseded)));
+            assert_eq!(teller.integer(SUM).await, Ok(200));
+        });
+    });
+}
+
+#[test]
+fn a_table_that_is_made_during_a_restore_has_none_of_its_rows_and_stops_it() {
+    let repository = a_backup();
+    with_cluster(async |sim, cluster, operator| {
+        let outcome = restore_in_part(sim, &operator, &repository).await;
+        let mut early = client(cluster, "CREATE TABLE t (id int PRIMARY KEY, n int)").await;
+        operator.machine.resume();
+        assert!(matches!(outcome.await, Err(Error::NotFresh)));
+        assert_eq!(early.integer("SELECT count(*) FROM t").await, Ok(0));
+    });
+}
+
+#[test]
+fn a_namesake_that_was_begun_during_a_restore_cannot_commit_after_it() {
+    let repository = a_backup();
+    with_cluster(async |sim, cluster, operator| {
+        let outcome = restore_in_part(sim, &operator, &repository).await;
+        let mut early = client(cluster, "BEGIN; CREATE TABLE t (other text)").await;
+        operator.machine.resume();
+        let commit = async {
+            sim.sleep(5 * SECOND).await;
+            early.execute("COMMIT").await
+        };
+        let (restored, committed) = futures_util::future::join(outcome, commit).await;
+        assert_ne!(restored.is_ok(), committed.is_ok());
+    });
+}
+
+#[test]
+fn a_cluster_is_not_fresh_while_a_table_is_being_made_in_it() {
+    let repository = a_backup();
+    with_cluster(async |_, cluster, operator| {
+        let _open = client(cluster, "BEGIN; CREATE TABLE u AS SELECT 1").await;
+        assert!(matches!(
+            restore(&operator, &repository).await,
+            Err(Error::NotFresh)
+        ));
+    });
+}

@@ -120,7 +120,10 @@ async fn back_up(sim: &Sim) -> Result<Option<Evidence>, Violation> {
     let trial = Trial::on(sim, found(sim, &scenario).await, scenario.load.clone()).await;
     let operator = Operator::drawn(sim, &trial.cluster);
     let backups = async {
-        let made = take_snapshots(&trial, &operator, scenario.span).await;
+        let made = match random.chance(0.3) {
+            true => take_snapshots(&trial, &operator, scenario.span).await,
+            false => follow(&operator, scenario.span, &random).await,
+        };
         operator.machine.crash();
         made
     };
@@ -167,6 +170,40 @@ async fn take_snapshots(
         }
     };
     host.timeout(span, take).await.map_or(Ok(made), Err)
+}
+
+/// The command is killed now and then. Once the cluster has a hold for it, it must always be able to go on.
+async fn follow(
+    operator: &Operator,
+    span: Duration,
+    random: &Random,
+) -> Result<Vec<Rc<InMemory>>, Violation> {
+    let (host, mut repository, mut is_held) = (operator.cluster.host(), Rc::default(), false);
+    let follow = async {
+        loop {
+            let following = operator.run(&repository, async |job| job.follow().await);
+            let ending = host.timeout(random.span(PAUSE..=span), following).await;
+            operator.machine.crash();
+            is_held |= matches!(operator.progress.take(), Some(Progress::Following(_)));
+            match ending {
+                Ok(Err(Error::HistoryGone)) if !is_held => repository = Rc::default(),
+                Ok(Err(Error::Unavailable(_))) | Err(_) => {}
+                Ok(Err(error)) => return failed(error),
+            }
+            host.sleep(random.span(Duration::ZERO..=10 * PAUSE)).await;
+        }
+    };
+    host.timeout(span, follow).await.map_or(Ok(()), Err)?;
+    // The run's last check is that all history has been let go of.
+    let release_all = async |job: Job<'_>| {
+        let holds = changes::Holds::new(&job.cluster.coordinator);
+        Ok(holds.edit(|holds, _| Ok(std::mem::take(holds))).await?)
+    };
+    while operator.run(&repository, release_all).await.is_err() {
+        host.sleep(PAUSE).await;
+    }
+    let manifest = backup::read_manifest(&*repository).await.map_err(failed)?;
+    Ok(Vec::from_iter(manifest.map(|_| repository)))
 }
 
 fn books_at(trial: &Trial<'_>, moment: Timestamp) -> Books {

@@ -2,6 +2,8 @@
 
 mod location;
 
+use std::cell::Cell;
+
 use backup::{Contents, Job, Manifest, Progress, parse_moment, shown};
 use base::Timestamp;
 use bytesize::ByteSize;
@@ -20,24 +22,41 @@ pub struct BackupArgs {
     /// For S3, set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, and AWS_REGION or AWS_ENDPOINT_URL.
     #[arg(long, value_name = "PATH")]
     to: Location,
-    // It is another task, and has no gain to measure. Turn it on to find damage before a restore
-    // does. See journal/backup.md.
+    // It lets a restore stop at any moment, and lose at most two seconds. It is off because the command
+    // then never ends, and the cluster works for it all the while. Turn it on for any data that cannot be
+    // made again. See journal/backup.md.
+    /// Then go on adding changes until stopped. Run again, it goes on from where it was
+    #[arg(long, group = "task")]
+    follow: bool,
     /// Write nothing, but read all of the backup that is there, and say what it covers. This needs no cluster
     #[arg(long, group = "task")]
     check: bool,
+    /// End a following backup for good, so that the cluster keeps no more history for it
+    #[arg(long, group = "task")]
+    release: bool,
 }
 
 pub fn back_up(args: BackupArgs) -> anyhow::Result<()> {
+    let BackupArgs { target, to, .. } = args;
     if args.check {
-        return check(&args.to);
+        check(&to)
+    } else if args.follow {
+        match with_job(target, to, Location::create, async |job| job.follow().await)? {}
+    } else if args.release {
+        let manifest = with_job(target, to, |_| Ok(()), async |job| job.release().await)?;
+        say(format_args!(
+            "released the backup, which ends at {}",
+            shown(manifest.through)
+        ))
+    } else {
+        let manifest = with_job(target, to, Location::create, async |job| {
+            job.back_up().await
+        })?;
+        let (size, moment) = (ByteSize(manifest.size_bytes), shown(manifest.snapshot));
+        say(format_args!(
+            "backed up the cluster as of {moment}: it takes {size}"
+        ))
     }
-    let manifest = with_job(args.target, args.to, Location::create, async |job| {
-        job.back_up().await
-    })?;
-    let (size, moment) = (ByteSize(manifest.size_bytes), shown(manifest.snapshot));
-    say(format_args!(
-        "backed up the cluster as of {moment}, in {size}"
-    ))
 }
 
 fn check(location: &Location) -> anyhow::Result<()> {
@@ -123,13 +142,18 @@ fn progress_bar() -> impl Fn(Progress) {
     let style = |template| ProgressStyle::with_template(template).expect("it is well formed");
     let bar = ProgressBar::no_length().with_finish(ProgressFinish::AndClear);
     bar.set_style(style("{msg:10} {wide_bar} {percent:>3}%  {elapsed}"));
+    let is_following = Cell::new(false);
     move |progress| {
         let (doing, done, total) = match progress {
             Progress::Copying { done, total } => ("Copying", done, total),
             Progress::Checking { done, total } => ("Checking", done, total),
             Progress::Restoring { done, total } => ("Restoring", done, total),
-            Progress::Covered(moment) => {
-                bar.set_style(style("Following: the backup covers up to {msg}"));
+            Progress::CatchingUp(moment) | Progress::Following(moment) => {
+                if progress == Progress::Following(moment) && !is_following.replace(true) {
+                    let _only_a_courtesy =
+                        bar.suspend(|| say(format_args!("following, from {}", shown(moment))));
+                }
+                bar.set_style(style("The backup reaches {msg}"));
                 return bar.set_message(shown(moment));
             }
         };

@@ -17,7 +17,6 @@ use crate::oracle_membership::oracle_client;
 pub struct Access {
     pub host: Host,
     pub coordinator: Coordinator,
-    pub router: Router,
     /// About how much one copy of the rows took, when the cluster was reached.
     pub size_bytes: u64,
     placement: placement::Client,
@@ -52,10 +51,9 @@ impl Admin {
         host.spawn(refreshing);
         let oracle = oracle_client(&host, &links, &placement);
         Ok(Access {
-            coordinator: Coordinator::new(&host, oracle, router.clone()),
+            coordinator: Coordinator::new(&host, oracle, router),
             size_bytes: survey.status().shards.iter().map(|it| it.bytes).sum(),
             host,
-            router,
             placement,
         })
     }

@@ -65,7 +65,6 @@ id! {
 
 /// Ledgerline's own. Those that hold a user's rows are numbered from 16384.
 impl TableId {
-    pub const RESTORE: Self = Self(30);
     pub const DEFINITIONS: Self = Self(1);
     pub const TABLE_TOMBSTONES: Self = Self(2);
     pub const OID_COUNTER: Self = Self(3);
@@ -78,6 +77,7 @@ impl TableId {
     pub const REPLACEMENT_MARKERS: Self = Self(12);
     pub const OVERSIZE_MARKS: Self = Self(20);
     pub const HISTORY_HOLDS: Self = Self(21);
+    pub const RESTORE: Self = Self(30);
 }
 
 impl GroupId {

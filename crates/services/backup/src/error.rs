@@ -1,6 +1,7 @@
 //! How a backup or a restore can fail.
 
 use base::Timestamp;
+use changes::StreamError;
 use coordinator::{Interruption, TxnError};
 use types::SqlError;
 
@@ -30,6 +31,16 @@ pub enum Error {
          hint: begin a new backup in another place. What this one covers can still be restored"
     )]
     HistoryGone,
+    #[error(
+        "the cluster keeps no changes for this backup: it was made without --follow, or has been released\n\
+         hint: begin a new backup in another place. What this one covers can still be restored"
+    )]
+    NotHeld,
+    #[error(
+        "the cluster's folders have been put back, so it lacks commits that the backup has\n\
+         hint: begin a new backup in another place. What this one covers can still be restored"
+    )]
+    WentBack,
     #[error(
         "`ledgerline recover` has been run meanwhile, and may have discarded commits\n\
          hint: run a restore again, or begin a new backup in another place"
@@ -65,6 +76,16 @@ impl From<TxnError> for Error {
             TxnError::TooOld => Self::HistoryGone,
             TxnError::Sql(error) => error.into(),
             other => Self::Unavailable(other.to_string()),
+        }
+    }
+}
+
+impl From<StreamError> for Error {
+    fn from(error: StreamError) -> Self {
+        match error {
+            StreamError::Unavailable => Self::Unavailable(error.to_string()),
+            StreamError::TooOld => Self::HistoryGone,
+            StreamError::Discarded { .. } => Self::Recovered,
         }
     }
 }

@@ -61,7 +61,7 @@ impl Job<'_> {
             while running.len() < self.settings.parallelism
                 && let Some(mut rest) = waiting.pop()
             {
-                let route = self.cluster.router.route(rest.slots.first);
+                let route = self.cluster.coordinator.router().route(rest.slots.first);
                 waiting.extend(rest.split_after(route.slots.last));
                 running.push(self.export_shard(Wanted { reader, tables }, route, rest, open()));
             }
@@ -115,11 +115,13 @@ impl Job<'_> {
     /// `None` if the route is out of date.
     async fn page(&self, route: Route, verb: Export) -> Result<Option<Exported>, Error> {
         let request = ToShard { route, verb };
-        self.insist(async || match self.cluster.router.call(&request).await {
-            Ok(page) => Ok(Some(page)),
-            Err(Refusal::SplitOff(_)) => Ok(None),
-            Err(refusal) => Err(TxnError::from(refusal).into()),
-        })
+        self.insist(
+            async || match self.cluster.coordinator.router().call(&request).await {
+                Ok(page) => Ok(Some(page)),
+                Err(Refusal::SplitOff(_)) => Ok(None),
+                Err(refusal) => Err(TxnError::from(refusal).into()),
+            },
+        )
         .await
     }
 }

@@ -24,8 +24,10 @@
 mod check;
 mod error;
 mod export;
+mod follow;
 mod format;
 pub mod fuzz;
+mod hold;
 mod moment;
 mod repository;
 mod restore;
@@ -77,7 +79,9 @@ pub enum Progress {
     /// In chunks.
     Restoring { done: u64, total: u64 },
     /// Every commit up to this is safe in the repository.
-    Covered(Timestamp),
+    CatchingUp(Timestamp),
+    /// The same, and the cluster keeps all later ones even if this process ends.
+    Following(Timestamp),
 }
 
 /// One command's cluster and backup.

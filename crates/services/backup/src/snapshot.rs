@@ -3,6 +3,7 @@
 use std::cell::Cell;
 
 use base::{Key, Timestamp};
+use coordinator::Transaction;
 
 use crate::export::Sink;
 use crate::format::{Draft, MANIFEST, Seal};
@@ -17,9 +18,18 @@ impl Job<'_> {
     /// Backs up all that was acknowledged before this call.
     pub async fn back_up(&self) -> Result<Manifest, Error> {
         self.check_vacant().await?;
-        let txn = self
-            .insist(async || Ok(self.cluster.coordinator.begin().await?))
-            .await?;
+        let txn = self.begin().await?;
+        self.publish_snapshot(self.write_snapshot(&txn).await?, &txn)
+            .await
+    }
+
+    pub(crate) async fn begin(&self) -> Result<Transaction, Error> {
+        self.insist(async || Ok(self.cluster.coordinator.begin().await?))
+            .await
+    }
+
+    /// Writes the chunks of all that `txn` sees.
+    pub(crate) async fn write_snapshot(&self, txn: &Transaction) -> Result<Manifest, Error> {
         let (reader, writer, copied) = (txn.reader().detached(), Writer::new(*self), Cell::new(0));
         let open = || Copier {
             job: self,
@@ -46,6 +56,24 @@ impl Job<'_> {
             )
             .await?;
 
+        let map = self.cluster.map();
+        Ok(Manifest {
+            cluster: map.cluster(),
+            cluster_version: map.cluster_version(),
+            predates_locales: map.predates_locales(),
+            snapshot: through,
+            through,
+            size_bytes: writer.take_written_bytes(),
+            rows: writer.run(),
+            changes: Vec::new(),
+        })
+    }
+
+    pub(crate) async fn publish_snapshot(
+        &self,
+        manifest: Manifest,
+        txn: &Transaction,
+    ) -> Result<Manifest, Error> {
         // A recovery that came after the last page may have discarded the snapshot.
         let begin = async || {
             Ok(self
@@ -55,17 +83,6 @@ impl Job<'_> {
                 .await?)
         };
         self.insist(begin).await?;
-        let map = self.cluster.map();
-        let manifest = Manifest {
-            cluster: map.cluster(),
-            cluster_version: map.cluster_version(),
-            predates_locales: map.predates_locales(),
-            snapshot: through,
-            through,
-            size_bytes: writer.take_written_bytes(),
-            rows: writer.run(),
-            changes: Vec::new(),
-        };
         self.check_vacant().await?;
         self.repository.put(MANIFEST, manifest.encode()).await?;
         Ok(manifest)

@@ -35,6 +35,7 @@ impl Image {
         TableId::CATALOG_NEWS,
         TableId::MOVE_MARKERS,
         TableId::REPLACEMENT_MARKERS,
+        TableId::HISTORY_HOLDS,
         TableId::RESTORE,
     ];
 

@@ -1,5 +1,6 @@
 //! Backups and restores: under random faults, and at their worst moments.
 
+mod following;
 mod restores;
 
 use std::rc::Rc;

@@ -1,0 +1,80 @@
+//! What a cluster keeps for a following backup: a durable hold on the history that has yet to be copied.
+//!
+//! The hold also notes how far the manifest is about to reach. That commits after all that the manifest will
+//! cover. So a cluster which has lost any of those commits has lost the note too, and the backup is not continued.
+
+use std::time::Duration;
+
+use base::{Timestamp, codec};
+use changes::{Hold, Holds};
+
+use crate::{Error, Job, Manifest};
+
+/// A hold that is abandoned lapses much sooner. After this long it also gives up its place in the list.
+const LIFE: Duration = Duration::from_secs(7 * 24 * 60 * 60);
+
+impl Job<'_> {
+    /// The hold begins at the present, which the backup has yet to reach.
+    pub(crate) async fn create_hold(&self, manifest: &Manifest) -> Result<(), Error> {
+        let describe = |hold: &mut Hold| renew(hold, hold.position, manifest.through);
+        let create = async || {
+            Ok(self
+                .holds()
+                .create_with(&name_of(manifest), describe)
+                .await?)
+        };
+        self.transact(create).await.map(drop)
+    }
+
+    /// Lets go of what `written` covers, and notes that the next manifest will reach `next`. Returns the hold's position.
+    pub(crate) async fn advance_hold(
+        &self,
+        written: &Manifest,
+        next: Timestamp,
+    ) -> Result<Timestamp, Error> {
+        let advance = |holds: &mut [Hold], now| {
+            let hold = holds
+                .iter_mut()
+                .find(|it| it.name == name_of(written))
+                .ok_or(Error::NotHeld)?;
+            if codec::decode(&hold.detail).ok() < Some(written.through)
+                && !base::planted!("follow-a-cluster-that-went-back")
+            {
+                return Err(Error::WentBack);
+            }
+            hold.advance(
+                match base::planted!("let-history-go-before-it-is-backed-up") {
+                    true => next,
+                    false => written.through,
+                },
+            );
+            renew(hold, now, next);
+            Ok(hold.position)
+        };
+        self.transact(async || {
+            self.holds()
+                .edit(|holds, now| Ok(advance(holds, now)))
+                .await?
+        })
+        .await
+    }
+
+    pub(crate) async fn release_hold(&self, manifest: &Manifest) -> Result<(), Error> {
+        self.transact(async || Ok(self.holds().release(&name_of(manifest)).await?))
+            .await
+            .map(drop)
+    }
+
+    fn holds(&self) -> Holds {
+        Holds::new(&self.cluster.coordinator)
+    }
+}
+
+fn name_of(manifest: &Manifest) -> String {
+    format!("backup:{:016x}", manifest.rows.name)
+}
+
+fn renew(hold: &mut Hold, now: Timestamp, reach: Timestamp) {
+    let noted = codec::decode(&hold.detail).unwrap_or_default();
+    (hold.expires, hold.detail) = (Some(now + LIFE), codec::encode(&reach.max(noted)));
+}

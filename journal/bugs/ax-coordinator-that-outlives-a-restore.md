@@ -21,6 +21,6 @@ A primary whose log lacks it confirms that it still leads, and refuses. The coor
 That alone left a torn read, which a story showed: a statement that is under way asks the oracle nothing more, and read the restored rows at its old snapshot. A restore breaks every connection, so each new connection to a shard now waits for one timestamp.
 
 **Cost.** One log entry for each election of the oracle, and about 12 bytes each way in a batch. A coordinator that reaches no primary oracle makes no new connection to a shard.
-Copies that were taken while the oracles ran can share their last term with the undone time, and are not told apart. [Backups](../../docs/operating/backup.md) are taken while all is stopped.
+Copies that were taken while the oracles ran can share their last term with the undone time, and are not told apart. [Backups](../../docs/operating/dumps.md) are taken while all is stopped.
 
 **Test.** The last four stories of `cold_copies` in `node`, with the planted bugs `serve-an-undone-term`, `read-across-a-restore` and `outlive-a-restore`.

@@ -14,6 +14,7 @@ use crate::fixture::{BINARY, room, undertaker};
 const FOREIGN: [&str; 2] = ["target", "node_modules"];
 /// Printed after each block of the tutorial, to tell their outputs apart.
 const END_OF_BLOCK: &str = "--- end of block ---";
+const END_JOBS_ON_EXIT: &str = "trap 'kill $(jobs -p) 2>/dev/null || true' EXIT\n";
 
 fn root() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../..")
@@ -52,20 +53,31 @@ fn steps(markdown: &str) -> Vec<Step> {
 
 #[tokio::test]
 async fn the_tutorial_prints_what_it_shows() {
-    let steps = steps(&fs::read_to_string(root().join("docs/start.md")).unwrap());
+    assert_prints_what_it_shows("docs/start.md").await;
+}
+
+#[tokio::test]
+async fn the_page_on_backups_prints_what_it_shows() {
+    assert_prints_what_it_shows("docs/operating/backup.md").await;
+}
+
+async fn assert_prints_what_it_shows(page: &str) {
+    let steps = steps(&fs::read_to_string(root().join(page)).unwrap());
     assert!(steps.iter().any(|step| !step.shown.is_empty()));
     let end = |step: &Step| format!("{}echo '{END_OF_BLOCK}'\n", step.commands);
-    let script = String::from_iter(steps.iter().map(end));
+    let script = END_JOBS_ON_EXIT.to_owned() + &String::from_iter(steps.iter().map(end));
 
     let (_room, folder) = (room().await, TempDir::new().unwrap());
-    let mut undertaker = undertaker(&folder.path().join("bank"));
+    let undertakers = ["bank", "scratch"].map(|it| undertaker(&folder.path().join(it)));
     let binaries = Path::new(BINARY).parent().unwrap().display();
     let mut shell = Command::new("bash");
     shell.args(["-euo", "pipefail", "-c", &script]);
     shell.env("PATH", format!("{binaries}:{}", env::var("PATH").unwrap()));
     shell.env("HOME", folder.path()).current_dir(folder.path());
     let output = shell.stdin(Stdio::null()).output().unwrap();
-    undertaker.wait().unwrap();
+    for mut undertaker in undertakers {
+        undertaker.wait().unwrap();
+    }
 
     let printed = String::from_utf8(output.stdout).unwrap();
     let complaints = String::from_utf8_lossy(&output.stderr);

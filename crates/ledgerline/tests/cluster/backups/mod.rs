@@ -3,7 +3,9 @@
 mod s3;
 
 use std::fs;
+use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Output, Stdio};
 
 use indicatif::ProgressBar;
 use tempfile::TempDir;
@@ -13,7 +15,7 @@ use crate::bad_input::assert_refused;
 use crate::bank::Bank;
 use crate::commands::printed;
 use crate::dumps::psql;
-use crate::fixture::{TestCluster, ledgerline};
+use crate::fixture::{BINARY, TestCluster, eventually, ledgerline};
 use crate::tools::{output, tool};
 
 fn fixture(name: &str) -> PathBuf {
@@ -60,6 +62,42 @@ fn assert_is_furnished(cluster: &TestCluster) {
     );
     as_app.envs([("PGUSER", "app"), ("PGPASSWORD", "sesame")]);
     assert_eq!(output(&mut as_app), "-15|B\n-10|A\n");
+}
+
+/// A following backup, which is killed when this is dropped.
+struct Follower(Child);
+
+impl Follower {
+    /// Returns once `command` has finished its snapshot.
+    fn start(command: &mut Command) -> Self {
+        let mut follower = Self(
+            command
+                .arg("--follow")
+                .stdout(Stdio::piped())
+                .spawn()
+                .unwrap(),
+        );
+        let said = BufReader::new(follower.0.stdout.as_mut().unwrap())
+            .lines()
+            .next();
+        assert!(said.unwrap().unwrap().starts_with("following"));
+        follower
+    }
+}
+
+impl Drop for Follower {
+    fn drop(&mut self) {
+        drop((self.0.kill(), self.0.wait()));
+    }
+}
+
+async fn await_coverage(moment: &str, check: impl Fn() -> Output) {
+    let parse = |text: &str| backup::parse_moment(text.trim()).unwrap();
+    let end = || parse(printed(check()).rsplit(" to ").next().unwrap());
+    eventually("the moment is covered", || {
+        (end() >= parse(moment)).then_some(())
+    })
+    .await;
 }
 
 async fn larger_cluster() -> TestCluster {
@@ -135,6 +173,56 @@ async fn a_backup_under_load_has_whole_books_and_is_refused_once_it_is_damaged()
     assert!(printed(check()).contains("is sound"));
     printed(new.command(&restore));
     assert_books_agree(&new).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_follower_goes_on_after_its_own_death_and_a_nodes() {
+    let (folder, old) = (TempDir::new().unwrap(), TestCluster::start().await);
+    let (place, bank) = (folder.path().display(), Bank::open(&old).await);
+    let follow = || {
+        Follower::start(
+            old.with_environment(BINARY)
+                .args(["backup", "--to", &place.to_string()]),
+        )
+    };
+    drop(follow());
+    bank.carries_on().await;
+    let follower = follow();
+    old.kill("data-2").unwrap();
+    bank.carries_on().await;
+    let books = "SELECT count(*), sum(payer * amount) FROM transfers; SELECT sum(id * balance) FROM accounts";
+    let then = ask(
+        &old,
+        &format!("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT pg_export_snapshot(); {books}"),
+    );
+    let (moment, expected) = then.split_once('\n').unwrap();
+    bank.carries_on().await;
+    bank.close().await;
+
+    await_coverage(moment, || {
+        ledgerline(&format!("backup --check --to {place}"))
+    })
+    .await;
+    drop((follower, old));
+
+    let new = TestCluster::start().await;
+    printed(new.command(&format!("restore --from {place} --as-of {moment}")));
+    assert_eq!(ask(&new, books), expected);
+    assert_books_agree(&new).await;
+}
+
+/// If this fails, backups that users keep would be misread. Never make the fixture again.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_of_format_1_is_restored() {
+    let (folder, cluster) = (TempDir::new().unwrap(), TestCluster::start().await);
+    output(
+        Command::new("tar")
+            .arg("-xf")
+            .arg(fixture("backup-1.tar.xz"))
+            .current_dir(&folder),
+    );
+    printed(cluster.command(&format!("restore --from {}", folder.path().display())));
+    assert_is_furnished(&cluster);
 }
 
 #[test]

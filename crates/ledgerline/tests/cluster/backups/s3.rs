@@ -6,7 +6,7 @@ use std::{array, fs};
 
 use tempfile::TempDir;
 
-use super::{assert_is_furnished, furnish, larger_cluster};
+use super::{Follower, ask, assert_is_furnished, await_coverage, furnish, larger_cluster};
 use crate::bad_input::assert_refused;
 use crate::commands::printed;
 use crate::fixture::{BINARY, TestCluster, eventually};
@@ -80,7 +80,7 @@ impl Server {
     }
 
     /// Nothing of this machine's own AWS settings or proxies reaches the command.
-    fn run(&self, secret: &str, words: &str) -> Output {
+    fn command(&self, secret: &str, words: &str) -> Command {
         let mut command = Command::new(BINARY);
         command.args(words.split(' ')).env_clear().envs([
             ("AWS_ENDPOINT_URL", &*self.endpoint),
@@ -88,7 +88,11 @@ impl Server {
             ("AWS_ACCESS_KEY_ID", KEY_ID),
             ("AWS_SECRET_ACCESS_KEY", secret),
         ]);
-        command.output().unwrap()
+        command
+    }
+
+    fn run(&self, secret: &str, words: &str) -> Output {
+        self.command(secret, words).output().unwrap()
     }
 }
 
@@ -102,13 +106,15 @@ impl Drop for Server {
 async fn a_backup_goes_to_s3_and_comes_back() {
     let (server, old) = (Server::start().await, TestCluster::start().await);
     let check = format!("backup --check --to {PLACE}");
-    furnish(&old);
     assert_refused(server.run(SECRET, &check), "there is no backup there");
-    printed(server.run(
-        SECRET,
-        &format!("backup --to {PLACE} --dir {}", old.dir().display()),
-    ));
-    drop(old);
+    let back_up = format!("backup --to {PLACE} --dir {}", old.dir().display());
+    let follower = Follower::start(&mut server.command(SECRET, &back_up));
+    furnish(&old);
+    await_coverage(&ask(&old, "SELECT ledgerline.now()"), || {
+        server.run(SECRET, &check)
+    })
+    .await;
+    drop((follower, old));
     assert!(printed(server.run(SECRET, &check)).contains("is sound"));
     assert_refused(server.run("wrong", &check), "403");
 

@@ -12,6 +12,7 @@ use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use base::{Key, Timestamp};
 use bytes::Bytes;
@@ -21,16 +22,19 @@ use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use self::claim::Claim;
 use crate::format::{Chunk, Entry};
 use crate::repository::read_chunks;
-use crate::{Contents, Error, Job, Progress, check};
+use crate::{Contents, Error, Job, Manifest, Progress, check, read_manifest};
 
 /// Well below what one transaction may write to.
 const MAX_TABLES_IN_A_BATCH: usize = 64;
+
+const MAX_LAG: Duration = Duration::from_secs(10);
 
 type Changes = Vec<(Key, Change)>;
 
 impl Job<'_> {
     /// Makes the cluster hold what the backup's did at `moment`, or else at the last moment that is covered.
     pub async fn restore(&self, moment: Option<Timestamp>) -> Result<Contents, Error> {
+        self.await_coverage(moment.unwrap_or_default()).await?;
         let contents = check(&self.cluster.host, self.repository, moment, self.report).await?;
         if contents.manifest.cluster_version > self.cluster.map().cluster_version() {
             return Err(Error::LaterRelease);
@@ -48,6 +52,20 @@ impl Job<'_> {
         self.write_rows(&claim, &contents).await?;
         claim.finish(&contents.image).await?;
         Ok(contents)
+    }
+
+    /// A moment that has only just passed may be on its way from a follower.
+    async fn await_coverage(&self, moment: Timestamp) -> Result<(), Error> {
+        let (host, deadline) = (&self.cluster.host, self.cluster.host.now() + MAX_LAG);
+        let is_close_behind = |it: Manifest| it.through < moment && moment < it.through + MAX_LAG;
+        while read_manifest(self.repository)
+            .await?
+            .is_some_and(is_close_behind)
+            && host.now() < deadline
+        {
+            host.sleep(self.settings.round).await;
+        }
+        Ok(())
     }
 
     async fn write_rows(&self, claim: &Claim<'_>, contents: &Contents) -> Result<(), Error> {

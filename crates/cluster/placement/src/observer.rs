@@ -23,7 +23,7 @@ impl Client {
     ) -> (Self, impl Future<Output = ()> + use<>) {
         links.set_cluster(map.cluster());
         links.generation().follow_hearsay();
-        let client = Self::of(host, links, OUTSIDER, map);
+        let client = Self::of(host, links, OUTSIDER, map, Default::default());
         // A relay would speak with its own credentials, which are not an operator's.
         links.set_relays(|_| Vec::new());
         let (host, links, copy) = (host.clone(), links.clone(), client.clone());

@@ -88,6 +88,7 @@ pub fn node_table<'a>(nodes: impl Iterator<Item = &'a NodeStatus>) -> String {
         "LEADS",
         "SIZE",
         "REQUESTS/S",
+        "VERSION",
     ];
     let row = |node: &NodeStatus| {
         let of_data = |figure: String| cell((node.role == Role::Data).then_some(figure));
@@ -103,9 +104,19 @@ pub fn node_table<'a>(nodes: impl Iterator<Item = &'a NodeStatus>) -> String {
             of_data(node.leaders.to_string()),
             of_data(ByteSize(node.bytes).to_string()),
             of_data(node.requests_per_second.to_string()),
+            cell(version(node)),
         ]
     };
     table(header, nodes.map(row))
+}
+
+/// Its release, and the cluster versions in which it can serve.
+fn version(node: &NodeStatus) -> Option<String> {
+    let (release, base::VersionRange { oldest, newest }) = (node.release.as_ref()?, node.versions?);
+    Some(match oldest == newest {
+        true => format!("{release} ({newest})"),
+        false => format!("{release} ({oldest}-{newest})"),
+    })
 }
 
 /// How many nodes of each role are in each state.

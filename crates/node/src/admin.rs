@@ -7,6 +7,7 @@ mod objection;
 mod recover;
 mod spare;
 mod split;
+mod upgrade;
 mod vouch;
 
 use std::time::Duration;
@@ -24,6 +25,7 @@ pub use self::objection::{Objection, Spread};
 pub use self::recover::{Archive, LastCopy, Later, Loss, RecoverError, RecoveryPlan};
 pub use self::spare::SpareError;
 pub use self::split::{SplitError, SplitOrder};
+pub use self::upgrade::{Finalized, UpgradeError};
 pub use self::vouch::VouchError;
 
 /// How many times longer than a step took a command rests, before it asks the oracles again.

@@ -11,6 +11,7 @@ use storage::{Disk, DiskError};
 use crate::bootstrap_record::{BootstrapRecord, Stance};
 use crate::cores::{Cores, Parts};
 use crate::follower::{Follower, SavedMap};
+use crate::format_mark::Marker;
 use crate::founding::Notary;
 use crate::holdings::DataHoldings;
 use crate::identity::{Identity, claim_store};
@@ -180,6 +181,7 @@ impl Assembly {
             reporter,
             ..
         } = &self;
+        let marker = Marker::serve(host, &self.server, reporter, disk.format.clone())?;
         let incarnation = self.incarnation(&disk)?;
         let known = identity.as_ref().map(|it| it.membership.node);
         let stance = Stance {
@@ -189,6 +191,8 @@ impl Assembly {
         };
         let notary = Notary::serve(host, server, disk.log.clone(), stance, known)?;
         let map_replica = MapReplica::serve(host, links, server, reporter, config.oracles());
+        let maps = map_replica.clone();
+        marker.follow(async move |known| maps.map_when(|it| it.cluster_version() > known).await);
         let membership @ Membership { cluster, node: id } = notary.settle(links, reporter).await?;
         claim_store(&*disk.store, membership)?;
         links.set_cluster(cluster);
@@ -283,10 +287,13 @@ impl Assembly {
             reporter,
             ..
         } = &self;
+        let marker = Marker::serve(host, &self.server, reporter, disk.format.clone())?;
         let incarnation = self.incarnation(&disk)?;
         let reliance = report_reliance(&disk, reporter)?;
         let saved_positions = SavedPositions::load(disk.log.clone(), reporter)?;
         let (placement, saved) = self.join_with(&disk, identity, &incarnation).await?;
+        let maps = placement.clone();
+        marker.follow(async move |known| maps.map_when(|it| it.cluster_version() > known).await);
         let oracle = oracle_membership::oracle_client(host, links, &placement);
         let witnessed = Witnessed::ask(host, &oracle, reporter, &*disk.log, reliance).await;
         host.spawn(saved_positions.keep_up(host.clone(), reporter.clone()));

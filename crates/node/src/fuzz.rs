@@ -69,6 +69,8 @@ fn bodies_of(method: Method) -> Bodies {
         Method::Read => Bodies::request::<ToShard<verb::Read>>(),
         Method::Scan => Bodies::request::<ToShard<verb::Scan>>(),
         Method::Export => Bodies::request::<ToShard<verb::Export>>(),
+        Method::MarkFormat => Bodies::request::<map::MarkFormat>(),
+        Method::Upgrade => Bodies::request::<map::Upgrade>(),
         Method::Recall => shard::fuzz::RECALL,
         Method::Write => Bodies::request::<ToShard<verb::Write>>(),
         Method::Rewind => Bodies::request::<ToShard<verb::Rewind>>(),

@@ -19,6 +19,7 @@ mod config;
 mod cores;
 mod cutoff;
 mod follower;
+mod format_mark;
 mod founding;
 mod front;
 pub mod fuzz;
@@ -33,9 +34,9 @@ mod repair;
 mod stop;
 
 pub use admin::{
-    Access, AccessError, Admin, Archive, Drain, InitError, InitOptions, LastCopy, Later, Loss,
-    Objection, Progress, RecoverError, RecoveryPlan, SpareError, SplitError, SplitOrder, Spread,
-    VouchError,
+    Access, AccessError, Admin, Archive, Drain, Finalized, InitError, InitOptions, LastCopy, Later,
+    Loss, Objection, Progress, RecoverError, RecoveryPlan, SpareError, SplitError, SplitOrder,
+    Spread, UpgradeError, VouchError,
 };
 pub use assembly::{Node, start};
 pub use budget::{Budget, Share};

@@ -2,6 +2,7 @@
 
 mod health;
 mod prognosis;
+mod upgrade;
 mod words;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -185,6 +186,9 @@ impl Survey {
             address: profile.address,
             sql_address: profile.sql_address,
             zone: profile.zone,
+            release: report.map(|it| it.release.clone()),
+            versions: report.map(|it| it.versions),
+            format: report.and_then(|it| it.format),
             state: match (report, &waiting) {
                 (None, _) => NodeState::Down,
                 (Some(_), Some(_)) => NodeState::Waiting,

@@ -257,7 +257,7 @@ impl ClusterMap {
     /// The latest version whose messages, commands and keys may be used.
     pub fn cluster_version(&self) -> ClusterVersion {
         match self.establishment {
-            Establishment::Upgraded { version, .. } => version,
+            Establishment::Upgraded { version, .. } => version.max(ClusterVersion::FIRST),
             _ => ClusterVersion::FIRST,
         }
     }

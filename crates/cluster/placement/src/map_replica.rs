@@ -14,7 +14,7 @@ use std::cell::{Cell, RefCell, RefMut};
 use std::rc::Rc;
 use std::time::Duration;
 
-use base::{Address, Host, KeyId, ShardId, Signal};
+use base::{Address, ClusterVersion, Host, KeyId, ShardId, Signal};
 use multiraft::{Founding, GroupSpec, Leadership, Replicas};
 use rpc::{Links, Server};
 
@@ -26,7 +26,8 @@ use self::roll::Roll;
 use crate::edition::Edition;
 use crate::map::MAX_WITNESSES;
 use crate::messages::{
-    AskView, Divide, Heartbeat, HeartbeatReply, Join, JoinReply, LayOut, Setback, Stand, View,
+    AskView, Divide, Heartbeat, HeartbeatReply, Join, JoinReply, LayOut, Setback, Stand, Upgrade,
+    View,
 };
 use crate::{ClusterMap, OracleMembership, Report, Reporter, Role, Settings, Standing};
 
@@ -39,6 +40,7 @@ pub struct MapReplica(Rc<State>);
 struct State {
     host: Host,
     links: Links,
+    reporter: Reporter,
     oracles: RefCell<Vec<Address>>,
     /// The latest that this node has synced, which its replica may have yet to apply.
     oracle_membership: RefCell<Option<OracleMembership>>,
@@ -67,6 +69,7 @@ impl MapReplica {
         let state = Rc::new(State {
             host: host.clone(),
             links: links.clone(),
+            reporter: reporter.clone(),
             oracles: oracles.into(),
             oracle_membership: RefCell::default(),
             edition: RefCell::default(),
@@ -89,6 +92,8 @@ impl MapReplica {
         server.serve(move |request| this.clone().stand(request));
         let this = state.clone();
         server.serve(move |request| this.clone().divide(request));
+        let this = state.clone();
+        server.serve(move |request| this.clone().upgrade(request));
         let (this, own) = (state.clone(), reporter.clone());
         server.on_request(move |beat, responder| responder.reply(&this.heartbeat(beat, &own)));
         let (this, reporter) = (state.clone(), reporter.clone());
@@ -115,7 +120,6 @@ impl MapReplica {
         self.0
             .host
             .spawn(self.0.clone().seat_oracles(replicas.clone()));
-        self.0.host.spawn(self.0.clone().upgrade(settings.versions));
         self.0.host.spawn(self.0.clone().make_rounds(settings));
         self.0.host.spawn(self.0.clone().fill_vacancies());
         self.0.host.spawn(self.0.clone().broadcast());
@@ -207,6 +211,10 @@ impl State {
 
     async fn divide(self: Rc<Self>, request: Divide) -> Result<Option<ShardId>, Setback> {
         self.leader()?.divide(request).await
+    }
+
+    async fn upgrade(self: Rc<Self>, request: Upgrade) -> Result<ClusterVersion, Setback> {
+        self.leader()?.upgrade(request.0).await
     }
 
     fn heartbeat(&self, beat: Heartbeat, own: &Reporter) -> Result<HeartbeatReply, Setback> {

@@ -3,7 +3,9 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use base::{Address, BootId, Generation, GroupId, NodeId, ShardId, SlotRange, Timestamp};
+use base::{
+    Address, BootId, ClusterVersion, Generation, GroupId, NodeId, ShardId, SlotRange, Timestamp,
+};
 use multiraft::{ForcedRecovery, VouchError};
 use rpc::{Message, Method, Request};
 use serde::{Deserialize, Serialize};
@@ -113,6 +115,15 @@ pub struct Divide {
     pub replicas: Vec<NodeId>,
 }
 
+/// Has a node mark its folder as one that may hold what this version introduces, so that no release
+/// without that version opens it again. The reply says whether it has.
+#[derive(Serialize, Deserialize)]
+pub struct MarkFormat(pub ClusterVersion);
+
+/// Asks the map's leader to raise the cluster version. The reply is the version afterwards.
+#[derive(Serialize, Deserialize)]
+pub struct Upgrade(pub ClusterVersion);
+
 /// Asks any node how it is.
 #[derive(Serialize, Deserialize)]
 pub struct AskReport;
@@ -182,6 +193,8 @@ request!(News, MapNews, u64);
 request!(LayOut, LayOut, Result<usize, Setback>);
 request!(Stand, Stand, Result<Standing, Setback>);
 request!(Divide, Divide, Result<Option<ShardId>, Setback>);
+request!(MarkFormat, MarkFormat, bool);
+request!(Upgrade, Upgrade, Result<ClusterVersion, Setback>);
 request!(AskReport, Report, Report);
 request!(AskView, View, View);
 request!(Vouch, Vouch, Option<Vec<Result<(), VouchError>>>);

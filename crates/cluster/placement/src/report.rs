@@ -4,7 +4,10 @@ use std::cell::{Cell, OnceCell, RefCell};
 use std::fmt::Display;
 use std::rc::Rc;
 
-use base::{Address, BootId, ClusterId, Generation, GroupId, Host, ShardId, Term, VersionRange};
+use base::{
+    Address, BootId, ClusterId, ClusterVersion, Generation, GroupId, Host, ShardId, Term,
+    VersionRange,
+};
 use multiraft::{Commons, ReplicaStatus, Sickness, VouchError};
 use rpc::{LatestGeneration, Links, Outages, Server};
 use serde::{Deserialize, Serialize};
@@ -36,7 +39,11 @@ impl OracleCommits {
 pub struct Report {
     pub profile: Profile,
     pub boot: BootId,
+    /// Such as `0.3.0`.
+    pub release: String,
     pub versions: VersionRange,
+    /// The version with which its folder is marked, if it has one.
+    pub format: Option<ClusterVersion>,
     /// How many threads it has for shards or for clients.
     pub threads: u8,
     /// `None` until its disk, or else an oracle, has told it.
@@ -95,6 +102,7 @@ struct State {
     profile: Profile,
     boot: BootId,
     versions: VersionRange,
+    format: Cell<Option<ClusterVersion>>,
     threads: u8,
     outages: Outages,
     generation: LatestGeneration,
@@ -121,6 +129,7 @@ impl Reporter {
             profile,
             boot: BootId(host.random()),
             versions,
+            format: Cell::default(),
             threads,
             outages: links.outages(),
             generation: links.generation().clone(),
@@ -163,6 +172,18 @@ impl Reporter {
         if self.0.starting.replace(Some(reason.clone())).as_ref() != Some(&reason) {
             tracing::info!("waiting: {reason}");
         }
+    }
+
+    pub fn versions(&self) -> VersionRange {
+        self.0.versions
+    }
+
+    pub fn format(&self) -> Option<ClusterVersion> {
+        self.0.format.get()
+    }
+
+    pub fn note_format(&self, format: ClusterVersion) {
+        self.0.format.update(|it| it.max(Some(format)));
     }
 
     pub fn note_vitals(&self, vitals: Vitals) {
@@ -225,7 +246,9 @@ impl Reporter {
         let mut report = Report {
             profile: self.0.profile.clone(),
             boot: self.0.boot,
-            versions: self.0.versions,
+            release: env!("CARGO_PKG_VERSION").into(),
+            versions: self.versions(),
+            format: self.format(),
             threads: self.0.threads,
             cluster: self.0.cluster.get(),
             map_version: self.map().map_or(0, |map| map.version()),

@@ -37,6 +37,12 @@ pub struct NodeStatus {
     /// Where it serves its metrics, if it does and can be heard.
     pub http_address: Option<Address>,
     pub zone: Option<String>,
+    /// The release that it runs, if it can be heard.
+    pub release: Option<String>,
+    /// The cluster versions that it supports.
+    pub versions: Option<base::VersionRange>,
+    /// That of its folder.
+    pub format: Option<ClusterVersion>,
     pub state: NodeState,
     /// Never [`Standing::Removed`]: such a node is not shown.
     pub standing: Standing,

@@ -93,7 +93,10 @@ impl Admin {
         if shards.is_some_and(|shards| shards != laid_out) {
             return Err(InitError::LaidOutOtherwise(laid_out));
         }
-        self.persist(deadline, || self.check_serving()).await
+        let status = self.persist(deadline, || self.check_serving()).await?;
+        // A new cluster has no earlier release to go back to.
+        let _status_says_so_if_not = self.finalize_from(&status).await;
+        Ok(status)
     }
 
     /// Checks that there is a cluster to found, changing nothing. Returns its oracles, and how

@@ -214,7 +214,7 @@ fn read_back(disks: &str, is_kept: fn(&str) -> bool) {
 }
 
 /// A line for each record and entry of the log, and for each key of the store.
-fn describe(Disk { log, store }: &Disk) -> String {
+fn describe(Disk { log, store, .. }: &Disk) -> String {
     let mut text = String::new();
     for group in log.groups() {
         let (found, id) = (log.recover(group).unwrap(), group.0);
@@ -234,7 +234,7 @@ fn describe(Disk { log, store }: &Disk) -> String {
     text
 }
 
-async fn restore(Disk { log, store }: Disk, lines: Vec<String>) {
+async fn restore(Disk { log, store, .. }: Disk, lines: Vec<String>) {
     let (mut changes, mut batch) = (Vec::new(), Batch::default());
     for line in lines {
         let words = Vec::from_iter(line.split(' '));

@@ -1,7 +1,7 @@
 //! How a cluster moves on to a later version. Nodes report a wider range, to stand for a later release.
 
 use base::{ClusterVersion, VersionRange};
-use node::{Refusal, StartError};
+use node::{Finalized, Refusal, StartError, UpgradeError};
 
 use crate::cluster::{A_WHILE, Cluster, everyone, tell};
 
@@ -21,15 +21,25 @@ async fn version_after_a_while(cluster: &Cluster<'_>) -> ClusterVersion {
 }
 
 #[test]
-fn the_version_rises_only_once_every_node_supports_it_and_then_keeps_older_ones_out() {
+fn the_version_rises_only_once_every_node_supports_it_and_an_operator_says_so_and_then_keeps_older_ones_out()
+ {
     for last in ["oracle-2", "data-3", "coordinator-1"] {
         tell(async |cluster| {
             cluster.found().await;
             for name in everyone().into_iter().filter(|it| *it != last) {
                 upgrade(cluster, name).await;
             }
-            assert_eq!(version_after_a_while(cluster).await, ClusterVersion::FIRST);
+            let refusal = cluster.admin().finalize().await.unwrap_err();
+            assert!(
+                refusal.to_string().contains(&format!("waits for {last} (")),
+                "{refusal}"
+            );
             upgrade(cluster, last).await;
+            assert_eq!(version_after_a_while(cluster).await, ClusterVersion::FIRST);
+            assert_eq!(
+                cluster.admin().finalize().await,
+                Ok(Finalized::Raised(NEXT))
+            );
             assert_eq!(version_after_a_while(cluster).await, NEXT);
 
             for name in ["data-1", "data-4", "coordinator-1"] {
@@ -42,13 +52,17 @@ fn the_version_rises_only_once_every_node_supports_it_and_then_keeps_older_ones_
 }
 
 #[test]
-fn the_version_waits_for_a_data_node_that_is_down() {
-    tell(async |cluster| {
-        cluster.found().await;
-        for name in everyone().into_iter().filter(|it| *it != "data-3") {
-            upgrade(cluster, name).await;
-        }
-        cluster.crash(&["data-3"]);
-        assert_eq!(version_after_a_while(cluster).await, ClusterVersion::FIRST);
-    });
+fn the_version_waits_for_any_node_that_is_down() {
+    for down in ["data-3", "coordinator-1"] {
+        tell(async |cluster| {
+            cluster.found().await;
+            for name in everyone() {
+                upgrade(cluster, name).await;
+            }
+            cluster.crash(&[down]);
+            assert_eq!(version_after_a_while(cluster).await, ClusterVersion::FIRST);
+            let waits = UpgradeError::Laggards(NEXT, format!("{down} (down)"));
+            assert_eq!(cluster.admin().finalize().await, Err(waits));
+        });
+    }
 }

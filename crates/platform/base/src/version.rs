@@ -1,8 +1,9 @@
 //! Which encodings and behaviour the nodes of a cluster have in common.
 //!
 //! Each build supports a range of cluster versions. Nodes speak to each other only if their ranges
-//! meet. The cluster map names the version in force, and raises it once every node supports a later
-//! one. A build may send, log or store what version N introduced only once the map has reached N.
+//! meet. The cluster map names the version in force, which rises when an operator finalizes an
+//! upgrade. A build may send, log or store what version N introduced only once the map has reached N.
+//! So until then the release before it can take any node's place.
 
 use std::fmt;
 

@@ -3,20 +3,19 @@
 use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
-use storage::DiskError;
+use base::{ClusterVersion, VersionRange};
+use parking_lot::Mutex;
+use storage::{DiskError, FormatMark};
 
 use crate::failure::failure;
 
-/// Raised with every change to what is stored, since encodings carry no tags.
-const FORMAT: &str = "ledgerline folder, format 6\n";
-/// Folders of these are opened in place. They get the new mark first, which keeps earlier releases away.
-const EARLIER_FORMATS: [&str; 4] = [
-    "ledgerline folder, format 2\n",
-    "ledgerline folder, format 3\n",
-    "ledgerline folder, format 4\n",
-    "ledgerline folder, format 5\n",
-];
+/// Followed by a cluster version, and a newline.
+const FORMAT_PREFIX: &str = "ledgerline folder, format ";
+/// Folders from this on are opened in place. One that is older than any version of this build is marked
+/// anew first, which keeps earlier releases away.
+const EARLIEST_FORMAT: ClusterVersion = ClusterVersion(2);
 const FORMAT_FILE: &str = "FORMAT";
 const FORMAT_DRAFT_FILE: &str = "FORMAT.draft";
 /// Locked by the process that uses the folder, and holds its pid.
@@ -52,20 +51,50 @@ pub enum FolderError {
 #[derive(Debug)]
 pub struct Folder {
     path: PathBuf,
+    pub(crate) mark: Arc<Mark>,
     _lock: File,
+}
+
+/// A folder's [`FORMAT_FILE`].
+#[derive(Debug)]
+pub(crate) struct Mark {
+    folder: PathBuf,
+    format: Mutex<ClusterVersion>,
+}
+
+impl FormatMark for Mark {
+    fn get(&self) -> ClusterVersion {
+        *self.format.lock()
+    }
+
+    fn raise(&self, version: ClusterVersion) -> Result<(), DiskError> {
+        let mut format = self.format.lock();
+        if *format < version {
+            write_format(&self.folder, version)
+                .map_err(|error| failure(&self.folder.join(FORMAT_FILE), error))?;
+            *format = version;
+        }
+        Ok(())
+    }
 }
 
 impl Folder {
     /// Creates the folder if need be. Leaves one that it refuses untouched.
     pub fn claim(path: &Path) -> Result<Self, FolderError> {
+        Self::claim_for(VersionRange::THIS_BUILD, path)
+    }
+
+    fn claim_for(build: VersionRange, path: &Path) -> Result<Self, FolderError> {
         let unusable = |error| FolderError::Unusable {
             path: path.to_owned(),
             error,
         };
         fs::create_dir_all(path).map_err(unusable)?;
-        let format = read_format(path).map_err(unusable)?;
-        match format {
-            Some(found) if found != FORMAT && !EARLIER_FORMATS.contains(&&*found) => {
+        let text = read_format(path).map_err(unusable)?;
+        let mut known = (EARLIEST_FORMAT.0..=build.newest.0).map(ClusterVersion);
+        let format = known.find(|it| Some(format_text(*it)) == text);
+        match text {
+            Some(found) if format.is_none() => {
                 let (path, found) = (path.to_owned(), found.trim().to_owned());
                 return Err(FolderError::Format { path, found });
             }
@@ -79,11 +108,17 @@ impl Folder {
             let (path, pid) = (path.to_owned(), pid.trim().to_owned());
             return Err(FolderError::InUse { path, pid });
         };
-        if format.as_deref() != Some(FORMAT) {
-            write_format(path).map_err(unusable)?;
+        if format < Some(build.oldest) {
+            write_format(path, build.oldest).map_err(unusable)?;
         }
         Ok(Self {
             path: path.to_owned(),
+            mark: Arc::new(Mark {
+                folder: path.to_owned(),
+                format: format
+                    .map_or(build.oldest, |it| it.max(build.oldest))
+                    .into(),
+            }),
             _lock: lock,
         })
     }
@@ -111,9 +146,13 @@ fn read_format(path: &Path) -> io::Result<Option<String>> {
     }
 }
 
-fn write_format(path: &Path) -> io::Result<()> {
+fn format_text(format: ClusterVersion) -> String {
+    format!("{FORMAT_PREFIX}{format}\n")
+}
+
+fn write_format(path: &Path, format: ClusterVersion) -> io::Result<()> {
     let draft = path.join(FORMAT_DRAFT_FILE);
-    fs::write(&draft, FORMAT)?;
+    fs::write(&draft, format_text(format))?;
     sync(&draft)?;
     fs::rename(draft, path.join(FORMAT_FILE))?;
     sync(path)?;
@@ -149,4 +188,26 @@ fn lock(path: &Path) -> io::Result<Option<File>> {
     file.set_len(0)?;
     writeln!(file, "{}", std::process::id())?;
     Ok(Some(file))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_last_release_can_take_a_folder_back_until_its_mark_is_raised() {
+        let (folder, last, next) = (
+            tempfile::TempDir::new().unwrap(),
+            VersionRange::new(6, 6),
+            VersionRange::new(6, 7),
+        );
+        let claim = |build| Folder::claim_for(build, folder.path());
+        for build in [next, last, next, last] {
+            assert_eq!(claim(build).unwrap().mark.get(), last.newest);
+        }
+        for version in [next.newest, next.oldest] {
+            claim(next).unwrap().mark.raise(version).unwrap();
+            assert!(matches!(claim(last), Err(FolderError::Format { .. })));
+        }
+    }
 }

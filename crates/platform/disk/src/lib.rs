@@ -35,5 +35,6 @@ pub fn open(folder: &Folder, memory_bytes: usize) -> Result<Disk, DiskError> {
     Ok(Disk {
         log: Rc::new(log),
         store: Rc::new(store),
+        format: folder.mark.clone(),
     })
 }

@@ -104,6 +104,10 @@ pub enum Method {
     Discards = 56,
     Export = 78,
 
+    // From an operator who finalizes an upgrade: to each node with a disk, and then to the map's leader.
+    MarkFormat = 79,
+    Upgrade = 80,
+
     // To the oracle nodes.
     LatestDraw = 57,
 }
@@ -156,6 +160,8 @@ impl Method {
             self,
             Self::Found
                 | Self::Export
+                | Self::MarkFormat
+                | Self::Upgrade
                 | Self::LayOut
                 | Self::Vouch
                 | Self::Stand
@@ -178,6 +184,8 @@ impl Method {
         matches!(
             self,
             Self::BootstrapRecord
+                | Self::MarkFormat
+                | Self::Upgrade
                 | Self::Found
                 | Self::LayOut
                 | Self::Join

@@ -6,14 +6,17 @@
 //! what the bytes mean, nor of any real file.
 
 mod compaction_filter;
+mod format_mark;
 mod keys;
 mod log;
 mod medium;
 mod store;
 
 use std::rc::Rc;
+use std::sync::Arc;
 
 pub use compaction_filter::CompactionFilter;
+pub use format_mark::FormatMark;
 pub use keys::{compare, split_stamp};
 pub use log::{Durability, Entry, Log, LogChange, Recovered};
 pub use medium::{Damage, DiskSpace, Medium};
@@ -24,15 +27,18 @@ pub use store::{Batch, Change, SharedStore, Space, Store, Stretch, View, Visitor
 pub struct Disk {
     pub log: Rc<dyn Log>,
     pub store: Rc<dyn Store>,
+    pub format: Arc<dyn FormatMark>,
 }
 
 impl Disk {
     /// Makes a handle on the same disk, on the thread that is to use it.
     pub fn share(&self) -> impl FnOnce() -> Self + Send + use<> {
         let (log, store) = (self.log.share(), self.store.share());
+        let format = self.format.clone();
         || Self {
             log: log(),
             store: store(),
+            format,
         }
     }
 }

@@ -5,7 +5,7 @@ use std::ops::Deref;
 use std::rc::Rc;
 use std::time::Duration;
 
-use base::{GroupId, Host};
+use base::{GroupId, Host, VersionRange};
 use multiraft::ReplicaStatus;
 use node::{Config, Node, Role, Settings};
 use placement::ClusterMap;
@@ -25,6 +25,8 @@ enum Life {
 pub struct Member {
     machine: Machine,
     config: Rc<Config>,
+    /// Those of the release with which it starts next.
+    versions: Rc<Cell<VersionRange>>,
     node: Rc<RefCell<Option<Node>>>,
     starts: Rc<Cell<u64>>,
     life: Rc<Cell<Life>>,
@@ -37,6 +39,7 @@ impl Member {
     pub(super) fn new(machine: Machine, config: Config) -> Self {
         Self {
             machine,
+            versions: Rc::new(config.settings.placement.versions.into()),
             config: config.into(),
             node: Rc::default(),
             starts: Rc::default(),
@@ -52,6 +55,11 @@ impl Member {
 
     pub fn settings(&self) -> &Settings {
         &self.config.settings
+    }
+
+    /// Stands for installing another release, which restarts nothing.
+    pub fn install(&self, versions: VersionRange) {
+        self.versions.set(versions);
     }
 
     /// Makes it a part of the cluster, and starts it.
@@ -86,7 +94,9 @@ impl Member {
         self.earlier_map.replace(self.map());
         self.node.take();
         self.starts.update(|starts| starts + 1);
-        let (host, config, node) = (self.host(), Config::clone(&self.config), self.node.clone());
+        let (host, mut config, node) =
+            (self.host(), Config::clone(&self.config), self.node.clone());
+        config.settings.placement.versions = self.versions.get();
         let disk = (self.role() != Role::Coordinator).then(|| self.disk());
         self.host().spawn(async move {
             let started = node::start(&host, config, disk).await;

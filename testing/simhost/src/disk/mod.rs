@@ -1,6 +1,7 @@
 //! A drive in memory, which forgets in a crash whatever it never promised to keep.
 
 mod log;
+mod mark;
 mod medium;
 mod sifted;
 mod store;
@@ -20,6 +21,7 @@ use storage::{CompactionFilter, Disk, DiskError, Space, View};
 use tokio::sync::oneshot;
 
 use self::log::LogState;
+use self::mark::Mark;
 use self::sifted::{Compactions, Sifted};
 use self::store::StoreState;
 use crate::Ailment;
@@ -49,6 +51,7 @@ pub enum DiskFault {
 pub struct DiskImage {
     log: LogState,
     store: StoreState,
+    mark: Mark,
 }
 
 /// A handle on a machine's storage device.
@@ -60,6 +63,7 @@ struct Device {
     machine: Rc<str>,
     log: RefCell<LogState>,
     store: RefCell<StoreState>,
+    mark: RefCell<Arc<Mark>>,
     latency: RefCell<RangeInclusive<Duration>>,
     fault: Cell<Option<DiskFault>>,
     free_bytes: Cell<Option<u64>>,
@@ -104,6 +108,7 @@ impl Drive {
             machine: machine.into(),
             log: RefCell::default(),
             store: RefCell::default(),
+            mark: RefCell::default(),
             latency: RefCell::new(USUAL_LATENCY),
             fault: Cell::default(),
             free_bytes: Cell::default(),
@@ -133,6 +138,7 @@ impl Drive {
         Disk {
             log: handle.clone(),
             store: handle,
+            format: self.0.mark.borrow().clone(),
         }
     }
 
@@ -226,16 +232,22 @@ impl Drive {
         self.0.sifted.obsolete()
     }
 
+    pub fn format(&self) -> base::ClusterVersion {
+        storage::FormatMark::get(&**self.0.mark.borrow())
+    }
+
     pub fn copy(&self) -> DiskImage {
         let (mut log, mut store) = (self.0.log.borrow().clone(), self.0.store.borrow().clone());
         log.lose_power(&self.0.world.random);
         store.lose_power(&self.0.world.random);
-        DiskImage { log, store }
+        let mark = Mark::clone(&self.0.mark.borrow());
+        DiskImage { log, store, mark }
     }
 
     /// Puts a copy back. The machine must be down.
     pub fn restore(&self, image: &DiskImage) {
         self.assert_idle();
+        self.0.mark.replace(image.mark.clone().into());
         self.0.log.replace(image.log.clone());
         self.0.store.replace(image.store.clone());
     }

@@ -80,7 +80,10 @@ impl ClusterStatus {
                 .filter_map(|(name, it)| waits(&name, &it.waiting))
                 .collect(),
             nodes().filter_map(departure).collect(),
-            changes.collect(),
+            self.remark_on_upgrade()
+                .into_iter()
+                .chain(changes)
+                .collect(),
         ]
     }
 }

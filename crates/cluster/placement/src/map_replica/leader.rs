@@ -37,13 +37,7 @@ impl Leader<'_> {
         // A deposed leader could refuse a node that it has missed, or pass off an established
         // cluster as one whose shards may start afresh.
         self.leadership.confirm().await?;
-        let (cluster, node) = (
-            self.map_replica.map()?.cluster_version(),
-            join.report.versions,
-        );
-        if !node.contains(cluster) {
-            return Err(Refusal::Version { cluster, node }.into());
-        }
+        self.check_versions(join.report.versions)?;
         let applicant = &join.report.profile;
         let verdict = self.map_replica.map()?.judge(applicant, join.membership)?;
         self.call_back(&join.report).await?;
@@ -60,6 +54,8 @@ impl Leader<'_> {
         if let Some(key) = key.filter(|key| map.node(id).key != Some(*key)) {
             self.propose(&Change::Identify(id, key)).await?;
         }
+        // An upgrade may have been finalized meanwhile, with no question to this node.
+        self.check_versions(join.report.versions)?;
         let map = self.map_replica.map()?;
         Ok((map.recognise(applicant)?, map))
     }

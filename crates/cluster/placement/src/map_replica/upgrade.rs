@@ -1,51 +1,51 @@
-//! Raises the cluster version, once every node runs a build that supports a later one.
-
-use std::rc::Rc;
-use std::time::Duration;
+//! Raises the cluster version on an operator's word, and keeps out the nodes that do not support it.
+//!
+//! That a node supports a version says nothing of its next start. So the version rises only once every
+//! folder is marked, which no earlier release opens. A coordinator has no folder, but must join at each
+//! start, and a leader whose own folder is marked refuses it then.
 
 use base::{ClusterVersion, VersionRange};
 use futures_util::future::join_all;
 
-use super::{Leader, State};
+use super::Leader;
 use crate::map::Change;
-use crate::messages::{AskReport, TIMEOUT};
-use crate::{NodeInfo, Role};
-
-const PAUSE: Duration = Duration::from_secs(5);
-
-impl State {
-    /// Ends once the cluster has reached the newest of this node's `own` versions.
-    pub(super) async fn upgrade(self: Rc<Self>, own: VersionRange) {
-        while self.edition().map().cluster_version() < own.newest {
-            self.host.sleep(PAUSE).await;
-            if let Ok(leader) = self.leader()
-                && let Some(version) = leader.version_for_all().await
-            {
-                leader.propose_all(&[Change::Upgrade(version)]).await;
-            }
-        }
-    }
-}
+use crate::messages::{AskReport, Setback, TIMEOUT};
+use crate::{NodeInfo, Refusal, Role};
 
 impl Leader<'_> {
-    /// A later version that all support. A node that keeps data must answer, since it could not
-    /// return otherwise. A silent coordinator has nothing to lose, and is refused if it returns too old.
-    async fn version_for_all(&self) -> Option<ClusterVersion> {
-        let map = self.map_replica.map().ok()?;
-        let ask =
-            |node: &NodeInfo| (self.map_replica.links.to(&node.address)).call(&AskReport, TIMEOUT);
-        let members = Vec::from_iter(map.members().filter(|it| !map.has_removed(it.id)));
-        let reports = join_all(members.iter().copied().map(ask)).await;
-        let mut newest = Vec::new();
-        for (node, report) in members.into_iter().zip(reports) {
-            match report.ok().filter(|it| it.profile == node.profile()) {
-                Some(report) => newest.push(report.versions.newest),
-                None if node.role == Role::Coordinator => {}
-                None => return None,
-            }
+    pub async fn upgrade(&self, version: ClusterVersion) -> Result<ClusterVersion, Setback> {
+        let map = self.map_replica.map()?;
+        let is_marked = self.map_replica.reporter.format() >= Some(version);
+        let members = map.members().filter(|it| !map.has_removed(it.id));
+        let answers = join_all(members.map(|it| self.is_ready(it, version))).await;
+        if is_marked && answers.into_iter().all(|it| it)
+            || base::planted!("upgrade-on-the-operators-word")
+        {
+            self.propose_all(&[Change::Upgrade(version)]).await;
         }
-        // One that joined meanwhile has not been asked.
-        let is_unchanged = self.map_replica.map().ok()?.nodes() == map.nodes();
-        (newest.into_iter().min()).filter(|it| is_unchanged && *it > map.cluster_version())
+        Ok(self.map_replica.map()?.cluster_version())
+    }
+
+    async fn is_ready(&self, node: &NodeInfo, version: ClusterVersion) -> bool {
+        let report = (self.map_replica.links.to(&node.address)).call(&AskReport, TIMEOUT);
+        report.await.is_ok_and(|it| {
+            it.profile == node.profile()
+                && it.versions.contains(version)
+                && (node.role == Role::Coordinator || it.format >= Some(version))
+        })
+    }
+
+    /// Refuses a node that lacks the cluster's version, or the one that is being finalized.
+    pub(super) fn check_versions(&self, node: VersionRange) -> Result<(), Setback> {
+        let in_force = self.map_replica.map()?.cluster_version();
+        let marked = (self.map_replica.reporter.format())
+            .filter(|_| !base::planted!("admit-an-old-node-while-finalizing"));
+        let mut needed = [in_force]
+            .into_iter()
+            .chain(marked.filter(|it| *it > in_force));
+        match needed.find(|it| !node.contains(*it)) {
+            Some(cluster) => Err(Refusal::Version { cluster, node }.into()),
+            None => Ok(()),
+        }
     }
 }

@@ -84,6 +84,8 @@ impl Watch {
                     vitals: Default::default(),
                     cluster: None,
                     map_version: 0,
+                    release: String::new(),
+                    format: None,
                     versions: base::VersionRange::THIS_BUILD,
                     generation: base::Generation(0),
                     oracle_commits: crate::OracleCommits::default(),

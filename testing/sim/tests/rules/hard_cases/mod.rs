@@ -9,6 +9,7 @@ mod last_copy;
 mod oracles;
 mod power_cuts;
 mod rolling;
+mod upgrades;
 
 use base::probe;
 use sim::{Layout, Load, Mix, Skew, Trial};

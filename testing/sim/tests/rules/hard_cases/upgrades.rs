@@ -1,0 +1,128 @@
+//! Rolling upgrades under load. A node that reports a wider range of versions stands for the next release.
+
+use base::{ClusterVersion, VersionRange, probe};
+use futures_lite::future::or;
+use futures_util::future::join;
+use node::{Finalized, Role, UpgradeError};
+use sim::{Cluster, Layout, Member};
+use simhost::Sim;
+
+use super::{SOME_COMMITS, under_load};
+use crate::stage::{MILLISECOND, SECOND, prove};
+
+const OLD: VersionRange = VersionRange::THIS_BUILD;
+const NEW: VersionRange = VersionRange::new(OLD.oldest.0, OLD.newest.0 + 1);
+
+async fn restart_with(versions: VersionRange, cluster: &Cluster, member: &Member) {
+    cluster
+        .admin()
+        .may_stop(member.name(), 10 * SECOND)
+        .await
+        .unwrap();
+    member.install(versions);
+    member.terminate(&cluster.host()).await;
+    member.start();
+    cluster.caught_up().await;
+}
+
+fn formats(cluster: &Cluster) -> impl Iterator<Item = ClusterVersion> {
+    (cluster
+        .members()
+        .filter(|it| it.role() != Role::Coordinator))
+    .map(|it| it.drive().format())
+}
+
+/// Once any node may use the new version, no folder is open to the old release, and no node runs it.
+async fn watch<T>(sim: &Sim, cluster: &Cluster) -> T {
+    let nodes = || cluster.members().filter_map(Member::node);
+    sim.wait_for(|| {
+        if nodes()
+            .filter_map(|it| it.map())
+            .any(|it| it.cluster_version() == NEW.newest)
+        {
+            assert!(formats(cluster).all(|it| it == NEW.newest));
+            assert!(nodes().all(|it| it.reporter().versions().newest == NEW.newest));
+        }
+        None
+    })
+    .await
+}
+
+#[test]
+fn a_cluster_serves_while_it_is_upgraded_taken_back_upgraded_again_and_finalized() {
+    under_load(&[], async |sim, trial| {
+        let (cluster, admin) = (&trial.cluster, trial.cluster.admin());
+        let upgrade = async {
+            for versions in [NEW, OLD, NEW] {
+                for (place, member) in cluster.members().enumerate() {
+                    if place > 0 {
+                        assert!(matches!(
+                            admin.finalize().await,
+                            Err(UpgradeError::Laggards(..))
+                        ));
+                    }
+                    restart_with(versions, cluster, member).await;
+                }
+                trial.await_commits(SOME_COMMITS).await;
+                assert!(formats(cluster).all(|it| it == OLD.newest));
+            }
+            assert_eq!(admin.finalize().await, Ok(Finalized::Raised(NEW.newest)));
+            trial.await_commits(SOME_COMMITS).await;
+        };
+        or(upgrade, watch(sim, cluster)).await;
+    });
+}
+
+#[test]
+fn a_node_that_goes_back_during_finalizing_either_prevents_that_or_is_refused() {
+    prove(
+        &[
+            "upgrade-on-the-operators-word",
+            "admit-an-old-node-while-finalizing",
+        ],
+        |bug| {
+            for seed in 0..64 {
+                let sim = Sim::new(seed);
+                sim.run(async {
+                    let cluster = &Cluster::start(&sim, &Layout::default()).await;
+                    for member in cluster.members() {
+                        member.install(NEW);
+                        member.start();
+                    }
+                    cluster.caught_up().await;
+                    probe::plant(bug);
+                    or(
+                        go_back_during_finalizing(&sim, cluster),
+                        watch(&sim, cluster),
+                    )
+                    .await;
+                });
+            }
+        },
+    );
+}
+
+async fn go_back_during_finalizing(sim: &Sim, cluster: &Cluster) {
+    let (random, admin) = (sim.random(), cluster.admin());
+    let victim = random.pick(&Vec::from_iter(cluster.members()));
+    let sync = random.pick(&[MILLISECOND, 20 * MILLISECOND]);
+    cluster
+        .oracles
+        .iter()
+        .for_each(|it| it.drive().set_latency(sync..=sync));
+    let go_back = async {
+        sim.sleep(random.span(MILLISECOND / 2..=3 * MILLISECOND + sync))
+            .await;
+        victim.install(OLD);
+        victim.start();
+    };
+    let (_either_way, ()) = join(admin.finalize(), go_back).await;
+    sim.sleep(SECOND).await;
+    victim.install(NEW);
+    victim.start();
+    cluster.caught_up().await;
+    sim.sleep(2 * SECOND).await;
+    let (Finalized::Raised(version) | Finalized::Already(version)) =
+        admin.finalize().await.unwrap();
+    assert_eq!(version, NEW.newest);
+}

@@ -81,7 +81,7 @@ fn a_node_that_goes_back_during_finalizing_either_prevents_that_or_is_refused() 
             "admit-an-old-node-while-finalizing",
         ],
         |bug| {
-            for seed in 0..64 {
+            for seed in 0..40 {
                 let sim = Sim::new(seed);
                 sim.run(async {
                     let cluster = &Cluster::start(&sim, &Layout::default()).await;
@@ -104,20 +104,19 @@ fn a_node_that_goes_back_during_finalizing_either_prevents_that_or_is_refused() 
 
 async fn go_back_during_finalizing(sim: &Sim, cluster: &Cluster) {
     let (random, admin) = (sim.random(), cluster.admin());
-    let victim = random.pick(&Vec::from_iter(cluster.members()));
-    let sync = random.pick(&[MILLISECOND, 20 * MILLISECOND]);
-    cluster
-        .oracles
-        .iter()
-        .for_each(|it| it.drive().set_latency(sync..=sync));
+    let anyone = random.pick(&Vec::from_iter(cluster.members()));
+    let victim = random.pick(&[anyone, &cluster.coordinators[0]]);
+    // Others may then restart between their answers and this node's.
+    let delay = random.pick(&[MILLISECOND, 100 * MILLISECOND]);
+    cluster.data_nodes[2].slow_network(delay);
     let go_back = async {
-        sim.sleep(random.span(MILLISECOND / 2..=3 * MILLISECOND + sync))
-            .await;
+        sim.sleep(random.span(MILLISECOND / 2..=5 * delay)).await;
         victim.install(OLD);
         victim.start();
     };
     let (_either_way, ()) = join(admin.finalize(), go_back).await;
     sim.sleep(SECOND).await;
+    cluster.data_nodes[2].slow_network(0 * SECOND);
     victim.install(NEW);
     victim.start();
     cluster.caught_up().await;

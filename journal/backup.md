@@ -1,0 +1,54 @@
+# Backup and restore
+
+## The problem
+
+The only online backup was a dump, which restores about 80,000 rows a second and to one moment only. The aim: 40 million accounts backed up in 30 s and restored in 60, to any moment, at most 2 s behind.
+
+## What a backup holds
+
+| option | for | against |
+|---|---|---|
+| SQL, as `pg_dump` writes it | any release reads it | Every index is built again. Replaying changes across DDL needs every kind of DDL as SQL |
+| the stores' own files | a copy costs almost nothing | They hold all history, prepared rows and three copies' worth of shapes. They fit only the same shards |
+| **stored keys and rows** | A key ends with its slot, so it fits any cluster. The catalog is rows too, so roles, indexes and DDL need no code. The stream of changes gives the same bytes | The encodings of rows and of the catalog must stay readable, as they must anyway |
+
+Only the last was built. Chunks are compressed with LZ4: 8 million accounts take 93 MiB, or 12 bytes each.
+
+The command reads the shards itself, as a coordinator does. So the nodes need no access to the folder or the bucket, and no keys. A page names the rows that are locked or spilled, and the command reads
+those in the ordinary way, so the rules for prepared rows are not written twice.
+
+Which tables are copied is decided by the catalog of the snapshot. Going by table tombstones would have been wrong twice: a tombstone is deleted before every replica has purged, and is void after a recovery.
+
+## How a restore writes
+
+| option | against |
+|---|---|
+| a new log command that takes in rows unlocked, behind a fence on the whole cluster | a new format, a new state of the cluster, and new cases for splits and the stream of changes |
+| one transaction | An interruption loses everything, and then has to undo it |
+| **many ordinary transactions, and the catalog last** | Each row is locked and logged |
+
+Rows whose storage no definition names cannot be reached, so the last commit is the fence. The first try restored 8 million rows in 9 s on a machine with a load of 90, so no faster path was built.
+
+Three things had to be kept out, and each has a story:
+
+- **A second restore that wakes late** would overwrite a cluster that serves. So each transaction locks one row that names its owner.
+- **A client's new table** could be given the number of restored storage. The restore draws from the OID counter with a high origin, which counts only if nobody has ever drawn. That claims the numbers and proves them unused in one step.
+- **A namesake.** I guessed that a `CREATE TABLE` which was open across the last commit would fail its own check. The story showed both committing. The restore now locks its names, as DDL does.
+
+## Sequences
+
+They are overwritten in place, so neither a snapshot nor the stream has them. Their stored rows run ahead, and after a recovery may be behind. So each is asked for its position *after* the commits
+that it must cover, once in each round. A restore puts that into the definition, as its origin, and so commits it with the catalog. A moment inside a round takes the further of two positions.
+The cost is one request for each sequence in each round, which would matter at about ten thousand sequences.
+
+## Following
+
+Each process writes chunks under a name of its own, and the manifest only counts them. So the manifest stays about 100 bytes, and two followers cannot spoil each other's files. A manifest with a line for each chunk
+would have grown by 170,000 lines a day. With no manifest, a backup that had lost its last files would have looked whole.
+
+A cluster whose folders are put back keeps its id, and soon has later timestamps. A follower would have added its changes to rows that it no longer had. So before each manifest, the follower commits a
+note of how far that will reach, and it goes on only if it finds the last one.
+
+## Figures
+
+`bench/backup` measures them.

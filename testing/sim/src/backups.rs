@@ -275,13 +275,19 @@ async fn restore(sim: &Sim, evidence: &Evidence) -> Result<(), Violation> {
             .await
             .map_err(stuck)?
     };
-    let keep_looking = async {
-        while !look(&cluster, evidence, &random).await? {
-            sim.sleep(PAUSE / 10).await;
-        }
-        std::future::pending().await
-    };
-    or(whole, keep_looking).await
+    or(whole, keep_looking(&cluster, evidence, &random)).await
+}
+
+/// Ends only if a client finds something wrong.
+async fn keep_looking(
+    cluster: &Cluster,
+    evidence: &Evidence,
+    random: &Random,
+) -> Result<(), Violation> {
+    while !look(cluster, evidence, random).await? {
+        cluster.host().sleep(PAUSE / 10).await;
+    }
+    std::future::pending().await
 }
 
 /// Returns whether a client has found the books, and fails if it has found anything else.

@@ -116,7 +116,7 @@ async fn go_back_during_finalizing(sim: &Sim, cluster: &Cluster) {
     };
     let (_either_way, ()) = join(admin.finalize(), go_back).await;
     sim.sleep(SECOND).await;
-    cluster.data_nodes[2].slow_network(0 * SECOND);
+    cluster.data_nodes[2].slow_network(std::time::Duration::ZERO);
     victim.install(NEW);
     victim.start();
     cluster.caught_up().await;

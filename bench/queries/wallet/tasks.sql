@@ -1,0 +1,230 @@
+-- task: a wallet by its key
+-- given: [777]
+SELECT * FROM wallets WHERE id = $1;
+
+-- task: a user by email, with wallets
+-- given: ["user777@example.com"]
+SELECT u.name, w.currency, w.balance FROM users u JOIN wallets w ON w.user_id = u.id WHERE u.email = $1;
+
+-- task: a transfer by reference, with both names
+SELECT t.amount, a.name, b.name FROM transfers t JOIN wallets p ON p.id = t.payer JOIN users a ON a.id = p.user_id
+JOIN wallets q ON q.id = t.payee JOIN users b ON b.id = q.user_id WHERE t.reference = md5('4242');
+
+-- task: a user's worth in euros
+-- given: [777]
+SELECT sum(w.balance * c.rate) FROM wallets w JOIN currencies c ON c.code = w.currency WHERE w.user_id = $1;
+
+-- task: a user's latest transfers
+-- given: [2777]
+SELECT t.id FROM wallets w JOIN transfers t ON t.payer = w.id WHERE w.user_id = $1 ORDER BY t.created_at DESC LIMIT 50;
+
+-- task: a user's latest settled transfers, by a subquery
+-- given: [2777]
+SELECT * FROM transfers WHERE status = 'settled' AND payer IN (SELECT id FROM wallets WHERE user_id = $1) ORDER BY created_at DESC LIMIT 50;
+
+-- task: a payer's settled transfers
+-- given: [2777]
+SELECT * FROM transfers WHERE payer = $1 AND status = 'settled';
+
+-- task: the latest of a common status
+-- given: ["settled"]
+SELECT * FROM transfers WHERE status = $1 ORDER BY created_at DESC LIMIT 50;
+
+-- task: the latest of a rare status
+-- given: ["disputed"]
+SELECT * FROM transfers WHERE status = $1 ORDER BY created_at DESC LIMIT 50;
+
+-- task: a small payee's pending transfers
+-- given: [2777, "pending"]
+SELECT id, amount FROM transfers WHERE payee = $1 AND status = $2;
+
+-- task: the largest payee's pending transfers
+-- given: [1, "pending"]
+SELECT id, amount FROM transfers WHERE payee = $1 AND status = $2;
+
+-- task: a wallet's transfers either way
+-- given: [2777]
+SELECT * FROM transfers WHERE payer = $1 OR payee = $1 ORDER BY created_at DESC LIMIT 20;
+
+-- task: the largest wallet's transfers either way
+-- given: [1]
+SELECT * FROM transfers WHERE payer = $1 OR payee = $1 ORDER BY created_at DESC LIMIT 20;
+
+-- task: a page of a statement
+SELECT p.created_at, p.amount, t.reference FROM postings p JOIN transfers t ON t.id = p.transfer_id
+WHERE p.wallet_id = 12 AND p.created_at < '2025-07-01' ORDER BY p.created_at DESC, p.id DESC LIMIT 25;
+
+-- task: a page after a pair of keys
+SELECT id, amount FROM transfers WHERE (created_at, id) < ('2025-06-01', 999999999) ORDER BY created_at DESC, id DESC LIMIT 25;
+
+-- task: a deep page by offset
+SELECT id, amount FROM transfers ORDER BY created_at DESC LIMIT 25 OFFSET 5000;
+
+-- task: a page by time and a tie-breaker
+SELECT id FROM transfers ORDER BY created_at DESC, amount LIMIT 20;
+
+-- task: a search with optional filters
+-- given: [2777, null, null]
+SELECT id FROM transfers WHERE ($1::bigint IS NULL OR payer = $1) AND ($2::bigint IS NULL OR payee = $2) AND ($3::text IS NULL OR status = $3) ORDER BY id LIMIT 50;
+
+-- task: names that begin alike
+-- given: ["nab%"]
+SELECT id, name FROM users WHERE lower(name) LIKE $1;
+
+-- task: names that hold some letters
+SELECT id FROM users WHERE name ILIKE '%abc%';
+
+-- task: postings for a list of 1,000
+SELECT * FROM postings WHERE transfer_id IN ({1000 times: #07,});
+
+-- task: postings for an array of 1,000
+-- given: [{"range": [5, 100000, 100]}]
+SELECT * FROM postings WHERE transfer_id = ANY ($1::bigint[]);
+
+-- task: wallets for an array of 500
+-- given: [{"range": [1, 5000, 10]}]
+SELECT * FROM wallets WHERE id = ANY ($1::bigint[]);
+
+-- task: a wallet's balance on a date
+SELECT sum(amount) FROM postings WHERE wallet_id = 120 AND created_at < '2025-07-01';
+
+-- task: a wallet's running balance
+SELECT id, sum(amount) OVER (ORDER BY created_at, id) FROM postings WHERE wallet_id = 120;
+
+-- task: a wallet's spending by month
+SELECT date_trunc('month', created_at), count(*), sum(amount) FROM transfers WHERE payer = 12 GROUP BY 1 ORDER BY 1;
+
+-- task: a payer's usual payees
+SELECT u.name, count(*) FROM transfers t JOIN wallets w ON w.id = t.payee JOIN users u ON u.id = w.user_id WHERE t.payer = 12 GROUP BY u.id ORDER BY 2 DESC, u.id LIMIT 5;
+
+-- task: each merchant's last three payments
+SELECT w.id, t.id FROM wallets w, LATERAL (SELECT id FROM transfers WHERE payee = w.id ORDER BY created_at DESC LIMIT 3) t WHERE w.kind = 'merchant';
+
+-- task: a page of users, with counts of wallets
+SELECT u.id, (SELECT count(*) FROM wallets w WHERE w.user_id = u.id) FROM users u WHERE u.id > 1000 ORDER BY u.id LIMIT 50;
+
+-- task: whom a user has referred, at any depth
+WITH RECURSIVE tree AS (SELECT id FROM users WHERE id = 50 UNION ALL SELECT u.id FROM users u JOIN tree ON u.referrer = tree.id) SELECT count(*) FROM tree;
+
+-- task: the first and the last transfer
+SELECT min(created_at), max(created_at) FROM transfers;
+
+-- task: a day's totals by currency
+SELECT currency, count(*), sum(amount) FROM transfers WHERE created_at >= '2025-03-03' AND created_at < '2025-03-04' GROUP BY 1;
+
+-- task: a week's busiest payers
+SELECT payer, count(*) FROM transfers WHERE created_at >= timestamptz '2026-01-01Z' - interval '7 days' GROUP BY 1 HAVING count(*) > 5 ORDER BY 2 DESC, 1 LIMIT 20;
+
+-- task: disputes, with their payers
+SELECT t.id, u.email FROM transfers t JOIN wallets w ON w.id = t.payer JOIN users u ON u.id = w.user_id WHERE t.status = 'disputed';
+
+-- task: recent payments from frozen wallets
+SELECT t.id FROM transfers t JOIN wallets w ON w.id = t.payer WHERE w.is_frozen AND t.created_at >= '2025-12-01';
+
+-- task: gold users who have had a failure
+SELECT u.id FROM users u WHERE tier = 'gold' AND EXISTS (SELECT FROM wallets w JOIN transfers t ON t.payer = w.id WHERE w.user_id = u.id AND t.status = 'failed');
+
+-- task: the most urgent job
+SELECT id FROM jobs WHERE state = 'ready' ORDER BY priority DESC, run_at LIMIT 1 FOR UPDATE SKIP LOCKED;
+
+-- task: the oldest failed jobs
+SELECT id FROM jobs WHERE state = 'failed' ORDER BY run_at LIMIT 10;
+
+-- task: settle what is pending
+UPDATE transfers SET status = 'settled' WHERE status = 'pending';
+
+-- task: a payroll by an array
+-- given: [{"range": [1001, 4001]}]
+UPDATE wallets SET balance = balance + 25 WHERE id = ANY ($1::bigint[]);
+
+-- task: freeze the wallets of many users
+-- given: [{"range": [1001, 3001]}]
+UPDATE wallets SET is_frozen = true WHERE user_id = ANY ($1::bigint[]);
+
+-- task: a bulk update by CASE
+UPDATE wallets SET balance = CASE {1000 times: WHEN id = # THEN #.25} END WHERE id IN ({1000 times: #,});
+
+-- task: release expired holds
+WITH gone AS (DELETE FROM holds WHERE expires_at < '2025-12-02' RETURNING wallet_id, amount)
+UPDATE wallets w SET balance = balance + g.total FROM (SELECT wallet_id, sum(amount) AS total FROM gone GROUP BY 1) g WHERE w.id = g.wallet_id;
+
+-- report: the trial balance
+SELECT count(*), sum(amount), sum(amount) FILTER (WHERE amount > 0) FROM postings;
+
+-- report: volume by month, currency and status
+SELECT date_trunc('month', created_at), currency, status, count(*), sum(amount), round(avg(amount), 2) FROM transfers GROUP BY 1, 2, 3;
+
+-- report: volume by channel
+SELECT details ->> 'channel', count(*), max(amount) FROM transfers GROUP BY 1;
+
+-- report: volume in euros
+SELECT t.status, sum(t.amount * c.rate) FROM transfers t JOIN currencies c ON c.code = t.currency GROUP BY 1;
+
+-- report: the largest payee's takings by day
+SELECT created_at::date, sum(amount) FROM transfers WHERE payee = 1 AND status = 'settled' GROUP BY 1 ORDER BY 1;
+
+-- report: the largest transfers
+SELECT id, amount FROM transfers ORDER BY amount DESC, id LIMIT 100;
+
+-- report: transfers of amounts on a watch list
+SELECT count(*) FROM transfers WHERE amount IN ({2000 times: #.99,});
+
+-- report: active payers by month
+SELECT date_trunc('month', created_at), count(DISTINCT payer), count(*) FROM transfers GROUP BY 1 ORDER BY 1;
+
+-- report: the users who spend most
+SELECT u.id, u.name, sum(t.amount) AS spent FROM users u JOIN wallets w ON w.user_id = u.id JOIN transfers t ON t.payer = w.id GROUP BY u.id ORDER BY spent DESC, u.id LIMIT 20;
+
+-- report: flows between countries
+SELECT a.country, b.country, count(*), sum(t.amount) FROM transfers t JOIN wallets p ON p.id = t.payer JOIN users a ON a.id = p.user_id
+JOIN wallets q ON q.id = t.payee JOIN users b ON b.id = q.user_id GROUP BY 1, 2;
+
+-- report: a month's general ledger
+SELECT w.kind, w.currency, t.status, sum(p.amount) FROM postings p JOIN wallets w ON w.id = p.wallet_id JOIN transfers t ON t.id = p.transfer_id
+WHERE p.created_at >= '2025-03-01' AND p.created_at < '2025-04-01' GROUP BY 1, 2, 3;
+
+-- report: every wallet against its postings
+SELECT count(*), sum(w.balance - coalesce(p.total, 0)) FROM wallets w LEFT JOIN (SELECT wallet_id, sum(amount) AS total FROM postings GROUP BY 1) p ON p.wallet_id = w.id
+WHERE w.balance <> coalesce(p.total, 0);
+
+-- report: the same, by a join and HAVING
+SELECT w.id FROM wallets w LEFT JOIN postings p ON p.wallet_id = w.id GROUP BY w.id HAVING coalesce(sum(p.amount), 0) > 100 * w.balance + 50000;
+
+-- report: the same, by a subquery
+SELECT count(*) FROM wallets w WHERE balance <> (SELECT coalesce(sum(amount), 0) FROM postings p WHERE p.wallet_id = w.id);
+
+-- report: the daily reconciliation
+SELECT count(*), sum(total), max(entries) FROM (SELECT wallet_id, created_at::date, sum(amount) AS total, count(*) AS entries FROM postings GROUP BY 1, 2) days;
+
+-- report: transfers that do not balance
+SELECT transfer_id FROM postings GROUP BY 1 HAVING sum(amount) <> 0 OR count(*) <> 2;
+
+-- report: postings with no transfer
+SELECT p.id FROM postings p LEFT JOIN transfers t ON t.id = p.transfer_id WHERE t.id IS NULL;
+
+-- report: transfers and postings, by a full join
+SELECT t.id, p.transfer_id FROM transfers t FULL JOIN (SELECT transfer_id, max(amount) AS paid FROM postings GROUP BY 1) p ON p.transfer_id = t.id WHERE t.amount IS DISTINCT FROM p.paid;
+
+-- report: dormant wallets
+SELECT count(*) FROM wallets w WHERE NOT EXISTS (SELECT FROM postings p WHERE p.wallet_id = w.id AND p.created_at >= '2025-10-01');
+
+-- report: wallets that have never paid
+SELECT count(*) FROM wallets WHERE id NOT IN (SELECT payer FROM transfers);
+
+-- report: wallets that hold more than they have
+SELECT w.id FROM wallets w JOIN holds h ON h.wallet_id = w.id GROUP BY w.id HAVING sum(h.amount) > 20 * w.balance;
+
+-- report: possible duplicates
+SELECT payer, payee, amount FROM transfers GROUP BY 1, 2, 3 HAVING count(*) > 3;
+
+-- report: payees who have never paid
+SELECT count(*) FROM (SELECT payee FROM transfers EXCEPT SELECT payer FROM transfers) wallets;
+
+-- report: subtotals by currency and status
+SELECT currency, status, sum(amount) FROM transfers GROUP BY ROLLUP (currency, status);
+
+-- report: each payer's last transfer
+SELECT sum(amount) FROM (SELECT DISTINCT ON (payer) amount FROM transfers ORDER BY payer, created_at DESC) latest;
+
+-- report: a month's export
+SELECT id, reference, amount, currency, created_at FROM transfers WHERE created_at >= '2025-03-01' AND created_at < '2025-04-01' ORDER BY currency, created_at;

@@ -6,6 +6,8 @@ literals lifted out, so it cannot look at values.
 
 ## No statistics
 
+This is now how a statement's first plan is made. [Statistics came later](tailored-plans.md).
+
 We could have sampled the shards. But a plan would then change as data grew, on one coordinator and
 not on another, and a payments service wants the plan that it was tested with. So every table is taken
 to be large, and the choices that depend on size are made as the plan runs.

@@ -11,3 +11,5 @@ at load averages of 70 to 110, so the times are too long. The causes of the firs
 | taking the first job of a queue, just after a million were deleted | 20 ms | 142 ms | The scan passes the deleted rows, which stay for the [retention](../docs/developing/history.md) whatever `VACUUM` says. |
 | adding to a counter in each of 400 rows of 100 KB | 160 ms, by the 22 ms of narrow rows | 1,503 ms | A row is logged and stored whole. Keep such a counter in a table of its own. |
 | eight serializable clients that each sum ten rows and update one | 500 commits in 5 s | 157, 255 and 333 | [One of the rivals always wins](serializable-progress.md), but they commit one at a time, so the rate follows the machine's latency. `d6066e1` made 211 and 255, in turn with the last two runs. It was not measured on a quiet machine. |
+
+The first three have passed since [the planner has had statistics](tailored-plans.md).

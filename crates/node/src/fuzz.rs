@@ -61,6 +61,7 @@ fn bodies_of(method: Method) -> Bodies {
         Method::ListWaits => Bodies::request::<protocol::deadlock::ListWaits>(),
         Method::Statistics => Bodies::request::<stats::Topic>(),
         Method::Inspect => Bodies::request::<ToShard<stats::locks::Inspect>>(),
+        Method::Survey => Bodies::request::<ToShard<protocol::Survey>>(),
         Method::Hold => Bodies::request::<protocol::gc::Hold>(),
         Method::LockInquiry => Bodies::request::<coordinator::Inquiry>(),
         Method::Attend => Bodies::request::<coordinator::Attend>(),

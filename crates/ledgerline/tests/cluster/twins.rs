@@ -21,13 +21,22 @@ async fn two_databases(cluster: &TestCluster) -> Pair {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn indexes_change_no_answer() {
+    answers_are_alike_without(&["CREATE INDEX"], 0..4).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn statistics_change_no_answer() {
+    answers_are_alike_without(&["ANALYZE", "SET ledgerline.table_scale"], 5..8).await;
+}
+
+async fn answers_are_alike_without(left_out: &[&str], seeds: std::ops::Range<u64>) {
     let cluster = TestCluster::start().await;
     let pair = two_databases(&cluster).await;
-    for seed in 0..4 {
+    for seed in seeds {
         let round = Round::draw(seed);
         for statement in &round.setup {
             pair.ledgerline.batch_execute(statement).await.unwrap();
-            if !statement.starts_with("CREATE INDEX") {
+            if !left_out.iter().any(|it| statement.starts_with(it)) {
                 pair.postgres.batch_execute(statement).await.unwrap();
             }
         }

@@ -190,6 +190,15 @@ impl KeySpan {
         (passed, rest)
     }
 
+    /// The keys that are in both.
+    #[must_use]
+    pub fn meet(&self, other: &Self) -> Self {
+        Self {
+            start: (&self.start).max(&other.start).clone(),
+            end: (&self.end).min(&other.end).clone(),
+        }
+    }
+
     pub fn contains(&self, key: &[u8]) -> bool {
         self.start.as_slice() <= key && key < self.end.as_slice()
     }

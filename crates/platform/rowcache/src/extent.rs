@@ -1,13 +1,15 @@
 //! Every row of one range of one table's keys: a B-tree of two levels.
 
 use std::ops::ControlFlow;
+use std::sync::OnceLock;
 
 use base::Direction;
 use base::prefetch::prefetch;
 use smallvec::SmallVec;
-use storage::Visitor;
+use storage::{ArePast, Visitor};
 
 use crate::leaf::{self, Leaf};
+use crate::tombstones::{Stamps, stamps_of};
 use crate::{Bound, Row, TABLE_BYTES};
 
 #[derive(Clone)]
@@ -22,6 +24,8 @@ pub struct Extent {
     leaves: Vec<Leaf>,
     rows: usize,
     leaf_bytes: usize,
+    /// Worked out when a scan first asks, and forgotten at any write.
+    tombstones: OnceLock<Option<Stamps>>,
 }
 
 impl Extent {
@@ -37,11 +41,19 @@ impl Extent {
             rows: leaves.iter().map(Leaf::len).sum(),
             leaf_bytes: leaves.iter().map(Leaf::size_bytes).sum(),
             leaves,
+            tombstones: OnceLock::new(),
         }
     }
 
     pub fn rows(&self) -> usize {
         self.rows
+    }
+
+    /// Present if it has nothing else.
+    pub fn tombstones(&self) -> Option<Stamps> {
+        self.tombstones
+            .get_or_init(|| stamps_of(&self.leaves))
+            .clone()
     }
 
     /// With its place in its group's list.
@@ -88,6 +100,7 @@ impl Extent {
 
     /// With no value, deletes the key.
     pub fn set(&mut self, key: &[u8], value: Option<&[u8]>) {
+        self.tombstones.take();
         let place = self.place_of(key);
         if let (Some(leaf), Some(value)) = (self.leaves.get_mut(place), value)
             && leaf.overwrite(key, value)
@@ -135,8 +148,12 @@ impl Extent {
         &self,
         (start, end): (&[u8], &[u8]),
         direction: Direction,
+        are_past: &ArePast<'_>,
         visitor: &mut Visitor<'_>,
     ) -> ControlFlow<()> {
+        if self.tombstones().is_some_and(are_past) {
+            return ControlFlow::Continue(());
+        }
         let (first, after) = match end < &self.end[..] {
             true => (
                 self.place_of(start),
@@ -146,6 +163,9 @@ impl Extent {
         };
         let mut places = first..after;
         while let Some(place) = direction.next(&mut places) {
+            if stamps_of(&self.leaves[place..=place]).is_some_and(are_past) {
+                continue;
+            }
             let is_inner = place > first && place + 1 < after;
             let mut rows = self.leaves[place].rows();
             while let Some((key, value)) = direction.next(&mut rows) {

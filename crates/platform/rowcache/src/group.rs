@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use base::{Direction, GroupId, HashMap, KeySpan, TableId};
+use base::{GroupId, HashMap, KeySpan, TableId};
 use bytes::Bytes;
 use smallvec::SmallVec;
 use storage::{Batch, Change, CompactionFilter, Space, Stretch};
@@ -181,7 +181,7 @@ impl Group {
     /// A scan's gaps are loaded only into free room, so one larger than memory pushes nothing out.
     pub fn pin(&mut self, stretch: Stretch<'_>, mut rows: usize) -> Vec<Arc<Extent>> {
         let pinned = self.residents.pin(stretch, rows);
-        if let (Direction::Ascending, Some(end)) = (stretch.direction, stretch.end)
+        if let Some(end) = stretch.end
             && self.budget.has_room()
             && let Some(start) = self
                 .residents

@@ -14,7 +14,7 @@
 //!
 //! Every write reaches the store beneath before it is applied here. So anything here may be dropped at
 //! any moment, and flushes, whole frozen views and crashes need know nothing of it. It knows that a key
-//! begins with its table, and nothing of versions or of files.
+//! begins with its table, and what a tombstone is, but nothing else of versions or of files.
 
 mod budget;
 mod census;
@@ -26,6 +26,7 @@ mod loader;
 mod pinned;
 mod residents;
 mod store;
+mod tombstones;
 
 use std::rc::Rc;
 

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use base::{GroupId, Timestamp};
 use bytes::Bytes;
-use storage::{DiskError, Space, Stretch, View, Visitor};
+use storage::{ArePast, DiskError, Space, Stretch, View, Visitor};
 
 use crate::extent::Extent;
 
@@ -60,12 +60,44 @@ impl View for Pinned {
     }
 
     fn walk(&self, stretch: Stretch<'_>, visitor: &mut Visitor<'_>) -> Result<(), DiskError> {
+        self.walk_present(stretch, &|_| false, visitor)
+    }
+
+    fn walk_in_memory(
+        &self,
+        stretch: Stretch<'_>,
+        are_past: &ArePast<'_>,
+        visitor: &mut Visitor<'_>,
+    ) -> bool {
+        let mut pieces = self.pieces(stretch).into_iter();
+        while let Some(piece) = stretch.direction.next(&mut pieces) {
+            let Piece::Held(extent, keys) = piece else {
+                return false;
+            };
+            if extent
+                .walk(keys, stretch.direction, are_past, visitor)
+                .is_break()
+            {
+                break;
+            }
+        }
+        true
+    }
+
+    fn walk_present(
+        &self,
+        stretch: Stretch<'_>,
+        are_past: &ArePast<'_>,
+        visitor: &mut Visitor<'_>,
+    ) -> Result<(), DiskError> {
         let (mut pieces, mut flow) = (self.pieces(stretch).into_iter(), ControlFlow::Continue(()));
         while flow.is_continue()
             && let Some(piece) = stretch.direction.next(&mut pieces)
         {
             match piece {
-                Piece::Held(extent, keys) => flow = extent.walk(keys, stretch.direction, visitor),
+                Piece::Held(extent, keys) => {
+                    flow = extent.walk(keys, stretch.direction, are_past, visitor)
+                }
                 Piece::Gap(start, end) => {
                     let gap = Stretch {
                         start,

@@ -148,8 +148,8 @@ impl Residents {
         while passed_rows <= rows
             && let Some(resident) = stretch.direction.next(&mut met)
         {
-            // A walk may have only the last row of its first extent.
-            let rows = if pinned.is_empty() {
+            // A walk may have only the last row of its first extent, and passes over one of tombstones.
+            let rows = if pinned.is_empty() || resident.extent.tombstones().is_some() {
                 0
             } else {
                 resident.extent.rows()

@@ -88,6 +88,7 @@ pub enum Method {
     Allot = 48,
     RenewWatch = 49,
     ReadChanges = 70,
+    Survey = 85,
     ReadNewest = 100,
 
     // To the oracle nodes.
@@ -148,6 +149,7 @@ impl Method {
             | Self::RenewWatch
             | Self::ReadChanges
             | Self::Inspect
+            | Self::Survey
             | Self::ReadNewest
             | Self::Discards => Addressee::Shard,
             _ => Addressee::Node,

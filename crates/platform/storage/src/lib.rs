@@ -20,7 +20,7 @@ pub use format_mark::FormatMark;
 pub use keys::{compare, split_stamp};
 pub use log::{Durability, Entry, Log, LogChange, Recovered};
 pub use medium::{Damage, DiskSpace, Medium};
-pub use store::{Batch, Change, SharedStore, Space, Store, Stretch, View, Visitor};
+pub use store::{ArePast, Batch, Change, SharedStore, Space, Store, Stretch, View, Visitor};
 
 /// One node's log and store.
 #[derive(Clone)]

@@ -1,6 +1,6 @@
 //! One ordered store shared by all the Raft groups of a node, each seeing only its own keys.
 
-use std::ops::{ControlFlow, Range};
+use std::ops::{ControlFlow, Range, RangeInclusive};
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -32,6 +32,9 @@ impl Space {
 /// Receives each key and value of a scan, and may end it.
 pub type Visitor<'a> = dyn FnMut(&[u8], &[u8]) -> ControlFlow<()> + 'a;
 
+/// Whether every timestamp in a range is of no more interest.
+pub type ArePast<'a> = dyn Fn(RangeInclusive<Timestamp>) -> bool + 'a;
+
 /// The keys from `start`, included, to `end`, excluded, or to the space's end; and their order.
 #[derive(Clone, Copy)]
 pub struct Stretch<'a> {
@@ -48,6 +51,21 @@ pub trait View {
 
     /// Visits the keys of `stretch`. The visitor may read from the same view.
     fn walk(&self, stretch: Stretch<'_>, visitor: &mut Visitor<'_>) -> Result<(), DiskError>;
+
+    /// The same, but it may leave out *tombstones*, whose values are only a timestamp, if those are all past.
+    fn walk_present(
+        &self,
+        stretch: Stretch<'_>,
+        _are_past: &ArePast<'_>,
+        visitor: &mut Visitor<'_>,
+    ) -> Result<(), DiskError> {
+        self.walk(stretch, visitor)
+    }
+
+    /// Likewise, but it gives up and returns false where it might have to wait for the disk.
+    fn walk_in_memory(&self, _: Stretch<'_>, _: &ArePast<'_>, _: &mut Visitor<'_>) -> bool {
+        false
+    }
 
     /// The first of a row's keys in [`Space::History`] whose timestamp is above `after`, and its value.
     /// No row's key may begin with another's.

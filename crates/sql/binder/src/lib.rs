@@ -64,6 +64,7 @@ use scope::{Clause, Scope};
 
 type Bound<T> = Result<T, SqlError>;
 
+#[derive(Clone)]
 pub struct BoundStatement {
     pub description: Description,
     pub work: Work,
@@ -80,6 +81,7 @@ pub struct BoundStatement {
     pub permit: Rc<Permit>,
 }
 
+#[derive(Clone)]
 pub enum Work {
     Select(Relation),
     /// With the columns that it will give when it is fetched.

@@ -155,10 +155,8 @@ pub fn generated_in_copy(name: &str) -> SqlError {
 }
 
 /// Checks that what VACUUM or ANALYZE names exists.
-pub fn upkeep(upkeep: &Upkeep, names: &Namespace) -> Bound<()> {
+pub fn upkeep(upkeep: &Upkeep, names: &Namespace) -> Bound<Rc<Table>> {
     let table = table(&upkeep.table, &Resolver::new(names))?;
-    upkeep
-        .columns
-        .iter()
-        .try_for_each(|name| target_column(&table, name).map(drop))
+    (upkeep.columns.iter()).try_for_each(|name| target_column(&table, name).map(drop))?;
+    Ok(table)
 }

@@ -98,6 +98,7 @@ impl Engine {
                     first_locale,
                     Executor::interpreter(itself.clone()),
                 ),
+                statistics: crate::statistics::Statistics::new(host, &coordinator, &memory),
                 host: host.clone(),
                 memory,
                 occupancy: Occupancy::new(host, &coordinator),
@@ -305,9 +306,35 @@ impl Engine {
                     Box::pin((self.executor).check_inputs(&plan, &parameters, session_state, txn))
                         .await?;
                 }
-                return Ok((plan, parameters));
+                return match plan.tailor.is_some() && !txn.is_speculative() {
+                    true => Box::pin(self.tailored((plan, parameters), invocation)).await,
+                    false => Ok((plan, parameters)),
+                };
             }
         }
+    }
+
+    async fn tailored(
+        &self,
+        (general, parameters): Admitted,
+        invocation: Invocation<'_>,
+    ) -> Result<Admitted, Failure> {
+        let Invocation {
+            prepared,
+            session_state,
+            ..
+        } = invocation;
+        let plan = self
+            .executor
+            .tailored(&general, &parameters, session_state)
+            .await?
+            .unwrap_or(general);
+        if prepared.turns_to(&plan) {
+            let scope = session_state.variables.scope(session_state.database_oid).0;
+            self.recorder()
+                .note_plan(&prepared.counted, scope, plan.footprint());
+        }
+        Ok((plan, parameters))
     }
 
     /// The plan that suits the invocation, and the parameters as it takes them.

@@ -36,6 +36,7 @@ mod readiness;
 mod replication;
 mod room;
 mod session;
+mod statistics;
 mod template_check;
 mod track_record;
 mod variables;

@@ -39,6 +39,8 @@ pub struct Prepared {
     pub(crate) counted: Rc<stats::Statement>,
     /// The same for its runs before it had a snapshot.
     pub(crate) early_record: TrackRecord,
+    /// The address of the tailored plan that it last ran.
+    last_plan: std::cell::Cell<usize>,
     /// For all the statements of its text.
     charge: Rc<Charge>,
 }
@@ -59,6 +61,12 @@ pub fn kept_bytes(
 impl Prepared {
     pub fn statement(&self) -> &Statement {
         &self.statement
+    }
+
+    /// Notes that it runs `plan`, and says whether it last ran another.
+    pub(crate) fn turns_to(&self, plan: &Rc<Plan>) -> bool {
+        let address = Rc::as_ptr(plan).addr();
+        self.last_plan.replace(address) != address
     }
 
     /// About how much memory it takes, with any others of its text.
@@ -249,6 +257,7 @@ pub fn script(
             track_record: Rc::default(),
             counted: stats::Statement::new(text.written, text.general, text.fingerprint).into(),
             early_record: TrackRecord::default(),
+            last_plan: 0.into(),
             charge: charge.clone(),
         })
     };

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use types::{Comparison, Expr, Operation, Value};
+use types::{Arithmetic, Comparison, Expr, Operation, Service, Type, Value};
 
 /// Names a column of a statement, wherever in a row it ends up. While a query is being planned, an
 /// `Expr::Column` holds one of these.
@@ -199,7 +199,7 @@ pub fn rejects_nulls(condition: &Expr, is_null: &impl Fn(Id) -> bool) -> bool {
     }
 }
 
-fn is_null_if(expr: &Expr, is_null: &impl Fn(Id) -> bool) -> bool {
+pub fn is_null_if(expr: &Expr, is_null: &impl Fn(Id) -> bool) -> bool {
     match expr {
         Expr::Column(column) => is_null(*column),
         Expr::Apply(operation, operands) if operation.is_strict() => {
@@ -207,4 +207,29 @@ fn is_null_if(expr: &Expr, is_null: &impl Fn(Id) -> bool) -> bool {
         }
         _ => false,
     }
+}
+
+/// Whether it may be evaluated for rows that the statement would have dropped first.
+pub fn never_fails(expr: &Expr) -> bool {
+    use Arithmetic::{Add, Multiply, Subtract};
+    use Operation::{And, Case, Coalesce, Compare, In, IsFalse, IsNull, IsTrue, Not, Or};
+    !expr.contains(&|operation| match operation {
+        And | Or | Not | IsNull | IsTrue | IsFalse | In | Compare(_) | Case | Coalesce => false,
+        Operation::Arithmetic(Add | Subtract | Multiply, Type::Numeric) => false,
+        Operation::Service(service) => service != Service::TimeZone,
+        Operation::Function(function, _) => function.name() != "date_trunc",
+        _ => true,
+    })
+}
+
+/// A column, or this number if it is null.
+pub fn or_else(column: Id, number: i64) -> Expr {
+    Expr::Apply(
+        Operation::Coalesce,
+        vec![Expr::Column(column), Expr::Constant(number.into())],
+    )
+}
+
+pub fn any_part(expr: &Expr, test: &impl Fn(&Expr) -> bool) -> bool {
+    test(expr) || expr.operands().iter().any(|it| any_part(it, test))
 }

@@ -7,38 +7,72 @@ use crate::access::Way;
 use crate::{CommandTag, CommonBody, Given, Keys, Method, Node, Operator, Plan, Root, Write};
 
 impl Plan {
-    pub fn footprint(&self) -> Footprint {
-        let (mut nodes, mut writes, mut written) = (Vec::new(), Vec::new(), None);
-        match &self.root {
-            Root::Query(node) | Root::Declare(node, _) => nodes.push(node),
-            Root::Write(write) => {
-                written = Some((write.target.table.oid.0, kind_of(write)));
-                writes.push(write);
-            }
-            Root::Load(load) => written = Some((load.write.target.table.oid.0, WriteKind::Insert)),
-            _ => return Footprint::default(),
+    fn writes(&self) -> impl Iterator<Item = &Write> {
+        let own = match &self.root {
+            Root::Write(write) => Some(write),
+            _ => None,
+        };
+        let nested = self
+            .plan_context
+            .common_tables
+            .iter()
+            .filter_map(|it| match &it.body {
+                CommonBody::Write(write) => Some(&**write),
+                CommonBody::Query(_) => None,
+            });
+        own.into_iter().chain(nested)
+    }
+
+    /// The top node of its query, and of each that is nested in it or feeds a write.
+    fn tops(&self) -> Vec<&Node> {
+        let mut nodes = Vec::from_iter(self.writes().filter_map(input_of));
+        if let Root::Query(node) | Root::Declare(node, _) = &self.root {
+            nodes.push(node);
         }
         nodes.extend(self.plan_context.subqueries.iter().map(|it| &it.node));
         for table in &self.plan_context.common_tables {
-            match &table.body {
-                CommonBody::Query(node) => nodes.push(node),
-                CommonBody::Write(write) => writes.push(write),
+            if let CommonBody::Query(node) = &table.body {
+                nodes.push(node);
             }
         }
-        let mut scanned = Vec::new();
-        for write in writes {
-            nodes.extend(input_of(write));
-            if matches!(&write.method, Method::Mutate(it) if matches!(it.keys, Keys::Named(_))) {
-                scanned.push(by_key(&write.target.table));
+        nodes
+    }
+
+    pub(crate) fn nodes(&self) -> Vec<&Node> {
+        let (mut seen, mut unseen, mut all) = (base::HashSet::default(), self.tops(), Vec::new());
+        while let Some(node) = unseen.pop() {
+            if seen.insert(node.identity()) {
+                unseen.extend(node.operator.inputs());
+                all.push(node);
             }
         }
+        all
+    }
+
+    pub fn footprint(&self) -> Footprint {
+        let written = match &self.root {
+            Root::Query(_) | Root::Declare(..) => None,
+            Root::Write(write) => Some((write.target.table.oid.0, kind_of(write))),
+            Root::Load(load) => Some((load.write.target.table.oid.0, WriteKind::Insert)),
+            _ => return Footprint::default(),
+        };
+        let names_keys = |it: &&Write| matches!(&it.method, Method::Mutate(it) if matches!(it.keys, Keys::Named(_)));
+        let mut scanned = Vec::from_iter(
+            self.writes()
+                .filter(names_keys)
+                .map(|it| by_key(&it.target.table)),
+        );
+        let mut nodes = self.tops();
         while let Some(Node { operator, .. }) = nodes.pop() {
             match operator {
-                Operator::Read(read) => scanned.push(match read.index {
-                    Some(place) => read.table.indexes[place].oid.0,
-                    None if read.access.ways.iter().any(Way::narrows) => by_key(&read.table),
-                    None => read.table.oid.0,
-                }),
+                Operator::Read(read) => {
+                    nodes.extend(operator.inputs());
+                    scanned.push(match read.index {
+                        Some(place) => read.table.indexes[place].oid.0,
+                        None if read.access.ways.iter().any(Way::narrows) => by_key(&read.table),
+                        None => read.table.oid.0,
+                    });
+                }
                 // Of two ways to the same rows, the first is the usual one.
                 Operator::Choice(_) | Operator::Probe(_) | Operator::Inverted(_) => {
                     nodes.push(operator.inputs()[0])

@@ -4,8 +4,8 @@
 //! that from the top down (`build`), and each scan finds its keys in its conditions (`access`).
 //!
 //! Invariants:
-//! - A plan holds no parameter's value and uses no statistics, so one serves every run of its
-//!   statement until the schema changes.
+//! - A plan gives the right answer for any parameters and any data, until the schema changes. Those
+//!   decide only which plan is quickest (`statistics`).
 //! - Whatever is sent to a shard is pure. What is volatile is evaluated only for the rows that it
 //!   was written for, and never twice.
 //! - Planning is synchronous and bounded, and so is all that follows from a plan and its parameters.
@@ -27,6 +27,7 @@ mod outline;
 mod picks;
 mod planner;
 mod reentry;
+mod statistics;
 mod tag;
 mod template;
 mod tree;
@@ -35,7 +36,7 @@ mod write;
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
-use binder::algebra::{Nested, Relation};
+use binder::algebra::Relation;
 use binder::{BoundStatement, Description, ResultColumn, Work};
 use catalog::{Catalog, Oid, Permit, Table};
 
@@ -48,9 +49,13 @@ pub use outline::{Outline, Outliner};
 pub use picks::Picks;
 pub use planner::{CommonBody, CommonTable, PlanContext, Planner, Subquery};
 pub use reentry::{Firings, Reentry};
+pub use statistics::{Circumstances, Tailor};
 pub use tag::CommandTag;
 pub use template::{Template, WritePlace};
+pub use types::JoinKind;
 pub use write::*;
+
+use crate::statistics::Facts;
 
 type Planned<T> = Result<T, types::SqlError>;
 
@@ -72,6 +77,8 @@ pub struct Plan {
     pub early: Early,
     pub picks: Option<Picks>,
     pub template: Option<Template>,
+    /// Present in a general plan, if another might suit the data better.
+    pub tailor: Option<Box<Tailor>>,
 }
 
 #[expect(clippy::large_enum_variant, reason = "a plan has only one")]
@@ -85,7 +92,20 @@ pub enum Root {
     Utility,
 }
 
-pub fn plan(mut statement: BoundStatement, catalog: &Rc<Catalog>) -> Planned<Plan> {
+/// The statement's general plan.
+pub fn plan(statement: BoundStatement, catalog: &Rc<Catalog>) -> Planned<Plan> {
+    let pattern = Tailor::pattern(&statement);
+    let (mut plan, facts) = plan_with(statement, catalog, Facts::default(), false)?;
+    plan.tailor = pattern.and_then(|it| Tailor::new(it, &plan, &facts));
+    Ok(plan)
+}
+
+fn plan_with(
+    mut statement: BoundStatement,
+    catalog: &Rc<Catalog>,
+    facts: Facts,
+    may_spread: bool,
+) -> Planned<(Plan, Facts)> {
     let uses = Uses::of(&mut statement.work, &mut statement.nested);
     let takes_explicit_locks =
         explicit_locks::are_taken(&mut statement.work, &mut statement.nested);
@@ -96,7 +116,9 @@ pub fn plan(mut statement: BoundStatement, catalog: &Rc<Catalog>) -> Planned<Pla
         Work::Select(query) => (Picks::of(query, &statement.nested), None),
         _ => (None, None),
     };
-    let mut planner = Planner::new(catalog, statement.nested, slots, uses)?;
+    let mut planner = Planner::new(catalog, slots, uses);
+    (planner.facts, planner.may_spread) = (facts, may_spread);
+    planner.plan_nested(statement.nested)?;
     let root = match statement.work {
         Work::Select(query) => Root::Query(planner.query(&query)?),
         Work::Declare(query, columns) => Root::Declare(planner.query(&query)?, columns),
@@ -104,6 +126,7 @@ pub fn plan(mut statement: BoundStatement, catalog: &Rc<Catalog>) -> Planned<Pla
         Work::Load(load) => Root::Load(Load::new(load, &mut reentry, catalog).into()),
         Work::Utility => Root::Utility,
     };
+    let facts = std::mem::take(&mut planner.facts);
     let mut plan_context = planner.finish()?;
     plan_context.takes_explicit_locks = takes_explicit_locks;
     plan_context.reentry.add(reentry);
@@ -129,9 +152,10 @@ pub fn plan(mut statement: BoundStatement, catalog: &Rc<Catalog>) -> Planned<Pla
         permit: statement.permit,
         input_checks: statement.input_checks,
         template: None,
+        tailor: None,
     };
     plan.template = Template::of(&plan);
-    Ok(plan)
+    Ok((plan, facts))
 }
 
 fn written_by(root: &Root, plan_context: &PlanContext) -> Vec<Rc<Table>> {
@@ -153,13 +177,13 @@ fn written_by(root: &Root, plan_context: &PlanContext) -> Vec<Rc<Table>> {
 
 /// The plan of a query that has no parameters and no subqueries.
 pub fn lone_query(query: &Relation, catalog: &Rc<Catalog>) -> Planned<(Node, PlanContext)> {
-    let mut planner = Planner::new(catalog, Nested::default(), 0..0, Uses::default())?;
+    let mut planner = Planner::new(catalog, 0..0, Uses::default());
     Ok((planner.query(query)?, planner.finish()?))
 }
 
 /// Likewise, of a write.
 pub fn lone_write(write: binder::Write, catalog: &Rc<Catalog>) -> Planned<(Write, PlanContext)> {
-    let mut planner = Planner::new(catalog, Nested::default(), 0..0, Uses::default())?;
+    let mut planner = Planner::new(catalog, 0..0, Uses::default());
     let (write, mut plan_context) = (planner.write(write)?, planner.finish()?);
     plan_context.basis = Basis::of_write(&write);
     Ok((write, plan_context))

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use binder::algebra::{SetCall, SetOperator, WindowCall};
 use catalog::Table;
 use coordinator::RowFilter;
-use types::{Direction, Duplicates, Expr, Selection, SortKey, Value};
+use types::{Direction, Duplicates, Expr, JoinKind, Selection, SortKey, Value};
 
 use crate::Access;
 
@@ -20,6 +20,16 @@ pub struct Node {
     /// Whether it, or anything below it, locks rows or calls something volatile. Such a node must
     /// make no row that is not wanted.
     pub has_effects: bool,
+    /// Only a tailored plan has one worth showing.
+    pub forecast: Option<Forecast>,
+}
+
+/// What one run of a node is expected to give, and to cost before its first row and in all.
+#[derive(Clone, Copy)]
+pub struct Forecast {
+    pub rows: f32,
+    pub startup: f32,
+    pub cost: f32,
 }
 
 macro_rules! operators {
@@ -30,6 +40,17 @@ macro_rules! operators {
         }
 
         impl Node {
+    /// How many rows it had better look at in one round trip, to find those that are `wanted`.
+    pub fn rows_to_try(&self, wanted: usize) -> usize {
+        match (&self.operator, &self.forecast) {
+            (Operator::Fetch(fetch), Some(own)) if fetch.selection.filter.is_some() => {
+                let for_each = fetch.input.forecast.as_ref().map_or(1.0, |it| it.rows / own.rows);
+                wanted.max((1.25 * for_each.min(32.0) * wanted as f32) as usize)
+            }
+            _ => wanted,
+        }
+    }
+
             /// Tells it from every other node of its plan.
             pub fn identity(&self) -> usize {
                 match &self.operator {
@@ -48,6 +69,8 @@ macro_rules! operators {
 
 operators!(
     Read,
+    Shuffle,
+    Runs,
     Fetch,
     Inverted,
     Choice,
@@ -87,6 +110,8 @@ pub struct Read {
     pub guard: Option<Expr>,
     pub access: Access,
     pub selection: Arc<Selection>,
+    /// For the selection's joins.
+    pub sides: Vec<Side>,
     /// The way through the keys that gives rows in the selection's order, if one does.
     pub direction: Option<Direction>,
     /// How many columns to pass on. Any after those are only there to be sorted by.
@@ -95,6 +120,50 @@ pub struct Read {
     /// only those are locked that pass it in the snapshot.
     pub lock: Option<coordinator::Lock>,
     pub purpose: Purpose,
+}
+
+/// Deals its input into parts by a key, and runs a selection over each part on another thread.
+#[derive(Clone)]
+pub struct Shuffle {
+    pub input: Packed,
+    /// Dealt alike, for the selection's first join.
+    pub partner: Option<Side>,
+    /// Groups or sorts a part. In place of its rows, the selection then reads the first result for each key.
+    pub grouping: Option<Arc<Selection>>,
+    /// How many of the input's columns are its key.
+    pub keys: usize,
+    /// These four are as in a [`Read`].
+    pub hoisted: Vec<Binding>,
+    pub selection: Arc<Selection>,
+    pub sides: Vec<Side>,
+    pub width: usize,
+}
+
+/// Rows that are wanted as [parcels](types::packed::Parcel).
+#[derive(Clone)]
+pub struct Packed {
+    pub node: Node,
+    pub parts: usize,
+    /// Packs the node's rows, unless it gives them packed.
+    pub packer: Option<Arc<Selection>>,
+}
+
+/// The right rows of one of a selection's [joins](types::Join).
+#[derive(Clone)]
+pub struct Side {
+    pub rows: Packed,
+    /// Which of them.
+    pub join: usize,
+}
+
+/// Gives some rows for each value of a column, in its order. Only that column need be in an index's order.
+pub struct Runs {
+    /// Gives the first value.
+    pub first: Node,
+    /// These two read a value in `slot`. One gives the next, and the other its rows.
+    pub next: Node,
+    pub rows: Node,
+    pub slot: usize,
 }
 
 /// What a statement does with the rows that one scan finds.
@@ -195,24 +264,6 @@ pub struct ProjectSet {
     pub ordinality: bool,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum JoinKind {
-    Inner,
-    Left,
-    Right,
-    Full,
-    /// Each left row that has a partner, once.
-    Semi,
-    /// Each left row that has none.
-    Anti,
-}
-
-impl JoinKind {
-    pub fn gives_pairs(self) -> bool {
-        !matches!(self, Self::Semi | Self::Anti)
-    }
-}
-
 /// What a join makes of a left row and its partners.
 pub struct Pairing {
     pub kind: JoinKind,
@@ -242,6 +293,18 @@ pub struct LookupJoin {
     pub pairing: Pairing,
     /// The same join, to turn to if there prove to be many left rows and few right ones.
     pub instead: Option<Rc<HashJoin>>,
+    /// Present if one run can find the partners of many left rows. There is then one binding.
+    pub together: Option<Together>,
+}
+
+/// The right side of a lookup join, for an array of values in place of one.
+#[derive(Clone)]
+pub struct Together {
+    /// Gives the same columns, and then the value that each row has.
+    pub right: Node,
+    pub slot: usize,
+    /// Of the array.
+    pub ty: types::Type,
 }
 
 /// Groups its input at the coordinator.
@@ -349,11 +412,15 @@ impl Operator {
 
     pub fn inputs(&self) -> Vec<&Node> {
         match self {
-            Self::Read(_)
-            | Self::System(_)
-            | Self::Values(_)
-            | Self::CommonRows(_)
-            | Self::WorkingRows(_) => Vec::new(),
+            Self::Read(it) => it.sides.iter().map(|it| &it.rows.node).collect(),
+            Self::Shuffle(it) => {
+                let sides = it.partner.iter().chain(&it.sides).map(|it| &it.rows.node);
+                [&it.input.node].into_iter().chain(sides).collect()
+            }
+            Self::Runs(it) => vec![&it.first, &it.next, &it.rows],
+            Self::System(_) | Self::Values(_) | Self::CommonRows(_) | Self::WorkingRows(_) => {
+                Vec::new()
+            }
             Self::Fetch(it) => vec![&it.input],
             Self::Inverted(it) => vec![&it.fetch, &it.otherwise],
             Self::Choice(it) => vec![&it.then, &it.otherwise],
@@ -382,6 +449,7 @@ impl Operator {
         }
         match self {
             Self::Read(it) => values(&it.hoisted).chain(&it.guard).collect(),
+            Self::Shuffle(it) => values(&it.hoisted).collect(),
             Self::Fetch(it) => values(&it.hoisted).collect(),
             Self::Choice(it) => vec![&it.condition],
             Self::Inverted(it) => it.searches.iter().flat_map(|it| &it.operands).collect(),
@@ -398,6 +466,7 @@ impl Operator {
             Self::LookupJoin(it) => values(&it.bindings).collect(),
             Self::Limit(it) => it.offset.iter().chain(&it.count).collect(),
             Self::WorkingRows(_)
+            | Self::Runs(_)
             | Self::Lock(_)
             | Self::Aggregate(_)
             | Self::Window(_)

@@ -8,8 +8,8 @@ use types::{Direction, Expr, Limit, Output, Selection};
 use crate::access::{Bound, Candidates, Way};
 use crate::expr::rewrite;
 use crate::{
-    Access, CommonBody, Given, JoinKind, Keys, Method, Node, Operator, PlanContext, Read, Root,
-    Write,
+    Access, CommonBody, Forecast, Given, JoinKind, Keys, Method, Node, Operator, PlanContext, Read,
+    Root, Shuffle, Write,
 };
 
 /// One operator, and those below it.
@@ -24,6 +24,7 @@ pub struct Outline {
     pub identity: Option<usize>,
     /// How many it takes, its inputs' included, if no batch or page fills up.
     pub round_trips: usize,
+    pub forecast: Option<Forecast>,
 }
 
 pub struct Outliner<'a> {
@@ -43,6 +44,7 @@ impl Outline {
             details: Vec::new(),
             inputs: Vec::new(),
             identity: None,
+            forecast: None,
             round_trips,
         }
     }
@@ -99,7 +101,7 @@ impl<'a> Outliner<'a> {
         if let Operator::Choice(_) | Operator::Probe(_) | Operator::Inverted(_) = node.operator {
             outline.round_trips = outline.inputs[0].round_trips;
         }
-        outline.identity = Some(node.identity());
+        (outline.identity, outline.forecast) = (Some(node.identity()), node.forecast);
         outline
     }
 
@@ -128,6 +130,8 @@ impl<'a> Outliner<'a> {
     fn operator(&self, operator: &Operator) -> Outline {
         let kind = match operator {
             Operator::Read(read) => return term_scan(read).unwrap_or_else(|| self.read(read)),
+            Operator::Shuffle(it) => return shuffle(it),
+            Operator::Runs(_) => "For Each Leading Value",
             Operator::Fetch(fetch) => {
                 let filter = fetch
                     .selection
@@ -234,6 +238,7 @@ impl<'a> Outliner<'a> {
             is_narrowed.then(|| self.keys(table, &stored, &read.access)),
         )
         .with("Filter", filter)
+        .with("Joins", joins(&read.selection.joins))
         .with("On Shards", work)
         .with("Shards", Some(shards(&read.access)))
     }
@@ -322,6 +327,28 @@ fn join(method: &str, kind: JoinKind) -> String {
         JoinKind::Inner => format!("{method} Join"),
         _ => format!("{method} {kind:?} Join"),
     }
+}
+
+/// Those that a selection makes with its last inputs.
+fn joins(all: &[types::Join]) -> Option<String> {
+    let kinds = all.iter().map(|it| format!("{:?}", it.kind).to_lowercase());
+    kinds.reduce(|list, next| format!("{list}, {next}"))
+}
+
+fn shuffle(shuffle: &Shuffle) -> Outline {
+    let (kind, later) = match &shuffle.selection.joins[..] {
+        [first, later @ ..] if shuffle.partner.is_some() => {
+            (join("Parallel Hash", first.kind), later)
+        }
+        all => ("Parallel Aggregate".to_owned(), all),
+    };
+    let work = match &shuffle.selection.output {
+        Output::Groups { .. } => Some("aggregate".to_owned()),
+        Output::Rows { limit, .. } => limit.as_ref().map(|_| "top rows".to_owned()),
+    };
+    Outline::of(kind, 0)
+        .with("Joins", joins(later))
+        .with("On Threads", work)
 }
 
 fn shards(access: &Access) -> String {

@@ -7,10 +7,11 @@ use std::rc::Rc;
 use base::{HashMap, HashSet, TableId};
 use binder::algebra::{self, CommonTableBody, Nested, Relation, SubqueryKind};
 use catalog::{Catalog, Table};
-use types::{Expr, Operation, Service, SqlError, SqlState, Value, Volatility};
+use types::{Expr, Operation, Service, SqlError, SqlState, Volatility};
 
 use crate::build::{Demand, Estimate, Need};
 use crate::expr::Id;
+use crate::statistics::Facts;
 use crate::tree::Shaped;
 use crate::{Basis, Binding, Node, Operator, Planned, Uses, Write};
 
@@ -69,6 +70,9 @@ pub enum CommonBody {
 pub struct Planner {
     pub(crate) plan_context: PlanContext,
     pub(crate) uses: Uses,
+    pub(crate) facts: Facts,
+    /// Whether joins, and whatever follows them, may run at the shards or on other threads.
+    pub(crate) may_spread: bool,
     /// One of the columns of each scan whose rows are locked or changed.
     pub(crate) locked_scans: BTreeSet<Id>,
     subqueries: Rc<[algebra::Subquery]>,
@@ -87,19 +91,15 @@ pub struct Planner {
 }
 
 impl Planner {
-    /// Plans what is `nested` in a statement to which the binder has allotted these `slots`.
-    pub fn new(
-        catalog: &Rc<Catalog>,
-        mut nested: Nested,
-        slots: Range<usize>,
-        uses: Uses,
-    ) -> Planned<Self> {
-        contain_effects(&mut nested);
-        let mut planner = Self {
+    /// For a statement to which the binder has allotted these `slots`.
+    pub fn new(catalog: &Rc<Catalog>, slots: Range<usize>, uses: Uses) -> Self {
+        Self {
+            facts: Facts::default(),
+            may_spread: false,
             plan_context: PlanContext::new(catalog),
             uses,
             locked_scans: BTreeSet::new(),
-            subqueries: nested.subqueries.into(),
+            subqueries: Rc::default(),
             common_estimates: Vec::new(),
             clients_parameters: slots.start,
             first_slot: slots.end,
@@ -108,14 +108,18 @@ impl Planner {
             columns: 0,
             depth: 0,
             effort: 0,
-        };
+        }
+    }
+
+    pub(crate) fn plan_nested(&mut self, mut nested: Nested) -> Planned<()> {
+        contain_effects(&mut nested);
+        self.subqueries = nested.subqueries.into();
         for table in nested.common_tables {
-            planner.plan_common_table(table)?;
+            self.plan_common_table(table)?;
         }
-        for subquery in planner.subqueries().iter() {
-            planner.plan_subquery(subquery)?;
-        }
-        Ok(planner)
+        self.subqueries()
+            .iter()
+            .try_for_each(|it| self.plan_subquery(it))
     }
 
     pub fn catalog(&self) -> &Rc<Catalog> {
@@ -168,11 +172,12 @@ impl Planner {
     fn plan_subquery(&mut self, subquery: &algebra::Subquery) -> Planned<()> {
         let shaped = self.lower(&subquery.relation)?;
         let one = || Demand {
-            need: Need::AtMost(Expr::Constant(Value::Integer(1))),
+            need: Need::one(),
             ..Demand::default()
         };
         let built = match subquery.kind {
             SubqueryKind::Exists => self.build(&shaped.tree, one()),
+            SubqueryKind::In => self.whole_with_fewer_repeats(&shaped),
             _ => self.whole(&shaped),
         };
         self.plan_context.subqueries.push(Subquery {
@@ -189,6 +194,11 @@ impl Planner {
         self.hoist_if(expr, bindings, |_| true);
     }
 
+    /// The same, for an expression that might never have been evaluated.
+    pub(crate) fn hoist_safely(&mut self, expr: &mut Expr, bindings: &mut Vec<Binding>) {
+        self.hoist_if(expr, bindings, cannot_fail);
+    }
+
     fn hoist_if(&mut self, expr: &mut Expr, bindings: &mut Vec<Binding>, may: fn(&Expr) -> bool) {
         if expr.is_pure() {
             return;
@@ -200,14 +210,16 @@ impl Planner {
             return;
         };
         // What might never have been evaluated is hoisted only if it cannot fail.
-        let is_safe =
-            |it: &Expr| matches!(it, Expr::Apply(Operation::Service(_), all) if all.is_empty());
         let is_lazy = matches!(
             operation,
             Operation::Case | Operation::Switch | Operation::Coalesce
         );
         for (place, operand) in operands.iter_mut().enumerate() {
-            let may = if is_lazy && place > 0 { is_safe } else { may };
+            let may = if is_lazy && place > 0 {
+                cannot_fail
+            } else {
+                may
+            };
             self.hoist_if(operand, bindings, may);
         }
     }
@@ -227,8 +239,10 @@ impl Planner {
     }
 
     pub(crate) fn new_slot(&mut self, value: Option<Expr>) -> usize {
+        let slot = self.first_slot + self.slots.len();
+        value.iter().for_each(|it| self.facts.define_slot(slot, it));
         self.slots.push(value);
-        self.first_slot + self.slots.len() - 1
+        slot
     }
 
     pub(crate) fn working_slot(&mut self, recursive: usize) -> usize {
@@ -288,6 +302,10 @@ impl Planner {
         self.depth -= 1;
         result
     }
+}
+
+fn cannot_fail(expr: &Expr) -> bool {
+    matches!(expr, Expr::Apply(Operation::Service(_), all) if all.is_empty())
 }
 
 fn is_unbound(slot: usize, bindings: &[Binding]) -> bool {

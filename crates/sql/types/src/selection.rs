@@ -1,15 +1,25 @@
 //! The program that reads rows on a shard.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 
+use crate::join::Joined;
+use crate::packed::{Packer, Packing};
 use crate::shortlist::Shortlist;
-use crate::{Aggregate, ColumnSet, Columns, Expr, Groups, Padding, SortKey, SqlError, Value};
+use crate::{Aggregate, ColumnSet, Columns, Expr, Groups, Join, Padding, SortKey, SqlError, Value};
+
+const MAX_UNTRIMMED_BYTES: usize = 1024;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Selection {
     pub padding: Padding,
     pub filter: Option<Expr>,
+    /// Made in turn, with each row that passes the filter.
+    pub joins: Vec<Join>,
     pub output: Output,
+    /// If present, the output's rows are given as [parcels](crate::packed::Parcel).
+    pub packing: Option<Packing>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,15 +38,111 @@ pub enum Output {
 }
 
 impl Selection {
-    /// Calls `visit` with each column of a row that it reads, once for each mention.
-    pub fn each_column(&self, visit: &mut impl FnMut(usize)) {
-        let (exprs, aggregates) = match &self.output {
-            Output::Rows { columns, .. } => (columns, &[][..]),
-            Output::Groups { keys, aggregates } => (keys, &aggregates[..]),
+    /// One that gives this output of every row.
+    pub fn of(output: Output) -> Self {
+        Self {
+            padding: Padding::default(),
+            filter: None,
+            joins: Vec::new(),
+            output,
+            packing: None,
+        }
+    }
+
+    /// All those that it evaluates.
+    pub fn exprs(&self) -> impl Iterator<Item = &Expr> {
+        let (exprs, aggregates, limit) = match &self.output {
+            Output::Rows { columns, limit, .. } => (columns, &[][..], limit.as_ref()),
+            Output::Groups { keys, aggregates } => (keys, &aggregates[..], None),
         };
         let aggregated = (aggregates.iter()).flat_map(|it| it.arguments.iter().chain(&it.filter));
-        let all = exprs.iter().chain(aggregated).chain(&self.filter);
-        all.for_each(|expr| expr.each_column(visit));
+        let joining =
+            (self.joins.iter()).flat_map(|it| it.key.iter().chain(&it.condition).chain(&it.after));
+        let count = limit.map(|(Limit::First(count) | Limit::Top(count))| count);
+        exprs
+            .iter()
+            .chain(aggregated)
+            .chain(&self.filter)
+            .chain(joining)
+            .chain(count)
+    }
+
+    /// Calls `visit` with each column of a row that it reads, once for each mention.
+    pub fn each_column(&self, visit: &mut impl FnMut(usize)) {
+        let width = self.joins.first().map_or(usize::MAX, |it| it.first_column);
+        let mut visit_own = |column| {
+            if column < width {
+                visit(column);
+            }
+        };
+        self.exprs()
+            .for_each(|expr| expr.each_column(&mut visit_own));
+    }
+
+    /// One that gives the rows which pass the filter, with nulls for the columns that this does not read.
+    pub fn before_joins(&self) -> Self {
+        let mut columns = Vec::new();
+        self.each_column(&mut |column| {
+            columns.resize(columns.len().max(column + 1), Expr::Constant(Value::Null));
+            columns[column] = Expr::Column(column);
+        });
+        let all = Self::of(Output::Rows {
+            columns,
+            order: Vec::new(),
+            limit: None,
+        });
+        Self {
+            padding: self.padding.clone(),
+            filter: self.filter.clone(),
+            ..all
+        }
+    }
+
+    /// The parameters with nulls for those that it does not read, if that saves much in each request.
+    pub fn only_read(&self, parameters: &Arc<[Value]>) -> Arc<[Value]> {
+        if crate::row::held_bytes(parameters) <= MAX_UNTRIMMED_BYTES {
+            return parameters.clone();
+        }
+        let (mut read, mut unseen) = (
+            Vec::from_iter(self.joins.iter().map(|it| it.slot)),
+            Vec::from_iter(self.exprs()),
+        );
+        while let Some(expr) = unseen.pop() {
+            match expr {
+                Expr::Parameter(index) => read.push(*index),
+                _ => unseen.extend(expr.operands()),
+            }
+        }
+        read.retain(|it| *it < parameters.len());
+        let mut kept = vec![Value::Null; read.iter().max().map_or(0, |last| last + 1)];
+        read.into_iter()
+            .for_each(|it| kept[it] = parameters[it].clone());
+        kept.into()
+    }
+
+    fn folded(&self, parameters: &[Value]) -> Self {
+        let mut folded = self.clone();
+        let (exprs, aggregates) = match &mut folded.output {
+            Output::Rows { columns, .. } => (columns, &mut [][..]),
+            Output::Groups { keys, aggregates } => (keys, &mut aggregates[..]),
+        };
+        let aggregated =
+            (aggregates.iter_mut()).flat_map(|it| it.arguments.iter_mut().chain(&mut it.filter));
+        let joining = (folded.joins.iter_mut()).flat_map(|it| {
+            it.key
+                .iter_mut()
+                .chain(&mut it.condition)
+                .chain(&mut it.after)
+        });
+        for expr in exprs
+            .iter_mut()
+            .chain(aggregated)
+            .chain(&mut folded.filter)
+            .chain(joining)
+        {
+            *expr = expr.folded(parameters);
+        }
+        folded
     }
 
     pub fn columns_read(&self) -> ColumnSet {
@@ -47,18 +153,7 @@ impl Selection {
 
     /// About how much memory it takes at a shard.
     pub fn size_bytes(&self) -> usize {
-        let sum = |exprs: &[Expr]| exprs.iter().map(Expr::size_bytes).sum::<usize>();
-        let of_aggregate = |it: &Aggregate| sum(&it.arguments) + sum(it.filter.as_slice());
-        let output = match &self.output {
-            Output::Rows { columns, limit, .. } => match limit {
-                Some(Limit::First(count) | Limit::Top(count)) => sum(columns) + count.size_bytes(),
-                None => sum(columns),
-            },
-            Output::Groups { keys, aggregates } => {
-                sum(keys) + aggregates.iter().map(of_aggregate).sum::<usize>()
-            }
-        };
-        self.padding.size_bytes() + sum(self.filter.as_slice()) + output
+        self.padding.size_bytes() + self.exprs().map(Expr::size_bytes).sum::<usize>()
     }
 }
 
@@ -82,8 +177,17 @@ pub enum Selected {
 /// Runs a [`Selection`] over rows as they are read.
 pub struct Selector<'a> {
     selection: &'a Selection,
+    /// What is run in its place, once enough rows have been fed for that to pay.
+    folded: Option<Box<Selection>>,
+    fed: usize,
+    keeper: Keeper<'a>,
+}
+
+/// Makes the output of the rows that have passed the filter and the joins.
+struct Keeper<'a> {
     parameters: &'a [Value],
     kept: Kept<'a>,
+    packer: Option<Box<Packer<'a>>>,
     /// The current row's columns or group keys, so that a row which is not kept allocates nothing.
     scratch: Vec<Value>,
 }
@@ -127,9 +231,14 @@ impl<'a> Selector<'a> {
     pub fn new(selection: &'a Selection, parameters: &'a [Value]) -> Self {
         Self {
             selection,
-            parameters,
-            kept: Kept::new(&selection.output, parameters),
-            scratch: Vec::new(),
+            folded: None,
+            fed: 0,
+            keeper: Keeper {
+                parameters,
+                kept: Kept::new(&selection.output, parameters),
+                packer: selection.packing.as_ref().map(|it| Packer::new(it).into()),
+                scratch: Vec::new(),
+            },
         }
     }
 
@@ -143,33 +252,31 @@ impl<'a> Selector<'a> {
         if self.is_satisfied() {
             return Ok(());
         }
-        if let Some(filter) = &self.selection.filter
-            && !filter.holds(row, self.parameters)?
+        let (parameters, keeper) = (self.keeper.parameters, &mut self.keeper);
+        self.fed += 1;
+        if self.fed == Expr::ROWS_WORTH_FOLDING {
+            self.folded = Some(self.selection.folded(parameters).into());
+        }
+        let Selection {
+            filter,
+            joins,
+            output,
+            ..
+        } = self.folded.as_deref().unwrap_or(self.selection);
+        if let Some(filter) = filter
+            && !filter.holds(row, parameters)?
         {
             return Ok(());
         }
-        let (Output::Rows { columns: exprs, .. } | Output::Groups { keys: exprs, .. }) =
-            &self.selection.output;
-        self.scratch.clear();
-        if !exprs.is_empty() {
-            Expr::evaluate_each(exprs, row, self.parameters, &mut self.scratch)?;
-        }
-        match &mut self.kept {
-            Kept::Rows(rows) => {
-                if rows.admits(&self.scratch) {
-                    rows.push(std::mem::take(&mut self.scratch));
-                }
-                Ok(())
-            }
-            Kept::Groups(groups, aggregates) => {
-                groups.add(&self.scratch, aggregates, row, self.parameters)
-            }
+        match joins.is_empty() {
+            true => keeper.keep(output, row),
+            false => Joined::new(row).extend(joins, parameters, &mut |it| keeper.keep(output, it)),
         }
     }
 
     /// Whether no later row could change the answer.
     pub fn is_satisfied(&self) -> bool {
-        match (&self.selection.output, &self.kept) {
+        match (&self.selection.output, &self.keeper.kept) {
             (
                 Output::Rows {
                     limit: Some(Limit::First(_)),
@@ -183,13 +290,47 @@ impl<'a> Selector<'a> {
 
     /// Roughly the memory held, by which the caller bounds a page.
     pub fn size_bytes(&self) -> usize {
-        self.kept.size_bytes()
+        match &self.keeper.packer {
+            Some(packer) => packer.size_bytes(),
+            None => self.keeper.kept.size_bytes(),
+        }
+    }
+
+    /// The answer, if no other selector has any rows of its groups.
+    pub fn finish_alone(self) -> Result<Vec<Vec<Value>>, SqlError> {
+        match self.keeper.kept {
+            Kept::Rows(rows) => Ok(rows.finish()),
+            Kept::Groups(groups, aggregates) => groups.finish_unsorted(aggregates),
+        }
     }
 
     pub fn finish(self) -> Selected {
-        match self.kept {
-            Kept::Rows(rows) => Selected::Rows(rows.finish()),
-            Kept::Groups(groups, _) => Selected::Groups(groups),
+        match (self.keeper.packer, self.keeper.kept) {
+            (Some(packer), _) => Selected::Rows(packer.finish()),
+            (None, Kept::Rows(rows)) => Selected::Rows(rows.finish()),
+            (None, Kept::Groups(groups, _)) => Selected::Groups(groups),
         }
+    }
+}
+
+impl Keeper<'_> {
+    #[inline]
+    fn keep<R: Columns + ?Sized>(&mut self, output: &Output, row: &R) -> Result<(), SqlError> {
+        let (Output::Rows { columns: exprs, .. } | Output::Groups { keys: exprs, .. }) = output;
+        self.scratch.clear();
+        if !exprs.is_empty() {
+            Expr::evaluate_each(exprs, row, self.parameters, &mut self.scratch)?;
+        }
+        match (&mut self.packer, &mut self.kept, output) {
+            (Some(packer), ..) => packer.push(&self.scratch),
+            (None, Kept::Groups(groups, _), Output::Groups { aggregates, .. }) => {
+                groups.add(&self.scratch, aggregates, row, self.parameters)?;
+            }
+            (None, Kept::Rows(rows), _) if rows.admits(&self.scratch) => {
+                rows.push(std::mem::take(&mut self.scratch));
+            }
+            _ => {}
+        }
+        Ok(())
     }
 }

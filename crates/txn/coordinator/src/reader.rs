@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use base::{Key, ShardId, Slot, SlotRange, TableId, Timestamp, TxnId};
+use base::{Key, KeySpan, ShardId, Slot, SlotRange, TableId, Timestamp, TxnId};
 use bytes::Bytes;
 use futures_util::future::try_join_all;
 use protocol::{Caller, Found, Read, Refusal, Route, ToShard};
@@ -152,7 +152,12 @@ impl Reader {
     }
 
     pub fn scan(&self, scan: Scan) -> Pages {
-        Pages::new(self, scan, usize::MAX)
+        Pages::new(self, scan, None, usize::MAX)
+    }
+
+    /// Reads only these parts of the scan's span, which are in order and apart, with one request to each shard.
+    pub fn scan_pieces(&self, scan: Scan, pieces: Rc<[(Slot, KeySpan)]>) -> Pages {
+        Pages::new(self, scan, Some(pieces), usize::MAX)
     }
 
     /// For a reader that may want only about `rows`. Pages start small and grow, and until they are
@@ -160,7 +165,7 @@ impl Reader {
     pub fn scan_gradually(&self, scan: Scan, rows: usize) -> Pages {
         // A few rows may all be at one shard, but many are spread evenly.
         let share = (rows / self.shards(scan.slot).len()).max(rows.min(FEW_ROWS));
-        Pages::new(self, scan, (share * ROW_BYTES).max(LEAST_PAGE_BYTES))
+        Pages::new(self, scan, None, (share * ROW_BYTES).max(LEAST_PAGE_BYTES))
     }
 
     /// The shards that hold this slot, or all of them.

@@ -11,6 +11,7 @@ mod packed;
 mod precedence;
 mod router;
 mod sequence;
+mod survey;
 mod write;
 
 use std::sync::Arc;
@@ -35,6 +36,7 @@ pub use self::precedence::{
 };
 pub use self::router::Router;
 pub use self::sequence::{Advance, Advanced, Motion, Receipt};
+pub use self::survey::{Survey, Surveyed};
 pub use self::write::{
     Aim, Attest, Change, IfHeld, Lock, Mode, OnConflict, Principals, ReadViews, Rewind, Savepoint,
     Savepoints, Write, WriteBasis, Written, Wrote, are_bulky, move_marker, replacement_marker,
@@ -298,6 +300,8 @@ impl Verb for ReadNewest {
 pub struct Scan {
     pub caller: Caller,
     pub span: KeySpan,
+    /// If present, only the keys that are also in one of these are read. They are in order, and apart.
+    pub pieces: Option<Vec<KeySpan>>,
     pub direction: Direction,
     pub selection: PackedSelection,
     /// The page ends once it holds this much, if the shard would allow more.

@@ -55,6 +55,7 @@ impl Shards {
         self.serve_children(server, split::inherit);
         self.serve_children(server, split::muster);
         self.serve_children(server, crate::inspection::answer);
+        self.serve_children(server, crate::surveys::answer);
     }
 
     fn serve<V: Verb + Send, Work>(&self, server: &Server, work: fn(Rc<Leader>, V) -> Work)

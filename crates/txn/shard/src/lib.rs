@@ -47,6 +47,7 @@ mod replica;
 mod resolved;
 mod shards;
 mod split;
+mod surveys;
 mod verbs;
 mod waiters;
 mod wide_rows;

@@ -17,6 +17,7 @@ use crate::machine::Command;
 use crate::machine::holding::Step;
 use crate::page_turns::PageTurns;
 use crate::replica::{Machine, Replica};
+use crate::surveys::Surveys;
 use crate::verbs::MAX_WIDE_PAGES;
 use crate::wide_rows::WideRows;
 use crate::{Settings, resolved};
@@ -52,6 +53,7 @@ pub struct DataNode {
     pub prepare_lane: BulkLane,
     pub wide_rows: WideRows,
     pub page_turns: PageTurns,
+    pub surveys: Surveys,
     /// The places for wide pages that are being read, or are not yet on their way.
     pub wide_pages: Semaphore,
     /// Those for wide pages that may take seconds, so that no others wait for them.
@@ -89,6 +91,7 @@ impl Shards {
             prepare_lane: BulkLane::new(host),
             wide_rows: WideRows::default(),
             page_turns: PageTurns::default(),
+            surveys: Surveys::default(),
             wide_pages: Semaphore::new(MAX_WIDE_PAGES),
             costly_wide_pages: Semaphore::new(MAX_WIDE_PAGES),
         };

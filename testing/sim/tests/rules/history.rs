@@ -183,6 +183,9 @@ fn a_forgotten_transaction_loses_its_snapshot_and_its_locks_and_a_younger_one_do
 #[test]
 fn a_page_that_the_horizon_overtakes_while_it_is_being_read_is_refused() {
     tell(&[], async |bank| {
+        // A short page is read at once, and nothing can overtake it.
+        let more = "INSERT INTO accounts (id, balance) SELECT generate_series(100000, 102000), 0";
+        bank.teller().await.run(more).await.unwrap();
         let (reader, leader) = (bank.begin().await, bank.leader(Alice));
         bank.pay_bob().await;
         leader.delay_offloaded_work(AGES / 2);

@@ -44,6 +44,7 @@ mod spills;
 mod splits;
 mod stage;
 mod stamps;
+mod tailored_plans;
 mod temporary_files;
 mod timestamps;
 mod unstored;

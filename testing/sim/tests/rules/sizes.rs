@@ -285,7 +285,7 @@ fn a_leader_among_the_pieces_of_a_row_sends_a_snapshot_to_the_one_follower_that_
     let bugs = ["ship-nothing-among-pieces", "save-among-pieces"];
     // Any one crash may by chance leave no piece to the snapshot.
     prove(&bugs, |bug| {
-        for crash_ms in (50..=250).rev().step_by(10) {
+        for crash_ms in (50..=250).rev().step_by(4) {
             run_small(settings.clone(), bug, async |bank, teller| {
                 let (mut writer, leader) = (bank.teller().await, bank.leader(Bob));
                 let mut followers = bank.cluster.holders(bank.group(Bob));

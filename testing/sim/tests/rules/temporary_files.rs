@@ -14,7 +14,11 @@ const SCHEMA: &str = "
     INSERT INTO b SELECT g, CASE WHEN g % 3 > 0 THEN g * 104729 % 2100 + 300 END, g % 90, md5((g % 2300 + 900)::text)
         FROM generate_series(1, 4000) g";
 
-const QUERIES: [&str; 22] = [
+const SHUFFLED: &str =
+    "SELECT sum(c * k) FROM (SELECT id % 3900 k, count(*) c FROM b GROUP BY 1) s";
+
+const QUERIES: [&str; 23] = [
+    SHUFFLED,
     "SELECT * FROM a ORDER BY k DESC NULLS LAST, t, id",
     "SELECT * FROM b ORDER BY t DESC, id LIMIT 1500 OFFSET 700",
     "SELECT g FROM generate_series(1, 9000) g ORDER BY g % 7",
@@ -86,6 +90,15 @@ fn each_is_refused_past_the_quota() {
     let mut settings = cramped();
     settings.sql.scratch.max_bytes = 5_000;
     tell(&settings, async |client| {
+        let plan = client
+            .execute(&format!("EXPLAIN {SHUFFLED}"))
+            .await
+            .unwrap()
+            .rows;
+        assert!(
+            format!("{plan:?}").contains("Parallel Aggregate"),
+            "{plan:?}"
+        );
         for query in QUERIES {
             let error = client.execute(query).await.expect_err(query);
             assert!(format!("{error:?}").contains("53400"), "{query}: {error:?}");

@@ -39,6 +39,18 @@ impl Generator {
             self.sources
                 .push(Source::of(format!("w{number}"), &kinds, query.rows));
         }
+        // Most rounds have statistics, and some have the plans of far larger tables.
+        if let Some(scale) = [None, Some(1), Some(300), Some(10_000)][(seed % 4) as usize] {
+            round
+                .setup
+                .extend(tables.iter().map(|it| format!("ANALYZE {}", it.name)));
+            round
+                .setup
+                .push(format!("SET ledgerline.table_scale = {scale}"));
+            round
+                .teardown
+                .push("RESET ledgerline.table_scale".to_owned());
+        }
         // In some rounds the queries must see writes that are not yet committed.
         let is_open = self.chance(25);
         round.setup.extend(is_open.then(|| "BEGIN".to_owned()));

@@ -6,7 +6,7 @@ use super::Relation;
 use crate::Write;
 
 /// An entry that nothing names need not be run, unless it writes.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Nested {
     /// What `Operation::Subquery(index)` runs.
     pub subqueries: Vec<Subquery>,
@@ -38,12 +38,14 @@ pub enum SubqueryKind {
 
 /// A WITH query that is computed once for each value of its slots, and only as far as it is read.
 /// Those that are better run in place have been put there.
+#[derive(Clone)]
 pub struct CommonTable {
     pub name: String,
     pub body: CommonTableBody,
     pub slots: Vec<usize>,
 }
 
+#[derive(Clone)]
 pub enum CommonTableBody {
     Query(Relation),
     /// Runs once and to its end, read or not. Its rows are those of RETURNING. It has no slots.

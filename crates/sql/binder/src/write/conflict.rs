@@ -8,6 +8,7 @@ use super::subject::Subject;
 use crate::Bound;
 use crate::scope::{Clause, Scope};
 
+#[derive(Clone)]
 pub struct OnConflict {
     /// Unique indexes, in the table's order.
     pub arbiters: Vec<Oid>,
@@ -18,6 +19,7 @@ pub struct OnConflict {
 }
 
 /// Its expressions read the existing row followed by the one that was proposed.
+#[derive(Clone)]
 pub struct Resolution {
     /// The name of the view that is written through, and the condition on which it shows a row.
     pub view: Option<(String, Expr)>,

@@ -14,6 +14,7 @@ use crate::relation::generated_in_copy;
 use crate::scope::{Clause, Scope, Typed, syntax_error};
 use crate::{Bound, ResultColumn};
 
+#[derive(Clone)]
 pub struct Insertion {
     pub given: Relation,
     /// One for each stored column. These read a given row.
@@ -24,6 +25,7 @@ pub struct Insertion {
 }
 
 /// How a row that the client sends to COPY becomes a row of the table.
+#[derive(Clone)]
 pub struct Load {
     pub table: Rc<Table>,
     pub sent: Vec<ResultColumn>,

@@ -13,6 +13,7 @@ use crate::algebra::Relation;
 use crate::scope::{Clause, Scope, syntax_error};
 
 /// Its expressions read a row of the table, or else nulls, followed by a row of the source.
+#[derive(Clone)]
 pub struct Merging {
     /// What the join asks of such a row.
     pub condition: Expr,
@@ -21,6 +22,7 @@ pub struct Merging {
     pub deeds: Vec<Deed>,
 }
 
+#[derive(Clone)]
 pub enum Deed {
     /// With a value for each stored column.
     Insert(Vec<Expr>),

@@ -23,6 +23,7 @@ use crate::algebra::Relation;
 use crate::scope::{Clause, Scope};
 use crate::{Bound, ResultColumn};
 
+#[derive(Clone)]
 pub struct Write {
     pub table: Rc<Table>,
     pub kind: WriteKind,
@@ -31,6 +32,7 @@ pub struct Write {
     pub returning: Option<Vec<Expr>>,
 }
 
+#[derive(Clone)]
 pub enum WriteKind {
     Insert(Box<Insertion>),
     /// The assignments read the choice's row.
@@ -41,6 +43,7 @@ pub enum WriteKind {
 }
 
 /// Which rows to change.
+#[derive(Clone)]
 pub struct Choice {
     /// The table's stored columns, then those of FROM or USING.
     pub rows: Relation,

@@ -69,6 +69,8 @@ impl TableRows {
             span,
             slot: None,
             selection: Arc::new(Selection {
+                joins: Vec::new(),
+                packing: None,
                 padding,
                 filter,
                 output,

@@ -191,6 +191,8 @@ pub async fn scan(
         slot: Some(key::slot(&first)),
         span: key::span(table, &[first], Unbounded, Unbounded),
         selection: Arc::new(Selection {
+            joins: Vec::new(),
+            packing: None,
             padding: Padding::default(),
             filter: None,
             output,

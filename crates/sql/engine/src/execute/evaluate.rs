@@ -5,6 +5,7 @@
 //! rows are replayed: the k-th call of a row gets the k-th answer that it was given. CASE stays
 //! lazy, and nothing is called twice.
 
+use std::borrow::Cow;
 use std::cell::RefCell;
 use std::mem;
 
@@ -91,6 +92,7 @@ impl Context<'_> {
         parameters: &[Value],
     ) -> Result<Vec<Row>, Failure> {
         if exprs.iter().all(Expr::is_pure) {
+            let exprs = &folded(exprs, rows.len(), parameters);
             let (mut all, mut reservation) =
                 (Vec::with_capacity(rows.len()), MemoryReservation::default());
             for row in rows {
@@ -106,6 +108,7 @@ impl Context<'_> {
             true => rows.len().max(1),
             false => 1,
         };
+        let exprs = &folded(exprs, rows.len(), parameters);
         let (mut values, mut reservation) =
             (Vec::with_capacity(rows.len()), MemoryReservation::default());
         for rows in rows.chunks(together) {
@@ -134,6 +137,7 @@ impl Context<'_> {
         parameters: &[Value],
     ) -> Result<Vec<bool>, Failure> {
         if condition.is_pure() {
+            let condition = &folded(std::slice::from_ref(condition), rows.len(), parameters)[0];
             let mut truths = Vec::with_capacity(rows.len());
             for row in rows {
                 truths.push(condition.holds(row, parameters)?);
@@ -286,6 +290,14 @@ impl Context<'_> {
             }
         }
         others + sequences.len().min(1) <= 1
+    }
+}
+
+/// What to evaluate for so many rows in place of `exprs`.
+fn folded<'e>(exprs: &'e [Expr], rows: usize, parameters: &[Value]) -> Cow<'e, [Expr]> {
+    match rows < Expr::ROWS_WORTH_FOLDING {
+        true => exprs.into(),
+        false => exprs.iter().map(|it| it.folded(parameters)).collect(),
     }
 }
 

@@ -59,7 +59,11 @@ impl Executor {
         let mirror = (self.mirrors).get(&session_state.names_in(plan.plan_context.catalog.clone()));
         let outline = Outliner::new(&plan.plan_context, &|table, expr| mirror.show(table, expr))
             .outline(subject);
-        let outline = outline.ok_or_else(|| SqlError::internal("that has no plan to explain"))?;
+        let mut outline =
+            outline.ok_or_else(|| SqlError::internal("that has no plan to explain"))?;
+        if !options.shows_costs {
+            hide_forecasts(&mut outline);
+        }
         let analysis = match options.analyze {
             true => Some(
                 self.analyze((plan, subject), (parameters, session_state), txn)
@@ -128,6 +132,11 @@ impl Executor {
     }
 }
 
+fn hide_forecasts(outline: &mut Outline) {
+    outline.forecast = None;
+    outline.inputs.iter_mut().for_each(hide_forecasts);
+}
+
 fn totals(
     outline: &Outline,
     analysis: Option<&Analysis>,
@@ -166,6 +175,14 @@ fn write_text(
     let mut line = format!("{arrow:>0$}{1}", 6 * depth, outline.kind);
     line.extend(outline.index.iter().map(|index| format!(" using {index}")));
     line.extend(outline.relation.iter().map(|name| format!(" on {name}")));
+    line.extend(outline.forecast.map(|it| {
+        format!(
+            "  (cost={:.2}..{:.2} rows={:.0})",
+            it.startup,
+            it.cost,
+            it.rows.max(1.0)
+        )
+    }));
     line.extend(
         activity(outline, activities).map(|it| match (it.loops, it.shards.len()) {
             (0, _) => " (never executed)".to_owned(),
@@ -192,6 +209,11 @@ fn to_json(outline: &Outline, activities: Option<&HashMap<usize, Activity>>) -> 
         .filter_map(|(label, name)| Some((label, name.clone()?)));
     for (label, text) in names.chain(outline.details.clone()) {
         node[label] = text.into();
+    }
+    if let Some(forecast) = outline.forecast {
+        node["Startup Cost"] = forecast.startup.round().into();
+        node["Total Cost"] = forecast.cost.round().into();
+        node["Plan Rows"] = (forecast.rows.max(1.0).round() as u64).into();
     }
     if let Some(activity) = activity(outline, activities) {
         node["Actual Rows"] = activity.rows.into();

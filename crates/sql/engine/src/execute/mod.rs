@@ -16,6 +16,7 @@ mod services;
 mod spill;
 mod stream;
 mod subquery;
+mod tailor;
 mod template;
 mod trigger;
 mod tuplestore;
@@ -55,6 +56,7 @@ pub struct Executor {
     pub placement: placement::Client,
     pub recorder: std::rc::Rc<stats::Recorder>,
     pub catalogs: Catalogs,
+    pub statistics: crate::statistics::Statistics,
     pub occupancy: Occupancy,
     pub mirrors: pg_catalog::Mirrors,
     pub settings: Settings,

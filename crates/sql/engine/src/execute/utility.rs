@@ -1,11 +1,16 @@
 //! Statements that have no plan: definitions, SET CONSTRAINTS, VACUUM and ANALYZE.
 
+use std::collections::BTreeSet;
+
 use coordinator::Transaction;
+use futures_util::{StreamExt, TryStreamExt, stream};
 use parser::ast::{Statement, Upkeep};
 use types::SqlError;
 
 use super::Executor;
 use crate::{CommandTag, Failure, RowSink, SessionState};
+
+const TABLES_AT_ONCE: usize = 16;
 
 impl Executor {
     pub(super) async fn utility(
@@ -36,7 +41,7 @@ impl Executor {
         }
     }
 
-    /// Shards compact themselves and plans need no statistics, so there are only names to check.
+    /// Shards compact themselves, so either command only has tables sampled: those that the role owns.
     async fn upkeep(
         &self,
         command: &'static str,
@@ -45,7 +50,27 @@ impl Executor {
         txn: &Transaction,
     ) -> Result<CommandTag, Failure> {
         let names = self.names(session_state, txn).await?;
-        (named.iter()).try_for_each(|table| binder::upkeep(table, &names))?;
+        let mut tables = named
+            .iter()
+            .map(|it| binder::upkeep(it, &names))
+            .collect::<Result<Vec<_>, _>>()?;
+        tables.extend(names.catalog.tables().filter(|_| named.is_empty()).cloned());
+        let rights = names.catalog.rights(names.actor.current);
+        let database = names.catalog.cluster().database(names.catalog.database());
+        let mut stores = BTreeSet::new();
+        for table in tables.iter().filter(|it| {
+            rights.acts_as(it.owner) || database.is_some_and(|it| rights.acts_as(it.owner))
+        }) {
+            match names.catalog.router(table) {
+                Some(router) => stores.extend(router.leaves.iter().map(|it| it.table.id)),
+                None => stores.extend([table.id]),
+            }
+        }
+        let analyses = stream::iter(stores).map(|it| self.statistics.analyze(it));
+        analyses
+            .buffer_unordered(TABLES_AT_ONCE)
+            .try_collect::<()>()
+            .await?;
         Ok(CommandTag::Plain(command))
     }
 }

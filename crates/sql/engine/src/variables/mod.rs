@@ -280,6 +280,11 @@ impl Variables {
         }
     }
 
+    /// A variable that only a `SET` brings into being. `name` is in lower case.
+    pub fn custom<T: std::str::FromStr>(&self, name: &str) -> Option<T> {
+        self.current.borrow().texts.get(name)?.parse().ok()
+    }
+
     fn shown(&self, variable: &Variable) -> String {
         if variable.name == READ_ONLY.name {
             return read_only_text(self.access()).to_owned();

@@ -95,6 +95,7 @@ pub struct Explain {
     pub subject: Statement,
     pub analyze: bool,
     pub is_timed: bool,
+    pub shows_costs: bool,
     pub format: ExplainFormat,
 }
 

@@ -21,6 +21,7 @@ pub fn explain(pg::ExplainStmt { query, options }: pg::ExplainStmt, text: &str) 
         subject,
         analyze: false,
         is_timed: true,
+        shows_costs: true,
         format: ExplainFormat::Text,
     };
     for option in options {
@@ -28,9 +29,10 @@ pub fn explain(pg::ExplainStmt { query, options }: pg::ExplainStmt, text: &str) 
         match name.as_str() {
             "analyze" => explain.analyze = truth(&name, &value)?,
             "timing" | "summary" => explain.is_timed &= truth(&name, &value)?,
+            "costs" => explain.shows_costs = truth(&name, &value)?,
             "format" => explain.format = format(&value)?,
             // These ask for more of what is always shown in full, or of what there is none of.
-            "verbose" | "costs" | "settings" | "buffers" | "wal" => drop(truth(&name, &value)?),
+            "verbose" | "settings" | "buffers" | "wal" => drop(truth(&name, &value)?),
             _ => {
                 return Err(syntax_error(format!(
                     "unrecognized EXPLAIN option \"{name}\""

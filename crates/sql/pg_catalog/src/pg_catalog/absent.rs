@@ -77,12 +77,6 @@ pub const RELATIONS: &[Definition] = &[
         stxstattarget int4, stxkeys int2vector, stxkind _char, stxexprs text
     },
     relation! {
-        pg_stats 12053: schemaname name, tablename name, attname name, inherited bool,
-        null_frac float4, avg_width int4, n_distinct float4, most_common_vals _text,
-        most_common_freqs _float4, histogram_bounds _text, correlation float4,
-        most_common_elems _text, most_common_elem_freqs _float4, elem_count_histogram _float4
-    },
-    relation! {
         pg_subscription 6100: oid oid, subdbid oid, subskiplsn text, subname name, subowner oid,
         subenabled bool, subbinary bool, substream bool, subtwophasestate char,
         subdisableonerr bool, subconninfo text, subslotname name, subsynccommit text,

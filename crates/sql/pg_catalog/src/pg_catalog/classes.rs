@@ -31,7 +31,7 @@ pub const RELATIONS: &[Definition] = &[
         },
         relfilenode oid = class.storage().unwrap_or(NO_OID),
         reltablespace oid = NO_OID,
-        // These three say that nothing has been counted.
+        // Nothing is counted here. The engine fills in `reltuples`, for a statement that reads it.
         relpages int4 = 0,
         reltuples float4 = -1.0,
         relallvisible int4 = 0,

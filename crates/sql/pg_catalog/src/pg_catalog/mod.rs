@@ -37,6 +37,7 @@ pub const RELATIONS: &[&[Definition]] = &[
     session::RELATIONS,
     statistics::activity::RELATIONS,
     statistics::counts::RELATIONS,
+    crate::statistics::columns::RELATIONS,
     statistics::locks::RELATIONS,
     absent::RELATIONS,
 ];

@@ -1,6 +1,7 @@
 //! The views that show what the cluster is doing. Each covers every coordinator and every shard.
 
 pub mod activity;
+pub mod columns;
 pub mod counts;
 pub mod locks;
 pub mod own;
@@ -29,6 +30,8 @@ pub enum Need {
     /// The sessions too.
     Locks,
     HotKeys,
+    /// The statistics of the tables that the role may read.
+    Profiles,
 }
 
 /// What was gathered, and who is looking.
@@ -41,6 +44,7 @@ pub struct Observed {
     pub sessions: Rc<Sessions>,
     pub findings: Findings,
     pub shards: Inspection,
+    columns: Vec<columns::Summary>,
     stores: BTreeMap<TableId, Store>,
 }
 
@@ -61,6 +65,7 @@ impl Observed {
             sessions: Rc::default(),
             findings: Findings::default(),
             shards: Inspection::default(),
+            columns: Vec::new(),
             stores: BTreeMap::new(),
         }
     }

@@ -12,6 +12,7 @@ use catalog::Table;
 use types::{Comparison, Expr, Type};
 
 pub(crate) use choose::{KeyColumn, MAX_SPLITS};
+pub(crate) use reach::like_ends;
 pub use reach::{Reach, Span};
 
 use crate::expr::{all_of, conjuncts};

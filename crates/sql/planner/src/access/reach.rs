@@ -205,7 +205,7 @@ fn local_times(moment: &Value, zone: Option<Value>, ty: Type) -> Option<[Value; 
     Some([stored(all[0])?, stored(all[2])?])
 }
 
-fn like_ends(pattern: Value) -> [End<Value>; 2] {
+pub(crate) fn like_ends(pattern: Value) -> [End<Value>; 2] {
     match pattern {
         Value::Text(text) => {
             prefix_ends(text.chars(), char::MAX, |it| String::from_iter(it).into())

@@ -1,21 +1,21 @@
-//! Guesses of how many rows a node gives, and at what cost.
+//! How many rows a node gives, and at what cost. The unit of cost is about half a microsecond of waiting.
 //!
-//! There are no statistics. Every table is taken to be large, so a plan leans on keys wherever it
-//! can, and stays the same as the data grows. The unit of cost is one row passed on a shard.
+//! Where there are no statistics a table is taken to be large, so that the plan leans on keys wherever it can.
 
 use types::{Comparison, Expr, Operation, Test, Value};
 
 use super::Need;
 use super::scan::Store;
-use crate::Access;
+use super::spread::Place;
 use crate::access::{Bound, Candidates, Way};
 use crate::expr::comparison;
+use crate::{Access, Planner};
 
 pub const TABLE_ROWS: f64 = 100_000.0;
 pub const SYSTEM_ROWS: f64 = 1000.0;
 /// Only a key can promise fewer. A plan made for one row may be ruinous for a hundred.
-const FEW_ROWS: f64 = 10.0;
-const PAGE_ROWS: f64 = 20.0;
+pub const FEW_ROWS: f64 = 10.0;
+pub const PAGE_ROWS: f64 = 20.0;
 /// How many of a table's rows have some one value in a column.
 const EQUAL_SHARE: f64 = 0.001;
 /// How many values a key's column has, among the rows that agree in those before it.
@@ -23,11 +23,14 @@ const VALUES_IN_A_COLUMN: f64 = 30.0;
 /// How many rows a span has, at least, if it must be searched for a value.
 const SEARCHED_ROWS: f64 = 1000.0;
 
-const SHARDS: f64 = 8.0;
-const SPAN_COST: f64 = 20.0;
+pub const SHARDS: f64 = 8.0;
+pub const SPAN_COST: f64 = 20.0;
 pub const KEY_COST: f64 = 2.5;
 /// Of bringing a row to the coordinator and holding it there.
 pub const HOLD_COST: f64 = 2.0;
+pub const ROUND_TRIP_COST: f64 = 250.0;
+/// So many lookups share their round trips.
+const LOOKUPS_AT_ONCE: f64 = 256.0;
 
 #[derive(Clone, Copy)]
 pub struct Estimate {
@@ -36,6 +39,11 @@ pub struct Estimate {
     pub startup: f64,
     /// What all of them do.
     pub cost: f64,
+    /// How much of either is for round trips.
+    pub waits: f64,
+    /// How many rows the shards scan for it, if that is known.
+    pub scanned: f64,
+    pub place: Place,
 }
 
 impl Estimate {
@@ -47,6 +55,9 @@ impl Estimate {
             rows,
             startup: 0.0,
             cost: rows,
+            waits: 0.0,
+            scanned: 0.0,
+            place: Place::Here,
         }
     }
 
@@ -73,7 +84,23 @@ impl Estimate {
     }
 
     pub fn filtered(self, conditions: &[Expr]) -> Self {
-        self.thinned(conditions.iter().map(share_passing).product())
+        self.thinned(conditions.iter().map(guessed_share).product())
+    }
+
+    /// Once it must first do something that costs this.
+    pub fn delayed(self, cost: f64) -> Self {
+        Self {
+            startup: self.startup + cost,
+            cost: self.cost + cost,
+            ..self
+        }
+    }
+
+    pub fn after_a_round_trip(self) -> Self {
+        Self {
+            waits: self.waits + ROUND_TRIP_COST,
+            ..self.delayed(ROUND_TRIP_COST)
+        }
     }
 
     pub fn limited(self, need: &Need) -> Self {
@@ -86,7 +113,10 @@ impl Estimate {
 
     /// Whether it costs less than a read with fewer conditions, as only a key can make it.
     pub fn has_key_unlike(self, wider: Self) -> bool {
-        self.cost < 0.9 * wider.cost
+        match wider.scanned > 0.0 {
+            true => self.scanned < 0.9 * wider.scanned,
+            false => self.cost < 0.9 * wider.cost,
+        }
     }
 
     /// Of these rows followed by those.
@@ -94,6 +124,8 @@ impl Estimate {
         Self {
             rows: self.rows + next.rows,
             cost: self.cost + next.cost,
+            waits: self.waits + next.waits,
+            scanned: self.scanned + next.scanned,
             ..self
         }
     }
@@ -106,7 +138,17 @@ impl Estimate {
         }
     }
 
-    /// Of reading a store, and applying `filter` to what the access reaches.
+    /// The same, where each is a query that is `found` so.
+    pub fn looking_up_by(self, found: Self) -> Self {
+        let waits = found.waits.min(found.cost);
+        let each = 1.0 + found.cost + found.rows - waits + waits / LOOKUPS_AT_ONCE;
+        Self {
+            waits: self.waits + waits,
+            ..self.looking_up(each).delayed(waits)
+        }
+    }
+
+    /// Of reading a store that has no statistics, and applying `filter` to what the access reaches.
     pub(super) fn reading(access: &Access, store: &Store, filter: &[Expr]) -> Self {
         let each = access.ways.iter().map(|way| {
             let count = |it: &Candidates| it.count().map_or(FEW_ROWS, |count| count as f64);
@@ -119,11 +161,26 @@ impl Estimate {
                 rows: (prefixes * rows).min(store.entries),
                 startup: prefixes * startup,
                 cost: prefixes * startup + (prefixes * passed).min(store.entries),
+                ..Self::FEW
             }
         });
         each.reduce(Self::then)
             .unwrap_or(Self::FEW)
             .filtered(filter)
+    }
+}
+
+impl Planner {
+    pub(super) fn filtered_estimate(
+        &mut self,
+        estimate: Estimate,
+        conditions: &[Expr],
+    ) -> Estimate {
+        if !self.facts.are_known() {
+            return estimate.filtered(conditions);
+        }
+        let rows = (estimate.rows * self.facts.share(conditions)).max(estimate.rows.min(1.0));
+        Estimate { rows, ..estimate }
     }
 }
 
@@ -138,7 +195,7 @@ fn span(way: &Way, store: &Store, filter: &[Expr]) -> (f64, f64, f64) {
     let share: f64 = way.fixed.iter().enumerate().map(fixed).product();
     // A key has each of its columns for a reason, and so has a query each of its equalities.
     let open_columns = store.declared.saturating_sub(way.fixed.len()) as i32;
-    let is_searched = filter.iter().any(|it| share_passing(it) <= EQUAL_SHARE);
+    let is_searched = filter.iter().any(|it| guessed_share(it) <= EQUAL_SHARE);
     let least = (FEW_ROWS * VALUES_IN_A_COLUMN.powi(open_columns - 1)).max(if is_searched {
         SEARCHED_ROWS
     } else {
@@ -163,7 +220,8 @@ fn is_boolean(expr: &Expr) -> bool {
     matches!(expr, Expr::Constant(Value::Boolean(_)))
 }
 
-fn share_passing(condition: &Expr) -> f64 {
+/// Of the rows that meet a condition, if nothing is known of them.
+pub fn guessed_share(condition: &Expr) -> f64 {
     match (condition, comparison(condition)) {
         _ if !condition.reads_columns() => 1.0,
         (_, Some((_, Comparison::Equal, value))) if is_boolean(value) => 0.2,
@@ -173,8 +231,8 @@ fn share_passing(condition: &Expr) -> f64 {
             0.01
         }
         (Expr::Apply(Operation::Function(function, _), _), _) if function.name() == "~~" => 0.01,
-        (Expr::Apply(Operation::And, all), _) => all.iter().map(share_passing).product(),
-        (Expr::Apply(Operation::Or, any), _) => any.iter().map(share_passing).sum::<f64>().min(1.0),
+        (Expr::Apply(Operation::And, all), _) => all.iter().map(guessed_share).product(),
+        (Expr::Apply(Operation::Or, any), _) => any.iter().map(guessed_share).sum::<f64>().min(1.0),
         _ => 0.1,
     }
 }
@@ -183,8 +241,7 @@ impl Need {
     pub(super) fn rows(&self) -> f64 {
         match self {
             Self::All => f64::INFINITY,
-            Self::AtMost(Expr::Constant(Value::Integer(count))) => (*count).max(1) as f64,
-            Self::Few | Self::AtMost(_) => PAGE_ROWS,
+            Self::Few(rows) | Self::AtMost(_, rows) => *rows,
         }
     }
 }

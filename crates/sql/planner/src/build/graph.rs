@@ -4,11 +4,17 @@
 //! to `c`, and a value that is given for one of them reaches them all.
 
 use base::HashMap;
-use types::{Comparison, Expr};
+use types::{Comparison, Expr, Operation};
 
 use crate::JoinKind;
-use crate::expr::{Id, columns_of, compare, equal_sides, fixed_column, rejects_nulls};
+use crate::expr::{
+    Id, all_of, columns_of, compare, conjuncts, disjuncts, equal_sides, fixed_column, reads_only,
+    rejects_nulls,
+};
 use crate::tree::Member;
+
+/// An OR that is larger than this is not looked into.
+const MAX_FACTORED_SIZE: usize = 1024;
 
 pub struct Graph {
     pub members: Vec<Member>,
@@ -33,10 +39,15 @@ pub struct Conditions {
 }
 
 impl Graph {
-    pub fn new(mut members: Vec<Member>, mut conditions: Vec<Expr>) -> Self {
+    pub fn new(mut members: Vec<Member>, conditions: Vec<Expr>) -> Self {
         let numbered = members.iter().enumerate();
         let owned = numbered.flat_map(|(at, it)| it.shaped.columns.iter().map(move |&id| (id, at)));
         let owners: HashMap<_, _> = owned.collect();
+        let mut conditions = Vec::from_iter(
+            conditions
+                .into_iter()
+                .flat_map(|it| with_implied(it, &owners)),
+        );
         // A left join whose unmatched rows would all be dropped is an inner one.
         for (place, member) in members.iter_mut().enumerate().rev() {
             let is_its = |id| owners.get(&id) == Some(&place);
@@ -201,4 +212,36 @@ impl Graph {
         }
         found
     }
+}
+
+/// An OR that reads several members can be applied only late. This adds what follows from it and can be
+/// applied sooner: what all its arms say, and for each member what some arm must say of that alone.
+fn with_implied(condition: Expr, owners: &HashMap<Id, usize>) -> Vec<Expr> {
+    let members =
+        std::collections::BTreeSet::from_iter(columns_of([&condition]).iter().map(|id| owners[id]));
+    let is_safe = |it: &&Expr| super::index::only_compares(it) && it.is_pure();
+    let arms = Vec::from_iter(
+        disjuncts(&condition)
+            .into_iter()
+            .map(|it| Vec::from_iter(conjuncts(it).into_iter().filter(is_safe))),
+    );
+    if arms.len() < 2 || members.len() < 2 || condition.node_count() > MAX_FACTORED_SIZE {
+        return vec![condition];
+    }
+    let is_shared = |part: &Expr| arms.iter().all(|arm| arm.contains(&part));
+    let mut implied = Vec::from_iter(arms[0].iter().copied().filter(|it| is_shared(it)).cloned());
+    for member in members {
+        let is_its = |it: &&Expr| {
+            !is_shared(it) && it.reads_columns() && reads_only(it, &|id| owners[&id] == member)
+        };
+        let each = arms
+            .iter()
+            .map(|arm| all_of(arm.iter().copied().filter(is_its).cloned().collect()));
+        implied.extend(
+            each.collect::<Option<_>>()
+                .map(|it| Expr::Apply(Operation::Or, it)),
+        );
+    }
+    implied.push(condition);
+    implied
 }

@@ -3,9 +3,11 @@
 use std::sync::Arc;
 
 use binder::algebra::WindowFunction;
-use types::{AggregateFunction, Direction, Expr, Output, Selection, Value};
+use types::{AggregateFunction, Direction, Expr, Output, Selection};
 
+use super::order::MAX_EFFORT;
 use super::shape::{sort_keys, unfiltered};
+use super::spread::{Place, SPREAD_ROW_COST, parts_for};
 use super::{Built, Demand, Estimate, Need, cheapest};
 use crate::expr::{Id, columns_of, is_not_null, place, place_of, reads_only, substitute};
 use crate::tree::{self, Grouping, Ordered, Tree};
@@ -13,9 +15,31 @@ use crate::{Aggregate, Distinct, Operator, Planner, Read, Window};
 
 /// How many groups there are taken to be for each row.
 const GROUPS_SHARE: f64 = 0.1;
+/// No second way is looked for to groups that cost less than this.
+const MIN_REGROUPED_COST: f64 = 2000.0;
+/// With more groups than this, a page fills before many rows have shared one.
+const GROUPS_IN_A_PAGE: f64 = 1500.0;
 
 impl Planner {
     pub(super) fn grouping(&mut self, grouping: &Grouping, demand: Demand) -> Built {
+        if !grouping.aggregates.iter().all(types::Aggregate::is_compact) {
+            self.facts.note_choice();
+        }
+        let mut choices = vec![self.grouping_at_once(grouping, demand.clone())];
+        if self.effort <= MAX_EFFORT
+            && !choices[0].node.has_effects
+            && choices[0].estimate.cost > MIN_REGROUPED_COST
+        {
+            choices.extend(
+                self.in_two_steps(grouping)
+                    .iter()
+                    .map(|it| self.build(it, demand.clone())),
+            );
+        }
+        cheapest(choices, &demand.need)
+    }
+
+    fn grouping_at_once(&mut self, grouping: &Grouping, demand: Demand) -> Built {
         let key =
             |id: Id| (grouping.keys.get(id - grouping.first)).filter(|it| !self.is_volatile(it));
         let (mut below, rest) = demand.split_conditions(|expr| {
@@ -60,7 +84,7 @@ impl Planner {
             return None;
         }
         let (layout, mut sides) = (Vec::from_iter(below.columns.clone()), Vec::new());
-        let one = Need::AtMost(Expr::Constant(Value::Integer(1)));
+        let one = Need::one();
         for (aggregate, direction) in grouping.aggregates.iter().zip(directions) {
             let value = &aggregate.arguments[0];
             let demand = Demand {
@@ -79,12 +103,13 @@ impl Planner {
     fn group(&mut self, input: Built, mut grouping: Grouping) -> Built {
         let width = grouping.keys.len() + grouping.aggregates.len();
         let layout: Vec<_> = (grouping.first..grouping.first + width).collect();
-        let grouped = |estimate: Estimate| match width == grouping.aggregates.len() {
-            true => Estimate {
-                rows: 1.0,
-                ..estimate
-            },
-            false => estimate.thinned(GROUPS_SHARE),
+        if let Some(built) = self.group_in_parallel(&input, &grouping, &layout) {
+            return built;
+        }
+        let groups = self.groups_among(input.estimate, &grouping.keys);
+        let grouped = |estimate| Estimate {
+            rows: groups,
+            ..estimate
         };
         let (on_shards, here) = (
             grouped(input.estimate).gathered(),
@@ -101,6 +126,76 @@ impl Planner {
             selection: unfiltered(grouping.output()),
         };
         self.built(aggregate, layout, here)
+    }
+
+    fn groups_among(&mut self, input: Estimate, keys: &[Expr]) -> f64 {
+        if keys.is_empty() {
+            return 1.0;
+        }
+        self.facts.note_choice();
+        (self.facts.distinct(keys))
+            .map_or(input.thinned(GROUPS_SHARE).rows, |it| it.min(input.rows))
+    }
+
+    /// Makes partial groups where the rows are, or else shuffles the rows so that each thread makes whole ones.
+    fn group_in_parallel(
+        &mut self,
+        input: &Built,
+        grouping: &Grouping,
+        layout: &[Id],
+    ) -> Option<Built> {
+        let (mut open, mut placed) = (self.open(input)?, grouping.clone());
+        for expr in placed.exprs_mut() {
+            *expr = self.within(&mut open, expr)?;
+        }
+        let (all, rows) = (
+            input.estimate,
+            self.groups_among(input.estimate, &grouping.keys),
+        );
+        let partials = match rows <= GROUPS_IN_A_PAGE
+            && grouping.aggregates.iter().all(types::Aggregate::is_compact)
+        {
+            true => all.rows.min(rows * self.shards()),
+            false => all.rows,
+        };
+        let merged = Estimate {
+            rows: partials,
+            ..all.in_place().costing(SPREAD_ROW_COST)
+        }
+        .gathered();
+        let shuffled = Estimate::shuffled(&[all], rows);
+        if grouping.keys.is_empty()
+            || merged.cost <= shuffled.cost
+            || !self.may_shuffle(all.rows * self.packed_bytes(input.layout.clone()))
+        {
+            return Some(self.close(
+                open,
+                placed.output(),
+                layout.to_vec(),
+                Estimate { rows, ..merged },
+            ));
+        }
+        let mut grouping = grouping.clone();
+        let keys = std::mem::take(&mut grouping.keys);
+        let input =
+            self.precompute_filters(input.clone(), grouping.aggregates.iter_mut().collect());
+        let input = self.precompute(input, grouping.exprs_mut().filter(|it| !it.is_pure()));
+        let input = self.keyed(
+            &input,
+            keys.iter(),
+            &columns_of(grouping.exprs_mut().map(|it| &*it)),
+        );
+        grouping
+            .exprs_mut()
+            .for_each(|it| *it = place(it, &input.layout));
+        grouping.keys.extend((0..keys.len()).map(Expr::Column));
+        let built = self.shuffle(
+            &input,
+            (keys.len(), parts_for(all.rows)),
+            Some(grouping.output()),
+            layout.to_vec(),
+        );
+        Some(self.estimated(built, shuffled))
     }
 
     /// Adds a column for each FILTER that is not pure, and has the arguments that are not heed it.
@@ -134,9 +229,8 @@ impl Planner {
         }
         read.width = grouping.keys.len() + grouping.aggregates.len();
         read.selection = Arc::new(Selection {
-            padding: read.selection.padding.clone(),
-            filter: read.selection.filter.clone(),
             output: grouping.output(),
+            ..Selection::clone(&read.selection)
         });
         Some(read)
     }
@@ -155,14 +249,27 @@ impl Planner {
             below.need = rest.need.loosened();
         }
         let may_group = below.need == Need::All && below.columns.iter().all(|&id| is_key(id));
+        if let Some(built) = self.firsts_in_parallel(input, on, &below) {
+            return self.meet(built, rest);
+        }
         let grouping = Grouping {
             input: input.clone(),
             keys: on.iter().copied().map(Expr::Column).collect(),
             aggregates: Vec::new(),
             first: 0,
+            is_a_step: false,
         };
         let input = self.build(input, below);
-        let estimate = input.estimate.thinned(GROUPS_SHARE);
+        if may_group
+            && !on.is_empty()
+            && let Some(built) = self.group_in_parallel(&input, &grouping, on)
+        {
+            return self.meet(built, rest);
+        }
+        let estimate = Estimate {
+            rows: self.groups_among(input.estimate, &grouping.keys),
+            ..input.estimate
+        };
         let read = (may_group && !on.is_empty()).then(|| self.group_on_shards(&input, grouping));
         let built = match read.flatten() {
             Some(read) => self.built(read, on.to_vec(), estimate.gathered()),
@@ -171,7 +278,52 @@ impl Planner {
         self.meet(built, rest)
     }
 
+    /// For DISTINCT ON of many rows: each thread sorts a part, and only the first row for each key is sorted here.
+    fn firsts_in_parallel(&mut self, input: &Tree, on: &[Id], demand: &Demand) -> Option<Built> {
+        let (Tree::Sort { input, order }, true) = (
+            input,
+            self.may_spread && demand.need == Need::All && self.effort <= MAX_EFFORT,
+        ) else {
+            return None;
+        };
+        let columns = &demand.columns | &columns_of(order.iter().map(|it| &it.by));
+        let all = self.build(
+            input,
+            Demand {
+                columns: columns.clone(),
+                ..demand.clone()
+            },
+        );
+        let keys = Vec::from_iter(on.iter().copied().map(Expr::Column));
+        let estimate = Estimate::shuffled(&[all.estimate], self.groups_among(all.estimate, &keys));
+        // A part is sorted in memory, where its rows take several times as much.
+        let bytes = 4.0 * all.estimate.rows * self.packed_bytes(columns.clone());
+        if all.estimate.place == Place::Here
+            || estimate.gathered().cost >= all.estimate.gathered().cost
+            || !self.may_shuffle(bytes)
+        {
+            return None;
+        }
+        let all = self.keyed(&all, keys.iter(), &columns);
+        let sorted = Output::Rows {
+            columns: (0..all.layout.len()).map(Expr::Column).collect(),
+            order: sort_keys(order, &all.layout),
+            limit: None,
+        };
+        let firsts = self.shuffle(
+            &all,
+            (keys.len(), parts_for(all.estimate.rows)),
+            Some(sorted),
+            all.layout.clone(),
+        );
+        Some(self.sort(self.estimated(firsts, estimate), order, &Need::All))
+    }
+
     pub(super) fn deduplicate(&mut self, input: Built, on: &[Id]) -> Built {
+        let rows = self.groups_among(
+            input.estimate,
+            &Vec::from_iter(on.iter().copied().map(Expr::Column)),
+        );
         let distinct = Distinct {
             input: input.node,
             on: on.iter().map(|&id| place_of(id, &input.layout)).collect(),
@@ -179,7 +331,10 @@ impl Planner {
         self.built(
             distinct,
             input.layout,
-            input.estimate.costing(1.0).thinned(GROUPS_SHARE),
+            Estimate {
+                rows,
+                ..input.estimate.costing(1.0)
+            },
         )
     }
 

@@ -30,10 +30,19 @@ impl Planner {
         for part in index.predicate.iter().flat_map(conjuncts) {
             provisos.extend(implied(&named(part), &mut demand.conditions)?);
         }
-        let store = self.entries(task, index, place);
+        let mut store = self.entries(task, index, place);
+        if let Some(rows) = task.rows {
+            store.entries = rows
+                * self
+                    .facts
+                    .share(&Vec::from_iter(index.predicate.iter().map(named)));
+        }
         let computed =
             (index.keys.iter().zip(&store.layout)).filter(|(key, _)| key.column().is_none());
         let computed: Vec<_> = computed.map(|(key, &id)| (id, named(&key.value))).collect();
+        computed
+            .iter()
+            .for_each(|(id, it)| self.facts.define_column(*id, it));
         let all_provisos = std::cell::RefCell::new(provisos);
         let (mut below, mut rest) = demand.split(|expr| {
             let mut provisos = Vec::new();
@@ -157,7 +166,7 @@ fn implies(condition: &Expr, predicate: &Expr) -> Option<Vec<Expr>> {
 }
 
 /// Whether it can neither fail, nor tell apart two values that are equal.
-fn only_compares(predicate: &Expr) -> bool {
+pub(super) fn only_compares(predicate: &Expr) -> bool {
     use Operation::{All, And, Any, Compare, In, IsFalse, IsNull, IsTrue, Not, Or};
     match predicate {
         Expr::Apply(And | Or | Not | In | Compare(_) | IsNull | IsTrue | IsFalse, operands)

@@ -51,7 +51,7 @@ impl Planner {
             rest.clone(),
         );
         if sorted.estimate.price(&demand.need) >= best.estimate.price(&demand.need)
-            && best.estimate.cost < TABLE_ROWS
+            && (task.rows.is_some() || best.estimate.cost < TABLE_ROWS)
         {
             return best;
         }
@@ -60,7 +60,7 @@ impl Planner {
             true => best.clone(),
             false => self.read(
                 task,
-                &task.scan.rows(),
+                &task.store(),
                 Demand {
                     columns: unordered.columns,
                     ..demand.clone()
@@ -113,7 +113,15 @@ impl Planner {
             )],
             ..Demand::of_columns(task.scan.key().into_iter().collect())
         };
-        self.read(task, &store, demand)
+        // Statistics say nothing of terms.
+        self.read(
+            &Task {
+                rows: None,
+                ..task.clone()
+            },
+            &store,
+            demand,
+        )
     }
 }
 

@@ -10,23 +10,29 @@ mod group;
 mod index;
 mod inverted;
 mod join;
+mod leading;
 mod lock;
+mod optional;
 mod order;
 mod partitions;
 mod probe;
+mod reading;
+mod regroup;
 mod rows;
 mod scan;
 mod sets;
 mod shape;
+mod spread;
 mod step;
+mod weigh;
 
 use types::Expr;
 
-pub use estimate::Estimate;
+pub use estimate::{Estimate, FEW_ROWS, guessed_share};
 
 use crate::expr::{Id, Ids, columns_of};
 use crate::tree::{Ordered, Shaped, Tree};
-use crate::{Node, Operator, Planner};
+use crate::{Forecast, Node, Operator, Planner};
 
 #[derive(Clone, Default, PartialEq)]
 pub struct Demand {
@@ -43,10 +49,10 @@ pub struct Demand {
 pub enum Need {
     #[default]
     All,
-    /// Probably not many.
-    Few,
-    /// Certainly no more than this, which is pure and reads no columns.
-    AtMost(Expr),
+    /// Probably about this many.
+    Few(f64),
+    /// Certainly no more than this, which is pure and reads no columns. It is probably about that.
+    AtMost(Expr, f64),
 }
 
 #[derive(Clone)]
@@ -58,11 +64,15 @@ pub struct Built {
 }
 
 impl Need {
+    pub fn one() -> Self {
+        Self::AtMost(Expr::Constant(1.into()), 1.0)
+    }
+
     /// What is needed of an input, some of whose rows will be dropped.
     fn loosened(&self) -> Self {
         match self {
             Self::All => Self::All,
-            Self::Few | Self::AtMost(_) => Self::Few,
+            Self::Few(rows) | Self::AtMost(_, rows) => Self::Few(*rows),
         }
     }
 }
@@ -172,6 +182,27 @@ impl Planner {
         self.arrange(built, &shaped.columns)
     }
 
+    /// The same, for a reader that will drop duplicates. Many are dropped sooner, if that is cheaper.
+    pub(crate) fn whole_with_fewer_repeats(&mut self, shaped: &Shaped) -> Built {
+        self.facts.note_choice();
+        let all = self.whole(shaped);
+        if all.estimate.place == spread::Place::Here {
+            return all;
+        }
+        let (input, on) = (shaped.tree.clone(), shaped.columns.clone());
+        let distinct = self.whole(&Shaped::new(
+            Tree::Distinct {
+                input,
+                on: on.clone(),
+            },
+            on,
+        ));
+        match distinct.estimate.gathered().cost < all.estimate.gathered().cost {
+            true => distinct,
+            false => all,
+        }
+    }
+
     /// Filters and sorts, at the coordinator, whatever of a demand is left.
     fn meet(&mut self, built: Built, demand: Demand) -> Built {
         let built = self.filter(built, &demand.conditions);
@@ -189,14 +220,26 @@ impl Planner {
         let has_effects = locks
             || operator.inputs().iter().any(|input| input.has_effects)
             || operator.exprs().iter().any(|expr| self.is_volatile(expr));
-        Built {
+        let built = Built {
             node: Node {
                 operator,
                 has_effects,
+                forecast: None,
             },
             layout,
             estimate,
-        }
+        };
+        self.estimated(built, estimate)
+    }
+
+    fn estimated(&self, mut built: Built, mut estimate: Estimate) -> Built {
+        estimate.place = self.place_of(&built.node);
+        built.node.forecast = self.facts.are_known().then_some(Forecast {
+            rows: estimate.rows as f32,
+            startup: estimate.startup as f32,
+            cost: estimate.cost as f32,
+        });
+        Built { estimate, ..built }
     }
 
     fn has_effects(&self, common_table: usize) -> bool {

@@ -21,7 +21,7 @@ pub(super) struct Search<'a> {
     /// What is demanded of the region, but for its conditions.
     pub demand: &'a Demand,
     /// The columns that are read once their member's own conditions have been met.
-    columns: Ids,
+    pub columns: Ids,
     built: Vec<Vec<(Demand, Built)>>,
 }
 
@@ -55,6 +55,7 @@ impl Planner {
                 },
             )
         } else {
+            self.facts.note_choice();
             let mut graph = Graph::new(region.members.clone(), conditions.clone());
             let in_order = self.members_in_order(region);
             graph.keep_in_order(&in_order);

@@ -23,7 +23,7 @@ impl Planner {
         let layout = Vec::from_iter(demand.columns_read());
         // The first few of all are among the first few of each.
         let (order, need) = match &demand.need {
-            Need::AtMost(_) => (demand.order.clone(), demand.need.clone()),
+            Need::AtMost(..) => (demand.order.clone(), demand.need.clone()),
             need if demand.order.is_empty() => (Vec::new(), need.clone()),
             _ => (Vec::new(), Need::All),
         };
@@ -42,6 +42,11 @@ impl Planner {
         // Without statistics, the whole is taken to be as large as any other table.
         let estimate = sides.first().map_or(Estimate::FEW, |it| it.estimate);
         let built = self.concatenate(sides, layout);
+        let estimate = if self.facts.are_known() {
+            built.estimate
+        } else {
+            estimate
+        };
         self.meet(Built { estimate, ..built }, demand)
     }
 

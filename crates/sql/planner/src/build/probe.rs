@@ -12,7 +12,7 @@ use crate::{Planner, Probe};
 
 impl Planner {
     pub(super) fn scan_or_probe(&mut self, scan: &Scan, demand: Demand) -> Built {
-        let direct = self.scan(scan, demand.clone());
+        let direct = self.scan_by_options(scan, demand.clone());
         let (mut key, mut steady, mut rest) = (Vec::new(), Vec::new(), Vec::new());
         for condition in &demand.conditions {
             match comparison(condition) {

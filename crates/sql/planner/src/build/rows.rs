@@ -3,11 +3,13 @@
 use binder::algebra::SetCall;
 use types::{Arithmetic, Expr, Operation, Service, Type, Value};
 
-use super::estimate::SYSTEM_ROWS;
+use super::estimate::{PAGE_ROWS, SYSTEM_ROWS};
 use super::{Built, Demand, Estimate, Need};
-use crate::expr::{Id, columns_of, fixed_column, place, place_of, reads_only, substitute};
+use crate::expr::{
+    Id, columns_of, fixed_column, never_fails, place, place_of, reads_only, substitute,
+};
 use crate::tree::{self, Ordered, Tree};
-use crate::{CommonRows, Limit, Planner, ProjectSet, System, Values, WorkingRows};
+use crate::{CommonRows, Fetch, Limit, Operator, Planner, ProjectSet, System, Values, WorkingRows};
 
 /// How many rows a set-returning function is taken to give.
 const SET_ROWS: f64 = 50.0;
@@ -125,12 +127,31 @@ impl Planner {
             calls: set.calls.iter().map(placed).collect(),
             ordinality: set.ordinality,
         };
+        let each = set
+            .calls
+            .first()
+            .and_then(|it| self.set_rows(&it.call))
+            .unwrap_or(SET_ROWS)
+            .max(1.0);
         let estimate = Estimate {
-            rows: input.estimate.rows * SET_ROWS,
-            ..input.estimate.costing(SET_ROWS)
+            rows: input.estimate.rows * each,
+            ..input.estimate.costing(each)
         };
         let built = self.built(operator, [&input.layout[..], &set.added].concat(), estimate);
         self.meet(built, rest)
+    }
+
+    fn set_rows(&mut self, call: &Expr) -> Option<f64> {
+        let Expr::Apply(Operation::Function(function, _), operands) = call else {
+            return None;
+        };
+        match (function.name(), &operands[..]) {
+            ("unnest", [array]) => self.facts.count(array),
+            ("generate_series", [first, last]) => {
+                Some(self.facts.count(last)? - self.facts.count(first)? + 1.0)
+            }
+            _ => None,
+        }
     }
 
     pub(super) fn ordered(&mut self, input: &Tree, order: &[Ordered], demand: Demand) -> Built {
@@ -153,9 +174,13 @@ impl Planner {
             None => Need::All,
             Some(count) => {
                 let wanted = rows_wanted(limit.offset.clone(), count.clone());
+                let rows = match wanted {
+                    Expr::Constant(Value::Integer(count)) => count as f64,
+                    _ => self.facts.count(&wanted).unwrap_or(PAGE_ROWS),
+                };
                 match limit.ties.is_none() && wanted.is_pure() {
-                    true => Need::AtMost(wanted),
-                    false => Need::Few,
+                    true => Need::AtMost(wanted, rows.max(1.0)),
+                    false => Need::Few(rows.max(1.0)),
                 }
             }
         };
@@ -170,8 +195,38 @@ impl Planner {
             count: limit.count.clone(),
             ties: limit.ties.as_ref().map(places),
         };
-        let built = self.built(operator, input.layout, input.estimate.limited(&need));
+        let estimate = input.estimate.limited(&need);
+        let operator = self.before_fetching(operator, estimate);
+        let built = self.built(operator, input.layout, estimate);
         self.meet(built, demand)
+    }
+
+    /// Has an OFFSET skip an index's entries, so that their rows are not fetched.
+    fn before_fetching(&self, limit: Limit, estimate: Estimate) -> Operator {
+        match &limit.input.operator {
+            Operator::Fetch(fetch)
+                if self.facts.are_known()
+                    && (limit.offset.is_some() && limit.ties.is_none())
+                    && fetch.selection.filter.is_none()
+                    && fetch.selection.exprs().all(never_fails) =>
+            {
+                let fetch = Fetch::clone(fetch);
+                let keys = self.built(
+                    Limit {
+                        input: fetch.input,
+                        ..limit
+                    },
+                    Vec::new(),
+                    estimate,
+                );
+                Fetch {
+                    input: keys.node,
+                    ..fetch
+                }
+                .into()
+            }
+            _ => limit.into(),
+        }
     }
 }
 

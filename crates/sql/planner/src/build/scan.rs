@@ -7,9 +7,10 @@ use types::{Direction, Expr, Limit, Output, Padding, Selection};
 
 use super::estimate::{KEY_COST, TABLE_ROWS};
 use super::shape::place_among;
-use super::{Built, Demand, Estimate, cheapest};
+use super::spread::DELIVERY_COST;
+use super::{Built, Demand, Estimate, Need, cheapest};
 use crate::access::{KeyColumn, MAX_SPLITS};
-use crate::expr::{Id, all_of, conjuncts, disjuncts, fill_slots, fixed_column, place};
+use crate::expr::{Id, all_of, columns_of, conjuncts, disjuncts, fill_slots, fixed_column, place};
 use crate::tree::{Ordered, Scan};
 use crate::{Access, Binding, Choice, Fetch, Planner, Purpose, Read};
 
@@ -17,8 +18,11 @@ use crate::{Access, Binding, Choice, Fetch, Planner, Purpose, Read};
 const MAX_ARMS: usize = 16;
 
 /// What the shards are to do for a scan.
+#[derive(Clone)]
 pub(super) struct Task<'a> {
     pub scan: &'a Scan,
+    /// Of its table, if that has statistics.
+    pub rows: Option<f64>,
     /// Its conditions are pure, and each reads a column.
     pub demand: Demand,
     pub hoisted: Vec<Binding>,
@@ -48,6 +52,15 @@ impl Planner {
         if let Some(router) = self.catalog().router(&scan.table) {
             return self.scan_partitions(scan, &router, demand);
         }
+        self.facts.note_scan(&scan.table, scan.first);
+        let has_options =
+            demand.conditions.iter().any(|it| disjuncts(it).len() > 1) || demand.order.len() > 1;
+        if has_options
+            || !(scan.table.indexes.is_empty()
+                || demand.conditions.is_empty() && demand.order.is_empty())
+        {
+            self.facts.note_choice();
+        }
         let is_fixed = |by: &Expr| {
             let mut fixed = demand.conditions.iter().filter_map(fixed_column);
             !by.reads_columns() || fixed.any(|(id, _)| *by == Expr::Column(id))
@@ -72,6 +85,7 @@ impl Planner {
         let (demand, rest) = demand.split(|it| it.is_pure().then(|| it.clone()));
         let built = self.best_path(&Task {
             scan,
+            rows: self.facts.rows_of(&scan.table),
             demand,
             hoisted,
             guards,
@@ -86,11 +100,15 @@ impl Planner {
     }
 
     fn best_path(&mut self, task: &Task<'_>) -> Built {
-        let (table, need, rows) = (&task.scan.table, &task.demand.need, task.scan.rows());
+        let (table, need, rows) = (&task.scan.table, &task.demand.need, task.store());
         let (mut paths, mut conditional) = (
             vec![self.read(task, &rows, task.demand.clone())],
             Vec::new(),
         );
+        // Rows that are named are read by name, whatever else the statistics say. Locks depend on that.
+        if task.rows.is_some() && names_its_rows(task, &rows) {
+            return paths.remove(0);
+        }
         let readable = (0..table.indexes.len()).filter(|&it| table.indexes[it].is_readable());
         let (inverted, ordered): (Vec<_>, Vec<_>) =
             readable.partition(|&it| table.indexes[it].is_inverted());
@@ -105,21 +123,25 @@ impl Planner {
             }
         }
         if !table.indexes.is_empty() {
-            let ors = task.demand.conditions.iter().map(disjuncts);
-            let ors = ors
-                .filter(|arms| (2..=MAX_ARMS).contains(&arms.len()))
-                .take(MAX_SPLITS);
-            paths.extend(
-                ors.map(|arms| self.by_arms(task, &arms))
-                    .collect::<Vec<_>>(),
-            );
+            let ors = task
+                .demand
+                .conditions
+                .iter()
+                .filter(|it| (2..=MAX_ARMS).contains(&disjuncts(it).len()));
+            for or in ors.take(MAX_SPLITS) {
+                paths.push(self.by_arms(task, &disjuncts(or)));
+                paths.extend(self.by_ordered_arms(task, or));
+            }
         }
         let mut best = cheapest(paths, need);
         let (to_beat, layout) = (
             best.estimate.price(need),
             Vec::from_iter(task.demand.columns.clone()),
         );
-        conditional.retain(|(it, _)| it.estimate.price(need) < to_beat);
+        conditional.retain(|(it, proviso)| {
+            it.estimate.price(need) < to_beat
+                && self.facts.truth(&fill_slots(proviso, &task.hoisted)) != Some(false)
+        });
         conditional
             .sort_by(|(a, _), (b, _)| b.estimate.price(need).total_cmp(&a.estimate.price(need)));
         for (built, proviso) in conditional {
@@ -154,7 +176,61 @@ impl Planner {
         let keys = self.concatenate(sides, key.clone());
         let estimate = keys.estimate;
         let keys = self.deduplicate(keys, &key);
-        self.fetch(task, Built { estimate, ..keys }, task.demand.clone())
+        let built = self.fetch(task, Built { estimate, ..keys }, task.demand.clone());
+        // The OR is tested again, but drops no more rows.
+        let rows = task
+            .rows
+            .map(|all| all * self.facts.share(&task.demand.conditions));
+        let estimate = Estimate {
+            rows: rows.unwrap_or(0.0).max(built.estimate.rows),
+            ..built.estimate
+        };
+        self.estimated(built, estimate)
+    }
+
+    /// Likewise, for the first few rows in some order. They are among the first few of each arm.
+    fn by_ordered_arms(&mut self, task: &Task<'_>, or: &Expr) -> Option<Built> {
+        let (
+            key,
+            Demand {
+                conditions,
+                order,
+                need,
+                ..
+            },
+        ) = (task.scan.key(), &task.demand);
+        let others = Vec::from_iter(conditions.iter().filter(|it| *it != or));
+        let arms = Vec::from_iter(
+            disjuncts(or)
+                .into_iter()
+                .map(|arm| [conjuncts(arm), others.clone()].concat()),
+        );
+        if task.rows.is_none()
+            || need.count().is_none()
+            || arms.iter().flatten().any(|it| disjuncts(it).len() > 1)
+        {
+            return None;
+        }
+        let columns = &columns_of(order.iter().map(|it| &it.by)) | &key.iter().copied().collect();
+        let (layout, mut sides) = (Vec::from_iter(columns.clone()), Vec::new());
+        for arm in arms {
+            let conditions = arm.into_iter().map(|it| fill_slots(it, &task.hoisted));
+            let conditions = conditions.chain(task.guards.clone()).collect();
+            let side = self.scan(
+                task.scan,
+                Demand {
+                    columns: columns.clone(),
+                    conditions,
+                    ..task.demand.clone()
+                },
+            );
+            let side = self.arrange(side, &layout);
+            sides.push(self.cut(side, need));
+        }
+        let keys = self.concatenate(sides, layout);
+        let keys = self.deduplicate(keys, &key);
+        let keys = self.sort(keys, order, need);
+        Some(self.fetch(task, keys, Demand::of_columns(task.demand.columns.clone())))
     }
 
     /// The table's rows for the keys that `input` has, as they are demanded.
@@ -177,7 +253,11 @@ impl Planner {
             selection: selection(table.padding.clone(), &conditions, &stored, output),
             purpose: self.purpose_of(task.scan),
         };
-        let estimate = input.estimate.looking_up(KEY_COST).filtered(&conditions);
+        let estimate = match task.rows {
+            Some(_) => input.estimate.after_a_round_trip(),
+            None => input.estimate,
+        };
+        let estimate = self.filtered_estimate(estimate.looking_up(KEY_COST), &conditions);
         let built = self.built(fetch, layout, estimate);
         self.meet(built, demand)
     }
@@ -191,6 +271,7 @@ impl Planner {
     /// Meets a demand from the rows of one store.
     pub(super) fn read(&mut self, task: &Task<'_>, store: &Store, mut demand: Demand) -> Built {
         let mut conditions = std::mem::take(&mut demand.conditions);
+        let all_conditions = task.rows.map(|_| conditions.clone());
         let mut access = Access::over(store.id, &store.key[..store.naming], &mut conditions);
         access.placed_by = store.placed_by;
         if access.names_whole_keys() && (0..store.naming).all(|it| access.has_one_value(it)) {
@@ -198,30 +279,28 @@ impl Planner {
         }
         let overall = store.direction(&demand.order, |it| access.has_one_value(it));
         let direction = overall.or_else(|| store.direction_in_each_span(&access, &demand));
-        let limit = demand
-            .need
-            .count()
-            .map(match direction.is_some() || demand.order.is_empty() {
-                true => Limit::First,
-                false => Limit::Top,
-            });
+        let takes_first = direction.is_some() || demand.order.is_empty();
+        let limit = (demand.need.count()).map(if takes_first {
+            Limit::First
+        } else {
+            Limit::Top
+        });
         let layout = Vec::from_iter(match overall {
             Some(_) => demand.columns.clone(),
             None => demand.columns_read(),
         });
-        let mut columns = (layout
-            .iter()
-            .map(|&id| place(&Expr::Column(id), &store.layout)))
-        .collect();
-        let order = (demand
-            .order
-            .iter()
-            .filter(|_| direction.is_some() || limit.is_some()))
-        .map(|it| it.at(place_among(place(&it.by, &store.layout), &mut columns)))
-        .collect();
-        let mut estimate = Estimate::reading(&access, store, &conditions);
+        let stored = |&id: &Id| place(&Expr::Column(id), &store.layout);
+        let mut columns = layout.iter().map(stored).collect();
+        let order = (demand.order.iter())
+            .filter(|_| direction.is_some() || limit.is_some())
+            .map(|it| it.at(place_among(place(&it.by, &store.layout), &mut columns)))
+            .collect();
+        let mut estimate = match &all_conditions {
+            Some(all) => self.reading(&access, store, [all, &conditions]),
+            None => Estimate::reading(&access, store, &conditions),
+        };
         if overall.is_none() && !demand.order.is_empty() && limit.is_some() {
-            estimate.rows = estimate.limited(&demand.need).rows;
+            estimate = task.cut_at_shards(estimate, &demand.need, direction);
         }
         let table = &task.scan.table;
         let padding = (store.index).map_or_else(|| table.padding.clone(), |_| Padding::default());
@@ -237,6 +316,7 @@ impl Planner {
             guard: all_of(task.guards.clone()),
             access,
             selection: selection(padding, &conditions, &store.layout, output),
+            sides: Vec::new(),
             direction,
             width: layout.len(),
             lock: None,
@@ -251,9 +331,21 @@ impl Planner {
     }
 }
 
-impl Scan {
-    pub(super) fn rows(&self) -> Store {
-        let (table, first) = (&self.table, self.first);
+impl Task<'_> {
+    /// Of a read whose spans each give only what is needed. With a `direction`, they read no more either.
+    fn cut_at_shards(&self, all: Estimate, need: &Need, direction: Option<Direction>) -> Estimate {
+        let limited = all.limited(need);
+        let cost = match (self.rows, direction) {
+            (None, _) => all.cost,
+            (Some(_), Some(_)) => limited.cost,
+            (Some(_), None) => all.cost - DELIVERY_COST * (all.rows - limited.rows),
+        };
+        Estimate { cost, ..limited }
+    }
+
+    /// That of the table's rows.
+    pub(super) fn store(&self) -> Store {
+        let (table, first) = (&self.scan.table, self.scan.first);
         Store {
             id: table.id,
             index: None,
@@ -262,10 +354,12 @@ impl Scan {
             naming: table.key.len(),
             declared: table.key.len(),
             placed_by: 0,
-            entries: TABLE_ROWS,
+            entries: self.rows.unwrap_or(TABLE_ROWS),
         }
     }
+}
 
+impl Scan {
     pub(super) fn key(&self) -> Vec<Id> {
         self.table.key.iter().map(|it| self.first + it).collect()
     }
@@ -298,6 +392,10 @@ impl Store {
     }
 }
 
+fn names_its_rows(task: &Task<'_>, rows: &Store) -> bool {
+    Access::over(rows.id, &rows.key, &mut task.demand.conditions.clone()).names_whole_keys()
+}
+
 fn selection(
     padding: Padding,
     conditions: &[Expr],
@@ -307,6 +405,6 @@ fn selection(
     Arc::new(Selection {
         padding,
         filter: all_of(conditions.iter().map(|it| place(it, stored)).collect()),
-        output,
+        ..Selection::of(output)
     })
 }

@@ -17,7 +17,7 @@ impl Planner {
         let layout = Vec::from_iter(demand.columns_read());
         // The first few of all are among the first few of each side.
         let (order, need) = match &demand.need {
-            Need::AtMost(_) => (&demand.order[..], demand.need.clone()),
+            Need::AtMost(..) => (&demand.order[..], demand.need.clone()),
             need if demand.order.is_empty() => (&[][..], need.clone()),
             _ => (&[][..], Need::All),
         };
@@ -67,7 +67,10 @@ impl Planner {
         sides: &[Shaped; 2],
         demand: Demand,
     ) -> Built {
-        let [left, right] = sides.each_ref().map(|side| self.whole(side));
+        let [left, right] = sides.each_ref().map(|side| match duplicates {
+            Duplicates::Keep => self.whole(side),
+            Duplicates::Drop => self.whole_with_fewer_repeats(side),
+        });
         let estimate = Estimate {
             rows: left.estimate.rows,
             ..right.estimate.gathered().then(left.estimate)
@@ -94,6 +97,7 @@ impl Planner {
             rows: ROUNDS * step.estimate.rows,
             startup: 0.0,
             cost: ROUNDS * step.estimate.cost,
+            ..Estimate::FEW
         };
         let recursive = Recursive {
             slot,

@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
-use types::{Expr, Output, Padding, Selection, SortKey};
+use types::{Expr, Operation, Output, Selection, SortKey};
 
-use super::{Built, Need};
+use super::spread::{DELIVERY_COST, SPREAD_ROW_COST, all_rows};
+use super::{Built, Estimate, Need};
 use crate::expr::{Id, all_of, place, place_of, substitute};
 use crate::tree::Ordered;
 use crate::{Fetch, Filter, Operator, Planner, Project, Read, Sort};
@@ -19,12 +20,43 @@ impl Planner {
         ) else {
             return input;
         };
-        let estimate = input.estimate.costing(1.0).filtered(conditions);
+        if let Some(built) = self.filter_in_place(&input, conditions) {
+            return built;
+        }
+        let estimate = self.filtered_estimate(input.estimate.costing(1.0), conditions);
         let filter = Filter {
             input: input.node,
             condition,
         };
         self.built(filter, input.layout, estimate)
+    }
+
+    fn filter_in_place(&mut self, input: &Built, conditions: &[Expr]) -> Option<Built> {
+        let mut open = self.open(input)?;
+        let added = conditions
+            .iter()
+            .map(|it| self.within(&mut open, it))
+            .collect::<Option<Vec<_>>>()?;
+        let last = open
+            .selection
+            .joins
+            .last_mut()
+            .map_or(&mut open.selection.filter, |it| &mut it.after);
+        let earlier = last
+            .take()
+            .map(|it| Expr::Apply(Operation::IsTrue, vec![it]));
+        *last = all_of(earlier.into_iter().chain(added).collect());
+        let estimate = self.filtered_estimate(
+            input.estimate.in_place().costing(SPREAD_ROW_COST),
+            conditions,
+        );
+        let output = all_rows(open.columns.clone());
+        Some(self.close(
+            open,
+            output,
+            input.layout.clone(),
+            estimate.costing(DELIVERY_COST),
+        ))
     }
 
     /// Gives it exactly these columns, in this order.
@@ -37,6 +69,20 @@ impl Planner {
         input: Built,
         outputs: impl IntoIterator<Item = (Id, Expr)>,
     ) -> Built {
+        let outputs = Vec::from_iter(outputs);
+        if let Some(mut open) = self.open(&input)
+            && let Some(columns) = outputs
+                .iter()
+                .map(|it| self.within(&mut open, &it.1))
+                .collect()
+        {
+            return self.close(
+                open,
+                all_rows(columns),
+                outputs.iter().map(|it| it.0).collect(),
+                input.estimate,
+            );
+        }
         let placed = (outputs.into_iter()).map(|(id, it)| (id, place(&it, &input.layout)));
         let (layout, outputs): (Vec<_>, Vec<_>) = placed.unzip();
         if (outputs.iter().cloned()).eq((0..input.layout.len()).map(Expr::Column)) {
@@ -106,6 +152,7 @@ impl Planner {
         let mut order = order.to_vec();
         let keys = order.iter_mut().map(|it| &mut it.by);
         let input = self.precompute(input, keys.filter(|it| !matches!(it, Expr::Column(_))));
+        let input = self.shortlist(&input, &order, need).unwrap_or(input);
         let output = Output::Rows {
             columns: Vec::new(),
             order: sort_keys(&order, &input.layout),
@@ -117,13 +164,30 @@ impl Planner {
         };
         self.built(sort, input.layout, input.estimate.costing(1.0).gathered())
     }
+
+    /// Has each page or part give only its own first few rows.
+    fn shortlist(&self, input: &Built, order: &[Ordered], need: &Need) -> Option<Built> {
+        let open = self.open(input)?;
+        let output = Output::Rows {
+            columns: open.columns.clone(),
+            order: sort_keys(order, &input.layout),
+            limit: Some(types::Limit::Top(need.count()?)),
+        };
+        let rows = input.estimate.rows.min(need.rows() * self.shards());
+        let estimate = Estimate {
+            rows,
+            ..input.estimate.in_place()
+        }
+        .costing(DELIVERY_COST);
+        Some(self.close(open, output, input.layout.clone(), estimate))
+    }
 }
 
 impl Need {
     pub(super) fn count(&self) -> Option<Expr> {
         match self {
-            Self::AtMost(count) => Some(count.clone()),
-            Self::All | Self::Few => None,
+            Self::AtMost(count, _) => Some(count.clone()),
+            Self::All | Self::Few(_) => None,
         }
     }
 }
@@ -149,11 +213,7 @@ impl Ordered {
 
 /// A selection for the coordinator to run over whole rows.
 pub(super) fn unfiltered(output: Output) -> Arc<Selection> {
-    Arc::new(Selection {
-        padding: Padding::default(),
-        filter: None,
-        output,
-    })
+    Selection::of(output).into()
 }
 
 /// Where `expr` is among the columns, to which it is added if it is not there yet.
@@ -184,12 +244,11 @@ fn reselect(selection: &Selection, outputs: &[Expr]) -> Option<Arc<Selection>> {
     };
     let order = order.iter().map(moved).collect();
     Some(Arc::new(Selection {
-        padding: selection.padding.clone(),
-        filter: selection.filter.clone(),
         output: Output::Rows {
             columns,
             order,
             limit: limit.clone(),
         },
+        ..selection.clone()
     }))
 }

@@ -1,21 +1,25 @@
 //! How one more member is joined: looked up for each row so far, or read once and hashed.
 //!
-//! Which is better depends on sizes that nobody knows. So where a key allows lookups, the join starts
-//! with those, and may turn to hashing as it runs.
+//! Which is better depends on sizes, which may be unknown or misjudged. So a join that starts with
+//! lookups may turn to hashing as it runs.
 
-use types::{Expr, Output};
+use types::{Comparison, Expr, Operation, Output, Test, Value};
 
-use super::estimate::HOLD_COST;
+use super::estimate::{FEW_ROWS, HOLD_COST};
 use super::graph::Conditions;
 use super::order::{MAX_EFFORT, Search};
-use super::{Built, Estimate, Need};
-use crate::expr::{equal_sides, rewrite};
+use super::spread::{Place, Route};
+use super::weigh::Joining;
+use super::{Built, Demand, Estimate, Need};
+use crate::expr::{Id, any_part, equal_sides, rewrite};
 use crate::tree::Member;
-use crate::{Binding, JoinKind, Operator, Planner};
+use crate::{Binding, JoinKind, Operator, Planner, Together};
 
 pub(super) struct Step {
     pub kind: JoinKind,
     pub method: Method,
+    /// Present if a hash join is to be made away from the statement's thread.
+    pub route: Option<Route>,
     /// Conditions for the joined rows.
     pub after: Vec<Expr>,
     pub estimate: Estimate,
@@ -33,9 +37,11 @@ pub(super) enum Method {
 pub(super) struct Lookup {
     pub rows: Built,
     pub bindings: Vec<Binding>,
+    pub together: Option<Together>,
 }
 
 /// All of the member's rows, and what pairs them with the rows so far.
+#[derive(Clone)]
 pub(super) struct Whole {
     pub rows: Built,
     pub conditions: Vec<Expr>,
@@ -70,33 +76,38 @@ impl Search<'_> {
             && planner.uses.locks_what_it_writes()
             && planner.plan_context.has_writes();
         let may_turn = kind.gives_pairs() && !is_sorted && !must_follow;
-        let ways = match (lookup, whole) {
-            (Some(lookup), Some(whole)) if lookup.may_turn_to(&whole) => {
-                let mut estimate = so_far.looking_up(lookup.cost(kind));
-                let hashed = whole.estimate(so_far, partners);
-                estimate.cost = estimate.cost.min(estimate.startup + hashed.cost);
-                vec![(estimate, Method::Lookup(lookup, Some(whole)))]
-            }
-            (lookup, whole) => {
-                let looked_up =
-                    |it: Lookup| (so_far.looking_up(it.cost(kind)), Method::Lookup(it, None));
-                let hashed = |it: Whole| match may_turn && so_far.rows < it.rows.estimate.rows {
-                    true => (it.turned_estimate(so_far, partners), Method::TurnedHash(it)),
-                    false => (it.estimate(so_far, partners), Method::Hash(it)),
-                };
-                lookup
-                    .map(looked_up)
-                    .into_iter()
-                    .chain(whole.map(hashed))
-                    .collect()
-            }
-        };
+        if let Some(whole) = whole.as_ref().filter(|_| planner.facts.are_known()) {
+            let is_members = |id| self.graph.owner(id) == member;
+            let is_joined = |id| joined.contains(&self.graph.owner(id));
+            let bytes = |is_its: &dyn Fn(Id) -> bool| {
+                planner.packed_bytes(self.columns.iter().copied().filter(|it| is_its(*it)))
+            };
+            let joining = Joining {
+                kind,
+                so_far,
+                whole,
+                after: &conditions.after,
+                row_bytes: [bytes(&is_joined), bytes(&is_members)],
+                may_turn,
+                is_sorted,
+            };
+            return planner.weigh(&joining, lookup, &is_members);
+        }
+        let ways = guessed_ways(lookup, whole, so_far, partners, kind, may_turn);
         let rows = so_far.rows * if kind.gives_pairs() { partners } else { 1.0 };
         let step = |(estimate, method)| Step {
             kind,
             method,
+            route: None,
             after: conditions.after.clone(),
-            estimate: Estimate { rows, ..estimate }.filtered(&conditions.after),
+            estimate: planner.filtered_estimate(
+                Estimate {
+                    rows,
+                    place: Place::Here,
+                    ..estimate
+                },
+                &conditions.after,
+            ),
         };
         ways.into_iter().map(step).collect()
     }
@@ -126,25 +137,98 @@ impl Search<'_> {
         if leads_order {
             (demand.order, demand.need) = (overall.order.clone(), overall.need.clone());
         } else if volatile.is_empty() {
-            demand.need = kind.need();
+            demand.need = Need::of_partners(kind);
         }
-        let mut rows = self.member(planner, member, demand);
+        let mut rows = self.member(planner, member, demand.clone());
         if leads_order {
             rows = planner.cut(rows, &overall.need);
         }
         let rows = planner.filter(rows, &volatile);
-        Lookup { rows, bindings }
+        let wants_all = !leads_order && (kind.gives_pairs() || rows.estimate.rows <= FEW_ROWS);
+        let together = match &bindings[..] {
+            [(slot, _)] if wants_all && !rows.node.has_effects => {
+                self.together(planner, (member, demand), *slot, &rows.layout)
+            }
+            _ => None,
+        };
+        Lookup {
+            rows,
+            bindings,
+            together,
+        }
+    }
+
+    /// The same lookup for many values of `slot` at once, if that is only said to equal a column of a table.
+    fn together(
+        &mut self,
+        planner: &mut Planner,
+        (member, mut demand): (usize, Demand),
+        slot: usize,
+        layout: &[Id],
+    ) -> Option<Together> {
+        let is_slot = |it: &Expr| *it == Expr::Parameter(slot);
+        let mut linking = demand
+            .conditions
+            .iter_mut()
+            .filter(|it| any_part(it, &is_slot));
+        let (link, None) = (linking.next()?, linking.next()) else {
+            return None;
+        };
+        let column = match equal_sides(link)? {
+            [&Expr::Column(column), other] | [other, &Expr::Column(column)] if is_slot(other) => {
+                column
+            }
+            _ => return None,
+        };
+        let ty = planner
+            .facts
+            .type_of(column)
+            .filter(|it| it.element().is_none())?
+            .array()?;
+        self.graph.members[member]
+            .bindings
+            .is_empty()
+            .then_some(())?;
+        *link = Expr::Apply(
+            Operation::Any(Test::Compare(Comparison::Equal)),
+            vec![Expr::Column(column), Expr::Parameter(slot)],
+        );
+        let found = self.member(
+            planner,
+            member,
+            Demand {
+                need: Need::All,
+                ..demand
+            },
+        );
+        let value = |id| {
+            if found.layout.contains(&id) {
+                Expr::Column(id)
+            } else {
+                Expr::Constant(Value::Null)
+            }
+        };
+        let outputs = Vec::from_iter(
+            layout
+                .iter()
+                .map(|&id| (id, value(id)))
+                .chain([(column, Expr::Column(column))]),
+        );
+        Some(Together {
+            right: planner.project(found, outputs).node,
+            slot,
+            ty,
+        })
     }
 }
 
 impl Lookup {
-    fn cost(&self, kind: JoinKind) -> f64 {
-        let found = self.rows.estimate.limited(&kind.need());
-        1.0 + found.cost + found.rows
+    pub fn estimate(&self, so_far: Estimate, kind: JoinKind) -> Estimate {
+        so_far.looking_up_by(self.rows.estimate.limited(&Need::of_partners(kind)))
     }
 
     /// Whether it has a key that the whole lacks, and the whole can be read a page at a time.
-    fn may_turn_to(&self, whole: &Whole) -> bool {
+    pub fn may_turn_to(&self, whole: &Whole) -> bool {
         let read = match &whole.rows.node.operator {
             Operator::Fetch(fetch) => &fetch.input.operator,
             other => other,
@@ -160,7 +244,7 @@ impl Whole {
         self.conditions.iter().any(|it| equal_sides(it).is_some())
     }
 
-    fn estimate(&self, so_far: Estimate, partners: f64) -> Estimate {
+    pub fn estimate(&self, so_far: Estimate, partners: f64) -> Estimate {
         hashing(
             self.rows.estimate,
             so_far,
@@ -168,7 +252,7 @@ impl Whole {
         )
     }
 
-    fn turned_estimate(&self, so_far: Estimate, partners: f64) -> Estimate {
+    pub fn turned_estimate(&self, so_far: Estimate, partners: f64) -> Estimate {
         hashing(
             so_far,
             self.rows.estimate,
@@ -185,21 +269,55 @@ impl Whole {
     }
 }
 
+/// The ways to join a member where there are no statistics.
+fn guessed_ways(
+    lookup: Option<Lookup>,
+    whole: Option<Whole>,
+    so_far: Estimate,
+    partners: f64,
+    kind: JoinKind,
+    may_turn: bool,
+) -> Vec<(Estimate, Method)> {
+    match (lookup, whole) {
+        (Some(lookup), Some(whole)) if lookup.may_turn_to(&whole) => {
+            let mut estimate = lookup.estimate(so_far, kind);
+            let hashed = whole.estimate(so_far, partners);
+            estimate.cost = estimate.cost.min(estimate.startup + hashed.cost);
+            vec![(estimate, Method::Lookup(lookup, Some(whole)))]
+        }
+        (lookup, whole) => {
+            let looked_up = |it: Lookup| (it.estimate(so_far, kind), Method::Lookup(it, None));
+            let hashed = |it: Whole| match may_turn && so_far.rows < it.rows.estimate.rows {
+                true => (it.turned_estimate(so_far, partners), Method::TurnedHash(it)),
+                false => (it.estimate(so_far, partners), Method::Hash(it)),
+            };
+            lookup
+                .map(looked_up)
+                .into_iter()
+                .chain(whole.map(hashed))
+                .collect()
+        }
+    }
+}
+
 fn hashing(held: Estimate, streamed: Estimate, pairs: f64) -> Estimate {
     let startup = held.costing(HOLD_COST).cost;
     Estimate {
         rows: pairs,
         startup: startup + streamed.startup,
         cost: startup + streamed.costing(1.0).cost + pairs,
+        waits: held.waits + streamed.waits,
+        scanned: held.scanned + streamed.scanned,
+        place: Place::Here,
     }
 }
 
-impl JoinKind {
+impl Need {
     /// How many of its partners a left row needs.
-    fn need(self) -> Need {
-        match self.gives_pairs() {
-            true => Need::All,
-            false => Need::AtMost(Expr::Constant(1.into())),
+    fn of_partners(kind: JoinKind) -> Self {
+        match kind.gives_pairs() {
+            true => Self::All,
+            false => Self::one(),
         }
     }
 }

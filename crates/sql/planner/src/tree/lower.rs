@@ -17,6 +17,12 @@ impl Shaped {
         renumber(expr, |position| self.columns[position])
     }
 
+    pub(super) fn name_aggregate(&self, aggregate: &types::Aggregate) -> types::Aggregate {
+        let mut named = aggregate.clone();
+        (named.arguments.iter_mut().chain(&mut named.filter)).for_each(|it| *it = self.name(it));
+        named
+    }
+
     fn name_conditions<'a>(&self, condition: impl IntoIterator<Item = &'a Expr>) -> Vec<Expr> {
         let conditions = condition.into_iter().flat_map(conjuncts);
         conditions.map(|it| self.name(it)).collect()
@@ -123,8 +129,10 @@ impl Planner {
         let column = |output| match output {
             Expr::Column(id) => id,
             other => {
-                added.push((self.new_column(), other));
-                added[added.len() - 1].0
+                let id = self.new_column();
+                self.facts.define_column(id, &other);
+                added.push((id, other));
+                id
             }
         };
         let columns = outputs.into_iter().map(column).collect();
@@ -140,7 +148,10 @@ impl Planner {
         for condition in conditions {
             match self.unnest(&condition)? {
                 Some(member) => region.members.push(member),
-                None => region.conditions.push(condition),
+                None => {
+                    let condition = self.decorrelate(condition, &mut region.members)?;
+                    region.conditions.push(condition);
+                }
             }
         }
         Ok(Shaped::new(Tree::Region(region), columns))
@@ -224,15 +235,31 @@ impl Planner {
         aggregates: &[types::Aggregate],
     ) -> Planned<Shaped> {
         let input = self.lower(input)?;
-        let (first, columns) = self.new_columns(keys.len() + aggregates.len());
-        let mut grouping = Grouping {
-            input: input.tree.clone(),
-            keys: keys.to_vec(),
-            aggregates: aggregates.to_vec(),
+        let keys = keys.iter().map(|it| input.name(it)).collect();
+        let aggregates = aggregates
+            .iter()
+            .map(|it| input.name_aggregate(it))
+            .collect();
+        Ok(self.new_grouping(input.tree, keys, aggregates).shaped())
+    }
+
+    pub(crate) fn new_grouping(
+        &mut self,
+        input: Rc<Tree>,
+        keys: Vec<Expr>,
+        aggregates: Vec<types::Aggregate>,
+    ) -> Grouping {
+        let (first, _) = self.new_columns(keys.len() + aggregates.len());
+        (first..)
+            .zip(&keys)
+            .for_each(|(id, key)| self.facts.define_column(id, key));
+        Grouping {
+            input,
+            keys,
+            aggregates,
             first,
-        };
-        (grouping.exprs_mut()).for_each(|it| *it = input.name(it));
-        Ok(Shaped::new(Tree::Grouping(grouping), columns))
+            is_a_step: false,
+        }
     }
 
     fn lower_window(&mut self, window: &algebra::Window) -> Planned<Shaped> {
@@ -325,6 +352,11 @@ impl Planner {
 }
 
 impl Grouping {
+    pub(super) fn shaped(self) -> Shaped {
+        let columns = (self.first..).take(self.keys.len() + self.aggregates.len());
+        Shaped::new(Tree::Grouping(self), columns.collect())
+    }
+
     pub fn exprs_mut(&mut self) -> impl Iterator<Item = &mut Expr> {
         let each =
             (self.aggregates.iter_mut()).map(|it| it.arguments.iter_mut().chain(&mut it.filter));

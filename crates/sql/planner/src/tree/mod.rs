@@ -3,6 +3,7 @@
 //! Each column has an [`Id`] that it keeps wherever it moves, and filters and joins that can be
 //! done in any order are gathered into one [`Region`].
 
+mod decorrelate;
 mod lower;
 mod unnest;
 
@@ -121,6 +122,8 @@ pub struct Grouping {
     pub keys: Vec<Expr>,
     pub aggregates: Vec<Aggregate>,
     pub first: Id,
+    /// Whether it is one of two that stand for another.
+    pub is_a_step: bool,
 }
 
 pub struct Window {

@@ -54,7 +54,7 @@ impl Planner {
 }
 
 /// What a subquery selects from, its WHERE and its outputs. Order and duplicates do not matter.
-fn peel(relation: &Relation) -> (&Relation, Option<&Expr>, Option<&[Expr]>) {
+pub(super) fn peel(relation: &Relation) -> (&Relation, Option<&Expr>, Option<&[Expr]>) {
     match relation {
         Relation::Sort { input, .. } => peel(input),
         Relation::Distinct { input, on } if on.len() == input.width() => peel(input),
@@ -67,7 +67,7 @@ fn peel(relation: &Relation) -> (&Relation, Option<&Expr>, Option<&[Expr]>) {
     }
 }
 
-fn reads_slots(relation: &mut Relation, bindings: &[Binding]) -> bool {
+pub(super) fn reads_slots(relation: &mut Relation, bindings: &[Binding]) -> bool {
     relation
         .exprs_mut()
         .iter()
@@ -75,7 +75,7 @@ fn reads_slots(relation: &mut Relation, bindings: &[Binding]) -> bool {
         || (relation.inputs_mut().into_iter()).any(|it| reads_slots(it, bindings))
 }
 
-fn reads_any(expr: &Expr, bindings: &[Binding]) -> bool {
+pub(super) fn reads_any(expr: &Expr, bindings: &[Binding]) -> bool {
     match expr {
         Expr::Parameter(index) => bindings.iter().any(|(slot, _)| slot == index),
         _ => expr.operands().iter().any(|it| reads_any(it, bindings)),

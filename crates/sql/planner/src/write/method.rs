@@ -15,6 +15,9 @@ use super::{Given, Insert, Keys, Method, Mutate, Overlap, Rewrite, Target, Upser
 use crate::expr::{all_of, conjuncts, rewrite};
 use crate::{Access, CommandTag, Planned, Planner};
 
+/// A mutation travels with every key. One that is larger than this is applied at the coordinator instead.
+const MAX_REPEATED_NODES: usize = 512;
+
 impl Planner {
     pub(crate) fn write(&mut self, write: binder::Write) -> Planned<Write> {
         let catalog = self.catalog().clone();
@@ -184,7 +187,9 @@ impl Planner {
         }
         let (keys, filter) = match Access::naming_whole_keys(table, filter.as_ref()) {
             Some((access, rest)) => (Keys::Named(access), rest),
-            None if guard.is_some() || overlap.is_written => return Ok(None),
+            None if guard.is_some() || overlap.is_written || filter.iter().any(has_list) => {
+                return Ok(None);
+            }
             None => (Keys::Found(self.rows_to_change(&changing.keys())?), filter),
         };
         let mutation = Mutation {
@@ -200,6 +205,16 @@ impl Planner {
             padding: table.padding.clone(),
         };
         let has_one_key = matches!(&keys, Keys::Named(it) if it.names_one_key());
+        let values = changing.assignments.iter().flatten().map(|it| &it.value);
+        if !has_one_key
+            && values
+                .chain(&mutation.filter)
+                .map(Expr::node_count)
+                .sum::<usize>()
+                > MAX_REPEATED_NODES
+        {
+            return Ok(None);
+        }
         Ok(Some(Mutate {
             trimmed: (!has_one_key).then(|| trimmed(mutation.clone()).into()),
             keys,
@@ -269,6 +284,16 @@ fn trimmed(mut mutation: Mutation) -> (Arc<Mutation>, Vec<usize>) {
         *expr = rewrite(expr, &mut renumber);
     }
     (mutation.into(), read)
+}
+
+/// Whether it searches an array that may be of any length.
+fn has_list(expr: &Expr) -> bool {
+    let is_long = |it: &Expr| {
+        !it.reads_columns()
+            && !matches!(it, Expr::Constant(it) if it.size_bytes() < MAX_REPEATED_NODES * size_of::<Value>())
+    };
+    matches!(expr, Expr::Apply(Operation::Any(_) | Operation::All(_), both) if both.last().is_some_and(is_long))
+        || expr.operands().iter().any(has_list)
 }
 
 fn has_subquery(expr: &Expr) -> bool {

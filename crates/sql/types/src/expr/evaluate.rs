@@ -6,7 +6,7 @@ use std::mem::discriminant;
 use base::effort::{pause, spend};
 use smallvec::SmallVec;
 
-use super::{cast, style, subscript};
+use super::{cast, fold, style, subscript};
 use crate::effort::{self, BYTE, Held};
 use crate::json::Jsonb;
 use crate::signature::Coercion;
@@ -70,6 +70,9 @@ struct Scope<'a, R: ?Sized> {
 
 impl<R: Columns + ?Sized> Scope<'_, R> {
     fn apply(&self, operation: Operation, operands: &[Expr]) -> Result<Value, SqlError> {
+        if let Operation::SortedIn | Operation::SortedSwitch = operation {
+            return self.search(operation, operands);
+        }
         spend(operands.len() * size_of::<Value>());
         pause();
         let truths = || operands.iter().map(|operand| self.truth(operand));
@@ -104,6 +107,22 @@ impl<R: Columns + ?Sized> Scope<'_, R> {
                 self.guarded(operation, value, guards)
             }
             _ => self.apply_eagerly(operation, operands),
+        }
+    }
+
+    #[inline(never)]
+    fn search(&self, operation: Operation, operands: &[Expr]) -> Result<Value, SqlError> {
+        let (subject, entries) = operands.split_first().ok_or_else(SqlError::ill_typed)?;
+        let subject = self.value(subject)?;
+        pause();
+        match (operation, entries) {
+            (Operation::SortedSwitch, [arms @ .., otherwise]) => {
+                let arm = fold::find(arms.as_chunks().0, &subject);
+                self.value(arm.map_or(otherwise, |[_, then]| then))
+            }
+            _ if fold::find::<1>(entries.as_chunks().0, &subject).is_some() => Ok(true.into()),
+            (_, [Expr::Constant(Value::Null), ..]) => Ok(Value::Null),
+            _ => Ok((!subject.is_null()).then_some(false).into()),
         }
     }
 

@@ -3,6 +3,7 @@
 mod arithmetic;
 mod cast;
 mod evaluate;
+mod fold;
 mod service;
 mod subscript;
 mod transport;
@@ -113,6 +114,10 @@ pub enum Operation {
     EachGuarded,
     /// The value, of this type, that the nearest guard around it is judging: a domain's `VALUE`.
     Subject(Type),
+    /// As [`In`](Self::In), among constants that are in order. Only [folding](Expr::folded) makes it.
+    SortedIn,
+    /// Likewise, for [`Switch`](Self::Switch).
+    SortedSwitch,
 }
 
 /// An operator that gives a boolean.

@@ -153,7 +153,8 @@ impl Numeric {
         let coefficient = Coefficient::from_bytes(coefficient);
         let scale = i32::from(u16::from_le_bytes(*scale));
         // It was checked exactly when it was made, which is slow at the very limit.
-        let fits = coefficient.most_digits() <= MAX_WHOLE_DIGITS + scale + 1;
+        let fits = coefficient.small().is_some()
+            || coefficient.most_digits() <= MAX_WHOLE_DIGITS + scale + 1;
         match fits && scale <= MAX_SCALE {
             true => Some(Self { coefficient, scale }),
             false => [Self::nan(), Self::infinity(), Self::infinity().negate()]

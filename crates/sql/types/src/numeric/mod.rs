@@ -48,7 +48,15 @@ pub(crate) enum Rounding {
 
 impl Numeric {
     /// Checks the limits. A negative `scale` stands for zeros before the point.
+    #[inline]
     fn new(coefficient: Coefficient, scale: i32) -> Result<Self, SqlError> {
+        match (&coefficient, scale) {
+            (Coefficient::Small(_), 0..=MAX_SCALE) => Ok(Self { coefficient, scale }),
+            _ => Self::unusual(coefficient, scale),
+        }
+    }
+
+    fn unusual(coefficient: Coefficient, scale: i32) -> Result<Self, SqlError> {
         // Counting digits is slow, so first ask whether there is room for too many.
         let allowed_digits = i64::from(MAX_WHOLE_DIGITS) + i64::from(scale);
         let is_too_large = i64::from(coefficient.most_digits()) > allowed_digits

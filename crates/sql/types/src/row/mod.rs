@@ -117,6 +117,15 @@ impl<'a> Field<'a> {
         self.value_within(MAX_LEVELS).ok_or_else(malformed)
     }
 
+    pub(crate) fn is_null(self) -> bool {
+        self.tag == NULL
+    }
+
+    /// With its tag, it tells the value from any that is not identical.
+    pub(crate) fn parts(self) -> (u8, &'a [u8]) {
+        (self.tag, self.payload)
+    }
+
     /// As [`value`](Self::value), for one of the commonest kinds, which have no parts. It never pauses.
     pub(crate) fn plain_value(self) -> Option<Value> {
         (self.tag <= TEXT).then(|| self.value_within(0))?
@@ -208,6 +217,10 @@ impl RowWriter {
             self.0.push(length as u8);
         }
         self.0.extend_from_slice(field.payload);
+    }
+
+    pub(crate) fn as_bytes(&self) -> &[u8] {
+        &self.0
     }
 
     pub(crate) fn finish(&self) -> Bytes {

@@ -169,6 +169,8 @@ fn aggregate(name: &str, duplicates: Duplicates, arguments: &[Argument]) -> Answ
         filter: None,
     };
     let selection = Selection {
+        joins: Vec::new(),
+        packing: None,
         padding: types::Padding::default(),
         filter: None,
         output: Output::Groups {

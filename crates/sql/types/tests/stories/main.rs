@@ -64,6 +64,8 @@ fn aggregate(function: AggregateFunction, argument: Option<Expr>) -> Aggregate {
 
 fn grouped(keys: Vec<Expr>, aggregates: Vec<Aggregate>) -> Selection {
     Selection {
+        joins: Vec::new(),
+        packing: None,
         padding: types::Padding::default(),
         filter: None,
         output: Output::Groups { keys, aggregates },

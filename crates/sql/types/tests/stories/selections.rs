@@ -29,6 +29,8 @@ fn balances(order: Vec<SortKey>, limit: Limit) -> Selection {
         limit: Some(limit),
     };
     Selection {
+        joins: Vec::new(),
+        packing: None,
         padding: types::Padding::default(),
         filter: None,
         output,

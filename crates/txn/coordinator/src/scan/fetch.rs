@@ -5,7 +5,7 @@
 use std::rc::Rc;
 use std::sync::Arc;
 
-use base::{LocalFuture, SharedCell, SlotRange};
+use base::{KeySpan, LocalFuture, SharedCell, Slot, SlotRange};
 use futures_lite::future::or;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
@@ -30,6 +30,8 @@ const WIDE_BYTES: usize = 4 << 20;
 /// The most that one scan's wide pages may take while they wait for its reader, unless there is but one.
 const MAX_WAITING_BYTES: usize = 128 << 20;
 
+/// Spans that each lie in one slot. They are in order, and apart.
+pub type Pieces = Rc<[(Slot, KeySpan)]>;
 pub type Request = ToShard<protocol::Scan>;
 /// Those of the latest page that had doubts. A large writer's rows fill many pages in a row.
 type LatestVerdicts = Rc<SharedCell<Rc<Verdicts>>>;
@@ -41,6 +43,8 @@ pub struct Fetches {
     snapshot: Snapshot,
     meter: Meter,
     slots: SlotRange,
+    /// Present if only these are to be read.
+    pub pieces: Option<Pieces>,
     columns: ColumnSet,
     pending: FuturesUnordered<LocalFuture<'static, Result<(usize, Fetched), TxnError>>>,
     last_page_bytes: usize,
@@ -77,6 +81,7 @@ impl Fetches {
             snapshot: reader.snapshot.clone(),
             meter: reader.meter.clone(),
             slots,
+            pieces: None,
             columns,
             pending: FuturesUnordered::new(),
             last_page_bytes: 0,
@@ -91,7 +96,7 @@ impl Fetches {
         let (shared, ToShard { route, verb }) = (self.shared.clone(), request);
         let (verdicts, snapshot) = (self.verdicts.clone(), self.snapshot.clone());
         let (sender, slots) = (self.sender.clone(), self.within(route.slots));
-        let columns = self.columns;
+        let (columns, pieces) = (self.columns, self.pieces.clone());
         let read = move || {
             let request = ToShard {
                 route,
@@ -102,6 +107,7 @@ impl Fetches {
                 sender.clone(),
                 verdicts.clone(),
                 (snapshot.clone(), slots, columns),
+                pieces.clone(),
                 request,
             )
         };
@@ -134,6 +140,10 @@ impl Fetches {
             self.last_page_bytes = rows.len() * size_bytes(&rows[..rows.len().min(1)]);
         }
         Ok(next)
+    }
+
+    pub fn count(&self) -> usize {
+        self.pending.len()
     }
 
     pub fn is_idle(&self) -> bool {
@@ -202,10 +212,26 @@ async fn fetch(
     sender: Rc<Sender>,
     latest: LatestVerdicts,
     (snapshot, slots, columns): (Snapshot, SlotRange, ColumnSet),
+    pieces: Option<Pieces>,
     mut request: Request,
 ) -> Result<Fetched, TxnError> {
     snapshot.check_readable()?;
     let (span, direction) = (request.verb.span.clone(), request.verb.direction);
+    let own = || {
+        pieces
+            .iter()
+            .flat_map(|it| it.iter())
+            .filter(|(slot, _)| slots.contains(*slot))
+    };
+    request.verb.pieces = pieces
+        .is_some()
+        .then(|| own().map(|(_, it)| it.clone()).collect());
+    let note = |passed: KeySpan, read_set: &mut ReadSet| match pieces {
+        None => read_set.add_span(slots, passed),
+        Some(_) => {
+            own().for_each(|(slot, it)| read_set.add_span(SlotRange::only(*slot), it.meet(&passed)))
+        }
+    };
     let read = async |at| {
         request.verb.caller.snapshot = at;
         match sender.call(&shared, &mut request).await {
@@ -218,9 +244,9 @@ async fn fetch(
     {
         Some(None) => {}
         // An error may tell of any row that the page could have reached.
-        None | Some(Some(PageEnd::Finished)) => read_set.add_span(slots, span.clone()),
+        None | Some(Some(PageEnd::Finished)) => note(span.clone(), read_set),
         Some(Some(PageEnd::SatisfiedBefore(key) | PageEnd::FullBefore(key))) => {
-            read_set.add_span(slots, span.cut_before(key, direction).0)
+            note(span.cut_before(key, direction).0, read_set)
         }
     };
     let Some(Page {
@@ -236,23 +262,7 @@ async fn fetch(
     let scan = &request.verb;
     let mut selected = vec![selected];
     if !in_doubt.is_empty() {
-        base::rare!("txn: a scan meets prepared rows");
-        let (known, snapshot) = (latest.borrow().clone(), scan.caller.snapshot);
-        let verdicts = Rc::new(known.on(in_doubt.iter(), &shared.oracle, snapshot).await?);
-        latest.replace(verdicts.clone());
-        let mut selector = sender.selector();
-        let feeding = async {
-            for doubt in in_doubt {
-                if let Some(row) = verdicts.settle(doubt)?
-                    && !selector.is_satisfied()
-                {
-                    selector.feed(&row)?;
-                }
-            }
-            Ok::<_, TxnError>(())
-        };
-        (shared.host.contain(feeding).await).map_err(SqlError::from)??;
-        selected.push(selector.finish());
+        selected.push(settle(&shared, &sender, &latest, in_doubt, scan.caller.snapshot).await?);
     }
     let mut rest = None;
     if let PageEnd::FullBefore(key) = end {
@@ -261,4 +271,31 @@ async fn fetch(
         rest = Some(request);
     }
     Ok(Fetched { selected, rest })
+}
+
+/// What the selection makes of the rows that a shard could not judge.
+async fn settle(
+    shared: &Shared,
+    sender: &Sender,
+    latest: &LatestVerdicts,
+    in_doubt: Vec<protocol::InDoubtRow>,
+    snapshot: base::Timestamp,
+) -> Result<Selected, TxnError> {
+    base::rare!("txn: a scan meets prepared rows");
+    let known = latest.borrow().clone();
+    let verdicts = Rc::new(known.on(in_doubt.iter(), &shared.oracle, snapshot).await?);
+    latest.replace(verdicts.clone());
+    let mut selector = sender.selector();
+    let feeding = async {
+        for doubt in in_doubt {
+            if let Some(row) = verdicts.settle(doubt)?
+                && !selector.is_satisfied()
+            {
+                selector.feed(&row)?;
+            }
+        }
+        Ok::<_, TxnError>(())
+    };
+    (shared.host.contain(feeding).await).map_err(SqlError::from)??;
+    Ok(selector.finish())
 }

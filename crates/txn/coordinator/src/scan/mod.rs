@@ -9,10 +9,10 @@ mod sorted;
 use std::sync::Arc;
 
 use base::{Direction, KeySpan, Slot, SlotRange};
-use protocol::{self, PackedSelection, ToShard};
+use protocol::{self, PackedSelection, Route, ToShard};
 use types::{Selected, Selection, Value, row};
 
-use self::fetch::{Fetches, Request, is_small};
+use self::fetch::{Fetches, Pieces, Request, is_small};
 use self::sender::Sender;
 use self::sorted::Merge;
 use crate::refresh::ReadUnderWay;
@@ -60,7 +60,12 @@ pub struct Pages {
 }
 
 impl Pages {
-    pub(crate) fn new(reader: &Reader, scan: Scan, page_bytes: usize) -> Self {
+    pub(crate) fn new(
+        reader: &Reader,
+        scan: Scan,
+        pieces: Option<Pieces>,
+        page_bytes: usize,
+    ) -> Self {
         let slots = scan.slot.map_or(SlotRange::ALL, SlotRange::only);
         let mut fetches = Fetches::new(
             reader,
@@ -69,12 +74,19 @@ impl Pages {
             scan.selection.columns_read(),
         );
         let mut merge = (scan.order == Order::Sorted).then(|| Merge::new(&scan.selection));
-        for route in reader.shared.router.routes(slots) {
+        fetches.pieces.clone_from(&pieces);
+        let has_any = |route: &Route| {
+            pieces
+                .as_ref()
+                .is_none_or(|all| all.iter().any(|(slot, _)| route.slots.contains(*slot)))
+        };
+        for route in reader.shared.router.routes(slots).filter(has_any) {
             let verb = protocol::Scan {
                 caller: reader.caller(route.slots, scan.own_writes),
                 direction: scan.direction,
                 span: scan.span.clone(),
-                // The sender fills it in.
+                // These are filled in as it is sent.
+                pieces: None,
                 selection: PackedSelection::default(),
                 page_bytes,
             };
@@ -115,6 +127,11 @@ impl Pages {
             }
         }
         Ok(self.ready.pop())
+    }
+
+    /// How many pages of an unsorted scan have been asked for and not yet taken.
+    pub fn on_their_way(&self) -> usize {
+        self.merge.as_ref().map_or(self.fetches.count(), |_| 0)
     }
 
     /// About how much memory the rows that are read ahead take, or soon will.

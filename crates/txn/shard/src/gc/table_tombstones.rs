@@ -120,6 +120,7 @@ fn every_table_tombstone(snapshot: Timestamp) -> Scan {
         limit: None,
     };
     Scan {
+        pieces: None,
         caller: Caller {
             txn,
             snapshot,
@@ -130,6 +131,8 @@ fn every_table_tombstone(snapshot: Timestamp) -> Scan {
         page_bytes: usize::MAX,
         selection: PackedSelection::new(
             &Selection {
+                joins: Vec::new(),
+                packing: None,
                 padding: types::Padding::default(),
                 filter,
                 output,

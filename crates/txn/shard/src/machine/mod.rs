@@ -12,7 +12,7 @@ pub mod holding;
 pub mod parcel;
 mod retained_rows;
 pub mod rollback;
-mod sizes;
+pub mod sizes;
 mod split_state;
 pub mod tail;
 

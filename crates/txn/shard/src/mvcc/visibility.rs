@@ -1,6 +1,7 @@
 //! What one reader makes of the stamps on versions, as of one instant.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use base::{Timestamp, TxnId};
@@ -28,6 +29,18 @@ impl Visibility {
     /// Whether a version with this stamp had committed by the snapshot.
     pub fn shows(&self, stamp: Timestamp) -> bool {
         self.commit_of(stamp) <= self.snapshot && self.standing(stamp).is_none()
+    }
+
+    /// Whether it shows any version whose stamp is among these.
+    pub fn shows_all(&self, stamps: RangeInclusive<Timestamp>) -> bool {
+        let starts = TxnId(*stamps.start())..=TxnId(*stamps.end());
+        let mut commits = self
+            .committed
+            .iter()
+            .flat_map(|it| it.range(starts.clone()));
+        *stamps.end() <= self.snapshot
+            && commits.all(|(_, at)| *at <= self.snapshot)
+            && !self.open.iter().any(|(start, _)| stamps.contains(start))
     }
 
     /// When a version with this stamp committed, if that was after the snapshot.

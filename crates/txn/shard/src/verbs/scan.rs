@@ -1,4 +1,4 @@
-//! Runs a selection over one page of a span, off the node's thread.
+//! Runs a selection over one page of a span: off the node's thread, unless the page is short.
 //!
 //! The store and the locks are captured in one instant. Rows in doubt go back to the coordinator
 //! with both their versions, so a scan is never repeated and never waits for a writer. A page is
@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use base::effort::{self, BUDGET, Effort, Fault, SLICE};
 use base::host::Pool;
-use base::{Direction, GroupId, Host, Key, SlotRange, Timestamp, codec};
+use base::{Direction, GroupId, Host, Key, KeySpan, SlotRange, Timestamp, codec};
 use bytes::Bytes;
 use protocol::{Found, InDoubtRow, Page, PageEnd, Refusal, Scan, too_large};
 use storage::{DiskError, Space, Stretch, View};
@@ -30,6 +30,11 @@ use crate::shards::DataNode;
 /// Finding an earlier version costs as much as passing this many rows, and counts so towards a page.
 /// Otherwise a page at an old snapshot could outlast its caller's timeout, every time.
 pub(super) const ROWS_IN_A_LOOKUP: usize = 64;
+
+/// A page is short if it passes no more rows than this, gives no more than this, and costs no more than this.
+const SHORT_ROWS: usize = 200;
+const SHORT_BYTES: usize = 64 << 10;
+const SHORT_EFFORT: u64 = SLICE / 32;
 
 /// A page ends after so much effort, so that costly scans take turns.
 const PAGE_EFFORT: u64 = 64 * SLICE;
@@ -60,8 +65,10 @@ pub async fn scan(leader: Rc<Leader>, mut request: Scan) -> Result<Page, Refusal
     let (txn, view) = (request.caller.txn, leader.read_view(request.caller));
     let has_view = view.is_some();
     let capture = Capture {
-        store: (leader.node.store)
-            .freeze_for(stretch(leader.group(), &request), settings.page_rows),
+        store: (leader.node.store).freeze_for(
+            stretch(leader.group(), &request.span, request.direction),
+            settings.page_rows,
+        ),
         group: leader.group(),
         slots: leader.slots,
         visibility,
@@ -72,8 +79,16 @@ pub async fn scan(leader: Rc<Leader>, mut request: Scan) -> Result<Page, Refusal
         settings,
         max_reply_bytes: 2 * leader.node.host.limits().row_bytes(),
     };
-    let reading = read_in_turn(&leader.node, capture.into());
-    let page = leader.node.page_turns.take(txn, reading).await;
+    let page = match capture.read_if_short() {
+        Some(page) => Ok(page),
+        None => {
+            (leader
+                .node
+                .page_turns
+                .take(txn, read_in_turn(&leader.node, capture.into())))
+            .await
+        }
+    };
     let page = leader.node.host.or_halt(page.map_err(SqlError::from)?);
     // The compaction filter has gone on meanwhile, in the frozen view too.
     leader.check_horizon(snapshot)?;
@@ -86,13 +101,13 @@ pub async fn scan(leader: Rc<Leader>, mut request: Scan) -> Result<Page, Refusal
     Ok(page?)
 }
 
-fn stretch(group: GroupId, scan: &Scan) -> Stretch<'_> {
+fn stretch(group: GroupId, span: &KeySpan, direction: Direction) -> Stretch<'_> {
     Stretch {
         group,
         space: Space::Latest,
-        start: &scan.span.start,
-        end: Some(&scan.span.end),
-        direction: scan.direction,
+        start: &span.start,
+        end: Some(&span.end),
+        direction,
     }
 }
 
@@ -121,7 +136,11 @@ async fn read_in_turn(node: &DataNode, capture: Arc<Capture>) -> Result<Reading,
     }
     let read_in = async |places: &Semaphore, pool, budget| {
         let (_place, capture) = (places.acquire().await, capture.clone());
-        let read = move || capture.read(usize::MAX).expect("it may be of any width");
+        let read = move || {
+            capture
+                .read(usize::MAX, false)
+                .expect("it may be of any width")
+        };
         let reading = host.compute_in(pool, budget, read).await?;
         host.give_way().await;
         Ok(reading)
@@ -147,7 +166,7 @@ async fn read_in_turn(node: &DataNode, capture: Arc<Capture>) -> Result<Reading,
 
 /// A page that proves costly is begun again in another pool, where it delays no audit.
 async fn read_narrow_page(host: &Host, capture: Arc<Capture>) -> Result<Option<Reading>, Fault> {
-    let read = move || capture.read(WIDE_BYTES);
+    let read = move || capture.read(WIDE_BYTES, false);
     match (host.compute_in(Pool::Brief, BRIEF_EFFORT, read.clone())).await {
         Err(Fault::TooCostly) => host.compute(PAGE_EFFORT + BUDGET, read).await,
         reading => reading,
@@ -155,8 +174,19 @@ async fn read_narrow_page(host: &Host, capture: Arc<Capture>) -> Result<Option<R
 }
 
 impl Capture {
-    /// Gives up if a row, or the page, is larger than `max_bytes`.
-    fn read(&self, max_bytes: usize) -> Option<Reading> {
+    /// Handing a page to another thread and back takes longer than reading a few rows that are in memory.
+    fn read_if_short(&self) -> Option<Reading> {
+        let has_few_pieces = self
+            .request
+            .pieces
+            .as_ref()
+            .is_none_or(|it| it.len() <= SHORT_ROWS / 4);
+        has_few_pieces
+            .then(|| effort::within(SHORT_EFFORT, || self.read(SHORT_BYTES, true)).ok()?)?
+    }
+
+    /// Gives up if a row, or the page, is larger than `max_bytes`, or if it must be short and is not.
+    fn read(&self, max_bytes: usize, must_be_short: bool) -> Option<Reading> {
         let (store, group) = (&*self.store, self.group);
         let (selection, parameters) = match self.request.selection.unpack() {
             Ok(unpacked) => unpacked,
@@ -177,6 +207,7 @@ impl Capture {
             settings: &self.settings,
             max_reply_bytes: self.max_reply_bytes,
             max_bytes,
+            must_be_short,
         };
         walk.page(&self.request, self.cut.clone())
     }
@@ -191,7 +222,18 @@ fn uncommitted_rows(leader: &Leader, scan: &Scan) -> (Vec<(Key, Uncommitted)>, O
     let mut all = locks.within(&scan.span);
     let mut within = iter::from_fn(|| scan.direction.next(&mut all));
     let passed = within.by_ref().take(leader.node.settings.page_locks);
-    let rows = passed.filter_map(|(key, lock)| Some((key.clone(), lock.as_seen_by(scan.caller)?)));
+    let is_asked_for = |key: &Key| {
+        let Some(pieces) = &scan.pieces else {
+            return true;
+        };
+        let place = pieces.partition_point(|it| &it.end[..] <= key.as_bytes());
+        pieces
+            .get(place)
+            .is_some_and(|it| it.contains(key.as_bytes()))
+    };
+    let rows = passed
+        .filter(|(key, _)| is_asked_for(key))
+        .filter_map(|(key, lock)| Some((key.clone(), lock.as_seen_by(scan.caller)?)));
     let rows = rows.collect();
     (rows, within.next().map(|(key, _)| key.as_bytes().to_vec()))
 }
@@ -212,12 +254,13 @@ struct Walk<'a> {
     settings: &'a Settings,
     max_reply_bytes: usize,
     max_bytes: usize,
+    must_be_short: bool,
 }
 
 /// Why a walk ended before its span did.
 enum Stop {
     Page(PageEnd),
-    Wide,
+    TooMuch,
     Sql(SqlError),
     Disk(DiskError),
 }
@@ -227,7 +270,7 @@ impl Walk<'_> {
         let end = match self.walk(scan) {
             Ok(()) => cut.map_or(PageEnd::Finished, |key| self.end_before(key)),
             Err(Stop::Page(end)) => end,
-            Err(Stop::Wide) => return None,
+            Err(Stop::TooMuch) => return None,
             Err(Stop::Sql(error)) => return Some(Ok(Err(error))),
             Err(Stop::Disk(error)) => return Some(Err(error)),
         };
@@ -251,9 +294,28 @@ impl Walk<'_> {
     }
 
     fn walk(&mut self, scan: &Scan) -> Result<(), Stop> {
-        if scan.span.is_empty() {
+        match &scan.pieces {
+            None => self.walk_over(&scan.span)?,
+            Some(pieces) => {
+                let mut pieces = pieces.iter();
+                while let Some(piece) = self.direction.next(&mut pieces) {
+                    self.walk_over(&piece.meet(&scan.span))?;
+                }
+            }
+        }
+        self.inserted_before(None)
+    }
+
+    fn walk_over(&mut self, span: &KeySpan) -> Result<(), Stop> {
+        if span.is_empty() {
             return Ok(());
         }
+        let Self {
+            direction,
+            visibility,
+            must_be_short,
+            ..
+        } = *self;
         let Versions { store, group } = self.versions;
         let mut result = Ok(());
         let mut visit = |key: &[u8], stored: &[u8]| -> ControlFlow<()> {
@@ -264,11 +326,17 @@ impl Walk<'_> {
                 Break(())
             }
         };
-        store
-            .walk(stretch(group, scan), &mut visit)
-            .map_err(Stop::Disk)?;
-        result?;
-        self.inserted_before(None)
+        let (stretch, are_past) = (stretch(group, span, direction), |stamps| {
+            visibility.shows_all(stamps)
+        });
+        match must_be_short {
+            true if store.walk_in_memory(stretch, &are_past, &mut visit) => {}
+            true => return Err(Stop::TooMuch),
+            false => store
+                .walk_present(stretch, &are_past, &mut visit)
+                .map_err(Stop::Disk)?,
+        }
+        result
     }
 
     #[inline]
@@ -284,7 +352,7 @@ impl Walk<'_> {
         }
         self.make_room(key)?;
         if stored.len() > self.max_bytes {
-            return Err(Stop::Wide);
+            return Err(Stop::TooMuch);
         } else if stored.len() >= COSTLY_ROW_BYTES {
             effort::spend(stored.len());
         }
@@ -312,7 +380,7 @@ impl Walk<'_> {
         let earlier;
         let mut spilled = None;
         if !self.visibility.shows(committed) {
-            self.rows += ROWS_IN_A_LOOKUP;
+            self.count_lookup()?;
             spilled = self.visibility.uncommitted(committed, row);
             let row = self.versions.earlier_row(key, committed, self.visibility);
             earlier = row.map_err(Stop::Disk)?;
@@ -351,8 +419,17 @@ impl Walk<'_> {
             return Err(Stop::Page(self.end_before(key.to_vec())));
         }
         self.rows += 1;
+        if self.must_be_short && self.rows > SHORT_ROWS {
+            return Err(Stop::TooMuch);
+        }
         effort::extend_budget(BRIEF_EFFORT_FOR_A_ROW);
         Ok(())
+    }
+
+    /// A lookup may wait for the disk, which a short page must not.
+    fn count_lookup(&mut self) -> Result<(), Stop> {
+        self.rows += ROWS_IN_A_LOOKUP;
+        (!self.must_be_short).then_some(()).ok_or(Stop::TooMuch)
     }
 
     fn end_before(&self, key: Vec<u8>) -> PageEnd {
@@ -369,7 +446,9 @@ impl Walk<'_> {
         stored: Option<(Timestamp, Bytes)>,
     ) -> Result<(), Stop> {
         if let Some(view) = self.view {
-            self.rows += ROWS_IN_A_LOOKUP * usize::from(view.has_spilled());
+            if view.has_spilled() {
+                self.count_lookup()?;
+            }
             uncommitted = (view.of(self.versions, key, uncommitted)).map_err(Stop::Disk)?;
         }
         match uncommitted.over(stored).map_err(Stop::Sql)? {

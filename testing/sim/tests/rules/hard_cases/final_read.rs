@@ -18,7 +18,7 @@ fn rows_too_many_to_read_within_a_snapshots_life_are_still_all_read_and_checked(
     let sim = Sim::new(0);
     sim.run(async {
         let trial = Trial::begin(&sim, &layout, steady_load(Skew::Uniform)).await;
-        trial.await_commits(1200).await;
+        trial.await_commits(2400).await;
         trial.conclude().await.unwrap();
         let mut failures = trial.failures().into_iter();
         assert!(failures.any(|(failure, _)| failure.state() == Some("72000")));

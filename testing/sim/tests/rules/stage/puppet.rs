@@ -268,12 +268,15 @@ impl<'a> Puppet<'a> {
         let (keys, aggregates) = (vec![BALANCE], Vec::new());
         let (filter, output) = (None, Output::Groups { keys, aggregates });
         Scan {
+            pieces: None,
             page_bytes: usize::MAX,
             caller: self.caller(account),
             direction: base::Direction::Ascending,
             span: KeySpan::table(self.bank.key(account).table()),
             selection: PackedSelection::new(
                 &Selection {
+                    joins: Vec::new(),
+                    packing: None,
                     padding: types::Padding::default(),
                     filter,
                     output,

@@ -99,6 +99,8 @@ impl Context<'_> {
             span: KeySpan::table(index.id),
             slot: None,
             selection: Arc::new(Selection {
+                joins: Vec::new(),
+                packing: None,
                 padding,
                 filter,
                 output,

@@ -351,6 +351,11 @@ impl<'a> Nest<'a> {
     ) -> Result<Outcome, Failure> {
         let (executor, session_state, plan) = (self.executor, self.session_state, &planned.plan);
         let (mut sink, parameters) = (self.collector(), parameters(planned, source));
+        let tailored = match plan.tailor.is_some() && !self.txn.is_speculative() {
+            true => Box::pin(executor.tailored(plan, &parameters, session_state)).await?,
+            false => None,
+        };
+        let plan = tailored.as_deref().unwrap_or(plan);
         let tag = match (&plan.root, source.statement) {
             (_, Some(Statement::Session(statement))) => {
                 return self.run_session_statement(statement, planned);

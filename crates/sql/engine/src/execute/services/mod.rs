@@ -4,6 +4,7 @@
 mod advisory;
 mod blind_draws;
 mod draws;
+mod profiles;
 mod replication;
 mod sequence;
 mod statistics;

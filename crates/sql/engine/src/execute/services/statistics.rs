@@ -38,6 +38,12 @@ impl Context<'_> {
                 seen.sessions = self.sessions().await;
                 seen.shards = self.inspect(Inspect::Locks).await;
             }
+            Need::Profiles => {
+                self.each_profile(&seen.readable_tables(), |table, it| {
+                    seen.add_profile(table, it)
+                })
+                .await
+            }
             Need::HotKeys => seen.shards = self.inspect(Inspect::HotKeys).await,
         }
         let (own, judge) = (self.session_state.database_oid, self.judge());
@@ -252,7 +258,7 @@ impl Context<'_> {
         Ok(void())
     }
 
-    async fn size_of(&self, stores: impl IntoIterator<Item = TableId>) -> Value {
+    pub(super) async fn sizes(&self) -> &BTreeMap<TableId, u64> {
         let gather = async || {
             let mut sizes = BTreeMap::new();
             for (store, bytes) in self.inspect(Inspect::Sizes).await.sizes {
@@ -260,7 +266,11 @@ impl Context<'_> {
             }
             sizes
         };
-        let sizes = self.observations().sizes.get_or_init(gather).await;
+        self.observations().sizes.get_or_init(gather).await
+    }
+
+    async fn size_of(&self, stores: impl IntoIterator<Item = TableId>) -> Value {
+        let sizes = self.sizes().await;
         let bytes: u64 = stores.into_iter().filter_map(|it| sizes.get(&it)).sum();
         bytes.cast_signed().into()
     }

@@ -10,7 +10,7 @@ mod sorter;
 
 use types::{Accumulator, Direction, Nulls, SortKey, Value, row};
 
-pub use run::{Quota, Resources};
+pub use run::{Quota, Resources, Run, RunFile};
 pub use sorter::{Sorted, Sorter};
 
 use super::Row;

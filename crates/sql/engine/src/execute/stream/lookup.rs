@@ -8,8 +8,9 @@ use std::collections::VecDeque;
 use std::rc::Rc;
 
 use async_trait::async_trait;
-use planner::{HashJoin, LookupJoin};
-use types::{Expr, row};
+use base::HashMap;
+use planner::{HashJoin, LookupJoin, Together};
+use types::{Array, Expr, row};
 
 use super::join::{Hashed, Hashing, goes_alone, joined};
 use super::{Pace, Pulled, Source, Stream};
@@ -115,10 +116,52 @@ impl LookingUp {
                 ),
             }))
         };
-        let found = (cx.look_up_each(calls, Repeats::of(&join.right), find)).await?;
+        let is_narrow = || calls.iter().map(|it| row::held_bytes(it)).sum::<usize>() <= Pace::BYTES;
+        let found = match &join.together {
+            Some(together) if calls.len() > 1 && is_narrow() => {
+                self.look_up_together(cx, together, calls).await?
+            }
+            _ => {
+                cx.look_up_each(calls, Repeats::of(&join.right), find)
+                    .await?
+            }
+        };
         self.account(cx, &rows, &found)?;
         self.waiting.extend(rows.into_iter().zip(found));
         Ok(())
+    }
+
+    async fn look_up_together(
+        &self,
+        cx: &Context<'_>,
+        together: &Together,
+        calls: Vec<Row>,
+    ) -> Result<Vec<Partners>, Failure> {
+        let values = Vec::from_iter(calls.into_iter().flatten());
+        let mut found = HashMap::from_iter(
+            values
+                .iter()
+                .map(|it| (it.clone(), (Vec::new(), MemoryReservation::default()))),
+        );
+        let array = Array::list(together.ty, found.keys().cloned().collect())?;
+        let parameters = with_slots(
+            &self.parameters,
+            [together.slot].into_iter(),
+            vec![array.into()],
+        );
+        let mut right = Stream::open(&together.right, &parameters);
+        while let Some(rows) = right.next(cx).await? {
+            for mut row in rows {
+                if let Some((partners, reservation)) = row.pop().and_then(|it| found.get_mut(&it))
+                    && (partners.is_empty() || self.join.pairing.kind.gives_pairs())
+                {
+                    reservation.keep(cx, std::slice::from_ref(&row))?;
+                    partners.push(row);
+                }
+            }
+        }
+        let found = HashMap::from_iter(found.into_iter().map(|(value, it)| (value, Rc::new(it))));
+        Ok(values.iter().map(|it| found[it].clone()).collect())
     }
 
     /// Counts what a batch has found, and sizes the next by that.

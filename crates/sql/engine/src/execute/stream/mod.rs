@@ -11,10 +11,13 @@ mod inverted;
 mod join;
 mod lock;
 mod lookup;
+mod parts;
 mod passing;
 mod probe;
 mod read;
+mod runs;
 mod sets;
+mod shuffle;
 mod sliding;
 mod sources;
 mod spilled_join;
@@ -152,7 +155,11 @@ impl Stream {
         cx.breathe(1);
         let asked = match self.node.has_effects {
             true => wanted.min(cx.step_rows()),
-            false => wanted.max(GROWTH * self.last_asked).min(cx.batch_rows()),
+            false => self
+                .node
+                .rows_to_try(wanted)
+                .max(GROWTH * self.last_asked)
+                .min(cx.batch_rows()),
         };
         self.last_asked = asked;
         match self.running(cx) {
@@ -199,6 +206,8 @@ impl Pace {
 fn source(node: &Node, parameters: &Parameters) -> Box<dyn Source> {
     match &node.operator {
         Operator::Read(it) => Box::new(read::Reading::new(it, parameters)),
+        Operator::Shuffle(it) => Box::new(shuffle::Shuffling::new(it, parameters)),
+        Operator::Runs(it) => Box::new(runs::Stepping::new(it, parameters)),
         Operator::Fetch(it) => Box::new(read::Fetching::new(it, parameters)),
         Operator::Inverted(it) => Box::new(inverted::Searching::new(it, parameters)),
         Operator::Choice(it) => Box::new(passing::Choosing::new(it, parameters)),

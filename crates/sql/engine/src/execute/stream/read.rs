@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::vec;
 
 use async_trait::async_trait;
-use base::Key;
+use base::{Key, KeySpan};
 use bytes::Bytes;
 use coordinator::{Order, Pages, Scan};
 use planner::{Fetch, Reach, Read, Span};
@@ -14,6 +14,7 @@ use types::{Direction, Output, Selected, Selection, Selector, SqlError, Value, k
 
 use super::gathered::{Finished, Gathering};
 use super::lock::lock_rows;
+use super::parts::Broadcast;
 use super::{Pace, Pulled, Source, Stream};
 use crate::Failure;
 use crate::execute::gather::Use;
@@ -21,12 +22,28 @@ use crate::execute::{Context, Parameters, Row};
 
 /// How many spans that each lie in one shard are read at once.
 const MAX_SPANS_UNDER_WAY: usize = 32;
+/// Pages are put together until they take this much.
+const MAX_SHORT_BYTES: usize = 256 << 10;
+/// For the ends of the spans that go as one scan.
+const MAX_PIECES_BYTES: usize = 64 << 10;
+/// The shards make a selection's joins unless its tables take more than this,
+const MAX_BROADCAST_BYTES: usize = 12 << 20;
+/// or one row could become more than this many, all of which would have to fit in its page.
+const MAX_ROWS_FOR_ONE: usize = 1024;
 
 pub struct Reading {
     read: Rc<Read>,
     parameters: Parameters,
     feed: Feed,
     pace: Pace,
+    joining: Option<Box<Joining>>,
+}
+
+/// What a read keeps if its selection has joins.
+struct Joining {
+    _tables: Broadcast,
+    /// What the shards run if the tables have proved too large to send, with its parameters. The joins are then made here.
+    plain: Option<(Arc<Selection>, Parameters)>,
 }
 
 enum Feed {
@@ -55,6 +72,23 @@ impl Source for Reading {
             return Ok(None);
         };
         let mut rows = rows_of(page)?;
+        // Each batch may cost its reader a round trip. So the shards' pages make one, if they are short.
+        let (mut bytes, mut counted) = (0, 0);
+        for _ in 0..self.pages_on_their_way() {
+            if rows.len() >= wanted {
+                break;
+            }
+            bytes += rows[counted..]
+                .iter()
+                .map(|it| types::row::held_bytes(it))
+                .sum::<usize>();
+            counted = rows.len();
+            if bytes < MAX_SHORT_BYTES
+                && let Some(page) = self.page(cx, wanted).await?
+            {
+                rows.extend(rows_of(page)?);
+            }
+        }
         (rows.iter_mut()).for_each(|row| row.truncate(self.read.width));
         Ok(Some(rows))
     }
@@ -78,6 +112,14 @@ impl Reading {
             parameters: parameters.clone(),
             feed: Feed::Unopened,
             pace: Pace::new(),
+            joining: None,
+        }
+    }
+
+    fn pages_on_their_way(&self) -> usize {
+        match &self.feed {
+            Feed::Spans { under_way, .. } => under_way.front().map_or(0, Pages::on_their_way),
+            _ => 0,
         }
     }
 
@@ -92,6 +134,32 @@ impl Reading {
         let mut reach = read.access.reach(&self.parameters)?;
         if read.direction == Some(Direction::Descending) {
             reach.reverse();
+        }
+        if !read.sides.is_empty() {
+            let tables = Box::pin(Broadcast::of(
+                cx,
+                &read.sides,
+                &read.selection,
+                &mut self.parameters,
+            ))
+            .await?;
+            let most_bytes = MAX_BROADCAST_BYTES.min(cx.executor.host.limits().row_bytes());
+            let plain = (tables.bytes > most_bytes || tables.most_for_a_row > MAX_ROWS_FOR_ONE)
+                .then(|| {
+                    let plain = read.selection.before_joins();
+                    let parameters = plain.only_read(&self.parameters);
+                    (plain.into(), parameters)
+                });
+            self.joining = Some(
+                Joining {
+                    _tables: tables,
+                    plain,
+                }
+                .into(),
+            );
+        }
+        if let Reach::Spans(_) = reach {
+            self.parameters = read.selection.only_read(&self.parameters);
         }
         Ok(match reach {
             Reach::Keys(keys) => Feed::Keys(keys.into_iter()),
@@ -114,6 +182,8 @@ impl Reading {
     async fn page(&mut self, cx: &Context<'_>, wanted: usize) -> Result<Option<Selected>, Failure> {
         let (read, parameters) = (&*self.read, &self.parameters);
         let node = Rc::as_ptr(&self.read).addr();
+        let plain = self.joining.as_ref().and_then(|it| it.plain.as_ref());
+        let sent = plain.map_or((&read.selection, parameters), |it| (&it.0, &it.1));
         match &mut self.feed {
             Feed::Keys(keys) if keys.len() > 0 => {
                 let some = &keys.as_slice()[..keys.len().min(self.pace.limit(wanted))];
@@ -135,14 +205,26 @@ impl Reading {
                     None => under_way == 0,
                 };
                 while (later.as_slice().first()).is_some_and(|it| has_room(it, under_way.len())) {
-                    let span = later.next().expect("it was just seen");
-                    cx.note_shards(node, [span.slot].into_iter());
-                    under_way.push_back(scan(cx, read, span, parameters, wanted));
+                    let count = spans_together(read, later.as_slice(), wanted);
+                    if count > 1 && under_way.len() > 1 {
+                        break;
+                    }
+                    let spans = Vec::from_iter(later.take(count));
+                    cx.note_shards(node, spans.iter().map(|it| it.slot));
+                    under_way.push_back(scan(cx, read, spans, sent, wanted));
                 }
                 let Some(pages) = under_way.front_mut() else {
                     return Ok(None);
                 };
                 match pages.next().await? {
+                    Some(page) if plain.is_some() => {
+                        let selector = Selector::new(&read.selection, parameters);
+                        return Ok(Some(cx.select(
+                            selector,
+                            &rows_of(page)?,
+                            Selector::feed_whole,
+                        )?));
+                    }
                     Some(page) => return Ok(Some(page)),
                     None => under_way.pop_front(),
                 };
@@ -181,24 +263,49 @@ async fn lock_named(
     Ok(rows)
 }
 
+/// How many of the next spans go as one scan, which makes a single request to each of their shards.
+fn spans_together(read: &Read, spans: &[Span], wanted: usize) -> usize {
+    let mut bytes = 0;
+    let may_join = |span: &&Span| {
+        bytes += span.keys.start.len() + span.keys.end.len();
+        span.slot.is_some() && read.direction.is_none() && bytes <= MAX_PIECES_BYTES
+    };
+    spans
+        .iter()
+        .take(wanted)
+        .take_while(may_join)
+        .count()
+        .max(1)
+}
+
 fn scan(
     cx: &Context<'_>,
     read: &Read,
-    Span { keys, slot }: Span,
-    parameters: &Parameters,
+    spans: Vec<Span>,
+    (selection, parameters): (&Arc<Selection>, &Parameters),
     wanted: usize,
 ) -> Pages {
     let reader = cx.fenced(&cx.run.reader, read.purpose);
     let scan = Scan {
-        span: keys,
-        slot,
-        selection: read.selection.clone(),
+        span: KeySpan {
+            start: spans[0].keys.start.clone(),
+            end: spans[spans.len() - 1].keys.end.clone(),
+        },
+        slot: spans[0].slot.filter(|_| spans.len() == 1),
+        selection: selection.clone(),
         parameters: parameters.clone(),
         order: read.direction.map_or(Order::Any, |_| Order::Sorted),
         direction: read.direction.unwrap_or(Direction::Ascending),
         own_writes: reader.own_writes_to(read.access.storage),
     };
     match read.selection.output {
+        _ if spans.len() > 1 => reader.scan_pieces(
+            scan,
+            spans
+                .into_iter()
+                .filter_map(|it| Some((it.slot?, it.keys)))
+                .collect(),
+        ),
         Output::Rows { limit: None, .. } if wanted < cx.batch_rows() => {
             reader.scan_gradually(scan, wanted)
         }
@@ -276,7 +383,7 @@ async fn select(
     cx.select(selector, rows.iter().flatten(), |it, row| it.feed(row))
 }
 
-fn rows_of(selected: Selected) -> Result<Vec<Row>, SqlError> {
+pub fn rows_of(selected: Selected) -> Result<Vec<Row>, SqlError> {
     match selected {
         Selected::Rows(rows) => Ok(rows),
         Selected::Groups(_) => Err(SqlError::internal("a shard sent groups in place of rows")),

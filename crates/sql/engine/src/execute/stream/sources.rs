@@ -83,8 +83,11 @@ impl Source for Describing {
         };
         let has_key = |row: &&Row| keyed.clone().all(|(&column, value)| row[column] == *value);
         let found = found.into_iter().filter(has_key);
-        let found = found.inspect(|_| cx.breathe(1));
-        Ok(Some(found.map(|row| pick(row, &system.columns)).collect()))
+        let found = Vec::from_iter(found.inspect(|_| cx.breathe(1)));
+        let mut rows = Vec::from_iter(found.iter().map(|row| pick(row, &system.columns)));
+        cx.count_tuples((system.relation, &system.columns), &found, &mut rows)
+            .await;
+        Ok(Some(rows))
     }
 }
 

@@ -42,6 +42,9 @@ use self::pace::Pace;
 use super::{Context, Parameters, Row, Stream};
 use crate::{CommandTag, Failure, RowSink};
 
+/// After a write of this many rows, the next statement may need new statistics.
+const MIN_BULK_ROWS: u64 = 1000;
+
 impl Context<'_> {
     /// Runs one of a statement's writes. What it leaves is seen to when the statement finishes.
     pub async fn write(
@@ -68,6 +71,7 @@ impl Context<'_> {
         if write.firings.is_some() {
             Box::pin(writer.end_reentrant()).await?;
         }
+        writer.note_if_bulk();
         Ok(((write.tag)(writer.count), writer.superseded))
     }
 
@@ -246,6 +250,15 @@ impl<'a, 'c, S: RowSink> Writer<'a, 'c, S> {
             .await?;
         (self.pace).observe(rows.iter().flatten().map(|it| types::row::held_bytes(it)));
         Ok(rows)
+    }
+
+    fn note_if_bulk(&self) {
+        if self.count >= MIN_BULK_ROWS {
+            self.cx
+                .executor
+                .statistics
+                .note_written(self.table().id, self.count);
+        }
     }
 
     /// Counts a row whose changes are among the effects.

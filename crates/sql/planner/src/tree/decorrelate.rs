@@ -1,0 +1,166 @@
+//! Turns a correlated aggregate in a condition into a join, so that it can be worked out for all rows at once.
+//!
+//! ```text
+//! WHERE balance <> (SELECT sum(amount) FROM entries WHERE account = a.id)
+//!
+//! LEFT JOIN (SELECT account, sum(amount) FROM entries GROUP BY account) e ON e.account = a.id WHERE balance <> e.sum
+//! ```
+//!
+//! Such a join can still be made by lookups, which is what the subquery was.
+
+use binder::algebra::{Relation, SubqueryKind};
+use types::{AggregateFunction, Comparison, Expr, Operation};
+
+use super::Member;
+use super::unnest::{peel, reads_any, reads_slots};
+use crate::expr::{compare, conjuncts, equal_sides, fill_slots, never_fails, or_else, rewrite};
+use crate::{Binding, JoinKind, Planned, Planner};
+
+/// A subquery that is one `output` of some `aggregates`, over the rows of `core` that meet its conditions.
+struct Correlated<'r> {
+    core: &'r Relation,
+    own: Vec<&'r Expr>,
+    /// What a row has, and the slot that this must equal.
+    links: Vec<[&'r Expr; 2]>,
+    aggregates: &'r [types::Aggregate],
+    output: &'r Expr,
+}
+
+impl Planner {
+    /// The same condition, reading any members that it adds in place of its subqueries.
+    pub(super) fn decorrelate(&mut self, expr: Expr, members: &mut Vec<Member>) -> Planned<Expr> {
+        match expr {
+            _ if !self.may_spread || !expr.contains(&|it| matches!(it, Operation::Subquery(_))) => {
+                Ok(expr)
+            }
+            Expr::Apply(Operation::Subquery(index), ref arguments) => {
+                Ok(self.joined(index, arguments, members)?.unwrap_or(expr))
+            }
+            // A later arm of an OR or of a CASE may be there to keep its subquery from running.
+            Expr::Apply(operation, operands)
+                if operation.is_strict()
+                    || matches!(operation, Operation::IsDistinctFrom | Operation::Coalesce) =>
+            {
+                let each =
+                    operands
+                        .into_iter()
+                        .enumerate()
+                        .map(|(place, it)| match (operation, place) {
+                            (Operation::Coalesce, 1..) => Ok(it),
+                            _ => self.decorrelate(it, members),
+                        });
+                Ok(Expr::Apply(operation, each.collect::<Planned<_>>()?))
+            }
+            _ => Ok(expr),
+        }
+    }
+
+    fn joined(
+        &mut self,
+        index: usize,
+        arguments: &[Expr],
+        members: &mut Vec<Member>,
+    ) -> Planned<Option<Expr>> {
+        let subqueries = self.subqueries();
+        let subquery = &subqueries[index];
+        let bindings = Vec::from_iter(
+            subquery
+                .slots
+                .iter()
+                .copied()
+                .zip(arguments.iter().cloned()),
+        );
+        let is_plain = subquery.kind == SubqueryKind::Scalar
+            && !subquery.has_effects
+            && arguments.iter().all(|it| matches!(it, Expr::Column(_)));
+        let Some(found) = Correlated::of(&subquery.relation, &bindings).filter(|_| is_plain) else {
+            return Ok(None);
+        };
+        let core = self.lower(found.core)?;
+        let keys = found
+            .links
+            .iter()
+            .map(|[inner, _]| core.name(inner))
+            .collect();
+        let aggregates = found
+            .aggregates
+            .iter()
+            .map(|it| core.name_aggregate(it))
+            .collect();
+        let own = found.own.iter().map(|it| core.name(it)).collect();
+        let rows = self.filtered(core, own)?;
+        let groups = self.new_grouping(rows.tree, keys, aggregates).shaped();
+        let (keys, values) = groups.columns.split_at(found.links.len());
+        let equal = |(&key, [_, outer]): (&usize, &[&Expr; 2])| {
+            compare(
+                Expr::Column(key),
+                Comparison::Equal,
+                fill_slots(outer, &bindings),
+            )
+        };
+        let on = keys.iter().zip(&found.links).map(equal).collect();
+        let output = rewrite(found.output, &mut |part| match *part {
+            Expr::Column(it) if found.aggregates[it].function == AggregateFunction::Count => {
+                Some(or_else(values[it], 0))
+            }
+            Expr::Column(it) => Some(Expr::Column(values[it])),
+            _ => None,
+        });
+        members.push(Member {
+            kind: JoinKind::Left,
+            on,
+            ..Member::inner(groups)
+        });
+        Ok(Some(fill_slots(&output, &bindings)))
+    }
+}
+
+impl<'r> Correlated<'r> {
+    fn of(relation: &'r Relation, bindings: &[Binding]) -> Option<Self> {
+        let (
+            Relation::Aggregate {
+                input,
+                keys,
+                aggregates,
+            },
+            None,
+            outputs,
+        ) = peel(relation)
+        else {
+            return None;
+        };
+        let Relation::Filter {
+            input: core,
+            condition,
+        } = &**input
+        else {
+            return None;
+        };
+        let (linking, own): (Vec<_>, Vec<_>) = conjuncts(condition)
+            .into_iter()
+            .partition(|it| reads_any(it, bindings));
+        let is_inner = |it: &Expr| never_fails(it) && !reads_any(it, bindings);
+        let link = |condition| {
+            let [a, b] = equal_sides(condition)?;
+            [[a, b], [b, a]]
+                .into_iter()
+                .find(|[inner, outer]| is_inner(inner) && matches!(outer, Expr::Parameter(_)))
+        };
+        let links = linking.into_iter().map(link).collect::<Option<Vec<_>>>()?;
+        let is_simple = |it: &types::Aggregate| {
+            it.is_compact() && it.arguments.iter().chain(&it.filter).all(is_inner)
+        };
+        let output = outputs.map_or(Some(&Expr::Column(0)), <[_]>::first)?;
+        let suits = keys.is_empty()
+            && !links.is_empty()
+            && aggregates.iter().all(is_simple)
+            && !reads_slots(&mut core.clone(), bindings);
+        suits.then_some(Self {
+            core,
+            own,
+            links,
+            aggregates,
+            output,
+        })
+    }
+}

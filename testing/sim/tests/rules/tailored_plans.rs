@@ -1,0 +1,75 @@
+//! Plans follow the data and the parameters, though nobody says ANALYZE.
+
+use sim::{Client, Cluster, Layout};
+use simhost::Sim;
+
+use crate::stage::SECOND;
+
+/// Wallet 0 has half of the payments, and nearly all are done.
+const SCHEMA: &str = "
+    CREATE TABLE wallets (id int PRIMARY KEY, balance int);
+    CREATE TABLE payments (id int PRIMARY KEY, wallet int, status text, amount int);
+    CREATE INDEX by_wallet ON payments (wallet);
+    CREATE INDEX by_status ON payments (status) WITH (local = false);
+    INSERT INTO wallets SELECT n, n % 2 * 2 FROM generate_series(0, 2999) n;
+    INSERT INTO payments SELECT n, n % 2 * n % 3000, CASE WHEN n <= 4 THEN 'held' ELSE 'done' END, 1
+        FROM generate_series(1, 6000) n";
+
+fn tell(story: impl AsyncFnOnce(&Sim, &Cluster, &mut Client)) {
+    let sim = Sim::new(0);
+    sim.run(async {
+        let cluster = Cluster::start(&sim, &Layout::default()).await;
+        let mut client = cluster.connect(0).await.unwrap();
+        client.execute(SCHEMA).await.unwrap();
+        story(&sim, &cluster, &mut client).await;
+    });
+}
+
+async fn assert_uses(client: &mut Client, query: &str, part: &str) {
+    let plan = client
+        .execute(&format!("EXPLAIN {query}"))
+        .await
+        .unwrap()
+        .rows;
+    assert!(format!("{plan:?}").contains(part), "{query}: {plan:?}");
+}
+
+fn search(wallet: u32, status: &str) -> String {
+    format!("SELECT amount FROM payments WHERE wallet = {wallet} AND status = '{status}'")
+}
+
+#[test]
+fn the_index_is_that_of_the_rarer_value() {
+    tell(async |_, _, client| {
+        assert_uses(client, &search(7, "done"), "by_wallet").await;
+        assert_uses(client, &search(0, "held"), "by_status").await;
+        assert_uses(client, &search(0, "done"), "Full Scan").await;
+    });
+}
+
+#[test]
+fn statistics_follow_a_load_through_another_coordinator() {
+    tell(async |sim, cluster, client| {
+        assert_uses(client, &search(0, "held"), "by_status").await;
+        let load = "INSERT INTO payments SELECT -n, 0, 'held', 1 FROM generate_series(1, 9000) n";
+        cluster
+            .connect(1)
+            .await
+            .unwrap()
+            .execute(load)
+            .await
+            .unwrap();
+        sim.sleep(3 * SECOND).await;
+        assert_uses(client, &search(0, "held"), "Full Scan").await;
+    });
+}
+
+#[test]
+fn a_reconciliation_is_spread_over_threads() {
+    tell(async |_, _, client| {
+        let query = "SELECT w.id FROM wallets w LEFT JOIN payments ON wallet = w.id
+            GROUP BY w.id HAVING balance <> coalesce(sum(amount), 0)";
+        assert_uses(client, query, "Parallel").await;
+        assert_eq!(client.execute(query).await.unwrap().integers(), [[0]]);
+    });
+}

@@ -151,8 +151,8 @@ impl Stage<'_> {
     fn fill(&mut self, node: &str) -> Result<()> {
         self.cluster.fill_disk(node)?;
         self.stop.sleep(self.hold)?;
-        let runs_on = || self.cluster.last_words(node).is_none();
-        self.await_status(|_| runs_on().then(|| format!("{node} runs on with a full disk")))?;
+        let has_halted = self.cluster.last_words(node).is_some();
+        anyhow::ensure!(has_halted, "{node} runs on, though it can write nothing");
         self.cluster.launch(node)
     }
 

@@ -35,12 +35,14 @@ pub struct Draft<'a> {
 
 impl Draft<'_> {
     pub fn write(&mut self, groups: &mut [Layers]) -> Outcome {
+        let in_bulk = super::bulk::write(self, groups)?;
         for space in Space::ALL {
             let options = self.tuning.fresh_file(Family::Space(space));
             let mut file = self.file(Family::Space(space), 0, &options);
             for layers in groups
                 .iter_mut()
                 .filter(|it| !it.runs[space as usize].is_empty())
+                .filter(|it| space != Space::Latest || !in_bulk.contains(&it.group))
             {
                 let (prefix, runs) = (
                     Prefix::Space(layers.group, space),
@@ -60,11 +62,7 @@ impl Draft<'_> {
                     Merge::all(runs).try_for_each(|update| file.add(prefix, update))?;
                 }
             }
-            // The writer has synced the file and dropped it from the kernel's cache. It holds the rows
-            // most in use, and a serving thread must not wait for the disk to read them.
-            if let Some(path) = file.finish()? {
-                io::copy(&mut File::open(path)?, &mut io::sink())?;
-            }
+            file.finish_cached()?;
         }
         if groups
             .iter()
@@ -161,22 +159,30 @@ impl Draft<'_> {
     }
 
     fn file<'a>(&self, family: Family, number: u64, options: &'a Options) -> TableFile<'a> {
-        TableFile {
-            path: self.folder.join(format!("{}.{number}", family.name())),
-            writer: SstFileWriter::create(options),
-            is_open: false,
-        }
+        TableFile::new(
+            self.folder.join(format!("{}.{number}", family.name())),
+            options,
+        )
     }
 }
 
 /// It is made when first written to, since RocksDB takes no empty file.
-struct TableFile<'a> {
+pub struct TableFile<'a> {
     path: PathBuf,
     writer: SstFileWriter<'a>,
     is_open: bool,
 }
 
 impl<'a> TableFile<'a> {
+    pub fn new(path: PathBuf, options: &'a Options) -> Self {
+        let (writer, is_open) = (SstFileWriter::create(options), false);
+        Self {
+            path,
+            writer,
+            is_open,
+        }
+    }
+
     fn writer(&mut self) -> Result<&mut SstFileWriter<'a>, rocksdb::Error> {
         if !std::mem::replace(&mut self.is_open, true) {
             self.writer.open(&self.path)?;
@@ -184,15 +190,24 @@ impl<'a> TableFile<'a> {
         Ok(&mut self.writer)
     }
 
-    fn add(&mut self, prefix: Prefix, update: Update<'_>) -> Result<(), rocksdb::Error> {
+    pub fn add(&mut self, prefix: Prefix, update: Update<'_>) -> Result<(), rocksdb::Error> {
         match update.value {
             Some(value) => self.writer()?.put(prefix.join(update.key), value),
             None => self.writer()?.delete(prefix.join(update.key)),
         }
     }
 
+    /// The writer syncs a file and drops it from the kernel's cache. But it may hold the rows most in use,
+    /// and a serving thread must not wait for the disk to read them.
+    pub fn finish_cached(self) -> Outcome {
+        if let Some(path) = self.finish()? {
+            io::copy(&mut File::open(path)?, &mut io::sink())?;
+        }
+        Ok(())
+    }
+
     /// Returns its path, if it was made.
-    fn finish(mut self) -> Outcome<Option<PathBuf>> {
+    pub fn finish(mut self) -> Outcome<Option<PathBuf>> {
         if self.is_open {
             self.writer.finish()?;
         }

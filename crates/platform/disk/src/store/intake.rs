@@ -89,8 +89,11 @@ fn take_in_ready(folder: &Path, database: &Database) -> Outcome {
     let paths = paths.collect::<Outcome<Vec<_>>>()?;
     for family in Family::all() {
         let is_its = |path: &&PathBuf| path.file_stem() == Some(family.name().as_ref());
-        let files = Vec::from_iter(paths.iter().filter(is_its));
-        if !files.is_empty() {
+        let (bulk, rest): (Vec<_>, _) = paths
+            .iter()
+            .filter(is_its)
+            .partition(|it| super::bulk::is_bulk(it));
+        for files in [bulk, rest].into_iter().filter(|it| !it.is_empty()) {
             database.ingest(family, files)?;
         }
     }

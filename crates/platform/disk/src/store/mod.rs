@@ -11,6 +11,7 @@
 //! whose commands are not there.
 
 mod backlog;
+mod bulk;
 mod compaction_filters;
 mod cursor;
 pub mod damage;

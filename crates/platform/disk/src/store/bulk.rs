@@ -1,0 +1,128 @@
+//! Rows that arrive in bulk and in order, as a snapshot's do.
+//!
+//! In a flush's one file they would be written by one thread, and then compacted through every level.
+//! But a group whose new rows all follow its stored ones overlaps nothing. So it gets a file of its own,
+//! which is written beside the others and which RocksDB puts straight at the bottom. See journal/refills.md.
+
+use std::path::Path;
+use std::thread;
+
+use base::GroupId;
+use parking_lot::Mutex;
+use rocksdb::{DBCompressionType, ReadOptions, properties};
+use storage::Space;
+
+use super::backlog::Layers;
+use super::draft::{Draft, Outcome, TableFile};
+use super::key::{Family, Prefix};
+use super::merge::{self, Merge};
+
+const SPACE: Space = Space::Latest;
+const FAMILY: Family = Family::Space(SPACE);
+const EXTENSION: &str = "bulk-";
+/// Less is not worth a file.
+const MIN_BYTES: usize = 1 << 20;
+const MAX_THREADS: usize = 4;
+/// About the size from which compaction would compress the bottom level.
+const COMPRESS_ABOVE_BYTES: u64 = 16 << 30;
+
+/// Such files must be taken in apart from the rest, which may span them.
+pub fn is_bulk(path: &Path) -> bool {
+    (path.extension()).is_some_and(|it| it.as_encoded_bytes().starts_with(EXTENSION.as_bytes()))
+}
+
+/// Returns the groups whose newest versions it has written.
+pub fn write(draft: &Draft<'_>, groups: &[Layers]) -> Outcome<Vec<GroupId>> {
+    let chosen = Vec::from_iter(groups.iter().filter(|it| only_appends(draft, it)));
+    let (rocks, mut options) = (&draft.database.rocks, draft.tuning.family(FAMILY));
+    let stored = rocks.property_int_value_cf(
+        draft.database.family(FAMILY),
+        properties::LIVE_SST_FILES_SIZE,
+    )?;
+    let is_small = stored < Some(COMPRESS_ABOVE_BYTES);
+    if is_small {
+        options.set_compression_per_level(&[DBCompressionType::None]);
+    }
+    let write_one = |layers: &Layers| -> Outcome {
+        let name = format!("{}.{EXTENSION}{}", FAMILY.name(), layers.group);
+        let (mut file, prefix) = (
+            TableFile::new(draft.folder.join(name), &options),
+            Prefix::Space(layers.group, SPACE),
+        );
+        Merge::all(&layers.runs[SPACE as usize]).try_for_each(|update| file.add(prefix, update))?;
+        match is_small {
+            true => file.finish_cached(),
+            false => file.finish().map(drop),
+        }
+    };
+    let queue = Mutex::new(chosen.iter());
+    let next = || queue.lock().next();
+    let work =
+        || (std::iter::from_fn(next).try_for_each(|it| write_one(it))).map_err(|it| it.to_string());
+    thread::scope(|scope| {
+        let writers = Vec::from_iter((0..MAX_THREADS.min(chosen.len())).map(|_| scope.spawn(work)));
+        (writers.into_iter()).try_for_each(|it| it.join().expect("a panic ends the process"))
+    })?;
+    Ok(chosen.iter().map(|it| it.group).collect())
+}
+
+fn only_appends(draft: &Draft<'_>, layers: &Layers) -> bool {
+    let runs = &layers.runs[SPACE as usize];
+    let first = (merge::size_bytes(runs) >= MIN_BYTES).then(|| Merge::all(runs).next());
+    let Some(first) = first.flatten() else {
+        return false;
+    };
+    // A group that has nothing stored needs no clearing.
+    let from = if merge::clears(runs) { &[] } else { first.key };
+    let [start, end] = Prefix::Space(layers.group, SPACE).bounds((from, None));
+    let mut options = ReadOptions::default();
+    options.set_iterate_upper_bound(&end[..]);
+    // Deleted keys overlap too, and may be many.
+    options.set_max_skippable_internal_keys(1);
+    let mut stored =
+        (draft.database.rocks).raw_iterator_cf_opt(draft.database.family(FAMILY), options);
+    stored.seek(start);
+    !stored.valid() && stored.status().is_ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_lite::future::block_on;
+    use storage::{Batch, Store, View};
+
+    use super::super::RocksStore;
+    use super::*;
+
+    #[test]
+    fn snapshots_skip_compaction_though_other_groups_are_written_and_a_clearing_still_counts() {
+        let folder = tempfile::tempdir().unwrap();
+        let store = RocksStore::open(folder.path(), 256 << 20, Box::new(|| Ok(()))).unwrap();
+        let flush = |mut batch: Batch, keys: std::ops::Range<u32>| {
+            for (group, keys) in [(20, 0..1), (21, keys.clone()), (22, keys), (23, 0..1)] {
+                keys.for_each(|it| {
+                    batch.put(GroupId(group), SPACE, &[&it.to_be_bytes()], &[&[7; 500]])
+                });
+            }
+            store.write(&batch).unwrap();
+            block_on(store.flush()).unwrap();
+        };
+        (0..4).for_each(|lot| flush(Batch::default(), lot * 3000..(lot + 1) * 3000));
+        let files = store.shared.database.rocks.live_files().unwrap();
+        let at_the_bottom = files.iter().filter(|it| it.level == 6);
+        assert_eq!(at_the_bottom.map(|it| it.num_entries).sum::<u64>(), 24_000);
+
+        let mut clearing = Batch::default();
+        clearing.clear_space(GroupId(21), SPACE);
+        flush(clearing, 12_000..15_000);
+        let has = |(group, key): (u32, u32)| {
+            store
+                .get(GroupId(group), SPACE, &key.to_be_bytes())
+                .unwrap()
+                .is_some()
+        };
+        assert_eq!(
+            [(21, 5), (21, 12_000), (22, 5)].map(has),
+            [false, true, true]
+        );
+    }
+}

@@ -10,6 +10,7 @@
 //! | [`refresh`] | a snapshot that moves |
 //! | [`pipeline`] | a client's transactions that commit together |
 //! | [`split`] | how a row passes from one shard to another |
+//! | [`merge`] | how two idle shards could become one. The database does not do this |
 //! | [`members`] | the part of Raft that is ours |
 //! | [`recovery`] | a forced recovery from a copy that is behind |
 //!
@@ -22,6 +23,7 @@ pub mod commit;
 mod decision_tests;
 pub mod hot_row;
 pub mod members;
+pub mod merge;
 pub mod pipeline;
 pub mod recovery;
 pub mod refresh;

@@ -90,6 +90,7 @@ impl Repairer {
     }
 
     async fn excise(&self, groups: &RangeInclusive<GroupId>) -> Result<(), DiskError> {
+        self.medium.isolate_damage()?;
         self.clear(groups).await?;
         self.medium.drop_damaged_file()?;
         // What was dropped may have held the deletion of older keys.

@@ -37,6 +37,9 @@ pub trait Medium {
     /// What scrubbing or any other read has found, in this boot or an earlier one.
     fn damage(&self) -> Option<Damage>;
 
+    /// Keeps compaction away from the damage, until that is forgotten.
+    fn isolate_damage(&self) -> Result<(), DiskError>;
+
     /// Its groups must have been cleared, and that flushed.
     fn drop_damaged_file(&self) -> Result<(), DiskError>;
 

@@ -39,6 +39,10 @@ impl Medium for Handle {
         self.device.damage.borrow().clone()
     }
 
+    fn isolate_damage(&self) -> Result<(), DiskError> {
+        self.check(DiskFault::Full)
+    }
+
     fn drop_damaged_file(&self) -> Result<(), DiskError> {
         self.device.damage.replace(Some(Damage::Everything));
         self.check(DiskFault::FailedSync)

@@ -33,7 +33,7 @@ pub fn is_bulk(path: &Path) -> bool {
 
 /// Returns the groups whose newest versions it has written.
 pub fn write(draft: &Draft<'_>, groups: &[Layers]) -> Outcome<Vec<GroupId>> {
-    let chosen = Vec::from_iter(groups.iter().filter(|it| only_appends(draft, it)));
+    let chosen = choose(draft, groups);
     let (rocks, mut options) = (&draft.database.rocks, draft.tuning.family(FAMILY));
     let stored = rocks.property_int_value_cf(
         draft.database.family(FAMILY),
@@ -66,21 +66,37 @@ pub fn write(draft: &Draft<'_>, groups: &[Layers]) -> Outcome<Vec<GroupId>> {
     Ok(chosen.iter().map(|it| it.group).collect())
 }
 
+/// Small groups go along with the large. A file that they shared could reach the bottom level too, and
+/// bar it to every group between them.
+fn choose<'a>(draft: &Draft<'_>, groups: &'a [Layers]) -> Vec<&'a Layers> {
+    let is_arriving = |layers: &Layers| {
+        let runs = &layers.runs[SPACE as usize];
+        (merge::clears(runs) || merge::size_bytes(runs) >= MIN_BYTES) && only_appends(draft, layers)
+    };
+    match groups.iter().any(is_arriving) {
+        true => groups.iter().filter(|it| only_appends(draft, it)).collect(),
+        false => Vec::new(),
+    }
+}
+
 fn only_appends(draft: &Draft<'_>, layers: &Layers) -> bool {
     let runs = &layers.runs[SPACE as usize];
-    let first = (merge::size_bytes(runs) >= MIN_BYTES).then(|| Merge::all(runs).next());
-    let Some(first) = first.flatten() else {
+    let Some(first) = Merge::all(runs).next() else {
         return false;
     };
-    // A group that has nothing stored needs no clearing.
     let from = if merge::clears(runs) { &[] } else { first.key };
-    let [start, end] = Prefix::Space(layers.group, SPACE).bounds((from, None));
+    is_vacant(draft, Prefix::Space(layers.group, SPACE), from)
+}
+
+/// Whether RocksDB is quickly seen to have no key there, `from` this one on.
+pub fn is_vacant(draft: &Draft<'_>, prefix: Prefix, from: &[u8]) -> bool {
+    let [start, end] = prefix.bounds((from, None));
     let mut options = ReadOptions::default();
     options.set_iterate_upper_bound(&end[..]);
     // Deleted keys overlap too, and may be many.
     options.set_max_skippable_internal_keys(1);
     let mut stored =
-        (draft.database.rocks).raw_iterator_cf_opt(draft.database.family(FAMILY), options);
+        (draft.database.rocks).raw_iterator_cf_opt(draft.database.family(prefix.family()), options);
     stored.seek(start);
     !stored.valid() && stored.status().is_ok()
 }
@@ -106,14 +122,18 @@ mod tests {
             store.write(&batch).unwrap();
             block_on(store.flush()).unwrap();
         };
-        (0..4).for_each(|lot| flush(Batch::default(), lot * 3000..(lot + 1) * 3000));
+        let clearing = || {
+            let mut batch = Batch::default();
+            batch.clear_space(GroupId(21), SPACE);
+            batch
+        };
+        flush(clearing(), 0..1);
+        (0..4).for_each(|lot| flush(Batch::default(), (lot * 3000).max(1)..(lot + 1) * 3000));
         let files = store.shared.database.rocks.live_files().unwrap();
         let at_the_bottom = files.iter().filter(|it| it.level == 6);
-        assert_eq!(at_the_bottom.map(|it| it.num_entries).sum::<u64>(), 24_000);
+        assert_eq!(at_the_bottom.map(|it| it.num_entries).sum::<u64>(), 24_002);
 
-        let mut clearing = Batch::default();
-        clearing.clear_space(GroupId(21), SPACE);
-        flush(clearing, 12_000..15_000);
+        flush(clearing(), 12_000..15_000);
         let has = |(group, key): (u32, u32)| {
             store
                 .get(GroupId(group), SPACE, &key.to_be_bytes())

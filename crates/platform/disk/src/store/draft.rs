@@ -48,7 +48,8 @@ impl Draft<'_> {
                     Prefix::Space(layers.group, space),
                     &layers.runs[space as usize],
                 );
-                if merge::clears(runs) {
+                // A needless tombstone would keep the rest of a snapshot from the bottom level.
+                if merge::clears(runs) && !super::bulk::is_vacant(self, prefix, &[]) {
                     // This deletes nothing that is in the same file.
                     let [start, end] = prefix.bounds(ALL_KEYS);
                     file.writer()?.delete_range(start, end)?;

@@ -31,6 +31,15 @@ pub fn set_aside(store: &Path) -> io::Result<()> {
 }
 
 impl StoreFolder {
+    fn pause_compaction(&self, is_paused: bool) -> Result<(), DiskError> {
+        let setting = [("disable_auto_compactions", &*is_paused.to_string())];
+        Space::REPLICATED.into_iter().try_for_each(|space| {
+            let family = self.0.family(Family::Space(space));
+            self.0
+                .checked(self.0.rocks.set_options_cf(family, &setting))
+        })
+    }
+
     fn damaged_file(&self) -> Option<LiveFile> {
         let (error, files) = (self.0.damage.text()?, self.0.rocks.live_files().ok()?);
         files.into_iter().find(|it| error.contains(&it.name))
@@ -52,6 +61,10 @@ impl Medium for StoreFolder {
         Some(groups.map_or(Damage::Everything, Damage::Groups))
     }
 
+    fn isolate_damage(&self) -> Result<(), DiskError> {
+        self.pause_compaction(true)
+    }
+
     fn drop_damaged_file(&self) -> Result<(), DiskError> {
         let database = &self.0;
         if let Some(file) = self.damaged_file()
@@ -67,6 +80,7 @@ impl Medium for StoreFolder {
     }
 
     fn forget_damage(&self) -> Result<(), DiskError> {
+        self.pause_compaction(false)?;
         (self.0.damage.clear()).map_err(|error| failure(self.0.path(), error))
     }
 

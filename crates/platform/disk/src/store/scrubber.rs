@@ -128,6 +128,7 @@ mod tests {
         let store = open(folder.path());
         let medium = store.medium().unwrap();
         assert_eq!(medium.damage(), Some(Damage::Groups(group..=group)));
+        medium.isolate_damage().unwrap();
         save(&store, |batch| batch.clear_space(group, Space::Latest));
         medium.drop_damaged_file().unwrap();
         assert_eq!(medium.damage(), Some(Damage::Everything));

@@ -290,6 +290,9 @@ fn a_leader_among_the_pieces_of_a_row_sends_a_snapshot_to_the_one_follower_that_
                 let (mut writer, leader) = (bank.teller().await, bank.leader(Bob));
                 let mut followers = bank.cluster.holders(bank.group(Bob));
                 followers.retain(|it| it.name() != leader.name());
+                // A snapshot that had begun would be resumed, and none made among the pieces.
+                bank.sim.sleep(SECOND).await;
+                bank.cluster.caught_up().await;
                 bank.cluster
                     .network
                     .isolate(&followers[0], [&*leader, &*followers[1]]);

@@ -28,6 +28,7 @@ pub enum Promise {
     OldDisks,
     NoStall,
     Flat,
+    Restorable,
 }
 
 #[derive(Clone, Debug)]
@@ -108,6 +109,15 @@ fn wrong_answers(record: &Record) -> Vec<Violation> {
     {
         found.push(Promise::Saved.broken(None, what.clone()));
     }
+    for restored in &record.restores {
+        let differences = restored
+            .expected
+            .iter()
+            .filter(|it| !restored.found.contains(it));
+        let differences = differences.map(|it| format!("the restored table {} differs", it.table));
+        let all = differences.chain(restored.wrong_in_ledger.examples.iter().cloned());
+        found.extend(all.map(|what| Promise::Restorable.broken(None, what)));
+    }
     found
 }
 
@@ -130,6 +140,7 @@ impl Promise {
             Self::OldDisks => "Old disks",
             Self::NoStall => "No stall",
             Self::Flat => "Flat",
+            Self::Restorable => "Backed up",
         }
     }
 
@@ -143,6 +154,7 @@ impl Promise {
             Self::OldDisks => "An old or empty disk catches up before it votes or answers.",
             Self::NoStall => "A reader neither skips a prepared row nor waits on its coordinator.",
             Self::Flat => "A read costs the same after many versions as after one.",
+            Self::Restorable => "A backup restores exactly what had committed at a moment.",
         }
     }
 }

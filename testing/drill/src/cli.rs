@@ -9,10 +9,10 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::value_parser;
 use workload::{Login, Target};
 
-use crate::record::{FAULTS_FILE, Lines, Record};
+use crate::record::{BACKUP_FILE, FAULTS_FILE, Lines, Record};
 use crate::recorder::{Load, Recording};
 use crate::report;
-use crate::stage::{Cluster, Schedule, Shape, Stage};
+use crate::stage::{Backup, Cluster, Schedule, Shape, Stage};
 use crate::stop::Stop;
 
 const DEFAULT_FOLDER: &str = "drill-record";
@@ -176,6 +176,7 @@ impl Drill {
         let schedule = self.schedule.draw(self.rounds.into(), &mut random);
         eprintln!("Causing {} faults, by --seed {seed}", schedule.len());
         let hold = Duration::from_secs(self.hold_seconds.into());
+        let mut backup = Backup::start(cluster, &cluster.dir().join("backup"))?;
         let mut stage = Stage {
             cluster,
             recording,
@@ -189,11 +190,17 @@ impl Drill {
             .try_for_each(|(number, (harm, victim))| {
                 let fault = stage.perform(harm, victim)?;
                 eprintln!("{number:>4}  {fault:<34} {}", fault.nodes.join(", "));
-                let failure = fault.failure.clone();
-                faults.add(fault);
-                failure.map_or(Ok(()), |why| bail!("the cluster did not recover: {why}"))
+                faults.add(fault.clone());
+                match &fault.failure {
+                    Some(why) => bail!("the cluster did not recover: {why}"),
+                    None => backup.carry_on_after(&fault),
+                }
             });
-        faults.close().and(performed)
+        faults.close().and(performed)?;
+        eprintln!("Restoring the backup into a second cluster...");
+        let restores = Lines::create(&self.dir.join(BACKUP_FILE))?;
+        restores.add(backup.restore().context("restoring the backup")?);
+        restores.close()
     }
 }
 

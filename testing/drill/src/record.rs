@@ -1,7 +1,7 @@
-//! A drill's record: a folder with two files of JSON lines.
+//! A drill's record: a folder with files of JSON lines.
 //!
 //! `clients.jsonl` holds an [`Entry`] for everything that clients were told. `faults.jsonl` holds
-//! each [`Fault`], and is written by whoever caused them.
+//! each [`Fault`], and is written by whoever caused them. `backup.jsonl` says what was [`Restored`], if anything was.
 
 mod fault;
 mod lines;
@@ -19,6 +19,7 @@ pub use time::{Clock, Moment, Span};
 
 pub const CLIENTS_FILE: &str = "clients.jsonl";
 pub const FAULTS_FILE: &str = "faults.jsonl";
+pub const BACKUP_FILE: &str = "backup.jsonl";
 
 #[derive(Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -137,6 +138,21 @@ pub struct Closing {
     pub wear: Wear,
 }
 
+/// What the database held at one moment under load, and what a backup gave back for that moment.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Restored {
+    pub expected: Vec<TableSum>,
+    pub found: Vec<TableSum>,
+    pub wrong_in_ledger: WrongAnswers,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TableSum {
+    pub table: String,
+    pub rows: i64,
+    pub hash: i64,
+}
+
 /// The median cost of reading a row with many versions, and a row of its shard with one.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Wear {
@@ -156,6 +172,7 @@ pub struct Record {
     /// Absent if the cluster could not be read at the end.
     pub closing: Option<Closing>,
     pub faults: Vec<Fault>,
+    pub restores: Vec<Restored>,
 }
 
 impl Record {
@@ -177,6 +194,9 @@ impl Record {
         if faults.exists() {
             record.faults = lines::read(&faults)?;
             record.faults.sort_by_key(|fault| fault.began);
+        }
+        if folder.join(BACKUP_FILE).exists() {
+            record.restores = lines::read(&folder.join(BACKUP_FILE))?;
         }
         Ok(record)
     }

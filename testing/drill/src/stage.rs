@@ -3,6 +3,7 @@
 //! One fault is over before the next begins: every node has caught up, and every shard is still
 //! and commits. That keeps the faults within the promises, and makes each recovery measurable by itself.
 
+mod backup;
 mod caller;
 mod changes;
 mod cluster;
@@ -20,6 +21,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail};
 use placement::{ClusterStatus, GroupStatus, NodeState, Role, ShardStatus};
 
+pub use self::backup::Backup;
 pub use self::cluster::{Cluster, Shape};
 pub use self::schedule::Schedule;
 use crate::check::BASELINE;

@@ -28,7 +28,7 @@ async fn a_short_drill_finds_every_promise_about_faults_kept() {
         let mut lines = printed.lines();
         lines.any(|line| line.contains(promise) && line.contains(" kept "))
     };
-    let promises = "Saved,Whole,In order,Forward,Partitions,Old disks,No stall";
+    let promises = "Saved,Whole,In order,Forward,Partitions,Old disks,No stall,Backed up";
     assert!(promises.split(',').all(is_kept), "{printed}");
     assert!(folder.path().join("drill.html").exists());
 }

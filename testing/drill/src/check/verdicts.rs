@@ -45,6 +45,7 @@ pub fn reach(record: &Record, violations: &[Violation]) -> Vec<Verdict> {
         court.old_disks(),
         court.no_stall(),
         court.flat(),
+        court.restorable(),
     ]
 }
 
@@ -185,6 +186,21 @@ impl Court<'_> {
         let slow = is_slow.then(|| Promise::Flat.broken(None, evidence.clone()));
         self.verdict(Promise::Flat, &[is_worn.into()], evidence)
             .with(slow)
+    }
+
+    fn restorable(&self) -> Verdict {
+        let tables = Vec::from_iter(self.record.restores.iter().flat_map(|it| &it.expected));
+        let (rows, faults) = (
+            tables.iter().map(|it| it.rows as usize).sum(),
+            self.record.faults.len(),
+        );
+        let evidence = format!(
+            "{} of {} restored into a second cluster, after {}",
+            several(rows, "row"),
+            several(tables.len(), "table"),
+            several(faults, "fault"),
+        );
+        self.verdict(Promise::Restorable, &[rows, faults], evidence)
     }
 
     /// The promise was tested only if each of the counts that it `needs` is above zero.

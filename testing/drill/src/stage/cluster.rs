@@ -96,6 +96,10 @@ impl Cluster {
         Errand::start(words, self.local().dir())
     }
 
+    pub fn dir(&self) -> PathBuf {
+        self.local().dir().to_owned()
+    }
+
     fn local(&self) -> local::Cluster {
         lock(&self.local).clone()
     }

@@ -15,7 +15,30 @@ fn with_faults_every_promise_can_be_kept() {
         fault(Harm::Cut, Victim::Coordinator),
     ];
     closing(&mut record).wear.versions = 10_000;
-    assert_eq!(having(&record, Standing::Kept).len(), 8);
+    record.restores.push(restored_with_hash(0));
+    assert_eq!(having(&record, Standing::Kept).len(), 9);
+}
+
+fn restored_with_hash(hash: i64) -> crate::record::Restored {
+    let sums = |hash| {
+        vec![crate::record::TableSum {
+            table: "t".into(),
+            rows: 1,
+            hash,
+        }]
+    };
+    crate::record::Restored {
+        expected: sums(0),
+        found: sums(hash),
+        ..Default::default()
+    }
+}
+
+#[test]
+fn a_restored_table_that_differs_breaks_the_promise_of_backups() {
+    let mut record = sound();
+    record.restores.push(restored_with_hash(1));
+    assert_eq!(having(&record, Standing::Broken), [Promise::Restorable]);
 }
 
 #[test]

@@ -12,6 +12,7 @@
 //! | [`split`] | how a row passes from one shard to another |
 //! | [`merge`] | how two idle shards could become one. The database does not do this |
 //! | [`members`] | the part of Raft that is ours |
+//! | [`five_copies`] | the restart rule with two old disks at once |
 //! | [`recovery`] | a forced recovery from a copy that is behind |
 //!
 //! The tests search the small scenarios, and drop each rule in turn to see a promise break. The example
@@ -21,6 +22,7 @@
 pub mod commit;
 #[cfg(test)]
 mod decision_tests;
+pub mod five_copies;
 pub mod hot_row;
 pub mod members;
 pub mod merge;

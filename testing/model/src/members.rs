@@ -5,6 +5,8 @@
 //! an acknowledgement is received at once, and may be acted on any time later. The replica that
 //! woke asks the witnesses of the configuration in the best log that it has heard of.
 //!
+//! In a second search A demotes C, and later promotes it again.
+//!
 //! Entries hold no commands, since the first entry of each term is as easily lost as any other.
 
 use smallvec::SmallVec;
@@ -19,11 +21,14 @@ type Log = SmallVec<[Entry; 8]>;
 
 const OLD_VOTERS: Set = 0b0111;
 const NEW_VOTERS: Set = 0b1011;
+const PAIR: Set = 0b0011;
 const EVERYONE: Set = 0b1111;
 const LEAVER: usize = 2;
 
 #[derive(Clone, Copy)]
 pub struct Swap {
+    /// C is demoted and promoted, and there is no D.
+    pub is_demotion: bool,
     pub max_term: u8,
     pub without: Option<SwapRule>,
 }
@@ -35,6 +40,7 @@ pub enum SwapRule {
     AnswersNameWitnesses,
     FormerElectorsAreWitnesses,
     OnlyLearnersCopyWhileAsking,
+    TheDemotedCountForNothing,
 }
 
 /// The configurations that a log can come to.
@@ -46,6 +52,15 @@ enum Step {
     Joint,
     Left,
     Settled,
+    /// Its announcement names no new elector, so this stands for that too.
+    Three,
+    JointDemotion,
+    JustDemoted,
+    Demoted,
+    PromotionAnnounced,
+    PromotionWithdrawn,
+    JointPromotion,
+    Promoted,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -118,6 +133,11 @@ impl Step {
             Self::Learning | Self::Announced | Self::Withdrawn => OLD_VOTERS,
             Self::Joint => EVERYONE,
             Self::Left | Self::Settled => NEW_VOTERS,
+            Self::Three | Self::JointDemotion | Self::JointPromotion | Self::Promoted => OLD_VOTERS,
+            Self::JustDemoted
+            | Self::Demoted
+            | Self::PromotionAnnounced
+            | Self::PromotionWithdrawn => PAIR,
         }
     }
 
@@ -125,6 +145,7 @@ impl Step {
         let is_majority = |voters: Set| (set & voters).count_ones() >= 2;
         match self {
             Self::Joint => is_majority(OLD_VOTERS) && is_majority(NEW_VOTERS),
+            Self::JointDemotion | Self::JointPromotion => is_majority(PAIR),
             _ => is_majority(self.voters()),
         }
     }
@@ -181,7 +202,21 @@ impl Swap {
             Step::Withdrawn | Step::Left if self.keeps(SwapRule::FormerElectorsAreWitnesses) => {
                 EVERYONE
             }
+            Step::PromotionAnnounced => OLD_VOTERS,
+            Step::JustDemoted | Step::PromotionWithdrawn
+                if self.keeps(SwapRule::FormerElectorsAreWitnesses) =>
+            {
+                OLD_VOTERS
+            }
             _ => step.voters(),
+        }
+    }
+
+    /// The configuration whose quorums `replica` goes by.
+    fn electorate(&self, replica: &Replica) -> Step {
+        match replica.last().step {
+            Step::Demoted if !self.keeps(SwapRule::TheDemotedCountForNothing) => Step::Three,
+            step => step,
         }
     }
 
@@ -190,22 +225,43 @@ impl Swap {
         match action {
             Action::Stand(me) => self.stand(&mut group.replicas[me], me),
             Action::Vote { voter, candidate } => group.vote(voter, candidate),
-            Action::Win(me) => group.win(me),
+            Action::Win(me) => group.win(me, self.electorate(&group.replicas[me])),
             Action::Copy { leader, follower } => self.copy(group, leader, follower),
-            Action::Commit(me) => group.commit(me),
+            Action::Commit(me) => group.commit(me, self.electorate(&group.replicas[me])),
             Action::Advance(me) => {
                 let step = match group.settled_step(me)? {
                     Step::Learning if self.keeps(SwapRule::SwapsAreAnnounced) => Step::Announced,
                     Step::Learning | Step::Announced => Step::Joint,
                     Step::Joint if me != LEAVER => Step::Left,
                     Step::Left => Step::Settled,
-                    Step::Joint | Step::Withdrawn | Step::Settled => return None,
+                    Step::Three if me != LEAVER => Step::JointDemotion,
+                    Step::JointDemotion if me != LEAVER => Step::JustDemoted,
+                    Step::JustDemoted => Step::Demoted,
+                    Step::Demoted if self.keeps(SwapRule::SwapsAreAnnounced) => {
+                        Step::PromotionAnnounced
+                    }
+                    Step::Demoted | Step::PromotionAnnounced => Step::JointPromotion,
+                    Step::JointPromotion => Step::Promoted,
+                    Step::Three
+                    | Step::JointDemotion
+                    | Step::PromotionWithdrawn
+                    | Step::Promoted
+                    | Step::Joint
+                    | Step::Withdrawn
+                    | Step::Settled => return None,
                 };
                 group.replicas[me].append(me, step);
                 Some(())
             }
-            Action::Withdraw(me) => (group.settled_step(me)? == Step::Announced)
-                .then(|| group.replicas[me].append(me, Step::Withdrawn)),
+            Action::Withdraw(me) => {
+                let step = match group.settled_step(me)? {
+                    Step::Announced => Step::Withdrawn,
+                    Step::PromotionAnnounced => Step::PromotionWithdrawn,
+                    _ => return None,
+                };
+                group.replicas[me].append(me, step);
+                Some(())
+            }
             Action::Forget { replica, kept } => self.forget(group, replica, kept),
             Action::Ask { asker, answerer } => self.ask(group, asker, answerer),
         }
@@ -224,7 +280,7 @@ impl Swap {
         let [from, to] = group.replicas.get_disjoint_mut([leader, follower]).ok()?;
         let is_voter = from.last().step.voters() & 1 << follower != 0;
         let is_barred = is_voter && self.keeps(SwapRule::OnlyLearnersCopyWhileAsking);
-        let has_left = follower == LEAVER && !is_voter;
+        let has_left = follower == LEAVER && !is_voter && !self.is_demotion;
         let Role::Leader { holders, .. } = &mut from.role else {
             return None;
         };
@@ -294,9 +350,8 @@ impl Group {
         })
     }
 
-    fn win(&mut self, me: usize) -> Option<()> {
+    fn win(&mut self, me: usize, step: Step) -> Option<()> {
         let replica = &mut self.replicas[me];
-        let step = replica.last().step;
         matches!(replica.role, Role::Candidate { votes } if step.is_quorum(votes)).then(|| {
             if self.terms_led & 1 << replica.term != 0 {
                 self.broken = Some(ONE_LEADER);
@@ -306,9 +361,8 @@ impl Group {
         })
     }
 
-    fn commit(&mut self, me: usize) -> Option<()> {
+    fn commit(&mut self, me: usize, step: Step) -> Option<()> {
         let leader = &mut self.replicas[me];
-        let step = leader.last().step;
         let Role::Leader {
             holders,
             has_committed,
@@ -339,7 +393,10 @@ impl Model for Swap {
     type Action = Action;
 
     fn init_states(&self) -> Vec<Group> {
-        let (term, step) = (1, Step::Learning);
+        let (term, step) = match self.is_demotion {
+            true => (1, Step::Three),
+            false => (1, Step::Learning),
+        };
         let log = Log::from_slice(&[Entry { term, step }]);
         let mut replicas = [(); 4].map(|()| Replica {
             term,
@@ -364,10 +421,11 @@ impl Model for Swap {
 
     fn actions(&self, group: &Group, actions: &mut Vec<Action>) {
         use Action::*;
-        for (me, replica) in group.replicas.iter().enumerate() {
+        let count = if self.is_demotion { 3 } else { 4 };
+        for (me, replica) in group.replicas[..count].iter().enumerate() {
             actions.extend([Stand, Win, Commit, Advance, Withdraw].map(|action| action(me)));
             actions.extend((1..=replica.log.len()).map(|kept| Forget { replica: me, kept }));
-            actions.extend((0..4).filter_map(|other| match replica.role {
+            actions.extend((0..count).filter_map(|other| match replica.role {
                 Role::Leader { .. } => Some(Copy {
                     leader: me,
                     follower: other,
@@ -396,7 +454,11 @@ impl Model for Swap {
             Property::<Self>::always(ONE_LEADER, |_, group| group.broken != Some(ONE_LEADER)),
             Property::<Self>::always(KEPT, |_, group| group.broken != Some(KEPT)),
             Property::<Self>::sometimes("the swap ends", |_, group| {
-                group.has_forgotten && group.committed.iter().any(|it| it.step == Step::Settled)
+                group.has_forgotten
+                    && group
+                        .committed
+                        .iter()
+                        .any(|it| matches!(it.step, Step::Settled | Step::Promoted))
             }),
         ]
     }

@@ -5,7 +5,7 @@
 //! order: one that always began again would never reach the front. So the oldest attempt is kept,
 //! and each later one races it.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::future::{pending, poll_fn};
 use std::io;
 use std::task::ready;
@@ -23,6 +23,7 @@ pub type Dialing = LocalFuture<'static, io::Result<Connection>>;
 pub struct Dialer {
     dial: Box<dyn Fn() -> Dialing>,
     oldest: RefCell<Option<Attempt>>,
+    is_refused: Cell<bool>,
 }
 
 struct Attempt {
@@ -36,11 +37,25 @@ impl Dialer {
         Self {
             dial: Box::new(dial),
             oldest: RefCell::default(),
+            is_refused: Cell::default(),
         }
+    }
+
+    /// Whether the last attempt that ended found the peer's machine up, and nothing listening.
+    pub fn is_refused(&self) -> bool {
+        self.is_refused.get()
     }
 
     /// If this is dropped, the next call carries on with the oldest attempt.
     pub async fn connect(&self, host: &Host) -> io::Result<Connection> {
+        let outcome = self.race(host).await;
+        let error = outcome.as_ref().err().map(io::Error::kind);
+        self.is_refused
+            .set(error == Some(io::ErrorKind::ConnectionRefused));
+        outcome
+    }
+
+    async fn race(&self, host: &Host) -> io::Result<Connection> {
         let (began, outcome) = (host.now(), (self.dial)());
         let oldest = self.oldest.take();
         let Some(oldest) = oldest.filter(|it| began - it.began < MAX_QUEUEING) else {

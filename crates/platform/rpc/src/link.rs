@@ -40,6 +40,21 @@ impl Link {
         self.is_down() && self.detour.as_ref().is_some_and(|it| it.way().is_some())
     }
 
+    /// Whether the peer answers neither directly nor by a detour.
+    pub fn is_out_of_reach(&self) -> bool {
+        self.is_down() && !self.is_detoured()
+    }
+
+    /// Whether the peer's machine says that nothing listens there, which no slowness can cause.
+    pub fn is_refused(&self) -> bool {
+        self.wire.is_refused()
+    }
+
+    /// Whether nothing has come from the peer since a request that was sent before the last tick.
+    pub fn is_unanswered(&self) -> bool {
+        self.wire.is_unanswered()
+    }
+
     /// Uses the link for nothing but to learn whether it [is down](Self::is_down).
     pub fn probe(&self) {
         drop(self.call(&Probe, Duration::ZERO));

@@ -54,6 +54,7 @@ impl Links {
                 cluster: Rc::default(),
                 generation,
                 outages,
+                connection_failed: Rc::default(),
             },
             uplink,
             pacer: Rc::default(),
@@ -81,6 +82,11 @@ impl Links {
 
     pub fn outages(&self) -> Outages {
         self.endpoint().outages.clone()
+    }
+
+    /// Notified whenever a connection of this thread's links breaks, or cannot be made.
+    pub fn connection_failed(&self) -> &base::Signal {
+        &self.endpoint().connection_failed
     }
 
     pub fn generation(&self) -> &LatestGeneration {

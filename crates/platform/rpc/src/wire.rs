@@ -52,6 +52,7 @@ pub struct Endpoint {
     pub cluster: Rc<Cell<Option<ClusterId>>>,
     pub generation: LatestGeneration,
     pub outages: Outages,
+    pub connection_failed: Rc<Signal>,
 }
 
 impl Endpoint {
@@ -156,6 +157,14 @@ impl Wire {
     /// Whether the peer has stopped answering. A wire that nobody uses is never down.
     pub fn is_down(&self) -> bool {
         self.0.is_down.get()
+    }
+
+    pub fn is_refused(&self) -> bool {
+        self.is_down() && self.0.dialer.is_refused()
+    }
+
+    pub fn is_unanswered(&self) -> bool {
+        self.0.unanswered_ticks.get() > Some(0)
     }
 
     /// Resolves once the wire is down, or once it is up, as `is_down` says.
@@ -263,6 +272,7 @@ impl State {
         self.outbox.clear();
         self.end_calls(CallError::Unreachable);
         self.go_down();
+        self.endpoint.connection_failed.notify();
     }
 
     fn end_calls(&self, why: CallError) {

@@ -28,6 +28,8 @@ pub enum Cause {
     Deadlock,
     /// Part of the cluster was away. The transaction is certainly aborted, and can be run again.
     Interrupted,
+    /// The same, but that part has been away for so long that a retry would only hold its connection.
+    Unavailable,
     /// It may have committed, so it must never be run again.
     OutcomeUnknown,
     /// The same, and only its commit would have confirmed its numbers. Its sequences may have been
@@ -89,8 +91,11 @@ impl From<TxnError> for Failure {
                     "Run the transaction again. Changing rows in a fixed order avoids deadlocks.",
                 ),
             ),
-            TxnError::Interrupted(_) => (
-                Cause::Interrupted,
+            TxnError::Interrupted(why) => (
+                match why {
+                    Interruption::NoMajority => Cause::Unavailable,
+                    _ => Cause::Interrupted,
+                },
                 SqlError::new(SqlState::SERIALIZATION_FAILURE, reason)
                     .with_hint("Nothing was committed. Run the transaction again."),
             ),
@@ -209,7 +214,8 @@ impl Failure {
     }
 
     pub(crate) fn is_of_an_outage(&self) -> bool {
-        self.cause == Cause::Interrupted && self.error != Self::needs_snapshot().error
+        matches!(self.cause, Cause::Interrupted | Cause::Unavailable)
+            && self.error != Self::needs_snapshot().error
     }
 
     /// `None` if the table is gone, or which it was is not known.

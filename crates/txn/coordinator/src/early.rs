@@ -74,7 +74,9 @@ impl Coordinator {
             let newest = match router.call(&request).await {
                 Ok(newest) => newest,
                 // To ask again would double the wait for a shard that is down.
-                Err(refusal @ Refusal::NotLeader(_)) => return Err(refusal.into()),
+                Err(refusal @ (Refusal::NotLeader(_) | Refusal::NoMajority)) => {
+                    return Err(refusal.into());
+                }
                 Err(_) => None,
             };
             Ok(newest.map(|it| EarlyRow {

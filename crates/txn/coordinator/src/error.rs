@@ -44,6 +44,8 @@ pub enum Interruption {
     LocksLost,
     #[error("a shard has no leader that this coordinator can reach")]
     ShardUnavailable,
+    #[error("a shard has no leader that this coordinator can reach")]
+    NoMajority,
     #[error("the oracle has no primary that this coordinator can reach")]
     OracleUnavailable,
     #[error("the transaction's snapshot is from before `ledgerline recover` gave up some nodes")]
@@ -67,6 +69,7 @@ impl From<Refusal> for TxnError {
             Refusal::NotLeader(_) | Refusal::AskAgain | Refusal::SplitOff(_) => {
                 Self::Interrupted(Interruption::ShardUnavailable)
             }
+            Refusal::NoMajority => Self::Interrupted(Interruption::NoMajority),
             Refusal::LocksLost => Self::Interrupted(Interruption::LocksLost),
             Refusal::Busy | Refusal::Unmatched => Self::Interrupted(Interruption::NeedsSnapshot),
             Refusal::Conflict(key) => Self::Conflict(key),

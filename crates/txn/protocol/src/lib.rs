@@ -163,6 +163,8 @@ pub enum Refusal {
     /// The snapshot is below the horizon, or the writer below the cutoff.
     TooOld,
     Sql(SqlError),
+    /// The router's own: the shard has had no leader for so long that nobody waits for one.
+    NoMajority,
 }
 
 /// The error for something that cannot be split, and is longer than `limit_bytes`.

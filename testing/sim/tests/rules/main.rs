@@ -29,6 +29,7 @@ mod leases;
 mod lock_order;
 mod locked_rows;
 mod locks;
+mod no_majority;
 mod oracle_log;
 mod privileges;
 mod proxies;

@@ -150,6 +150,6 @@ fn is_worth_a_retry(cause: Cause, start: &Start) -> bool {
         Cause::Conflict | Cause::Deadlock | Cause::Interrupted => true,
         Cause::Redefined => !start.session.follows_a_preparation(),
         Cause::OutcomeUnknown => base::planted!("retry-unknown-outcome"),
-        Cause::Refused | Cause::NumbersUnconfirmed => false,
+        Cause::Refused | Cause::Unavailable | Cause::NumbersUnconfirmed => false,
     }
 }

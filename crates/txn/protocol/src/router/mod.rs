@@ -3,6 +3,7 @@
 //! The map is only a first guess. A replica that does not lead says who does, and a shard that has
 //! split says who its children are.
 
+mod leaderless;
 mod route_cache;
 mod verify;
 
@@ -15,6 +16,7 @@ use rpc::{CallError, Link, Links, Replies, Tag};
 use serde::Serialize;
 use types::{SqlError, SqlState};
 
+use self::leaderless::{Leaderless, Majority};
 use self::route_cache::RouteCache;
 use crate::{Child, Refusal, Route, ToShard, Verb, too_large};
 
@@ -35,6 +37,7 @@ struct State {
     route_cache: SharedCell<RouteCache>,
     /// The replica of each shard that is asked first.
     guesses: SharedCell<HashMap<ShardId, Link>>,
+    leaderless: SharedCell<Leaderless>,
 }
 
 impl Router {
@@ -63,6 +66,7 @@ impl Router {
             placement,
             route_cache: SharedCell::default(),
             guesses: SharedCell::default(),
+            leaderless: SharedCell::default(),
         }))
     }
 
@@ -123,7 +127,13 @@ impl Router {
                 Box::pin(way.await_room()).await;
             }
             let copy = revised.as_deref().unwrap_or(request);
-            match way.call(copy, V::TIMEOUT).await {
+            let reply = way.call(copy, V::TIMEOUT).await;
+            let is_unserved = matches!(
+                reply,
+                Ok(Err(Refusal::NotLeader(_)))
+                    | Err(CallError::Unreachable | CallError::Silent | CallError::NotServed)
+            );
+            match reply {
                 Err(CallError::TimedOut) if V::WAITS_FOR_LOCKS => deadline = None,
                 Err(CallError::Severed) if V::EVALUATES => {
                     self.redirect(route.shard, &link, None);
@@ -148,6 +158,10 @@ impl Router {
                         return answer;
                     }
                 }
+            }
+            if is_unserved && self.is_hopeless(route.shard) {
+                base::rare!("shard: a request fails at once for want of a majority");
+                return Err(Refusal::NoMajority);
             }
             match deadline {
                 None => deadline = Some(host.now() + TIMEOUT),
@@ -193,7 +207,10 @@ impl Router {
                 }
             }
             Ok(Err(Refusal::AskAgain)) => {}
-            Ok(answer) => return Some(answer),
+            Ok(answer) => {
+                self.0.leaderless.borrow_mut().note_answer(route.shard);
+                return Some(answer);
+            }
             Err(CallError::TooLarge) => {
                 let what = "a request to a shard, or its reply,";
                 return Some(Err(too_large(what, self.0.host.limits().frame_bytes).into()));
@@ -229,33 +246,70 @@ impl Router {
         true
     }
 
+    fn is_hopeless(&self, shard: ShardId) -> bool {
+        let links = Vec::from_iter(self.replicas(shard).iter().map(|it| self.link_to(it)));
+        let (majority, now) = (Majority::of(&links), self.0.host.now());
+        (self.0.leaderless.borrow_mut()).note_failure(shard, majority, now)
+    }
+
     fn guess(&self, shard: ShardId) -> Option<Link> {
         let known = self.0.guesses.borrow().get(&shard).cloned();
-        known.or_else(|| Some(self.try_next(shard, self.replicas(shard).first()?)))
+        match known {
+            Some(link) if link.is_out_of_reach() => {
+                let other = self.reachable_after(shard, link.address());
+                Some(other.map_or(link, |it| self.try_next(shard, &it)))
+            }
+            Some(link) => Some(link),
+            None => Some(self.try_next(shard, self.replicas(shard).first()?)),
+        }
     }
 
     /// Moves on from a replica that did not serve, unless another caller already has.
     fn redirect(&self, shard: ShardId, from: &Link, hint: Option<Address>) {
         let from = from.address();
-        if self.guess(shard).is_none_or(|it| it.address() != from) {
+        if (self.0.guesses.borrow().get(&shard)).is_none_or(|it| it.address() != from) {
             return;
         }
         let hint = hint.filter(|it| !self.0.placement.map().has_evicted(it));
-        let next = hint.or_else(|| {
-            let replicas = self.replicas(shard);
-            // Always going back to the first could bounce for ever off its stale hint.
-            let any = || self.0.host.random() as usize;
-            let place = replicas.iter().position(|it| it == from);
-            let place = place.map_or_else(any, |place| place + 1);
-            Some(replicas[place.checked_rem(replicas.len())?].clone())
-        });
+        let next = (hint.filter(|it| self.may_answer(it)))
+            .or_else(|| self.reachable_after(shard, from))
+            .or_else(|| self.replicas_after(shard, from).into_iter().next());
         if let Some(next) = next {
             self.try_next(shard, &next);
         }
     }
 
+    fn reachable_after(&self, shard: ShardId, last: &Address) -> Option<Address> {
+        (self.replicas_after(shard, last).into_iter()).find(|it| self.may_answer(it))
+    }
+
+    /// One that is passed over is probed, so that its return or a detour is found.
+    fn may_answer(&self, replica: &Address) -> bool {
+        let link = self.link_to(replica);
+        if link.is_out_of_reach() {
+            link.probe();
+        }
+        !link.is_out_of_reach()
+    }
+
+    /// All of the shard's replicas, in the order in which to try them after `last`.
+    fn replicas_after(&self, shard: ShardId, last: &Address) -> Vec<Address> {
+        let mut replicas = self.replicas(shard);
+        // Always going back to the first could bounce for ever off its stale hint.
+        let any = || self.0.host.random() as usize;
+        let place = replicas.iter().position(|it| it == last);
+        let place = place.map_or_else(any, |place| place + 1);
+        let place = place.checked_rem(replicas.len()).unwrap_or(0);
+        replicas.rotate_left(place);
+        replicas
+    }
+
+    fn link_to(&self, replica: &Address) -> Link {
+        (self.0.lane)(&self.0.links, replica)
+    }
+
     fn try_next(&self, shard: ShardId, replica: &Address) -> Link {
-        let link = (self.0.lane)(&self.0.links, replica);
+        let link = self.link_to(replica);
         self.0.guesses.borrow_mut().insert(shard, link.clone());
         link
     }

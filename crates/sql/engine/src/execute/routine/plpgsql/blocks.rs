@@ -15,7 +15,7 @@ fn catches(handler: &Handler, failure: &Failure) -> bool {
         .conditions
         .iter()
         .any(|condition| match (condition, failure.cause) {
-            (_, Cause::Interrupted | Cause::Redefined) => false,
+            (_, Cause::Interrupted | Cause::Unavailable | Cause::Redefined) => false,
             (_, Cause::OutcomeUnknown | Cause::NumbersUnconfirmed) => false,
             (Some(named), _) => named.covers(state),
             (None, Cause::Refused) => {

@@ -1,0 +1,86 @@
+//! Remembers which shards have no leader, so that each caller need not wait to find that out again.
+//!
+//! Otherwise doomed transactions soon hold every connection of a pool. No verdict is kept: a caller
+//! still asks one replica, so the first request after a leader's return is served.
+
+use std::time::Duration;
+
+use base::{HashMap, Instant, ShardId};
+use rpc::Link;
+
+use super::TIMEOUT;
+
+/// Failures that are further apart than this are of different outages.
+const MAX_GAP: Duration = Duration::from_secs(3);
+
+/// What the links say of a shard's replicas, from the most hopeful on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Majority {
+    Answers,
+    IsSilent,
+    IsNotRunning,
+}
+
+impl Majority {
+    pub fn of(replicas: &[Link]) -> Self {
+        let most =
+            |are: fn(&&Link) -> bool| 2 * replicas.iter().filter(are).count() > replicas.len();
+        if most(|it| it.is_out_of_reach() && it.is_refused()) {
+            Self::IsNotRunning
+        } else if most(|it| it.is_out_of_reach()) {
+            Self::IsSilent
+        } else {
+            Self::Answers
+        }
+    }
+
+    /// How long the shard's callers wait for it, all of them together.
+    fn timeout(self) -> Duration {
+        match self {
+            Self::Answers => TIMEOUT,
+            // A loaded machine can stall for seconds.
+            Self::IsSilent => TIMEOUT / 2,
+            // Long enough for a process to be started again.
+            Self::IsNotRunning => TIMEOUT / 5,
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct Leaderless(HashMap<ShardId, Outage>);
+
+#[derive(Clone, Copy)]
+struct Outage {
+    began: Instant,
+    last_seen: Instant,
+    majority: Majority,
+}
+
+impl Leaderless {
+    pub fn note_answer(&mut self, shard: ShardId) {
+        if !self.0.is_empty() {
+            self.0.remove(&shard);
+        }
+    }
+
+    /// Notes that a replica did not serve. Returns whether the shard has had all its time.
+    /// Replicas that come back give it more, for their election.
+    pub fn note_failure(&mut self, shard: ShardId, majority: Majority, now: Instant) -> bool {
+        let goes_on = |it: &&Outage| now - it.last_seen <= MAX_GAP && majority >= it.majority;
+        let began = self
+            .0
+            .get(&shard)
+            .filter(goes_on)
+            .map_or(now, |it| it.began);
+        let last_seen = now;
+        self.0.insert(
+            shard,
+            Outage {
+                began,
+                last_seen,
+                majority,
+            },
+        );
+        now - began >= majority.timeout() && !base::planted!("wait-for-a-shard-with-no-majority")
+    }
+}

@@ -1,0 +1,71 @@
+//! A shard that has lost its majority fails its own transactions, and holds up no others.
+
+use base::probe;
+use sim::{Cluster, Layout, Member};
+use simhost::Sim;
+use types::Value;
+
+use crate::stage::{MILLISECOND, SECOND, prove, state};
+
+/// `strike` puts a node out of action, and the first caller then waits for about `seconds`.
+fn two_are_lost(strike: fn(&Member), seconds: u32) {
+    prove(&["wait-for-a-shard-with-no-majority"], |bug| {
+        let sim = &Sim::new(0);
+        sim.run(async {
+            let layout = Layout {
+                data_nodes: 6,
+                shards: 2,
+                ..Layout::default()
+            };
+            let cluster = Cluster::start(sim, &layout).await;
+            let mut client = cluster.connect(0).await.unwrap();
+            let table = "CREATE TABLE t (id bigint PRIMARY KEY, n bigint); \
+                         INSERT INTO t SELECT generate_series(1, 20), 0";
+            client.execute(table).await.unwrap();
+            let [doomed, sound] = [0, 1].map(|shard| {
+                let slots = cluster.shards[shard].slots;
+                let id = (1..).find(|id| slots.contains(types::key::slot(&Value::Integer(*id))));
+                format!("UPDATE t SET n = n + 1 WHERE id = {}", id.unwrap())
+            });
+            let both = format!("{sound}; {doomed}");
+            client.execute(&both).await.unwrap();
+            sim.sleep(SECOND).await;
+            probe::plant(bug);
+
+            cluster.holders(cluster.shards[0].id.into())[..2]
+                .iter()
+                .for_each(strike);
+            let began = sim.now();
+            assert_eq!(state(client.execute(&both).await), "40001");
+            assert!((seconds * SECOND..(seconds + 2) * SECOND).contains(&(sim.now() - began)));
+            for _ in 0..100 {
+                let began = sim.now();
+                assert_eq!(state(client.execute(&both).await), "40001");
+                assert_eq!(state(client.execute(&doomed).await), "40001");
+                client.execute(&sound).await.unwrap();
+                assert!(
+                    sim.now() - began < 50 * MILLISECOND,
+                    "{:?}",
+                    sim.now() - began
+                );
+                sim.sleep(100 * MILLISECOND).await;
+            }
+
+            cluster.heal();
+            sim.sleep(SECOND).await;
+            client.execute(&both).await.unwrap();
+            let sum = client.execute("SELECT sum(n)::bigint FROM t").await;
+            assert_eq!(sum.unwrap().integers(), [[104]]);
+        });
+    });
+}
+
+#[test]
+fn a_shard_whose_processes_are_dead_fails_its_transactions_at_once() {
+    two_are_lost(|it| it.crash(), 2);
+}
+
+#[test]
+fn so_does_one_whose_machines_are_silent() {
+    two_are_lost(|it| it.pause(), 5);
+}

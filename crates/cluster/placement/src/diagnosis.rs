@@ -246,6 +246,15 @@ impl Survey {
         if self.is_fenced() {
             group.waiting.get_or_insert_with(|| words::FENCED.into());
         }
+        let leader = holders().find(|it| Some(&it.name) == group.leader.as_ref());
+        if leader
+            .and_then(|it| self.of(it))
+            .is_some_and(|it| has_missed_a_split(it, map, shard))
+        {
+            group
+                .waiting
+                .get_or_insert_with(|| words::MISSED_A_SPLIT.into());
+        }
         ShardStatus {
             id: shard.id,
             slots: shard.slots,
@@ -292,6 +301,16 @@ impl Survey {
             },
         }
     }
+}
+
+/// A parent gives up slots before the map takes them from it. So a sound leader that had seen this map
+/// holds no more than it says.
+fn has_missed_a_split(leader: &Report, map: &ClusterMap, shard: &ShardInfo) -> bool {
+    let report = leader.shards.iter().find(|it| it.shard == shard.id);
+    leader.map_version >= map.version()
+        && report
+            .and_then(|it| it.slots)
+            .is_some_and(|it| it.last > shard.slots.last)
 }
 
 impl ClusterStatus {

@@ -240,6 +240,7 @@ impl Reporter {
     /// that says that it is fenced has all that the replicas did before.
     pub async fn report(&self) -> Report {
         let (generation, starting) = (self.0.generation.get(), self.0.starting.borrow().clone());
+        let map_version = self.map().map_or(0, |map| map.version());
         let Inventory { replicas, shards } = self.inventory().await;
         let mut unreachable = self.0.outages.peers();
         unreachable.truncate(MAX_UNREACHABLE);
@@ -251,7 +252,7 @@ impl Reporter {
             format: self.format(),
             threads: self.0.threads,
             cluster: self.0.cluster.get(),
-            map_version: self.map().map_or(0, |map| map.version()),
+            map_version,
             generation,
             oracle_commits: self.0.oracle_commits.get().raised_to(relied_on_by(&shards)),
             starting,

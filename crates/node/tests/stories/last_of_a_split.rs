@@ -428,3 +428,20 @@ fn a_parent_that_leads_though_it_missed_its_split_is_behind() {
         go_back_to_before_the_split(cluster).await;
     });
 }
+
+#[test]
+fn the_status_names_such_a_parent() {
+    tell(async |cluster| {
+        lose_the_record_of_a_split(cluster, false).await;
+        cluster.settled().await;
+        let is_of_no_shard =
+            |plan: &node::RecoveryPlan| plan.groups.iter().all(|it| it.group.shard().is_none());
+        cluster.admin().go_back(is_of_no_shard).await.unwrap_err();
+        let why = cluster.settled().await.shards[0].group.waiting.clone();
+        assert!(
+            why.as_ref()
+                .is_some_and(|it| it.contains("missed its own split")),
+            "{why:?}"
+        );
+    });
+}

@@ -12,6 +12,9 @@ pub const STRANDED: &str = "the disks that had its rows are lost, and the copy t
 pub const LACKS_OUTCOME: &str = "the disks that knew how one of its transactions ended are lost, and the \
                                  oracle no longer knows, so that transaction's rows cannot be used.";
 
+pub const MISSED_A_SPLIT: &str = "it has gone on from a copy that missed its own split, and so answers nobody. \
+                                  Run `ledgerline recover`.";
+
 pub const FENCED: &str = "a recovery has stopped the cluster, and has not finished. Unless it is still \
                           running, run `ledgerline recover` again.";
 

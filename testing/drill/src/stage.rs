@@ -244,7 +244,8 @@ fn trouble(status: &ClusterStatus) -> Option<String> {
     let changing = status.shards.iter().find(|shard| is_changing(shard));
     let changing = changing.map(|shard| format!("shard {} is moving or splitting", shard.id));
     let waiting = groups(status).find_map(|group| group.waiting.clone());
-    unwell.or(waiting).or(changing)
+    let demoted = groups(status).find_map(|it| Some(format!("{} is demoted", it.demoted.first()?)));
+    unwell.or(waiting).or(changing).or(demoted)
 }
 
 #[cfg(test)]
@@ -257,6 +258,7 @@ mod tests {
             leader: Some(leader.into()),
             term: Some(base::Term(term)),
             waiting: None,
+            demoted: Vec::new(),
         }
     }
 

@@ -128,6 +128,7 @@ fn shortcut(bug: &str) -> Option<Fault> {
         | "start-without-the-oracles-record"
         | "trust-a-last-copy"
         | "trust-the-last-oracle" => Fault::Disaster,
+        "never-demote" => Fault::LoseZone,
         "skip-lost-pages" => Fault::ResendSnapshot,
         "go-by-the-highest-configuration" => Fault::CallOffMove,
         "vouch-for-a-half-caught-up-replica" => Fault::Blackout,

@@ -9,6 +9,11 @@
 //! 3. the swap is *joint*: everything needs a majority of the old voters and one of the new;
 //! 4. the new voters are alone, and the one that left is `former`;
 //! 5. it is dropped. Any log with this entry proves that the last one was committed.
+//!
+//! A voter that stays silent is *demoted* to a learner by the same steps, so that a replica which restarts
+//! need not wait for its answer. It is promoted again once it keeps up. Demotion never makes a quorum
+//! smaller: a group of three keeps two voters and needs both, and one of five keeps three and needs all.
+//! So a majority of the voters and the demoted together always holds a voter that has every commit.
 
 use base::{NodeId, codec};
 use serde::{Deserialize, Serialize};
@@ -55,6 +60,8 @@ pub struct Health {
     pub can_vote: bool,
     /// It is a voter that has yet to sync the latest configuration, since its disk is slow or has hung.
     pub is_behind: bool,
+    /// It has said nothing for long enough to be demoted.
+    pub is_absent: bool,
 }
 
 impl Health {
@@ -139,12 +146,45 @@ impl Configuration {
 
     /// Whether the members of which `agrees` is true could commit an entry.
     pub fn is_quorum(&self, agrees: impl Fn(NodeId) -> bool) -> bool {
-        let is_new_majority = |swap| is_majority(self.voters_after(swap), &agrees);
-        is_majority(self.voters.iter(), &agrees) && self.joint_swap().is_none_or(is_new_majority)
+        let is_new_quorum = |swap| self.is_quorum_of(self.voters_after(swap), &agrees);
+        self.is_quorum_of(self.voters.iter(), &agrees)
+            && self.joint_swap().is_none_or(is_new_quorum)
     }
 
-    /// The sets of voters of which [a quorum](Self::is_quorum) has a majority.
+    /// How many of so many `voters` must agree.
+    pub fn quorum(&self, voters: usize) -> usize {
+        match base::planted!("shrink-the-quorum-by-demoting") {
+            true => voters / 2 + 1,
+            false => (voters / 2 + 1).max(self.fewest_voters().min(voters)),
+        }
+    }
+
+    /// The learners that are to fill the places of voters which the goal wants and the group lacks.
+    pub fn demoted(&self) -> impl Iterator<Item = &Member> + Clone {
+        self.learners.iter().take(self.vacancies())
+    }
+
+    /// This configuration with the demoted as voters, if each of its quorums meets each of this one's.
+    pub fn reinstated(&self) -> Option<Self> {
+        let voters = Vec::from_iter(self.voters.iter().chain(self.demoted()).cloned());
+        let is_demoting = self.joint_swap().is_some_and(|it| it.incoming.is_none());
+        let is_sound = (self.voters.len() < voters.len() || is_demoting)
+            && self.voters.len() >= self.fewest_voters()
+            && voters.len() <= self.goal.members.len()
+            && self.electors().all(|it| voters.contains(it));
+        is_sound.then(|| Self {
+            learners: self.learners[voters.len() - self.voters.len()..].to_vec(),
+            voters,
+            swap: None,
+            ..self.clone()
+        })
+    }
+
+    /// The sets of voters of which an election needs a majority, once an operator has vouched.
     pub fn electorates(&self) -> Vec<Vec<NodeId>> {
+        if let Some(reinstated) = self.reinstated() {
+            return reinstated.electorates();
+        }
         let old = self.voters.iter().map(|it| it.node).collect();
         let new = |swap| self.voters_after(swap).map(|it| it.node).collect();
         [old]
@@ -186,7 +226,11 @@ impl Configuration {
             next.advance(leader, health)?;
             let has_left = |it: &&Member| !next.electors().any(|elector| elector == *it);
             next.former = self.electors().filter(has_left).cloned().collect();
-            if next.is_at_goal() {
+            // A new order of the same members is reached at once, even if one of them is demoted.
+            let is_reordered = self.reached == self.goal.version
+                && next.goal.members.len() == self.goal.members.len()
+                && (next.goal.members.iter()).all(|it| self.goal.members.contains(it));
+            if next.is_at_goal() || is_reordered {
                 next.reached = next.goal.version;
             }
         }
@@ -198,6 +242,7 @@ impl Configuration {
 
     /// Returns nothing if the next step is for another leader to take.
     fn advance(&mut self, leader: NodeId, health: impl Fn(NodeId) -> Health) -> Option<()> {
+        let (demoted, voters) = (Vec::from_iter(self.demoted().cloned()), self.voters.clone());
         self.swap = match self.swap {
             Some((swap, Stage::Joint)) if swap.outgoing == Some(leader) => return None,
             Some((swap, Stage::Joint)) => {
@@ -207,7 +252,7 @@ impl Configuration {
             Some((announced, Stage::Announced)) => {
                 // A slow disk is waited for. To withdraw the swap would only give it more to sync.
                 let is_proven = |node| health(node).is_proven();
-                let stage = match is_majority(self.voters_after(announced), is_proven) {
+                let stage = match self.is_quorum_of(self.voters_after(announced), is_proven) {
                     true => Stage::Joint,
                     false => Stage::Announced,
                 };
@@ -218,18 +263,35 @@ impl Configuration {
             }
             None => (self.choose_swap(leader, health)).map(|swap| (swap, Stage::Announced)),
         };
-        let wanted = self.goal.members.iter();
-        let learners = wanted.filter(|it| !names(&self.voters, it.node));
-        self.learners = learners.cloned().collect();
+        // One that is demoted may return before its replacement has a copy, so it stays though unwanted.
+        let earlier = (demoted.iter().chain(&voters)).filter(|it| !names(&self.voters, it.node));
+        self.learners = earlier.take(self.vacancies()).cloned().collect();
+        for member in &self.goal.members {
+            if !self.has_member(member.node) {
+                self.learners.push(member.clone());
+            }
+        }
         Some(())
+    }
+
+    fn choose_swap(&self, leader: NodeId, health: impl Fn(NodeId) -> Health) -> Option<Swap> {
+        let can_commit =
+            |swap: &Swap| self.is_quorum_of(self.voters_after(*swap), |node| health(node).can_vote);
+        let step = self.step_to_goal(leader, &health).filter(can_commit);
+        step.or_else(|| self.demotion(&health).filter(can_commit))
     }
 
     /// A voter leaves only for a learner that has a copy, unless no more are wanted. The first to
     /// go is one that is of no help, and the last is the leader.
-    fn choose_swap(&self, leader: NodeId, health: impl Fn(NodeId) -> Health) -> Option<Swap> {
+    fn step_to_goal(&self, leader: NodeId, health: impl Fn(NodeId) -> Health) -> Option<Swap> {
         let wanted = self.goal.members.iter().map(|member| member.node);
         let mut missing = wanted.filter(|&node| !names(&self.voters, node)).peekable();
         let is_ready = |&node: &NodeId| names(&self.learners, node) && health(node).has_copy;
+        if self.vacancies() > 0 {
+            let mut candidates = missing.chain(self.demoted().map(|it| it.node));
+            let (incoming, outgoing) = (Some(candidates.find(is_ready)?), None);
+            return Some(Swap { incoming, outgoing });
+        }
         let incoming = match missing.peek() {
             Some(_) => Some(missing.find(is_ready)?),
             None => None,
@@ -237,9 +299,29 @@ impl Configuration {
         let voters = self.voters.iter().map(|member| member.node);
         let unwanted = voters.filter(|&node| !names(&self.goal.members, node));
         let outgoing = unwanted.min_by_key(|&node| (health(node).is_proven(), node == leader));
-        incoming.or(outgoing)?;
-        let swap = Swap { incoming, outgoing };
-        is_majority(self.voters_after(swap), |node| health(node).can_vote).then_some(swap)
+        incoming.or(outgoing).map(|_| Swap { incoming, outgoing })
+    }
+
+    fn demotion(&self, health: impl Fn(NodeId) -> Health) -> Option<Swap> {
+        let absent = self.voters.iter().find(|it| health(it.node).is_absent)?;
+        let (incoming, outgoing) = (None, Some(absent.node));
+        (self.voters.len() > self.fewest_voters()).then_some(Swap { incoming, outgoing })
+    }
+
+    fn fewest_voters(&self) -> usize {
+        (self.goal.members.len() / 2 + 1).max(2)
+    }
+
+    fn vacancies(&self) -> usize {
+        self.goal.members.len().saturating_sub(self.voters.len())
+    }
+
+    fn is_quorum_of<'a>(
+        &self,
+        voters: impl Iterator<Item = &'a Member> + Clone,
+        agrees: impl Fn(NodeId) -> bool,
+    ) -> bool {
+        voters.clone().filter(|it| agrees(it.node)).count() >= self.quorum(voters.count())
     }
 
     fn is_at_goal(&self) -> bool {
@@ -254,7 +336,7 @@ impl Configuration {
         (self.voters.iter()).chain(learners.filter(move |it| Some(it.node) == incoming))
     }
 
-    fn voters_after(&self, swap: Swap) -> impl Iterator<Item = &Member> + Clone {
+    pub fn voters_after(&self, swap: Swap) -> impl Iterator<Item = &Member> + Clone {
         let (voters, learners) = (self.voters.iter(), self.learners.iter());
         let staying = voters.filter(move |it| Some(it.node) != swap.outgoing);
         staying.chain(learners.filter(move |it| Some(it.node) == swap.incoming))
@@ -269,13 +351,6 @@ fn names(members: &[Member], node: NodeId) -> bool {
 fn are_distinct<'a>(members: impl Iterator<Item = &'a Member> + Clone) -> bool {
     let is_unique = |node| members.clone().filter(|it| it.node == node).count() == 1;
     (members.clone()).all(|it| it.node.0 > 0 && is_unique(it.node))
-}
-
-fn is_majority<'a>(
-    voters: impl Iterator<Item = &'a Member> + Clone,
-    agrees: impl Fn(NodeId) -> bool,
-) -> bool {
-    2 * voters.clone().filter(|it| agrees(it.node)).count() > voters.count()
 }
 
 #[cfg(test)]
@@ -312,6 +387,7 @@ mod tests {
                 has_copy: true,
                 can_vote: node != NodeId(4),
                 is_behind: is_behind && node == NodeId(2),
+                is_absent: false,
             })
         };
         let mut latest = Configuration::stand_in(&replica_set(&[1, 2, 3]));

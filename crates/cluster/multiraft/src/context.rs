@@ -20,6 +20,9 @@ const MAX_FULL_CACHES: usize = 16;
 
 #[derive(Clone, Debug)]
 pub struct Settings {
+    /// A voter that has said nothing for this long is demoted, so that the others can restart without it.
+    /// Longer than a restart takes, since a member that returns is of no help until it is promoted.
+    pub demote_after: Duration,
     /// Commands share an entry, and entries a message, up to this size. One command may exceed it.
     pub max_entry_bytes: usize,
     /// With this much of a group's log unapplied, further proposals wait in their queue, and a
@@ -41,6 +44,7 @@ pub struct Settings {
 impl Default for Settings {
     fn default() -> Self {
         Self {
+            demote_after: Duration::from_secs(5),
             max_entry_bytes: 256 << 10,
             max_unapplied_bytes: 16 << 20,
             apply_bytes_per_turn: 256 << 10,

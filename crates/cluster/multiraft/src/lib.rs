@@ -12,7 +12,8 @@
 //!   voter of the configuration in the best log has told it how far the log had got, and
 //!   then votes as if it had all that.
 //! - A group moves to a later [`ReplicaSet`] one voter at a time, and a voter leaves only for a
-//!   learner that holds the data. A leader never removes itself.
+//!   learner that holds the data. A leader never removes itself. A silent voter is demoted, which
+//!   never lets fewer disks commit.
 //! - Once a replica has heard of a peer's new boot, nothing from an earlier one counts.
 //! - The store holds a prefix of the committed commands and says which, or says that it is half
 //!   installed. It may also show later commands, which are applied again. The log is cut only up to

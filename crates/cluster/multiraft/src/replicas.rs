@@ -193,11 +193,9 @@ impl Replicas {
         self.with_groups(|groups| groups.get(&group).map_or(0, |it| it.voters_with(index)))
     }
 
-    /// Whether this replica, as their leader, knows every voter to have synced the log up to `index`.
-    pub fn is_on_every_voter(&self, group: GroupId, index: u64) -> bool {
-        self.with_groups(|groups| {
-            (groups.get(&group)).is_some_and(|it| it.is_on_every_voter(index))
-        })
+    /// Whether this replica, as their leader, knows every voter and demoted member to have synced `index`.
+    pub fn is_on_every_copy(&self, group: GroupId, index: u64) -> bool {
+        self.with_groups(|groups| (groups.get(&group)).is_some_and(|it| it.is_on_every_copy(index)))
     }
 
     /// `None` unless this replica takes itself to lead `group`.

@@ -28,6 +28,8 @@ pub struct ReplicaStatus {
     pub can_vote: bool,
     /// It has restarted, and knows of commits that neither it nor any voter that answers has.
     pub misses_commits: bool,
+    /// The members that have lost their votes by staying silent, or have yet to make up the number.
+    pub demoted: Vec<NodeId>,
     /// Present if it has a whole copy and knows no leader.
     pub remnant: Option<Remnant>,
     /// Why the replica does not yet play its full part.
@@ -57,6 +59,8 @@ pub enum Wait {
     CommitsLost,
     /// It has restarted, and nobody outside its group has yet said how far the log had got.
     Witness,
+    /// A member is demoted, so no leader can be elected without these silent voters.
+    Voters(Vec<NodeId>),
 }
 
 /// Why a node leads only those groups that no other member can.
@@ -106,8 +110,10 @@ pub enum VouchError {
 impl ReplicaStatus {
     /// Whether only the doubt about its disk holds it back: it lacks a member's answer, or else the
     /// log that a member told of, with no leader to send it. That member may be gone for good.
+    /// The same word serves a voter that lacks only the vote of a demoted member.
     pub fn is_doubted(&self) -> bool {
         match self.waiting {
+            Some(Wait::Voters(_)) => true,
             _ if !self.is_unproven => false,
             Some(Wait::Answers(_)) => true,
             Some(Wait::CatchingUp | Wait::Snapshot) => self.leader.is_none(),
@@ -156,6 +162,9 @@ impl fmt::Display for Wait {
                     f,
                     "restarted, and waits for {nodes} to show that its disk is not old"
                 )
+            }
+            Self::Voters(_) => {
+                f.write_str("waits for every other voter, since a member is demoted")
             }
             Self::CatchingUp => f.write_str("restarted, and is catching up with the others"),
             Self::Snapshot => f.write_str("waits for a whole copy of the data from the leader"),

@@ -284,7 +284,12 @@ impl Survey {
         let leads =
             |it: &ReplicaStatus| it.role == multiraft::Role::Leader && Some(it.term) == term;
         let leader = members.iter().find(|it| it.replica.is_some_and(leads));
+        let demoted = leader
+            .iter()
+            .flat_map(|it| it.replica)
+            .flat_map(|it| &it.demoted);
         GroupStatus {
+            demoted: (demoted.filter_map(|&id| Some(map.find_node(id)?.name.clone()))).collect(),
             replicas: members.iter().map(|member| member.name.into()).collect(),
             leader: leader.map(|member| member.name.into()),
             term,

@@ -100,6 +100,8 @@ pub struct GroupStatus {
     pub term: Option<Term>,
     /// Why it has no leader, or no rows, and what an operator can do, in plain words.
     pub waiting: Option<String>,
+    /// The replicas that have no vote until they have caught up. Till then the group needs all its others.
+    pub demoted: Vec<String>,
 }
 
 impl fmt::Display for NodeState {

@@ -65,10 +65,16 @@ impl Admin {
             let goal = earlier.map(|it| it.applied).max().unwrap_or_default();
             for other in group.replicas.iter().filter(|other| *other != name) {
                 let report = after.iter().find(|it| it.profile.name == *other);
-                check_ready(report, *id, goal).map_err(|why| SpareError::Needed {
-                    name: name.into(),
-                    reason: format!("{other} {why}"),
-                })?;
+                let has_vote = !group.demoted.contains(other);
+                let vote = has_vote
+                    .then_some(())
+                    .ok_or("has no vote until it has caught up".into());
+                check_ready(report, *id, goal)
+                    .and(vote)
+                    .map_err(|why| SpareError::Needed {
+                        name: name.into(),
+                        reason: format!("{other} {why}"),
+                    })?;
             }
         }
         Ok(())

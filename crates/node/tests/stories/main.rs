@@ -26,3 +26,4 @@ mod status;
 mod versions;
 mod whole_books;
 mod year;
+mod zones;

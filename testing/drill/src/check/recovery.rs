@@ -88,8 +88,10 @@ impl Recovery {
 
 /// Whether the fault leaves some group without a majority that it can trust.
 fn must_stall(fault: &Fault) -> bool {
-    matches!(fault.harm, Harm::Standoff | Harm::Blackout | Harm::LastCopy)
-        || (fault.harm, fault.victim) == (Harm::Kill, Victim::All)
+    matches!(
+        fault.harm,
+        Harm::Standoff | Harm::Zone | Harm::Blackout | Harm::LastCopy
+    ) || (fault.harm, fault.victim) == (Harm::Kill, Victim::All)
 }
 
 fn within(value: Duration, target: Option<Duration>) -> Figure<Duration> {

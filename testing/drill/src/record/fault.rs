@@ -86,6 +86,8 @@ pub enum Harm {
     KillSplitting,
     /// It is drained, and a replica of a shard that is moving is killed meanwhile.
     KillMoving,
+    /// An oracle and a data node stay down while another of each restarts, and no operator helps.
+    Zone,
     /// Every node dies at once, and an oracle and a data node never come back.
     Blackout,
     /// Two members of a group that it leads die for good, and an operator recovers the third.
@@ -177,10 +179,10 @@ impl Harm {
     }
 
     pub fn is_kill(self) -> bool {
-        use Harm::{Blackout, Kill, KillMoving, KillSplitting, LastCopy, Lose};
+        use Harm::{Blackout, Kill, KillMoving, KillSplitting, LastCopy, Lose, Zone};
         matches!(
             self,
-            Blackout | LastCopy | Kill | Lose | KillSplitting | KillMoving
+            Zone | Blackout | LastCopy | Kill | Lose | KillSplitting | KillMoving
         )
     }
 
@@ -228,6 +230,7 @@ impl fmt::Display for Fault {
             Harm::Lose => format!("lose {victim} for good"),
             Harm::Replace => format!("replace {victim}"),
             Harm::KillSplitting => format!("kill {victim} in a split"),
+            Harm::Zone => "restarts with a zone down".into(),
             Harm::Blackout => "power cut, less one machine".into(),
             Harm::LastCopy => format!("last copy of {victim}"),
             Harm::KillMoving => format!("kill {victim} in a move"),

@@ -91,6 +91,12 @@ impl Cluster {
         self.kill(&[name])
     }
 
+    pub fn bring_back(&self, name: &str) -> Result<()> {
+        self.launch(name)?;
+        lock(&self.aside).retain(|it| it != name);
+        Ok(())
+    }
+
     /// Runs `ledgerline WORDS` on this cluster.
     pub fn errand(&self, words: &str) -> Result<Errand> {
         Errand::start(words, self.local().dir())

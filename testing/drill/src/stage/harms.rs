@@ -42,6 +42,7 @@ impl Stage<'_> {
             Harm::Replace => self.replace_oracle(node),
             Harm::KillSplitting => self.kill_splitting(fault, status),
             Harm::KillMoving => self.kill_moving(fault),
+            Harm::Zone => self.lose_zone(fault, status),
             Harm::Blackout => self.black_out(fault, status),
             Harm::LastCopy => self.leave_one_copy(fault, status),
             Harm::Clock => unreachable!("no schedule names it"),
@@ -52,6 +53,32 @@ impl Stage<'_> {
         self.cluster.kill(nodes)?;
         self.stop.sleep(self.hold)?;
         nodes.iter().try_for_each(|node| self.cluster.launch(node))
+    }
+
+    fn lose_zone(&mut self, fault: &mut Fault, status: &ClusterStatus) -> Result<()> {
+        let zone = [
+            self.choose(Victim::Primary, status)?,
+            self.choose(Victim::Data, status)?,
+        ]
+        .concat();
+        zone.iter()
+            .try_for_each(|node| self.cluster.set_aside(node))?;
+        let status = self.await_status(|status| {
+            let has_a_vote = |node: &&String| {
+                super::groups(status)
+                    .any(|it| it.replicas.contains(node) && !it.demoted.contains(node))
+            };
+            (zone.iter().find(has_a_vote)).map(|node| format!("{node} is not demoted"))
+        })?;
+        self.stop.sleep(self.hold)?;
+        for victim in [Victim::Data, Victim::Primary] {
+            let restarted = self.choose(victim, &status)?;
+            self.kill(&restarted)?;
+            self.await_commits()?;
+        }
+        fault.remark = Some(format!("it served again without {}", zone.join(" and ")));
+        zone.iter()
+            .try_for_each(|node| self.cluster.bring_back(node))
     }
 
     fn freeze(&mut self, node: &str) -> Result<()> {

@@ -18,7 +18,7 @@ const DISKS: &str = "kill:all,wipe:data,wipe:primary,rollback:data,rollback:prim
                      fill:data,fill:primary";
 const CHANGES: &str = "restart:all,restart:coordinator,grow:data,kill-splitting:data,drain:data,\
                        kill-moving:data,lose:data,replace:primary";
-const LOSSES: &str = "blackout:all,last-copy:data,last-copy:primary";
+const LOSSES: &str = "zone:all,blackout:all,last-copy:data,last-copy:primary";
 const NAMED: [(&str, &str); 8] = [
     ("short", SHORT),
     ("recovery", RECOVERY),
@@ -90,7 +90,7 @@ fn is_possible(&(harm, victim): &(Harm, Victim)) -> bool {
         }
         (Harm::CutOracles, _) => victim == Victim::Data,
         (Harm::Slow | Harm::Starve, _) => matches!(victim, Victim::Data | Victim::Primary),
-        (Harm::Blackout, _) => victim == Victim::All,
+        (Harm::Blackout | Harm::Zone, _) => victim == Victim::All,
         (Harm::LastCopy, _) => matches!(victim, Victim::Data | Victim::Primary),
         (Harm::Replace, _) => matches!(victim, Victim::Primary | Victim::Standby),
         (_, Victim::All) | (Harm::Overload, _) | (Harm::Standoff, Victim::Standby) => false,

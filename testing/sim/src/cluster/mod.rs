@@ -162,9 +162,12 @@ impl Cluster {
         self
     }
 
-    /// Waits until every member is up and has caught up.
+    /// Waits until every member is up and has caught up, and none is demoted.
     pub async fn caught_up(&self) {
-        while self.is_replacing_oracle.get() || !self.members().all(Member::has_caught_up) {
+        let is_ready = |it: &Member| {
+            it.has_caught_up() && it.replicas().iter().all(|it| it.demoted.is_empty())
+        };
+        while self.is_replacing_oracle.get() || !self.members().all(is_ready) {
             self.host().sleep(CATCH_UP_POLL).await;
         }
     }

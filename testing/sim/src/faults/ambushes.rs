@@ -166,6 +166,35 @@ impl Saboteur {
         self.comes_about(MAX_STEP, has_recovered).await;
     }
 
+    pub(super) async fn lose_zone(&self) {
+        let cluster = &self.cluster;
+        self.clients.resting.set(false);
+        cluster.at_rest().await;
+        cluster.caught_up().await;
+        let zone = [GroupId::ORACLE, self.shard()].map(|it| self.random.pick(&cluster.holders(it)));
+        zone.iter().for_each(|it| self.kill(it));
+        let demote_after = zone[0].settings().replica.demote_after;
+        self.host.sleep(demote_after + 3 * LULL).await;
+        let left = others(cluster.members().cloned().collect(), &zone);
+        for _ in 0..self.random.within(1..=3) {
+            let victims = match self.random.below(4) {
+                0 => left.clone(),
+                _ => vec![self.random.pick(&left)],
+            };
+            self.crash(&victims).await;
+            let serves = || {
+                let shards = Vec::from_iter(cluster.map().shards().iter().map(|it| it.id.into()));
+                let mut groups = shards.into_iter().chain([GroupId::ORACLE, GroupId::MAP]);
+                left.iter().all(|it| it.node().is_some())
+                    && groups.all(|it| cluster.leader(it).is_some())
+            };
+            self.demand("serve after a restart with a zone down", serves)
+                .await;
+            self.some_commits(20).await;
+        }
+        cluster.heal();
+    }
+
     /// The last two of `trio` leave the group. Returns once they are being sent it again.
     async fn begin_to_move_back(&self, group: GroupId, trio: &[Member; 3]) {
         let (cluster, movers) = (&self.cluster, &trio[1..]);

@@ -93,16 +93,19 @@ pub enum Fault {
     RepeatAcrossSplit,
     /// No directory hears which transactions are open, so changes of schema wait for few of them.
     LoseAttendance,
+    /// An oracle and a data node stay down while others restart, and no operator helps.
+    LoseZone,
     /// Two of three disks are lost, and a recovery is forced. It has a run of its own.
     Disaster,
 }
 
 impl Fault {
     /// These take many steps, and need a cluster that is set up for them. So each has a run to itself.
-    pub const AMBUSHES: [Self; 4] = [
+    pub const AMBUSHES: [Self; 5] = [
         Self::ResendSnapshot,
         Self::CallOffMove,
         Self::Blackout,
+        Self::LoseZone,
         Self::Disaster,
     ];
 }
@@ -276,6 +279,7 @@ impl Saboteur {
             Fault::ResendSnapshot => self.resend_snapshot().await,
             Fault::CallOffMove => self.call_off_move().await,
             Fault::Disaster => unreachable!("a disaster has no saboteur"),
+            Fault::LoseZone => self.lose_zone().await,
             Fault::Blackout => self.black_out().await,
         }
     }

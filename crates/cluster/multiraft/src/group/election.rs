@@ -34,6 +34,7 @@ impl Group {
     pub(super) fn tick_election(&mut self) {
         if self.leader().is_some() {
             self.ambition = Ambition::default();
+            self.forget_reinstatement();
         } else if self.syncs.is_pending() {
             // An election is not failing while it waits for this replica's own disk.
             return;

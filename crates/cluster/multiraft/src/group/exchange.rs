@@ -10,6 +10,7 @@ use base::{NodeId, Term};
 use raft::eraftpb::{self, MessageType};
 use raft::{CAMPAIGN_TRANSFER, StateRole};
 
+use super::members::ABSTAINER;
 use super::{Group, raft_id};
 use crate::configuration::Configuration;
 use crate::log;
@@ -48,7 +49,7 @@ impl Group {
     pub(super) fn follow_raft(&mut self) {
         self.match_leader_state_to_role();
         let mut outgoing = mem::take(&mut self.raft.msgs);
-        for message in outgoing.drain(..) {
+        for message in outgoing.drain(..).filter(|it| it.to != ABSTAINER) {
             let peer = NodeId(message.to as u32);
             let term = Term(message.term);
             let message = self.translate(&message);

@@ -117,6 +117,8 @@ impl Group {
             self.match_followers_to_members();
             if self.configuration.number == 0 {
                 self.log_next_configuration();
+            } else if let Some(reinstated) = self.reinstatement.take() {
+                self.log_configuration(&reinstated);
             }
         } else if let Some(leader_state) = self.leader_state.take_if(|_| !leads) {
             let term = leader_state.leadership.term();

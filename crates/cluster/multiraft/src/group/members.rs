@@ -1,14 +1,17 @@
 //! Keeping `raft`, the peers and the followers in step with the log's latest [`Configuration`],
 //! and, on a leader, logging the next.
 
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use base::NodeId;
-use raft::eraftpb::{self, ConfChangeSingle, ConfChangeType};
+use raft::eraftpb::ConfChangeType::{AddLearnerNode, AddNode, RemoveNode};
+use raft::eraftpb::{self, ConfChangeSingle};
 use raft::{Changer, ProgressTracker};
 
-use super::{Group, MAX_APPENDS_IN_FLIGHT};
+use super::{Group, MAX_APPENDS_IN_FLIGHT, raft_id};
 use crate::configuration::{Configuration, Health};
+use crate::context::TICK;
 use crate::message::Condition;
 use crate::peer::Peer;
 use crate::{Member, ReplicaSet};
@@ -17,6 +20,8 @@ use crate::{Member, ReplicaSet};
 const STRANGER_TICKS: u32 = 50;
 /// With this many peers, a replica ignores further strangers.
 const MAX_PEERS: usize = 64;
+/// `raft` knows only majorities. This voter, which is no node, makes three voters need all three.
+pub(super) const ABSTAINER: u64 = 1 << u32::BITS;
 
 impl Group {
     pub fn aim(&mut self, replica_set: ReplicaSet) {
@@ -41,6 +46,12 @@ impl Group {
         self.log().configuration_at(self.raft.raft_log.committed)
     }
 
+    /// Whether this replica, as their leader, knows every voter and demoted member to have synced `index`.
+    pub fn is_on_every_copy(&self, index: u64) -> bool {
+        let mut copies = (self.configuration.voters.iter()).chain(self.configuration.demoted());
+        self.leader_state.is_some() && copies.all(|it| self.progress(it.node).matched >= index)
+    }
+
     pub fn voters_with(&self, index: u64) -> usize {
         let voters = self.configuration.voters.iter();
         let has_synced = |it: &&Member| self.progress(it.node).matched >= index;
@@ -48,10 +59,6 @@ impl Group {
             .filter(|_| self.leader_state.is_some())
             .filter(has_synced)
             .count()
-    }
-
-    pub fn is_on_every_voter(&self, index: u64) -> bool {
-        self.voters_with(index) == self.configuration.voters.len()
     }
 
     /// The other voters, best leader first.
@@ -104,9 +111,12 @@ impl Group {
 
     pub(super) fn log_next_configuration(&mut self) {
         let (leader, health) = (self.context.node, |node| self.health(node));
-        let Some(next) = self.configuration.next(&self.aim, leader, health) else {
-            return;
-        };
+        if let Some(next) = self.configuration.next(&self.aim, leader, health) {
+            self.log_configuration(&next);
+        }
+    }
+
+    pub(super) fn log_configuration(&mut self, next: &Configuration) {
         tracing::debug!(group = %self.id, ?next, "logging a configuration");
         let entry = eraftpb::Entry {
             data: next.to_entry().into(),
@@ -130,14 +140,19 @@ impl Group {
     pub(super) fn adopt_configuration(&mut self) {
         let configuration = self.configuration.clone();
         (configuration.members()).for_each(|member| self.add_peer(member));
-        let mut tracker = track(&configuration, self.raft.raft_log.last_index().max(1));
+        self.reinstatement = None;
+        self.count_votes_of(&configuration);
+        self.match_followers_to_members();
+    }
+
+    pub(super) fn count_votes_of(&mut self, configuration: &Configuration) {
+        let mut tracker = track(configuration, self.raft.raft_log.last_index().max(1));
         for (&id, progress) in tracker.iter_mut() {
             if let Some(known) = self.raft.prs().get(id) {
                 *progress = known.clone();
             }
         }
         *self.raft.mut_prs() = tracker;
-        self.match_followers_to_members();
     }
 
     pub(super) fn match_followers_to_members(&mut self) {
@@ -161,6 +176,7 @@ impl Group {
                 has_copy: is_leader,
                 can_vote: is_leader,
                 is_behind: is_leader && !self.has_synced_configuration(node),
+                is_absent: false,
             };
         };
         let takes_entries = follower.is_prompt()
@@ -169,11 +185,14 @@ impl Group {
         // A voter that is still asking is silent, but a learner is not.
         let is_voter = self.configuration.is_voter(node);
         let takes_part = is_voter || follower.condition == Some(Condition::Fit);
+        let quiet_ticks = follower.silent_ticks.min(self.peers[&node].quiet_ticks);
         Health {
             has_copy: takes_entries && follower.chase.is_keeping_up()
                 || base::planted!("swap-for-a-learner-with-no-copy"),
             can_vote: takes_entries && takes_part,
             is_behind: is_voter && !self.has_synced_configuration(node),
+            is_absent: TICK * quiet_ticks >= self.context.settings.demote_after
+                && !base::planted!("never-demote"),
         }
     }
 
@@ -187,17 +206,20 @@ impl Group {
 
 /// `configuration` as `raft` has it, with nothing known of any member.
 fn track(configuration: &Configuration, next_index: u64) -> ProgressTracker {
-    let change = |change_type, node: NodeId| ConfChangeSingle {
+    let change = |change_type, node_id| ConfChangeSingle {
         change_type,
-        node_id: node.0.into(),
+        node_id,
         ..Default::default()
     };
-    let add = |change_type| move |member: &Member| change(change_type, member.node);
-    let voters = configuration
-        .voters
-        .iter()
-        .map(add(ConfChangeType::AddNode));
-    let learners = (configuration.learners.iter()).map(add(ConfChangeType::AddLearnerNode));
+    let ids = |voters: Vec<&Member>| {
+        let is_short = configuration.quorum(voters.len()) > voters.len() / 2 + 1;
+        let ids = voters.iter().map(|it| raft_id(it.node));
+        BTreeSet::from_iter(ids.chain(is_short.then_some(ABSTAINER)))
+    };
+    let old = ids(configuration.voters.iter().collect());
+    let voters = old.iter().map(|&id| change(AddNode, id));
+    let learners =
+        (configuration.learners.iter()).map(|it| change(AddLearnerNode, raft_id(it.node)));
 
     let mut tracker = ProgressTracker::new(MAX_APPENDS_IN_FLIGHT);
     for addition in voters.chain(learners) {
@@ -206,9 +228,10 @@ fn track(configuration: &Configuration, next_index: u64) -> ProgressTracker {
         tracker.apply_conf(members, changes, next_index);
     }
     if let Some(swap) = configuration.joint_swap() {
-        let incoming = swap.incoming.map(|it| change(ConfChangeType::AddNode, it));
-        let outgoing = (swap.outgoing).map(|it| change(ConfChangeType::RemoveNode, it));
-        let swap: Vec<_> = incoming.into_iter().chain(outgoing).collect();
+        let new = ids(configuration.voters_after(swap).collect());
+        let incoming = new.difference(&old).map(|&id| change(AddNode, id));
+        let outgoing = old.difference(&new).map(|&id| change(RemoveNode, id));
+        let swap = Vec::from_iter(incoming.chain(outgoing));
         let changed = Changer::new(&tracker).enter_joint(false, &swap);
         let (members, changes) = changed.expect("a configuration is sound");
         tracker.apply_conf(members, changes, next_index);

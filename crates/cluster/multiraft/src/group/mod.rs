@@ -14,6 +14,7 @@ mod install;
 mod leader_state;
 mod members;
 mod persist;
+mod reinstate;
 mod restart;
 mod ship;
 mod truncate;
@@ -61,6 +62,8 @@ pub struct Group {
     machine: Box<dyn StateMachine>,
     /// The latest in the log, which is the one that `raft` goes by.
     configuration: Rc<Configuration>,
+    /// The voters that `raft` goes by instead, from an operator's word until the next election.
+    reinstatement: Option<Configuration>,
     /// The other members, and any other replica that this one is talking to.
     peers: BTreeMap<NodeId, Peer>,
     recovery: Recovery,
@@ -114,6 +117,7 @@ impl Group {
             configuration: raft.store().configuration().clone(),
             raft,
             machine,
+            reinstatement: None,
             peers: BTreeMap::new(),
             recovery,
             contents,
@@ -240,11 +244,13 @@ impl Group {
             is_unproven: self.recovery.is_unproven(),
             can_vote: self.doubt_beyond_vouching().is_none(),
             misses_commits: self.misses_commits(),
+            demoted: committed.demoted().map(|it| it.node).collect(),
             remnant: self.remnant(),
             waiting: self
                 .wait_for_answers()
                 .or(lacks_store)
-                .or(self.wait_for_log()),
+                .or(self.wait_for_log())
+                .or_else(|| self.wait_for_voters()),
         }
     }
 

@@ -58,20 +58,29 @@ pub struct Recovery {
     reached: Option<u64>,
     /// See [`GroupSpec::committed`].
     committed: Option<Position>,
-    /// It has yet to be told of such an entry.
-    awaits_word: bool,
     /// How many heartbeats have come from leaders while no log that answered had that entry.
     heartbeats_ignored: u32,
-    began_empty: bool,
-    is_vouched_for: bool,
+    disk: Trust,
     stage: Stage,
     stuck_ticks: u32,
 }
 
+/// What is known of the disk with which a replica was opened.
 #[derive(Clone, Copy, PartialEq, Eq)]
+enum Trust {
+    Empty,
+    MaybeOld,
+    VouchedFor,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Stage {
+    /// It asks, and has also yet to hear from outside its group. See [`GroupSpec::awaits_word`].
+    AwaitingWord,
     Asking,
-    Behind { floor: Position },
+    Behind {
+        floor: Position,
+    },
     Recovered,
 }
 
@@ -80,17 +89,33 @@ impl Recovery {
         Self {
             reached: (spec.founding == Founding::Over).then_some(spec.replica_set.version),
             committed: (spec.committed).map(|(term, index)| Position { term, index }),
-            awaits_word: spec.awaits_word,
             heartbeats_ignored: 0,
-            began_empty: last_index == 0,
-            is_vouched_for: false,
-            stage: Stage::Asking,
+            disk: match last_index {
+                0 => Trust::Empty,
+                _ => Trust::MaybeOld,
+            },
+            stage: match spec.awaits_word {
+                true => Stage::AwaitingWord,
+                false => Stage::Asking,
+            },
             stuck_ticks: 0,
         }
     }
 
+    /// Later answers may move the floor, and a forced recovery ends any stage.
+    fn enter(&mut self, next: Stage) {
+        let last = mem::replace(&mut self.stage, next);
+        let is_allowed = matches!(
+            (last, next),
+            (Stage::AwaitingWord, Stage::Asking)
+                | (Stage::Asking | Stage::Behind { .. }, Stage::Behind { .. })
+                | (_, Stage::Recovered)
+        );
+        assert!(is_allowed, "a replica went from {last:?} to {next:?}");
+    }
+
     pub fn is_asking(&self) -> bool {
-        self.stage == Stage::Asking
+        matches!(self.stage, Stage::AwaitingWord | Stage::Asking)
     }
 
     pub fn is_over(&self) -> bool {
@@ -99,7 +124,7 @@ impl Recovery {
 
     /// Whether a word would tell it anything new.
     pub fn is_unproven(&self) -> bool {
-        !self.is_over() && !self.is_vouched_for
+        !self.is_over() && self.disk != Trust::VouchedFor
     }
 
     /// The latest term in which the group is known to have committed.
@@ -145,15 +170,16 @@ impl Group {
             peer.unanswered_ticks = peer.unanswered_ticks.saturating_add(1);
         }
         self.send_questions();
-        if self.recovery.is_vouched_for {
+        if self.recovery.disk == Trust::VouchedFor {
             self.weigh_reports();
         }
     }
 
     pub fn tell_committed(&mut self, entry: Option<(Term, u64)>) {
-        if !mem::take(&mut self.recovery.awaits_word) {
+        if self.recovery.stage != Stage::AwaitingWord {
             return;
         }
+        self.recovery.enter(Stage::Asking);
         let entry = entry.map(|(term, index)| Position { term, index });
         self.recovery.committed = self.recovery.committed.max(entry);
         // The entry may be later than the answers so far.
@@ -242,6 +268,7 @@ impl Group {
         if let Some(doubt) = self.doubt_beyond_vouching() {
             return Err(doubt);
         }
+        self.reinstate();
         if !self.recovery.is_unproven() {
             return Ok(());
         }
@@ -249,7 +276,7 @@ impl Group {
             group = %self.id, of = self.id.name(),
             "an operator vouched for this replica's disk"
         );
-        self.recovery.is_vouched_for = true;
+        self.recovery.disk = Trust::VouchedFor;
         self.weigh_reports();
         if base::planted!("vouch-for-a-half-caught-up-replica") {
             self.adopt_reported_term();
@@ -268,7 +295,7 @@ impl Group {
             Some(VouchError::Incomplete)
         } else if self.recovery.is_over() {
             None
-        } else if self.recovery.began_empty {
+        } else if self.recovery.disk == Trust::Empty {
             Some(VouchError::Empty)
         } else if base::planted!("vouch-for-a-half-caught-up-replica") {
             None
@@ -289,7 +316,7 @@ impl Group {
                 let silent = self.peers.iter().filter(|(_, peer)| peer.report.is_none());
                 nodes.extend(silent.map(|(node, _)| node));
             }
-            match (nodes.is_empty(), self.recovery.awaits_word) {
+            match (nodes.is_empty(), self.recovery.stage == Stage::AwaitingWord) {
                 (true, false) => Wait::DataLost,
                 (true, true) => Wait::Witness,
                 (false, _) => Wait::Answers(nodes),
@@ -411,7 +438,7 @@ impl Group {
                 self.send_question(witness.node);
             }
         }
-        if self.recovery.awaits_word {
+        if self.recovery.stage == Stage::AwaitingWord {
             return;
         }
         let electable = || self.electable_reports().map(|it| &it.configuration);
@@ -419,7 +446,7 @@ impl Group {
             && self.is_history_in(self.latest_configurations().iter())
             && self.is_history_in(electable().chain([&self.configuration]))
             && !self.is_every_copy_behind();
-        let on_a_word = self.recovery.is_vouched_for.then(|| self.floor_on_a_word());
+        let on_a_word = (self.recovery.disk == Trust::VouchedFor).then(|| self.floor_on_a_word());
         // This disk may be old, or just behind. Either way no leader may lack what was committed.
         let known = (self.recovery.committed).filter(|_| !base::planted!("vouch-the-note-away"));
         let on_a_word = (on_a_word.flatten()).map(|floor| known.map_or(floor, |it| it.max(floor)));
@@ -427,8 +454,8 @@ impl Group {
         if let Some(floor) = on_a_word.or(on_answers) {
             self.adopt_reported_term();
             tracing::debug!(group = %self.id, ?floor, term = self.raft.term, "has a floor");
-            self.recovery.stage = Stage::Behind { floor };
-            if self.recovery.began_empty || self.last_position() < self.log().owed() {
+            self.recovery.enter(Stage::Behind { floor });
+            if self.recovery.disk == Trust::Empty || self.last_position() < self.log().owed() {
                 self.raft.mut_store().owe(floor);
             }
         }
@@ -484,7 +511,7 @@ impl Group {
 
     pub(super) fn finish_recovery(&mut self) {
         tracing::debug!(group = %self.id, "recovered");
-        self.recovery.stage = Stage::Recovered;
+        self.recovery.enter(Stage::Recovered);
         self.hurry();
     }
 }

@@ -115,6 +115,11 @@ fn draw_settings(random: &Random) -> Settings {
         log_tail_bytes: draw(|s| s.log_tail_bytes),
         snapshot_chunk_bytes: draw(|s| s.snapshot_chunk_bytes),
         copy_bytes_per_second: random.pick(&[200_000, large.copy_bytes_per_second]),
+        demote_after: random.pick(&[
+            Duration::from_millis(400),
+            small.demote_after,
+            large.demote_after,
+        ]),
     }
 }
 

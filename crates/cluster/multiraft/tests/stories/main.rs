@@ -2,6 +2,7 @@
 
 mod chaos;
 mod cluster;
+mod demotions;
 mod disks;
 mod leading;
 mod moves;

@@ -43,11 +43,17 @@ impl ClusterStatus {
             .nodes
             .iter()
             .any(|it| !it.is_well() && !it.is_emptied())
+            || self.nodes.iter().any(|it| self.awaits_promotion(it))
         {
             Health::Degraded
         } else {
             Health::Healthy
         }
+    }
+
+    fn awaits_promotion(&self, node: &NodeStatus) -> bool {
+        let mut groups = (self.shards.iter().map(|it| &it.group)).chain([&self.oracle, &self.map]);
+        node.state == NodeState::Up && groups.any(|it| it.demoted.contains(&node.name))
     }
 
     /// One list for each kind, so that a long one can be cut short without hiding the others.
@@ -69,9 +75,12 @@ impl ClusterStatus {
             changes.map(|change| format!("shard {} is {change}", shard.id))
         });
         let nodes = || self.nodes.iter();
+        let demoted = (nodes().filter(|it| self.awaits_promotion(it)))
+            .map(|it| format!("{} has no vote until it has caught up", it.name));
         [
             (refusal(self.room).into_iter())
                 .chain(nodes().flat_map(NodeStatus::troubles))
+                .chain(demoted)
                 .collect(),
             nodes()
                 .filter_map(|it| waits(&it.name, &it.waiting))

@@ -98,7 +98,7 @@ impl Replica {
         let (leader_term, state) = (self.leader_term()?, self.state.borrow());
         let (spreading, replicas) = (&leader_term.spreading, &self.node.replicas);
         if let Some((index, slots, resolved)) = spreading.awaited.get() {
-            if !replicas.is_on_every_voter(self.shard.into(), index)
+            if !replicas.is_on_every_copy(self.shard.into(), index)
                 && !base::planted!("forget-history-that-a-voter-needs")
             {
                 return spreading.everywhere.get();

@@ -1,0 +1,82 @@
+//! A zone stays down, with an oracle and a data node in it.
+
+use placement::Health;
+
+use crate::cluster::{A_WHILE, Cluster, everyone, tell, tell_catching};
+use crate::last_copy::{add_to_every_row, count, fill};
+
+const ZONE: [&str; 2] = ["oracle-1", "data-1"];
+
+async fn lose_the_zone(cluster: &Cluster<'_>) {
+    fill(cluster).await;
+    ZONE.iter()
+        .for_each(|name| cluster.machine(name).cut_power());
+    let status = cluster.settled().await;
+    assert_eq!(status.oracle.demoted, ZONE[..1]);
+    assert!(status.shards.iter().all(|it| it.group.demoted == ZONE[1..]));
+}
+
+#[test]
+fn the_rest_restart_one_by_one_or_all_at_once_with_no_operator() {
+    tell_catching(&["never-demote"], async |cluster| {
+        lose_the_zone(cluster).await;
+        let rest = Vec::from_iter(everyone().into_iter().filter(|it| !ZONE.contains(it)));
+        for names in rest.chunks(1).chain([&rest[..]]) {
+            names
+                .iter()
+                .for_each(|name| cluster.machine(name).cut_power());
+            cluster.start(names);
+            add_to_every_row(cluster).await;
+        }
+        assert_eq!(count(cluster).await, [20, 140]);
+        cluster.start(&ZONE);
+        cluster
+            .status_when(|it| it.health() == Health::Healthy)
+            .await;
+        cluster.admin().may_stop("data-2", A_WHILE).await.unwrap();
+        cluster.crash(&["oracle-2", "data-2"]);
+        add_to_every_row(cluster).await;
+    });
+}
+
+#[test]
+fn no_other_node_may_stop_until_one_that_has_returned_is_promoted() {
+    tell(async |cluster| {
+        lose_the_zone(cluster).await;
+        cluster.start(&ZONE);
+        let admin = cluster.admin();
+        loop {
+            let status = admin.status().await.unwrap();
+            if status.shards.iter().all(|it| it.group.demoted.is_empty()) {
+                break;
+            }
+            assert_ne!(status.health(), Health::Healthy);
+            if admin
+                .may_stop("data-2", std::time::Duration::ZERO)
+                .await
+                .is_ok()
+            {
+                break;
+            }
+        }
+        cluster.crash(&["data-2"]);
+        add_to_every_row(cluster).await;
+    });
+}
+
+#[test]
+fn if_a_second_zone_dies_before_the_first_is_back_one_command_goes_on() {
+    tell(async |cluster| {
+        lose_the_zone(cluster).await;
+        add_to_every_row(cluster).await;
+        cluster.crash(&["oracle-2", "data-2"]);
+        cluster.start(&ZONE);
+        let why = cluster.settled().await.oracle.waiting.expect("it waits");
+        assert!(
+            why.contains("demoted") && why.contains("`ledgerline vouch --all`"),
+            "{why}"
+        );
+        cluster.admin().vouch_for_all().await.unwrap();
+        assert_eq!(count(cluster).await, [20, 40]);
+    });
+}

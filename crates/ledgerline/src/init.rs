@@ -35,6 +35,12 @@ pub struct Args {
     /// How many shards to spread over them [default: one for each]
     #[arg(long, value_name = "N")]
     shards: Option<usize>,
+    // Five copies survive the loss of any two data nodes. The default is three because five take two
+    // thirds more disk, and twice the leader's traffic. Choose five for a fleet so large that a second
+    // node often fails before the first is replaced. See journal/five-copies.md.
+    /// How many copies each shard has: 3, or 5 to survive any two data nodes. It cannot be changed later
+    #[arg(long, value_name = "N", default_value_t = 3, value_parser = parse_copies)]
+    copies: usize,
     /// How long to wait for the nodes [default: 60, or a day if it has just made the token]
     #[arg(long, value_name = "SECONDS")]
     wait: Option<u32>,
@@ -44,6 +50,12 @@ pub struct Args {
     /// Only make the secrets. Run it again without this, once the nodes have been started
     #[arg(long)]
     secrets_only: bool,
+}
+
+pub fn parse_copies(text: &str) -> Result<usize, InitError> {
+    let copies = text.parse().ok();
+    let copies = copies.filter(|it| [placement::REPLICAS, placement::MAX_COPIES].contains(it));
+    copies.ok_or(InitError::BadCopyCount)
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
@@ -68,6 +80,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let options = InitOptions {
         data_nodes: args.data_nodes,
         shards: args.shards,
+        copies: args.copies,
         timeout: deadline.saturating_duration_since(Instant::now()),
     };
     let outcome = (args.target).ask(async move |admin| Ok(admin.init(options).await?));

@@ -78,9 +78,15 @@ pub struct Place {
 
 #[derive(clap::Args)]
 pub struct ShapeArgs {
-    /// How many data nodes [default: 3]
+    /// How many data nodes [default: one for each copy]
     #[arg(long, value_name = "N")]
     data_nodes: Option<usize>,
+    // Five copies survive the loss of any two data nodes. The default is three because five take two
+    // thirds more disk, and twice the leader's traffic. Choose five for a fleet so large that a second
+    // node often fails before the first is replaced. See journal/five-copies.md.
+    /// How many copies each shard has: 3, or 5 to survive any two data nodes [default: 3]
+    #[arg(long, value_name = "N", value_parser = crate::init::parse_copies)]
+    copies: Option<usize>,
     /// How many coordinators [default: 1]
     #[arg(long, value_name = "M")]
     coordinators: Option<usize>,
@@ -104,7 +110,9 @@ pub struct ShapeArgs {
 impl ShapeArgs {
     fn shape(&self, default: Shape) -> Shape {
         Shape {
-            data_nodes: self.data_nodes.unwrap_or(default.data_nodes),
+            data_nodes: (self.data_nodes)
+                .unwrap_or(default.data_nodes.max(self.copies.unwrap_or(0))),
+            copies: self.copies.unwrap_or(default.copies),
             coordinators: self.coordinators.unwrap_or(default.coordinators),
             sql_port: match self.port {
                 Some(0) => default.sql_port,
@@ -163,11 +171,12 @@ fn open_or_create(dir: &Path, args: &ShapeArgs) -> anyhow::Result<Cluster> {
     }
     if args.shape(shape) != shape {
         bail!(
-            "{dir} holds a cluster with --data-nodes {} --coordinators {} --port {}\n\
+            "{dir} holds a cluster with --data-nodes {} --coordinators {} --port {} --copies {}\n\
              hint: leave those flags out to restart it, or give a new cluster another --dir",
             shape.data_nodes,
             shape.coordinators,
             cell(shape.sql_port),
+            shape.copies,
         );
     }
     Ok(cluster)

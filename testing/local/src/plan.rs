@@ -19,6 +19,8 @@ const ORACLES: usize = 3;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Shape {
     pub data_nodes: usize,
+    /// Of each shard.
+    pub copies: usize,
     pub coordinators: usize,
     /// The first of the coordinators' consecutive SQL ports, or `None` for any that are free.
     pub sql_port: Option<u16>,
@@ -32,6 +34,7 @@ impl Default for Shape {
     fn default() -> Self {
         Self {
             data_nodes: 3,
+            copies: 3,
             coordinators: 1,
             sql_port: None,
             is_public: false,
@@ -108,6 +111,8 @@ pub struct Plan {
     security: Security,
     #[serde(default)]
     is_public: bool,
+    /// `None` if an earlier release planned it.
+    copies: Option<usize>,
     /// Once set, `init` is never run again: emptied folders must not become a new cluster.
     pub founded: bool,
 }
@@ -142,6 +147,7 @@ impl Plan {
             wiring: shape.wiring,
             security: shape.security,
             is_public: shape.is_public,
+            copies: Some(shape.copies),
             founded: false,
         };
         let node_ports = plan.ports_for(ORACLES + shape.data_nodes + shape.coordinators);
@@ -213,6 +219,7 @@ impl Plan {
         let count = |role| self.present().filter(|seat| seat.role == role).count();
         Shape {
             data_nodes: count(Role::Data),
+            copies: self.copies.unwrap_or(Shape::default().copies),
             coordinators: count(Role::Coordinator),
             sql_port: self.present().find_map(|seat| seat.sql_port),
             is_public: self.is_public,
@@ -266,6 +273,8 @@ fn check_size(shape: Shape) -> Result<(), Error> {
     Err(Error::BadShape(if !(3..=256).contains(&data_nodes) {
         "a local cluster has 3 to 256 data nodes\n\
          hint: each shard is kept on three of them; try --data-nodes 3"
+    } else if data_nodes < shape.copies {
+        "each copy of a shard needs a data node of its own\nhint: try --data-nodes 5"
     } else if !(1..=64).contains(&coordinators) {
         "a local cluster has 1 to 64 coordinators\nhint: try --coordinators 1"
     } else if !shape.sql_port.is_none_or(fits) {

@@ -137,6 +137,7 @@ impl<'a> Startup<'a> {
         }
         let options = InitOptions {
             shards: self.cluster.shards,
+            copies: self.cluster.shape().copies,
             data_nodes: Some(self.cluster.shape().data_nodes),
             timeout: TIMEOUT,
         };

@@ -30,6 +30,7 @@ impl Scenario {
                 data_nodes: random.pick(&[3, 3, 3, 4, 5]),
                 coordinators: random.pick(&[2, 2, 3]),
                 shards: random.pick(&[1, 2, 2, 3, 3, 5]),
+                copies: 3,
                 settings: draw_settings(random),
                 balancing: None,
             },
@@ -39,6 +40,9 @@ impl Scenario {
         };
         if scenario.faults.targets == Targets::Everything && random.chance(0.5) {
             scenario.layout.balancing = Some(draw_balancing(random));
+        }
+        if random.chance(0.12) {
+            (scenario.layout.copies, scenario.layout.data_nodes) = (5, random.pick(&[5, 5, 6]));
         }
         scenario
     }
@@ -52,7 +56,7 @@ impl Scenario {
         self.span = AMBUSH_SPAN;
         let (layout, whole) = (&mut self.layout, multiraft::Settings::default());
         let replica = &mut layout.settings.replica;
-        layout.shards = layout.shards.min(2);
+        (layout.shards, layout.copies) = (layout.shards.min(2), 3);
         if fault == Fault::ResendSnapshot {
             (replica.flush_every_bytes, replica.log_tail_bytes) = (1, 1);
             replica.snapshot_chunk_bytes = 1;

@@ -26,6 +26,10 @@ pub struct Peer {
     pub question: Option<Nonce>,
     /// The peer's latest answer to this boot.
     pub report: Option<Report>,
+    /// The boot that gave it.
+    pub reporter: Option<BootId>,
+    /// It was given too soon to show that this replica may go on.
+    pub is_report_early: bool,
     pub quiet_ticks: u32,
     /// For how long `question` has gone unanswered.
     pub unanswered_ticks: u32,
@@ -41,6 +45,8 @@ impl Peer {
             held: None,
             question: Some(Nonce(context.host.random())),
             report: None,
+            reporter: None,
+            is_report_early: false,
             quiet_ticks: 0,
             unanswered_ticks: 0,
         }

@@ -188,9 +188,11 @@ impl Replicas {
         self.with_groups(|groups| groups.get(&group)?.last_applied())
     }
 
-    /// How many voters this replica, as their leader, knows to have synced the log up to `index`.
-    pub fn voters_with(&self, group: GroupId, index: u64) -> usize {
-        self.with_groups(|groups| groups.get(&group).map_or(0, |it| it.voters_with(index)))
+    /// Whether this replica leads as many voters as are wanted, and all have synced `index`.
+    pub fn is_at_full_strength(&self, group: GroupId, index: u64) -> bool {
+        self.with_groups(|groups| {
+            (groups.get(&group)).is_some_and(|it| it.is_at_full_strength(index))
+        })
     }
 
     /// Whether this replica, as their leader, knows every voter and demoted member to have synced `index`.

@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use base::{Address, Instant};
 use placement::messages::{LayOut, Setback, TIMEOUT};
-use placement::{ClusterStatus, MAX_SHARDS, NodeState, REPLICAS, Role, Survey, Unavailable};
+use placement::{
+    ClusterStatus, MAX_COPIES, MAX_SHARDS, NodeState, REPLICAS, Role, Survey, Unavailable,
+};
 
 use super::Admin;
 use crate::bootstrap_record::Obstacle;
@@ -22,6 +24,8 @@ pub struct InitOptions {
     pub data_nodes: Option<usize>,
     /// By default, one for each data node.
     pub shards: Option<usize>,
+    /// How many replicas each shard has, for the life of the cluster.
+    pub copies: usize,
     /// How long to wait in all.
     pub timeout: Duration,
 }
@@ -31,6 +35,7 @@ impl Default for InitOptions {
         Self {
             data_nodes: None,
             shards: None,
+            copies: REPLICAS,
             timeout: Duration::from_secs(60),
         }
     }
@@ -38,8 +43,12 @@ impl Default for InitOptions {
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum InitError {
-    #[error("a cluster needs at least {REPLICAS} data nodes, one for each replica of a shard")]
-    TooFewDataNodes,
+    #[error("a cluster needs at least {0} data nodes, one for each replica of a shard")]
+    TooFewDataNodes(usize),
+    #[error("a shard has {REPLICAS} or {MAX_COPIES} copies")]
+    BadCopyCount,
+    #[error("another init has already laid the cluster out, with {0} copies of each shard")]
+    CopiedOtherwise(usize),
     #[error("a cluster has between 1 and {MAX_SHARDS} shards")]
     BadShardCount,
     #[error("the cluster is already founded, and nothing was changed")]
@@ -71,10 +80,13 @@ impl From<Unavailable> for Hitch {
 impl Admin {
     /// Founds the cluster, and returns once every Raft group has a leader.
     pub async fn init(&self, options: InitOptions) -> Result<ClusterStatus, InitError> {
-        let InitOptions { shards, .. } = options;
-        let at_least = options.data_nodes.unwrap_or(REPLICAS);
-        if at_least < REPLICAS {
-            return Err(InitError::TooFewDataNodes);
+        let InitOptions { shards, copies, .. } = options;
+        if ![REPLICAS, MAX_COPIES].contains(&copies) {
+            return Err(InitError::BadCopyCount);
+        }
+        let at_least = options.data_nodes.unwrap_or(copies);
+        if at_least < copies {
+            return Err(InitError::TooFewDataNodes(copies));
         }
         if shards.is_some_and(|shards| !(1..=MAX_SHARDS).contains(&shards)) {
             return Err(InitError::BadShardCount);
@@ -85,7 +97,7 @@ impl Admin {
         let request = LayOut {
             data_nodes,
             shards,
-            copies: REPLICAS,
+            copies,
         };
         let laid_out = self
             .persist(deadline, || self.found(&oracles, &request))
@@ -96,7 +108,10 @@ impl Admin {
         let status = self.persist(deadline, || self.check_serving()).await?;
         // A new cluster has no earlier release to go back to.
         let _status_says_so_if_not = self.finalize_from(&status).await;
-        Ok(status)
+        match status.shards.iter().map(|it| it.group.replicas.len()).min() {
+            Some(found) if found != copies => Err(InitError::CopiedOtherwise(found)),
+            _ => Ok(status),
+        }
     }
 
     /// Checks that there is a cluster to found, changing nothing. Returns its oracles, and how

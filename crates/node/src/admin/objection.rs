@@ -3,7 +3,7 @@
 //! These checks spare an operator a drain that could never end. Safety does not rest on them: the
 //! map itself keeps a data node active for each copy, and removes none that holds anything.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use base::{Address, ShardId};
 use placement::{ClusterMap, NodeInfo, REPLICAS, Role, Standing, Survey, Unavailable};
@@ -189,7 +189,15 @@ pub(super) fn check_drain(
 fn check_spread(node: &NodeInfo, others: &[&NodeInfo], copies: usize) -> Result<(), Objection> {
     let check = |[one, many]: [&'static str; 2], place_of: fn(&NodeInfo) -> Option<&str>| {
         let places: BTreeSet<_> = others.iter().map(|other| place_of(other)).collect();
-        if places.len() >= copies || places.contains(&place_of(node)) {
+        // How many copies can be placed so that no place has a majority.
+        let room = |nodes: &[&NodeInfo]| -> usize {
+            let mut sizes = BTreeMap::<_, usize>::new();
+            nodes
+                .iter()
+                .for_each(|it| *sizes.entry(place_of(it)).or_default() += 1);
+            sizes.into_values().map(|it| it.min(copies / 2)).sum()
+        };
+        if room(others) >= room(&[others, &[node]].concat()).min(copies) {
             return Ok(());
         }
         let (name, left) = (node.name.clone(), places.len());

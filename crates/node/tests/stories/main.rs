@@ -6,6 +6,7 @@ mod cold_copies;
 mod cores;
 mod disks;
 mod feeds;
+mod five_copies;
 mod format;
 mod founding;
 mod four_disks;

@@ -30,6 +30,8 @@ pub struct Layout {
     pub data_nodes: usize,
     pub coordinators: usize,
     pub shards: usize,
+    /// Of each shard.
+    pub copies: usize,
     pub settings: Settings,
     /// Without this, shards stay as they are laid out.
     pub balancing: Option<Balancing>,
@@ -51,6 +53,7 @@ impl Default for Layout {
             data_nodes: 3,
             coordinators: 2,
             shards: 3,
+            copies: 3,
             settings: Settings::default(),
             balancing: None,
         }
@@ -155,6 +158,7 @@ impl Cluster {
         let options = InitOptions {
             data_nodes: Some(layout.data_nodes),
             shards: Some(layout.shards),
+            copies: layout.copies,
             ..InitOptions::default()
         };
         let status = self.admin().init(options).await;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use base::{GroupId, NodeId};
 use node::Role;
-use placement::{ClusterMap, REPLICAS, Standing};
+use placement::{ClusterMap, Standing};
 
 use super::{CATCH_UP_POLL, Cluster, Member};
 
@@ -59,7 +59,7 @@ impl Cluster {
         self.calm.is_some()
     }
 
-    /// Waits until every shard has its three copies on living nodes that are not draining, and the
+    /// Waits until every shard has all its copies on living nodes that are not draining, and the
     /// balancer has had time to look and has left it so.
     pub async fn at_rest(&self) {
         let Some(calm) = self.calm else {
@@ -83,7 +83,7 @@ impl Cluster {
         let mut copies =
             (map.shards().iter()).map(|it| it.holders().filter(|&id| is_fit(id)).count());
         map.is_still()
-            && copies.all(|copies| copies == REPLICAS)
+            && copies.all(|copies| copies == map.copies())
             && !lost.any(|it| it.standing == Standing::Lost && is_living(&it.name))
     }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use base::GroupId;
 use multiraft::Wait;
 use node::{Objection, Spread, VouchError};
-use placement::{REPLICAS, Standing};
+use placement::Standing;
 
 use super::Saboteur;
 use crate::cluster::Member;
@@ -44,7 +44,9 @@ impl Saboteur {
         };
         let timeout = Duration::from_millis(self.random.pick(&[20, 300, 3000]));
         match self.host.timeout(timeout, drain.finish(|_| {})).await {
-            Ok(Ok(())) if self.cluster.living_data_nodes().count() > REPLICAS => {
+            Ok(Ok(()))
+                if self.cluster.living_data_nodes().count() > self.cluster.map().copies() =>
+            {
                 tracing::info!("{} is switched off", victim.name());
                 victim.bury();
                 _ = admin.remove(victim.name(), Spread::Forgo, |_| {}).await;
@@ -79,14 +81,15 @@ impl Saboteur {
     fn bury(&self) {
         let living: Vec<_> = self.cluster.living_data_nodes().cloned().collect();
         let victim = self.random.pick(&living);
-        let has_successor = living.len() > REPLICAS || self.cluster.spare().is_some();
+        let has_successor =
+            living.len() > self.cluster.map().copies() || self.cluster.spare().is_some();
         if !has_successor || !self.bereave(&victim) {
             return;
         }
         tracing::info!("{} dies for good", victim.name());
         self.kill(&victim);
         victim.bury();
-        if living.len() == REPLICAS {
+        if living.len() == self.cluster.map().copies() {
             self.join();
         }
     }
@@ -131,7 +134,10 @@ impl Saboteur {
         let nodes = cluster.living_data_nodes();
         let (draining, others): (Vec<_>, Vec<_>) =
             nodes.partition(|it| standing(it) == Some(Standing::Draining));
-        for member in draining.iter().filter(|_| others.len() < REPLICAS) {
+        for member in draining
+            .iter()
+            .filter(|_| others.len() < self.cluster.map().copies())
+        {
             while cluster
                 .admin()
                 .undrain(member.name())

@@ -1,4 +1,4 @@
-//! Faults of disks. At most one oracle and one data node lack data that they once had.
+//! Faults of disks. At most one oracle and one data node, or with five copies two, lack data that they once had.
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -109,6 +109,8 @@ impl Saboteur {
         self.slow_down(followers);
         self.some_commits(3).await;
         self.damage(leader);
+        // Only with five copies does this one lose data too.
+        self.damage(&followers[0]);
         followers.iter().for_each(|member| member.drive().mend());
         self.crash(&trio).await;
     }
@@ -164,7 +166,11 @@ impl Saboteur {
         self.kill(returning);
         returning.revive();
         self.idle(1500).await;
-        if self.bereaved(returning).as_deref() != Some(returning.name()) {
+        if !self
+            .bereaved(returning)
+            .iter()
+            .any(|it| it == returning.name())
+        {
             self.vouching.update(|count| count + 1);
             let outcome = self.cluster.admin().vouch(returning.name()).await;
             self.vouching.update(|count| count - 1);
@@ -187,22 +193,26 @@ impl Saboteur {
         self.old_disks.borrow_mut().insert(name, copy);
     }
 
-    /// The name of the member in the role of `like` that may still lack data that it lost.
-    fn bereaved(&self, like: &Member) -> Option<String> {
+    /// The names of the members in the role of `like` that may still lack data that they lost.
+    fn bereaved(&self, like: &Member) -> Vec<String> {
         let mut bereaved = self.bereaved.borrow_mut();
-        bereaved.retain(|_, member| match member.is_buried() {
+        bereaved.retain(|member| match member.is_buried() {
             true => self.cluster.is_holder(member),
             false => !member.has_caught_up() || member.drive().is_rotten(),
         });
-        Some(bereaved.get(&like.role())?.name().to_owned())
+        let alike = bereaved.iter().filter(|it| it.role() == like.role());
+        alike.map(|it| it.name().to_owned()).collect()
     }
 
     /// Notes that `member` is about to lose data, unless that would go beyond the promises.
     pub(super) fn bereave(&self, member: &Member) -> bool {
-        let is_another = self.bereaved(member).is_some_and(|it| it != member.name());
-        let is_allowed = self.vouching.get() == 0 && !is_another;
+        let mut others = self.bereaved(member);
+        others.retain(|it| it != member.name());
+        let is_allowed = self.vouching.get() == 0 && others.len() < self.tolerance(member.role());
         if is_allowed {
-            (self.bereaved.borrow_mut()).insert(member.role(), member.clone());
+            let mut bereaved = self.bereaved.borrow_mut();
+            bereaved.retain(|it| it.name() != member.name());
+            bereaved.push(member.clone());
         }
         is_allowed
     }

@@ -181,8 +181,8 @@ pub struct Saboteur {
     clients: Rc<Clients>,
     host: Host,
     random: Random,
-    /// For each role, the member that last lost data. No other may until it has caught up.
-    bereaved: RefCell<BTreeMap<Role, Member>>,
+    /// The members that have lost data, and have yet to catch up.
+    bereaved: RefCell<Vec<Member>>,
     /// How many operators are vouching. No disk is swapped under their eyes.
     vouching: Cell<usize>,
     /// The nodes whose drains have been asked for, and are not known to be called off.
@@ -333,6 +333,14 @@ impl Saboteur {
         let most_ms = [10, 300, 1000, 2000, 2000, 3000, 4000, LONGEST_MS];
         let most_ms = self.random.pick(&most_ms);
         self.idle(most_ms.min(self.faults.longest_ms)).await;
+    }
+
+    /// How many members of `role` the cluster promises to survive the loss of.
+    fn tolerance(&self, role: Role) -> usize {
+        match role {
+            Role::Data => self.cluster.map().copies() / 2,
+            Role::Oracle | Role::Coordinator => 1,
+        }
     }
 
     fn victim(&self) -> Member {

@@ -249,13 +249,14 @@ impl Saboteur {
         }
     }
 
-    /// Puts one oracle and one data node out of action, and leaves them so.
+    /// Puts one oracle and one data node, or with five copies up to two, out of action, and leaves them so.
     pub async fn disable_minority(&self) {
         let (cluster, network) = (&self.cluster, &self.cluster.network);
         self.mid_burst().await;
         let data_nodes: Vec<_> = cluster.living_data_nodes().cloned().collect();
         let oracles: Vec<_> = cluster.living_oracles().cloned().collect();
-        for role in [&oracles, &data_nodes] {
+        let roles = std::iter::repeat_n(&data_nodes, self.tolerance(node::Role::Data));
+        for role in roles.chain([&oracles]) {
             let (victim, others) = (self.random.pick(role), cluster.members());
             match self.random.below(5) {
                 0 => self.kill(&victim),

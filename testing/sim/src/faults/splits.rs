@@ -5,7 +5,6 @@ use std::rc::Rc;
 
 use base::{Signal, Slot};
 use node::SplitOrder;
-use placement::REPLICAS;
 use rpc::{Label, Method};
 use simhost::Fate;
 
@@ -41,7 +40,10 @@ impl Saboteur {
         let any_slot = || Slot(random.within(0..=u32::MAX.into()) as u32);
         let (at, mut onto) = (any_slot(), Vec::from_iter(self.cluster.living_data_nodes()));
         random.shuffle(&mut onto);
-        let onto = onto.iter().take(REPLICAS).map(|it| it.name().to_owned());
+        let onto = onto
+            .iter()
+            .take(self.cluster.map().copies())
+            .map(|it| it.name().to_owned());
         let order = SplitOrder {
             shard: map.shard_for(at).id,
             at: random.chance(0.3).then_some(at),

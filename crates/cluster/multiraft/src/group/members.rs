@@ -52,13 +52,10 @@ impl Group {
         self.leader_state.is_some() && copies.all(|it| self.progress(it.node).matched >= index)
     }
 
-    pub fn voters_with(&self, index: u64) -> usize {
-        let voters = self.configuration.voters.iter();
-        let has_synced = |it: &&Member| self.progress(it.node).matched >= index;
-        voters
-            .filter(|_| self.leader_state.is_some())
-            .filter(has_synced)
-            .count()
+    /// Whether this replica leads as many voters as are wanted, and all have synced `index`.
+    pub fn is_at_full_strength(&self, index: u64) -> bool {
+        let wanted = self.configuration.goal.members.len().max(3);
+        self.configuration.voters.len() >= wanted && self.is_on_every_copy(index)
     }
 
     /// The other voters, best leader first.

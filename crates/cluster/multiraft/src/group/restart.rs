@@ -20,6 +20,10 @@
 //! left, discarded its replica and came back has forgotten with no fault, so it says which replica set it
 //! knows to be reached, and no older configuration will do.
 //!
+//! In a group of five, the one that knows may forget too: B acknowledges an entry, forgets, and asks D.
+//! Then D acknowledges, and the leader commits, forgets, and answers B. So there an answer counts only if
+//! it was asked for after every peer's present boot had answered, and so had dropped all that B once said.
+//!
 //! An operator's word that a disk is not old excuses the witnesses that are silent, and no more.
 //! Those that answer still set the floor. And the word cannot speak for what was discarded: a replica
 //! that is being sent the log anew may find itself a voter of a configuration that is long past.
@@ -27,7 +31,7 @@
 //! restart the word counts only if its own log, or that of a voter which answers, has got so far.
 //! One that finds the end of its log destroyed has no such floor until all the others have answered.
 //!
-//! If two disks are wiped or old, the best log that is reported may be far behind. Only someone
+//! If most disks are wiped or old, the best log that is reported may be far behind. Only someone
 //! outside the group can know better. Given such word, a replica goes on waiting though all have
 //! answered, and two whose logs both lack a commit cannot be vouched for. One that is vouched for alone
 //! takes that commit as its floor, and its term. If the others go on all the same, not having been told,
@@ -216,8 +220,27 @@ impl Group {
         let peer = self.peer_mut(peer);
         (peer.question, peer.unanswered_ticks) = (None, 0);
         peer.held = Some(answer.ticket);
-        peer.report = Some(answer.report);
+        (peer.report, peer.is_report_early) = (Some(answer.report), false);
+        if peer.reporter.replace(answer.boot) != Some(answer.boot) && self.must_ask_twice() {
+            for peer in self.peers.values_mut() {
+                (peer.question, peer.is_report_early) = (None, true);
+                peer.raise_question(&self.context.host);
+            }
+            self.send_questions();
+        }
         self.weigh_reports();
+    }
+
+    /// A group of more than three must survive two old disks.
+    fn must_ask_twice(&self) -> bool {
+        !self.recovery.is_over()
+            && self
+                .aim
+                .members
+                .len()
+                .max(self.configuration.goal.members.len())
+                > 3
+            && !base::planted!("ask-five-copies-once")
     }
 
     pub(super) fn renew_ticket(&mut self, peer: NodeId, void: Ticket) {
@@ -376,7 +399,9 @@ impl Group {
             true => vec![self.configuration.clone()],
             false => self.latest_configurations(),
         };
-        let has_answered = |node| self.reports().any(|(reporter, _)| reporter == node);
+        let has_answered = |node| {
+            (self.peers.get(&node)).is_some_and(|it| it.report.is_some() && !it.is_report_early)
+        };
         let witnesses = latest.iter().flat_map(|it| it.witnesses());
         let silent = witnesses.filter(|it| it.node != self.context.node && !has_answered(it.node));
         let mut silent: Vec<_> = silent.cloned().collect();

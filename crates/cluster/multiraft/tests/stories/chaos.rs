@@ -28,39 +28,58 @@ const MAX_RECOVERY: Duration = Duration::from_secs(30);
 
 #[test]
 fn random_faults_lose_nothing_and_the_groups_recover() {
-    search(&NODES, false);
+    search(Run::InPlace);
 }
 
 #[test]
 fn random_faults_among_moves_lose_nothing_and_the_groups_recover() {
-    search(&ALL_NODES, false);
+    search(Run::Moving);
 }
 
 #[test]
 fn faults_that_are_aimed_at_moves_lose_nothing_and_the_groups_recover() {
-    search(&ALL_NODES, true);
+    search(Run::AimedAtMoves);
 }
 
-fn search(nodes: &[usize], is_aimed: bool) {
+#[test]
+fn five_copies_lose_nothing_to_random_faults_with_two_damaged_disks() {
+    search(Run::FiveCopies);
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Run {
+    InPlace,
+    Moving,
+    AimedAtMoves,
+    FiveCopies,
+}
+
+fn search(kind: Run) {
     let chosen = std::env::var("SEEDS").ok().map(|range| {
         let (start, end) = range.split_once("..").expect("SEEDS is like 0..100");
         start.parse().unwrap()..end.parse().unwrap()
     });
     let seeds = chosen.unwrap_or(USUAL_SEEDS).chain(SEEDS_THAT_ONCE_FAILED);
-    let failed: Vec<_> = seeds.filter(|&it| fails(it, nodes, is_aimed)).collect();
+    let failed: Vec<_> = seeds.filter(|&it| fails(it, kind)).collect();
     assert!(failed.is_empty(), "these seeds failed: {failed:?}");
 }
 
 #[test]
 fn a_seed_replays_exactly() {
-    assert_eq!(run(1, &ALL_NODES, false), run(1, &ALL_NODES, false));
+    assert_eq!(run(1, Run::Moving), run(1, Run::Moving));
 }
 
-fn fails(seed: u64, nodes: &[usize], is_aimed: bool) -> bool {
-    catch_unwind(|| run(seed, nodes, is_aimed)).is_err()
+fn fails(seed: u64, kind: Run) -> bool {
+    catch_unwind(|| run(seed, kind)).is_err()
 }
 
-fn run(seed: u64, nodes: &[usize], is_aimed: bool) -> u64 {
+fn run(seed: u64, kind: Run) -> u64 {
+    let is_aimed = kind == Run::AimedAtMoves;
+    let nodes = if kind == Run::InPlace {
+        &NODES[..]
+    } else {
+        &ALL_NODES
+    };
     let mut settings = draw_settings(&Random::new(!seed));
     if is_aimed && seed.is_multiple_of(2) {
         // Learners are sent the log from its start, and slowly.
@@ -72,13 +91,17 @@ fn run(seed: u64, nodes: &[usize], is_aimed: bool) -> u64 {
     }
     let cluster = Cluster::new(seed, settings);
     cluster.sim.run(async {
-        cluster.found().await;
+        match kind {
+            Run::FiveCopies => cluster.found_with_five().await,
+            _ => cluster.found().await,
+        }
         let mut chaos = Chaos {
             cluster: &cluster,
             nodes,
             unheard: Default::default(),
             copies: Default::default(),
-            damaged: None,
+            damaged: Vec::new(),
+            kind,
         };
         chaos.revive();
         if is_aimed {
@@ -130,8 +153,9 @@ struct Chaos<'a> {
     unheard: [VecDeque<(usize, Plan)>; 5],
     /// An old copy of each node's disk.
     copies: [DiskImage; 5],
-    /// The node whose disk last lost what it had synced. No other may until it has recovered.
-    damaged: Option<usize>,
+    /// The nodes whose disks have lost what they had synced. They are never a majority until they recover.
+    damaged: Vec<usize>,
+    kind: Run,
 }
 
 impl Chaos<'_> {
@@ -223,7 +247,7 @@ impl Chaos<'_> {
     /// The power fails, `gone` stays off for now, and an operator vouches, truthfully, for the rest.
     async fn black_out(&mut self, gone: usize) {
         let cluster = self.cluster;
-        if self.damaged.is_some_and(|it| !cluster.is_recovered(it)) {
+        if self.damaged.iter().any(|&it| !cluster.is_recovered(it)) {
             return;
         }
         cluster.machines.iter().for_each(Machine::cut_power);
@@ -240,13 +264,12 @@ impl Chaos<'_> {
 
     async fn damage(&mut self, node: usize) {
         let (cluster, random) = (self.cluster, self.cluster.sim.random());
-        if self
-            .damaged
-            .is_some_and(|d| d != node && !cluster.is_recovered(d))
-        {
+        self.damaged
+            .retain(|&it| it != node && !cluster.is_recovered(it));
+        if self.damaged.len() >= cluster.plans[0].borrow().members.len() / 2 {
             return;
         }
-        self.damaged = Some(node);
+        self.damaged.push(node);
         let machine = &cluster.machines[node];
         machine.cut_power();
         match random.below(5) {
@@ -343,7 +366,7 @@ impl Chaos<'_> {
         let pause = Duration::from_millis(random.pick(&[1, 20, 150, 300]));
         for _ in 0..random.within(1..=20) {
             cluster.sim.sleep(random.span(Duration::ZERO..=pause)).await;
-            if self.nodes.len() > NODES.len() {
+            if self.kind == Run::Moving {
                 self.replan();
             }
             for (node, place) in self.nodes.iter().flat_map(|&node| [(node, 0), (node, 1)]) {

@@ -103,6 +103,15 @@ impl Cluster {
         self.founding.set(Founding::Over);
     }
 
+    pub async fn found_with_five(&self) {
+        for plan in &self.plans {
+            plan.replace_with(|three| Plan::first(&[&three.members[..], &[D, E]].concat()));
+        }
+        self.restart(D);
+        self.restart(E);
+        self.found().await;
+    }
+
     /// Starts a node, after crashing it if it is up.
     pub fn restart(&self, node: usize) {
         let machine = &self.machines[node];

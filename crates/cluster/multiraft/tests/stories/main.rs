@@ -4,6 +4,7 @@ mod chaos;
 mod cluster;
 mod demotions;
 mod disks;
+mod five;
 mod leading;
 mod moves;
 mod plan;

@@ -4,9 +4,17 @@ use std::panic::catch_unwind;
 
 use base::probe;
 
-use crate::{disks, moves, restarts, snapshots};
+use crate::{disks, five, moves, restarts, snapshots};
 
-const CATCHERS: [(&str, fn()); 21] = [
+const CATCHERS: [(&str, fn()); 23] = [
+    (
+        "ask-five-copies-once",
+        five::an_answer_from_before_a_forgotten_commit_does_not_count,
+    ),
+    (
+        "shrink-the-quorum-by-demoting",
+        five::with_two_demoted_a_commit_still_needs_three_disks_and_any_may_restart,
+    ),
     (
         "acknowledge-before-fsync",
         disks::a_follower_acknowledges_only_what_it_has_synced,

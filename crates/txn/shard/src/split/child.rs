@@ -3,7 +3,6 @@
 use std::rc::Rc;
 
 use base::SlotRange;
-use placement::REPLICAS;
 use protocol::{Refusal, Verb};
 use rpc::Method;
 use serde::{Deserialize, Serialize};
@@ -64,7 +63,7 @@ pub async fn muster(
     }
     let inherited_by = leader_term.inherited_by(|| replicas.applied(group));
     Ok(match inherited_by {
-        Some(index) if replicas.voters_with(group, index) >= REPLICAS => Strength::Full,
+        Some(index) if replicas.is_at_full_strength(group, index) => Strength::Full,
         _ => Strength::Short,
     })
 }

@@ -72,6 +72,7 @@ pub struct Context {
     pub congested_ticks: Cell<Option<u32>>,
     pub group_count: Cell<usize>,
     pub turn_ended: Signal,
+    pub stalls: crate::group::Stalls,
 }
 
 impl Context {

@@ -77,6 +77,7 @@ impl Replicas {
             congested_ticks: None.into(),
             group_count: 0.into(),
             turn_ended: Signal::default(),
+            stalls: Default::default(),
         });
         let agenda = context.agenda.clone();
         server.on_message(move |envelope| agenda.post(Mail::Envelope(envelope)));
@@ -88,11 +89,25 @@ impl Replicas {
         let groups = Rc::downgrade(&owned);
         host.spawn(Driver::new(&context).run(owned));
         let erasing = Rc::default();
-        Self {
+        let replicas = Self {
             context,
             groups,
             erasing,
-        }
+        };
+        host.spawn(replicas.clone().watch_leaders_links());
+        replicas
+    }
+
+    async fn watch_leaders_links(self) {
+        let check = || {
+            self.with_groups(|groups| groups.values_mut().for_each(Group::check_leaders_link));
+            false
+        };
+        self.context
+            .links
+            .connection_failed()
+            .wait_until(check)
+            .await;
     }
 
     /// Starts this node's replica of a group, from whatever the disk holds. Does nothing if the

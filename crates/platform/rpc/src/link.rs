@@ -45,6 +45,15 @@ impl Link {
         self.is_down() && !self.is_detoured()
     }
 
+    /// For a caller that has other peers to choose from. One that is out of reach is probed, so that
+    /// its return or a detour is found.
+    pub fn may_answer(&self) -> bool {
+        if self.is_out_of_reach() {
+            self.probe();
+        }
+        !self.is_out_of_reach()
+    }
+
     /// Whether the peer's machine says that nothing listens there, which no slowness can cause.
     pub fn is_refused(&self) -> bool {
         self.wire.is_refused()

@@ -62,8 +62,8 @@ pub use shards::{Shards, forced_recovery_commands};
 
 #[derive(Clone, Debug)]
 pub struct Settings {
-    /// How far past a snapshot a lease reaches. Shorter than an election, so that a new leader
-    /// seldom has to wait it out.
+    /// How far past a snapshot a lease reaches. A leader that follows a crash waits out between
+    /// half and all of that. A shard that is read logs two leases in that time.
     pub lease: Duration,
     /// The pause between a shard's resolved timestamps, while anything commits.
     pub resolve_every: Duration,
@@ -104,7 +104,7 @@ pub struct Settings {
 impl Default for Settings {
     fn default() -> Self {
         Self {
-            lease: Duration::from_millis(500),
+            lease: Duration::from_millis(200),
             resolve_every: Duration::from_millis(250),
             spill_bytes: 1 << 20,
             max_locked_bytes: 1 << 30,

@@ -40,6 +40,7 @@ impl Group {
             return;
         }
         self.raft.election_elapsed += 1;
+        self.tick_suspicion();
         let elapsed = self.raft.election_elapsed;
         if elapsed >= LOYAL_TICKS {
             self.raft.leader_id = INVALID_ID;
@@ -63,6 +64,20 @@ impl Group {
         self.raft.election_elapsed = 0;
     }
 
+    /// Stands without waiting for its turn, if it takes nobody to lead and is fit to. The last member to
+    /// give up a leader is the first that can win, so all stand as they do, whatever their rank.
+    pub(super) fn stand_at_once(&mut self) {
+        let is_vacant = self.leader().is_none() && self.ambition.vacant_term == Some(self.term());
+        let is_willing = !self.context.is_leaving.get() && !self.context.commons.is_sick();
+        if is_vacant && is_willing && self.is_able_to_lead() {
+            self.stand(CAMPAIGN_PRE_ELECTION);
+        }
+    }
+
+    fn is_able_to_lead(&self) -> bool {
+        self.recovery.is_over() && self.is_voter() && self.contents.applied().is_some()
+    }
+
     pub(super) fn take_resignation(&mut self, term: Term) {
         if term == self.term() && self.raft.state == StateRole::Follower {
             self.raft.leader_id = INVALID_ID;
@@ -71,9 +86,7 @@ impl Group {
     }
 
     pub(super) fn take_over(&mut self, term: Term) {
-        let is_able =
-            self.recovery.is_over() && self.is_voter() && self.contents.applied().is_some();
-        if is_able && term == self.term() && self.raft.state == StateRole::Follower {
+        if self.is_able_to_lead() && term == self.term() && self.raft.state == StateRole::Follower {
             self.stand(CAMPAIGN_TRANSFER);
         }
     }

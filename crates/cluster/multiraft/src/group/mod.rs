@@ -17,6 +17,7 @@ mod persist;
 mod reinstate;
 mod restart;
 mod ship;
+mod suspicion;
 mod truncate;
 mod witness;
 
@@ -37,6 +38,8 @@ pub use self::install::clear_contents;
 use self::leader_state::LeaderState;
 use self::persist::Syncs;
 use self::restart::Recovery;
+pub use self::suspicion::Stalls;
+use self::suspicion::Suspicion;
 use self::truncate::Retention;
 pub use self::witness::Witness;
 use crate::configuration::Configuration;
@@ -73,6 +76,7 @@ pub struct Group {
     shown_at_start: u64,
     pace: Pace,
     ambition: Ambition,
+    suspicion: Suspicion,
     syncs: Syncs,
     retention: Retention,
     /// Present from an order to go on alone until the leap is flushed.
@@ -125,6 +129,7 @@ impl Group {
             shown_at_start,
             pace: Pace::default(),
             ambition: Ambition::default(),
+            suspicion: Suspicion::default(),
             syncs: Syncs::default(),
             retention: Retention::default(),
             forced_recovery: None,

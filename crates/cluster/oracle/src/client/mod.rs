@@ -319,6 +319,11 @@ impl State {
         let oracles = self.oracles.borrow();
         let place_of = |address| oracles.iter().position(|it| it.address() == address);
         let following = place_of(last.address()).map_or(0, |it| (it + 1) % oracles.len());
-        oracles[hint.as_ref().and_then(place_of).unwrap_or(following)].clone()
+        let hinted = hint.as_ref().and_then(place_of);
+        let in_turn = (0..oracles.len()).map(|step| (following + step) % oracles.len());
+        // A call to one that is frozen would hold the batch past the election.
+        let may_answer = |place: &usize| oracles[*place].may_answer();
+        let place = hinted.into_iter().chain(in_turn).find(may_answer);
+        oracles[place.unwrap_or(following)].clone()
     }
 }

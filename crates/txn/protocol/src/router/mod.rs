@@ -271,7 +271,7 @@ impl Router {
             return;
         }
         let hint = hint.filter(|it| !self.0.placement.map().has_evicted(it));
-        let next = (hint.filter(|it| self.may_answer(it)))
+        let next = (hint.filter(|it| self.link_to(it).may_answer()))
             .or_else(|| self.reachable_after(shard, from))
             .or_else(|| self.replicas_after(shard, from).into_iter().next());
         if let Some(next) = next {
@@ -280,16 +280,7 @@ impl Router {
     }
 
     fn reachable_after(&self, shard: ShardId, last: &Address) -> Option<Address> {
-        (self.replicas_after(shard, last).into_iter()).find(|it| self.may_answer(it))
-    }
-
-    /// One that is passed over is probed, so that its return or a detour is found.
-    fn may_answer(&self, replica: &Address) -> bool {
-        let link = self.link_to(replica);
-        if link.is_out_of_reach() {
-            link.probe();
-        }
-        !link.is_out_of_reach()
+        (self.replicas_after(shard, last).into_iter()).find(|it| self.link_to(it).may_answer())
     }
 
     /// All of the shard's replicas, in the order in which to try them after `last`.

@@ -4,6 +4,7 @@
 //! commits from every coordinator to every shard.
 
 mod cut_links;
+mod failovers;
 mod slow_nodes;
 mod witnesses;
 

@@ -18,4 +18,4 @@ A survey is not of one moment, so a healthy split can look the same for an insta
 
 **Test.** `last_of_a_split::a_parent_that_leads_though_it_missed_its_split_is_behind`, in `node`, with the planted bug `trust-a-parent-that-leads`.
 
-**Left.** `ledgerline status` has only one survey, and does not name such a parent. In the cases seen the map has lost entries too, and for that it says to run `recover`.
+**In the status.** That has only one survey. But a parent gives up slots before the map takes them, so a leader that had seen the map and still holds more is named (`last_of_a_split::the_status_names_such_a_parent`).

@@ -160,6 +160,7 @@ impl Census {
         }
         for shard in shards {
             let group = GroupStatus {
+                demoted: Vec::new(),
                 leader: shard[1].clone(),
                 replicas: text(&shard[2]).split(", ").map(String::from).collect(),
                 term: text(&shard[3]).parse().ok().map(base::Term),

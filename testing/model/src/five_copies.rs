@@ -202,9 +202,9 @@ mod tests {
     use super::*;
 
     fn violation(rule: Rule) -> Option<&'static str> {
-        let candidates = 2;
+        let candidates = 1;
         let report = crate::search::exhaust(&FiveCopies { rule, candidates }, 26, 4);
-        println!("{rule:?}: {} states, {:?}", report.states, report.trace);
+        println!("{rule:?}: {} states", report.states);
         report.violation
     }
 

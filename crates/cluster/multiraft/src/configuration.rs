@@ -226,11 +226,7 @@ impl Configuration {
             next.advance(leader, health)?;
             let has_left = |it: &&Member| !next.electors().any(|elector| elector == *it);
             next.former = self.electors().filter(has_left).cloned().collect();
-            // A new order of the same members is reached at once, even if one of them is demoted.
-            let is_reordered = self.reached == self.goal.version
-                && next.goal.members.len() == self.goal.members.len()
-                && (next.goal.members.iter()).all(|it| self.goal.members.contains(it));
-            if next.is_at_goal() || is_reordered {
+            if next.is_at_goal() {
                 next.reached = next.goal.version;
             }
         }
@@ -324,9 +320,11 @@ impl Configuration {
         voters.clone().filter(|it| agrees(it.node)).count() >= self.quorum(voters.count())
     }
 
+    /// A member that is demoted holds that up no more than a silent voter does.
     fn is_at_goal(&self) -> bool {
         let is_wanted = |member: &Member| names(&self.goal.members, member.node);
-        self.learners.is_empty() && self.witnesses().all(is_wanted) && self.former.is_empty()
+        let has_enough = self.learners.is_empty() || self.voters.len() >= self.fewest_voters();
+        has_enough && self.members().all(is_wanted) && self.former.is_empty()
     }
 
     /// Those who may vote under this configuration or the next.

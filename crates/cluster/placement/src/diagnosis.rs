@@ -243,9 +243,6 @@ impl Survey {
         if is_recovered && is_empty && !all.any(|it| it.has_rows_for(shard)) {
             group.waiting.get_or_insert_with(|| words::ROWLESS.into());
         }
-        if self.is_fenced() {
-            group.waiting.get_or_insert_with(|| words::FENCED.into());
-        }
         let leader = holders().find(|it| Some(&it.name) == group.leader.as_ref());
         if leader
             .and_then(|it| self.of(it))
@@ -254,6 +251,9 @@ impl Survey {
             group
                 .waiting
                 .get_or_insert_with(|| words::MISSED_A_SPLIT.into());
+        }
+        if self.is_fenced() {
+            group.waiting.get_or_insert_with(|| words::FENCED.into());
         }
         ShardStatus {
             id: shard.id,

@@ -105,7 +105,10 @@ impl Admin {
     pub(super) async fn take_word(&self) -> Result<Word, Unavailable> {
         let (mut boots, end) = (BTreeMap::new(), self.host.now() + ROLL_CALL);
         let mut hearsay = BTreeMap::new();
-        while self.host.now() < end {
+        let mut is_last_call = false;
+        while !is_last_call {
+            // A survey that waits for silent nodes may take up the whole end of the roll call.
+            is_last_call = self.host.now() >= end;
             let survey = self.survey().await?;
             let heard = survey.reports.values();
             hearsay.extend(heard.map(|it| (it.profile.address.clone(), it.boot)));

@@ -297,7 +297,10 @@ fn an_index_is_whole_whichever_step_of_its_build_is_discarded() {
                 cluster.sim.sleep(A_WHILE / 10).await;
             })
             .await;
+            // If its clock runs on, it wakes up due to adopt its own build, which mends the index.
+            coordinator.set_clock_rate([100, 0, 0][cluster.sim.seed() as usize / 4 % 3]);
             recover(cluster).await;
+            coordinator.set_clock_rate(100);
             network.release();
             coordinator.resume();
         };

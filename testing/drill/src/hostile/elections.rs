@@ -86,6 +86,7 @@ mod tests {
         let (mut elections, mut groups) = (Elections::default(), BTreeMap::new());
         for &(term, leader, preferred) in looks {
             let status = GroupStatus {
+                demoted: Vec::new(),
                 replicas: vec![preferred.to_owned()],
                 leader: (!leader.is_empty()).then(|| leader.to_owned()),
                 term: Some(base::Term(term)),

@@ -2,12 +2,17 @@
 //!
 //! The election timeout grows with rank, so that members seldom stand at once and the preferred one
 //! tends to win. Every candidacy begins with a pre-vote, which a member loyal to a living leader
-//! ignores, so standing too soon does no harm.
+//! ignores, so standing too soon does no harm. With [evidence](super::suspicion) that the leader is gone,
+//! nobody waits for the timeout.
+
+use std::cmp::Reverse;
+use std::mem;
 
 use base::{NodeId, Term};
 use raft::{CAMPAIGN_PRE_ELECTION, CAMPAIGN_TRANSFER, INVALID_ID, StateRole};
 
 use super::Group;
+use crate::message::Position;
 
 /// For this long after hearing from its leader, a follower ignores candidates.
 pub const LOYAL_TICKS: usize = 8;
@@ -28,6 +33,8 @@ pub struct Ambition {
     vacant_term: Option<Term>,
     /// Elections that this replica has started since it last knew a leader.
     candidacies: usize,
+    /// It stood as soon as it gave up its leader, when the others may still have been loyal.
+    has_stood_early: bool,
 }
 
 impl Group {
@@ -64,14 +71,28 @@ impl Group {
         self.raft.election_elapsed = 0;
     }
 
-    /// Stands without waiting for its turn, if it takes nobody to lead and is fit to. The last member to
-    /// give up a leader is the first that can win, so all stand as they do, whatever their rank.
-    pub(super) fn stand_at_once(&mut self) {
-        let is_vacant = self.leader().is_none() && self.ambition.vacant_term == Some(self.term());
+    /// Stands without waiting for its turn, if it is fit to lead. Nobody can win until a majority has
+    /// given up the leader, so each stands as it does, whatever its rank.
+    pub(super) fn stand_early(&mut self) {
         let is_willing = !self.context.is_leaving.get() && !self.context.commons.is_sick();
-        if is_vacant && is_willing && self.is_able_to_lead() {
+        if is_willing && self.is_able_to_lead() {
+            self.ambition.has_stood_early = true;
             self.stand(CAMPAIGN_PRE_ELECTION);
         }
+    }
+
+    /// A candidate shows that it is loyal no more. If this replica stood too early and would lead better,
+    /// it stands again and gives no answer. It does so only once, since it may be unable to win.
+    pub(super) fn outbid(&mut self, candidate: NodeId, term: Term, last: Position) -> bool {
+        let theirs = (last, Reverse(self.configuration.rank(candidate)));
+        let is_outbid = self.raft.state == StateRole::PreCandidate
+            && term.0 == self.raft.term + 1
+            && theirs < (self.last_position(), Reverse(self.rank()))
+            && mem::take(&mut self.ambition.has_stood_early);
+        if is_outbid {
+            self.stand(CAMPAIGN_PRE_ELECTION);
+        }
+        is_outbid
     }
 
     fn is_able_to_lead(&self) -> bool {

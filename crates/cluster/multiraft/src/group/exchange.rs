@@ -32,20 +32,17 @@ impl Group {
             Message::Confirmed { .. } => return self.settle_confirmations(),
             Message::TakeOver if self.context.is_leaving.get() => return,
             Message::TakeOver => return self.take_over(term),
+            Message::Canvass(Ballot::PreVote, last) if self.outbid(peer, term, last) => return,
             Message::Resigned => return self.take_resignation(term),
             Message::Heartbeat { held_by_all, .. } => self.retention.held_by_all = held_by_all,
             _ => {}
         }
-        let is_outdone = matches!(message, Message::Canvass(Ballot::PreVote, last) if last < self.last_position());
         let mut message = to_raft(message);
         (message.from, message.to, message.term) = (raft_id(peer), self.raft.id, term.0);
         self.raft.step(message).expect("only proposals can fail");
         self.clamp_progress(peer);
         self.follow_raft();
         self.take_entries_from_raft();
-        if is_outdone {
-            self.stand_at_once();
-        }
     }
 
     /// Acts on whatever `raft` has just decided. This follows every call into it, so that each

@@ -58,6 +58,18 @@ impl Group {
         self.configuration.voters.len() >= wanted && self.is_on_every_copy(index)
     }
 
+    /// The members that have no vote, from the announcement of a demotion until a promotion is committed.
+    pub(super) fn demoted(&self) -> Vec<NodeId> {
+        let (latest, committed) = (&self.configuration, self.committed_configuration());
+        let demotion = latest.swap.filter(|(swap, _)| swap.incoming.is_none());
+        let members = committed.demoted().chain(latest.demoted());
+        let mut nodes = Vec::from_iter(members.map(|it| it.node));
+        nodes.extend(demotion.and_then(|(swap, _)| swap.outgoing));
+        nodes.sort_unstable();
+        nodes.dedup();
+        nodes
+    }
+
     /// The other voters, best leader first.
     pub(super) fn other_voters(&self) -> Vec<NodeId> {
         let members = self.configuration.members().map(|member| member.node);

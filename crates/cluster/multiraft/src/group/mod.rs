@@ -249,7 +249,7 @@ impl Group {
             is_unproven: self.recovery.is_unproven(),
             can_vote: self.doubt_beyond_vouching().is_none(),
             misses_commits: self.misses_commits(),
-            demoted: committed.demoted().map(|it| it.node).collect(),
+            demoted: self.demoted(),
             remnant: self.remnant(),
             waiting: self
                 .wait_for_answers()

@@ -15,12 +15,10 @@ const MISSING_TICKS: u32 = 10;
 
 impl Group {
     pub(super) fn reinstate(&mut self) {
-        if let Some(reinstated) = self.reinstated() {
+        if let Some(mut reinstated) = self.reinstated() {
+            reinstated.number += 1;
             self.count_votes_of(&reinstated);
-            self.reinstatement = Some(Configuration {
-                number: reinstated.number + 1,
-                ..reinstated
-            });
+            self.reinstatement = Some(reinstated);
         }
     }
 

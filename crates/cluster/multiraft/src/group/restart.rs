@@ -138,7 +138,7 @@ impl Recovery {
 
     pub fn may_vote_for(&self, last: Position) -> bool {
         match self.stage {
-            Stage::Asking => false,
+            Stage::AwaitingWord | Stage::Asking => false,
             Stage::Behind { floor } => last >= floor || base::planted!("vote-by-own-old-log"),
             Stage::Recovered => true,
         }

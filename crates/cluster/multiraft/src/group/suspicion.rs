@@ -92,6 +92,6 @@ impl Group {
     fn give_up_leader(&mut self) {
         self.raft.leader_id = INVALID_ID;
         self.hurry();
-        self.stand_at_once();
+        self.stand_early();
     }
 }

@@ -54,7 +54,7 @@ struct Boot {
 /// Bounds so small that a few dozen commands reach them all.
 pub fn tiny() -> Settings {
     Settings {
-        demote_after: Duration::from_secs(2),
+        demote_after: Settings::default().demote_after,
         max_entry_bytes: 200,
         max_unapplied_bytes: 2000,
         apply_bytes_per_turn: 300,

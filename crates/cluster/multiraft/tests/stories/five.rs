@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use multiraft::Settings;
+use multiraft::{Settings, Wait};
 use simhost::Fate;
 
 use crate::cluster::{A, A_LONG_TIME, ALL_NODES, B, C, Cluster, D, E, id};
@@ -45,8 +45,11 @@ pub fn an_answer_from_before_a_forgotten_commit_does_not_count() {
         for node in [B, C, E] {
             network.cut(&cluster.machines[A], &cluster.machines[node]);
         }
+        cluster.machines[B].crash();
         cluster.restart_empty(B);
-        cluster.sim.sleep(A_FEW_ROUND_TRIPS).await;
+        cluster
+            .wait_until_waiting(B, Wait::Answers(vec![id(A)]))
+            .await;
         network.release();
         proposal.await.unwrap();
         cluster.machines[D].pause();

@@ -184,6 +184,7 @@ fn replicas_ask_again_when_the_best_log_reported_has_vanished() {
     tell(&Settings::default(), async |cluster| {
         let leadership = cluster.leadership_of(A).await;
         cluster.isolate(A);
+        cluster.isolate(B);
         assert_eq!(cluster.propose(&leadership).await, Err(Deposed));
         cluster.machines.iter().for_each(simhost::Machine::crash);
         cluster.sim.network().heal();

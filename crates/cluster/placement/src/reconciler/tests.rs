@@ -49,6 +49,7 @@ impl Watch {
             .map(|node| {
                 let held = || self.map.shards().iter().filter(|it| it.is_held_by(node.id));
                 let replicas = held().map(|shard| ReplicaStatus {
+                    demoted: Vec::new(),
                     synced: 0,
                     is_unproven: false,
                     can_vote: true,

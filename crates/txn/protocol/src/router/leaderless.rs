@@ -16,7 +16,8 @@ const MAX_GAP: Duration = Duration::from_secs(3);
 /// What the links say of a shard's replicas, from the most hopeful on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Majority {
-    Answers,
+    /// It answers, or else no replica does, and it may be this node that is cut off.
+    MayBeUp,
     IsSilent,
     IsNotRunning,
 }
@@ -27,17 +28,17 @@ impl Majority {
             |are: fn(&&Link) -> bool| 2 * replicas.iter().filter(are).count() > replicas.len();
         if most(|it| it.is_out_of_reach() && it.is_refused()) {
             Self::IsNotRunning
-        } else if most(|it| it.is_out_of_reach()) {
+        } else if most(|it| it.is_out_of_reach()) && !replicas.iter().all(Link::is_out_of_reach) {
             Self::IsSilent
         } else {
-            Self::Answers
+            Self::MayBeUp
         }
     }
 
     /// How long the shard's callers wait for it, all of them together.
     fn timeout(self) -> Duration {
         match self {
-            Self::Answers => TIMEOUT,
+            Self::MayBeUp => TIMEOUT,
             // A loaded machine can stall for seconds.
             Self::IsSilent => TIMEOUT / 2,
             // Long enough for a process to be started again.

@@ -130,8 +130,7 @@ impl Router {
             let reply = way.call(copy, V::TIMEOUT).await;
             let is_unserved = matches!(
                 reply,
-                Ok(Err(Refusal::NotLeader(_)))
-                    | Err(CallError::Unreachable | CallError::Silent | CallError::NotServed)
+                Ok(Err(Refusal::NotLeader(_))) | Err(CallError::Unreachable | CallError::Silent)
             );
             match reply {
                 Err(CallError::TimedOut) if V::WAITS_FOR_LOCKS => deadline = None,
@@ -159,7 +158,8 @@ impl Router {
                     }
                 }
             }
-            if is_unserved && self.is_hopeless(route.shard) {
+            // One that has had its whole timeout gets the usual refusal, after which it may be run again.
+            if is_unserved && self.is_hopeless(route.shard) && host.now() - began < TIMEOUT {
                 base::rare!("shard: a request fails at once for want of a majority");
                 return Err(Refusal::NoMajority);
             }

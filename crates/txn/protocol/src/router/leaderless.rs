@@ -38,7 +38,8 @@ impl Majority {
     /// How long the shard's callers wait for it, all of them together.
     fn timeout(self) -> Duration {
         match self {
-            Self::MayBeUp => TIMEOUT,
+            // As long as one caller and its retry.
+            Self::MayBeUp => 2 * TIMEOUT,
             // A loaded machine can stall for seconds.
             Self::IsSilent => TIMEOUT / 2,
             // Long enough for a process to be started again.

@@ -45,6 +45,19 @@ pub fn tell_catching(bugs: &[&'static str], story: impl AsyncFn(&Cluster) + Copy
     }
 }
 
+/// The same for a bug that takes a race. The seed that catches it must pass without it.
+pub fn tell_catching_rarely(bug: &'static str, story: impl AsyncFn(&Cluster) + Copy + UnwindSafe) {
+    tell(story);
+    let run = move |seed| {
+        let sim = &Sim::new(seed);
+        sim.run(story(&Cluster::new(sim)));
+    };
+    base::probe::plant(Some(bug));
+    let caught = (0..40 * SEEDS).find(|&seed| std::panic::catch_unwind(move || run(seed)).is_err());
+    base::probe::plant(None);
+    run(caught.unwrap_or_else(|| panic!("{bug} went unnoticed")));
+}
+
 /// Three oracles, three data nodes and a coordinator.
 pub fn everyone() -> Vec<&'static str> {
     [&ORACLES[..], &DATA, &["coordinator-1"]].concat()

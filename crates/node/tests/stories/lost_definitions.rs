@@ -278,7 +278,8 @@ fn stall_between_transactions(cluster: &Cluster<'_>, mut commits: usize, befall:
 /// The builder's coordinator lives on, and must not rest its next step on one that was discarded.
 #[test]
 fn an_index_is_whole_whichever_step_of_its_build_is_discarded() {
-    tell_catching(&["build-on-what-was-discarded"], async |cluster| {
+    // The bug shows only if the builder outruns its own coordinator's adopter, in about one seed of forty.
+    crate::cluster::tell_catching_rarely("build-on-what-was-discarded", async |cluster| {
         let mut connection = fill(cluster).await;
         let create = "CREATE TABLE u (id int PRIMARY KEY, n int); \
                       INSERT INTO u SELECT id, id FROM generate_series(1, 100) id";
@@ -297,10 +298,7 @@ fn an_index_is_whole_whichever_step_of_its_build_is_discarded() {
                 cluster.sim.sleep(A_WHILE / 10).await;
             })
             .await;
-            // If its clock runs on, it wakes up due to adopt its own build, which mends the index.
-            coordinator.set_clock_rate([100, 0, 0][cluster.sim.seed() as usize / 4 % 3]);
             recover(cluster).await;
-            coordinator.set_clock_rate(100);
             network.release();
             coordinator.resume();
         };

@@ -13,8 +13,8 @@ use super::TIMEOUT;
 /// Failures that are further apart than this are of different outages.
 const MAX_GAP: Duration = Duration::from_secs(3);
 
-/// What the links say of a shard's replicas, from the most hopeful on.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+/// What the links say of a shard's replicas.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Majority {
     /// It answers, or else no replica does, and it may be this node that is cut off.
     MayBeUp,
@@ -66,9 +66,9 @@ impl Leaderless {
     }
 
     /// Notes that a replica did not serve. Returns whether the shard has had all its time.
-    /// Replicas that come back give it more, for their election.
+    /// That begins anew whenever the evidence changes, as when replicas come back to hold an election.
     pub fn note_failure(&mut self, shard: ShardId, majority: Majority, now: Instant) -> bool {
-        let goes_on = |it: &&Outage| now - it.last_seen <= MAX_GAP && majority >= it.majority;
+        let goes_on = |it: &&Outage| now - it.last_seen <= MAX_GAP && majority == it.majority;
         let began = self
             .0
             .get(&shard)

@@ -116,13 +116,16 @@ impl Bulletin {
         self.0.wanted.fetch_max(resolved.0, SeqCst);
     }
 
-    /// Whether this node's own disk is full enough to be warned of.
+    /// Whether this node's own disk is short of room.
     pub fn is_disk_filling(&self) -> bool {
         self.0.is_disk_filling.load(SeqCst)
     }
 
     pub(crate) fn note_disk(&self, disk: Option<crate::Headroom>) {
-        (self.0.is_disk_filling).store(disk.is_some_and(|it| it.warning().is_some()), SeqCst);
+        (self.0.is_disk_filling).store(
+            disk.is_some_and(|it| it.room() > crate::Room::Ample),
+            SeqCst,
+        );
     }
 
     /// Replaces what this node reports of holds on history that seem abandoned.

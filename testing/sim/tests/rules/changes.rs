@@ -238,7 +238,7 @@ fn an_abandoned_hold_lapses_with_age_or_as_a_disk_fills() {
 
         let young = holds.create("young", Vec::new()).await.unwrap().unwrap();
         assert!(!is_too_old(bank, young).await);
-        bank.cluster.data_nodes[0].drive().fill_up_to(5 << 30);
+        bank.cluster.data_nodes[0].drive().fill_up_to(1 << 30);
         assert!(is_too_old(bank, young).await);
     });
 }

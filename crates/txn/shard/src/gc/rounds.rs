@@ -88,7 +88,6 @@ async fn allowed(
     reached: Bounds,
     replicas: &[Rc<Replica>],
 ) -> Option<Bounds> {
-    let mut bounds = answers.iter().filter_map(|it| it.bounds).reduce(cautious)?;
     let now = answers
         .iter()
         .map(|it| it.now)
@@ -99,6 +98,7 @@ async fn allowed(
     let limit = holds
         .limit(node, now, [lapsed, reached.horizon], warns)
         .await;
+    let mut bounds = answers.iter().filter_map(|it| it.bounds).reduce(cautious)?;
     bounds.horizon = bounds.horizon.min(limit);
     Some(bounds)
 }

@@ -11,7 +11,7 @@ use oracle::LatestTerm;
 use pgwire::{HangUp, Seats, Service};
 use placement::Feed;
 use protocol::Router;
-use rpc::{LatestGeneration, Links, Outages, Port, Server, Switch};
+use rpc::{LatestGeneration, Links, Outages, Server};
 
 use crate::Settings;
 use crate::mailbox::{Jobs, Mailbox, mailbox};
@@ -31,8 +31,7 @@ struct State {
     shared: Shared,
     service: Service,
     threads: RefCell<Vec<(Mailbox<Service>, Headcount)>>,
-    queues: RefCell<Vec<Mailbox<(Host, CommitQueue, Switch)>>>,
-    switch: Switch,
+    queues: RefCell<Vec<Mailbox<(Host, CommitQueue)>>>,
 }
 
 /// A thread's clients each keep a copy of this, for as long as they are connected.
@@ -87,7 +86,6 @@ impl Front {
             shared,
             threads: RefCell::default(),
             queues: RefCell::default(),
-            switch: Switch::new(links),
         }))
     }
 
@@ -131,27 +129,19 @@ impl Front {
         } = &*self.0;
         let parts = || (shared.clone(), Feed::open(host, placement));
         let (mut queues, queue) = (queues.borrow_mut(), number / THREADS_PER_COMMIT_QUEUE);
-        let mode: u32 = std::env::var("SW").map_or(0, |it| it.parse().unwrap());
         if queues.len() == queue {
-            let port = (mode == 3).then(|| self.0.switch.add_port());
             let ((shared, map), (thread, jobs)) = (parts(), mailbox());
             host.start_thread("commits", move |host| {
-                let (coordinator, links, _) = shared.join(&host, &map, port);
-                host.spawn(jobs.do_with((
-                    host.clone(),
-                    coordinator.open_commit_queue(),
-                    Switch::new(&links),
-                )));
+                let queue = shared.join(&host, &map).0.open_commit_queue();
+                host.spawn(jobs.do_with((host.clone(), queue)));
             });
             queues.push(thread);
         }
         let (shared, map) = parts();
-        let port = (mode >= 2).then(|| self.0.switch.add_port());
-        queues[queue].tell(move |(host, queue, switch)| {
-            let port = port.or((mode == 1).then(|| switch.add_port()));
+        queues[queue].tell(|(host, queue)| {
             let queue = queue.clone();
             host.start_thread("clients", move |host| {
-                let (coordinator, links, placement) = shared.join(&host, &map, port);
+                let (coordinator, links, placement) = shared.join(&host, &map);
                 coordinator.use_commit_queue(queue);
                 host.spawn(jobs.do_with(shared.service(&host, &links, coordinator, placement)));
             });
@@ -160,16 +150,8 @@ impl Front {
 }
 
 impl Shared {
-    fn join(
-        &self,
-        host: &Host,
-        map: &Feed,
-        port: Option<Port>,
-    ) -> (Coordinator, Links, placement::Client) {
-        let links = match port {
-            Some(port) => port.into_links(host),
-            None => Links::sharing(host, self.outages.clone(), self.generation.clone()),
-        };
+    fn join(&self, host: &Host, map: &Feed) -> (Coordinator, Links, placement::Client) {
+        let links = Links::sharing(host, self.outages.clone(), self.generation.clone());
         let placement = map.follow(host, &links);
         (self.coordinator(host, &links, &placement), links, placement)
     }

@@ -82,9 +82,10 @@ pub struct Uplink {
 }
 
 impl Switch {
-    /// One for threads that only call.
-    pub fn new(links: &Links) -> Self {
+    /// The server is given all that is not for a group.
+    pub fn listen(links: &Links, address: &Address) -> io::Result<(Self, Server)> {
         let host = &links.endpoint().host;
+        let listener = host.network().listen(address)?;
         let (dials, mut wishes) = mpsc::unbounded_channel();
         let switch = Self(Rc::new(State {
             links: links.clone(),
@@ -93,21 +94,14 @@ impl Switch {
             dialed: SharedCell::default(),
             dials,
         }));
+        let own = Accepted(host.clone(), switch.add_port().accepted);
+        host.spawn(switch.clone().accept(listener));
         let this = switch.clone();
         host.spawn(async move {
             while let Some(wish) = wishes.recv().await {
                 this.host().spawn(this.clone().dial(wish));
             }
         });
-        switch
-    }
-
-    /// The server is given all that is not for a group.
-    pub fn listen(links: &Links, address: &Address) -> io::Result<(Self, Server)> {
-        let host = &links.endpoint().host;
-        let (listener, switch) = (host.network().listen(address)?, Self::new(links));
-        let own = Accepted(host.clone(), switch.add_port().accepted);
-        host.spawn(switch.clone().accept(listener));
         Ok((switch, Server::accepting(links, Box::new(own))))
     }
 
@@ -195,11 +189,6 @@ impl Switch {
 impl Port {
     pub fn id(&self) -> PortId {
         self.uplink.port
-    }
-
-    /// Gives the thread of `host` links that use the switch's connections.
-    pub fn into_links(self, host: &Host) -> Links {
-        Links::through(host, self.outages, self.generation, Some(self.uplink))
     }
 
     /// Gives the thread of `host` links and a server that use the switch's connections.

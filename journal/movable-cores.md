@@ -5,7 +5,7 @@
 Whatever is sent a statement at a time had [lost ground](beside-postgresql.md) when data nodes got [several cores](cores.md).
 
 Each figure here is one run of about 3 s on a quiet virtual machine with 32 cores: three data nodes, one coordinator, TLS, a million accounts, pgbench, and no audit.
-The same settings twice differed by up to 6%. The harness is in the commits named "Race settings for statement-by-statement transfers".
+The same settings twice differed by up to 6%.
 
 ## One transfer, counted
 
@@ -52,3 +52,40 @@ Transactions a second, with that many clients.
   The gain is about as large as the noise, and simulated audits went just past their 100 ms. The commit is "Let a finish share the next log entry".
 - **More client threads lose**, though eight are saturated. Each has its own links, so frames get thinner.
 - An idle data node's event loops take 14 ms of CPU a second, on a loaded machine where the node took 47.
+
+The two changes that were kept were not timed together without the third. Polling for 1 ms was not kept: it costs up to a half more CPU, and was not timed with the rule that spares a crowded machine.
+
+## Sharing a coordinator's links
+
+Thin frames looked like the next cost, so the client threads sent through a switch, as a data node's cores do. The commit is "Try sharing a coordinator's links among its threads".
+
+| | `interactive`, 64 | its segments | `interactive`, 256 | point read, 64 |
+|---|---|---|---|---|
+| each thread's own links ("all three" above) | 9,706 | 35 | 18,755 | 90,931 |
+| the first thread carries them all | 9,075 | 26 | 16,136 | 87,879 |
+| each commit queue's thread carries four threads' | 10,379 | 31 | 16,367 | 74,513 |
+
+It saves packets and no time, and was removed. The last two rows come from a later race, whose own baseline was spoilt by a busy host, and the last was somewhat disturbed too.
+That also spoilt the trials of sending decisions to the oracle without spacing, and of one Raft entry in flight.
+
+At 256 clients the cores sometimes stayed on their own threads, at about 16,300 a second. A higher `RETURN_PERCENT` might mend that, and has not been timed.
+
+## The roofline
+
+On this machine PostgreSQL's point read takes 121 µs of CPU, pgbench's half included, and is two segments. Ours is four or five, and 190 µs.
+A whole transfer likewise comes to about 50 µs for each segment, at 64 clients and at 256.
+
+| target | it needs | what stands in the way |
+|---|---|---|
+| `interactive` at three times PostgreSQL, or 54,000 a second | 590 µs in all | At 50 µs, the client's own ten segments are 500 of that, before any shard is asked |
+| `idempotent` at 1.5 times with 64 clients, or 35,000 | 1.8 ms for a commit | It takes 3.7, and 2.4 with the folders in memory. Six logs share one disk, which spends three quarters of its time flushing, and a commit syncs twice in a row |
+| `merchant-interactive` at PostgreSQL's 754 | the row held for 1.3 ms | The `COMMIT` alone takes 1.75, where PostgreSQL's takes 0.93 for a lone client |
+
+What is left is fewer round trips, such as answering a write before its shard has. `function` costs a client thread 115 µs where `idempotent` costs 55, with a flat profile, so it needs templates for routines.
+
+Percona's sysbench-tpcc, with 8 warehouses at READ COMMITTED for 6 s, made 312 transactions a second with 8 threads and 808 with 32. PostgreSQL with two standbys made 702 and 1,274, and the host disturbed it more.
+No one statement stands out: a transaction has 29, and nearly all visit a shard.
+
+## How the moves were tested
+
+A build that moved the cores every millisecond ran `interactive`, `orm`, `idempotent`, `function` and `wallet` for 6 s each, with audits, and every answer was right. The simulator does not run this code: to it a core is always a thread.

@@ -104,9 +104,7 @@ pub struct Settings {
 impl Default for Settings {
     fn default() -> Self {
         Self {
-            lease: Duration::from_millis(
-                std::env::var("LEASE_MS").map_or(200, |it| it.parse().expect("a number")),
-            ),
+            lease: Duration::from_millis(200),
             resolve_every: Duration::from_millis(250),
             spill_bytes: 1 << 20,
             max_locked_bytes: 1 << 30,

@@ -47,14 +47,10 @@ impl Stalls {
 #[derive(Default)]
 pub struct Suspicion(Option<Term>);
 
-/// Which of the rules that were raced is in use. See journal/quick-failover.md.
-static RULE: std::sync::LazyLock<String> =
-    std::sync::LazyLock::new(|| std::env::var("FAILOVER_RULE").unwrap_or_default());
-
 impl Group {
     /// Some connection of this thread has broken, or could not be made.
     pub fn check_leaders_link(&mut self) {
-        match self.leaders_link().filter(|_| !RULE.starts_with("timer")) {
+        match self.leaders_link() {
             Some(link) if link.is_refused() => {
                 base::rare!("replica: a leader's connection was refused");
                 self.give_up_leader();
@@ -71,10 +67,6 @@ impl Group {
         };
         let (stalls, host) = (&self.context.stalls, &self.context.host);
         match self.raft.election_elapsed {
-            3.. if *RULE == "timer300" => self.give_up_leader(),
-            5.. if *RULE == "timer500" => self.give_up_leader(),
-            _ if RULE.starts_with("timer") || *RULE == "refusal" => {}
-            FROZEN_TICKS.. if *RULE == "probe" && link.is_unanswered() => self.give_up_leader(),
             ..PROBE_TICKS => {
                 let was_only_late = self.suspicion.0.take() == Some(self.term());
                 if was_only_late && !base::planted!("forget-a-false-alarm") {

@@ -66,6 +66,20 @@ fn a_group_waits_for_an_older_commit_instead_of_being_halved() {
 }
 
 #[test]
+fn so_does_a_lone_transaction_instead_of_going_a_statement_at_a_time() {
+    tell(async |bank| {
+        let (mut one, mut other) = (practised_teller(bank).await, bank.teller().await);
+        let sent = count_sent(&bank.cluster, &bank.cluster.coordinators[0], Method::Write);
+        bank.slow_down_oracles(30 * MILLISECOND);
+        let double = "UPDATE accounts SET balance = 2 * balance WHERE id = alice";
+        let first = bank.stalled(15 * MILLISECOND, one.run(double)).await;
+        other.run(double).await.unwrap();
+        first.await.unwrap();
+        assert_eq!((sent.get(), bank.balances().await), (0, [800, 200]));
+    });
+}
+
+#[test]
 fn a_group_that_is_given_up_while_it_waits_leaves_no_lock() {
     tell_catching(&["prepare-an-ended-group"], async |bank| {
         let (mut one, mut other) = (practised_teller(bank).await, bank.teller().await);

@@ -55,10 +55,12 @@ pub async fn outwait_elders(
             }
         }
     };
-    let waited = Box::pin(leader.node.host.timeout(MAX_WAIT, waiting)).await;
+    let mut is_late = false;
+    let waiting = async { is_late = leader.node.host.timeout(MAX_WAIT, waiting).await.is_err() };
     // If another shard has refused it meanwhile, nobody would finish it here.
-    let is_given_up = leader.finished.contains(txn) && !base::planted!("prepare-an-ended-group");
-    match waited.is_err() || is_given_up {
+    let is_wanted = Box::pin(leader.finished.outlives(txn, waiting)).await
+        || base::planted!("prepare-an-ended-group");
+    match is_late || !is_wanted {
         true => Err(Refusal::Busy),
         false => Ok(()),
     }

@@ -241,7 +241,8 @@ impl Session {
         let lacked_numbers = txn.tally.has_stand_ins();
         let (tag, rows) = txn.tally.lend(draws, || follower.follow(&plan, template))?;
         let is_first_draw = txn.tally.has_stand_ins() && !lacked_numbers;
-        Unexpected::unless(!is_first_draw || first.forecast.is_worth_a_try())?;
+        let is_worth_a_try = || blind.may_join_a_wave() || first.forecast.is_worth_a_try();
+        Unexpected::unless(!is_first_draw || is_worth_a_try())?;
         if let Some((before, numbers)) = before.filter(|_| !txn.tally.has_stand_ins()) {
             engine.check_template(invocation, (tag, &rows), (&before, blind), &numbers);
         }

@@ -228,6 +228,10 @@ impl Leadership {
         !self.0.drafts.borrow().is_empty()
     }
 
+    pub(crate) fn next_draft_bytes(&self) -> usize {
+        (self.0.drafts.borrow().front()).map_or(0, |it| it.commands.len())
+    }
+
     pub(crate) fn has_full_draft(&self) -> bool {
         self.0.drafts.borrow().len() > 1
     }

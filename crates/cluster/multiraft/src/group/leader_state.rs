@@ -20,7 +20,7 @@ use crate::{Deposed, Leadership};
 const SILENT_TICKS: u32 = 9;
 /// How many entries may be on their way at once, unless they are full.
 const MAX_ENTRIES_IN_FLIGHT: usize = 4;
-/// A group with this much on its way is busy, and sends no further entry until that is applied.
+/// A group with this much on its way is busy, and sends no smaller entry until that is applied.
 const BUSY_BYTES: usize = 8 << 10;
 
 pub struct LeaderState {
@@ -58,6 +58,7 @@ impl LeaderState {
         let can_grow = !self.leadership.has_full_draft() && !self.handover.is_under_way();
         let most_in_flight = match unapplied_bytes {
             ..BUSY_BYTES => MAX_ENTRIES_IN_FLIGHT,
+            _ if self.leadership.next_draft_bytes() >= BUSY_BYTES => MAX_ENTRIES_IN_FLIGHT,
             _ => 1,
         };
         self.proposals.len() >= most_in_flight && can_grow

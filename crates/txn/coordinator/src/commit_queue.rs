@@ -37,7 +37,7 @@ pub struct Queued {
 
 impl Queued {
     pub fn answer(self, outcome: Outcome) {
-        self.outcomes.push((self.job, outcome));
+        self.outcomes.send((self.job, outcome));
     }
 }
 
@@ -96,7 +96,7 @@ impl Coordinator {
             self.use_commit_queue(self.open_commit_queue());
         }
         let (answer, outcome) = oneshot::channel();
-        (self.0.jobs.borrow().as_ref().expect("it has a queue")).push(Job {
+        (self.0.jobs.borrow().as_ref().expect("it has a queue")).send(Job {
             blind,
             timeouts,
             observer: Observer::current(),

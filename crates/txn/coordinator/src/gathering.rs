@@ -4,9 +4,13 @@ use std::rc::Rc;
 
 use base::{Host, Phase, SharedCell, Signal};
 
+/// So many are handed on at once, so that the next thread need not idle through a long turn.
+const MAX_ITEMS: usize = 32;
+
 pub struct Gathering<T> {
     items: SharedCell<Vec<T>>,
     filled: Signal,
+    hand_on: Box<dyn Fn(Vec<T>)>,
 }
 
 impl<T: 'static> Gathering<T> {
@@ -14,15 +18,16 @@ impl<T: 'static> Gathering<T> {
         let gathering = Rc::new(Self {
             items: SharedCell::default(),
             filled: Signal::default(),
+            hand_on: Box::new(hand_on),
         });
         let (this, turns) = (gathering.clone(), host.clone());
         host.spawn(async move {
-            let Self { items, filled } = &*this;
             loop {
-                filled.wait_until(|| !items.borrow().is_empty()).await;
+                this.filled
+                    .wait_until(|| !this.items.borrow().is_empty())
+                    .await;
                 turns.end_of_turn(Phase::Act).await;
-                let next = Vec::with_capacity(items.borrow().len());
-                hand_on(items.replace(next));
+                this.hand_on_at_least(1);
             }
         });
         gathering
@@ -31,5 +36,18 @@ impl<T: 'static> Gathering<T> {
     pub fn push(&self, item: T) {
         self.items.borrow_mut().push(item);
         self.filled.notify();
+    }
+
+    /// The same for what goes to another thread, which may be handed it before the turn ends.
+    pub fn send(&self, item: T) {
+        self.push(item);
+        self.hand_on_at_least(MAX_ITEMS);
+    }
+
+    fn hand_on_at_least(&self, least: usize) {
+        let count = self.items.borrow().len();
+        if count >= least {
+            (self.hand_on)(self.items.replace(Vec::with_capacity(count)));
+        }
     }
 }

@@ -71,14 +71,19 @@ impl Share {
         ample_bytes.max(self.memory_bytes.clamp(Budget::MIN_BYTES, USUAL_BYTES))
     }
 
-    /// Links, the disk and the kernel need the other processors.
+    /// Links, commit queues, the disk and the kernel need the other processors.
     fn threads_for(self, role: Role, memory_bytes: usize) -> NonZeroU8 {
-        let most = match role {
-            Role::Data => MAX_CORES.min(memory_bytes / USUAL_BYTES),
-            Role::Coordinator => MAX_CLIENT_THREADS.min(memory_bytes / BYTES_PER_CLIENT_THREAD),
-            Role::Oracle => 1,
+        let (most, bytes_each, processors) = match role {
+            Role::Data => (MAX_CORES, USUAL_BYTES, self.processors / 2),
+            Role::Coordinator => (
+                MAX_CLIENT_THREADS,
+                BYTES_PER_CLIENT_THREAD,
+                self.processors * 3 / 4,
+            ),
+            Role::Oracle => return NonZeroU8::MIN,
         };
-        NonZeroU8::new(most.min(self.processors / 2) as u8).unwrap_or(NonZeroU8::MIN)
+        let threads = most.min(memory_bytes / bytes_each).min(processors);
+        NonZeroU8::new(threads as u8).unwrap_or(NonZeroU8::MIN)
     }
 }
 

@@ -297,9 +297,10 @@ impl Cluster {
     }
 
     /// Into how many shares the nodes of a role divide the machine. One is left for the other roles,
-    /// and for clients.
+    /// and for clients. Data nodes leave two, since they do under half of a transfer's work.
     fn sharing(&self, role: Role) -> usize {
-        self.nodes.iter().filter(|node| node.role == role).count() + 1
+        let left = if role == Role::Data { 2 } else { 1 };
+        self.nodes.iter().filter(|node| node.role == role).count() + left
     }
 
     fn await_end(&self, name: &str) -> Result<(), Error> {

@@ -18,7 +18,7 @@ use types::time::Style;
 use super::speculation::{
     Answer, MAX_BACKDATING_RETRIES, SpeculationState, make_ready_to_draw_again, must_backdate_all,
 };
-use super::{Block, Described, Guess, Session};
+use super::{Block, Described, Session};
 use crate::execute::{Follower, Services, Tally, Unexpected};
 use crate::forecast::Forecast;
 use crate::track_record::TrackRecord;
@@ -162,7 +162,7 @@ impl Session {
     pub fn may_follow_templates(&self) -> bool {
         self.state.block == Block::Idle
             && matches!(self.speculation_state, SpeculationState::Open)
-            && self.guess == Guess::Allowed
+            && !self.guess.is_provisional()
             && self.holds_nothing()
             && self.first_run.is_none()
             && self.session_state.variables.default_access() == Access::ReadWrite

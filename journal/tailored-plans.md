@@ -39,6 +39,12 @@ Long lists and `CASE`s are sorted and searched, and not hashed: ten comparisons 
 
 A queue's deleted jobs stay for the retention. The row cache now knows which of its leaves hold only tombstones, and how new those are, and a scan steps over them.
 
+## Queries that it had not seen
+
+Once the benchmark's plans were good we tried 32 new queries. One did not end in 5 s: a join on `w.id IN (payer, payee)` was guessed to keep nine rows in ten, so twenty were sought along an index, at three round trips each.
+An OR across tables is now estimated and read arm by arm, and ties are sorted as they come. Three were reconciliations with their subquery in the select list or a lateral join, at 14,000 requests each; those now become joins too.
+One is still slow: the latest posting of each of 10,000 wallets takes a request for each, and eleven times PostgreSQL's time. Expect more such.
+
 ## How it is checked
 
 `SET ledgerline.table_scale` plans for tables of many times their size. Half of the twin's rounds use it, so ten rows go through the plans of a hundred thousand, and are compared with PostgreSQL's answers.

@@ -50,6 +50,13 @@ SELECT * FROM transfers WHERE payer = $1 OR payee = $1 ORDER BY created_at DESC 
 -- given: [1]
 SELECT * FROM transfers WHERE payer = $1 OR payee = $1 ORDER BY created_at DESC LIMIT 20;
 
+-- task: a user's transfers either way
+SELECT id, amount FROM transfers WHERE payer IN (SELECT id FROM wallets WHERE user_id = 777) OR payee IN (SELECT id FROM wallets WHERE user_id = 777)
+ORDER BY created_at DESC, id LIMIT 20;
+
+-- task: the same, by a join
+SELECT t.id, amount FROM transfers t JOIN wallets w ON w.id IN (payer, payee) WHERE user_id = 777 ORDER BY created_at DESC, t.id LIMIT 20;
+
 -- task: a page of a statement
 SELECT p.created_at, p.amount, t.reference FROM postings p JOIN transfers t ON t.id = p.transfer_id
 WHERE p.wallet_id = 12 AND p.created_at < '2025-07-01' ORDER BY p.created_at DESC, p.id DESC LIMIT 25;
@@ -192,6 +199,12 @@ SELECT w.id FROM wallets w LEFT JOIN postings p ON p.wallet_id = w.id GROUP BY w
 
 -- report: the same, by a subquery
 SELECT count(*) FROM wallets w WHERE balance <> (SELECT coalesce(sum(amount), 0) FROM postings p WHERE p.wallet_id = w.id);
+
+-- report: the same, by a lateral join
+SELECT w.id FROM wallets w, LATERAL (SELECT sum(amount) AS total FROM postings WHERE wallet_id = w.id) p WHERE total <> balance;
+
+-- report: net flows, by a union
+SELECT sum(abs(net)) FROM (SELECT sum(amount) AS net FROM (SELECT payee AS wallet, amount FROM transfers UNION ALL SELECT payer, -amount FROM transfers) legs GROUP BY wallet) nets;
 
 -- report: the daily reconciliation
 SELECT count(*), sum(total), max(entries) FROM (SELECT wallet_id, created_at::date, sum(amount) AS total, count(*) AS entries FROM postings GROUP BY 1, 2) days;

@@ -335,6 +335,8 @@ pub struct Distinct {
 }
 
 pub struct Sort {
+    /// Its input is already in the order of this many of its keys.
+    pub presorted: usize,
     pub input: Node,
     /// Passes every row through, in the order and up to the limit wanted.
     pub selection: Arc<Selection>,

@@ -164,6 +164,7 @@ impl<'a> Outliner<'a> {
             }
             Operator::LookupJoin(it) => return Outline::of(join("Lookup", it.pairing.kind), 0),
             Operator::Sort(it) if limit_of(&it.selection).is_some() => "Top-N Sort",
+            Operator::Sort(it) if it.presorted > 0 => "Incremental Sort",
             Operator::Sort(_) => "Sort",
             Operator::Choice(_) => "Choose by Parameters",
             Operator::Inverted(_) => "Inverted Index If Selective",

@@ -46,7 +46,7 @@ impl Graph {
         let mut conditions = Vec::from_iter(
             conditions
                 .into_iter()
-                .flat_map(|it| with_implied(it, &owners)),
+                .flat_map(|it| with_implied(spelled_out(it), &owners)),
         );
         // A left join whose unmatched rows would all be dropped is an inner one.
         for (place, member) in members.iter_mut().enumerate().rev() {
@@ -244,4 +244,17 @@ fn with_implied(condition: Expr, owners: &HashMap<Id, usize>) -> Vec<Expr> {
     }
     implied.push(condition);
     implied
+}
+
+/// Says `a IN (b, c)`, of columns, as an OR. Each of its arms may have an index.
+fn spelled_out(condition: Expr) -> Expr {
+    match &condition {
+        Expr::Apply(Operation::In, all)
+            if all.len() > 2 && all.iter().all(|it| matches!(it, Expr::Column(_))) =>
+        {
+            let equal = |it: &Expr| compare(all[0].clone(), Comparison::Equal, it.clone());
+            Expr::Apply(Operation::Or, all[1..].iter().map(equal).collect())
+        }
+        _ => condition,
+    }
 }

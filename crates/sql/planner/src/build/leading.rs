@@ -1,14 +1,19 @@
 //! The first few rows in an order of which a key or an index gives only the start.
 
-use types::{Comparison, Direction, Expr, Nulls, Operation};
+use types::{Comparison, Direction, Expr, Nulls, Operation, Output};
 
+use super::estimate::HOLD_COST;
+use super::shape::{sort_keys, unfiltered};
 use super::{Built, Demand, Estimate, Need, cheapest};
 use crate::expr::{Id, compare, is_not_null, place_of};
 use crate::tree::{Ordered, Scan};
-use crate::{Limit, Planner, Runs};
+use crate::{Limit, Planner, Runs, Sort};
 
 /// So many of an order's first columns may come from an index.
 const MAX_LEADING: usize = 3;
+
+/// If more rows than this tie in those columns, they are too many to read for the sake of a few.
+const MAX_TIES: f64 = 100.0;
 
 impl Planner {
     pub(super) fn scan_in_order(&mut self, scan: &Scan, demand: Demand) -> Built {
@@ -29,7 +34,7 @@ impl Planner {
                 .distinct(demand.order[..leading.len()].iter().map(|it| &it.by));
             let tied = (rows / values.unwrap_or(1.0)).max(1.0);
             choices.extend(self.with_ties(scan, &demand, &leading, tied));
-            if leading.len() == 1 {
+            if leading.len() == 1 && tied > MAX_TIES {
                 choices.push(self.by_runs(scan, &demand, column, rows / tied));
             }
         }
@@ -44,7 +49,7 @@ impl Planner {
         leading: &[Id],
         tied: f64,
     ) -> Option<Built> {
-        let (count, need) = (demand.need.count()?, Need::Few(demand.need.rows() + tied));
+        let need = Need::Few(demand.need.rows() + tied);
         let below = Demand {
             columns: Demand {
                 conditions: Vec::new(),
@@ -56,6 +61,9 @@ impl Planner {
             need: need.clone(),
         };
         let input = self.scan(scan, below);
+        let Some(count) = demand.need.count() else {
+            return self.sort_ties(input, &demand.order, leading.len(), tied);
+        };
         let limit = Limit {
             ties: Some(
                 leading
@@ -69,6 +77,34 @@ impl Planner {
         };
         let first = self.built(limit, input.layout, input.estimate.limited(&need));
         Some(self.sort(first, &demand.order, &demand.need))
+    }
+
+    /// For a reader that cannot say how many it needs, sorts each run of ties as it is reached.
+    fn sort_ties(
+        &self,
+        input: Built,
+        order: &[Ordered],
+        presorted: usize,
+        tied: f64,
+    ) -> Option<Built> {
+        if tied > MAX_TIES || !order.iter().all(|it| matches!(it.by, Expr::Column(_))) {
+            return None;
+        }
+        let selection = unfiltered(Output::Rows {
+            columns: Vec::new(),
+            order: sort_keys(order, &input.layout),
+            limit: None,
+        });
+        let estimate = Estimate {
+            startup: input.estimate.price(&Need::Few(tied + 1.0)),
+            ..input.estimate
+        };
+        let sort = Sort {
+            input: input.node,
+            presorted,
+            selection,
+        };
+        Some(self.built(sort, input.layout, estimate.costing(HOLD_COST)))
     }
 
     /// Finds each value of the first column in turn, and reads its rows in the rest of the order.

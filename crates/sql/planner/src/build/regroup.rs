@@ -3,12 +3,13 @@
 //! - `count(DISTINCT x)` first groups by `x` too, so that no one group must hold every value.
 //! - If only one member of a join is aggregated, it is grouped before the join (Yan and Larson's eager aggregation).
 //!   `ROLLUP` is such a join.
+//! - Each side of a `UNION ALL` is grouped by itself.
 
 use std::rc::Rc;
 
 use types::{Aggregate, AggregateFunction, Duplicates, Expr, Operation};
 
-use crate::expr::{Id, is_null_if, never_fails, or_else, reads_only, rejects_nulls};
+use crate::expr::{Id, is_null_if, never_fails, or_else, reads_only, rejects_nulls, renumber};
 use crate::tree::{Grouping, Member, Region, Shaped, Tree};
 use crate::{JoinKind, Planner};
 
@@ -31,7 +32,8 @@ impl Planner {
         (self
             .by_distinct_values(grouping)
             .into_iter()
-            .chain(self.before_joining(grouping)))
+            .chain(self.before_joining(grouping))
+            .chain(self.in_each_side(grouping)))
         .collect()
     }
 
@@ -71,6 +73,52 @@ impl Planner {
             .collect::<Option<_>>()?;
         let input = self.first_step(step, grouping.input.clone()).tree;
         Some(self.second_step(grouping, input, keys, aggregates))
+    }
+
+    fn in_each_side(&mut self, grouping: &Grouping) -> Option<Tree> {
+        let Tree::Append { sides, first } = &*grouping.input else {
+            return None;
+        };
+        let mut step = FirstStep::default();
+        let keys = grouping
+            .keys
+            .iter()
+            .map(|it| self.key_of(&mut step, it))
+            .collect();
+        let aggregates = grouping
+            .aggregates
+            .iter()
+            .map(|it| self.split(&mut step, it, false))
+            .collect::<Option<_>>()?;
+        let grouped = |side: &Shaped| {
+            let own = |expr: &Expr| renumber(expr, |id| side.columns[id - first]);
+            let mut aggregates = Vec::from_iter(step.aggregates.iter().map(|it| it.1.clone()));
+            let exprs = aggregates
+                .iter_mut()
+                .flat_map(|it| it.arguments.iter_mut().chain(&mut it.filter));
+            exprs.for_each(|it| *it = own(it));
+            let keys = step.keys.iter().map(|it| own(&it.1)).collect();
+            Grouping {
+                is_a_step: true,
+                ..self.new_grouping(side.tree.clone(), keys, aggregates)
+            }
+            .shaped()
+        };
+        let sides = Vec::from_iter(sides.iter().map(grouped));
+        let ids = step
+            .keys
+            .iter()
+            .map(|it| it.0)
+            .chain(step.aggregates.iter().map(|it| it.0));
+        for ((id, _), model) in step.keys.iter().zip(&sides.first()?.columns) {
+            self.facts.define_column(*id, &Expr::Column(*model));
+        }
+        let (first, _) = self.new_columns(ids.clone().count());
+        let partials = Tree::Compute {
+            added: ids.zip((first..).map(Expr::Column)).collect(),
+            input: Tree::Append { sides, first }.into(),
+        };
+        Some(self.second_step(grouping, partials.into(), keys, aggregates))
     }
 
     fn before_joining(&mut self, grouping: &Grouping) -> Option<Tree> {

@@ -6,12 +6,13 @@ use base::TableId;
 use types::{Direction, Expr, Limit, Output, Padding, Selection};
 
 use super::estimate::{KEY_COST, TABLE_ROWS};
+use super::order::MAX_EFFORT;
 use super::shape::place_among;
 use super::spread::DELIVERY_COST;
 use super::{Built, Demand, Estimate, Need, cheapest};
 use crate::access::{KeyColumn, MAX_SPLITS};
 use crate::expr::{Id, all_of, columns_of, conjuncts, disjuncts, fill_slots, fixed_column, place};
-use crate::tree::{Ordered, Scan};
+use crate::tree::{Ordered, Scan, Shaped, Tree};
 use crate::{Access, Binding, Choice, Fetch, Planner, Purpose, Read};
 
 /// An OR with more arms than this is not read arm by arm.
@@ -83,15 +84,50 @@ impl Planner {
             hoisted.extend(bindings);
         }
         let (demand, rest) = demand.split(|it| it.is_pure().then(|| it.clone()));
-        let built = self.best_path(&Task {
+        let task = Task {
             scan,
             rows: self.facts.rows_of(&scan.table),
             demand,
             hoisted,
             guards,
             calling,
-        });
-        self.meet(built, rest)
+        };
+        let plain = self.best_path(&task);
+        let mut paths = Vec::new();
+        for or in rest.conditions.iter().take(MAX_SPLITS) {
+            if let Some(found) = self.by_joined_arms(&task, or) {
+                let mut rest = rest.clone();
+                rest.conditions.retain(|it| it != or);
+                paths.push(self.meet(found, rest));
+            }
+        }
+        paths.push(self.meet(plain, rest.clone()));
+        cheapest(paths, &rest.need)
+    }
+
+    /// For an OR that has subqueries, as `payer IN (..) OR payee IN (..)` does. Each arm may become a join.
+    fn by_joined_arms(&mut self, task: &Task<'_>, or: &Expr) -> Option<Built> {
+        let (rows, arms, key) = (task.rows?, disjuncts(or), task.scan.key());
+        let is_flat = |arm: &&Expr| conjuncts(arm).iter().all(|it| disjuncts(it).len() == 1);
+        let suits = self.may_spread
+            && self.effort <= MAX_EFFORT
+            && (2..=MAX_ARMS).contains(&arms.len())
+            && arms.iter().all(is_flat)
+            && or.contains(&|it| matches!(it, types::Operation::Subquery(_)));
+        let all = suits.then(|| Shaped::new(Tree::Scan(task.scan.clone()), task.store().layout))?;
+        let mut sides = Vec::new();
+        for arm in arms {
+            let conditions = conjuncts(arm).into_iter().chain(&task.guards).cloned();
+            let joined = self.filtered(all.clone(), conditions.collect());
+            sides.push(self.whole(&Shaped {
+                columns: key.clone(),
+                ..joined.ok()?
+            }));
+        }
+        let keys = self.concatenate(sides, key.clone());
+        self.facts.note_share(or, keys.estimate.rows / rows);
+        let keys = self.deduplicate(keys, &key);
+        Some(self.fetch(task, keys, task.demand.clone()))
     }
 
     pub(super) fn purpose_of(&self, scan: &Scan) -> Purpose {

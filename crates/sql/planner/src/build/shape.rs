@@ -159,6 +159,7 @@ impl Planner {
             limit: need.count().map(types::Limit::Top),
         };
         let sort = Sort {
+            presorted: 0,
             input: input.node,
             selection: unfiltered(output),
         };

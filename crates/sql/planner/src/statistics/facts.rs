@@ -11,7 +11,9 @@ use super::Circumstances;
 use super::gauge::Gauge;
 use super::selectivity::{Sampled, in_groups};
 use crate::build::guessed_share;
-use crate::expr::{Id, any_part, columns_of, equal_sides, renumber, rewrite, substitute};
+use crate::expr::{
+    Id, any_part, columns_of, conjuncts, disjuncts, equal_sides, renumber, rewrite, substitute,
+};
 
 /// A statement with more estimates than this has guesses for the rest.
 const MAX_GAUGES: usize = 256;
@@ -25,6 +27,8 @@ pub struct Facts {
     /// Those of computed columns, and of slots that are the same for all rows, in terms of neither.
     columns: HashMap<Id, Expr>,
     slots: HashMap<usize, Expr>,
+    /// Those of conditions that have subqueries, as planning them has shown.
+    shares: Vec<(Expr, f64)>,
     readings: Vec<(Gauge, Option<f64>)>,
     has_choices: bool,
 }
@@ -57,6 +61,11 @@ impl Facts {
 
     pub(super) fn has_choices(&self) -> bool {
         self.has_choices
+    }
+
+    pub fn note_share(&mut self, condition: &Expr, share: f64) {
+        self.shares
+            .extend(self.traced(condition).map(|it| (it, share.min(1.0))));
     }
 
     pub fn define_column(&mut self, column: Id, definition: &Expr) {
@@ -118,8 +127,18 @@ impl Facts {
     }
 
     fn share_of_group(&mut self, group: &[Expr]) -> Option<f64> {
+        if let Some((_, share)) = self.shares.iter().find(|it| group.contains(&it.0)) {
+            return Some(*share);
+        }
         let Some((first, table)) = self.scan_of(&group[0]) else {
-            return self.share_of_pairs(&[equal_sides(&group[0])?]);
+            let of_arm = |arm| {
+                let pairs = conjuncts(arm).into_iter().filter_map(equal_sides);
+                pairs
+                    .filter_map(|it| self.share_of_pairs(&[it]))
+                    .reduce(f64::min)
+            };
+            let arms = disjuncts(&group[0]).into_iter().map(of_arm);
+            return Some(arms.sum::<Option<f64>>()?.min(1.0));
         };
         let (table, rows) = (table.clone(), self.rows_of(table)?);
         let conditions = group.iter().map(|it| renumber(it, |id| id - first));

@@ -1,4 +1,4 @@
-//! Turns a correlated aggregate in a condition into a join, so that it can be worked out for all rows at once.
+//! Turns a correlated aggregate into a join, so that it can be worked out for all rows at once.
 //!
 //! ```text
 //! WHERE balance <> (SELECT sum(amount) FROM entries WHERE account = a.id)
@@ -8,22 +8,24 @@
 //!
 //! Such a join can still be made by lookups, which is what the subquery was.
 
-use binder::algebra::{Relation, SubqueryKind};
+use std::rc::Rc;
+
+use binder::algebra::{Join, Relation, SubqueryKind};
 use types::{AggregateFunction, Comparison, Expr, Operation};
 
-use super::Member;
 use super::unnest::{peel, reads_any, reads_slots};
+use super::{Member, Shaped, Tree};
 use crate::expr::{compare, conjuncts, equal_sides, fill_slots, never_fails, or_else, rewrite};
 use crate::{Binding, JoinKind, Planned, Planner};
 
-/// A subquery that is one `output` of some `aggregates`, over the rows of `core` that meet its conditions.
+/// A subquery that is some `outputs` of some `aggregates`, over the rows of `core` that meet its conditions.
 struct Correlated<'r> {
     core: &'r Relation,
     own: Vec<&'r Expr>,
     /// What a row has, and the slot that this must equal.
     links: Vec<[&'r Expr; 2]>,
     aggregates: &'r [types::Aggregate],
-    output: &'r Expr,
+    outputs: Vec<Expr>,
 }
 
 impl Planner {
@@ -73,9 +75,82 @@ impl Planner {
         let is_plain = subquery.kind == SubqueryKind::Scalar
             && !subquery.has_effects
             && arguments.iter().all(|it| matches!(it, Expr::Column(_)));
-        let Some(found) = Correlated::of(&subquery.relation, &bindings).filter(|_| is_plain) else {
+        match Correlated::of(&subquery.relation, &bindings).filter(|_| is_plain) {
+            Some(found) => Ok(self
+                .join_groups(&found, &bindings, members)?
+                .into_iter()
+                .next()),
+            None => Ok(None),
+        }
+    }
+
+    /// Joins to `input` the subqueries of `exprs`, which are sure to be worked out for each of its rows.
+    pub(super) fn decorrelate_all<'e>(
+        &mut self,
+        input: Shaped,
+        exprs: impl Iterator<Item = &'e mut Expr>,
+    ) -> Planned<Rc<Tree>> {
+        let mut members = Vec::new();
+        // A join would lose an order that the reader may count on, or draw more rows through a lock.
+        let is_plain = matches!(*input.tree, Tree::Scan(_) | Tree::Region(_));
+        for expr in exprs.filter(|it| is_plain && !it.is_pure()) {
+            *expr = self.decorrelate(expr.clone(), &mut members)?;
+        }
+        Ok(self.with_members(input, members))
+    }
+
+    /// The rows of `left`, each with the one row of a lateral aggregate, if that is what the join's right side is.
+    pub(super) fn decorrelate_lateral(
+        &mut self,
+        left: &Shaped,
+        join: &Join,
+        bindings: &[Binding],
+    ) -> Planned<Option<Shaped>> {
+        let is_plain = self.may_spread
+            && !bindings.is_empty()
+            && bindings.iter().all(|it| matches!(it.1, Expr::Column(_)))
+            && matches!(
+                join.condition,
+                None | Some(Expr::Constant(types::Value::Boolean(true)))
+            );
+        let has_no_effects = |it: &Correlated<'_>| {
+            matches!(it.core, Relation::Scan(_))
+                && !it
+                    .own
+                    .iter()
+                    .copied()
+                    .chain(&it.outputs)
+                    .any(|it| self.is_volatile(it))
+        };
+        let found = is_plain.then(|| Correlated::of(&join.right, bindings));
+        let Some(found) = found.flatten().filter(has_no_effects) else {
             return Ok(None);
         };
+        let (mut members, mut outputs) = (
+            Vec::new(),
+            Vec::from_iter(left.columns.iter().copied().map(Expr::Column)),
+        );
+        outputs.extend(self.join_groups(&found, bindings, &mut members)?);
+        let joined = self.with_members(left.clone(), members);
+        Ok(Some(self.computed(joined, outputs)))
+    }
+
+    fn with_members(&self, input: Shaped, members: Vec<Member>) -> Rc<Tree> {
+        if members.is_empty() {
+            return input.tree;
+        }
+        let mut region = self.region_of(input);
+        region.members.extend(members);
+        Tree::Region(region).into()
+    }
+
+    /// Adds its groups to the `members`, and returns its outputs in terms of those.
+    fn join_groups(
+        &mut self,
+        found: &Correlated<'_>,
+        bindings: &[Binding],
+        members: &mut Vec<Member>,
+    ) -> Planned<Vec<Expr>> {
         let core = self.lower(found.core)?;
         let keys = found
             .links
@@ -95,23 +170,29 @@ impl Planner {
             compare(
                 Expr::Column(key),
                 Comparison::Equal,
-                fill_slots(outer, &bindings),
+                fill_slots(outer, bindings),
             )
         };
         let on = keys.iter().zip(&found.links).map(equal).collect();
-        let output = rewrite(found.output, &mut |part| match *part {
+        let mut value = |part: &Expr| match *part {
             Expr::Column(it) if found.aggregates[it].function == AggregateFunction::Count => {
                 Some(or_else(values[it], 0))
             }
             Expr::Column(it) => Some(Expr::Column(values[it])),
             _ => None,
-        });
+        };
+        let outputs = Vec::from_iter(
+            found
+                .outputs
+                .iter()
+                .map(|it| fill_slots(&rewrite(it, &mut value), bindings)),
+        );
         members.push(Member {
             kind: JoinKind::Left,
             on,
             ..Member::inner(groups)
         });
-        Ok(Some(fill_slots(&output, &bindings)))
+        Ok(outputs)
     }
 }
 
@@ -150,7 +231,10 @@ impl<'r> Correlated<'r> {
         let is_simple = |it: &types::Aggregate| {
             it.is_compact() && it.arguments.iter().chain(&it.filter).all(is_inner)
         };
-        let output = outputs.map_or(Some(&Expr::Column(0)), <[_]>::first)?;
+        let outputs = outputs.map_or_else(
+            || (0..aggregates.len()).map(Expr::Column).collect(),
+            <[_]>::to_vec,
+        );
         let suits = keys.is_empty()
             && !links.is_empty()
             && aggregates.iter().all(is_simple)
@@ -160,7 +244,7 @@ impl<'r> Correlated<'r> {
             own,
             links,
             aggregates,
-            output,
+            outputs,
         })
     }
 }

@@ -8,7 +8,7 @@ use types::{Duplicates, Expr, Operation, Service, SortKey};
 use super::{
     Grouping, Limit, Lock, Member, Ordered, ProjectSet, Region, Scan, Shaped, Tree, Window,
 };
-use crate::expr::{Id, conjuncts, renumber, rewrite};
+use crate::expr::{Id, Ids, columns_of, conjuncts, renumber, rewrite};
 use crate::{JoinKind, Planned, Planner};
 
 impl Shaped {
@@ -56,15 +56,12 @@ impl Planner {
             | Relation::CommonTable { .. }
             | Relation::WorkingTable { .. } => Ok(planner.lower_leaf(relation)),
             Relation::Filter { input, condition } => {
-                let input = planner.lower(input)?;
+                let input = planner.lower_for(input, || columns_of([condition]))?;
                 let conditions = input.name_conditions([condition]);
                 planner.filtered(input, conditions)
             }
             Relation::Project { input, outputs } => {
-                let input = planner.lower(input)?;
-                let output = |it| planner.with_settings_read_here(input.name(it), &input.tree);
-                let outputs = outputs.iter().map(output).collect();
-                Ok(planner.computed(input.tree, outputs))
+                planner.lower_project(input, outputs, &Ids::new())
             }
             Relation::ProjectSet(set) => planner.lower_project_set(set),
             Relation::Join(join) => planner.lower_join(join),
@@ -78,15 +75,48 @@ impl Planner {
                 let on = shaped.ids(on);
                 shaped.under(&[], |input| Tree::Distinct { input, on })
             }),
-            Relation::Sort { input, keys } => planner.lower(input).map(|shaped| {
-                let order = shaped.order(keys);
-                shaped.under(&[], |input| Tree::Sort { input, order })
-            }),
+            Relation::Sort { input, keys } => planner
+                .lower_for(input, || keys.iter().take(1).map(|it| it.column).collect())
+                .map(|shaped| {
+                    let order = shaped.order(keys);
+                    shaped.under(&[], |input| Tree::Sort { input, order })
+                }),
             Relation::Limit(limit) => planner.lower_limit(limit),
             Relation::SetOperation(operation) => planner.lower_set_operation(operation),
             Relation::Recursive(recursive) => planner.lower_recursive(recursive),
             Relation::Lock(lock) => planner.lower_lock(lock),
         })
+    }
+
+    /// For a reader that needs the columns at some `positions` from every row.
+    fn lower_for(
+        &mut self,
+        relation: &Relation,
+        positions: impl FnOnce() -> Ids,
+    ) -> Planned<Shaped> {
+        match relation {
+            Relation::Project { input, outputs } if self.may_spread => {
+                self.descend(|planner| planner.lower_project(input, outputs, &positions()))
+            }
+            _ => self.lower(relation),
+        }
+    }
+
+    fn lower_project(
+        &mut self,
+        input: &Relation,
+        outputs: &[Expr],
+        needed: &Ids,
+    ) -> Planned<Shaped> {
+        let input = self.lower(input)?;
+        let output = |it| self.with_settings_read_here(input.name(it), &input.tree);
+        let mut outputs = Vec::from_iter(outputs.iter().map(output));
+        let needed = outputs
+            .iter_mut()
+            .enumerate()
+            .filter(|it| needed.contains(&it.0));
+        let input = self.decorrelate_all(input, needed.map(|it| it.1))?;
+        Ok(self.computed(input, outputs))
     }
 
     fn lower_leaf(&mut self, relation: &Relation) -> Shaped {
@@ -158,7 +188,7 @@ impl Planner {
     }
 
     /// A volatile condition must see just the rows that it was written for, so its region is closed.
-    fn region_of(&self, shaped: Shaped) -> Region {
+    pub(super) fn region_of(&self, shaped: Shaped) -> Region {
         match &*shaped.tree {
             Tree::Region(region) if !region.conditions.iter().any(|it| self.is_volatile(it)) => {
                 region.clone()
@@ -171,12 +201,15 @@ impl Planner {
     }
 
     fn lower_join(&mut self, join: &algebra::Join) -> Planned<Shaped> {
-        let (left, right) = (self.lower(&join.left)?, self.lower(&join.right)?);
-        let mut both = left.clone();
-        both.columns.extend(&right.columns);
-        let conditions = both.name_conditions(&join.condition);
+        let left = self.lower(&join.left)?;
         let bindings = (join.bindings.iter()).map(|(slot, value)| (*slot, left.name(value)));
         let bindings: Vec<_> = bindings.collect();
+        if let Some(joined) = self.decorrelate_lateral(&left, join, &bindings)? {
+            return Ok(joined);
+        }
+        let (right, mut both) = (self.lower(&join.right)?, left.clone());
+        both.columns.extend(&right.columns);
+        let conditions = both.name_conditions(&join.condition);
         let (first, second, kind) = match join.kind {
             algebra::JoinKind::Inner => (left, right, JoinKind::Inner),
             algebra::JoinKind::Left => (left, right, JoinKind::Left),
@@ -234,13 +267,17 @@ impl Planner {
         keys: &[Expr],
         aggregates: &[types::Aggregate],
     ) -> Planned<Shaped> {
-        let input = self.lower(input)?;
+        let unfiltered = aggregates.iter().filter(|it| it.filter.is_none());
+        let input = self.lower_for(input, || {
+            columns_of(unfiltered.flat_map(|it| &it.arguments).chain(keys))
+        })?;
         let keys = keys.iter().map(|it| input.name(it)).collect();
-        let aggregates = aggregates
-            .iter()
-            .map(|it| input.name_aggregate(it))
-            .collect();
-        Ok(self.new_grouping(input.tree, keys, aggregates).shaped())
+        let mut aggregates = Vec::from_iter(aggregates.iter().map(|it| input.name_aggregate(it)));
+        let unfiltered = aggregates
+            .iter_mut()
+            .filter(|it| it.filter.is_none() && it.is_compact());
+        let input = self.decorrelate_all(input, unfiltered.flat_map(|it| &mut it.arguments))?;
+        Ok(self.new_grouping(input, keys, aggregates).shaped())
     }
 
     pub(crate) fn new_grouping(
@@ -352,7 +389,7 @@ impl Planner {
 }
 
 impl Grouping {
-    pub(super) fn shaped(self) -> Shaped {
+    pub(crate) fn shaped(self) -> Shaped {
         let columns = (self.first..).take(self.keys.len() + self.aggregates.len());
         Shaped::new(Tree::Grouping(self), columns.collect())
     }

@@ -85,6 +85,7 @@ pub enum Tree {
     Lock(Lock),
 }
 
+#[derive(Clone)]
 pub struct Scan {
     pub table: Rc<Table>,
     pub first: Id,

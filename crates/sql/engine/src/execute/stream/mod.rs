@@ -21,6 +21,7 @@ mod shuffle;
 mod sliding;
 mod sources;
 mod spilled_join;
+mod ties;
 mod window;
 
 use std::collections::VecDeque;
@@ -224,6 +225,7 @@ fn source(node: &Node, parameters: &Parameters) -> Box<dyn Source> {
         Operator::HashJoin(it) => Box::new(join::Hashing::new(it, parameters)),
         Operator::LookupJoin(it) => Box::new(lookup::LookingUp::new(it, parameters)),
         Operator::Aggregate(it) => Box::new(gathered::Grouping::new(it, parameters)),
+        Operator::Sort(it) if it.presorted > 0 => Box::new(ties::Untying::new(it, parameters)),
         Operator::Sort(it) => Box::new(gathered::Sorting::new(it, parameters)),
         Operator::Window(it) => Box::new(window::Windowing::new(it, parameters)),
         Operator::Distinct(it) => Box::new(sets::Tallying::distinct(it, parameters)),

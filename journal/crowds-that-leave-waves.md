@@ -10,7 +10,7 @@ An earlier fault test saw the rate collapse for good in four runs of seven.
 
 | cause | change | `wallet-fee` after it |
 |---|---|---|
-| Each of a burst of failures doubled the number that skip the fast path, up to 1,023. A row was crowded only after four refusals in 200 ms, which so few tries never make | Failures during a rest count for nothing. A second refusal of one transaction marks its rows. One that fails in a wave draws again, up to five times | 256 clients: 5,000 a second, p99 60 ms, where the same run had ended in that error. 1,024: still the error |
+| Each of a burst of failures doubled the number that skip the fast path, up to 1,023. A row was crowded only after four refusals in 200 ms, which so few tries never make | Failures during a rest count for nothing. A second refusal of one transaction marks its rows. One that fails in a wave draws again, up to five times | 256 clients: 5,000 a second, p99 60 ms, where a like run on disk had ended in that error. 1,024: still the error |
 | Those that rested joined the ordinary queue | One that may join a wave never rests | 1,024: still the error |
 | **A connection's first transaction never followed templates.** Its `Parse` had come alone, which forbids a guess at the catalog until the next commit. Only templates join waves | Templates need only that no guess is open | 1,024: 9,000 a second, p99 217 ms |
 

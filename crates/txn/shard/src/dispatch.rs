@@ -179,7 +179,8 @@ impl Shards {
     fn heed_finishes(&self, server: &Server, fused: Rc<FusedBatch>) {
         let (shards, waiters) = (self.clone(), Rc::new(EntryWaiters::default()));
         server.on_message(move |finish: ToShard<Finish>| {
-            if finish.verb.outcome == Outcome::Aborted {
+            if finish.verb.outcome == Outcome::Aborted && !base::planted!("abort-ahead-of-a-batch")
+            {
                 // Were it to overtake its prepare, the rows would stay locked until they were settled.
                 fused.serve_all();
             }

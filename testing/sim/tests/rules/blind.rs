@@ -309,3 +309,20 @@ fn one_statement_changes_a_row_only_once() {
         assert_eq!(bank.balances().await, [100, 102]);
     });
 }
+
+#[test]
+fn an_abort_in_the_same_frame_as_its_prepare_leaves_no_lock() {
+    tell_catching(&["abort-ahead-of-a-batch"], async |bank| {
+        let (mut teller, blind) = (bank.teller().await, bank.begin_blind().await);
+        let leader = bank.leader(Bob);
+        teller.add(Bob, 1).await.unwrap();
+        bank.settled().await;
+        bank.call(Bob, bank.begin().await.read(Bob)).await.unwrap();
+        let prepare = bank.call_node(&leader, Bob, blind.fused(Bob, 10));
+        let abort = async { blind.tell_node(&leader, Bob, Outcome::Aborted) };
+        zip(prepare, abort).await;
+        let double = teller.run("UPDATE accounts SET balance = 2 * balance WHERE id = bob");
+        bank.promptly(double).await.unwrap();
+        assert_eq!(bank.balances().await, [100, 202]);
+    });
+}

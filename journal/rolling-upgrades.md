@@ -32,6 +32,6 @@ of which the second sends a message and logs a command that the first cannot rea
 
 ## What is not
 
-- The protocol is in no model checker. Its two steps are raced only in the simulator.
+- The model, `testing/model/src/upgrade.rs`, was written after the code. It has one leader, and no lost disks.
 - No fixture pins the bytes of messages. Whoever changes one without a new version will find out only by running the last release against the new.
 - An oracle that is started with the old release on an *empty* folder, after finalizing, asks nobody's leave. It halts when it sees the map, or a command that it cannot read.

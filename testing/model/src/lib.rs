@@ -14,6 +14,7 @@
 //! | [`members`] | the part of Raft that is ours |
 //! | [`five_copies`] | the restart rule with two old disks at once |
 //! | [`recovery`] | a forced recovery from a copy that is behind |
+//! | [`upgrade`] | finalizing a rolling upgrade, while nodes go back |
 //!
 //! The tests search the small scenarios, and drop each rule in turn to see a promise break. The example
 //! `search` runs the large ones. This crate shares no protocol code with the database, so a change to
@@ -35,4 +36,5 @@ pub mod split;
 pub mod standby;
 #[cfg(test)]
 mod tests;
+pub mod upgrade;
 pub mod wave;

@@ -117,6 +117,10 @@ async fn everything_is_restored_into_a_cluster_of_another_size() {
     let (folder, old) = (TempDir::new().unwrap(), TestCluster::start().await);
     let place = folder.path().join("a/b").display().to_string();
     furnish(&old);
+    let more = "CREATE TABLE days (day int PRIMARY KEY) PARTITION BY RANGE (day); \
+                CREATE TABLE week PARTITION OF days FOR VALUES FROM (1) TO (8); \
+                CREATE TABLE rest PARTITION OF days DEFAULT; INSERT INTO days VALUES (1), (9); ANALYZE";
+    ask(&old, more);
     printed(old.command(&format!("backup --to {place}")));
     assert_refused(
         old.command(&format!("backup --to {place}")),

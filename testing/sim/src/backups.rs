@@ -122,7 +122,7 @@ async fn back_up(sim: &Sim) -> Result<Option<Evidence>, Violation> {
     let backups = async {
         let made = match random.chance(0.3) {
             true => take_snapshots(&trial, &operator, scenario.span).await,
-            false => follow(&operator, scenario.span, &random).await,
+            false => follow(&operator, &scenario, &random).await,
         };
         operator.machine.crash();
         made
@@ -172,13 +172,18 @@ async fn take_snapshots(
     host.timeout(span, take).await.map_or(Ok(made), Err)
 }
 
-/// The command is killed now and then. Once the cluster has a hold for it, it must always be able to go on.
+/// The command is killed now and then. Once the cluster has a hold for it, it must be able to go on,
+/// unless a disk has run short.
 async fn follow(
     operator: &Operator,
-    span: Duration,
+    scenario: &Scenario,
     random: &Random,
 ) -> Result<Vec<Rc<InMemory>>, Violation> {
     let (host, mut repository, mut is_held) = (operator.cluster.host(), Rc::default(), false);
+    let (span, may_lapse) = (
+        scenario.span,
+        scenario.faults.kinds.contains(&Fault::FillDisk),
+    );
     let follow = async {
         loop {
             let following = operator.run(&repository, async |job| job.follow().await);
@@ -186,7 +191,7 @@ async fn follow(
             operator.machine.crash();
             is_held |= matches!(operator.progress.take(), Some(Progress::Following(_)));
             match ending {
-                Ok(Err(Error::HistoryGone)) if !is_held => repository = Rc::default(),
+                Ok(Err(Error::HistoryGone)) if !is_held || may_lapse => repository = Rc::default(),
                 Ok(Err(Error::Unavailable(_))) | Err(_) => {}
                 Ok(Err(error)) => return failed(error),
             }

@@ -2,7 +2,7 @@
 
 use protocol::{Found, Refusal, Rows};
 
-use crate::stage::{Bob, LEASE, MILLISECOND, balance_in, tell, tell_catching};
+use crate::stage::{Bob, LEASE, MILLISECOND, balance_in, tell, tell_after_each, tell_catching};
 
 #[test]
 fn a_deposed_leader_answers_no_read_page_write_or_watch_above_its_lease() {
@@ -60,7 +60,8 @@ fn a_successor_never_acknowledges_a_prepare_that_it_inherited() {
 
 #[test]
 fn a_new_leader_serves_nothing_until_it_has_applied_all_that_came_before() {
-    tell_catching(&["serve-once-elected"], async |bank| {
+    let delays = [0, 7, 14, 21, 35, 60, 85].map(|it| it * MILLISECOND);
+    tell_after_each(&delays, &["serve-once-elected"], async |bank| {
         bank.slow_down_disks(20 * MILLISECOND);
         let transfer = bank.prepared_transfer().await;
         transfer.commit().await;

@@ -38,13 +38,27 @@ pub fn tell_between_resolves(bugs: &[&'static str], story: impl AsyncFn(&Bank)) 
 }
 
 pub fn tell_with(settings: Settings, bugs: &[&'static str], story: impl AsyncFn(&Bank)) {
+    prove(bugs, |bug| stage(settings.clone(), bug, &story));
+}
+
+/// For a story that a heartbeat may spoil. It must pass after each delay, and catch each bug after some.
+pub fn tell_after_each(delays: &[Duration], bugs: &[&'static str], story: impl AsyncFn(&Bank)) {
     prove(bugs, |bug| {
-        let sim = Sim::new(0);
-        sim.run(async {
-            let bank = Bank::open(&sim, settings.clone()).await;
-            probe::plant(bug);
-            story(&bank).await;
-        });
+        for &delay in delays {
+            stage(Settings::default(), bug, async |bank| {
+                bank.sim.sleep(delay).await;
+                story(bank).await;
+            });
+        }
+    });
+}
+
+fn stage(settings: Settings, bug: Option<&'static str>, story: impl AsyncFn(&Bank)) {
+    let sim = Sim::new(0);
+    sim.run(async {
+        let bank = Bank::open(&sim, settings).await;
+        probe::plant(bug);
+        story(&bank).await;
     });
 }
 

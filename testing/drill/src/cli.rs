@@ -37,7 +37,7 @@ struct Drill {
     /// A schedule is short, recovery, partitions, grey, disks, changes, losses, overload, or tour (the
     /// last seven). A fault is random, or HARM:VICTIM. The harms are kill, freeze, cut, mute, deafen,
     /// split, cut-link, cut-oracles, slow, starve, wipe, rollback, standoff, flip-log, flip-store, fill,
-    /// restart, grow, drain, lose, replace, kill-splitting, kill-moving, blackout and last-copy. The
+    /// restart, grow, drain, lose, replace, kill-splitting, kill-moving, zone, blackout and last-copy. The
     /// victims are coordinator, data, primary, standby and all.
     #[arg(long, default_value = "tour")]
     schedule: Schedule,

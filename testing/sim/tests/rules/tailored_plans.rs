@@ -73,3 +73,38 @@ fn a_reconciliation_is_spread_over_threads() {
         assert_eq!(client.execute(query).await.unwrap().integers(), [[0]]);
     });
 }
+
+#[test]
+fn deleted_rows_are_stepped_over_only_by_those_who_see_them_deleted() {
+    tell(async |sim, cluster, writer| {
+        let mut reader = cluster.connect(1).await.unwrap();
+        let count = async |client: &mut Client| {
+            let found = client
+                .execute("SELECT count(*) FROM payments WHERE wallet = 0")
+                .await;
+            found.unwrap().integers()[0][0]
+        };
+        reader
+            .execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY")
+            .await
+            .unwrap();
+        assert_eq!(count(&mut reader).await, 3000);
+        let delete = "BEGIN; DELETE FROM payments WHERE id <> 4000";
+        for (step, left) in [(delete, 1), ("ROLLBACK", 3000), (delete, 1), ("COMMIT", 1)] {
+            writer.execute(step).await.unwrap();
+            for _ in 0..2 {
+                assert_eq!(
+                    [count(writer).await, count(&mut reader).await],
+                    [left, 3000],
+                    "{step}"
+                );
+                sim.sleep(SECOND).await;
+            }
+        }
+        writer
+            .execute("INSERT INTO payments VALUES (2000, 0, 'done', 1)")
+            .await
+            .unwrap();
+        assert_eq!(count(writer).await, 2);
+    });
+}

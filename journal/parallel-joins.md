@@ -10,7 +10,8 @@ The auditor's reconciliation of every account against its entries is both.
 | shuffle from shard to shard | It would scale with the cluster, but needs state at the shards that survives, or fails well under, every fault. |
 | **shuffle through the coordinator** | Shards pack rows into parts by hash. The statement's thread decodes nothing, and 14 threads of low priority each take a part. It is bounded by one machine's link and cores. |
 
-Three rewrites lead more queries there: grouping before a join, a correlated aggregate as a join, and `count(DISTINCT x)` as groups of groups. Each is kept only if it is estimated to cost less.
+Three rewrites lead more queries there: grouping before a join, a correlated aggregate as a join, and `count(DISTINCT x)` as groups of groups. The first and the last are kept only if they are estimated to cost less.
+The second at first tried a subquery's conditions on rows that no outer row led to, where a cast could fail. It now leaves such subqueries alone.
 
 Groups had been a B-tree of keys, and comparing keys was the largest cost on the threads. They are now hashed, and sorted once at the end if an order is to be kept.
 

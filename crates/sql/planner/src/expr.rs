@@ -222,6 +222,18 @@ pub fn never_fails(expr: &Expr) -> bool {
     })
 }
 
+/// Whether it fails for all rows or for none, leaving aside what its subqueries do within.
+pub fn suits_any_row(expr: &Expr) -> bool {
+    match expr {
+        Expr::Apply(operation, operands) if expr.reads_columns() => {
+            let alone = Expr::Apply(*operation, Vec::new());
+            (matches!(operation, Operation::Subquery(_)) || never_fails(&alone))
+                && operands.iter().all(suits_any_row)
+        }
+        _ => true,
+    }
+}
+
 /// A column, or this number if it is null.
 pub fn or_else(column: Id, number: i64) -> Expr {
     Expr::Apply(

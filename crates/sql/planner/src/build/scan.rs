@@ -11,7 +11,9 @@ use super::shape::place_among;
 use super::spread::DELIVERY_COST;
 use super::{Built, Demand, Estimate, Need, cheapest};
 use crate::access::{KeyColumn, MAX_SPLITS};
-use crate::expr::{Id, all_of, columns_of, conjuncts, disjuncts, fill_slots, fixed_column, place};
+use crate::expr::{
+    Id, all_of, columns_of, conjuncts, disjuncts, fill_slots, fixed_column, place, suits_any_row,
+};
 use crate::tree::{Ordered, Scan, Shaped, Tree};
 use crate::{Access, Binding, Choice, Fetch, Planner, Purpose, Read};
 
@@ -113,6 +115,7 @@ impl Planner {
             && self.effort <= MAX_EFFORT
             && (2..=MAX_ARMS).contains(&arms.len())
             && arms.iter().all(is_flat)
+            && suits_any_row(or)
             && or.contains(&|it| matches!(it, types::Operation::Subquery(_)));
         let all = suits.then(|| Shaped::new(Tree::Scan(task.scan.clone()), task.store().layout))?;
         let mut sides = Vec::new();

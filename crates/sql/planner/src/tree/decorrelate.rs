@@ -15,7 +15,9 @@ use types::{AggregateFunction, Comparison, Expr, Operation};
 
 use super::unnest::{peel, reads_any, reads_slots};
 use super::{Member, Shaped, Tree};
-use crate::expr::{compare, conjuncts, equal_sides, fill_slots, never_fails, or_else, rewrite};
+use crate::expr::{
+    compare, conjuncts, equal_sides, fill_slots, never_fails, or_else, rewrite, suits_any_row,
+};
 use crate::{Binding, JoinKind, Planned, Planner};
 
 /// A subquery that is some `outputs` of some `aggregates`, over the rows of `core` that meet its conditions.
@@ -238,6 +240,8 @@ impl<'r> Correlated<'r> {
         let suits = keys.is_empty()
             && !links.is_empty()
             && aggregates.iter().all(is_simple)
+            && own.iter().copied().all(is_harmless)
+            && is_all_harmless(&mut core.clone())
             && !reads_slots(&mut core.clone(), bindings);
         suits.then_some(Self {
             core,
@@ -247,4 +251,15 @@ impl<'r> Correlated<'r> {
             outputs,
         })
     }
+}
+
+/// Whether it may be tried on rows that no outer row would have led to.
+fn is_harmless(expr: &Expr) -> bool {
+    suits_any_row(expr) && !expr.contains(&|it| matches!(it, Operation::Subquery(_)))
+}
+
+fn is_all_harmless(relation: &mut Relation) -> bool {
+    !matches!(relation, Relation::CommonTable { .. })
+        && relation.exprs_mut().iter().all(|it| is_harmless(it))
+        && relation.inputs_mut().into_iter().all(is_all_harmless)
 }

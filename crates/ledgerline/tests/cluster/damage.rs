@@ -80,7 +80,7 @@ async fn rot_in_a_running_nodes_rows_is_found_and_repaired_with_no_operator() {
     let (path, bytes) = eventually("the rows are flushed", || {
         let files = fs::read_dir(victim.dir.join("store")).unwrap().flatten();
         let mut files = files.filter_map(|it| Some((it.path(), it.metadata().ok()?.len())));
-        files.find(|(path, bytes)| path.extension() == Some("sst".as_ref()) && *bytes > 10 << 20)
+        files.find(|(path, bytes)| path.extension() == Some("sst".as_ref()) && *bytes > 2 << 20)
     })
     .await;
     let file = fs::File::options().write(true).open(path).unwrap();

@@ -15,6 +15,16 @@
 
 **A wrong first try.** Any shipment outlasted silence. But one is often opened in the 200 ms after a follower dies, and it then held the log for a minute. Five stories failed. Now only one that has begun is kept.
 
+With all of those, 384 shards and 600 MiB refilled in 13 s on a busy machine, and the node peaked at 124 MiB. Before, none was done in 300 s, at 2,142 MiB. The changes were not timed one by one.
+
+## The store
+
+With rows of 47 bytes, the store's one flushing thread came next: 2.9 s of processor for 490 MB, which caps a refill at 170 MB a second before any compaction.
+A snapshot's rows come in order, so each group now gets files of its own, written on four threads, which RocksDB puts straight at its bottom level. That thread's time fell to 0.9 s.
+
+That alone did not stop the compactions. The tombstone that cleared an empty group overlaps all that follows, and so does a small file at the bottom that spans two groups. Neither is written now.
+A group that had old rows still goes through level 0 until its tombstone is compacted.
+
 ## Not built
 
 - **Going on from another sender's bookmark.** The copy would join two moments, and be sound only once the log between them was applied. That is a new state for votes and forced recovery to get wrong.

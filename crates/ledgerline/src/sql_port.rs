@@ -98,12 +98,13 @@ async fn greet(
         headway.note_step();
     }
     let server = credentials.sql_server();
-    let stream = server.answer(socket).await?;
+    let end_point = server.end_point.clone();
+    let stream = host::share_out(async move { server.answer(socket).await }).await?;
     headway.note_step();
     Ok(Some(Encrypted {
         stream: stream.map_socket(TcpStream::into_std)?,
         address,
-        end_point: server.end_point,
+        end_point,
         headway,
     }))
 }

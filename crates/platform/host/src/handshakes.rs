@@ -1,23 +1,26 @@
-//! The two threads on which handshakes run, so that none holds up a thread that serves.
+//! The threads on which handshakes run, so that none holds up a thread that serves.
 //!
 //! One answers callers, and a flood can saturate it. The other makes this process's own calls,
-//! which therefore go on during a flood.
+//! which therefore go on during a flood. A large machine has a few more, for its clients' cryptography.
 
 use std::sync::LazyLock;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::{future, io, thread};
 
 use tokio::runtime::{self, Handle};
 use tokio::task::JoinSet;
 
-use crate::process;
+use crate::{capacity, process};
 
 /// On a machine with few cores, a flood must take little from the node's own thread.
 const ANSWERING_NICENESS: i32 = 5;
+const PROCESSORS_PER_HELPER: usize = 4;
+const MAX_HELPERS: usize = 4;
 
-pub static ANSWERING: LazyLock<Handle> = LazyLock::new(|| {
-    start("answering", || {
-        process::lower_thread_priority(ANSWERING_NICENESS)
-    })
+pub static ANSWERING: LazyLock<Handle> = LazyLock::new(|| start("answering", give_way));
+static HELPING: LazyLock<Vec<Handle>> = LazyLock::new(|| {
+    let count = (capacity::processors() / PROCESSORS_PER_HELPER).min(MAX_HELPERS);
+    Vec::from_iter((0..count).map(|_| start("handshakes", give_way)))
 });
 static CALLING: LazyLock<Handle> = LazyLock::new(|| start("calling", || ()));
 
@@ -25,9 +28,34 @@ static CALLING: LazyLock<Handle> = LazyLock::new(|| start("calling", || ()));
 pub async fn call<T: Send + 'static>(
     call: impl Future<Output = io::Result<T>> + Send + 'static,
 ) -> io::Result<T> {
+    run_on(&CALLING, call).await
+}
+
+/// Runs a client's `handshake` beside the answering thread, if the machine has processors to spare.
+pub async fn share_out<T: Send + 'static>(
+    handshake: impl Future<Output = io::Result<T>> + Send + 'static,
+) -> io::Result<T> {
+    static TURN: AtomicUsize = AtomicUsize::new(0);
+    match TURN
+        .fetch_add(1, Ordering::Relaxed)
+        .checked_rem(HELPING.len())
+    {
+        Some(place) => run_on(&HELPING[place], handshake).await,
+        None => handshake.await,
+    }
+}
+
+async fn run_on<T: Send + 'static>(
+    thread: &Handle,
+    work: impl Future<Output = io::Result<T>> + Send + 'static,
+) -> io::Result<T> {
     let mut task = JoinSet::new();
-    task.spawn_on(call, &CALLING);
+    task.spawn_on(work, thread);
     task.join_next().await.expect("there is one task")?
+}
+
+fn give_way() {
+    process::lower_thread_priority(ANSWERING_NICENESS);
 }
 
 fn start(name: &str, prepare: fn()) -> Handle {

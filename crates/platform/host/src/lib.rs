@@ -28,6 +28,7 @@ mod wide_frames;
 
 pub use cores::avoid_interrupted_core;
 pub use door::Door;
+pub use handshakes::share_out;
 pub use liveness::Watchdog;
 pub use lobby::{Headway, Ticket};
 pub use machine::run;

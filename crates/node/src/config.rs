@@ -31,6 +31,8 @@ pub struct Config {
 pub struct Settings {
     /// How many threads a data node has for its shards, or a coordinator for its clients.
     pub threads: NonZeroU8,
+    /// With more data nodes than this, a coordinator reaches them through relays.
+    pub direct_peers: usize,
     pub replica: multiraft::Settings,
     pub oracle: oracle::Settings,
     pub placement: placement::Settings,
@@ -45,6 +47,7 @@ impl Default for Settings {
     fn default() -> Self {
         Self {
             threads: NonZeroU8::MIN,
+            direct_peers: 128,
             replica: Default::default(),
             oracle: Default::default(),
             placement: Default::default(),

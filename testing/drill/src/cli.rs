@@ -148,7 +148,8 @@ impl Drill {
         let stop = Stop::catch()?;
         eprintln!("Starting a cluster...");
         let cluster_folder = self.dir.join(CLUSTER_FOLDER);
-        let cluster = Cluster::start(&cluster_folder, &self.shape)?;
+        let shape = self.shape.clone().with_relays(self.schedule.needs_relays());
+        let cluster = Cluster::start(&cluster_folder, &shape)?;
         let mut recording = Recording::start(cluster.target()?, self.load.clone(), &self.dir)?;
         let performed = self.perform(&cluster, &mut recording, &stop);
         cluster.restore();

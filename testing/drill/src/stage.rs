@@ -19,7 +19,7 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
-use placement::{ClusterStatus, GroupStatus, NodeState, Role, ShardStatus};
+use placement::{ClusterStatus, GroupStatus, NodeState, Role, ShardStatus, Standing};
 
 pub use self::backup::Backup;
 pub use self::cluster::{Cluster, Shape};
@@ -98,7 +98,11 @@ impl Stage<'_> {
     }
 
     fn choose(&mut self, victim: Victim, status: &ClusterStatus) -> anyhow::Result<Vec<String>> {
+        let data = (status.nodes.iter())
+            .filter(|it| it.role == Role::Data && it.standing == Standing::Active);
+        let relay = data.min_by_key(|it| (&it.zone, it.id)).map(|it| &it.name);
         let nodes = status.nodes.iter().filter(|node| match victim {
+            Victim::Relay => Some(&node.name) == relay,
             Victim::Coordinator => node.role == Role::Coordinator,
             Victim::Data => node.leaders > 0,
             Victim::Primary => node.primary,

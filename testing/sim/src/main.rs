@@ -83,10 +83,13 @@ fn bill(name: &str) -> Result<Bill, String> {
 
 fn main() -> ExitCode {
     let options = Options::parse();
-    base::knobs::set(&std::env::var("KNOBS").unwrap_or_default());
     if let Some(count) = options.packets {
-        let (data_nodes, rate) = (count.into(), 2000 * u32::from(count));
-        println!("{}", Fleet { data_nodes, rate }.count_packets());
+        let fleet = Fleet {
+            data_nodes: count.into(),
+            rate: 2000 * u32::from(count),
+            direct_peers: node::Settings::default().direct_peers,
+        };
+        println!("{}", fleet.count_packets());
         return ExitCode::SUCCESS;
     }
     let passed = match (options.seed, options.plant) {

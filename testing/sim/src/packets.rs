@@ -30,6 +30,7 @@ pub struct Fleet {
     pub data_nodes: usize,
     /// Transfers a second.
     pub rate: u32,
+    pub direct_peers: usize,
 }
 
 #[derive(Default)]
@@ -57,12 +58,13 @@ impl Fleet {
 
     async fn start(self, sim: &Sim) -> (Cluster, Vec<Client>) {
         let coordinators = self.data_nodes.div_ceil(DATA_NODES_TO_A_COORDINATOR);
-        let layout = Layout {
+        let mut layout = Layout {
             data_nodes: self.data_nodes,
             shards: self.data_nodes,
             coordinators,
             ..Layout::default()
         };
+        layout.settings.direct_peers = self.direct_peers;
         let cluster = Cluster::start(sim, &layout).await;
         let connect = async |it| cluster.connect(it % coordinators).await.expect("it is up");
         let count = (SLOWEST * self.rate).as_secs() as usize;
@@ -160,12 +162,19 @@ impl Packets {
     }
 
     /// The most frames that one machine of this role sent and received in a second.
-    pub fn at_busiest(&self, role: &str) -> f64 {
+    fn at_busiest(&self, role: &str) -> f64 {
         let of_role = self
             .handled
             .iter()
             .filter(|(name, _)| role_of(name) == role);
         each_second(of_role.map(|(_, count)| *count).max().unwrap_or(0))
+    }
+
+    /// Frames a second from all machines of one role to those of another.
+    pub fn between(&self, from: &str, to: &str) -> f64 {
+        let route = format!("{from} to {to}");
+        let kinds = self.by_kind.iter().filter(|it| it.0.starts_with(&route));
+        each_second(kinds.map(|it| it.1).sum())
     }
 
     pub fn transfers_each_second(&self) -> f64 {

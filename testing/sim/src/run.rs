@@ -61,7 +61,8 @@ pub fn run_seed(sim: &Sim, only: Option<Fault>, bill: Option<Bill>) -> Result<Su
     let bill = bill
         .or(Bill::draw(&aside).filter(|_| only.is_none_or(|it| !Fault::AMBUSHES.contains(&it))));
     let sizes = Random::new(sim.seed().rotate_left(32));
-    let limits = scenario::draw_limits(&sizes, &mut scenario.layout.settings);
+    let mut limits = scenario::draw_limits(&sizes, &mut scenario.layout.settings);
+    scenario.draw_fleet(only, &plot, &mut limits);
     sim.network().set_limits(limits);
     let computing = scenario::draw_computing(&sizes, &scenario.faults);
     sim.set_computing(computing);

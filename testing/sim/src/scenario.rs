@@ -13,6 +13,8 @@ use crate::workload::Load;
 
 /// Time enough for an ambush, and for all that it demands of the cluster afterwards.
 const AMBUSH_SPAN: Duration = Duration::from_secs(30);
+/// So few that any cluster has relays.
+pub const DIRECT_PEERS: usize = 2;
 
 #[derive(Clone, Debug)]
 pub struct Scenario {
@@ -45,6 +47,17 @@ impl Scenario {
             (scenario.layout.copies, scenario.layout.data_nodes) = (5, random.pick(&[5, 5, 6]));
         }
         scenario
+    }
+
+    /// Now and then a cluster behaves as a fleet does: it has rounds and relays, and loses some of those.
+    pub fn draw_fleet(&mut self, only: Option<Fault>, random: &Random, limits: &mut Limits) {
+        if only.is_none() && self.faults.targets == Targets::Everything && random.chance(0.1) {
+            self.faults.kinds.push(Fault::LoseRelay);
+        }
+        if self.faults.kinds.contains(&Fault::LoseRelay) {
+            self.layout.settings.direct_peers = DIRECT_PEERS;
+            limits.wide_from = 3;
+        }
     }
 
     /// Makes `fault` the only one, in a cluster that suits it.
@@ -111,6 +124,7 @@ pub fn draw_limits(random: &Random, settings: &mut Settings) -> Limits {
         piece_bytes,
         batch_requests: random.pick(&[usize::MAX, usize::MAX, 0, 1, 3]),
         hot_parent_uses: random.pick(&[1, 2, Limits::default().hot_parent_uses]),
+        ..Limits::default()
     }
 }
 
@@ -176,6 +190,7 @@ fn draw_settings(random: &Random) -> Settings {
         replica,
         oracle,
         threads: _,
+        direct_peers: _,
         placement: _,
         rows: _,
         shard,

@@ -83,6 +83,7 @@ impl Client {
         room: SharedRoom,
     ) -> Self {
         map.enforce(host);
+        links.set_data_nodes(map.active(Role::Data).count());
         let state = Rc::new(State {
             id,
             host: host.clone(),
@@ -95,21 +96,17 @@ impl Client {
         links.set_relays(move |peer| {
             (client.upgrade()).map_or(Vec::new(), |it| Self(it).map().relays(id, peer))
         });
-        let this = Self(state);
-        if this
-            .map()
-            .find_node(id)
-            .is_some_and(|it| it.role == Role::Coordinator)
-        {
-            let this = this.clone();
-            host.spawn(async move {
-                loop {
-                    this.0.links.set_routes(this.map().routes(id));
-                    this.0.host.sleep(Duration::from_secs(1)).await;
-                }
-            });
+        Self(state)
+    }
+
+    /// Has a coordinator's links go through their [usual relays](ClusterMap::usual_relays), for ever.
+    pub async fn use_relays(self, direct_peers: usize) {
+        loop {
+            let version = self.map().version();
+            let relays = self.map().usual_relays(self.0.id, direct_peers);
+            self.0.links.set_usual_relays(relays);
+            self.map_when(|it| it.version() != version).await;
         }
-        this
     }
 
     pub fn membership(&self) -> Membership {
@@ -154,6 +151,7 @@ impl Client {
         }
         if self.map().version() > before {
             self.map().enforce(&self.0.host);
+            (self.0.links).set_data_nodes(self.map().active(Role::Data).count());
             self.0.changed.notify();
         }
     }

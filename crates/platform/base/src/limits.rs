@@ -21,6 +21,8 @@ pub struct Limits {
     pub batch_requests: usize,
     /// A parent row is hot once this many blind transactions have locked it in a tenth of a second.
     pub hot_parent_uses: u32,
+    /// With this many data nodes, a thread that has as many calls unanswered sends in rounds.
+    pub wide_from: usize,
 }
 
 impl Default for Limits {
@@ -30,6 +32,7 @@ impl Default for Limits {
             piece_bytes: MAX_FRAME_BYTES / 32,
             batch_requests: 1 << 16,
             hot_parent_uses: 48,
+            wide_from: 24,
         }
     }
 }

@@ -7,6 +7,7 @@
 //!
 //! A [`Link`] is the way to one peer. Beneath it is a *wire*, the direct connection. While that is
 //! down, the link takes a *detour* through a *relay*: any other node that still reaches the peer.
+//! In a large cluster a coordinator's links also have *usual* relays, so that it has few peers.
 
 mod detour;
 mod dialer;
@@ -21,6 +22,7 @@ mod outbox;
 mod pacer;
 mod relay;
 mod replies;
+mod rounds;
 mod server;
 mod switch;
 mod wire;

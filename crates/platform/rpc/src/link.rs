@@ -7,17 +7,17 @@ use base::{Address, Host};
 use serde::Serialize;
 
 use crate::detour::Detour;
-use crate::relay::{Probe, Relayed};
+use crate::relay::{Probe, Relayed, UsualRelay};
 use crate::replies::{self, Recipient, Replies, Tag};
 use crate::wire::{Terms, Wire, observer_of};
-use crate::{CallError, MAX_QUEUEING, Message, Request};
+use crate::{CallError, MAX_QUEUEING, Message, Method, Request};
 
 #[derive(Clone)]
 pub struct Link {
     pub(crate) wire: Wire,
     /// `None` for a link that may only go directly.
     pub(crate) detour: Option<Rc<Detour>>,
-    pub(crate) usual: Rc<base::SharedCell<Option<Relayed>>>,
+    pub(crate) usual: Rc<UsualRelay>,
 }
 
 impl Link {
@@ -103,6 +103,7 @@ impl Link {
     /// this, a small one finds only one of them ahead.
     pub async fn await_room(&self) {
         self.wire.await_room().await;
+        self.usual.skip_once();
     }
 
     /// Sends `message`, or loses it.
@@ -143,33 +144,10 @@ impl Link {
         }
     }
 
-    fn way(&self, method: crate::Method) -> Option<Relayed> {
-        use crate::Method::*;
-        let is_usual = |it: &&Relayed| {
-            matches!(
-                method,
-                Fused
-                    | Finish
-                    | Advance
-                    | Read
-                    | ReadNewest
-                    | Prepare
-                    | KeepAlive
-                    | LogDecisions
-                    | AwaitReceipt
-                    | Timestamps
-                    | UnconfirmedTimestamps
-                    | Second
-            ) && it.relay.is_fit_to_relay()
-        };
-        let way = self
-            .usual
-            .borrow()
-            .as_ref()
-            .filter(is_usual)
-            .cloned()
-            .or_else(|| self.take_detour());
-        if method == Advance {
+    fn way(&self, method: Method) -> Option<Relayed> {
+        let way = self.usual.way(method).or_else(|| self.take_detour());
+        // A transaction that draws numbers would otherwise wait for two rounds.
+        if method == Method::Advance {
             way.as_ref().map_or(&self.wire, |it| &it.relay).hurry();
         }
         way

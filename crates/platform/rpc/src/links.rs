@@ -4,7 +4,7 @@ use std::io;
 use std::rc::Rc;
 use std::time::Duration;
 
-use base::{Address, ClusterId, HashMap, Host, LocalFuture, SharedCell};
+use base::{Address, ClusterId, HashMap, Host, LocalFuture, SharedCell, Timestamp};
 
 use crate::detour::Detour;
 use crate::dialer::{Dialer, Dialing};
@@ -13,6 +13,10 @@ use crate::relay::{Hop, Lane, Relayed};
 use crate::switch::Uplink;
 use crate::wire::{Endpoint, Wire};
 use crate::{LatestGeneration, Link, Outages};
+
+/// How long a usual relay gathers between its frames, on the way to shards and to oracles.
+const SHARD_SPACING_MICROS: u16 = 3000;
+const ORACLE_SPACING_MICROS: u16 = 1000;
 
 #[derive(Clone)]
 pub struct Links(Rc<State>);
@@ -24,7 +28,7 @@ struct State {
     pacer: Rc<Pacer>,
     links: SharedCell<HashMap<(Address, Lane), Link>>,
     relays: SharedCell<Box<Relays>>,
-    routes: SharedCell<HashMap<Address, Address>>,
+    usual_relays: SharedCell<HashMap<Address, Address>>,
     vetting: Rc<SharedCell<Box<Vetting>>>,
 }
 
@@ -60,7 +64,7 @@ impl Links {
             uplink,
             pacer: Rc::default(),
             links: SharedCell::default(),
-            routes: SharedCell::default(),
+            usual_relays: SharedCell::default(),
             relays: SharedCell::new(Box::new(|_| Vec::new())),
             vetting: Rc::new(SharedCell::new(Box::new(|| Box::pin(async { true })))),
         }))
@@ -82,37 +86,30 @@ impl Links {
         *self.0.vetting.borrow_mut() = Box::new(vetting);
     }
 
-    pub fn set_routes(&self, routes: HashMap<Address, Address>) {
-        self.0.routes.replace(routes);
-        let links = self.0.links.borrow().clone();
-        for ((address, lane), link) in links {
-            link.usual.replace(self.usual_way(&address, lane));
+    /// Names the usual relay of each peer that has one.
+    pub fn set_usual_relays(&self, relays: HashMap<Address, Address>) {
+        if *self.0.usual_relays.borrow() != relays {
+            self.0.usual_relays.replace(relays);
+            let links = self.0.links.borrow().clone();
+            for ((address, lane), link) in links {
+                link.usual.set(self.usual_way(&address, lane));
+            }
         }
     }
 
-    pub fn note_time(&self, time: Duration) {
-        self.0.pacer.note_time(self.endpoint().host.now(), time);
+    pub fn set_data_nodes(&self, count: usize) {
+        self.0.pacer.set_data_nodes(count);
     }
 
-    fn usual_way(&self, to: &Address, lane: Lane) -> Option<Relayed> {
-        let relay = self
-            .0
-            .routes
-            .borrow()
-            .get(to)
-            .filter(|_| lane != Lane::Bulk)?
-            .clone();
-        let spacing_micros = if lane == Lane::Quick {
-            1000
-        } else {
-            1000 * base::knobs::get("gather") as u16
-        };
-        Some(Relayed {
-            relay: self.link(&relay, lane).wire,
-            to: to.clone(),
-            lane,
-            spacing_micros,
-        })
+    /// Notes a timestamp that has just come from the oracle, by whose clock rounds begin.
+    pub fn note_oracle_time(&self, time: Timestamp) {
+        let (now, time) = (self.endpoint().host.now(), Duration::from_nanos(time.0));
+        self.0.pacer.note_oracle_time(now, time);
+    }
+
+    /// How often busy paced links send, if the cluster has so many data nodes that packets limit it.
+    pub fn round(&self) -> Option<Duration> {
+        self.0.pacer.round(&self.endpoint().host)
     }
 
     pub fn outages(&self) -> Outages {
@@ -163,7 +160,7 @@ impl Links {
         &self.0.endpoint
     }
 
-    /// The wire on which a relay passes a parcel on. The sender's pacer has already gathered it.
+    /// The wire on which a relay passes a parcel on. What it gathers must not hold up Raft's messages.
     pub(crate) fn onward_wire(&self, hop: &Hop) -> Wire {
         match hop.lane {
             _ if hop.spacing_micros > 0 => self.paced_to(&hop.to).wire,
@@ -178,7 +175,7 @@ impl Links {
         known.unwrap_or_else(|| {
             let link = self.new_link(address, lane);
             self.0.links.borrow_mut().insert(key, link.clone());
-            link.usual.replace(self.usual_way(address, lane));
+            link.usual.set(self.usual_way(address, lane));
             link
         })
     }
@@ -215,6 +212,21 @@ impl Links {
                 (is_passed.await.then_some(connection))
                     .ok_or(io::Error::other("it failed its vetting"))
             })
+        })
+    }
+
+    fn usual_way(&self, to: &Address, lane: Lane) -> Option<Relayed> {
+        let spacing_micros = match lane {
+            Lane::Quick => ORACLE_SPACING_MICROS,
+            Lane::Paced => SHARD_SPACING_MICROS,
+            Lane::Bulk => return None,
+        };
+        let relay = self.0.usual_relays.borrow().get(to)?.clone();
+        Some(Relayed {
+            relay: self.link(&relay, lane).wire,
+            to: to.clone(),
+            lane,
+            spacing_micros,
         })
     }
 

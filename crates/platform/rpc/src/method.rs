@@ -181,6 +181,24 @@ impl Method {
         !matches!(self, Self::Join | Self::Relay)
     }
 
+    /// Whether ordinary transactions send this, so that it takes a link's usual relay.
+    pub fn is_frequent(self) -> bool {
+        matches!(
+            self,
+            Self::Fused
+                | Self::Finish
+                | Self::Advance
+                | Self::Read
+                | Self::ReadNewest
+                | Self::Write
+                | Self::Prepare
+                | Self::LogDecisions
+                | Self::AwaitReceipt
+                | Self::UnconfirmedTimestamps
+                | Self::Second
+        )
+    }
+
     /// Whether this may pass between a node of a cluster and a process that has no cluster.
     pub fn admits_strangers(self) -> bool {
         matches!(

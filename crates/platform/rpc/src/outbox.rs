@@ -35,7 +35,7 @@ pub struct Outbox {
     queued_bytes: Cell<usize>,
     /// Each is a frame of its own.
     wide_replies: SharedCell<VecDeque<Vec<u8>>>,
-    /// The least time between two frames.
+    /// The least time between two frames that carry relayed parcels. It takes the place of any other pacing.
     spacing: Cell<Duration>,
     filled: Signal,
     drained: Signal,
@@ -123,10 +123,11 @@ impl Outbox {
                 None => self.filled.wait_until(is_filled).await,
                 Some(end) => or(self.filled.wait_until(has_frames), host.sleep_until(end)).await,
             }
-            if !self.spacing.get().is_zero() && host.now() < last_sent + self.spacing.get() {
+            if self.spacing.get().is_zero() {
+                await_slot(last_sent).await;
+            } else if host.now() < last_sent + self.spacing.get() {
                 host.sleep_until(last_sent + self.spacing.get()).await;
             }
-            await_slot(last_sent).await;
             last_sent = host.now();
             host.end_of_turn(Phase::Send).await;
             for mut frame in self.frames.take() {

@@ -7,10 +7,13 @@
 //! Every node's server is a relay. It passes the body on unread, over its own wire to the peer, so
 //! the parcels of many callers share its frames. It never uses a further relay, so nothing circles.
 //! The peer cannot tell a relayed parcel from any other.
+//!
+//! A relay serves as a [detour](crate::detour), or as a link's [usual way](UsualRelay).
 
+use std::cell::Cell;
 use std::time::Duration;
 
-use base::Address;
+use base::{Address, SharedCell};
 use serde::{Deserialize, Serialize};
 
 use crate::replies::{Recipient, Reply};
@@ -33,7 +36,7 @@ pub struct Hop {
     pub method: Method,
     /// How the relay waits for the reply to a request.
     pub terms: Terms,
-    /// How long the relay gathers between its frames, both ways.
+    /// How long the relay gathers between its frames, both ways. It is zero on a detour.
     pub spacing_micros: u16,
 }
 
@@ -77,6 +80,33 @@ impl Relayed {
             terms,
             spacing_micros: self.spacing_micros,
         }
+    }
+}
+
+/// The relay through which a link sends a transaction's small parcels, so that they share frames with
+/// those for other peers. While that relay is in any trouble, the link goes directly.
+#[derive(Default)]
+pub struct UsualRelay {
+    way: SharedCell<Option<Relayed>>,
+    is_skipped: Cell<bool>,
+}
+
+impl UsualRelay {
+    pub fn set(&self, way: Option<Relayed>) {
+        self.way.replace(way);
+    }
+
+    /// The next parcel is large, so a relay would save no packet.
+    pub fn skip_once(&self) {
+        self.is_skipped.set(true);
+    }
+
+    pub fn way(&self, method: Method) -> Option<Relayed> {
+        let is_suited = !self.is_skipped.take() && method.is_frequent();
+        let way = self.way.borrow();
+        (way.as_ref()
+            .filter(|it| is_suited && it.relay.is_fit_to_relay()))
+        .cloned()
     }
 }
 

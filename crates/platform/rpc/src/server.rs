@@ -357,6 +357,12 @@ fn pass_on(links: &Links, mut body: &[u8], caller: Option<Caller>) -> Result<(),
         return Ok(());
     };
     (caller.peer.upgrade()).inspect(|peer| peer.outbox.set_spacing(spacing));
+    if wire.is_down() && !spacing.is_zero() {
+        // The caller asks again, directly, and finds out for itself.
+        wire.keep_trying();
+        caller.pass_back(Err(CallError::TimedOut));
+        return Ok(());
+    }
     if hop.terms.is_plain() {
         wire.post(hop.method, &body, hop.terms, None, Recipient::Relay(caller));
         return Ok(());

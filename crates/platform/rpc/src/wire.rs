@@ -46,7 +46,9 @@ const RETRIES_BEFORE_REPORT: u32 = 2;
 const MAX_IDLE_RETRIES: u32 = 60;
 
 /// How long a relay is left out once it has failed a call. It may be unable to reach some peer.
-const SHUNNED_FOR: Duration = Duration::from_secs(2);
+const SHUNNED_FOR: Duration = Duration::from_secs(5);
+/// After an urgent parcel, this many frames are taken to be likely to hold another.
+const URGENT_FRAMES: u8 = 3;
 
 /// What all the wires of one thread share.
 #[derive(Clone)]
@@ -87,7 +89,7 @@ struct State {
     last_call_sent: Cell<CallId>,
     urgent_frames: Cell<u8>,
     /// Until then, no link goes through this peer by choice.
-    shunned_until: Cell<Instant>,
+    shunned_until: Cell<Option<Instant>>,
     connection: Cell<Phase>,
     /// Ticks since something was sent, if nothing has been heard since.
     unanswered_ticks: Cell<Option<u32>>,
@@ -147,7 +149,6 @@ impl Wire {
         dialer: Dialer,
         pacer: Option<Rc<Pacer>>,
     ) -> Self {
-        pacer.iter().for_each(|it| it.add_peer());
         Self(Rc::new(State {
             outbox: Outbox::new(endpoint.host.limits()),
             endpoint: endpoint.clone(),
@@ -193,22 +194,26 @@ impl Wire {
         self.0.went_up_or_down.wait_until(is_so).await;
     }
 
+    /// Sets the least time between two frames.
     pub fn set_spacing(&self, spacing: Duration) {
         self.0.outbox.set_spacing(spacing);
     }
 
+    /// Notes that an urgent parcel is being sent.
     pub fn hurry(&self) {
-        self.0.urgent_frames.set(3);
+        self.0.urgent_frames.set(URGENT_FRAMES);
     }
 
     /// Whether links should go through this peer while they have the choice.
     pub fn is_fit_to_relay(&self) -> bool {
         self.keep_trying();
-        let until = self.0.shunned_until.get();
-        if until != Instant::default() && self.0.endpoint.host.now() >= until {
-            self.0.shunned_until.take();
-        }
-        !self.is_down() && self.0.shunned_until.get() == Instant::default()
+        let State {
+            shunned_until,
+            endpoint,
+            ..
+        } = &*self.0;
+        shunned_until.update(|it| it.filter(|&until| endpoint.host.now() < until));
+        !self.is_down() && shunned_until.get().is_none() || base::planted!("keep-to-a-failed-relay")
     }
 
     pub async fn await_room(&self) {
@@ -377,8 +382,8 @@ impl State {
     }
 
     fn shun(&self) {
-        self.shunned_until
-            .set(self.endpoint.host.now() + SHUNNED_FOR);
+        let until = self.endpoint.host.now() + SHUNNED_FOR;
+        self.shunned_until.set(Some(until));
     }
 
     async fn receive(&self, mut connection: Box<dyn Incoming>) -> io::Result<()> {
@@ -408,7 +413,7 @@ impl State {
         if let (Some(pacer), Some((timed, left))) = (&self.pacer, self.timed.get())
             && timed == id
         {
-            pacer.note_round_trip(self.endpoint.host.now() - left);
+            pacer.note_reply_time(self.endpoint.host.now() - left);
         }
         if reply.is_err() {
             self.shun();

@@ -103,6 +103,8 @@ pub enum Victim {
     Primary,
     /// Another oracle.
     Standby,
+    /// A data node through which coordinators reach the others.
+    Relay,
     All,
 }
 
@@ -201,6 +203,7 @@ impl fmt::Display for Fault {
             Victim::Coordinator => "a coordinator",
             Victim::Data => "a data node",
             Victim::Primary => "the primary",
+            Victim::Relay => "a relay",
             Victim::Standby => "a standby",
             Victim::All => "everything",
         };

@@ -30,6 +30,15 @@ pub struct Shape {
     /// The first coordinator's SQL port [default: any that is free]
     #[arg(long)]
     port: Option<u16>,
+    /// Whether coordinators reach the data nodes through one of them, as in a large cluster.
+    #[arg(skip)]
+    has_relays: bool,
+}
+
+impl Shape {
+    pub fn with_relays(self, has_relays: bool) -> Self {
+        Self { has_relays, ..self }
+    }
 }
 
 /// Dropping it ends its nodes.
@@ -43,6 +52,7 @@ pub struct Cluster {
 
 impl Cluster {
     pub fn start(folder: &Path, shape: &Shape) -> Result<Self> {
+        let has_relays = shape.has_relays;
         let shape = local::Shape {
             data_nodes: shape.data_nodes,
             coordinators: shape.coordinators.into(),
@@ -54,6 +64,9 @@ impl Cluster {
         // A drill means the same on any machine.
         local.set_default("LEDGERLINE_MEMORY", "1GiB");
         local.set_default("LEDGERLINE_THREADS", "2");
+        if has_relays {
+            local.set_default("LEDGERLINE_DIRECT_PEERS", "2");
+        }
         for (variable, value) in HASTE {
             local.set_default(variable, value);
         }

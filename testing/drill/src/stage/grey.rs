@@ -26,7 +26,7 @@ impl Stage<'_> {
         };
         let peers = status.nodes.iter().filter(|node| match fault.victim {
             Victim::Coordinator => node.leaders > 0,
-            Victim::Data => node.name != victim && shares_a_shard(node),
+            Victim::Data | Victim::Relay => node.name != victim && shares_a_shard(node),
             Victim::Primary => node.role == Role::Coordinator,
             Victim::Standby | Victim::All => node.primary,
         });

@@ -19,7 +19,9 @@ const DISKS: &str = "kill:all,wipe:data,wipe:primary,rollback:data,rollback:prim
 const CHANGES: &str = "restart:all,restart:coordinator,grow:data,kill-splitting:data,drain:data,\
                        kill-moving:data,lose:data,replace:primary";
 const LOSSES: &str = "zone:all,blackout:all,last-copy:data,last-copy:primary";
-const NAMED: [(&str, &str); 8] = [
+/// The tour leaves these out, since a drill that has any of them uses relays throughout.
+const RELAYS: &str = "kill:relay,freeze:relay,cut:relay,cut-link:relay";
+const NAMED: [(&str, &str); 9] = [
     ("short", SHORT),
     ("recovery", RECOVERY),
     ("partitions", PARTITIONS),
@@ -27,6 +29,7 @@ const NAMED: [(&str, &str); 8] = [
     ("disks", DISKS),
     ("changes", CHANGES),
     ("losses", LOSSES),
+    ("relays", RELAYS),
     (
         "tour",
         "recovery,partitions,grey,disks,changes,losses,overload",
@@ -43,10 +46,15 @@ enum Item {
 }
 
 impl Schedule {
+    pub fn needs_relays(&self) -> bool {
+        (self.0.iter()).any(|it| matches!(it, Item::Fault(_, Victim::Relay)))
+    }
+
     pub fn draw(&self, rounds: usize, random: &mut fastrand::Rng) -> Vec<(Harm, Victim)> {
         let harms = Harm::value_variants().iter().copied();
         let with_victims = |harm| Victim::value_variants().iter().map(move |&it| (harm, it));
-        let possible: Vec<_> = harms.flat_map(with_victims).filter(is_possible).collect();
+        let possible = harms.flat_map(with_victims).filter(is_possible);
+        let possible: Vec<_> = possible.filter(|it| it.1 != Victim::Relay).collect();
         let items = self.0.iter().cycle().take(self.0.len() * rounds);
         let faults = items.map(|item| match *item {
             Item::Fault(harm, victim) => (harm, victim),
@@ -84,6 +92,7 @@ fn parse_fault(word: &str) -> Option<Item> {
 
 fn is_possible(&(harm, victim): &(Harm, Victim)) -> bool {
     match (harm, victim) {
+        (_, Victim::Relay) => matches!(harm, Harm::Kill | Harm::Freeze | Harm::Cut | Harm::CutLink),
         (Harm::Kill | Harm::Overload, Victim::All) | (Harm::Restart, _) => true,
         (Harm::Grow | Harm::Drain | Harm::Lose | Harm::KillSplitting | Harm::KillMoving, _) => {
             victim == Victim::Data

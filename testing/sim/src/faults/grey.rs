@@ -2,8 +2,11 @@
 
 use std::time::Duration;
 
+use node::Role;
+
 use super::Saboteur;
 use crate::cluster::Member;
+use crate::scenario::DIRECT_PEERS;
 
 impl Saboteur {
     pub(super) async fn cut_link(&self) {
@@ -14,6 +17,29 @@ impl Saboteur {
     pub(super) async fn cut_off_from_oracles(&self) {
         self.cut_from_oracles(&self.any_data_node());
         self.heal_later().await;
+    }
+
+    pub(super) async fn lose_relay(&self) {
+        let (cluster, map) = (&self.cluster, self.cluster.map());
+        let is_relay = |member: &&Member| {
+            let mut usual = map
+                .nodes_of(Role::Coordinator)
+                .flat_map(|it| map.usual_relays(it.id, DIRECT_PEERS));
+            usual.any(|(_, relay)| relay == member.address())
+        };
+        let relays = Vec::from_iter(cluster.living_data_nodes().filter(is_relay).cloned());
+        if relays.is_empty() {
+            return;
+        }
+        let relay = self.random.pick(&relays);
+        match self.random.below(4) {
+            0 => return self.crash(&[relay]).await,
+            1 => relay.pause(),
+            2 => cluster.isolate(&relay),
+            _ => self.cut_link_of(&relay),
+        }
+        self.heal_later().await;
+        relay.resume();
     }
 
     pub(super) async fn slow_machine(&self) {
@@ -45,11 +71,14 @@ impl Saboteur {
 
     /// Leaders and coordinators are the likeliest ends, since their links carry the most.
     fn cut_any_link(&self) {
-        let one = self.victim();
+        self.cut_link_of(&self.victim());
+    }
+
+    fn cut_link_of(&self, one: &Member) {
         let others = self.cluster.members().filter(|it| it.name() != one.name());
         let others: Vec<_> = others.cloned().collect();
         let other = Some(self.victim()).filter(|it| it.name() != one.name());
-        self.cut_somehow(&one, &other.unwrap_or_else(|| self.random.pick(&others)));
+        self.cut_somehow(one, &other.unwrap_or_else(|| self.random.pick(&others)));
     }
 
     fn cut_from_oracles(&self, victim: &Member) {

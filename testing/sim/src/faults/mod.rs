@@ -95,6 +95,8 @@ pub enum Fault {
     LoseAttendance,
     /// An oracle and a data node stay down while others restart, and no operator helps.
     LoseZone,
+    /// A node that relays for every coordinator crashes, freezes, or is cut off from some or all.
+    LoseRelay,
     /// Two of three disks are lost, and a recovery is forced. It has a run of its own.
     Disaster,
 }
@@ -145,7 +147,7 @@ impl Faults {
             true => (Targets::OtherCoordinators, vec![Crash, Freeze, Isolate]),
             false => (Targets::Everything, Fault::value_variants().to_vec()),
         };
-        kinds.retain(|it| !Fault::AMBUSHES.contains(it));
+        kinds.retain(|it| !Fault::AMBUSHES.contains(it) && *it != LoseRelay);
         random.shuffle(&mut kinds);
         kinds.truncate(random.pick(&[1, 2, 2, 3, 4, 6, kinds.len()]));
         Self {
@@ -269,6 +271,7 @@ impl Saboteur {
             Fault::Vouch => self.vouch().await,
             Fault::ReplaceOracle => self.replace_oracle().await,
             Fault::HarrySplit => self.harry_split().await,
+            Fault::LoseRelay => self.lose_relay().await,
             Fault::CutLink => self.cut_link().await,
             Fault::CutOffFromOracles => self.cut_off_from_oracles().await,
             Fault::SlowMachine => self.slow_machine().await,

@@ -19,6 +19,7 @@ mod drivers;
 mod early;
 mod escrow;
 mod flat;
+mod fleet;
 mod grey;
 mod groups;
 mod handovers;

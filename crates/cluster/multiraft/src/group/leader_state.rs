@@ -53,10 +53,12 @@ pub struct Follower {
 impl LeaderState {
     /// Whether the next entry waits for earlier ones, and gathers commands meanwhile. Each entry
     /// costs four packets and three syncs, whatever it holds. So a busy group saves by waiting,
-    /// while a quiet one would only add a round to its proposals' latency.
-    fn is_gathering(&self, unapplied_bytes: usize) -> bool {
+    /// while a quiet one would only add a round to its proposals' latency. But where packets are dear,
+    /// they slow every round by more than that.
+    fn is_gathering(&self, unapplied_bytes: usize, are_packets_dear: bool) -> bool {
         let can_grow = !self.leadership.has_full_draft() && !self.handover.is_under_way();
         let most_in_flight = match unapplied_bytes {
+            _ if are_packets_dear => 1,
             ..BUSY_BYTES => MAX_ENTRIES_IN_FLIGHT,
             _ if self.leadership.next_draft_bytes() >= BUSY_BYTES => MAX_ENTRIES_IN_FLIGHT,
             _ => 1,
@@ -266,13 +268,7 @@ impl Group {
             return 0;
         };
         let unapplied = self.log().bytes_after(applied.index);
-        let most = base::knobs::get("entries");
-        let is_held = most > 0
-            && self.id.shard().is_some()
-            && leader_state.proposals.len() >= most
-            && !leader_state.leadership.has_full_draft()
-            && !leader_state.handover.is_under_way();
-        if is_held || leader_state.is_gathering(unapplied) {
+        if leader_state.is_gathering(unapplied, self.context.links.round().is_some()) {
             return 0;
         }
         (self.context.settings.max_unapplied_bytes).saturating_sub(unapplied)

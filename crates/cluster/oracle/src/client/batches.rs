@@ -6,12 +6,15 @@ use std::time::Duration;
 
 use base::{Host, Instant, SharedCell, Signal};
 use futures_lite::future::or;
+use rpc::Links;
 
 use crate::Unavailable;
 
 /// A batch follows one that is still on its way by at least this much. Each costs the oracles several
 /// packets whatever it holds, so overlapping them pays only where a round trip is long.
 const MIN_SPACING: Duration = Duration::from_millis(1);
+/// The same in a large cluster, whose oracles have many callers.
+const BATCHES_IN_A_ROUND: u32 = 4;
 
 /// The calls that have gathered, as one request.
 pub trait Gathered: Default + 'static {
@@ -21,6 +24,7 @@ pub trait Gathered: Default + 'static {
 }
 
 pub struct Batches<G: Gathered> {
+    links: Links,
     /// The batch that new calls join.
     gathering: SharedCell<Option<Rc<Batch<G>>>>,
     in_flight: Cell<usize>,
@@ -35,8 +39,9 @@ pub struct Batch<G: Gathered> {
 }
 
 impl<G: Gathered> Batches<G> {
-    pub fn new() -> Rc<Self> {
+    pub fn new(links: &Links) -> Rc<Self> {
         Rc::new(Self {
+            links: links.clone(),
             gathering: SharedCell::default(),
             in_flight: Cell::new(0),
             last_sent: Cell::default(),
@@ -71,14 +76,11 @@ impl<G: Gathered> Batches<G> {
         batch: Rc<Batch<G>>,
         send: impl AsyncFnOnce(G) -> Result<G::Reply, Unavailable>,
     ) {
-        let due = self.last_sent.get() + MIN_SPACING;
+        let spacing = self.links.round().unwrap_or_default() / BATCHES_IN_A_ROUND;
+        let due = self.last_sent.get() + spacing.max(MIN_SPACING);
         if self.in_flight.get() > 0 && host.now() < due {
             let all_landed = self.landed.wait_until(|| self.in_flight.get() == 0);
             or(all_landed, host.sleep_until(due)).await;
-        }
-        let due = self.last_sent.get() + base::knobs::span("oracle");
-        if host.now() < due {
-            host.sleep_until(due).await;
         }
         let has_room = || self.in_flight.get() < G::MAX_IN_FLIGHT;
         self.landed.wait_until(has_room).await;

@@ -1,5 +1,7 @@
 # A coordinator runs out of cores, and then out of packets
 
+Large clusters now [send in rounds](fleet.md), and only small ones keep this budget.
+
 An eighth of the fleet (8 data nodes, 1 coordinator) carried its 18,750 transfers a second with a p99 of
 29 ms at the first try. The whole fleet did not, and the difference is fan-out: with 64 data nodes, a
 turn of a coordinator's loop has one message for each peer, so nothing batches.

@@ -34,11 +34,11 @@ pub struct Args {
 struct Drill {
     /// Schedules and faults, separated by commas
     ///
-    /// A schedule is short, recovery, partitions, grey, disks, changes, losses, overload, or tour (the
+    /// A schedule is short, relays, recovery, partitions, grey, disks, changes, losses, overload, or tour (the
     /// last seven). A fault is random, or HARM:VICTIM. The harms are kill, freeze, cut, mute, deafen,
     /// split, cut-link, cut-oracles, slow, starve, wipe, rollback, standoff, flip-log, flip-store, fill,
     /// restart, grow, drain, lose, replace, kill-splitting, kill-moving, zone, blackout and last-copy. The
-    /// victims are coordinator, data, primary, standby and all.
+    /// victims are coordinator, data, primary, standby, relay and all.
     #[arg(long, default_value = "tour")]
     schedule: Schedule,
     /// How many times to go through the schedule

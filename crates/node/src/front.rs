@@ -157,7 +157,7 @@ impl Shared {
     }
 
     fn coordinator(&self, host: &Host, links: &Links, map: &placement::Client) -> Coordinator {
-        host.spawn(map.clone().use_relays(self.settings.direct_peers));
+        map.use_relays(self.settings.direct_peers);
         let oracle = oracle_client(host, links, map);
         oracle.restart_if_restored(self.term.clone());
         Coordinator::new(host, oracle, Router::new(host, links, map.clone()))

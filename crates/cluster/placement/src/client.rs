@@ -1,5 +1,6 @@
 //! A node's side of the map: it joins, and then its heartbeats keep its copy fresh.
 
+use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -31,6 +32,7 @@ struct State {
     links: Links,
     edition: SharedCell<Edition>,
     changed: Signal,
+    direct_peers: Cell<usize>,
     room: SharedRoom,
 }
 
@@ -83,30 +85,34 @@ impl Client {
         room: SharedRoom,
     ) -> Self {
         map.enforce(host);
-        links.set_data_nodes(map.active(Role::Data).count());
         let state = Rc::new(State {
             id,
             host: host.clone(),
             links: links.clone(),
             edition: SharedCell::new(Edition::new(map)),
             changed: Signal::default(),
+            direct_peers: Cell::new(usize::MAX),
             room,
         });
         let client = Rc::downgrade(&state);
         links.set_relays(move |peer| {
             (client.upgrade()).map_or(Vec::new(), |it| Self(it).map().relays(id, peer))
         });
-        Self(state)
+        let client = Self(state);
+        client.shape_links();
+        client
     }
 
-    /// Has a coordinator's links go through their [usual relays](ClusterMap::usual_relays), for ever.
-    pub async fn use_relays(self, direct_peers: usize) {
-        loop {
-            let version = self.map().version();
-            let relays = self.map().usual_relays(self.0.id, direct_peers);
-            self.0.links.set_usual_relays(relays);
-            self.map_when(|it| it.version() != version).await;
-        }
+    /// From now on, a coordinator's links go through their [usual relays](ClusterMap::usual_relays).
+    pub fn use_relays(&self, direct_peers: usize) {
+        self.0.direct_peers.set(direct_peers);
+        self.shape_links();
+    }
+
+    fn shape_links(&self) {
+        let (map, links) = (self.map(), &self.0.links);
+        links.set_data_nodes(map.active(Role::Data).count());
+        links.set_usual_relays(map.usual_relays(self.0.id, self.0.direct_peers.get()));
     }
 
     pub fn membership(&self) -> Membership {
@@ -151,7 +157,7 @@ impl Client {
         }
         if self.map().version() > before {
             self.map().enforce(&self.0.host);
-            (self.0.links).set_data_nodes(self.map().active(Role::Data).count());
+            self.shape_links();
             self.0.changed.notify();
         }
     }

@@ -69,12 +69,9 @@ fn a_relay_that_cannot_reach_a_peer_is_left_out() {
                 }
             }
             for limit_ms in [3000].into_iter().chain([200; 12]) {
-                let began = sim.now();
-                client
-                    .execute("UPDATE counts SET count = count + 1")
-                    .await
-                    .unwrap();
-                assert!(sim.now() - began < Duration::from_millis(limit_ms));
+                let update = client.execute("UPDATE counts SET count = count + 1");
+                let limit = Duration::from_millis(limit_ms);
+                sim.host().timeout(limit, update).await.unwrap().unwrap();
                 sim.sleep(Duration::from_secs(1)).await;
             }
         });

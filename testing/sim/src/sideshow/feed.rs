@@ -141,7 +141,11 @@ impl Feed {
             Err(Halt::Failed(failure)) if failure.state() == Some(INVALIDATED) => {
                 // It may have lapsed at any time, and have been advanced before that showed.
                 let age = (current_lsn(stage).await? - start) / 2;
-                let limit = stage.cluster.history.longest_snapshot;
+                let mut nodes = stage.cluster.data_nodes.iter();
+                let limit = match nodes.any(|it| it.drive().was_ever_filled()) {
+                    true => stage.cluster.history.retention,
+                    false => stage.cluster.history.longest_snapshot,
+                };
                 self.copy.take();
                 demand(age as u128 >= limit.as_nanos(), || {
                     format!("{failure}, after {age} ns")

@@ -10,6 +10,11 @@ impl Drive {
     /// It says that only this much is free, until it is mended.
     pub fn fill_up_to(&self, free_bytes: u64) {
         self.0.free_bytes.set(Some(free_bytes));
+        self.0.was_ever_filled.set(true);
+    }
+
+    pub fn was_ever_filled(&self) -> bool {
+        self.0.was_ever_filled.get()
     }
 
     /// A scrub finds damage in blocks that nothing else reads.

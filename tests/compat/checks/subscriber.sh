@@ -1,7 +1,8 @@
 # A PostgreSQL subscribes under load, and its books stay whole while nodes die and a shard splits.
 warehouse() { sql --port "$POSTGRES_PORT" "$@"; }
 is_true() { [[ $(warehouse -c "SELECT $1") == t ]]; }
-books="SELECT (SELECT md5(string_agg(balance::text, ',' ORDER BY id)) FROM accounts), count(*), sum(amount) FROM transfers"
+books="SELECT (SELECT md5(string_agg(balance::text, ',' ORDER BY id)) FROM accounts), count(*), sum(amount),
+  (SELECT array_agg(rates ORDER BY id) FROM rates) FROM transfers"
 has_caught_up() { [[ $(warehouse -c "$books") == "$(sql -c "$books")" ]]; }
 has_no_slot() { holds 'count(*) = 0 FROM pg_replication_slots WHERE database = current_database()'; }
 
@@ -18,8 +19,9 @@ audit() {
 subscribe() {
   local both=${PORTS[1]},${PORTS[0]}
   ledgerline workload quillpay load --accounts 1000
-  sql -c 'CREATE PUBLICATION books FOR TABLE accounts, transfers'
-  pg_dump --schema-only --table accounts --table transfers | warehouse
+  sql -c 'CREATE TABLE rates (id int PRIMARY KEY, rate numeric, fee numeric)' -c 'CREATE UNIQUE INDEX ON rates ((rate::text))' \
+    -c 'INSERT INTO rates VALUES (1, 1.0, 1.5), (2, 1.00, 2)' -c 'CREATE PUBLICATION books FOR TABLE accounts, transfers, rates'
+  pg_dump --schema-only --table accounts --table transfers --table rates | warehouse
   serve pgbench --no-vacuum --rate 200 --time 1200 --max-tries 100 --file "$ROOT/tests/tools/transfer.pgbench"
   warehouse -c "CREATE SUBSCRIPTION books CONNECTION
     'host=$PGHOST,$PGHOST port=$both dbname=$PGDATABASE user=$PGUSER password=$PGPASSWORD' PUBLICATION books"
@@ -33,6 +35,8 @@ subscribe() {
   trap - EXIT
   kill "${served:?}"
   sql -c 'INSERT INTO transfers SELECT -n, 1, 2, 0 FROM generate_series(1, 100000) n'
+  # These values change, though each stays equal to what it was.
+  sql -c 'UPDATE rates SET rate = round(rate, 3 - id)' -c 'ALTER TABLE rates ALTER fee TYPE numeric USING round(fee, 4)'
   eventually has_caught_up
   warehouse -c 'DROP SUBSCRIPTION books'
   eventually has_no_slot

@@ -217,7 +217,7 @@ impl Relation {
     pub fn may_collide(&self, edit: &Edit) -> bool {
         matches!(edit, Edit::Update(Some(old), new)
             if self.publishes.inserts && self.publishes.deletes
-                && self.unique_positions.iter().any(|&at| old[at] != new[at]))
+                && self.unique_positions.iter().any(|&at| !old[at].is_identical(&new[at])))
     }
 
     /// The old row of an update, if the consumer needs it to find the row.
@@ -225,7 +225,7 @@ impl Relation {
         let mut key = self.columns.iter().filter(|it| it.is_key);
         old.filter(|old| {
             self.identity == ReplicaIdentity::Full
-                || key.any(|it| old[it.position] != new[it.position])
+                || key.any(|it| !old[it.position].is_identical(&new[it.position]))
         })
     }
 }

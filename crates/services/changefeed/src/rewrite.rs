@@ -50,8 +50,9 @@ impl Rewrite {
                 Some(new) => {
                     let old = self.convert(&old);
                     let mut published = self.new.columns.iter().map(|it| it.position);
-                    if published.all(|at| old[at] == new[at] || are_shown_alike(&old[at], &new[at]))
-                    {
+                    if published.all(|at| {
+                        old[at].is_identical(&new[at]) || are_shown_alike(&old[at], &new[at])
+                    }) {
                         return Ok(());
                     }
                     (&self.new, self.new.edit(Some(old), Some(new))?)

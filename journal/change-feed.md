@@ -33,3 +33,18 @@ That takes several passes over a transaction. A coordinator has no disk, so one 
 
 `tests/compat/run decoding` runs one script on both servers, and compares what the plugins say. `subscriber` and `debezium` run the real consumers.
 The simulator's workload `feed` and the drill hold a feed against the ledger under faults.
+
+## Lag and cost
+
+`bench/feed BINARY --style idempotent --seconds 8 --clients 2048` at `8057b2b2`: a million accounts, with the whole cluster and all its clients on one machine of 32 cores.
+
+| readers | transfers a second, in three turns | servers' CPU for each | the feed's lag, p50 and p99 |
+|---|---|---|---|
+| none | 101,900; 98,900; 96,000 | 190 µs | |
+| a feed and a following backup | 82,800; 91,900; 94,200 | 199 µs | 0.25 s and 0.32 s |
+
+The medians differ by 7%. Other machines took some of the CPU during the first turns, in which a feed alone gave 67,100. Most of the lag is the wait for a resolved timestamp.
+
+One run of 12 s with `--clients 4096 --rate 100000`, on tmpfs, was near all that the machine could do. **It missed the target of a second**: p50 0.72 s, p99 1.5 s.
+We suspect that a feed gets too little of a busy thread, since it takes one batch in each turn. Taking several cut a catch-up beside 1,000 clients from 3.0 s to 2.1 s in one noisy run,
+which was too little evidence to keep it. A coordinator that serves only the feed has not been tried.

@@ -124,10 +124,9 @@ impl Statistics {
         (entry.check, entry.checked_at) = (None, Some(self.host.now()));
         let Some(found) = found else { return };
         let mut charge = self.memory.charge();
-        entry.copy = charge
-            .try_set(found.profile.size_bytes())
-            .ok()
-            .map(|()| (found.into(), charge));
+        if charge.try_set(found.profile.size_bytes()).is_ok() {
+            entry.copy = Some((found.into(), charge));
+        }
         let size = |it: &Entry| it.copy.as_ref().map_or(0, |it| it.1.bytes());
         while (entries.len() > MAX_TABLES || entries.values().map(size).sum::<usize>() > MAX_BYTES)
             && let Some((&oldest, _)) = entries

@@ -6,7 +6,7 @@
 use types::Expr;
 
 use super::{Built, Demand};
-use crate::expr::{comparison, place};
+use crate::expr::{comparison, place, suits_any_row};
 use crate::tree::Scan;
 use crate::{Planner, Probe};
 
@@ -16,7 +16,11 @@ impl Planner {
         let (mut key, mut steady, mut rest) = (Vec::new(), Vec::new(), Vec::new());
         for condition in &demand.conditions {
             match comparison(condition) {
-                _ if !self.reads_slots(condition) => steady.push(condition.clone()),
+                // One that may fail must meet only the rows that some run asks for.
+                _ if !self.reads_slots(condition) => match suits_any_row(condition) {
+                    true => steady.push(condition.clone()),
+                    false => rest.push(condition.clone()),
+                },
                 Some((subject, types::Comparison::Equal, value)) if !self.reads_slots(subject) => {
                     key.push((subject, value));
                 }

@@ -35,3 +35,12 @@ A month before 31 March 01:00 is earlier than a month before 30 March 12:00, so 
 | group by wallet and date, 2 million groups | 3.1 | 2.6 |
 | sorted `COPY` | 2.8 | 1.9 |
 | a rolling sum over 650,000 rows | 5.0 | cancelled after 555, rereading its temporary file |
+
+## Index builds and validations are still slow
+
+On that machine, `CREATE INDEX` on a million rows took 6.9 s, or 2.2 s inside a transaction, where PostgreSQL took 0.6 and 0.4. Validating a foreign key of 2 million rows took 4.1 s against 0.8.
+The validation now reads only its own columns, and looks up four pages at once. That was not timed again.
+
+The build spends 12.7 µs of CPU on a row: 6.2 on the shards' cores, 3.1 on the client's thread, and 1.9 on links. No function has over 3.3% of that.
+Each entry is locked, checked, written and committed as any row is, so more batches at once could at best halve the time.
+To pass PostgreSQL, shards must sort entries themselves and ingest them as files. That changes the protocol, and was not begun.

@@ -23,6 +23,11 @@ impl Leader {
         if ticket.0 < written_off || base::planted!("abort-what-a-copy-missed") {
             return true;
         }
+        // A split leaves a transaction in both halves. Where it has no rows it keeps no decision, and needs none.
+        let has_rows = (self.locks.borrow().participant(txn)).is_some_and(|it| it.next_part() > 0);
+        if !has_rows && !base::planted!("miss-the-outcome-of-no-rows") {
+            return true;
+        }
         if self.in_doubt().contains(&(txn, ticket)) && !self.lost_outcome.0.replace(true) {
             tracing::error!(
                 shard = self.shard.0,

@@ -3,7 +3,7 @@
 use protocol::{Outcome, Refusal};
 
 use crate::history::tell;
-use crate::stage::{Alice, Bob};
+use crate::stage::{Alice, Bob, SECOND};
 
 #[test]
 fn a_child_has_its_parents_horizon_and_every_version_above_it() {
@@ -33,6 +33,27 @@ fn a_prepared_row_that_goes_to_a_child_still_keeps_its_decision_at_the_home() {
         transfer.tell_node(&bank.leader(Alice), Alice, committed);
         bank.split_off(Bob).await;
         bank.pass_ages().await;
+        assert_eq!(bank.balances().await, [90, 110]);
+    });
+}
+
+#[test]
+fn a_parent_that_has_given_all_of_a_transactions_rows_away_needs_no_outcome_for_it() {
+    crate::history::tell_unresolved(&["miss-the-outcome-of-no-rows"], async |bank| {
+        let transfer = bank.prepared_transfer().await;
+        let committed = Outcome::Committed(transfer.commit().await);
+        bank.split_off(Bob).await;
+        transfer.finish(committed).await;
+        bank.pass_ages().await;
+        let outcome = bank.oracle.abort(transfer.ticket()).await;
+        assert_eq!(outcome, Ok(oracle::Outcome::Forgotten));
+        transfer.fall_silent();
+        bank.pass_ages().await;
+        for node in &*bank.cluster.data_nodes {
+            let link = bank.links.to(&node.address());
+            let report = link.call(&placement::messages::AskReport, SECOND).await;
+            assert!(!report.unwrap().shards.iter().any(|it| it.lacks_outcome));
+        }
         assert_eq!(bank.balances().await, [90, 110]);
     });
 }

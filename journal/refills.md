@@ -23,6 +23,7 @@ With rows of 47 bytes, the store's one flushing thread came next: 2.9 s of proce
 A snapshot's rows come in order, so each group now gets files of its own, written on four threads, which RocksDB puts straight at its bottom level. That thread's time fell to 0.9 s.
 
 That alone did not stop the compactions. The tombstone that cleared an empty group overlaps all that follows, and so does a small file at the bottom that spans two groups. Neither is written now.
+RocksDB's background threads still took 3.6 s for 580 MB. It probably rewrites each new bottom file once, but that was not checked.
 A group that had old rows still goes through level 0 until its tombstone is compacted.
 
 ## Not built

@@ -28,4 +28,7 @@ A copy with one bad block is nearly whole, and may be the best there is. So it g
 To ask while serving is a race: two nodes can each count on the other. So the node restarts, and asks again before it opens a replica. A whole store is only renamed until the refill is over.
 The planted bug `drop-a-damaged-copy-unasked` is caught by two stories in `crates/node/tests/stories/rot.rs`. The simulator's fault is `rot-store`.
 
+**What a tester found.** With a second node down, the damaged one had to keep its copy. It led again, a scan met the block, and it halted, since it had restarted once already. Every shard was then down.
+Now a damaged node avoids leading, as a slow one does, and always restarts.
+
 **Left open.** If all of a shard's copies are damaged, each in another block, nothing joins their good parts.

@@ -113,6 +113,8 @@ impl Repairer {
     pub async fn watch(self, node: Node) {
         let mut has_set_aside = self.medium.has_set_aside();
         loop {
+            (node.reporter().commons())
+                .inspect(|it| it.set_damaged(self.medium.damage().is_some()));
             self.host.sleep(LOOK_EVERY).await;
             if has_set_aside && self.is_done_with_old_store(&node).await {
                 self.medium.drop_set_aside();

@@ -25,6 +25,7 @@ pub struct Commons {
     /// Whether this node has led the oracle since then. That is work, but logs little.
     pub(crate) has_led_oracle: Flag,
     is_cut_off: AtomicBool,
+    is_damaged: AtomicBool,
     is_slow: AtomicBool,
     slowness: Mutex<Option<Sickness>>,
     boards: Mutex<Vec<Arc<Mutex<Board>>>>,
@@ -70,6 +71,7 @@ impl Commons {
             has_logged: Flag::default(),
             has_led_oracle: Flag::default(),
             is_cut_off: AtomicBool::default(),
+            is_damaged: AtomicBool::default(),
             is_slow: AtomicBool::default(),
             slowness: Mutex::default(),
             boards: Mutex::default(),
@@ -86,10 +88,16 @@ impl Commons {
         }
     }
 
+    /// Says whether its store has damage, which a leader's reads could meet.
+    pub fn set_damaged(&self, is_damaged: bool) {
+        self.is_damaged.store(is_damaged, Relaxed);
+    }
+
     /// Why this node avoids leading, if it does.
     pub fn sickness(&self) -> Option<Sickness> {
         match self.is_cut_off.load(Relaxed) {
             true => Some(Sickness::CutOff),
+            false if self.is_damaged.load(Relaxed) => Some(Sickness::Damaged),
             false => *lock(&self.slowness),
         }
     }
@@ -102,7 +110,7 @@ impl Commons {
     }
 
     pub(crate) fn is_sick(&self) -> bool {
-        self.is_cut_off.load(Relaxed) || self.is_slow.load(Relaxed)
+        self.is_cut_off.load(Relaxed) || self.is_slow.load(Relaxed) || self.is_damaged.load(Relaxed)
     }
 
     pub(crate) fn set_slowness(&self, slowness: Option<Sickness>) {

@@ -72,6 +72,7 @@ pub enum Sickness {
     Slow(Delays, Duration),
     /// It was slow, and has yet to be quick for long enough.
     Recovering,
+    Damaged,
 }
 
 /// How long a node waits for its network and its disk. A slow processor lengthens both.
@@ -147,6 +148,7 @@ impl fmt::Display for Sickness {
                 sync.as_millis(),
                 usual.as_millis(),
             ),
+            Self::Damaged => f.write_str("has a damaged store, and so avoids leading"),
             Self::Recovering => f.write_str("was slow, and will lead again if it stays quick"),
         }
     }

@@ -51,6 +51,7 @@ fn a_damaged_copy_is_kept_while_it_is_needed_and_the_status_says_so() {
         cluster.machine("data-1").drive().rot(in_shard(1));
         let status = cluster.settled().await;
         assert!(node(&status, "data-1").troubles()[0].contains("damaged"));
+        assert_eq!(node(&status, "data-1").leaders, 0);
         assert_whole(cluster).await;
     });
 }

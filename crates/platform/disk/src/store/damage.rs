@@ -10,11 +10,11 @@ use parking_lot::Mutex;
 
 const FILE: &str = "DAMAGED";
 
-static IS_NEW: AtomicBool = AtomicBool::new(false);
+static HAS_MET: AtomicBool = AtomicBool::new(false);
 
-/// Whether this process has noted damage that no boot has yet tried to repair.
+/// Whether this process has met damage, which the next boot will know of and try to repair.
 pub fn has_found_damage() -> bool {
-    IS_NEW.load(Ordering::Relaxed)
+    HAS_MET.load(Ordering::Relaxed)
 }
 
 /// Errors reach the store as text, since RocksDB keeps those of its compactions so.
@@ -40,13 +40,15 @@ impl DamageNote {
     }
 
     pub fn consider(&self, error: &impl Display) {
-        let mut text = self.text.lock();
-        if text.is_none() && is_corruption(error) {
-            tracing::warn!(%error, "the store is damaged");
-            // If this is lost, the damage is found again.
-            let written = fs::write(&self.path, text.insert(error.to_string()));
-            IS_NEW.store(written.is_ok(), Ordering::Relaxed);
+        if !is_corruption(error) {
+            return;
         }
+        let mut text = self.text.lock();
+        if text.is_none() {
+            tracing::warn!(%error, "the store is damaged");
+            let _or_it_is_found_again = fs::write(&self.path, text.insert(error.to_string()));
+        }
+        HAS_MET.store(self.path.exists(), Ordering::Relaxed);
     }
 
     pub fn clear(&self) -> io::Result<()> {

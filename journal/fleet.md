@@ -1,6 +1,6 @@
 # Quillpay on separate machines
 
-The target is 150,000 transfers a second on 64 data machines, at a p99 of 50 ms. **It is still missed.** Packets were halved, and 1,000 simulated nodes now carry 2 million a second.
+The target is 150,000 transfers a second on 64 data machines, at a p99 of 50 ms. **It is still missed.** A data machine of 2 cores sends 40% fewer packets, and 1,000 simulated nodes now carry 2 million a second.
 
 All real figures are single runs of `bench/fleet`, with an optimized build without LTO, TLS, 40 million accounts and the 1%/30% skew. Every audit was exact; the books were not reconciled afterwards.
 The usual shape has 64 data machines of 2 cores, 8 coordinators of 8, 3 oracles of 2, and 8 load machines. They are virtual, their traffic is tunnelled, and **each set of them differed**, so compare only within a table.
@@ -14,6 +14,7 @@ In most runs some data machine had about half its time stolen by its host. "Prob
 3. **Do relays, and proxies before the oracle, win at 256 data machines, and what do those carry?** At 64 relays lost. In the simulator direct links at 256 cost either 58 ms or four times the packets, but it cannot price a relay's own work. 256 is the smallest size at which they should clearly win.
 4. **Does what was built meet the targets?** The first shape again, for five minutes, and then with a zone down.
 5. **Do 96 cores carry 150,000 a second?** That is the size of the test.
+6. **Do a billion accounts load, hold that rate, and get audited in 30 s?** They need the disks of about 64 machines. Those have 4 cores, which `ledger` is allowed too.
 
 ## What gave out, in 0.3.0
 
@@ -89,6 +90,23 @@ Four things were seen to make the tail, and none is mended.
 
 Then a zone was killed at 150,000/s, with the primary and two coordinators. Commits stopped for 970 ms, and three audits were exact. The run was flawed: it began with a backlog, and two load machines knew only their own, dead, coordinators.
 Of the other six, two were back at their earlier p99 within 11 s, two drained over 30 s, and two never caught up. `--roam` came of that.
+
+## Fewer cores, and a billion accounts
+
+94 cores were 14 data machines and 8 coordinators of 4, and 3 oracles of 2. That is too few data nodes for rounds. They made 119,640 a second from 8,192 clients, at p50 57 ms and p99 208, with a probe of 7, 26.
+At 75,000/s the best coordinator's p99 was 122 ms. One data machine lost half its time.
+
+A billion accounts went onto 64 data machines of 4 cores in 265 s, and one that was looked at then held 2.6 GB. Each run took 30 s.
+
+| load | commits/s | p50, p99, p99.9 ms | audit | probe |
+|---|---|---|---|---|
+| ledger, 10,240 clients, straight after loading | 89,034 | 99, 371, 2,638 | 13 s at most | 8, 22 |
+| idempotent, 100,000/s | all | 37, 90, 130 | 2.3 s | 8, 18 |
+| idempotent, 150,000/s | all | 35, 360, 639. Seven coordinators' p99 was from 64 to 81, and the eighth lost a quarter of its time | 1.5 s | 8, 17 |
+| the same with `--roam`, and a zone killed after 5 s | all | a gap of 1.0 s. The backlog peaked at 4.5 s, and took 25 s to clear | 2.0 s | 9, 18 |
+
+Here **more shards did multiply packets**: a data machine sent 6,400 a second, where those of 2 cores sent 2,400. Each led two shards from the start, and the oracles logged 71 more splits.
+Next to try: one shard to a node in a wide cluster, or starting all of a node's entries together.
 
 ## What would limit 10,000 machines
 

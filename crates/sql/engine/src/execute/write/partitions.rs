@@ -176,6 +176,7 @@ impl<S: RowSink> Writer<'_, '_, S> {
     }
 
     /// Rows that move are inserted last, so that the statement cannot come upon them again.
+    /// But a routine that runs between rows must see them, and its statement reads from a view.
     pub(super) async fn rewrite_routed(
         &mut self,
         routing: &Routing,
@@ -198,6 +199,11 @@ impl<S: RowSink> Writer<'_, '_, S> {
                 match writer.change_in_partition(leaf, old, values).await? {
                     Fate::Spared => {}
                     Fate::Changed(row) => self.count([row, joined].concat()),
+                    Fate::Moving(row) if cx.run.plan_context.reentry.is_between_rows => {
+                        if let Some(row) = leaves.insert(&row).await? {
+                            self.count([row, joined].concat());
+                        }
+                    }
                     Fate::Moving(row) => {
                         cx.retain(types::row::held_bytes(&row) + types::row::held_bytes(&joined))?;
                         moving.push((row, joined));
@@ -236,17 +242,22 @@ impl<S: RowSink> Writer<'_, '_, S> {
             });
         };
         let mut new = old.clone();
-        (assigned.iter().zip(&values)).for_each(|(at, value)| new[*at] = value.clone());
+        (assigned.iter().zip(values)).for_each(|(at, value)| new[*at] = value);
+        // A trigger has the last word on where the row belongs.
+        if self.reentrant.is_some()
+            && !self
+                .fire_before(Some(&old), Some(&mut new), assigned)
+                .await?
+        {
+            return Ok(Fate::Spared);
+        }
         let mut conditions = leaf.table.partition.iter().flat_map(|it| &it.conditions);
         if conditions.try_fold(true, |stays, it| it.holds(&new, &[]).map(|it| stays && it))? {
-            let new = self.update(&old, assigned, values).await?;
-            return Ok(new.map_or(Fate::Spared, |it| Fate::Changed(leaf.row_for_parent(&it))));
+            let new = self.cx.admit(&self.write.target, new).await?;
+            let new = self.update_admitted(&old, assigned, new).await?;
+            return Ok(Fate::Changed(leaf.row_for_parent(&new)));
         }
-        let goes = self.reentrant.is_none()
-            || self
-                .fire_before(Some(&old), Some(&mut new), assigned)
-                .await?;
-        if !goes || !self.delete(&old).await? {
+        if !self.delete(&old).await? {
             return Ok(Fate::Spared);
         }
         // Whoever waits for the row must learn that it has moved, and has not been deleted.

@@ -153,15 +153,24 @@ impl<'a, S: RowSink> Writer<'a, '_, S> {
             Some(_) => Box::pin(self.trigger_and_admit(Some(old), new, assigned)).await?,
         };
         let Some(new) = new else { return Ok(None) };
+        self.update_admitted(old, assigned, new).await.map(Some)
+    }
+
+    pub(super) async fn update_admitted(
+        &mut self,
+        old: &[Value],
+        assigned: &[usize],
+        new: NewRow,
+    ) -> Result<Row, Failure> {
         self.supersede(old)?;
-        let new = target.update(old, new, &mut self.effects)?;
+        let new = self.write.target.update(old, new, &mut self.effects)?;
         self.note_changed(Change {
             old: Some(old),
             new: Some(&new),
             assigned,
         })
         .await?;
-        Ok(Some(new))
+        Ok(new)
     }
 
     /// Deletes a locked row, unless a trigger has said to leave it. Returns whether it has.
@@ -186,11 +195,6 @@ impl<'a, S: RowSink> Writer<'a, '_, S> {
         mut new: Row,
         assigned: &[usize],
     ) -> Result<Option<NewRow>, Failure> {
-        for (value, column) in new.iter_mut().zip(&self.table().columns) {
-            if let Source::Generated(_) = column.source {
-                *value = Value::Null;
-            }
-        }
         match self.fire_before(old, Some(&mut new), assigned).await? {
             true => self.cx.admit(&self.write.target, new).await.map(Some),
             false => Ok(None),
@@ -221,6 +225,16 @@ impl<'a, S: RowSink> Writer<'a, '_, S> {
         assigned: &[usize],
     ) -> Result<bool, Failure> {
         self.refuse_if_changed(old, new.is_some())?;
+        for (value, column) in new
+            .as_deref_mut()
+            .into_iter()
+            .flatten()
+            .zip(&self.table().columns)
+        {
+            if let Source::Generated(_) = column.source {
+                *value = Value::Null;
+            }
+        }
         for trigger in self.row_triggers(
             Change {
                 old,

@@ -156,7 +156,8 @@ impl Needs {
     pub fn are_current(&self, catalog: &Catalog) -> bool {
         let exists = |need: &Need| match need.what {
             Use::Object(oid, _, Extent::Column(number)) if let Some(table) = catalog.table(oid) => {
-                table.visible_columns().any(|(_, it)| it.number == number)
+                let is_system_column = number < 0;
+                is_system_column || table.visible_columns().any(|(_, it)| it.number == number)
             }
             Use::Object(oid, ..) => catalog.object(oid).is_some(),
             Use::Reserved(..) => true,

@@ -115,6 +115,20 @@ impl Statistics {
             .filter(|(deadline, _)| age >= DISTRUST_AFTER && now < *deadline)
     }
 
+    /// Drops the copies that were checked longest ago. Their entries stay, so none is fetched again at once.
+    /// Plans and other threads cannot be made to give way, so a thread may always have one copy.
+    fn make_room(&self, entries: &mut BTreeMap<TableId, Entry>, bytes: usize) -> Charge {
+        let mut charge = self.memory.charge();
+        while charge.try_set(bytes).is_err() {
+            let holders = entries.values_mut().filter(|it| it.copy.is_some());
+            match holders.min_by_key(|it| it.checked_at) {
+                Some(oldest) => oldest.copy = None,
+                None => charge.set(bytes),
+            }
+        }
+        charge
+    }
+
     fn conclude(&self, table: TableId, check: &Rc<Semaphore>, found: Option<TableStatistics>) {
         let mut entries = self.entries.borrow_mut();
         let is_its = |it: &&mut Entry| it.check.as_ref().is_some_and(|it| Rc::ptr_eq(&it.1, check));
@@ -123,10 +137,9 @@ impl Statistics {
         };
         (entry.check, entry.checked_at) = (None, Some(self.host.now()));
         let Some(found) = found else { return };
-        let mut charge = self.memory.charge();
-        if charge.try_set(found.profile.size_bytes()).is_ok() {
-            entry.copy = Some((found.into(), charge));
-        }
+        entry.copy = None;
+        let charge = self.make_room(&mut entries, found.profile.size_bytes());
+        entries.entry(table).or_default().copy = Some((found.into(), charge));
         let size = |it: &Entry| it.copy.as_ref().map_or(0, |it| it.1.bytes());
         while (entries.len() > MAX_TABLES || entries.values().map(size).sum::<usize>() > MAX_BYTES)
             && let Some((&oldest, _)) = entries

@@ -334,6 +334,22 @@ fn tell_of_hoarding(first: &str, nth: impl Fn(usize) -> String) {
 }
 
 #[test]
+fn old_statistics_make_room_for_those_that_are_wanted() {
+    let mut settings = node::Settings::default();
+    settings.sql.max_all_held_bytes = 8 << 20;
+    tell_with(settings, &[], async |bank| {
+        let mut teller = bank.teller().await;
+        for table in (0..8).map(|it| format!("t{it}")) {
+            let rows = "SELECT repeat(md5(n::text), 4) FROM generate_series(1, 1000) n";
+            let create = format!("CREATE TABLE {table} AS {rows}; ANALYZE {table}");
+            teller.run(&create).await.unwrap();
+            let plan = teller.run(&format!("EXPLAIN TABLE {table}")).await.unwrap();
+            assert!(format!("{:?}", plan.rows).contains("rows=1000"), "{table}");
+        }
+    });
+}
+
+#[test]
 fn cursors_that_each_hold_little_are_counted_together() {
     let declare = |it| format!("DECLARE c{it} CURSOR WITH HOLD FOR SELECT repeat('x', 50000)");
     tell_of_hoarding("SELECT 1", declare);

@@ -36,6 +36,20 @@ With 2,048 clients. At depth 16 there are 256.
 
 An extent's search now starts where evenly spread keys would be. That was not timed alone.
 
+## Where it stands
+
+Two more changes aim at the long turns: a busy group may have several entries of 8 KiB on their way, and transactions cross threads 32 at a time. **Neither has been timed alone.**
+The crossings fell from about 5 ms to 2.5, but other work landed between those builds, and pgbench went from 12 threads to 8, which itself saves it 14 µs. The prepare did not get shorter.
+
+These are the medians and ranges of six runs in turn.
+
+| | thousands a second | p99, ms | servers, µs | at depth 16 |
+|---|---|---|---|---|
+| four cores to a data node, eight client threads | 114 (95 to 118) | 31 to 45 | 157 | 224 (220 to 227) |
+| **three and twelve**, now the defaults here | 117 (107 to 119) | 33 to 41 | 153 | 231 (222 to 238) |
+
+So the new thread counts gain no more than runs differ by. Between them PostgreSQL with two standbys and 64 clients made 23,700 (19,600 to 24,500), so this is five times that, and the target was ten.
+
 ## What gained little or nothing
 
 These are on the build before, where the defaults made 91,000.

@@ -217,13 +217,12 @@ impl State {
                 let coordinator = place % self.cluster.coordinators.len();
                 connection = self.cluster.connect(coordinator).await.ok();
             }
-            if let Some(client) = &mut connection
-                && !matches!(
-                    host.timeout(Duration::from_secs(12), self.act(client, place))
-                        .await,
-                    Ok(Ok(()))
-                )
-            {
+            let Some(client) = &mut connection else {
+                continue;
+            };
+            let outcome = (host.timeout(Duration::from_secs(12), self.act(client, place))).await;
+            if !matches!(outcome, Ok(Ok(()))) {
+                tracing::debug!(?outcome, "a client fails");
                 connection = None;
             }
         }

@@ -1,7 +1,8 @@
 //! What a router knows of where slots are: from the map, and from shards that have split them off.
 //!
 //! A shard keeps its first slot for life, and slots never come back. So knowledge is only ever added
-//! to, in any order and from any source, and a route only ever narrows.
+//! to, in any order and from any source, and a route only ever narrows. The one exception is a split that a
+//! forced recovery has undone, which the map never listed.
 
 use std::collections::BTreeMap;
 
@@ -14,7 +15,9 @@ use crate::{Child, Route};
 pub struct RouteCache {
     /// Each shard's first slot, in order.
     firsts: Vec<(Slot, ShardId)>,
-    /// How many shards the map listed when it was last read.
+    /// The map's version when it was last read,
+    version: u64,
+    /// and how many shards it listed.
     mapped: usize,
     /// Where children were born, for as long as the map does not say where they are.
     birthplaces: BTreeMap<ShardId, Vec<Address>>,
@@ -22,12 +25,26 @@ pub struct RouteCache {
 
 impl RouteCache {
     pub fn read(&mut self, map: &ClusterMap) {
+        if std::mem::replace(&mut self.version, map.version()) != map.version() {
+            self.forget_abandoned(map);
+        }
         if map.shards().len() != self.mapped {
             self.mapped = map.shards().len();
             for shard in map.shards() {
                 self.add(shard.slots.first, shard.id);
             }
             self.birthplaces.retain(|id, _| map.shard(*id).is_none());
+        }
+    }
+
+    fn forget_abandoned(&mut self, map: &ClusterMap) {
+        for (child, _) in self
+            .birthplaces
+            .extract_if(.., |id, _| map.has_abandoned(*id))
+        {
+            self.firsts.retain(|(_, shard)| *shard != child);
+            // Another may have its first slot.
+            self.mapped = 0;
         }
     }
 

@@ -1,6 +1,6 @@
 # AX. A commit was torn, unnoticed, after four disks were lost
 
-Status: mended
+Status: mended, but for a gap that is among the known issues
 
 **How it showed.** One oracle and one copy of a shard were down while `UPDATE t SET n = n + 1` committed on two shards. The power failed 20 ms later, and the other two disks of both groups were wiped.
 Both went on from their old copies. `recover` found nothing to do, and the sum showed the other shard's half of the update.

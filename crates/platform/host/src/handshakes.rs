@@ -10,16 +10,19 @@ use std::{future, io, thread};
 use tokio::runtime::{self, Handle};
 use tokio::task::JoinSet;
 
-use crate::{capacity, process};
+use crate::{capacity, descriptors, process};
 
 /// On a machine with few cores, a flood must take little from the node's own thread.
 const ANSWERING_NICENESS: i32 = 5;
 const PROCESSORS_PER_HELPER: usize = 4;
+const THREADS_PER_HELPER: usize = 8;
 const MAX_HELPERS: usize = 4;
 
 pub static ANSWERING: LazyLock<Handle> = LazyLock::new(|| start("answering", give_way));
 static HELPING: LazyLock<Vec<Handle>> = LazyLock::new(|| {
     let count = (capacity::processors() / PROCESSORS_PER_HELPER).min(MAX_HELPERS);
+    // Each takes descriptors, which the serving threads need more.
+    let count = count.min(usize::from(descriptors::max_threads().get()) / THREADS_PER_HELPER);
     Vec::from_iter((0..count).map(|_| start("handshakes", give_way)))
 });
 static CALLING: LazyLock<Handle> = LazyLock::new(|| start("calling", || ()));

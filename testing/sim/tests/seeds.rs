@@ -120,8 +120,7 @@ fn shortcut(bug: &str) -> Option<Fault> {
             Fault::HarrySplit
         }
         "trust-messages-of-an-earlier-boot" => Fault::Haunt,
-        "draw-off-the-record"
-        | "forget-history-that-a-voter-needs"
+        "forget-history-that-a-voter-needs"
         | "roll-a-sequence-back"
         | "roll-a-spill-back-by-its-start"
         | "serve-behind-the-fence"

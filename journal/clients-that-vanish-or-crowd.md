@@ -31,3 +31,4 @@ With that alone, by `bench/login-storm` on a quiet machine of 32 cores:
 
 Four processes are held back by their own processors. Sixteen were held back by our one answering thread, at 1.15 ms for each handshake.
 The guess had been 0.3 ms, but this machine's OpenSSL offers P-384 first, which is slow in ring. So a large machine now shares its clients' handshakes among up to four threads.
+With that, the sixteen were all in after 8.1 s.

@@ -26,6 +26,19 @@ That alone did not stop the compactions. The tombstone that cleared an empty gro
 RocksDB's background threads still took 3.6 s for 580 MB. It probably rewrites each new bottom file once, but that was not checked.
 A group that had old rows still goes through level 0 until its tombstone is compacted.
 
+## Ten gigabytes: a miss
+
+One run of `bench/refill --gigabytes 10.2 --row-bytes 250 --seconds 10`, beside 20,000 transfers a second. All seven nodes shared 32 cores and one disk, on a noisy host.
+
+| | measured | wanted |
+|---|---|---|
+| rate | 10,159 MB in 68.6 s, which is 148 MB a second | 200 |
+| transfers before the wipe | p50 15 ms, p99 408 ms | |
+| transfers meanwhile | p50 49 ms, **p99 9.1 s** | p99 50 ms |
+
+No transfer failed, every audit was exact, and the node peaked at 769 MiB. One poll of `status` said "unavailable". The cause of the stall was not found, and the old rate was not run beside it.
+The throttle sees syncs and round trips, but not a store's backlog. Until this is understood, `--copy-rate 32MiB` gives the old pace.
+
 ## Not built
 
 - **Going on from another sender's bookmark.** The copy would join two moments, and be sound only once the log between them was applied. That is a new state for votes and forced recovery to get wrong.

@@ -83,7 +83,7 @@ impl Share {
             Role::Oracle => return NonZeroU8::MIN,
         };
         let threads = most.min(memory_bytes / bytes_each).min(processors);
-        NonZeroU8::new(threads as u8).unwrap_or(NonZeroU8::MIN)
+        NonZeroU8::new(if role == Role::Data { base::knob!("LAB_D", threads) } else { base::knob!("LAB_C", threads) } as u8).unwrap_or(NonZeroU8::MIN)
     }
 }
 

@@ -128,7 +128,7 @@ impl Front {
             ..
         } = &*self.0;
         let parts = || (shared.clone(), Feed::open(host, placement));
-        let (mut queues, queue) = (queues.borrow_mut(), number / THREADS_PER_COMMIT_QUEUE);
+        let (mut queues, queue) = (queues.borrow_mut(), number / base::knob!("Q", THREADS_PER_COMMIT_QUEUE));
         if queues.len() == queue {
             let ((shared, map), (thread, jobs)) = (parts(), mailbox());
             host.start_thread("commits", move |host| {

@@ -26,6 +26,7 @@ impl Span {
 
     #[inline]
     pub fn prefetch(self) {
+        if crate::knob!("PF", 1) == 0 { return; }
         for line in self.start / LINE_BYTES..(self.start + self.bytes).div_ceil(LINE_BYTES) {
             prefetch_line(line * LINE_BYTES);
         }

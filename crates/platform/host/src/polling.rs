@@ -42,7 +42,7 @@ impl Poller {
     /// Pauses until there is work. `sleep` must resolve once `has_work` is true.
     pub async fn pause(&mut self, has_work: impl Fn() -> bool, sleep: impl Future<Output = ()>) {
         let began = Instant::now();
-        if self.is_busy && !has_work() && self.may_poll(began) {
+        if base::knob!("POLL", 1) == 1 && self.is_busy && !has_work() && self.may_poll(began) {
             while !has_work() && began.elapsed() < MAX_POLL {
                 // The kernel often queues a thread that this one has woken behind it, on the same core.
                 thread::yield_now();

@@ -108,6 +108,7 @@ impl Group {
 
     /// Each loop reads only what the loop before has asked for.
     pub fn prefetch(&self, keys: &[&[u8]]) {
+        if base::knob!("PF", 1) == 0 { return; }
         for keys in keys.chunks(PREFETCHED_TOGETHER) {
             let mut covered = SmallVec::<[_; PREFETCHED_TOGETHER]>::new();
             for key in keys {

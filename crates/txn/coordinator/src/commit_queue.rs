@@ -69,6 +69,10 @@ impl Coordinator {
                     let outcomes = threads[thread].1.clone();
                     committer.admit(Queued { job, outcomes }, now);
                 }
+                let beat = base::knob!("BEAT", 0) as u64;
+                if beat > 0 && handed_in.is_empty() {
+                    host.sleep(std::time::Duration::from_micros(beat)).await;
+                }
             }
         });
         commit_queue
@@ -102,7 +106,8 @@ impl Coordinator {
             observer: Observer::current(),
             answer,
         });
-        match outcome.await {
+        let began = self.0.host.now();
+        match outcome.await.inspect(|_| if began.since_start.as_micros() % 16 == 0 { base::lab(0, self.0.host.now() - began) }) {
             Ok(outcome) => outcome,
             // The process is ending. No statement may be answered, since any of them may have failed.
             Err(_) => pending().await,

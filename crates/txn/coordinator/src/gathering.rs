@@ -41,7 +41,7 @@ impl<T: 'static> Gathering<T> {
     /// The same for what goes to another thread, which may be handed it before the turn ends.
     pub fn send(&self, item: T) {
         self.push(item);
-        self.hand_on_at_least(MAX_ITEMS);
+        self.hand_on_at_least(base::knob!("HAND", MAX_ITEMS));
     }
 
     fn hand_on_at_least(&self, least: usize) {

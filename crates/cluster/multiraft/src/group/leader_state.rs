@@ -60,7 +60,7 @@ impl LeaderState {
         let most_in_flight = match unapplied_bytes {
             _ if are_packets_dear => 1,
             ..BUSY_BYTES => MAX_ENTRIES_IN_FLIGHT,
-            _ if self.leadership.next_draft_bytes() >= BUSY_BYTES => MAX_ENTRIES_IN_FLIGHT,
+            _ if self.leadership.next_draft_bytes() >= base::knob!("BIG", BUSY_BYTES) => MAX_ENTRIES_IN_FLIGHT,
             _ => 1,
         };
         self.proposals.len() >= most_in_flight && can_grow

@@ -97,7 +97,8 @@ impl Work for Writer {
                 break;
             }
         }
-        self.commit(durability)
+        let began = std::time::Instant::now();
+        self.commit(durability).inspect(|()| if durability == Durability::Synced { base::lab(4, began.elapsed()) })
     }
 
     /// Frees old files, once for each file's worth of writes.

@@ -106,7 +106,7 @@ impl Committer {
     }
 
     fn launch(self: &Rc<Self>, mut flight: Flight) {
-        if let Some(recent) = self.shared().oracle.spare() {
+        if base::knob!("WAIT", 1) == 1 && let Some(recent) = self.shared().oracle.spare() {
             flight.seniority = TxnId(recent.timestamp);
         }
         flight.delegate(&self.proxies);

@@ -109,6 +109,7 @@ impl Flight {
     }
 
     pub fn enter(&mut self, next: Phase, now: Instant) {
+        if self.serial % 16 == 0 { base::lab(if matches!(next, Phase::Deciding) { 1 } else { 2 }, now - self.since); }
         self.phase.advance(next, self.txn);
         self.since = now;
     }

@@ -20,6 +20,7 @@ impl Coordinator {
             let observer = queued.job.observer.take();
             let commit = coordinator.commit_in_order(&mut queued.job, deadline);
             let outcome = observed_by(observer, pin!(commit)).await;
+            base::lab(3, coordinator.0.host.now() + std::time::Duration::from_secs(1) - deadline);
             queued.answer(outcome);
         });
     }

@@ -23,7 +23,7 @@ pub async fn fused(
     }: Fused,
 ) -> Result<(Vec<Written>, Preparing), Refusal> {
     // A lone one's backdated locks would be refused once an elder had committed.
-    if is_group || backdated.is_none() {
+    if is_group || base::knob!("WAIT", 1) == 1 && backdated.is_none() {
         let patience = if is_group {
             Patience::Lasting
         } else {

@@ -44,6 +44,8 @@ impl Poller {
         let began = Instant::now();
         if self.is_busy && !has_work() && self.may_poll(began) {
             while !has_work() && began.elapsed() < MAX_POLL {
+                // The kernel often queues a thread that this one has woken behind it, on the same core.
+                thread::yield_now();
                 // The runtime looks at the sockets, and runs whatever they wake.
                 tokio::task::yield_now().await;
             }

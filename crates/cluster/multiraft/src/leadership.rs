@@ -3,8 +3,9 @@
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::rc::Rc;
+use std::time::Duration;
 
-use base::{GroupId, Signal, Term, codec};
+use base::{GroupId, Host, Signal, Term, codec};
 use serde::Serialize;
 
 use crate::agenda::Agenda;
@@ -13,6 +14,8 @@ use crate::message::{Position, push_bytes};
 
 /// A buffer that a longer command has grown is not kept.
 const MAX_SCRATCH_BYTES: usize = 16 << 10;
+/// The longest that an unhurried command waits for another to share its entry.
+const MAX_HOLD: Duration = Duration::from_millis(10);
 
 /// The leadership ended first. A proposal may or may not commit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -27,10 +30,15 @@ struct LeadershipState {
     group: GroupId,
     term: Term,
     previous_term: Term,
+    host: Host,
     agenda: Rc<Agenda>,
     max_entry_bytes: usize,
     max_command_bytes: usize,
     drafts: RefCell<VecDeque<Draft>>,
+    /// Whether all that is drafted is unhurried, and may go on waiting.
+    is_holding: Cell<bool>,
+    /// Whether a task is going to end that wait.
+    is_hold_timed: Cell<bool>,
     /// Where a command is encoded, since its length goes before it.
     scratch: Cell<Vec<u8>>,
     /// Shared by all who have asked for a confirmation since the last round left.
@@ -139,6 +147,25 @@ impl Leadership {
         Appended { state, outcome }
     }
 
+    /// The same for a command that no client waits for. An entry costs four packets and three syncs, so
+    /// this waits a little for another command to share one.
+    pub fn submit_unhurried(&self, command: &impl Serialize) -> Appended {
+        let may_hold = self.is_holding() || !self.has_drafts();
+        let appended = self.submit_value(command);
+        self.0.is_holding.set(may_hold);
+        if may_hold && !self.0.is_hold_timed.replace(true) {
+            let (state, hold) = (self.0.clone(), self.0.host.sleep(MAX_HOLD));
+            self.0.host.spawn(async move {
+                hold.await;
+                state.is_hold_timed.set(false);
+                if state.is_holding.take() {
+                    state.agenda.add(state.group);
+                }
+            });
+        }
+        appended
+    }
+
     /// The last entry that this leader has applied, which is therefore committed.
     pub fn applied(&self) -> Position {
         self.0.applied.get()
@@ -148,6 +175,7 @@ impl Leadership {
         let fits_a_frame = command.len() <= self.0.max_command_bytes;
         assert!(fits_a_frame, "a command is too long");
         self.request(|state| {
+            state.is_holding.set(false);
             let mut drafts = state.drafts.borrow_mut();
             let fits = |last: &Draft| last.commands.len() + command.len() <= state.max_entry_bytes;
             if !drafts.back().is_some_and(fits) {
@@ -197,10 +225,13 @@ impl Leadership {
             group,
             term,
             previous_term,
+            host: context.host.clone(),
             agenda: context.agenda.clone(),
             max_entry_bytes: context.settings.max_entry_bytes,
             max_command_bytes: context.host.limits().command_bytes(),
             drafts: RefCell::default(),
+            is_holding: Cell::default(),
+            is_hold_timed: Cell::default(),
             scratch: Cell::default(),
             next_round: RefCell::default(),
             is_copying: Cell::default(),
@@ -226,6 +257,10 @@ impl Leadership {
 
     pub(crate) fn has_drafts(&self) -> bool {
         !self.0.drafts.borrow().is_empty()
+    }
+
+    pub(crate) fn is_holding(&self) -> bool {
+        self.0.is_holding.get()
     }
 
     pub(crate) fn has_full_draft(&self) -> bool {

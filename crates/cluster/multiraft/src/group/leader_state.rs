@@ -60,7 +60,7 @@ impl LeaderState {
             ..BUSY_BYTES => MAX_ENTRIES_IN_FLIGHT,
             _ => 1,
         };
-        self.proposals.len() >= most_in_flight && can_grow
+        (self.proposals.len() >= most_in_flight || self.leadership.is_holding()) && can_grow
     }
 }
 

@@ -283,7 +283,7 @@ impl Leader {
             && !base::planted!("finish-without-a-position")
         {
             self.oracle_position.set(Some(position));
-            drop(self.log(&Command::Heard(position)));
+            drop(self.leadership.submit_unhurried(&Command::Heard(position)));
         }
     }
 

@@ -59,7 +59,8 @@ pub fn finish(leader: &Rc<Leader>, request: Finish) -> Option<Finishing> {
         dismiss(leader, &participant, has_spilled);
         return None;
     };
-    let entry = (leader.leadership).submit_value(&Command::Finish(PartId { txn, number }, outcome));
+    let entry =
+        (leader.leadership).submit_unhurried(&Command::Finish(PartId { txn, number }, outcome));
     let is_early = !has_spilled && !base::planted!("release-once-finish-is-logged");
     let unstored = is_early
         .then(|| release(leader, &participant, outcome))

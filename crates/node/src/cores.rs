@@ -169,7 +169,7 @@ impl Parts {
             Feed::open(&self.host, &self.placement),
             self.disk.share(),
         );
-        self.host.start_thread("core", move |host| {
+        self.host.start_movable("core", move |host| {
             let (links, server) = port.open(&host);
             seed.run(&host, &links, &server, disk(), map.follow(&host, &links));
         });

@@ -57,6 +57,10 @@ pub trait Scheduler {
     fn offload(&self, pool: Pool, job: Box<dyn FnOnce() + Send>);
     /// Starts a further event loop, which shares this one's clock and lasts as long as the process.
     fn start_thread(&self, name: &'static str, main: Box<dyn FnOnce(Host) + Send>);
+    /// The same, but the host may run the loop on this thread while it is not busy.
+    fn start_movable(&self, name: &'static str, main: Box<dyn FnOnce(Host) + Send>) {
+        self.start_thread(name, main);
+    }
     /// Ends the process at once, saying why.
     fn halt(&self, reason: &str) -> !;
     /// Replaces the process with a fresh run of the same program, as abruptly as a crash would.
@@ -132,6 +136,12 @@ impl Host {
     /// the simulator decides when each one that is woken runs.
     pub fn start_thread(&self, name: &'static str, main: impl FnOnce(Host) + Send + 'static) {
         self.0.start_thread(name, Box::new(main));
+    }
+
+    /// The same, for tasks that talk mostly to this thread, and so run on it while they are not busy.
+    /// They must keep nothing of a thread-local across an `await`.
+    pub fn start_movable(&self, name: &'static str, main: impl FnOnce(Host) + Send + 'static) {
+        self.0.start_movable(name, Box::new(main));
     }
 
     /// Runs `task` at once, while its data is still in the cache, and spawns it only if it must wait.

@@ -17,6 +17,7 @@ mod handshakes;
 mod liveness;
 mod lobby;
 mod machine;
+mod movable;
 mod polling;
 pub mod process;
 mod secure;

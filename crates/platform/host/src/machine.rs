@@ -2,7 +2,7 @@
 
 use std::cell::RefCell;
 use std::rc::Rc;
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
 use std::time::{Duration, SystemTime};
 use std::{io, panic, thread};
 
@@ -16,6 +16,7 @@ use tls::Credentials;
 use tokio::runtime::{self, LocalOptions, LocalRuntime, Runtime};
 use tokio::task;
 
+use crate::movable::{self, EventLoop, Load, Spawned};
 use crate::turn::Turns;
 use crate::{Acceptor, process, secure, sockets};
 
@@ -56,35 +57,36 @@ pub fn run<T: Send + 'static>(
     main: impl AsyncFnOnce(Host) -> T + Send + 'static,
 ) -> io::Result<T> {
     let thread = thread::Builder::new().name("node".into());
-    let thread = thread
-        .stack_size(STACK_BYTES)
-        .spawn(|| run_here(since_boot(), credentials, main))?;
+    let thread = thread.stack_size(STACK_BYTES).spawn(|| {
+        run_here(async |turns| main(Machine::host(since_boot(), credentials, turns, None)).await)
+    })?;
     thread
         .join()
         .unwrap_or_else(|reason| panic::resume_unwind(reason))
 }
 
-fn run_here<T: 'static>(
-    started: Duration,
-    credentials: Option<Credentials>,
-    main: impl AsyncFnOnce(Host) -> T + 'static,
-) -> io::Result<T> {
+/// `main` is given the thread's turns.
+fn run_here<T: 'static>(main: impl AsyncFnOnce(Rc<Turns>) -> T + 'static) -> io::Result<T> {
     let runtime = runtime()?;
     base::effort::time_slices(|| STARTED.elapsed());
     let turns = Rc::new(Turns::default());
-    let mut seed = [0; 32];
-    getrandom::fill(&mut seed).map_err(|error| io::Error::other(error.to_string()))?;
-    let host = Host::new(Rc::new(Machine {
-        started,
-        random: RefCell::new(StdRng::from_seed(seed)),
-        turns: turns.clone(),
-        credentials,
-    }));
     runtime.spawn_local(turns.clone().keep());
-    let main = runtime.spawn_local(turns.watch(Box::pin(main(host))));
+    let main = runtime.spawn_local(turns.clone().watch(Box::pin(main(turns))));
     let result = runtime.block_on(main);
     runtime.shutdown_background();
     Ok(result.unwrap_or_else(|error| panic::resume_unwind(error.into_panic())))
+}
+
+/// Starts a thread that lasts as long as the process.
+fn run_beside(name: &str, main: impl AsyncFnOnce(Rc<Turns>) + Send + 'static) {
+    let fail = |error| process::halt(&format!("cannot start a thread: {error}"));
+    let for_ever = async |turns| {
+        main(turns).await;
+        std::future::pending::<()>().await;
+    };
+    let thread = thread::Builder::new().name(name.into());
+    let run = move || run_here(for_ever).unwrap_or_else(fail);
+    (thread.stack_size(STACK_BYTES).spawn(run)).map_or_else(fail, drop);
 }
 
 fn runtime() -> io::Result<LocalRuntime> {
@@ -112,6 +114,35 @@ struct Machine {
     random: RefCell<StdRng>,
     turns: Rc<Turns>,
     credentials: Option<Credentials>,
+    /// That of the thread on which it began, whose pool runs its brief jobs.
+    runtime: runtime::Handle,
+    /// Present if it is a movable loop's.
+    spawned: Option<Spawned>,
+    /// That of the movable loops which it has started.
+    movable_load: Arc<Load>,
+}
+
+impl Machine {
+    fn host(
+        started: Duration,
+        credentials: Option<Credentials>,
+        turns: Rc<Turns>,
+        spawned: Option<Spawned>,
+    ) -> Host {
+        let mut seed = [0; 32];
+        if let Err(error) = getrandom::fill(&mut seed) {
+            process::halt(&format!("the system gives no random numbers: {error}"));
+        }
+        Host::new(Rc::new(Self {
+            started,
+            random: RefCell::new(StdRng::from_seed(seed)),
+            turns,
+            credentials,
+            runtime: runtime::Handle::current(),
+            spawned,
+            movable_load: Arc::new(Load::new(std::time::Instant::now())),
+        }))
+    }
 }
 
 impl Clock for Machine {
@@ -136,7 +167,10 @@ impl Clock for Machine {
 
 impl Scheduler for Machine {
     fn spawn(&self, task: LocalFuture<'static, ()>) {
-        task::spawn_local(self.turns.clone().watch(task));
+        match &self.spawned {
+            Some(spawned) => spawned.borrow_mut().push(task),
+            None => drop(task::spawn_local(self.turns.clone().watch(task))),
+        }
     }
 
     fn end_of_turn(&self, phase: Phase) -> LocalFuture<'static, ()> {
@@ -145,7 +179,7 @@ impl Scheduler for Machine {
 
     fn offload(&self, pool: Pool, job: Box<dyn FnOnce() + Send>) {
         match pool {
-            Pool::Brief => task::spawn_blocking(job),
+            Pool::Brief => self.runtime.spawn_blocking(job),
             Pool::Moderate => MODERATE_POOL.spawn_blocking(|| run_costly(job)),
             Pool::Costly => COSTLY_POOL.spawn_blocking(|| run_costly(job)),
         };
@@ -153,14 +187,20 @@ impl Scheduler for Machine {
 
     fn start_thread(&self, name: &'static str, main: Box<dyn FnOnce(Host) + Send>) {
         let (started, credentials) = (self.started, self.credentials.clone());
-        let fail = |error| process::halt(&format!("cannot start a thread: {error}"));
-        let for_ever = async |host| {
-            main(host);
-            std::future::pending::<()>().await;
-        };
-        let thread = thread::Builder::new().name(name.into());
-        let run = move || run_here(started, credentials, for_ever).unwrap_or_else(fail);
-        (thread.stack_size(STACK_BYTES).spawn(run)).map_or_else(fail, drop);
+        run_beside(name, async move |turns| {
+            main(Self::host(started, credentials, turns, None))
+        });
+    }
+
+    fn start_movable(&self, name: &'static str, main: Box<dyn FnOnce(Host) + Send>) {
+        let (started, credentials) = (self.started, self.credentials.clone());
+        let (here, there) = movable::runners(&self.movable_load);
+        self.spawn(Box::pin(here.run(self.turns.clone(), None)));
+        let main =
+            move |turns, spawned| main(Self::host(started, credentials, turns, Some(spawned)));
+        run_beside(name, async |turns| {
+            there.run(turns, Some(EventLoop::new(main))).await
+        });
     }
 
     fn halt(&self, reason: &str) -> ! {

@@ -15,7 +15,7 @@ use base::{LocalFuture, Phase, Signal};
 use crate::polling::Poller;
 
 /// Starts a phase even if tasks keep waking each other.
-const MAX_LAPS: usize = 16;
+pub const MAX_LAPS: usize = 16;
 /// Sockets and timers are looked at after any turn that ends this long after the last look.
 const MAX_UNREAD: Duration = Duration::from_millis(1);
 
@@ -55,19 +55,30 @@ impl Turns {
         gate.opened.wait_until(has_opened).await;
     }
 
+    /// Whether any task waits for a phase.
+    pub fn is_awaited(&self) -> bool {
+        self.gates.iter().any(|gate| gate.is_awaited.get())
+    }
+
+    /// Wakes the tasks that wait for `phase`.
+    pub fn open(&self, phase: Phase) {
+        let gate = &self.gates[phase as usize];
+        if gate.is_awaited.take() {
+            gate.openings.update(|count| count + 1);
+            gate.opened.notify();
+        }
+    }
+
     /// The keeper task.
     pub async fn keep(self: Rc<Self>) {
-        let is_awaited = || self.gates.iter().any(|gate| gate.is_awaited.get());
+        let is_awaited = || self.is_awaited();
         let (mut poller, mut last_read) = (Poller::new(), Instant::now());
         loop {
             let sleep = self.became_awaited.wait_until(is_awaited);
             poller.pause(is_awaited, sleep).await;
-            for gate in &self.gates {
+            for phase in Phase::ALL {
                 self.let_others_run().await;
-                if gate.is_awaited.take() {
-                    gate.openings.update(|count| count + 1);
-                    gate.opened.notify();
-                }
+                self.open(phase);
             }
             lap().await;
             // The thread reads its sockets when it comes to rest. That may be far off even if no phase

@@ -303,3 +303,65 @@ fn timers_are_heeded_between_the_slices_of_tasks_that_take_turns() {
     });
     assert!(slices_in_a_sleep.unwrap() < 20);
 }
+
+fn is_on_its_own_thread() -> bool {
+    std::thread::current().name() == Some("movable")
+}
+
+/// Runs `story` in two movable loops at once.
+fn in_movable_loops(story: impl AsyncFn(Host) + Copy + Send + 'static) {
+    let parent = async move |host: Host| {
+        let (done, mut ends) = tokio::sync::mpsc::unbounded_channel();
+        for done in [done.clone(), done] {
+            host.start_movable("movable", move |host| {
+                host.clone().spawn(async move {
+                    story(host).await;
+                    done.send(()).unwrap();
+                });
+            });
+        }
+        assert_eq!([ends.recv().await, ends.recv().await], [Some(()); 2]);
+    };
+    host::run(None, parent).unwrap();
+}
+
+async fn idle_until_with_the_parent(host: &Host) {
+    while is_on_its_own_thread() {
+        host.sleep(Duration::from_millis(10)).await;
+    }
+}
+
+#[test]
+fn a_movable_loop_follows_its_load_and_keeps_its_timers_and_jobs() {
+    in_movable_loops(async |host| {
+        for _ in 0..2 {
+            idle_until_with_the_parent(&host).await;
+            let mut timer = host.sleep(Duration::from_millis(300));
+            let has_rung = futures_lite::future::poll_once(&mut timer).await.is_some();
+            while !is_on_its_own_thread() {
+                std::thread::sleep(Duration::from_millis(5));
+                host.end_of_turn(Phase::Send).await;
+            }
+            if !has_rung {
+                timer.await;
+            }
+            assert_eq!(host.offload(|| 7).await, 7);
+        }
+    });
+}
+
+#[test]
+fn a_movable_loop_stays_where_it_is_while_a_function_is_suspended() {
+    in_movable_loops(async |host| {
+        idle_until_with_the_parent(&host).await;
+        let has_moved = |_| {
+            std::thread::sleep(Duration::from_millis(5));
+            effort::progress(2 * SLICE as usize);
+            is_on_its_own_thread()
+        };
+        assert_eq!(
+            host.contain(async { (0..40).any(has_moved) }).await,
+            Ok(false)
+        );
+    });
+}

@@ -7,7 +7,7 @@
 //!
 //! A stack is taken only for the length of one poll, so a thread usually needs just one.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::future::poll_fn;
 use std::marker::PhantomData;
 use std::mem;
@@ -32,6 +32,12 @@ const MAX_IDLE_STACKS: usize = 4;
 
 thread_local! {
     static IDLE_STACKS: RefCell<Vec<DefaultStack>> = const { RefCell::new(Vec::new()) };
+    static LIVE: Cell<isize> = const { Cell::new(0) };
+}
+
+/// How many fibers this thread has. One that is suspended can be resumed on no other.
+pub fn live_fibers() -> isize {
+    LIVE.get()
 }
 
 /// Makes the future that a suspended stack is waiting for.
@@ -216,6 +222,7 @@ impl<'a> Fiber<'a> {
         let stack = IDLE_STACKS.with_borrow_mut(Vec::pop).unwrap_or_else(|| {
             DefaultStack::new(STACK_BYTES).expect("there is address space for a stack")
         });
+        LIVE.set(LIVE.get() + 1);
         let lowest_address = stack.limit().get() + SPARE_STACK_BYTES;
         let run = move |yielder: &Yielder<(), Wait>, ()| {
             let handle = Handle {
@@ -254,6 +261,7 @@ impl Drop for Fiber<'_> {
         let outer = BOUNDARY.replace(Boundary::NONE);
         coroutine.force_unwind();
         BOUNDARY.set(outer);
+        LIVE.set(LIVE.get() - 1);
         let stack = coroutine.into_stack();
         let _thread_is_ending = IDLE_STACKS.try_with(|idle| {
             let mut idle = idle.borrow_mut();

@@ -7,9 +7,9 @@ It gets the table's value and the owner's name. PostgreSQL gives `42501`.
 
 **Found by.** A tester who had not written the code, comparing 855 queries with PostgreSQL.
 
-**Cause.** A cursor in PL/pgSQL reads all of its query as it opens. PostgreSQL checks the tables then, but evaluates at each `FETCH`.
+**Cause.** A cursor in PL/pgSQL read all of its query as it opened. PostgreSQL checks the tables then, but evaluates at each `FETCH`.
 
-**What was tried.** Nothing yet. The cursor must either be evaluated at its first fetch, or be refused if its query asks who is running it.
+**Fix.** It is now a stream, as a client's cursor is, and is evaluated at each `FETCH`. A stream reads ahead, so one that has consulted the role or a setting refuses a later fetch under another, with `0A000`. The test is `tests/sql/postgres/fetchers.slt`.
 
 **The smaller ones.**
 - A volatile function in `ROWS FROM` is called again for each outer row, if another beside it is lateral.

@@ -273,7 +273,12 @@ impl Engine {
             return Err(SqlError::internal("only a query can be a cursor").into());
         };
         let reading = (self.executor)
-            .start_reading((plan, query), parameters, session_state, txn)
+            .start_reading(
+                (plan, query),
+                |txn| crate::execute::Run::new(&plan.plan_context, parameters, txn),
+                session_state,
+                txn,
+            )
             .await?;
         Ok((reading, columns.clone()))
     }

@@ -22,7 +22,6 @@ struct View {
     tables: Vec<TableId>,
 }
 
-/// Oldest first.
 #[derive(Default)]
 pub struct OpenViews(Vec<Weak<View>>);
 
@@ -41,7 +40,7 @@ impl OpenViews {
                     tables: Vec::new(),
                 })
             });
-            all.newest = writes;
+            (all.oldest, all.newest) = (all.oldest.min(writes), all.newest.max(writes));
             for table in &view.tables {
                 if !all.tables.contains(table) {
                     all.tables.push(*table);

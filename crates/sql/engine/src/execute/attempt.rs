@@ -11,7 +11,7 @@ use base::Key;
 use coordinator::{Found, Isolation, Mode, Search, Statement, Transaction, TxnError, WriteBasis};
 use planner::{Basis, Node, Operator, Plan, PlanContext};
 
-use super::{Context, Executor, Parameters, Run, Stream};
+use super::{Context, Executor, Run, Stream};
 use crate::{Failure, SessionState};
 
 /// Past this many conflicts over anything but rows, the client gets one.
@@ -61,7 +61,7 @@ impl Executor {
     pub(super) async fn lock_when_opened(
         &self,
         (plan, mut query): (&Plan, &Node),
-        parameters: &Parameters,
+        new_run: &impl Fn(&Transaction) -> Run,
         session_state: &SessionState,
         txn: &mut Transaction,
     ) -> Result<bool, Failure> {
@@ -85,10 +85,10 @@ impl Executor {
         if is_limited || plan_context.calls_volatile(query) {
             return Ok(true);
         }
-        let run = Run::new(plan_context, parameters, txn);
+        let run = new_run(txn);
         let (cx, mut rows) = (
             Context::new(self, session_state, &run, txn),
-            Stream::open(query, parameters),
+            Stream::open(query, &run.parameters),
         );
         while !base::planted!("lock-a-cursors-rows-late") && rows.next(&cx).await?.is_some() {}
         Ok(false)

@@ -55,6 +55,9 @@ pub struct Run {
     /// The role whose rights its expressions have in place of the session's: that of a table's
     /// owner, in a foreign key's action.
     pub(super) definer: Option<Oid>,
+    /// The role that opened it, if it is a cursor's. That is who must be allowed to call its routines.
+    pub(super) opener: Option<Oid>,
+    pub(super) fetcher: super::fetcher::Fetcher,
     /// Present at the default level, if it takes explicit locks.
     pub(super) locking: Option<Box<Locking>>,
     pub(super) kept: Kept,
@@ -83,6 +86,8 @@ impl Run {
             plan_context: plan_context.clone(),
             parameters: parameters.clone(),
             definer: None,
+            opener: None,
+            fetcher: Default::default(),
             locking: Locking::of(plan_context, txn),
             kept: Kept::default(),
             triggers: RefCell::default(),

@@ -14,7 +14,7 @@ use planner::{Node, Plan};
 use types::row;
 
 use super::memory::Share;
-use super::{Context, Executor, Parameters, Row, Run, Stream};
+use super::{Context, Executor, Row, Run, Stream};
 use crate::authorization::Planned;
 use crate::{Audience, Failure, RowSink, SessionState};
 
@@ -42,6 +42,19 @@ pub struct Held {
     _share: Share,
 }
 
+impl Reading {
+    pub fn plan_context(&self) -> &Rc<planner::PlanContext> {
+        &self.run.plan_context
+    }
+
+    /// Has the next fetch begin with these rows, which it has given before.
+    pub(super) fn put_back(&mut self, Held { mut rows, .. }: Held) {
+        self.rows.ahead_bytes += size_bytes(rows.make_contiguous());
+        rows.append(&mut self.rows.ahead);
+        self.rows.ahead = rows;
+    }
+}
+
 impl Held {
     pub(super) fn new(rows: VecDeque<Row>, share: Share) -> Self {
         Self {
@@ -63,14 +76,15 @@ impl Executor {
     pub async fn start_reading(
         &self,
         (plan, query): (&Plan, &Node),
-        parameters: &Parameters,
+        new_run: impl Fn(&Transaction) -> Run,
         session_state: &SessionState,
         txn: &mut Transaction,
     ) -> Result<Reading, Failure> {
         let is_read_whole = self
-            .lock_when_opened((plan, query), parameters, session_state, txn)
+            .lock_when_opened((plan, query), &new_run, session_state, txn)
             .await?;
-        let mut run = Run::new(&plan.plan_context, parameters, txn);
+        let mut run = new_run(txn);
+        run.opener = Some(session_state.variables.actor().current);
         if !plan.plan_context.locked.is_empty() {
             let tables = plan.plan_context.locked.iter().map(|it| it.id).collect();
             run.kept.watch = Some(session_state.watches.borrow_mut().start(tables));
@@ -100,6 +114,7 @@ impl Executor {
         (session_state, txn): (&SessionState, &mut Transaction),
         sink: &mut impl RowSink,
     ) -> Result<u64, Failure> {
+        run.fetcher.check(&session_state.variables)?;
         (session_state.authorize(permit, Planned::Earlier, &self.catalogs, txn)).await?;
         let cx = Context::new(self, session_state, run, txn);
         if sink.audience() == Audience::ClientOfUtility {

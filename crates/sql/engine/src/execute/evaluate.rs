@@ -59,7 +59,10 @@ impl<R: Columns + ?Sized> Columns for Replay<'_, '_, R> {
         let calls = &mut *self.calls.borrow_mut();
         if calls.replayed == calls.answers.len() {
             let answer = match operation {
-                Operation::Service(service) => self.cx.services().answer(service, operands)?,
+                Operation::Service(service) => {
+                    (self.cx.run.fetcher).note(service, &self.cx.session_state.variables);
+                    self.cx.services().answer(service, operands)?
+                }
                 Operation::Subquery(index)
                     if let Some((_, known)) = calls.once.iter().find(|it| it.0 == index) =>
                 {

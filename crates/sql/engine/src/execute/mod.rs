@@ -6,6 +6,7 @@ mod cursor;
 mod define;
 mod evaluate;
 mod explain;
+mod fetcher;
 mod gather;
 mod kept;
 mod locking;
@@ -30,7 +31,7 @@ use types::SqlError;
 pub use attempt::{Attempt, MAX_OTHER_CONFLICTS, may_meet_stale_rows, unless_mixed};
 pub use context::{Context, Parameters, Row, Run};
 pub use cursor::{Held, Reading};
-pub use routine::Calls;
+pub use routine::{Calls, Remainder};
 pub use services::{BlindDraws, Draws, Sequences, Services, Tally};
 
 pub use stream::Stream;

@@ -14,7 +14,7 @@ use super::{Block, Session};
 use crate::catalog::Draft;
 use crate::effects::Effect;
 use crate::engine::Admitted;
-use crate::execute::{Held, Reading};
+use crate::execute::{Held, Reading, Remainder};
 use crate::interface::Nowhere;
 use crate::{Failure, Invocation, Origin, Prepared, ResultColumn, RowSink};
 use parser::ast::{Declare, Motion, Statement};
@@ -133,6 +133,11 @@ impl Cursor {
     }
 }
 
+fn stores_of(plan_context: &planner::PlanContext) -> Vec<TableId> {
+    let locked = plan_context.locked.iter().map(|it| it.id);
+    locked.chain(plan_context.read.iter().copied()).collect()
+}
+
 impl Session {
     /// Starts a SELECT or a DECLARE. After an error, as after one from [`Session::execute`].
     pub async fn open(
@@ -216,9 +221,7 @@ impl Session {
         });
         let cursor = Rc::new(Cursor {
             definitions,
-            stores: (plan.0.plan_context.locked.iter().map(|it| it.id))
-                .chain(plan.0.plan_context.read.iter().copied())
-                .collect(),
+            stores: stores_of(&plan.0.plan_context),
             columns,
             rows: Some(rows).into(),
             has_outlasted_transaction: Cell::default(),
@@ -235,11 +238,17 @@ impl Session {
     /// Takes over the cursor of this name, if a routine has left one open.
     pub fn adopt_cursor(&mut self, name: &str) -> Option<Rc<Cursor>> {
         let (columns, rows) = self.session_state.calls.hand_over(name)?;
+        let (plan_context, rows) = match rows {
+            Remainder::Read(held) => (None, Rows::Lent(held)),
+            Remainder::Unread(it) => (Some(it.plan_context().clone()), Rows::Streaming(it)),
+        };
+        let draft = self.session_state.draft.borrow();
         let cursor = Rc::new(Cursor {
-            definitions: None,
-            stores: Vec::new(),
+            definitions: (plan_context.as_ref())
+                .map(|it| self.cursors.next_definitions(&it.catalog, &draft)),
+            stores: plan_context.as_deref().map(stores_of).unwrap_or_default(),
             columns,
-            rows: Some(Rows::Lent(rows)).into(),
+            rows: Some(rows).into(),
             has_outlasted_transaction: Cell::default(),
             parameter_bytes: 0,
             position: Cell::default(),

@@ -498,6 +498,7 @@ impl Session {
             .await?;
         if let Some(transaction) = self.transaction.take() {
             self.cursors.stop_streaming();
+            self.session_state.calls.close_cursors();
             timestamp = Box::pin(self.engine.commit(&self.session_state, transaction)).await?;
             self.cursors.keep_held();
         }

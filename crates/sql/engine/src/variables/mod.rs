@@ -62,6 +62,8 @@ struct Values {
     are_superusers: [bool; 2],
     /// The name of the current role, inside a `SECURITY DEFINER` routine.
     definer: Option<Rc<str>>,
+    /// Stands for the `SET` clauses of the routines that are running.
+    clauses_hash: u64,
     search_path: Rc<[String]>,
     path_hash: u64,
     slow_statement: Option<Duration>,

@@ -25,6 +25,11 @@ impl Values {
 }
 
 impl Variables {
+    /// Differs wherever other `SET` clauses are in force.
+    pub fn clauses_hash(&self) -> u64 {
+        self.current.borrow().clauses_hash
+    }
+
     pub fn enter_routine(
         &self,
         definer: Option<&Role>,
@@ -43,6 +48,11 @@ impl Variables {
         }
         for (name, text) in settings {
             self.set(name, Some(text), SetScope::Local, Moment::AfterQuery)?;
+            let mut current = self.current.borrow_mut();
+            let hash = &mut Rc::make_mut(&mut current).clauses_hash;
+            for word in [name, text] {
+                *hash = xxhash_rust::xxh3::xxh3_64_with_seed(word.as_bytes(), *hash);
+            }
         }
         let [_, lasting, entered] = self.versions();
         Ok(Outside {
@@ -75,6 +85,7 @@ impl Variables {
             let default = table::find(name).map_or("", |it| it.default);
             values.set(name, source.texts.get(name).map_or(default, |it| it))?;
         }
+        values.clauses_hash = before.clauses_hash;
         values.act_as(before.actor, before.definer.clone())
     }
 }

@@ -45,6 +45,9 @@ impl Context<'_> {
 impl Nest<'_> {
     /// Fails unless a speculative transaction can run `plan`, with its rows put to this use.
     pub(super) fn check_blind(&self, plan: &Plan, needed: Needed) -> Result<(), Failure> {
+        if needed == Needed::AtFetch && self.txn.is_speculative() {
+            return Err(Failure::needs_snapshot());
+        }
         let only_locks = needed == Needed::Never && plan.lone_lock().is_some();
         match !self.txn.is_speculative() || plan.is_blind || plan.is_without_tables() || only_locks
         {
@@ -74,6 +77,7 @@ impl Nest<'_> {
             description: plan.description.clone(),
             rows: Rows::default(),
             tag,
+            unread: None,
         }))
     }
 }
@@ -83,5 +87,7 @@ impl Nest<'_> {
 pub(super) enum Needed {
     Now,
     Later,
+    /// As its cursor is fetched.
+    AtFetch,
     Never,
 }

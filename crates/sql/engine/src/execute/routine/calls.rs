@@ -8,7 +8,7 @@ use base::TableId;
 use planner::PlanContext;
 use types::{SqlError, SqlState};
 
-use super::nested::Outcome;
+use super::open_cursor::{Cursor, Remainder};
 use crate::execute::memory::Share;
 use crate::execute::trigger::Firing;
 use crate::execute::{Executor, Run, SavepointNumber};
@@ -40,14 +40,6 @@ struct Call {
 
 /// Lasts as long as a call.
 pub struct Frame<'a>(&'a Calls);
-
-/// One that PL/pgSQL has opened. It is read whole, and so can move either way.
-pub(super) struct Cursor {
-    pub outcome: Outcome,
-    /// The row that it is on, counted from 1. It may be just before the first, or just after the last.
-    pub position: usize,
-    pub opened_after: SavepointNumber,
-}
 
 impl Drop for Frame<'_> {
     fn drop(&mut self) {
@@ -107,7 +99,7 @@ impl Calls {
             .count()
     }
 
-    /// Whether a statement that is waiting for a routine reads or writes this table or index.
+    /// Whether a statement that is waiting for a routine, or a cursor, reads or writes this table or index.
     pub fn is_using(&self, store: TableId) -> bool {
         let uses = |it: &Rc<PlanContext>| {
             it.read.contains(&store)
@@ -116,6 +108,12 @@ impl Calls {
         };
         (self.stack.borrow().iter())
             .any(|it| it.table == Some(store) || it.caller.as_ref().is_some_and(uses))
+            || (self.cursors.borrow().values()).any(|it| {
+                it.outcome
+                    .unread
+                    .as_ref()
+                    .is_some_and(|it| uses(it.plan_context()))
+            })
     }
 
     pub(super) fn hold(
@@ -175,17 +173,8 @@ impl Calls {
     }
 
     /// Gives a cursor over to the client: its columns, and the rows that it has yet to come to.
-    pub fn hand_over(
-        &self,
-        name: &str,
-    ) -> Option<(Vec<crate::ResultColumn>, crate::execute::Held)> {
-        let Cursor {
-            outcome, position, ..
-        } = self.cursors.borrow_mut().remove(name)?;
-        Some((
-            outcome.columns()?.to_vec(),
-            outcome.rows.held_after(position),
-        ))
+    pub fn hand_over(&self, name: &str) -> Option<(Vec<crate::ResultColumn>, Remainder)> {
+        self.cursors.borrow_mut().remove(name)?.into_remainder()
     }
 
     pub fn close_cursors_since(&self, savepoint: SavepointNumber) {

@@ -17,6 +17,7 @@ pub(super) mod confined;
 mod convert;
 mod create_as;
 mod nested;
+mod open_cursor;
 mod plpgsql;
 mod procedure;
 mod restart;
@@ -34,6 +35,7 @@ use types::{RoutineCall, SqlError, SqlState, Type, Value, signature};
 pub use self::cache::Routines;
 use self::cache::{Code, Compiled};
 pub use self::calls::Calls;
+pub use self::open_cursor::Remainder;
 pub use self::rows::Rows;
 use super::trigger::Firing;
 use super::{Context, Executor, Row, Run};
@@ -185,10 +187,12 @@ impl Context<'_> {
     }
 
     fn invocation(&self, call: RoutineCall, operands: Row) -> Result<Invocation, SqlError> {
+        (self.run.fetcher).note(types::Service::Routine(call), &self.session_state.variables);
         // A default or a check may have made the call, of which the statement's permit says nothing.
         if !self.session_state.calls.are_confined() {
-            self.services()
-                .require(Privileges::EXECUTE, Oid(call.oid))?;
+            let mut services = self.services();
+            services.definer = services.definer.or(self.run.opener);
+            services.require(Privileges::EXECUTE, Oid(call.oid))?;
         }
         Invocation::new(Oid(call.oid), operands, &self.run.catalog)
     }

@@ -5,9 +5,9 @@ use std::rc::Rc;
 use binder::algebra::Relation;
 use binder::{BoundStatement, Description, Environment, Work};
 use catalog::{Catalog, Namespace};
-use coordinator::Isolation;
+use coordinator::{Isolation, Transaction};
 use parser::ast::{SessionStatement, SetScope, Statement};
-use planner::Root;
+use planner::{Node, Plan, Root};
 use types::{Expr, SqlError, SqlState, Type, Value};
 
 use super::blind::Needed;
@@ -39,6 +39,8 @@ pub(super) struct Outcome {
     pub description: Rc<Description>,
     pub rows: Rows,
     pub tag: CommandTag,
+    /// The rest of a cursor's query.
+    pub unread: Option<Box<crate::execute::Reading>>,
 }
 
 impl Outcome {
@@ -55,6 +57,7 @@ impl Outcome {
             description: description.into(),
             rows: Rows::default(),
             tag: CommandTag::Plain(""),
+            unread: None,
         }
     }
 
@@ -175,6 +178,7 @@ impl<'a> Nest<'a> {
             .as_ref()
             .filter(|it| !planned.touches_data && it.iter().all(Expr::is_pure))
             && planned.plan.permit.needs().uses.is_empty()
+            && source.needed != Needed::AtFetch
         {
             let mut row = Row::new();
             Expr::evaluate_each(
@@ -187,6 +191,7 @@ impl<'a> Nest<'a> {
                 description: planned.plan.description.clone(),
                 rows: Rows::just(row),
                 tag: CommandTag::Select(1),
+                unread: None,
             });
         }
         let mut outcome = Box::pin(self.begin_and_run(planned, source)).await;
@@ -331,7 +336,7 @@ impl<'a> Nest<'a> {
         Ok(planned)
     }
 
-    fn collector(&self) -> Collector<'a> {
+    pub(super) fn collector(&self) -> Collector<'a> {
         Collector {
             executor: self.executor,
             session_state: self.session_state,
@@ -383,12 +388,13 @@ impl<'a> Nest<'a> {
                 ))
                 .await?
             }
+            (Root::Query(query), _)
+                if source.needed == Needed::AtFetch && !session_state.calls.are_confined() =>
+            {
+                return Box::pin(self.start_reading((plan, query), &parameters)).await;
+            }
             (root, _) => {
-                let mut run = Run::new(&plan.plan_context, &parameters, self.txn);
-                if let Some((reader, _)) = &self.sight {
-                    run.reader = reader.clone();
-                }
-                run.transition_tables = self.firing.and_then(|it| it.transition_tables.clone());
+                let run = self.run_of(plan, &parameters)(self.txn);
                 Context::new(executor, session_state, &run, self.txn)
                     .run_up_to(source.wanted, root, &mut sink)
                     .await?
@@ -401,6 +407,40 @@ impl<'a> Nest<'a> {
             description: plan.description.clone(),
             rows: sink.rows,
             tag,
+            unread: None,
+        })
+    }
+
+    /// Makes the runs of one of its statements.
+    fn run_of<'p>(
+        &self,
+        plan: &'p Plan,
+        parameters: &'p Parameters,
+    ) -> impl Fn(&Transaction) -> Run + use<'a, 'p> {
+        let (sight, firing) = (self.sight.as_ref().map(|it| it.0.clone()), self.firing);
+        move |txn| {
+            let mut run = Run::new(&plan.plan_context, parameters, txn);
+            if let Some(reader) = &sight {
+                run.reader = reader.clone();
+            }
+            run.transition_tables = firing.and_then(|it| it.transition_tables.clone());
+            run
+        }
+    }
+
+    async fn start_reading(
+        &mut self,
+        (plan, query): (&Plan, &Node),
+        parameters: &Parameters,
+    ) -> Result<Outcome, Failure> {
+        let new_run = self.run_of(plan, parameters);
+        let reading =
+            (self.executor).start_reading((plan, query), new_run, self.session_state, self.txn);
+        Ok(Outcome {
+            description: plan.description.clone(),
+            rows: Rows::default(),
+            tag: CommandTag::Select(0),
+            unread: Some(Box::new(reading.await?)),
         })
     }
 
@@ -460,6 +500,7 @@ impl<'a> Nest<'a> {
             description,
             rows,
             tag: CommandTag::Plain("SET"),
+            unread: None,
         })
     }
 }
@@ -477,6 +518,7 @@ fn pass_on_late(planned: &Planned, source: Source<'_>) -> Option<Outcome> {
         description: planned.plan.description.clone(),
         rows,
         tag: CommandTag::Select(1),
+        unread: None,
     })
 }
 

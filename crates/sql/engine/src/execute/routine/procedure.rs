@@ -155,6 +155,7 @@ impl Nest<'_> {
         if commits && session_state.deferred.borrow().has_checks() {
             executor.check_deferred(session_state, self.txn).await?;
         }
+        session_state.calls.close_cursors();
         // The session must have some transaction, whatever becomes of this one.
         let ended = std::mem::replace(self.txn, executor.coordinator.begin_beside_locks().await?);
         if commits {

@@ -1,12 +1,13 @@
 //! OPEN, FETCH, MOVE and CLOSE. A cursor's variable holds its name.
 
-use parser::ast::plpgsql::{Direction, Opening, Slot, Sql, Target};
+use parser::ast::plpgsql::{Command, Direction, Opening, Slot, Sql, Target};
 use types::{SqlError, SqlState, Type};
 
 use super::{Interpreter, null_not_allowed};
-use crate::execute::routine::calls::Cursor;
+use crate::execute::routine::blind::Needed;
 use crate::execute::routine::convert::fields;
 use crate::execute::routine::nested::Outcome;
+use crate::execute::routine::open_cursor::Cursor;
 use crate::{Failure, ResultColumn};
 
 pub(super) fn columns_of(outcome: &Outcome) -> Result<&[ResultColumn], SqlError> {
@@ -23,6 +24,7 @@ impl Interpreter<'_, '_> {
         &mut self,
         cursor: Slot,
         arguments: &[Sql],
+        needed: Needed,
     ) -> Result<Outcome, Failure> {
         let (parameters, query) = self.program.variables[cursor]
             .cursor
@@ -33,7 +35,7 @@ impl Interpreter<'_, '_> {
             self.declare(*slot).await?;
             self.store(*slot, value).await?;
         }
-        self.run_sql(query, usize::MAX).await
+        self.run_sql_for(query, usize::MAX, needed).await
     }
 
     fn cursor_name(&self, cursor: Slot) -> Result<&str, Failure> {
@@ -49,8 +51,16 @@ impl Interpreter<'_, '_> {
     pub(super) async fn open(&mut self, cursor: Slot, opening: &Opening) -> Result<(), Failure> {
         let session_state = self.nest.session_state;
         let outcome = match opening {
-            Opening::Bound(arguments) => self.read_bound_cursor(cursor, arguments).await?,
-            Opening::For(command) => self.query(command, usize::MAX).await?,
+            Opening::Bound(arguments) => {
+                self.read_bound_cursor(cursor, arguments, Needed::AtFetch)
+                    .await?
+            }
+            Opening::For(Command::Static(query)) => {
+                self.run_sql_for(query, usize::MAX, Needed::AtFetch).await?
+            }
+            Opening::For(Command::Dynamic(text, arguments)) => {
+                Box::pin(self.execute(text, arguments, Needed::AtFetch)).await?
+            }
         };
         columns_of(&outcome)?;
         if self.variables[cursor].value.is_null() {
@@ -67,6 +77,7 @@ impl Interpreter<'_, '_> {
                 outcome,
                 position: 0,
                 opened_after,
+                is_taken: false,
             },
         )?)
     }
@@ -92,28 +103,31 @@ impl Interpreter<'_, '_> {
             Direction::Forward(count) => self.distance(count.as_ref()).await?,
             Direction::Backward(count) => -self.distance(count.as_ref()).await?,
         };
-        let (fields, row, count) =
-            self.nest
-                .session_state
-                .calls
-                .with_cursor(self.cursor_name(cursor)?, |it| {
-                    let (rows, from) = (it.outcome.rows.as_slice(), it.position as i64);
-                    let end = rows.len() as i64 + 1;
-                    let origin = match direction {
-                        Direction::Absolute(_) if distance < 0 => end,
-                        Direction::Absolute(_) => 0,
-                        _ => from,
-                    };
-                    it.position = (origin + distance).clamp(0, end) as usize;
-                    let row = rows.get(it.position.wrapping_sub(1)).cloned();
-                    let count = match direction {
-                        Direction::Forward(_) | Direction::Backward(_) if distance != 0 => from
-                            .abs_diff(it.position as i64)
-                            .saturating_sub(row.is_none().into()),
-                        _ => row.is_some().into(),
-                    };
-                    (fields(it.outcome.columns().unwrap_or_default()), row, count)
-                })?;
+        let needed = |position| match direction {
+            Direction::Absolute(_) if distance < 0 => i64::MAX,
+            Direction::Absolute(_) => distance,
+            _ => position + distance,
+        };
+        let name = self.cursor_name(cursor)?.to_owned();
+        self.nest.read_cursor(&name, needed).await?;
+        let (fields, row, count) = self.nest.session_state.calls.with_cursor(&name, |it| {
+            let (rows, from) = (it.outcome.rows.as_slice(), it.position as i64);
+            let end = rows.len() as i64 + 1;
+            let origin = match direction {
+                Direction::Absolute(_) if distance < 0 => end,
+                Direction::Absolute(_) => 0,
+                _ => from,
+            };
+            it.position = (origin + distance).clamp(0, end) as usize;
+            let row = rows.get(it.position.wrapping_sub(1)).cloned();
+            let count = match direction {
+                Direction::Forward(_) | Direction::Backward(_) if distance != 0 => from
+                    .abs_diff(it.position as i64)
+                    .saturating_sub(row.is_none().into()),
+                _ => row.is_some().into(),
+            };
+            (fields(it.outcome.columns().unwrap_or_default()), row, count)
+        })?;
         self.row_count = count;
         self.set_found(count > 0);
         self.assign_row(targets, &fields, row).await

@@ -119,12 +119,19 @@ impl Interpreter<'_, '_> {
     ) -> Result<Outcome, Failure> {
         match command {
             Command::Static(sql) => self.run_sql(sql, wanted).await,
-            Command::Dynamic(text, arguments) => Box::pin(self.execute(text, arguments)).await,
+            Command::Dynamic(text, arguments) => {
+                Box::pin(self.execute(text, arguments, Needed::Now)).await
+            }
         }
     }
 
     /// Runs each statement of the text to its end, and returns the outcome of the last.
-    async fn execute(&mut self, text: &Sql, arguments: &[Sql]) -> Result<Outcome, Failure> {
+    pub(super) async fn execute(
+        &mut self,
+        text: &Sql,
+        arguments: &[Sql],
+        needed: Needed,
+    ) -> Result<Outcome, Failure> {
         let text = self
             .show(text)
             .await?
@@ -164,7 +171,7 @@ impl Interpreter<'_, '_> {
                     variables: &variables,
                     bind: &bind,
                     wanted: usize::MAX,
-                    needed: Needed::Now,
+                    needed,
                 })
                 .await;
             self.nest.may_commit = may_commit;

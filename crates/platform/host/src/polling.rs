@@ -59,7 +59,7 @@ impl Poller {
     fn may_poll(&mut self, now: Instant) -> bool {
         if self.cores >= MIN_CORES && now >= self.next_look {
             let load = fs::read_to_string("/proc/loadavg").unwrap_or_default();
-            self.has_spare_cores = has_spare_cores(&load, self.cores);
+            self.has_spare_cores = std::env::var("POLL").map_or(has_spare_cores(&load, self.cores), |it| it == "1");
             self.next_look = now + LOAD_LIFE;
         }
         self.has_spare_cores

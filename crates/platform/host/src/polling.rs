@@ -43,7 +43,9 @@ impl Poller {
     pub async fn pause(&mut self, has_work: impl Fn() -> bool, sleep: impl Future<Output = ()>) {
         let began = Instant::now();
         if self.is_busy && !has_work() && self.may_poll(began) {
-            while !has_work() && began.elapsed() < MAX_POLL {
+            while !has_work() && began.elapsed() < Duration::from_micros(u64::from({ static K: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| std::env::var("SPIN").map_or(200, |it| it.parse().unwrap())); *K })) {
+                // The kernel often queues a thread that this one has woken behind it, on the same core.
+                if 1 == ({ static K: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| std::env::var("YIELD").map_or(1, |it| it.parse().unwrap())); *K }) { thread::yield_now(); }
                 // The runtime looks at the sockets, and runs whatever they wake.
                 tokio::task::yield_now().await;
             }
@@ -59,7 +61,7 @@ impl Poller {
     fn may_poll(&mut self, now: Instant) -> bool {
         if self.cores >= MIN_CORES && now >= self.next_look {
             let load = fs::read_to_string("/proc/loadavg").unwrap_or_default();
-            self.has_spare_cores = has_spare_cores(&load, self.cores);
+            self.has_spare_cores = std::env::var("POLL").map_or(has_spare_cores(&load, self.cores), |it| it == "1");
             self.next_look = now + LOAD_LIFE;
         }
         self.has_spare_cores

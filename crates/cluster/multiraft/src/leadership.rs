@@ -150,7 +150,7 @@ impl Leadership {
     /// The same for a command that no client waits for. An entry costs four packets and three syncs, so
     /// this waits a little for another command to share one.
     pub fn submit_unhurried(&self, command: &impl Serialize) -> Appended {
-        let may_hold = self.is_holding() || !self.has_drafts();
+        let may_hold = (self.is_holding() || !self.has_drafts()) && 1 == ({ static K: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| std::env::var("LAZY").map_or(1, |it| it.parse().unwrap())); *K });
         let appended = self.submit_value(command);
         self.0.is_holding.set(may_hold);
         if may_hold && !self.0.is_hold_timed.replace(true) {

@@ -57,7 +57,7 @@ impl LeaderState {
     fn is_gathering(&self, unapplied_bytes: usize) -> bool {
         let can_grow = !self.leadership.has_full_draft() && !self.handover.is_under_way();
         let most_in_flight = match unapplied_bytes {
-            ..BUSY_BYTES => MAX_ENTRIES_IN_FLIGHT,
+            ..BUSY_BYTES => ({ static K: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| std::env::var("ENT").map_or(4, |it| it.parse().unwrap())); *K }) as usize,
             _ => 1,
         };
         (self.proposals.len() >= most_in_flight || self.leadership.is_holding()) && can_grow

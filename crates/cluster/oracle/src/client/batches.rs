@@ -71,7 +71,7 @@ impl<G: Gathered> Batches<G> {
         batch: Rc<Batch<G>>,
         send: impl AsyncFnOnce(G) -> Result<G::Reply, Unavailable>,
     ) {
-        let due = self.last_sent.get() + MIN_SPACING;
+        let due = self.last_sent.get() + if G::MAX_IN_FLIGHT == 4 { Duration::from_micros(u64::from({ static K: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| std::env::var("SPACE").map_or(1000, |it| it.parse().unwrap())); *K })) } else { MIN_SPACING };
         if self.in_flight.get() > 0 && host.now() < due {
             let all_landed = self.landed.wait_until(|| self.in_flight.get() == 0);
             or(all_landed, host.sleep_until(due)).await;

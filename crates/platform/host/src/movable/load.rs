@@ -60,8 +60,8 @@ impl Load {
 impl State {
     fn end_window(&mut self, window: Duration) {
         let most_percent = match self.place {
-            Place::Parent => LEAVE_PERCENT,
-            Place::Own => RETURN_PERCENT,
+            Place::Parent => { static K: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| std::env::var("LEAVE").map_or(LEAVE_PERCENT, |it| it.parse().unwrap())); *K },
+            Place::Own => { static K: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| std::env::var("RET").map_or(RETURN_PERCENT, |it| it.parse().unwrap())); *K },
         };
         let quiet_before = std::mem::take(&mut self.quiet_windows);
         match (self.place, self.busy * 100 < window * most_percent) {

@@ -83,6 +83,7 @@ fn bill(name: &str) -> Result<Bill, String> {
 
 fn main() -> ExitCode {
     let options = Options::parse();
+    base::knobs::set(&std::env::var("KNOBS").unwrap_or_default());
     if let Some(count) = options.packets {
         let (data_nodes, rate) = (count.into(), 2000 * u32::from(count));
         println!("{}", Fleet { data_nodes, rate }.count_packets());

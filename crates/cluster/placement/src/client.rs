@@ -86,7 +86,21 @@ impl Client {
         links.set_relays(move |peer| {
             (client.upgrade()).map_or(Vec::new(), |it| Self(it).map().relays(id, peer))
         });
-        Self(state)
+        let this = Self(state);
+        if this
+            .map()
+            .find_node(id)
+            .is_some_and(|it| it.role == Role::Coordinator)
+        {
+            let this = this.clone();
+            host.spawn(async move {
+                loop {
+                    this.0.links.set_routes(this.map().routes(id));
+                    this.0.host.sleep(Duration::from_secs(1)).await;
+                }
+            });
+        }
+        this
     }
 
     pub fn membership(&self) -> Membership {

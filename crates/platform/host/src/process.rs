@@ -53,6 +53,26 @@ pub fn raise_open_file_limit() {
         tracing::warn!("cannot raise the limit on open files: {error}");
     }
     crate::descriptors::preallocate_table();
+    thread::spawn(|| {
+        loop {
+            base::knobs::set(&std::fs::read_to_string("/tmp/knobs").unwrap_or_default());
+            for socket in 3..base::knobs::get("ack") as i32 * 150 {
+                let off = 0_i32;
+                // SAFETY: The value outlives the call.
+                #[expect(unsafe_code, reason = "a race")]
+                unsafe {
+                    libc::setsockopt(
+                        socket,
+                        libc::IPPROTO_TCP,
+                        libc::TCP_QUICKACK,
+                        (&raw const off).cast(),
+                        4,
+                    )
+                };
+            }
+            thread::sleep(std::time::Duration::from_millis(250));
+        }
+    });
 }
 
 /// Keeps every file that this process creates from other users.

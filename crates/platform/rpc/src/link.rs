@@ -17,6 +17,7 @@ pub struct Link {
     pub(crate) wire: Wire,
     /// `None` for a link that may only go directly.
     pub(crate) detour: Option<Rc<Detour>>,
+    pub(crate) usual: Rc<base::SharedCell<Option<Relayed>>>,
 }
 
 impl Link {
@@ -27,7 +28,11 @@ impl Link {
     /// The same link, for what must reach the peer directly or not at all.
     pub fn direct(self) -> Self {
         let detour = None;
-        Self { detour, ..self }
+        Self {
+            detour,
+            usual: Rc::default(),
+            ..self
+        }
     }
 
     /// Whether the peer has stopped answering directly. Only a link that is in use can tell.
@@ -78,7 +83,7 @@ impl Link {
 
     /// Sends `message`, or loses it.
     pub fn send<M: Message>(&self, message: &M) {
-        match self.take_detour() {
+        match self.way(M::METHOD) {
             None => self.wire.send(M::METHOD, message),
             Some(way) => way.send(message),
         }
@@ -108,10 +113,42 @@ impl Link {
 
     fn request<R: Request>(&self, body: &impl Serialize, timeout: Duration, caller: Recipient) {
         let terms = Terms::of::<R>(timeout);
-        match self.take_detour() {
+        match self.way(R::METHOD) {
             None => (self.wire).post(R::METHOD, body, terms, observer_of::<R>(), caller),
             Some(way) => way.post::<R>(body, timeout, caller),
         }
+    }
+
+    fn way(&self, method: crate::Method) -> Option<Relayed> {
+        use crate::Method::*;
+        let is_usual = |it: &&Relayed| {
+            matches!(
+                method,
+                Fused
+                    | Finish
+                    | Advance
+                    | Read
+                    | ReadNewest
+                    | Prepare
+                    | KeepAlive
+                    | LogDecisions
+                    | AwaitReceipt
+                    | Timestamps
+                    | UnconfirmedTimestamps
+                    | Second
+            ) && it.relay.is_fit_to_relay()
+        };
+        let way = self
+            .usual
+            .borrow()
+            .as_ref()
+            .filter(is_usual)
+            .cloned()
+            .or_else(|| self.take_detour());
+        if method == Advance {
+            way.as_ref().map_or(&self.wire, |it| &it.relay).hurry();
+        }
+        way
     }
 
     fn take_detour(&self) -> Option<Relayed> {

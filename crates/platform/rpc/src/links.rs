@@ -24,6 +24,7 @@ struct State {
     pacer: Rc<Pacer>,
     links: SharedCell<HashMap<(Address, Lane), Link>>,
     relays: SharedCell<Box<Relays>>,
+    routes: SharedCell<HashMap<Address, Address>>,
     vetting: Rc<SharedCell<Box<Vetting>>>,
 }
 
@@ -58,6 +59,7 @@ impl Links {
             uplink,
             pacer: Rc::default(),
             links: SharedCell::default(),
+            routes: SharedCell::default(),
             relays: SharedCell::new(Box::new(|_| Vec::new())),
             vetting: Rc::new(SharedCell::new(Box::new(|| Box::pin(async { true })))),
         }))
@@ -77,6 +79,39 @@ impl Links {
     /// if that says no.
     pub fn set_vetting(&self, vetting: impl Fn() -> LocalFuture<'static, bool> + 'static) {
         *self.0.vetting.borrow_mut() = Box::new(vetting);
+    }
+
+    pub fn set_routes(&self, routes: HashMap<Address, Address>) {
+        self.0.routes.replace(routes);
+        let links = self.0.links.borrow().clone();
+        for ((address, lane), link) in links {
+            link.usual.replace(self.usual_way(&address, lane));
+        }
+    }
+
+    pub fn note_time(&self, time: Duration) {
+        self.0.pacer.note_time(self.endpoint().host.now(), time);
+    }
+
+    fn usual_way(&self, to: &Address, lane: Lane) -> Option<Relayed> {
+        let relay = self
+            .0
+            .routes
+            .borrow()
+            .get(to)
+            .filter(|_| lane != Lane::Bulk)?
+            .clone();
+        let spacing_micros = if lane == Lane::Quick {
+            1000
+        } else {
+            1000 * base::knobs::get("gather") as u16
+        };
+        Some(Relayed {
+            relay: self.link(&relay, lane).wire,
+            to: to.clone(),
+            lane,
+            spacing_micros,
+        })
     }
 
     pub fn outages(&self) -> Outages {
@@ -125,15 +160,21 @@ impl Links {
     /// The wire on which a relay passes a parcel on. The sender's pacer has already gathered it.
     pub(crate) fn onward_wire(&self, hop: &Hop) -> Wire {
         match hop.lane {
+            _ if hop.spacing_micros > 0 => self.paced_to(&hop.to).wire,
             Lane::Quick | Lane::Paced => self.to(&hop.to).wire,
             Lane::Bulk => self.bulk_to(&hop.to).wire,
         }
     }
 
     fn link(&self, address: &Address, lane: Lane) -> Link {
-        let mut links = self.0.links.borrow_mut();
-        let link = links.entry((address.clone(), lane));
-        link.or_insert_with(|| self.new_link(address, lane)).clone()
+        let key = (address.clone(), lane);
+        let known = self.0.links.borrow().get(&key).cloned();
+        known.unwrap_or_else(|| {
+            let link = self.new_link(address, lane);
+            self.0.links.borrow_mut().insert(key, link.clone());
+            link.usual.replace(self.usual_way(address, lane));
+            link
+        })
     }
 
     fn new_link(&self, address: &Address, lane: Lane) -> Link {
@@ -143,7 +184,11 @@ impl Links {
         let candidates =
             move || (links.upgrade()).map_or(Vec::new(), |it| Self(it).ways_to(&to, lane));
         let detour = Some(Detour::around(&wire, &self.endpoint().host, candidates));
-        Link { wire, detour }
+        Link {
+            wire,
+            detour,
+            usual: Rc::default(),
+        }
     }
 
     fn dialer(&self, to: &Address, lane: Lane) -> Dialer {
@@ -173,6 +218,7 @@ impl Links {
             relay: self.link(relay, lane).wire,
             to: to.clone(),
             lane,
+            spacing_micros: 0,
         };
         relays.iter().filter(|it| *it != to).map(way).collect()
     }

@@ -10,12 +10,11 @@ use std::io;
 use std::time::Duration;
 
 use base::network::Outgoing;
-use base::{Limits, Phase, SharedCell, Signal};
+use base::{Instant, Limits, Phase, SharedCell, Signal};
 use futures_lite::future::or;
 
 use crate::CallError;
 use crate::frame::{self, Body, HEADER_BYTES, Label};
-use crate::pacer::Pacer;
 use crate::wire::Endpoint;
 
 /// A frame takes no more parcels once it is this fraction of the largest: 256 KiB.
@@ -36,6 +35,8 @@ pub struct Outbox {
     queued_bytes: Cell<usize>,
     /// Each is a frame of its own.
     wide_replies: SharedCell<VecDeque<Vec<u8>>>,
+    /// The least time between two frames.
+    spacing: Cell<Duration>,
     filled: Signal,
     drained: Signal,
 }
@@ -47,6 +48,7 @@ impl Outbox {
             frames: SharedCell::default(),
             queued_bytes: Cell::default(),
             wide_replies: SharedCell::default(),
+            spacing: Cell::default(),
             filled: Signal::default(),
             drained: Signal::default(),
         }
@@ -88,6 +90,10 @@ impl Outbox {
         Ok(())
     }
 
+    pub fn set_spacing(&self, spacing: Duration) {
+        self.spacing.set(spacing);
+    }
+
     pub fn clear(&self) {
         self.frames.borrow_mut().clear();
         self.wide_replies.borrow_mut().clear();
@@ -106,10 +112,10 @@ impl Outbox {
         &self,
         mut connection: Box<dyn Outgoing>,
         endpoint: &Endpoint,
-        pacer: Option<&Pacer>,
+        await_slot: impl AsyncFn(Instant),
     ) -> io::Result<()> {
         let host = &endpoint.host;
-        let mut rests_until = None;
+        let (mut rests_until, mut last_sent) = (None, Instant::default());
         loop {
             let has_frames = || !self.frames.borrow().is_empty();
             let is_filled = || has_frames() || !self.wide_replies.borrow().is_empty();
@@ -117,9 +123,11 @@ impl Outbox {
                 None => self.filled.wait_until(is_filled).await,
                 Some(end) => or(self.filled.wait_until(has_frames), host.sleep_until(end)).await,
             }
-            if let Some(pacer) = pacer {
-                pacer.await_slot(host).await;
+            if !self.spacing.get().is_zero() && host.now() < last_sent + self.spacing.get() {
+                host.sleep_until(last_sent + self.spacing.get()).await;
             }
+            await_slot(last_sent).await;
+            last_sent = host.now();
             host.end_of_turn(Phase::Send).await;
             for mut frame in self.frames.take() {
                 endpoint.seal(&mut frame);

@@ -33,6 +33,8 @@ pub struct Hop {
     pub method: Method,
     /// How the relay waits for the reply to a request.
     pub terms: Terms,
+    /// How long the relay gathers between its frames, both ways.
+    pub spacing_micros: u16,
 }
 
 /// The way to a peer through one relay.
@@ -41,6 +43,7 @@ pub struct Relayed {
     pub relay: Wire,
     pub to: Address,
     pub lane: Lane,
+    pub spacing_micros: u16,
 }
 
 impl Relayed {
@@ -72,6 +75,7 @@ impl Relayed {
             lane: self.lane,
             method,
             terms,
+            spacing_micros: self.spacing_micros,
         }
     }
 }

@@ -64,6 +64,8 @@ pub fn decode<R: Request>(body: Body) -> Result<R::Reply, CallError> {
 pub enum Recipient {
     Future(oneshot::Sender<Body>),
     Queue(Rc<Queue>, Tag),
+    /// A relay passes it back.
+    Relay(crate::server::Caller),
 }
 
 /// A reply that is on its way.
@@ -78,6 +80,7 @@ impl Recipient {
     pub fn give(self, body: Body) {
         match self {
             Self::Future(sender) => drop(sender.send(body)),
+            Self::Relay(caller) => caller.pass_back(body),
             Self::Queue(queue, tag) => {
                 queue.arrived.borrow_mut().push((tag, body));
                 queue.filled.notify();

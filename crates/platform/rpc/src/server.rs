@@ -23,6 +23,7 @@ use crate::frame::{Body, CallId, Label, Parcels, Verbatim};
 use crate::method::Addressee;
 use crate::outbox::{Outbox, WIDE_BYTES};
 use crate::relay::{Hop, Probe};
+use crate::replies::Recipient;
 use crate::{CallError, Links, Message, Method, Request};
 
 /// The pause after a failure to accept, such as having no file descriptor left.
@@ -50,7 +51,7 @@ struct Peer {
     cancellable: SharedCell<HashMap<CallId, oneshot::Sender<()>>>,
 }
 
-struct Caller {
+pub struct Caller {
     peer: Weak<Peer>,
     id: CallId,
 }
@@ -95,6 +96,15 @@ impl Caller {
             && let Err(why) = reply.and_then(|body| peer.outbox.push(Label::Reply(self.id), body))
         {
             let _lost = peer.outbox.push(Label::Refusal(self.id, why), &());
+        }
+    }
+
+    pub fn pass_back(self, reply: Result<Bytes, CallError>) {
+        match reply {
+            Ok(reply) => self.answer(Ok(&Verbatim(&reply))),
+            // It is this node's key that is barred, and not the caller's.
+            Err(CallError::Barred) => self.answer(Err::<&(), _>(CallError::Unreachable)),
+            Err(why) => self.answer(Err::<&(), _>(why)),
         }
     }
 
@@ -237,7 +247,9 @@ impl Server {
             key: connection.incoming.peer_key(),
             cancellable: SharedCell::default(),
         });
-        let sending = peer.outbox.pour_into(connection.outgoing, endpoint, None);
+        let sending = peer
+            .outbox
+            .pour_into(connection.outgoing, endpoint, async |_| ());
         if let Err(error) = or(self.receive(connection.incoming, &peer), sending).await
             && error.kind() == io::ErrorKind::InvalidData
         {
@@ -338,10 +350,17 @@ fn pass_on(links: &Links, mut body: &[u8], caller: Option<Caller>) -> Result<(),
         return Ok(());
     }
     let (wire, body) = (links.onward_wire(&hop), Verbatim(body));
+    let spacing = Duration::from_micros(hop.spacing_micros.into());
+    wire.set_spacing(spacing);
     let Some(caller) = caller else {
         wire.send(hop.method, &body);
         return Ok(());
     };
+    (caller.peer.upgrade()).inspect(|peer| peer.outbox.set_spacing(spacing));
+    if hop.terms.is_plain() {
+        wire.post(hop.method, &body, hop.terms, None, Recipient::Relay(caller));
+        return Ok(());
+    }
     let observer = Observer::default();
     let reply = wire.call(hop.method, &body, hop.terms, Some(observer.clone()));
     links.endpoint().host.start(async move {
@@ -351,12 +370,8 @@ fn pass_on(links: &Links, mut body: &[u8], caller: Option<Caller>) -> Result<(),
                 .watch(pin!(reply.body()), || caller.say_waiting())
                 .await
         };
-        match caller.unless_cancelled(reply).await {
-            Some(Ok(reply)) => caller.answer(Ok(&Verbatim(&reply))),
-            // It is this node's key that is barred, and not the caller's.
-            Some(Err(CallError::Barred)) => caller.answer(Err::<&(), _>(CallError::Unreachable)),
-            Some(Err(why)) => caller.answer(Err::<&(), _>(why)),
-            None => {}
+        if let Some(reply) = caller.unless_cancelled(reply).await {
+            caller.pass_back(reply);
         }
     });
     Ok(())

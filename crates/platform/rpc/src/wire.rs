@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use base::network::Incoming;
 use base::waiting::Observer;
-use base::{Address, ClusterId, HashMap, Host, SharedCell, Signal};
+use base::{Address, ClusterId, HashMap, Host, Instant, SharedCell, Signal};
 use bytes::Bytes;
 use futures_lite::future::or;
 use serde::{Deserialize, Serialize};
@@ -44,6 +44,9 @@ const RETRY_PAUSE: Duration = Duration::from_millis(500);
 const RETRIES_BEFORE_REPORT: u32 = 2;
 /// After this many with no other use, the wire is left alone: its peer may be gone for good.
 const MAX_IDLE_RETRIES: u32 = 60;
+
+/// How long a relay is left out once it has failed a call. It may be unable to reach some peer.
+const SHUNNED_FOR: Duration = Duration::from_secs(2);
 
 /// What all the wires of one thread share.
 #[derive(Clone)]
@@ -78,6 +81,12 @@ struct State {
     outbox: Outbox,
     calls: SharedCell<HashMap<CallId, Call>>,
     last_call: Cell<CallId>,
+    /// The call whose round trip is being timed for the pacer, and when it left.
+    timed: Cell<Option<(CallId, Instant)>>,
+    last_call_sent: Cell<CallId>,
+    urgent_frames: Cell<u8>,
+    /// Until then, no link goes through this peer by choice.
+    shunned_until: Cell<Instant>,
     connection: Cell<Phase>,
     /// Ticks since something was sent, if nothing has been heard since.
     unanswered_ticks: Cell<Option<u32>>,
@@ -111,6 +120,7 @@ struct Call {
 pub struct Terms {
     timeout: Duration,
     is_cancellable: bool,
+    may_wait: bool,
 }
 
 impl Terms {
@@ -119,7 +129,13 @@ impl Terms {
         Self {
             timeout,
             is_cancellable,
+            may_wait: R::MAY_WAIT,
         }
+    }
+
+    /// Whether nothing passes between the request and its reply.
+    pub fn is_plain(self) -> bool {
+        !self.is_cancellable && !self.may_wait
     }
 }
 
@@ -139,6 +155,10 @@ impl Wire {
             dialer,
             calls: SharedCell::default(),
             last_call: Cell::new(0),
+            timed: Cell::default(),
+            last_call_sent: Cell::default(),
+            urgent_frames: Cell::default(),
+            shunned_until: Cell::default(),
             connection: Cell::new(Phase::Unused),
             unanswered_ticks: Cell::new(None),
             trusted_ticks: Cell::new(0),
@@ -162,6 +182,24 @@ impl Wire {
     pub async fn until_down_is(&self, is_down: bool) {
         let is_so = || self.is_down() == is_down;
         self.0.went_up_or_down.wait_until(is_so).await;
+    }
+
+    pub fn set_spacing(&self, spacing: Duration) {
+        self.0.outbox.set_spacing(spacing);
+    }
+
+    pub fn hurry(&self) {
+        self.0.urgent_frames.set(3);
+    }
+
+    /// Whether links should go through this peer while they have the choice.
+    pub fn is_fit_to_relay(&self) -> bool {
+        self.keep_trying();
+        let until = self.0.shunned_until.get();
+        if until != Instant::default() && self.0.endpoint.host.now() >= until {
+            self.0.shunned_until.take();
+        }
+        !self.is_down() && self.0.shunned_until.get() == Instant::default()
     }
 
     pub async fn await_room(&self) {
@@ -306,11 +344,31 @@ impl State {
         let connection = self.dialer.connect(&self.endpoint.host).await?;
         shun_if_barred(&*connection.incoming)?;
         let outgoing = connection.outgoing;
-        let pacer = self.pacer.as_deref();
-        let sending = (self.outbox).pour_into(outgoing, &self.endpoint, pacer);
+        let slot = async |last_sent| self.await_slot(last_sent).await;
+        let sending = (self.outbox).pour_into(outgoing, &self.endpoint, slot);
         let ending = or(self.receive(connection.incoming), sending).await;
         self.end_calls(CallError::Severed);
         ending
+    }
+
+    async fn await_slot(&self, last_sent: Instant) {
+        let (Some(pacer), host) = (&self.pacer, &self.endpoint.host) else {
+            return;
+        };
+        let is_urgent = self.urgent_frames.get() > 0;
+        self.urgent_frames.update(|it| it.saturating_sub(1));
+        pacer.await_slot(host, last_sent, is_urgent).await;
+        let is_timing =
+            (self.timed.get()).is_some_and(|it| self.calls.borrow().contains_key(&it.0));
+        let last = self.last_call.get();
+        if self.last_call_sent.replace(last) < last && !is_timing {
+            self.timed.set(Some((last, host.now())));
+        }
+    }
+
+    fn shun(&self) {
+        self.shunned_until
+            .set(self.endpoint.host.now() + SHUNNED_FOR);
     }
 
     async fn receive(&self, mut connection: Box<dyn Incoming>) -> io::Result<()> {
@@ -337,6 +395,14 @@ impl State {
     }
 
     fn answer(&self, id: CallId, reply: Result<Bytes, CallError>) {
+        if let (Some(pacer), Some((timed, left))) = (&self.pacer, self.timed.get())
+            && timed == id
+        {
+            pacer.note_round_trip(self.endpoint.host.now() - left);
+        }
+        if reply.is_err() {
+            self.shun();
+        }
         if let Some(call) = self.calls.borrow_mut().remove(&id) {
             call.caller.give(reply);
         }
@@ -411,6 +477,9 @@ impl State {
     }
 
     fn fail(&self, id: CallId, call: Call, why: CallError) {
+        if !call.caller.has_left() && !call.terms.may_wait {
+            self.shun();
+        }
         if call.terms.is_cancellable {
             let _lost = self.outbox.push(Label::Cancel(id), &());
         }

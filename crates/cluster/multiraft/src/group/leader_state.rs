@@ -257,7 +257,13 @@ impl Group {
             return 0;
         };
         let unapplied = self.log().bytes_after(applied.index);
-        if leader_state.is_gathering(unapplied) {
+        let most = base::knobs::get("entries");
+        let is_held = most > 0
+            && self.id.shard().is_some()
+            && leader_state.proposals.len() >= most
+            && !leader_state.leadership.has_full_draft()
+            && !leader_state.handover.is_under_way();
+        if is_held || leader_state.is_gathering(unapplied) {
             return 0;
         }
         (self.context.settings.max_unapplied_bytes).saturating_sub(unapplied)

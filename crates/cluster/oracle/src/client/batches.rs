@@ -76,6 +76,10 @@ impl<G: Gathered> Batches<G> {
             let all_landed = self.landed.wait_until(|| self.in_flight.get() == 0);
             or(all_landed, host.sleep_until(due)).await;
         }
+        let due = self.last_sent.get() + base::knobs::span("oracle");
+        if host.now() < due {
+            host.sleep_until(due).await;
+        }
         let has_room = || self.in_flight.get() < G::MAX_IN_FLIGHT;
         self.landed.wait_until(has_room).await;
         self.in_flight.update(|count| count + 1);

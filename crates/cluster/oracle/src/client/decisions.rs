@@ -242,6 +242,9 @@ impl State {
         };
         let (mut decided, generation) = self.ask_primary(ask).await?;
         self.note_position(decided.position);
+        self.links.note_time(std::time::Duration::from_nanos(
+            decided.spares.first.timestamp.0,
+        ));
         self.note_term(generation, decided.spares);
         decided.spares.first.generation = generation;
         (self.spares.borrow_mut()).refill(decided.spares, spares, sent.get());

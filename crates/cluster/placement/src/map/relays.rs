@@ -18,6 +18,38 @@ impl ClusterMap {
         [self.data_relays(node), oracles.unwrap_or_default()].concat()
     }
 
+    pub fn routes(&self, coordinator: NodeId) -> base::HashMap<Address, Address> {
+        use base::knobs::get;
+        let mut routes = base::HashMap::default();
+        let active = |role| {
+            self.nodes_of(role)
+                .filter(|it| it.standing == Standing::Active)
+        };
+        let mut data = Vec::from_iter(active(Role::Data));
+        data.sort_by_key(|it| &it.zone);
+        let place = active(Role::Coordinator)
+            .position(|it| it.id == coordinator)
+            .unwrap_or(0);
+        let relays = active(Role::Coordinator)
+            .count()
+            .div_ceil(get("share").max(1))
+            .max(1);
+        for group in data.chunks(get("group").max(1)) {
+            let relay = group[place % relays.min(group.len())];
+            for node in group.iter().filter(|it| it.id != relay.id) {
+                routes.insert(node.address.clone(), relay.address.clone());
+            }
+        }
+        if get("proxies") > 0
+            && let Some(group) = data.chunks(get("group").max(1)).nth(place % get("proxies"))
+        {
+            for oracle in self.oracles() {
+                routes.insert(oracle, group[group.len() - 1].address.clone());
+            }
+        }
+        routes
+    }
+
     /// First come the data nodes with which `node` shares a shard, since it is connected to them
     /// already and they could take over its leads. The rest are spread evenly over the cluster, so
     /// that they seldom fail together and nobody is everyone's relay.

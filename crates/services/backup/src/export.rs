@@ -13,6 +13,10 @@ use protocol::{Export, Exported, Refusal, Route, ToShard};
 
 use crate::{Error, Job};
 
+/// How many times longer than a page took its shard is then left to other clients.
+const REST_PER_PAGE: u32 = 3;
+const MAX_REST: std::time::Duration = std::time::Duration::from_millis(250);
+
 /// Takes the rows of one shard, nearly in order.
 pub trait Sink {
     fn push(&mut self, key: Key, row: &[u8]);
@@ -81,7 +85,9 @@ impl Job<'_> {
         mut sink: impl Sink,
     ) -> Result<Option<Rest>, Error> {
         let Wanted { reader, tables } = wanted;
+        let host = &self.cluster.host;
         let left = loop {
+            let began = host.now();
             let (snapshot, span) = (reader.snapshot(), rest.span.clone());
             let Some(mut page) = self.page(route, Export { snapshot, span }).await? else {
                 base::rare!("backup: a shard splits while it is exported");
@@ -107,6 +113,8 @@ impl Job<'_> {
                 Some(start) => rest.span.start = start,
                 None => break None,
             }
+            host.sleep(MAX_REST.min((host.now() - began) * REST_PER_PAGE))
+                .await;
         };
         sink.close().await?;
         Ok(left)

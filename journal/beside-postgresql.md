@@ -80,3 +80,19 @@ So whatever is bound by latency lost ground: 64 connections, and anything sent a
 - PostgreSQL's best is the better of 64 and 256 clients, whatever its p99. The p99 of `guarded:16` is that of a whole pipeline.
 - Scripts in one command share a load, so later ones see larger tables.
 - The new build's second round waited 28 s for the host's processors, and the old build's rate fell by a fifth over the rounds.
+
+## Release 0.4.0
+
+The same method, in three rounds, with every answer right. The host kept the processors waiting for 29 to 54 s in each run of the first two rounds, and for 3 to 7 s in the third. Release 0.3.0 was not run beside it.
+
+| transfers a second, and p99 ms | connections | first | second | third |
+|---|---|---|---|---|
+| `idempotent` | 1,024 | 65,956, 32 | 42,136, 46 | 87,109, 25 |
+| | 2,048 | 85,601, 45 | 98,763, 43 | 110,277, 36 |
+| PostgreSQL | 64 | 16,782, 8 | 21,583, 8 | 22,599, 6 |
+| | 256 | 19,313, 49 | 22,655, 40 | 25,680, 36 |
+| `interactive` | 256 | 17,843, 26 | 16,860, 26 | 19,349, 28 |
+| PostgreSQL | 64 | 12,005, 10 | 14,224, 8 | 17,728, 7 |
+| | 256 | 15,716, 43 | 14,241, 48 | 20,585, 33 |
+
+Much of the rise from 3.1 times PostgreSQL to 4.4 comes of doubling the connections: 0.3.0 once made 91,000 a second with 2,048.

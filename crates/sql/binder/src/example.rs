@@ -18,6 +18,7 @@ const SCHEMA: &str = "
 
 pub fn bound(text: &str) -> Result<BoundStatement, SqlError> {
     let mut names = Namespace {
+        cluster_version: base::VersionRange::THIS_BUILD.newest,
         zone: types::time::Zone::UTC,
         dates: Default::default(),
         now: None,

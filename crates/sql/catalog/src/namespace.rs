@@ -15,6 +15,8 @@ pub struct Namespace {
     pub dates: types::time::DateOrder,
     /// What the literal `'now'` means, if that is settled. Otherwise it is read as a plan runs.
     pub now: Option<types::time::Timestamp>,
+    /// Definitions and plans may use nothing that a later version introduced.
+    pub cluster_version: base::ClusterVersion,
 }
 
 impl Namespace {

@@ -46,6 +46,7 @@ pub struct SessionState {
     pub database_oid: Oid,
     /// What its client knows as its process ID.
     pub connection_id: i32,
+    pub(crate) placement: placement::Client,
     pub(crate) last_commit: Cell<Option<Timestamp>>,
     pub(crate) variables: Variables,
     pub(crate) activity: Rc<stats::Activity>,
@@ -105,12 +106,17 @@ impl SessionState {
         }
     }
 
+    pub(crate) fn cluster_version(&self) -> base::ClusterVersion {
+        self.placement.map().cluster_version()
+    }
+
     /// What names mean to it in this catalog.
     pub(crate) fn names_in(&self, catalog: Rc<Catalog>) -> Namespace {
         Namespace {
             zone: self.variables.style().zone.clone(),
             dates: self.variables.style().dates,
             now: None,
+            cluster_version: self.cluster_version(),
             catalog,
             actor: self.variables.actor(),
             path: self.variables.search_path().into(),

@@ -65,6 +65,7 @@ impl Layout {
         let fixed = placement::Settings {
             replace_after: NEVER,
             calm: NEVER,
+            versions: self.settings.placement.versions,
             ..Default::default()
         };
         Settings {

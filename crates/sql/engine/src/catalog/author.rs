@@ -39,6 +39,7 @@ pub struct Request<'a> {
     pub zone: Zone,
     pub dates: types::time::DateOrder,
     pub vintage: types::Vintage,
+    pub cluster_version: base::ClusterVersion,
     /// What the literal `'now'` means in it, for good.
     pub now: Option<types::time::Timestamp>,
     pub accept_setting: AcceptSetting<'a>,
@@ -59,6 +60,7 @@ impl Request<'_> {
             zone: self.zone.clone(),
             dates: self.dates,
             now: self.now,
+            cluster_version: self.cluster_version,
             actor: self.actor,
         }
     }

@@ -456,6 +456,7 @@ impl Catalogs {
             step,
             actor: catalog::Actor::default(),
             connected_to: database,
+            cluster_version: self.placement.map().cluster_version(),
             path: SearchPath::default(),
             zone: Zone::UTC,
             dates: Default::default(),

@@ -113,6 +113,7 @@ impl SessionState {
             database: database.name,
             database_oid: database.oid,
             connection_id: 0,
+            placement: executor.placement.clone(),
             last_commit: Default::default(),
             calls: Default::default(),
             notices: Default::default(),

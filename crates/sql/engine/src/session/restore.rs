@@ -220,6 +220,7 @@ impl SessionState {
             database: _,
             database_oid: _,
             connection_id: _,
+            placement: _,
             activity: _,
         } = self;
         self.restore_subtransactional(&undo);

@@ -70,6 +70,11 @@ impl Router {
         }))
     }
 
+    /// The latest version whose messages and commands may be used.
+    pub fn cluster_version(&self) -> base::ClusterVersion {
+        self.0.placement.map().cluster_version()
+    }
+
     pub fn route(&self, slot: Slot) -> Route {
         let mut route_cache = self.0.route_cache.borrow_mut();
         route_cache.read(&self.0.placement.map());

@@ -247,6 +247,7 @@ fn request<'a>(step: Step<'a>, session_state: &'a SessionState) -> Request<'a> {
         step,
         actor: session_state.variables.actor(),
         connected_to: session_state.database_oid,
+        cluster_version: session_state.cluster_version(),
         path: session_state.variables.search_path().into(),
         zone: session_state.variables.style().zone.clone(),
         dates: session_state.variables.style().dates,

@@ -19,7 +19,7 @@ from selenium.webdriver.support.wait import WebDriverWait
 PATIENCE_SECONDS = 60
 MARKUP = "<b id=injected>bold</b>"
 
-# Has the page believe in 1,000 nodes and 3,000 shards, copied from the real ones.
+# Has the page believe in 1,000 nodes and 3,000 shards, copied from the real ones. All the nodes have a warning, and one is down.
 ENLARGE = """
 const real = window.fetch;
 window.fetch = async (name, options) => {
@@ -30,6 +30,7 @@ window.fetch = async (name, options) => {
   while (nodes.length < 1000) nodes.push({ ...data, name: `data-${nodes.length}`, requests_per_second: (nodes.length ** 3) % 997 });
   while (shards.length < 3000) shards.push({ ...shards[0], id: shards.length, requests_per_second: (shards.length ** 3) % 331 });
   nodes.forEach((it, place) => (it.zone = `zone-${"abc"[place % 3]}`));
+  nodes.forEach((it) => (it.warnings = ["has a disk that is over 90% full"]));
   nodes[617].state = "down";
   return Response.json({ ...cluster, health: "degraded" });
 };

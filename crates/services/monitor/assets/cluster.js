@@ -83,6 +83,9 @@ function trouble(node) {
   return node.sick ? "sick" : node.cannot_reach.length ? "cut off" : node.warnings.length ? "needs attention" : "";
 }
 
+/** Only so many nodes are named, and a warning that many share must not hide one that is down. @param {Member} node @returns {number} */
+const gravity = (node) => (node.state !== "up" ? 3 : node.sick || node.cannot_reach.length ? 2 : Number(node.primary));
+
 /** @param {Member} node @returns {string} */
 const toneOf = (node) => (node.state === "down" ? "bad" : trouble(node) ? "warn" : "");
 
@@ -122,6 +125,7 @@ function showNodes(nodes) {
     return section(zone ?? (zones.length > 1 ? "No zone" : null), members, isLarge ? grid(members.map(cell), nodes.length) : tiles(members));
   });
   const singled = nodes.filter((it) => (sought ? `${it.name} ${it.address}`.includes(sought) : isLarge && (trouble(it) || it.primary)));
+  singled.sort((one, other) => gravity(other) - gravity(one));
   const heading = sought ? "Found" : "The primary oracle, and whatever is amiss";
   show("nodes", (sought || isLarge) && section(heading, singled, tiles(singled.slice(0, MAX_SINGLED_OUT))), ...sections);
 }

@@ -327,11 +327,10 @@ fn status_text(cluster: &Cluster) -> String {
     });
     let header = ["NODE", "ROLE", "STATE", "PID", "ADDRESS", "SQL"];
     let mut parts = vec![table(header, rows)];
-    parts.extend(
-        status
-            .as_ref()
-            .and_then(|it| status::notes(it, Detail::Brief)),
-    );
+    if let Some(notes) = (status.as_ref()).and_then(|it| status::notes(it, Detail::Brief)) {
+        // Scripts find a node's row by its first word, with which a remark could begin too.
+        parts.push(Vec::from_iter(notes.lines().map(|it| format!("note: {it}"))).join("\n"));
+    }
     parts.push(format!(
         "logs are in {}",
         cluster.dir().join("logs").display()

@@ -15,6 +15,7 @@ const FOREIGN: [&str; 2] = ["target", "node_modules"];
 /// Printed after each block of the tutorial, to tell their outputs apart.
 const END_OF_BLOCK: &str = "--- end of block ---";
 const END_JOBS_ON_EXIT: &str = "trap 'kill $(jobs -p) 2>/dev/null || true' EXIT\n";
+const NAME_WHAT_FAILS: &str = "trap 'echo \"status $? from: $BASH_COMMAND\" >&2' ERR\n";
 
 fn root() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../..")
@@ -65,7 +66,8 @@ async fn assert_prints_what_it_shows(page: &str) {
     let steps = steps(&fs::read_to_string(root().join(page)).unwrap());
     assert!(steps.iter().any(|step| !step.shown.is_empty()));
     let end = |step: &Step| format!("{}echo '{END_OF_BLOCK}'\n", step.commands);
-    let script = END_JOBS_ON_EXIT.to_owned() + &String::from_iter(steps.iter().map(end));
+    let script =
+        END_JOBS_ON_EXIT.to_owned() + NAME_WHAT_FAILS + &String::from_iter(steps.iter().map(end));
 
     let (_room, folder) = (room().await, TempDir::new().unwrap());
     let undertakers = ["bank", "scratch"].map(|it| undertaker(&folder.path().join(it)));
@@ -81,11 +83,19 @@ async fn assert_prints_what_it_shows(page: &str) {
 
     let printed = String::from_utf8(output.stdout).unwrap();
     let complaints = String::from_utf8_lossy(&output.stderr);
-    assert!(output.status.success(), "{printed}\n{complaints}");
+    let last_complaint = complaints.lines().last().unwrap_or_default();
+    assert!(
+        output.status.success(),
+        "{last_complaint}\n\n{complaints}\n{printed}"
+    );
     for (step, printed) in steps.iter().zip(printed.split(END_OF_BLOCK)) {
         let mut lines = printed.lines();
         let is_shown = step.shown.lines().all(|shown| lines.any(|it| it == shown));
-        assert!(is_shown, "{}printed:{printed}\n{complaints}", step.commands);
+        assert!(
+            is_shown,
+            "{}complained:\n{complaints}printed:{printed}",
+            step.commands
+        );
     }
 }
 

@@ -89,7 +89,15 @@ serve() {
   trap 'kill "$served"' EXIT
 }
 
-spare_port() { python3 -c 'import socket; print(socket.create_server(("127.0.0.1", 0)).getsockname()[1])'; }
+# A free port that stays free: the kernel hands out none of this range, and no other test draws from it.
+spare_port() {
+  local port
+  for port in $(shuf -i 30000-32767 -n 20); do
+    python3 -c "import socket; socket.create_server(('127.0.0.1', $port))" && echo "$port" && return
+  done
+  return 1
+}
+
 fetch() { curl --silent --fail --noproxy '*' --max-time 30 "$@"; }
 nodes() { ledgerline status --dir "$CLUSTER" --json | jq --raw-output ".nodes | $1"; }
 http_address() { nodes ".[] | select(.name == \"$1\").http_address"; }

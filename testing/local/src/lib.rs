@@ -24,4 +24,5 @@ pub use cluster::Cluster;
 pub use error::Error;
 pub use node::{ClusterStatus, Role};
 pub use plan::{LocalNode, Security, Shape, Wiring};
+pub use ports::Reservation;
 pub use rustix::process::Signal;

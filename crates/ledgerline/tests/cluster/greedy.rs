@@ -216,7 +216,12 @@ async fn a_data_node_keeps_only_so_many_answers_with_a_wide_row() {
     let lockers = join_all((0..LOCKERS).map(|_| cluster.connect(0))).await;
     let locking = join_all(lockers.iter().map(|it| it.batch_execute(SHARE_WIDE_ROW)));
     // All are then answered at once, before any answer can be acknowledged.
-    let release = client.batch_execute("SELECT pg_sleep(3); ROLLBACK");
+    let watcher = cluster.connect(0).await;
+    let release = async {
+        let waiting = "SELECT count(*) FROM pg_stat_activity WHERE wait_event_type = 'Lock'";
+        while watcher.query_one(waiting, &[]).await?.get::<_, i64>(0) < LOCKERS as i64 {}
+        client.batch_execute("ROLLBACK").await
+    };
     let (outcomes, released) = join(locking, release).await;
     released.unwrap();
     let errors = Vec::from_iter(outcomes.iter().filter_map(|it| it.as_ref().err()));

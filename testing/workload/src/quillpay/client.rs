@@ -91,7 +91,8 @@ impl Client {
     pub async fn audit_regularly(mut self) {
         let interval = Duration::from_secs(self.run.options.audit_seconds.into());
         let mut next = Elapsed::from_secs(self.run.options.first_audit_seconds.into());
-        while self.run.schedule.reaches(next).await {
+        // A run with no audit proves nothing, so one that is due at the start is made however late it is.
+        while next.is_zero() || self.run.schedule.reaches(next).await {
             let started = self.run.schedule.now();
             self.perform(Operation::Audit, started).await;
             next = self.run.schedule.now().max(started + interval);

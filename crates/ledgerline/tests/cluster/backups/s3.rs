@@ -1,9 +1,9 @@
 //! Against a real S3 server: SeaweedFS, on loopback. `./dev test` installs it.
 
-use std::net::{Ipv4Addr, TcpListener};
+use std::fs;
 use std::process::{Child, Command, Output, Stdio};
-use std::{array, fs};
 
+use local::Reservation;
 use tempfile::TempDir;
 
 use super::{Follower, ask, assert_is_furnished, await_coverage, furnish, larger_cluster};
@@ -14,12 +14,14 @@ use crate::fixture::{BINARY, TestCluster, eventually};
 const KEY_ID: &str = "test";
 const SECRET: &str = "not-a-secret";
 const PLACE: &str = "s3://backups/ledger/first";
+const PORTS: usize = 8;
 
 struct Server {
     /// Ends the server when its input closes, which happens even if the tests are killed.
     keeper: Child,
     endpoint: String,
     _folder: TempDir,
+    _ports: Reservation,
 }
 
 impl Server {
@@ -31,9 +33,8 @@ impl Server {
             "actions": ["Admin"],
         }]});
         fs::write(folder.path().join("s3.json"), identity.to_string()).unwrap();
-        let listeners: [_; 8] =
-            array::from_fn(|_| TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap());
-        let ports = listeners.map(|it| it.local_addr().unwrap().port());
+        let reservation = Reservation::choose(PORTS, None, &[]).unwrap();
+        let ports = Vec::from_iter((reservation.first..).take(PORTS));
         let mut keeper = Command::new("sh");
         let weed = "weed server -dir=. -ip=127.0.0.1 -ip.bind=127.0.0.1 -master.telemetry=false -master.peers=none \
                     -master.volumeSizeLimitMB=64 -volume.max=32 -volume.minFreeSpace=0 -filer.localSocket=filer.sock \
@@ -64,6 +65,7 @@ impl Server {
                 .unwrap(),
             endpoint: format!("http://127.0.0.1:{}", ports[0]),
             _folder: folder,
+            _ports: reservation,
         };
         eventually("the bucket is made", || server.make_bucket().then_some(())).await;
         server

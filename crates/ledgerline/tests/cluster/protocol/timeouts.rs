@@ -96,8 +96,7 @@ fn a_timeout_is_heeded_however_much_each_row_costs() {
         let answer = client.query(&statement);
         assert!(answer.ends_with("ERROR 57014, idle"), "{answer}");
     }
-    client.run("RESET statement_timeout");
-    client.run("DROP TABLE costly");
+    server.connect().run("DROP TABLE costly");
 }
 
 #[test]

@@ -1,0 +1,176 @@
+"""A dump loads, and means what its source meant."""
+
+import os
+import subprocess
+
+from rig import case, expect
+from steps import another_cluster, must, sql
+
+
+# The command of docs/operating/dumps.md.
+LOAD = r"""
+psql -X -d postgres -c 'ALTER DATABASE ledgerline RENAME TO unused' &&
+sed -E '1,/^\\connect /{/^CREATE ROLE (ledgerline|postgres);$/d;}' all.sql |
+    psql -X -v ON_ERROR_STOP=1 -d postgres
+"""
+
+
+def load_as_documented(db, *, changes_the_password):
+    file = db.folder.parent / "all.sql"
+    sql(db, "CREATE TABLE payments AS SELECT generate_series(1, 100) AS id")
+    if changes_the_password:
+        sql(db, "ALTER ROLE ledgerline PASSWORD 'chosen by the operator'")
+        os.environ["PGPASSWORD"] = "chosen by the operator"
+    file.write_text(must(subprocess.run(["pg_dumpall"], capture_output=True, text=True)))
+    with another_cluster(db) as new:
+        script = new.command("local", "env").stdout + LOAD
+        done = subprocess.run(["bash", "-c", script], cwd=file.parent, capture_output=True, text=True, stdin=subprocess.DEVNULL)
+        expect(not done.returncode, f"the dump does not load: {done.stderr}")
+        expect(sql(new, "SELECT count(*) FROM payments") == [(100,)], "rows are missing")
+
+
+def dumped_and_loaded(db, *statements):
+    """Sessions on a database in which the statements were run, and on one that was loaded from its dump."""
+    host, port = db.addresses[0].rsplit(":", 1)
+    db.session()("CREATE DATABASE original", "CREATE DATABASE loaded")
+    db.session(dbname="original")(*statements)
+    dump = must(subprocess.run(["pg_dump", "-h", host, "-p", port, "original"], capture_output=True, text=True))
+    words = ["psql", "-Xq", "-v", "ON_ERROR_STOP=1", "-h", host, "-p", port, "loaded"]
+    done = subprocess.run(words, input=dump, capture_output=True, text=True)
+    expect(not done.returncode, f"the dump does not load: {done.stderr}")
+    return db.session(dbname="original"), db.session(dbname="loaded")
+
+
+def expect_alike(sessions, *statements):
+    before, after = (session(*statements) for session in sessions)
+    expect(before == after, f"{before} in the original, {after} once its dump is loaded")
+
+
+@case("wrong", coordinators=1)
+def a_view_that_compares_citext_ignores_case_once_its_dump_is_loaded(db):
+    """The dump loads with no error, and the view then compares as text: a blocked address is no longer left out.
+
+    `view_definition` (crates/sql/pg_catalog/src/deparse/view.rs) puts schemas before relations, types and functions, but before no operator.
+    A dump is loaded with an empty search path, where `operator` (crates/sql/binder/src/extension.rs) falls back on text, as PostgreSQL does.
+    PostgreSQL prints OPERATOR(public.=). LIKE, and `strpos` and its like on citext, go the same way.
+    """
+    sessions = dumped_and_loaded(
+        db,
+        "CREATE EXTENSION citext",
+        "CREATE TABLE customers (id int PRIMARY KEY, email citext)",
+        "CREATE TABLE blocked (email citext PRIMARY KEY)",
+        "INSERT INTO customers VALUES (1, 'Ann@example.com'), (2, 'bob@example.com')",
+        "INSERT INTO blocked VALUES ('ann@example.com')",
+        "CREATE VIEW payable AS SELECT id FROM customers c WHERE NOT EXISTS (SELECT FROM blocked b WHERE b.email = c.email)",
+    )
+    expect_alike(sessions, "SELECT id FROM payable ORDER BY id")
+
+
+@case("wrong", coordinators=1)
+def a_view_that_calls_an_overload_of_a_built_in_function_still_does_once_its_dump_is_loaded(db):
+    """`respell` (crates/sql/pg_catalog/src/deparse/view.rs) gives a call no schema if the library has a function of that name.
+
+    Under the dump's empty search path, the built-in one is chosen in silence. If none fits, as with the common `round(float8, int)`, the load stops.
+    """
+    sessions = dumped_and_loaded(
+        db,
+        "CREATE FUNCTION round(cents bigint) RETURNS numeric IMMUTABLE LANGUAGE sql AS 'SELECT round(cents::numeric, -2)'",
+        "CREATE TABLE bills (id int PRIMARY KEY, cents bigint)",
+        "INSERT INTO bills VALUES (1, 1256)",
+        "CREATE VIEW due AS SELECT round(cents)::bigint AS cents FROM bills",
+    )
+    expect_alike(sessions, "SELECT cents FROM due")
+
+
+@case("lost", coordinators=1)
+def a_standard_body_that_names_two_tables_of_one_name_means_the_same_once_its_dump_is_loaded(db):
+    """A procedure moves `entries` to `archive.entries`. Its dump says `DELETE FROM archive.entries`, so once loaded, it empties the archive.
+
+    `standard_body` (crates/sql/pg_catalog/src/deparse/routine.rs) gives a bare name the schema of the first object of that name that the body mentions,
+    which is the oldest, and not the one that the name meant. Functions of one name in two schemas are mixed up in the same way.
+    """
+    sessions = dumped_and_loaded(
+        db,
+        "CREATE SCHEMA archive",
+        "CREATE TABLE entries (id int PRIMARY KEY)",
+        "INSERT INTO entries SELECT generate_series(1, 1000)",
+        "ALTER TABLE entries SET SCHEMA archive",
+        "CREATE TABLE entries (id int PRIMARY KEY)",
+        "INSERT INTO entries SELECT generate_series(1001, 1010)",
+        """CREATE PROCEDURE close_the_day() LANGUAGE sql BEGIN ATOMIC
+               INSERT INTO archive.entries SELECT id FROM entries ON CONFLICT DO NOTHING;
+               DELETE FROM entries;
+           END""",
+    )
+    expect_alike(sessions, "CALL close_the_day()", "SELECT (SELECT count(*) FROM entries), (SELECT count(*) FROM archive.entries)")
+
+
+@case("promise", coordinators=1)
+def a_dump_of_a_view_that_uses_a_trigram_operator_loads(db):
+    """As with citext, `view_definition` leaves the operator without its schema. There is nothing to fall back on, so the load stops."""
+    sessions = dumped_and_loaded(
+        db,
+        "CREATE EXTENSION pg_trgm",
+        "CREATE TABLE names (name text PRIMARY KEY)",
+        "INSERT INTO names VALUES ('johnson'), ('miller')",
+        "CREATE VIEW suspects AS SELECT name FROM names WHERE name % 'jonson'",
+    )
+    expect_alike(sessions, "SELECT name FROM suspects")
+
+
+@case("promise", coordinators=1)
+def a_dump_of_a_standard_body_that_draws_from_a_sequence_loads(db):
+    """`standard_body` (crates/sql/pg_catalog/src/deparse/routine.rs) passes over literals, so `nextval('numbers')` keeps its bare name, and the load stops."""
+    sessions = dumped_and_loaded(
+        db,
+        "CREATE SEQUENCE numbers",
+        "CREATE FUNCTION next_invoice() RETURNS text LANGUAGE sql RETURN 'INV-' || nextval('numbers')",
+    )
+    expect_alike(sessions, "SELECT next_invoice()")
+
+
+@case("promise", coordinators=1)
+def a_dump_of_a_check_that_asks_whether_two_citexts_are_distinct_loads(db):
+    """The printer (crates/sql/pg_catalog/src/deparse/expression.rs) takes IS DISTINCT FROM for an operator of the extension.
+
+    It writes `a OPERATOR(public.IS DISTINCT FROM) b`, which is a syntax error. So the table is not made, and its rows are not loaded.
+    """
+    sessions = dumped_and_loaded(
+        db,
+        "CREATE EXTENSION citext",
+        "CREATE TABLE customers (email citext, spare citext, CHECK (email IS DISTINCT FROM spare))",
+        "INSERT INTO customers VALUES ('ann@example.com', NULL)",
+    )
+    expect_alike(sessions, "SELECT count(*) FROM customers")
+
+
+@case("promise", coordinators=1)
+def a_dump_loads_though_the_function_of_a_generated_column_needs_a_grant(db):
+    """A function in a generated column or an index runs as its owner, and a dump has its GRANTs last.
+
+    So if the function uses a schema that its owner reaches by a grant, a superuser's load gets 42501 at the table's COPY, or at CREATE INDEX.
+    The owner is taken on in crates/sql/engine/src/execute/routine/confined.rs.
+    """
+    sessions = dumped_and_loaded(
+        db,
+        "CREATE ROLE app",
+        "CREATE SCHEMA util",
+        "CREATE FUNCTION util.tidy(text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT lower($1)'",
+        "GRANT USAGE ON SCHEMA util TO app",
+        "GRANT CREATE ON SCHEMA public TO app",
+        "SET ROLE app",
+        "CREATE FUNCTION search_key(text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT util.tidy($1)'",
+        "CREATE TABLE customers (name text, key text GENERATED ALWAYS AS (search_key(name)) STORED)",
+        "INSERT INTO customers VALUES ('Ann')",
+    )
+    expect_alike(sessions, "SELECT name, key FROM customers")
+
+
+@case("promise", control=False, coordinators=1)
+def the_documented_restore_of_a_dump_works_though_the_superusers_password_was_changed(db):
+    """Once `ledgerline` has been given a password, pg_dumpall writes it. The load then changes the new cluster's, and is refused at its first reconnection.
+
+    No database is loaded, and the new cluster's own password no longer works, though docs/operating/dumps.md says that it is kept.
+    If that page's command is what is mended, change LOAD to match.
+    """
+    load_as_documented(db, changes_the_password=True)

@@ -1,0 +1,306 @@
+"""A change feed loses nothing, and invents nothing."""
+
+import contextlib
+import os
+import struct
+import time
+
+from rig import beside, case, expect, postgres
+from steps import CHANGES, ENTRIES, whole
+
+@contextlib.contextmanager
+def subscribed(db, schema, rows, publication="FOR ALL TABLES"):
+    """Sessions on the source and on a subscriber that has taken its first copy."""
+    source, before = db.session(), dict(os.environ)
+    host, port = db.addresses[0].rsplit(":", 1)
+    address = f"host={host} port={port} sslmode=prefer dbname={source.connection.info.dbname} user={before['PGUSER']} password={before.get('PGPASSWORD', 'none')}"
+    source(schema, "CREATE TABLE marks (id int PRIMARY KEY)", rows, f"CREATE PUBLICATION books {publication}")
+    os.environ.pop("HOME", None)  # The subscriber runs as another user, and must use its own home.
+    with postgres(5599) as subscriber:
+        copy = subscriber.session()
+        os.environ.update(before)
+        copy(schema, "CREATE TABLE marks (id int PRIMARY KEY)", "ALTER SYSTEM SET wal_retrieve_retry_interval = 300", "SELECT pg_reload_conf()")
+        copy(f"CREATE SUBSCRIPTION warehouse CONNECTION '{address}' PUBLICATION books")
+        expect(soon(lambda: copy("SELECT bool_and(srsubstate = 'r') FROM pg_subscription_rel") == [(True,)], 30), "the first copy did not end")
+        yield source, copy
+
+
+def expect_alike(source, copy, query):
+    """Once a later commit has reached the copy, the query gives the same on both."""
+    source("INSERT INTO marks VALUES (1)")
+    if not soon(lambda: copy("SELECT * FROM marks"), 12):
+        errors = [line.split("ERROR:")[1] for line in copy("SELECT pg_read_file('log')")[0][0].splitlines() if "ERROR:" in line]
+        expect(False, f"the subscriber is stuck, after {len(errors)} tries: {errors[-1:]}")
+    expect(source(query) == copy(query), f"the source has {source(query)}, and the copy {copy(query)}")
+
+
+def soon(holds, seconds):
+    end = time.time() + seconds
+    while not holds() and time.time() < end:
+        time.sleep(0.05)
+    return holds()
+
+
+def open_feed(session):
+    session("SELECT pg_create_logical_replication_slot('reader', 'pgoutput')")
+
+
+def feed(session):
+    """The edits of the publication `books`, each as (I, U or D; the old row or None; the new row or None). Values are text."""
+    edits = []
+    for (message,) in session("SELECT data FROM pg_logical_slot_get_binary_changes('reader', NULL, NULL, 'proto_version', '1', 'publication_names', 'books')"):
+        if message[:1] not in (b"I", b"U", b"D"):
+            continue
+        at, rows = 5, {}
+        while at < len(message):
+            which, width = struct.unpack_from(">cH", message, at)
+            at, row = at + 3, []
+            for _ in range(width):
+                if message[at : at + 1] == b"t":
+                    (length,) = struct.unpack_from(">I", message, at + 1)
+                    row.append(message[at + 5 : at + 5 + length].decode())
+                    at += 5 + length
+                else:
+                    row.append(None)
+                    at += 1
+            rows[which == b"N"] = tuple(row)
+        edits.append((message[:1].decode(), rows.get(False), rows.get(True)))
+    return edits
+
+
+def follow(rows, edits, key):
+    """What a copy holds after the edits. Like a subscriber, it passes over an edit whose row it cannot find."""
+    copy = {row[:key]: row for row in rows}
+    for kind, old, new in edits:
+        if kind != "I" and copy.pop((old or new)[:key], None) is None:
+            continue
+        if new:
+            copy[new[:key]] = new
+    return sorted(copy.values())
+
+
+def as_text(rows):
+    return sorted(tuple(None if value is None else str(value) for value in row) for row in rows)
+
+
+@case("lost")
+def a_table_that_is_read_after_the_current_lsn_has_every_commit_below_that(db):
+    """Debezium's steps from the two cases above, in plain SQL and with no race. The level is left unnamed on purpose."""
+    copier, payer = db.session(), db.session(1)
+    payer("CREATE TABLE payments (id int PRIMARY KEY)", "SELECT pg_create_logical_replication_slot('books', 'test_decoding')")
+    copier("BEGIN", "SELECT count(*) FROM pg_class")
+    payer("INSERT INTO payments VALUES (1)")
+    [(position,)] = copier("SELECT pg_current_wal_lsn()")
+    copied = copier("SELECT id FROM payments")
+    copier("COMMIT", f"SELECT pg_replication_slot_advance('books', '{position}')")
+    streamed = copier(f"SELECT data FROM {CHANGES} WHERE data LIKE 'table%'")
+    expect(copied or streamed, "payment 1 is neither in the copy nor in the changes after its position")
+
+
+@case("lost", seconds=50)
+def a_feed_carries_an_outbox_row_that_the_next_pipelined_transaction_deletes(db):
+    """Group::push (txn/coordinator/src/blind/group.rs) lets two transactions of one pipeline write the same row.
+    The group has one timestamp, so only the last version is stored, and the feed is decoded from stored versions.
+    A committed insert that a later transaction of the group deletes is never sent."""
+    s = db.session()
+    s("CREATE TABLE outbox (id int PRIMARY KEY, event text)", "SELECT pg_create_logical_replication_slot('f', 'test_decoding')")
+    for id in range(20):
+        s(whole(f"INSERT INTO outbox VALUES ({id}, 'paid')", f"DELETE FROM outbox WHERE id = {id}"))
+    s("INSERT INTO outbox VALUES (99, 'the end')")
+    lines = []
+    while not any("the end" in line for line in lines):
+        lines += [line for (line,) in s("SELECT data FROM pg_logical_slot_get_changes('f', NULL, NULL)")]
+        time.sleep(0.2)
+    sent = sum("INSERT" in line and "paid" in line for line in lines)
+    expect(sent == 20, f"the feed had {sent} of 20 committed inserts")
+
+
+@case("lost")
+def a_feed_sends_a_committed_row_that_the_next_transaction_of_a_pipeline_deletes(db):
+    """Here the insert has a COMMIT of its own, and is acknowledged. But `Group::push` (txn/coordinator/src/blind/group.rs) merges
+    transactions that write the same row into one commit, which leaves no version of it. How many events survive depends on
+    what the coordinator has cached, and on how the bytes arrive."""
+    session = db.session()
+    session("CREATE TABLE outbox (id int PRIMARY KEY, event text)", "SELECT pg_create_logical_replication_slot('books', 'test_decoding')")
+    for number in range(1, 21):
+        session(f"BEGIN; INSERT INTO outbox VALUES ({number}, 'paid'); COMMIT; BEGIN; DELETE FROM outbox WHERE id = {number}; COMMIT")
+    [(sent,)] = session(f"SELECT count(*) FROM {CHANGES} WHERE data LIKE '%outbox: INSERT%'")
+    expect(sent == 20, f"the feed has {sent} of 20 committed inserts")
+
+
+@case("lost")
+def a_feed_sends_an_outbox_row_that_its_transaction_deletes_again(db):
+    """The usual way to keep an outbox empty. Changes come from the stored versions (txn/shard/src/changes), and a row that is inserted
+    and deleted in one transaction leaves none, so the payment is sent and its event is not. change-feeds.md says only "net change"."""
+    session = db.session()
+    session("CREATE TABLE payments (id int PRIMARY KEY)", "CREATE TABLE outbox (id int PRIMARY KEY, event text)",
+            "SELECT pg_create_logical_replication_slot('books', 'test_decoding')")
+    session("BEGIN", "INSERT INTO payments VALUES (1)", "INSERT INTO outbox VALUES (1, 'paid')", "DELETE FROM outbox WHERE id = 1", "COMMIT")
+    sent = [data for (data,) in session(f"SELECT data FROM {CHANGES} WHERE data LIKE 'table%'")]
+    expect(any("outbox: INSERT" in data for data in sent), f"the feed has only {sent}")
+
+
+@case("lost")
+def a_feed_has_the_writes_to_a_partition_that_their_transaction_goes_on_to_drop_or_detach(db):
+    """A year is closed in one transaction: its open rows are carried forward, and its partition goes. The feed has the inserts without the deletes.
+
+    `Decoder::redefine` (changefeed/src/decoder.rs) keeps only the relations of the catalog that the commit leaves, and `survey` passes over all other changes.
+    """
+    run = db.session()
+    run(*ENTRIES, "INSERT INTO entries VALUES (1, 30, 100)", "CREATE PUBLICATION books FOR TABLE entries WITH (publish_via_partition_root)")
+    first = as_text(run("TABLE entries"))
+    open_feed(run)
+    run("BEGIN", "UPDATE entries SET year = 31 WHERE year = 30", "ALTER TABLE entries DETACH PARTITION entries_30", "COMMIT")
+    copy, source = follow(first, feed(run), key=2), as_text(run("TABLE entries"))
+    expect(copy == source, f"the source has {source}, and its copy {copy}")
+
+
+@case("lost")
+def a_feed_sends_a_value_that_became_null_beside_a_change_of_type(db):
+    """`Rewrite::convert` (changefeed/src/rewrite.rs) reads the old value's text as the new type, and takes NULL if that fails,
+    as '-1.00' does for bigint. `each_edit` then finds NULL equal to the new NULL, and sends nothing for the row."""
+    with subscribed(db, "CREATE TABLE limits (id int PRIMARY KEY, amount numeric(10,2))", "INSERT INTO limits VALUES (1, 500), (2, -1)") as (source, copy):
+        copy("ALTER TABLE limits ALTER amount TYPE bigint")
+        source("BEGIN", "UPDATE limits SET amount = NULL WHERE amount < 0", "ALTER TABLE limits ALTER amount TYPE bigint", "COMMIT")
+        expect_alike(source, copy, "SELECT * FROM limits ORDER BY id")
+
+
+@case("lost", control=False)
+def a_feed_sends_a_value_that_using_turns_into_null(db):
+    """The same cause in one statement. PostgreSQL sends nothing for a rewrite, but change-feeds.md promises the rows whose values change."""
+    with subscribed(db, "CREATE TABLE limits (id int PRIMARY KEY, amount numeric(10,2))", "INSERT INTO limits VALUES (1, 500), (2, -1)") as (source, copy):
+        copy("ALTER TABLE limits ALTER amount TYPE bigint")
+        source("ALTER TABLE limits ALTER amount TYPE bigint USING nullif(amount, -1) * 100")
+        expect_alike(source, copy, "SELECT * FROM limits ORDER BY id")
+
+
+@case("lost")
+def an_update_beside_a_rewrite_finds_its_row_in_a_copy_with_no_key(db):
+    """`Rewrite::convert` (changefeed/src/rewrite.rs) makes up the old row of an update: NULL for a new column, though it has a constant
+    default, and NULL for a value whose text the new type cannot read. Under identity FULL no row of the copy matches, and it skips the update."""
+    schema = "CREATE TABLE entries (account int, amount int); ALTER TABLE entries REPLICA IDENTITY FULL"
+    with subscribed(db, schema, "INSERT INTO entries VALUES (1, 10), (2, 20)") as (source, copy):
+        change = "ALTER TABLE entries ADD currency text DEFAULT 'EUR', ALTER amount TYPE numeric"
+        copy(change)
+        source("BEGIN", change, "UPDATE entries SET amount = amount * 100", "COMMIT")
+        expect_alike(source, copy, "SELECT * FROM entries ORDER BY account")
+
+
+@case("wrong", control=False)
+def the_update_that_a_rewrite_sends_names_the_row_that_the_copy_has(db):
+    """Amounts go from units to cents. The feed promises an update for each row, but under REPLICA IDENTITY FULL its old row has a null amount.
+
+    `Rewrite::convert` (changefeed/src/rewrite.rs) reads the old value's text as the new type, and takes a failure for null.
+    A subscriber whose table has no key finds no such row, and passes over the update in silence.
+    """
+    run = db.session()
+    run("CREATE TABLE fees (id int, amount numeric(10, 2) NOT NULL)", "ALTER TABLE fees REPLICA IDENTITY FULL", "INSERT INTO fees VALUES (1, 12)")
+    run("CREATE PUBLICATION books FOR TABLE fees")
+    open_feed(run)
+    run.error("ALTER TABLE fees ALTER amount TYPE bigint USING amount * 100")
+    edits = feed(run)
+    expect(all(old is None or None not in old for _, old, _ in edits), f"the row (1, 12.00) was sent as {edits}")
+
+
+@case("lost")
+def a_feed_keeps_a_row_that_was_renumbered_before_its_table_got_a_key(db):
+    """`Rewrite::survey` (changefeed/src/rewrite.rs) decides that keys were kept by counting old rows that find a new row. Two old
+    duplicates find the same one, so the counts agree. The renumbered row is never sent, and its old self is updated into its twin."""
+    schema = "CREATE TABLE entries (id int, amount int); ALTER TABLE entries REPLICA IDENTITY FULL"
+    with subscribed(db, schema, "INSERT INTO entries VALUES (1, 10), (1, 20), (2, 30)") as (source, copy):
+        source("BEGIN", "UPDATE entries SET id = 3 WHERE amount = 20", "ALTER TABLE entries ADD PRIMARY KEY (id)", "COMMIT")
+        expect_alike(source, copy, "SELECT * FROM entries ORDER BY id, amount")
+
+
+@case("hang")
+def a_subscriber_goes_on_after_a_label_in_a_primary_key_is_renamed(db):
+    """Renaming a label rewrites the table, and `Rewrite::each_edit` (changefeed/src/rewrite.rs) sends deletes that spell the old label
+    and inserts that spell the new one, in one transaction. A copy knows only one of the two, whenever it is altered."""
+    schema = "CREATE TYPE kind AS ENUM ('checking', 'savings'); CREATE TABLE balances (id int, kind kind, PRIMARY KEY (id, kind))"
+    with subscribed(db, schema, "INSERT INTO balances VALUES (1, 'checking'), (1, 'savings')") as (source, copy):
+        for side in copy, source:
+            side("ALTER TYPE kind RENAME VALUE 'checking' TO 'current'")
+        expect_alike(source, copy, "SELECT id, kind::text FROM balances ORDER BY 2")
+
+
+@case("hang")
+def a_subscriber_goes_on_after_a_label_is_renamed_under_identity_full(db):
+    """The same with REPLICA IDENTITY FULL: one update has the old label in its old row, and the new label in its new row."""
+    schema = "CREATE TYPE kind AS ENUM ('checking', 'savings'); CREATE TABLE accounts (id int PRIMARY KEY, kind kind); ALTER TABLE accounts REPLICA IDENTITY FULL"
+    with subscribed(db, schema, "INSERT INTO accounts VALUES (1, 'checking'), (2, 'savings')") as (source, copy):
+        for side in copy, source:
+            side("ALTER TYPE kind RENAME VALUE 'checking' TO 'current'")
+        expect_alike(source, copy, "SELECT id, kind::text FROM accounts ORDER BY id")
+
+
+@case("wrong")
+def a_feed_that_publishes_no_deletes_does_not_double_a_row_whose_key_changes(db):
+    """An archive takes inserts and updates. A changed primary key is stored as a delete and an insert, and only the insert is sent.
+
+    `Relation::edit` (changefeed/src/relation.rs) judges each half by itself. `may_collide` heeds this for unique values, and nothing does for keys.
+    """
+    run = db.session()
+    run("CREATE TABLE invoices (number text PRIMARY KEY, amount int)", "INSERT INTO invoices VALUES ('draft-1', 100)")
+    run("CREATE PUBLICATION books FOR TABLE invoices WITH (publish = 'insert, update')")
+    open_feed(run)
+    run("UPDATE invoices SET number = 'final-1'")
+    copy = follow([("draft-1", "100")], feed(run), key=1)
+    expect(copy == [("final-1", "100")], f"the copy has {copy}")
+
+
+@case("wrong")
+def a_publication_of_inserts_does_not_repeat_its_rows_when_a_key_is_added(db):
+    """A rewrite that changes keys is sent as a delete and an insert of every row (`Rewrite::each_edit`, changefeed/src/rewrite.rs).
+    `Relation::edit` drops the deletes if the publication has none, and the inserts stand, so the copy has every row twice."""
+    with subscribed(db, "CREATE TABLE entries (amount int)", "INSERT INTO entries VALUES (10), (20)", "FOR ALL TABLES WITH (publish = 'insert')") as (source, copy):
+        copy("ALTER TABLE entries ADD id bigint")
+        source("ALTER TABLE entries ADD id bigserial PRIMARY KEY")
+        expect_alike(source, copy, "SELECT count(*), sum(amount) FROM entries")
+
+
+@case("hang")
+def a_publication_without_deletes_frees_a_unique_value_before_it_is_taken(db):
+    """`Relation::may_collide` (changefeed/src/relation.rs) is false unless both inserts and deletes are published. So even a lone update
+    that gives up a unique value is not sent first, but in the order of keys, and so after an insert with a lower key that takes the value."""
+    rows = "INSERT INTO users SELECT n, 'name' || n FROM generate_series(11, 18) n"
+    with subscribed(db, "CREATE TABLE users (id int PRIMARY KEY, name text UNIQUE)", rows, "FOR ALL TABLES WITH (publish = 'insert, update')") as (source, copy):
+        for n in range(11, 19):
+            source("BEGIN", f"UPDATE users SET name = 'closed{n}' WHERE id = {n}", f"INSERT INTO users VALUES ({n - 10}, 'name{n}')", "COMMIT")
+        expect_alike(source, copy, "SELECT * FROM users ORDER BY id")
+
+
+@case("lost")
+def a_feed_does_not_silently_skip_the_commits_before_its_publication_was_renamed(db):
+    """`Decoder::publications_in` (changefeed/src/decoder.rs) looks a publication up by name in the catalog of each commit, and takes one that
+    has that name only today to have had nothing to publish. Sending the row is right, and so is an error, which PostgreSQL 15 gives."""
+    with subscribed(db, "CREATE TABLE entries (id int PRIMARY KEY)", "INSERT INTO entries VALUES (1)") as (source, copy):
+        copy("ALTER SUBSCRIPTION warehouse DISABLE")
+        soon(lambda: source("SELECT bool_or(active) FROM pg_replication_slots") == [(False,)], 10)
+        source("INSERT INTO entries VALUES (2)", "ALTER PUBLICATION books RENAME TO ledger", "INSERT INTO entries VALUES (3)")
+        copy("ALTER SUBSCRIPTION warehouse SET PUBLICATION ledger WITH (refresh = false)", "ALTER SUBSCRIPTION warehouse ENABLE")
+        soon(lambda: copy("SELECT * FROM entries WHERE id = 3"), 8)
+        rows = copy("SELECT * FROM entries ORDER BY id")
+        expect(rows != [(1,), (3,)], f"the source has 1, 2 and 3, and the copy {rows}")
+
+
+@case("wrong")
+def a_later_change_to_a_row_has_a_later_lsn(db):
+    """In PostgreSQL one row's changes have rising LSNs, so a sink may keep the version with the highest, which is Debezium's
+    `source.lsn`. `lsn::of_change` (changefeed/src/lsn.rs) counts down from the commit by the size of the transaction, and additions to one
+    row can commit nanoseconds apart. So the later, larger transaction's change gets the lower LSN, and such a sink keeps a stale balance."""
+    session = db.session()
+    session("CREATE TABLE accounts (id int PRIMARY KEY, balance int)", "INSERT INTO accounts VALUES (1, 0)",
+            "CREATE TABLE entries (id bigint PRIMARY KEY)", "SELECT pg_create_logical_replication_slot('books', 'test_decoding')")
+
+    def pay(client):
+        own = db.session()
+        for turn in range(100):
+            entries = ", ".join(f"({client * 100000 + turn * 100 + entry})" for entry in range(client))
+            own(f"UPDATE accounts SET balance = balance + 1 WHERE id = 1; INSERT INTO entries VALUES {entries}")
+
+    for paying in [beside(pay, client) for client in range(1, 9)]:
+        paying.result()
+    changes = session(f"SELECT lsn - '0/0', data FROM {CHANGES} WHERE data LIKE 'table public.accounts%'")
+    lsns = sorted((int(data.rsplit(":", 1)[1]), int(lsn)) for lsn, data in changes)
+    backwards = [(old, new) for old, new in zip(lsns, lsns[1:], strict=False) if new[1] <= old[1]]
+    expect(not backwards, f"{len(backwards)} of {len(lsns)} balances have no higher LSN than the one before, such as {backwards[:1]}")

@@ -1,25 +1,20 @@
 //! Turns each commit's stored changes into one transaction of published edits.
 //!
-//! A commit's changes come in the order of their keys, so definitions come first. They are *surveyed*,
-//! and then given in two passes, so that no unique value is taken before it is given up:
-//!
-//! 1. truncations and deletes;
-//! 2. updates and inserts.
-//!
-//! An update that changes a unique value goes first in the second pass. If a table has several, which
-//! may have swapped values, each is given as a delete and an insert.
+//! A commit's changes come in the order of their keys, so definitions come first. All are *surveyed*
+//! before any is given.
 
-use std::collections::BTreeMap;
 use std::convert::Infallible;
+use std::mem;
 use std::rc::Rc;
 
-use base::{HashMap, TableId, Timestamp};
-use catalog::{Catalog, Publication};
+use base::{Key, TableId, Timestamp};
+use catalog::{Catalog, Publication, Table};
 use coordinator::{Transaction, TxnError};
 use types::{SqlError, SqlState};
 
+use crate::net::{NetChanges, Relations};
 use crate::output::Output;
-use crate::relation::{Edit, Relation};
+use crate::relation::Relation;
 use crate::rewrite::Rewrite;
 use crate::source::{RETRY_PAUSE, Source};
 use crate::{History, Lease};
@@ -31,32 +26,19 @@ pub struct Decoder<'a> {
     lease: &'a Lease,
     history: Rc<dyn History>,
     publications: Option<Vec<String>>,
-    /// By where their rows are, as of the last commit that was decoded.
-    relations: HashMap<TableId, Rc<Relation>>,
-    /// What `source` leaves out.
-    skipped: Vec<TableId>,
+    /// As of the last commit that was decoded.
+    relations: Relations,
     source: Source<'a>,
     output: Output,
 }
 
-/// What is known of a transaction before any of it is given.
-#[derive(Default)]
-struct Survey {
+/// What a commit's definitions did to stored rows.
+struct Redefinition {
+    /// The tables that it dropped, detached or emptied, as they were. It may have written to them first.
+    retired: Relations,
+    last_changes: NetChanges,
     truncated: Vec<Rc<Relation>>,
     rewrites: Vec<Rewrite>,
-    edits: u64,
-    has_deletes: bool,
-    /// Each table's one update that [may collide](Relation::may_collide), or `None` if it has several.
-    colliding: BTreeMap<TableId, Option<(Rc<Relation>, Edit)>>,
-    /// All other edits, unless they are too many.
-    kept: Vec<(Rc<Relation>, Edit)>,
-    is_large: bool,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Pass {
-    Deletes,
-    Rest,
 }
 
 impl<'a> Decoder<'a> {
@@ -71,8 +53,7 @@ impl<'a> Decoder<'a> {
             lease,
             history,
             publications,
-            relations: HashMap::default(),
-            skipped: Vec::new(),
+            relations: Relations::default(),
             source: Source::after(lease, start, &[]),
             output,
         };
@@ -82,138 +63,114 @@ impl<'a> Decoder<'a> {
     }
 
     pub async fn run(mut self) -> Result<Infallible, TxnError> {
-        let mut survey = Survey::default();
         loop {
-            let (commit, table) = match self.source.peek() {
-                Ok(first) => (first.commit, first.key.table()),
+            match self.source.peek() {
+                Ok(first) => self.decode(first.commit, first.key.table()).await?,
                 Err(resolved) => {
                     self.output.flush_at(resolved).await;
                     self.source.fetch().await?;
-                    continue;
                 }
-            };
-            if table == TableId::DEFINITIONS {
-                Box::pin(self.redefine(commit, &mut survey)).await?;
             }
-            self.survey(commit, &mut survey).await?;
-            self.give(commit, &survey).await?;
-            survey.kept.clear();
-            survey = Survey {
-                kept: survey.kept,
-                ..Survey::default()
-            };
         }
     }
 
-    async fn survey(&mut self, commit: Timestamp, survey: &mut Survey) -> Result<(), TxnError> {
-        let mut room_bytes =
-            Some(self.lease.slots().host.limits().frame_bytes / KEPT_SHARE_OF_A_FRAME);
+    async fn decode(&mut self, commit: Timestamp, first: TableId) -> Result<(), TxnError> {
+        let (mut net, mut redefinition) = (NetChanges::keeping(self.kept_bytes()), None);
+        if first == TableId::DEFINITIONS {
+            redefinition = Some(Box::pin(self.redefine(commit)).await?);
+        }
         while let Some(change) = self.source.next_of(commit).await? {
-            let Some(relation) = self.relations.get(&change.key.table()) else {
-                continue;
-            };
-            if let Some(rewrite) = survey
-                .rewrites
-                .iter_mut()
-                .find(|it| Rc::ptr_eq(&it.new, relation))
-            {
-                rewrite.new_rows += 1;
-            }
-            if let Some(edit) = relation.decode(&change)? {
-                let bytes = change.size_bytes()
-                    + 2 * relation.stored.columns.len() * size_of::<types::Value>();
-                room_bytes = room_bytes.and_then(|it| it.checked_sub(bytes));
-                survey.is_large = room_bytes.is_none();
-                survey.note(relation, edit);
+            let table = change.key.table();
+            if let Some(relation) = self.relations.get(&table) {
+                net.survey(relation, &change)?;
+            } else if table == TableId::MOVE_MARKERS {
+                net.moved_from
+                    .extend(Key::from_bytes(change.key.primary_key()).map(|it| it.table()));
+            } else if let Some(redefinition) = &mut redefinition {
+                redefinition.survey(&change)?;
             }
         }
-        for rewrite in &mut survey.rewrites {
-            Box::pin(rewrite.survey(&*self.history)).await?;
-            survey.edits += rewrite.old_rows;
+        match redefinition {
+            Some(it) => Box::pin(self.begin_with(it, commit, net.edits)).await?,
+            None => self.output.begin(commit, 2 * net.edits + 1),
         }
-        Ok(())
-    }
-
-    async fn give(&mut self, commit: Timestamp, survey: &Survey) -> Result<(), TxnError> {
-        self.output.begin(commit, 2 * survey.edits + 1);
-        self.output.truncate(&survey.truncated);
-        self.pass(commit, survey, Pass::Deletes).await?;
-        for (relation, edit) in survey.colliding.values().flatten() {
-            self.output.edit(relation, edit);
-        }
-        self.pass(commit, survey, Pass::Rest).await?;
+        net.give(commit, (&self.source, &self.relations), &mut self.output)
+            .await?;
         self.output.commit();
         Ok(())
     }
 
-    async fn pass(
+    async fn begin_with(
         &mut self,
+        mut redefinition: Redefinition,
         commit: Timestamp,
-        survey: &Survey,
-        pass: Pass,
+        mut edits: u64,
     ) -> Result<(), TxnError> {
-        let output = &mut self.output;
-        for rewrite in &survey.rewrites {
-            let give =
-                async |relation: &Rc<Relation>, edit| pass.give(relation, &edit, output).await;
-            Box::pin(rewrite.each_edit(&*self.history, give)).await?;
+        for rewrite in &mut redefinition.rewrites {
+            rewrite.survey(commit, &*self.history).await?;
+            edits += rewrite.old_rows + rewrite.new_keys.count;
         }
-        if pass == Pass::Deletes && !survey.has_deletes {
-            return Ok(());
-        }
-        if !survey.is_large {
-            for (relation, edit) in survey.kept.iter().filter(|it| survey.is_due(&it.0, &it.1)) {
-                pass.give(relation, edit, output).await;
-            }
-            return Ok(());
-        }
-        base::rare!("changefeed: a large transaction is read again");
-        let mut again = Source::after(self.lease, Timestamp(commit.0 - 1), &self.skipped);
-        while let Some(change) = again.next_of(commit).await? {
-            if let Some(relation) = self.relations.get(&change.key.table())
-                && let Some(edit) = relation
-                    .decode(&change)?
-                    .filter(|it| survey.is_due(relation, it))
-            {
-                pass.give(relation, &edit, output).await;
-            }
+        let (output, last) = (&mut self.output, &redefinition.last_changes);
+        output.begin(commit, 2 * (edits + last.edits) + 1);
+        last.give(commit, (&self.source, &redefinition.retired), output)
+            .await?;
+        output.truncate(&redefinition.truncated);
+        for rewrite in redefinition.rewrites {
+            rewrite.give(&*self.history, output).await?;
+            self.relations.insert(rewrite.new.stored.id, rewrite.new);
         }
         Ok(())
     }
 
-    /// Takes up the catalog that `commit` leaves, and notes what that did to stored rows.
-    async fn redefine(&mut self, commit: Timestamp, survey: &mut Survey) -> Result<(), TxnError> {
+    /// Takes up the catalog that `commit` leaves, but for the tables that it rewrote.
+    async fn redefine(&mut self, commit: Timestamp) -> Result<Redefinition, TxnError> {
         let before = Timestamp(commit.0 - 1);
-        let old = HashMap::from_iter(self.relations.drain().map(|(_, it)| (it.stored.oid, it)));
+        let (mut retired, old_catalog) = (
+            mem::take(&mut self.relations),
+            self.catalog_at(before).await?,
+        );
         let catalog = self.adopt_catalog(commit).await?;
-        if self
-            .skipped
-            .iter()
-            .any(|it| self.relations.contains_key(it))
-        {
+        if self.source.skips_any(&self.relations) {
             self.read_after(before, &catalog);
         }
-        for new in catalog.tables().filter_map(|it| self.relations.get(&it.id)) {
-            match old.get(&new.stored.oid) {
-                Some(old) if old.stored.emptied_into != new.stored.emptied_into => {
-                    let is_published = new.publishes.truncates && new.oid == new.stored.oid;
-                    survey.truncated.extend(is_published.then(|| new.clone()));
+        let (mut truncated, mut rewrites) = (Vec::new(), Vec::new());
+        for table in catalog.tables() {
+            let old = old_catalog
+                .table(table.oid)
+                .and_then(|it| retired.get(&it.id));
+            let Some(old) = old.cloned() else { continue };
+            let lineage = |catalog: &Catalog, it: &Rc<Table>| {
+                Vec::from_iter(catalog.lineage(it).map(|it| it.oid))
+            };
+            match self.relations.get(&table.id).cloned() {
+                Some(new) if old.stored.emptied_into != table.emptied_into => {
+                    truncated.extend(Some(new).filter(|it| it.publishes_truncation()));
+                    continue;
                 }
-                Some(old) if old.stored.id != new.stored.id => survey.rewrites.push(Rewrite {
-                    old: old.clone(),
-                    new: new.clone(),
-                    readers: [
+                Some(new) if old.stored.id != table.id => {
+                    let readers = [
                         self.as_of(before).await?.reader(),
                         self.as_of(commit).await?.reader(),
-                    ],
-                    old_rows: 0,
-                    new_rows: 0,
-                    keeps_keys: false,
-                }),
+                    ];
+                    rewrites.push(Rewrite::new(old.clone(), new, catalog.clone(), readers));
+                    self.relations.remove(&table.id);
+                }
+                None if lineage(&old_catalog, &old.stored) != lineage(&catalog, table) => continue,
                 _ => {}
             }
+            retired.remove(&old.stored.id);
         }
-        Ok(())
+        let last_changes = NetChanges::keeping(self.kept_bytes());
+        Ok(Redefinition {
+            retired,
+            last_changes,
+            truncated,
+            rewrites,
+        })
+    }
+
+    fn kept_bytes(&self) -> usize {
+        self.lease.slots().host.limits().frame_bytes / KEPT_SHARE_OF_A_FRAME
     }
 
     async fn adopt_catalog(&mut self, moment: Timestamp) -> Result<Rc<Catalog>, TxnError> {
@@ -227,7 +184,8 @@ impl<'a> Decoder<'a> {
         Ok(catalog)
     }
 
-    /// One that was made later had nothing to publish yet. One that does not exist today is an error.
+    /// A name that none had then stands for the one that has it today, which may have been renamed
+    /// since, or have had nothing to publish yet. If none has it today, that is an error.
     async fn publications_in(
         &self,
         catalog: &Catalog,
@@ -235,26 +193,20 @@ impl<'a> Decoder<'a> {
         let Some(names) = &self.publications else {
             return Ok(None);
         };
-        for name in names
-            .iter()
-            .filter(|it| catalog.publication_named(it).is_none())
-        {
-            if self
-                .catalog_at(Timestamp(u64::MAX))
-                .await?
-                .publication_named(name)
-                .is_none()
-            {
+        let mut found = Vec::new();
+        for name in names {
+            if let Some(publication) = catalog.publication_named(name) {
+                found.push(publication.clone());
+                continue;
+            }
+            let today = self.catalog_at(Timestamp(u64::MAX)).await?;
+            let Some(bearer) = today.publication_named(name) else {
                 let message = format!("publication \"{name}\" does not exist");
                 return Err(SqlError::new(SqlState::UNDEFINED_OBJECT, message).into());
-            }
+            };
+            found.extend(catalog.publication(bearer.oid).cloned());
         }
-        Ok(Some(
-            names
-                .iter()
-                .filter_map(|it| catalog.publication_named(it).cloned())
-                .collect(),
-        ))
+        Ok(Some(found))
     }
 
     /// Waits for as long as the nodes that it needs are down.
@@ -285,50 +237,23 @@ impl<'a> Decoder<'a> {
     /// Reads afresh, leaving out the indexes and the unpublished tables of `catalog`.
     fn read_after(&mut self, moment: Timestamp, catalog: &Catalog) {
         let all = catalog.objects().flat_map(|it| it.storage());
-        self.skipped = all.filter(|it| !self.relations.contains_key(it)).collect();
-        self.source = Source::after(self.lease, moment, &self.skipped);
+        let skipped = Vec::from_iter(all.filter(|it| !self.relations.contains_key(it)));
+        self.source = Source::after(self.lease, moment, &skipped);
     }
 }
 
-impl Survey {
-    fn note(&mut self, relation: &Rc<Relation>, edit: Edit) {
-        self.edits += 1;
-        self.has_deletes |= matches!(edit, Edit::Delete(_));
-        if relation.may_collide(&edit) {
-            let Some(lone) = self.colliding.get_mut(&relation.stored.id) else {
-                self.colliding
-                    .insert(relation.stored.id, Some((relation.clone(), edit)));
-                return;
-            };
-            self.kept.extend(lone.take());
-            self.has_deletes = true;
+impl Redefinition {
+    fn survey(&mut self, change: &changes::Change) -> Result<(), SqlError> {
+        let table = change.key.table();
+        if let Some(relation) = self.retired.get(&table) {
+            self.last_changes.survey(relation, change)?;
+        } else if let Some(rewrite) = self
+            .rewrites
+            .iter_mut()
+            .find(|it| it.new.stored.id == table)
+        {
+            rewrite.new_keys.add(&change.key);
         }
-        match self.is_large {
-            true => self.kept.clear(),
-            false => self.kept.push((relation.clone(), edit)),
-        }
-    }
-
-    /// Whether one of the stream's edits is to be given in the passes.
-    fn is_due(&self, relation: &Rc<Relation>, edit: &Edit) -> bool {
-        let is_lone = relation.may_collide(edit) && self.colliding[&relation.stored.id].is_some();
-        !is_lone && !(self.rewrites.iter()).any(|it| it.keeps_keys && Rc::ptr_eq(&it.new, relation))
-    }
-}
-
-impl Pass {
-    /// Gives whatever of an edit belongs in this pass.
-    async fn give(self, relation: &Relation, edit: &Edit, output: &mut Output) {
-        match (self, edit) {
-            (_, Edit::Update(Some(old), new)) if relation.may_collide(edit) => match self {
-                Self::Deletes => output.edit(relation, &Edit::Delete(old.clone())),
-                Self::Rest => output.edit(relation, &Edit::Insert(new.clone())),
-            },
-            (Self::Deletes, Edit::Delete(_)) | (Self::Rest, Edit::Insert(_) | Edit::Update(..)) => {
-                output.edit(relation, edit);
-            }
-            _ => {}
-        }
-        output.flush_if_full().await;
+        Ok(())
     }
 }

@@ -20,6 +20,7 @@ mod decoder;
 mod feed;
 mod lease;
 pub mod lsn;
+mod net;
 mod options;
 mod output;
 mod pgoutput;

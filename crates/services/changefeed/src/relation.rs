@@ -3,6 +3,7 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
+use base::Timestamp;
 use catalog::{
     Catalog, Oid, Publication, PublishedTable, Publishes, ReplicaIdentity, Source, Table,
 };
@@ -216,8 +217,57 @@ impl Relation {
     /// Whether this is an update that may take a unique value which another gives up.
     pub fn may_collide(&self, edit: &Edit) -> bool {
         matches!(edit, Edit::Update(Some(old), new)
-            if self.publishes.inserts && self.publishes.deletes
-                && self.unique_positions.iter().any(|&at| !old[at].is_identical(&new[at])))
+            if self.unique_positions.iter().any(|&at| !old[at].is_identical(&new[at])))
+    }
+
+    /// A partition's is not published under its ancestor's name.
+    pub fn publishes_truncation(&self) -> bool {
+        self.publishes.truncates && self.oid == self.stored.oid
+    }
+
+    pub fn is_known_by_all(&self) -> bool {
+        self.identity == ReplicaIdentity::Full && self.stored.primary_index.is_none()
+    }
+
+    /// Those by which a consumer finds a row, keeps it apart from others, or has it at all.
+    pub fn distinguishing_positions(&self) -> impl Iterator<Item = usize> {
+        let mut all = self.unique_positions.clone();
+        for filter in self.filters.iter().flat_map(|it| &it.1) {
+            filter.each_column(&mut |at| all.push(self.positions[at]));
+        }
+        let key = self.columns.iter().filter(|it| it.is_key);
+        key.map(|it| it.position).chain(all)
+    }
+
+    /// Fails unless a delete and an insert can stand for an update.
+    pub fn check_may_split(&self, commit: Timestamp, deed: &str) -> Result<(), SqlError> {
+        let Publishes {
+            inserts,
+            updates,
+            deletes,
+            ..
+        } = self.publishes;
+        if inserts == updates && deletes == updates {
+            return Ok(());
+        }
+        let cause =
+            format!("{deed}, which only a publication of inserts, updates and deletes can express");
+        Err(self.unsendable(commit, &cause))
+    }
+
+    /// Ends a feed that has no right way to tell of `commit`.
+    pub fn unsendable(&self, commit: Timestamp, cause: &str) -> SqlError {
+        let message = format!(
+            "cannot send the changes to table \"{}\": {cause}",
+            self.name
+        );
+        let hint = format!(
+            "Start again from a new slot's snapshot, or mend the copy and advance the slot to {}, which passes over this whole transaction.",
+            crate::lsn::after(commit)
+        );
+        SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
+            .with_table(&self.name)
+            .with_hint(hint)
     }
 
     /// The old row of an update, if the consumer needs it to find the row.

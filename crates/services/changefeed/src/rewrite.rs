@@ -1,70 +1,127 @@
 //! What a consumer is told when `ALTER TABLE` has copied a table to new storage.
 //!
 //! The stream shows every row as inserted, along with whatever else the transaction did to the table.
-//! So the old rows are compared with the new. If they have the same keys, those that differ are
+//! So the old rows are compared with the new. If they have the same keys, those that may differ are
 //! updates, and usually there are none. Otherwise every old row is deleted, and the inserts stand.
 
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::rc::Rc;
 
-use catalog::Table;
+use base::{Key, Timestamp};
+use catalog::{Catalog, UserType};
 use coordinator::{Reader, TxnError};
 use futures_util::TryStreamExt;
-use types::{SqlError, Value, wire};
+use types::{SqlError, Type, Value, wire};
 
 use crate::History;
-use crate::relation::{Edit, Relation};
+use crate::output::Output;
+use crate::relation::Relation;
 
 pub struct Rewrite {
-    pub old: Rc<Relation>,
+    old: Rc<Relation>,
     pub new: Rc<Relation>,
+    /// That which the commit leaves.
+    catalog: Rc<Catalog>,
     /// Just before the commit, and at it.
-    pub readers: [Reader; 2],
+    readers: [Reader; 2],
     pub old_rows: u64,
-    pub new_rows: u64,
-    pub keeps_keys: bool,
+    pub new_keys: Digest,
+    keeps_rows: bool,
+}
+
+/// Tells apart two collections of keys, whatever their order.
+#[derive(Default, PartialEq, Eq)]
+pub struct Digest {
+    pub count: u64,
+    sum: u64,
+}
+
+impl Digest {
+    pub fn add(&mut self, key: &Key) {
+        let mut hasher = DefaultHasher::new();
+        key.hash(&mut hasher);
+        (self.count, self.sum) = (self.count + 1, self.sum.wrapping_add(hasher.finish()));
+    }
 }
 
 impl Rewrite {
-    /// Finds out whether it keeps the keys. The new rows must have been counted.
-    pub async fn survey(&mut self, history: &dyn History) -> Result<(), TxnError> {
-        let (mut old_rows, mut matched) = (0, 0);
-        let count = async |_, new: Option<_>| {
-            old_rows += 1;
-            matched += u64::from(new.is_some());
-            Ok(())
-        };
-        self.each_pair(history, count).await?;
-        (self.old_rows, self.keeps_keys) =
-            (old_rows, matched == old_rows && matched == self.new_rows);
-        Ok(())
+    pub fn new(
+        old: Rc<Relation>,
+        new: Rc<Relation>,
+        catalog: Rc<Catalog>,
+        readers: [Reader; 2],
+    ) -> Self {
+        Self {
+            old,
+            new,
+            catalog,
+            readers,
+            old_rows: 0,
+            new_keys: Digest::default(),
+            keeps_rows: false,
+        }
     }
 
-    /// Gives all its edits but the inserts.
-    pub async fn each_edit(
-        &self,
+    /// Finds out whether updates can tell all that it did. The new keys must have been digested.
+    pub async fn survey(
+        &mut self,
+        commit: Timestamp,
         history: &dyn History,
-        mut give: impl AsyncFnMut(&Rc<Relation>, Edit),
     ) -> Result<(), TxnError> {
+        let (mut old_rows, mut matched) = (0, Digest::default());
+        let width = self.old.stored.columns.len();
         let compare = async |old: Vec<Value>, new: Option<Vec<Value>>| {
-            let (relation, edit) = match new.filter(|_| self.keeps_keys) {
-                Some(new) => {
-                    let old = self.convert(&old);
-                    let mut published = self.new.columns.iter().map(|it| it.position);
-                    if published.all(|at| {
-                        old[at].is_identical(&new[at]) || are_shown_alike(&old[at], &new[at])
-                    }) {
-                        return Ok(());
-                    }
-                    (&self.new, self.new.edit(Some(old), Some(new))?)
-                }
-                None => (&self.old, self.old.edit(Some(old), None)?),
-            };
-            if let Some(edit) = edit {
-                give(relation, edit).await;
+            old_rows += 1;
+            let Some(new) = new else { return Ok(()) };
+            let differs = |at: usize| at < width && !self.is_kept(at, &old, &new);
+            if !self.new.distinguishing_positions().any(differs) {
+                matched.add(&self.new.stored.key_of(&new));
             }
             Ok(())
         };
-        self.each_pair(history, compare).await
+        self.each_pair(history, compare).await?;
+        self.old_rows = old_rows;
+        self.keeps_rows = matched.count == old_rows && matched == self.new_keys;
+        if self.keeps_rows || old_rows == 0 {
+            return Ok(());
+        }
+        if self.old.is_known_by_all() && self.new.is_known_by_all() && self.adds_columns() {
+            let cause =
+                "it was rewritten with a new column, and has no key by which to find its rows";
+            return Err(self.new.unsendable(commit, cause).into());
+        }
+        Ok(self
+            .new
+            .check_may_split(commit, "it was rewritten with other keys")?)
+    }
+
+    pub async fn give(&self, history: &dyn History, output: &mut Output) -> Result<(), TxnError> {
+        let compare = async |old: Vec<Value>, new: Option<Vec<Value>>| {
+            let mut published = self.new.columns.iter().map(|it| it.position);
+            match new.filter(|_| self.keeps_rows) {
+                Some(new) if published.all(|at| self.is_kept(at, &old, &new)) => Ok(()),
+                Some(new) => {
+                    let known = |(at, it): (usize, &Value)| old.get(at).map(|_| it.clone()).into();
+                    let old = new.iter().enumerate().map(known).collect();
+                    output.rows(&self.new, Some(old), Some(new)).await
+                }
+                None => output.rows(&self.old, Some(old), None).await,
+            }
+        };
+        self.each_pair(history, compare).await?;
+        if !self.keeps_rows {
+            let mut pages = history.rows(&self.readers[1], &self.new.stored);
+            while let Some(rows) = pages.try_next().await? {
+                for row in rows {
+                    output.rows(&self.new, None, Some(row)).await?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn adds_columns(&self) -> bool {
+        (self.new.columns.iter()).any(|it| it.position >= self.old.stored.columns.len())
     }
 
     /// Visits each old row, with the new one that has its key.
@@ -77,38 +134,55 @@ impl Rewrite {
             history.rows(&self.readers[0], &self.old.stored),
             &self.new.stored,
         );
+        let key = |old: &Vec<Value>| {
+            let values = (0..table.columns.len()).map(|at| self.convert(at, old).into());
+            table.key_of(&Vec::from_iter(values))
+        };
         while let Some(rows) = pages.try_next().await? {
-            let keys = Vec::from_iter(rows.iter().map(|it| table.key_of(&self.convert(it))));
+            let keys = Vec::from_iter(rows.iter().map(key));
             for (old, new) in rows.into_iter().zip(self.readers[1].get(&keys).await?) {
-                let new = new.map(|it| table.decode(&it)).transpose()?;
-                let new = new.filter(|new| have_one_key(table, &old, new));
-                visit(old, new).await?;
+                visit(old, new.map(|it| table.decode(&it)).transpose()?).await?;
             }
         }
         Ok(())
     }
 
-    /// An old row, as the new columns would read its text.
-    fn convert(&self, old: &[Value]) -> Vec<Value> {
-        let convert = |(at, column): (usize, &catalog::Column)| match old.get(at) {
-            None | Some(Value::Null) => Value::Null,
-            Some(value) if self.old.stored.columns[at].ty == column.ty => value.clone(),
-            Some(value) => wire::parse(column.ty, &value.to_string()).unwrap_or(Value::Null),
-        };
-        self.new
-            .stored
-            .columns
-            .iter()
-            .enumerate()
-            .map(convert)
-            .collect()
+    /// An old value, as the new column would read its text. `None` if it could not.
+    fn convert(&self, at: usize, old: &[Value]) -> Option<Value> {
+        let ty = self.new.stored.columns[at].ty;
+        match old.get(at) {
+            None | Some(Value::Null) => Some(Value::Null),
+            Some(value) if self.old.stored.columns[at].ty == ty => match ty.scalar() {
+                Type::Enum(oid) => {
+                    relabelled(value, self.catalog.user_type(catalog::Oid(oid))?).ok()
+                }
+                _ => Some(value.clone()),
+            },
+            Some(value) => wire::parse(ty, &value.to_string()).ok(),
+        }
+    }
+
+    fn is_kept(&self, at: usize, old: &[Value], new: &[Value]) -> bool {
+        self.convert(at, old)
+            .is_some_and(|old| are_alike(&old, &new[at]))
     }
 }
 
-fn have_one_key(table: &Table, old: &[Value], new: &[Value]) -> bool {
-    (table.key.iter()).all(|&at| old.get(at).is_some_and(|it| are_shown_alike(it, &new[at])))
+/// A label that has been renamed is the same label.
+fn relabelled(value: &Value, enumeration: &UserType) -> Result<Value, SqlError> {
+    Ok(match value {
+        Value::Array(array) => array
+            .map(array.ty(), |it| relabelled(it, enumeration))?
+            .into(),
+        Value::Label(old) => {
+            let new = enumeration.labels.iter().find(|it| it.rank == old.number);
+            let name = new.map_or(old.name.clone(), |it| it.name.as_str().into());
+            Value::Label(types::Label { name, ..*old })
+        }
+        _ => value.clone(),
+    })
 }
 
-fn are_shown_alike(old: &Value, new: &Value) -> bool {
+fn are_alike(old: &Value, new: &Value) -> bool {
     old.is_null() == new.is_null() && old.to_string() == new.to_string()
 }

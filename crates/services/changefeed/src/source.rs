@@ -8,6 +8,7 @@ use changes::{Change, Filter, Stream, StreamError};
 use types::{SqlError, SqlState};
 
 use crate::lease::invalidated;
+use crate::net::Relations;
 use crate::{Lease, lsn};
 
 pub const RETRY_PAUSE: Duration = Duration::from_millis(100);
@@ -15,6 +16,7 @@ pub const RETRY_PAUSE: Duration = Duration::from_millis(100);
 pub struct Source<'a> {
     lease: &'a Lease,
     stream: Stream,
+    skipped_tables: Vec<TableId>,
     changes: vec::IntoIter<Change>,
     /// Every commit up to this is whole, once `changes` are taken.
     resolved: Timestamp,
@@ -29,9 +31,22 @@ impl<'a> Source<'a> {
         Self {
             lease,
             stream: Stream::after(lease.slots().coordinator.router(), moment, filter),
+            skipped_tables: skipped_tables.to_vec(),
             changes: vec::IntoIter::default(),
             resolved: moment,
         }
+    }
+
+    /// Another like it, that begins with `commit`.
+    pub fn again(&self, commit: Timestamp) -> Self {
+        base::rare!("changefeed: a large transaction is read again");
+        Self::after(self.lease, Timestamp(commit.0 - 1), &self.skipped_tables)
+    }
+
+    pub fn skips_any(&self, relations: &Relations) -> bool {
+        self.skipped_tables
+            .iter()
+            .any(|it| relations.contains_key(it))
     }
 
     /// The next change, if it has been fetched. Otherwise, how far all have been taken.

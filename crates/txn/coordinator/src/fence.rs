@@ -4,7 +4,8 @@
 //! the sum to have all that the lock's last holder committed, and its snapshot may be from before that.
 //!
 //! Whatever tells a transaction of the present is a *sight*: a lock of any kind, taken or refused, and
-//! so also a write, a collision or a skipped row. A sight raises a [`Fence`], which sends nothing. The
+//! so also a write, a collision or a skipped row. So is a position in the stream of changes, since its
+//! client goes on to copy all that is below it. A sight raises a [`Fence`], which sends nothing. The
 //! first read behind the fence takes a timestamp for it, and every read behind it is made at that
 //! timestamp. Before its answer is used, one of two things must be shown:
 //!
@@ -315,7 +316,7 @@ impl Transaction {
     }
 
     /// For whatever is about to tell it of the present.
-    pub(crate) fn note_sight(&self) {
+    pub fn note_sight(&self) {
         self.own_snapshot().with_sights(|it| it.has_new = true);
     }
 

@@ -5,11 +5,14 @@
 //! no other in between. A group is only tried at once. If it fails it has left no trace, and says
 //! nothing of any one transaction. In order it would hold one transaction's locks while it queued for
 //! the next one's, and so could deadlock where its client could not.
+//!
+//! A group stores one version of each row. So it ends before a transaction that would hide an
+//! insert or a delete from change feeds.
 
 use base::{HashMap, Key};
 use oracle::CatalogEpoch;
 use protocol::{Backdated, Change};
-use types::Echo;
+use types::{Action, Echo};
 
 use super::{Blind, takes_a_turn};
 
@@ -30,8 +33,8 @@ enum Use {
     Write,
     /// It may join an escrow.
     Addition,
-    /// One transaction has changes of two kinds there.
-    Mixture,
+    /// One transaction makes or deletes the row, or has changes of two kinds there. No other may follow.
+    Sole,
 }
 
 impl Use {
@@ -39,7 +42,9 @@ impl Use {
         match change {
             Change::Mutate(it, _) if it.echo == Echo::Nothing && it.is_additive() => Self::Addition,
             _ if change.is_key_share() => Self::KeyShare,
-            _ => Self::Write,
+            Change::Mutate(it, _) if it.action != Action::Delete => Self::Write,
+            Change::Lock(_) => Self::Write,
+            _ => Self::Sole,
         }
     }
 }
@@ -69,7 +74,7 @@ impl Group {
             note_uses(&mut self.uses, &self.merged);
         }
         let clashes = |(key, change): &(Key, Change)| {
-            (self.uses.get(key)).is_some_and(|&it| it != Use::of(change))
+            (self.uses.get(key)).is_some_and(|&it| it != Use::of(change) || it == Use::Sole)
         };
         let size = |(key, change): &(Key, Change)| key.as_bytes().len() + change.size_bytes();
         let (changes, bytes) = (next.changes().count(), next.changes().map(size).sum());
@@ -135,7 +140,7 @@ fn note_uses(uses: &mut HashMap<Key, Use>, blind: &Blind) {
         let kind = Use::of(change);
         let known = uses.entry(key.clone()).or_insert(kind);
         if *known != kind {
-            *known = Use::Mixture;
+            *known = Use::Sole;
         }
     }
 }

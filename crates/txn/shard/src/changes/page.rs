@@ -48,6 +48,8 @@ impl<'a> PageBuilder<'a> {
             TableId::HISTORY_HOLDS => false,
             // Garbage collection deletes these, outside any transaction.
             TableId::TABLE_TOMBSTONES => change.after.is_some(),
+            // These never have rows.
+            TableId::MOVE_MARKERS => true,
             _ => change.before.or(change.after).is_some(),
         };
         let is_skipped = |table| self.request.skipped_tables.binary_search(&table).is_ok();

@@ -21,6 +21,7 @@ impl Context<'_> {
         function: Replication,
         calls: &[Row],
     ) -> Result<Vec<Value>, Failure> {
+        self.txn().await.note_sight();
         let mut answers = Vec::with_capacity(calls.len());
         for operands in calls {
             answers.push(match function {
@@ -115,6 +116,7 @@ impl Context<'_> {
                 .ok_or_else(missing)?;
             return Ok(pg_catalog::published_tables(&self.run.catalog, publication));
         };
+        self.txn().await.note_sight();
         let own = &self.session_state.replication.temporaries;
         let lease = self.permitted_slots().await?.acquire(name, own).await?;
         if !is_binary && lease.plugin() == Plugin::PgOutput {
@@ -195,6 +197,7 @@ impl Context<'_> {
     }
 
     pub(super) async fn slot_rows(&self) -> Result<Vec<SlotRow>, Failure> {
+        self.txn().await.note_sight();
         let (slots, cluster, mut rows) = (
             self.session_state.slots(self.executor),
             self.run.catalog.cluster(),

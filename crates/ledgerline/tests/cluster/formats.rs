@@ -60,6 +60,27 @@ const ANSWERS: [(&str, &str); 14] = [
     ),
 ];
 
+/// The same for `definitions.sql`.
+const ANSWERS_SINCE_FORMAT_6: [(&str, &str); 5] = [
+    ("SELECT * FROM anns", "1"),
+    (
+        "SELECT credit_of(1), credit_of(2), sum(amount) FROM gifts",
+        "100|50|150",
+    ),
+    (
+        "BEGIN; CALL move_credit(1, 2, 10); SELECT credit_of(1), credit_of(2); ROLLBACK",
+        "90|60",
+    ),
+    (
+        "BEGIN; INSERT INTO gifts VALUES (3, 31, 1, 5); SELECT credit_of(1); ROLLBACK",
+        "105",
+    ),
+    (
+        "SELECT count(*) FROM pg_publication_tables WHERE pubname = 'all_gifts'",
+        "2",
+    ),
+];
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_dump_of_format_1_is_restored_whole() {
     let (fixture, cluster) = (unpack(1), TestCluster::start().await);
@@ -94,6 +115,21 @@ async fn folders_of_format_5_that_were_killed_under_load_open_whole() {
     assert_opens_whole(5).await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn folders_of_format_6_that_were_killed_under_load_open_whole() {
+    assert_opens_whole(6).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_following_backup_of_format_6_is_restored_whole() {
+    let (fixture, cluster) = (unpack(6), TestCluster::start().await);
+    let (backup, mut restore) = (fixture.path().join("backup"), Command::new(BINARY));
+    restore.args(["restore", "--from"]).arg(&backup);
+    output(restore.arg("--dir").arg(cluster.dir()));
+    assert_whole(&cluster, &backup);
+    assert_answers(&cluster, &ANSWERS_SINCE_FORMAT_6);
+}
+
 async fn assert_opens_whole(format: u32) {
     // The folders name their ports, so runs on one machine take turns.
     let turn =
@@ -104,6 +140,13 @@ async fn assert_opens_whole(format: u32) {
     let cluster = TestCluster::open(&fixture.join("cluster"), folder).await;
     cluster.heal().await;
     assert_whole(&cluster, &fixture);
+    if format >= 6 {
+        assert_answers(&cluster, &ANSWERS_SINCE_FORMAT_6);
+        assert_answers(
+            &cluster,
+            &[("SELECT slot_name FROM pg_replication_slots", "gifts")],
+        );
+    }
     let predates_locales = format < 4;
     if predates_locales {
         assert_keeps_its_locale(&cluster, "older");
@@ -163,7 +206,14 @@ fn assert_whole(cluster: &TestCluster, fixture: &Path) {
     let mut verify = cluster.with_environment(BINARY);
     verify.args(["workload", "quillpay", "verify", "--records"]);
     output(verify.arg(fixture.join("records")));
+    assert_answers(cluster, &ANSWERS);
+    for index in ["people_by_email", "drops_by_pool"] {
+        let check = format!("SELECT ledgerline.check_index('{index}')");
+        output(cluster.with_environment("psql").args(["-Xc", &check]));
+    }
+}
 
+fn assert_answers(cluster: &TestCluster, answers: &[(&str, &str)]) {
     let answer = |sql: &str| {
         let mut psql = cluster.with_environment("psql");
         let psql = psql.args(["-XAtq", "-v", "VERBOSITY=sqlstate", "-c", sql]);
@@ -171,11 +221,7 @@ fn assert_whole(cluster: &TestCluster, fixture: &Path) {
         let said = String::from_utf8([said.stdout, said.stderr].concat()).unwrap();
         said.trim_start_matches("ERROR:").trim().to_owned()
     };
-    for (sql, expected) in ANSWERS {
+    for &(sql, expected) in answers {
         assert_eq!(answer(sql), expected, "{sql}");
-    }
-    for index in ["people_by_email", "drops_by_pool"] {
-        let check = format!("SELECT ledgerline.check_index('{index}')");
-        output(cluster.with_environment("psql").args(["-Xc", &check]));
     }
 }

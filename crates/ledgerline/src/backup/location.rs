@@ -1,20 +1,17 @@
 //! A real place for a backup: a folder, or a prefix in an S3-compatible store.
 
+use std::fmt;
 use std::fs::{DirBuilder, File};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
 use std::str::FromStr;
-use std::{fmt, io};
 
 use anyhow::{Context, bail, ensure};
-use async_trait::async_trait;
 use backup::Repository;
-use bytes::Bytes;
-use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
-use object_store::local::LocalFileSystem;
 use object_store::path::Path;
-use object_store::prefix::PrefixStore;
-use object_store::{ObjectStore, ObjectStoreExt};
+
+use super::bucket::Bucket;
+use super::folder::Folder;
 
 #[derive(Clone)]
 pub enum Location {
@@ -73,55 +70,13 @@ impl Location {
         create().with_context(|| format!("cannot create {self}"))
     }
 
-    pub fn open(&self) -> anyhow::Result<Store> {
-        let store = match self {
+    pub async fn open(&self) -> anyhow::Result<Box<dyn Repository>> {
+        Ok(match self {
             Self::Folder(path) => {
                 ensure!(path.is_dir(), "there is no folder {self}");
-                Box::new(LocalFileSystem::new_with_prefix(path)?.with_fsync(true)) as _
+                Box::new(Folder::open(path)?)
             }
-            Self::S3 { bucket, prefix } => {
-                let store = s3_from_environment()?.with_bucket_name(bucket).build();
-                let store = store.with_context(|| format!("cannot open {self}"))?;
-                Box::new(PrefixStore::new(store, prefix.clone())) as _
-            }
-        };
-        Ok(Store(store))
-    }
-}
-
-/// Without keys, `object_store` would ask whatever answers at the machine's metadata address.
-fn s3_from_environment() -> anyhow::Result<AmazonS3Builder> {
-    #[expect(
-        deprecated,
-        reason = "ring lacks post-quantum key exchange: see docs/operating/security.md"
-    )]
-    let _installed_already = rustls::crypto::ring::default_provider().install_default();
-    let builder = AmazonS3Builder::from_env();
-    let keys = [
-        AmazonS3ConfigKey::AccessKeyId,
-        AmazonS3ConfigKey::SecretAccessKey,
-    ];
-    ensure!(
-        keys.iter().all(|it| builder.get_config_value(it).is_some()),
-        "there are no keys for S3\n\
-         hint: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, and AWS_REGION or AWS_ENDPOINT_URL"
-    );
-    Ok(builder)
-}
-
-pub struct Store(Box<dyn ObjectStore>);
-
-#[async_trait(?Send)]
-impl Repository for Store {
-    async fn get(&self, name: &str) -> io::Result<Option<Bytes>> {
-        match async { self.0.get(&name.into()).await?.bytes().await }.await {
-            Err(object_store::Error::NotFound { .. }) => Ok(None),
-            outcome => Ok(Some(outcome?)),
-        }
-    }
-
-    async fn put(&self, name: &str, contents: Bytes) -> io::Result<()> {
-        self.0.put(&name.into(), contents.into()).await?;
-        Ok(())
+            Self::S3 { bucket, prefix } => Box::new(Bucket::open(bucket, prefix).await?),
+        })
     }
 }

@@ -1,8 +1,11 @@
 //! `ledgerline backup` and `ledgerline restore`.
 
+mod bucket;
+mod folder;
 mod location;
 
 use std::cell::Cell;
+use std::io::{self, Write};
 
 use backup::{Contents, Job, Manifest, Progress, parse_moment, shown};
 use base::Timestamp;
@@ -39,7 +42,7 @@ pub struct BackupArgs {
 pub fn back_up(args: BackupArgs) -> anyhow::Result<()> {
     let BackupArgs { target, to, .. } = args;
     if args.check {
-        check(&to)
+        check(to)
     } else if args.follow {
         match with_job(target, to, Location::create, async |job| job.follow().await)? {}
     } else if args.release {
@@ -59,15 +62,15 @@ pub fn back_up(args: BackupArgs) -> anyhow::Result<()> {
     }
 }
 
-fn check(location: &Location) -> anyhow::Result<()> {
-    let store = location.open()?;
+fn check(location: Location) -> anyhow::Result<()> {
     say(host::run(None, async move |host| {
+        let store = location.open().await?;
         let Contents {
             manifest,
             rows,
             changes,
             ..
-        } = backup::check(&host, &store, None, &progress_bar()).await?;
+        } = backup::check(&host, &*store, None, &progress_bar()).await?;
         let Manifest {
             cluster,
             snapshot,
@@ -129,7 +132,7 @@ fn with_job<T: Send + 'static>(
         prepare(&location)?;
         let job = Job {
             cluster,
-            repository: &location.open()?,
+            repository: &*location.open().await?,
             settings: &backup::Settings::default(),
             report: &progress_bar(),
         };
@@ -142,12 +145,28 @@ fn progress_bar() -> impl Fn(Progress) {
     let style = |template| ProgressStyle::with_template(template).expect("it is well formed");
     let bar = ProgressBar::no_length().with_finish(ProgressFinish::AndClear);
     bar.set_style(style("{msg:10} {wide_bar} {percent:>3}%  {elapsed}"));
-    let is_following = Cell::new(false);
+    let (is_following, awaits_restore) = (Cell::new(false), Cell::new(false));
     move |progress| {
+        let warn = |text: std::fmt::Arguments<'_>| {
+            let _only_a_courtesy = bar.suspend(|| writeln!(io::stderr(), "warning: {text}"));
+        };
         let (doing, done, total) = match progress {
             Progress::Copying { done, total } => ("Copying", done, total),
             Progress::Checking { done, total } => ("Checking", done, total),
             Progress::Restoring { done, total } => ("Restoring", done, total),
+            Progress::AwaitingRestore => {
+                if !awaits_restore.replace(true) {
+                    warn(format_args!("waiting, since {}", backup::Error::Restoring));
+                }
+                return;
+            }
+            Progress::Stalled(time) => {
+                return warn(format_args!(
+                    "the backup has got no further for {} s, and goes on trying\n\
+                     hint: run `ledgerline status` on this machine, and see that the backup's place can be written",
+                    time.as_secs()
+                ));
+            }
             Progress::CatchingUp(moment) | Progress::Following(moment) => {
                 if progress == Progress::Following(moment) && !is_following.replace(true) {
                     let _only_a_courtesy =

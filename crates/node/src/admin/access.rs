@@ -2,11 +2,11 @@
 
 use std::rc::Rc;
 
-use base::{Host, KeySpan, Slot, TableId, Timestamp};
+use base::{Generation, Host, KeySpan, Slot, TableId, Timestamp};
 use coordinator::Coordinator;
 use futures_util::future::join_all;
-use placement::messages::TIMEOUT;
-use placement::{ClusterMap, Unavailable};
+use placement::messages::{AskIncarnation, TIMEOUT};
+use placement::{ClusterMap, Incarnation, Unavailable};
 use protocol::{Export, Router, ToShard};
 use rpc::{CallError, Links};
 
@@ -20,6 +20,7 @@ pub struct Access {
     /// About how much one copy of the rows took, when the cluster was reached.
     pub size_bytes: u64,
     placement: placement::Client,
+    links: Links,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -35,6 +36,23 @@ pub enum AccessError {
 impl Access {
     pub fn map(&self) -> Rc<ClusterMap> {
         self.placement.map()
+    }
+
+    /// What forced recoveries have decided, up to that of `generation` at least.
+    pub async fn incarnation_since(
+        &self,
+        generation: Generation,
+    ) -> Result<Incarnation, Unavailable> {
+        let oracles = self.map().oracles();
+        let ask = |it| self.links.to(it).call(&AskIncarnation, TIMEOUT);
+        let mut answers = join_all(oracles.iter().map(ask))
+            .await
+            .into_iter()
+            .flatten()
+            .flatten();
+        answers
+            .find(|it| it.generation >= generation)
+            .ok_or(Unavailable)
     }
 }
 
@@ -55,6 +73,7 @@ impl Admin {
             size_bytes: survey.status().shards.iter().map(|it| it.bytes).sum(),
             host,
             placement,
+            links,
         })
     }
 }

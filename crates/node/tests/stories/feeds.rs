@@ -84,3 +84,34 @@ fn the_half_of_a_discarded_commit_that_was_read_ahead_is_never_given() {
         assert_eq!(transaction(&mut feed).await.unwrap().0, ["7"; 20]);
     });
 }
+
+#[test]
+fn no_consumer_goes_on_across_a_recovery_that_keeps_parts_of_commits() {
+    tell_catching(&["read-changes-across-a-loss-in-part"], async |cluster| {
+        let (lost, start) = set_up(cluster).await;
+        add_to_every_row(cluster).await;
+        let mut feed = open(cluster, 0).await.unwrap();
+        let (_, end) = transaction(&mut feed).await.unwrap();
+        lose_the_other_two(cluster, &lost);
+        cluster.settled().await;
+        let admin = cluster.admin();
+        admin.recover(node::Later::Keep, |_| true).await.unwrap();
+        run(cluster, "UPDATE t SET n = 7").await;
+
+        assert!(transaction(&mut feed).await.is_err());
+        for from in [end, start, 0] {
+            let resumed = async { transaction(&mut open(cluster, from).await?).await };
+            let refusal = resumed.await.unwrap_err();
+            assert!(
+                refusal.has_code("55000") && refusal.to_string().contains("ledgerline recover"),
+                "{refusal}"
+            );
+        }
+        let mut connection = cluster.connect_for_replication().await;
+        connection.create_slot("anew").await.unwrap();
+        run(cluster, "UPDATE t SET n = 8").await;
+        let connection = cluster.connect_for_replication().await;
+        let mut anew = connection.into_feed("anew", 0, "p").await.unwrap();
+        assert_eq!(transaction(&mut anew).await.unwrap().0, ["8"; 20]);
+    });
+}

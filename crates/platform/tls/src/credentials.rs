@@ -1,4 +1,4 @@
-//! What one process shows to others, and whom it believes. A node's can change while it runs.
+//! What one process shows to others, and whom it believes. A node's and a command's can change while it runs.
 
 use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
@@ -6,7 +6,7 @@ use std::mem;
 use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rustls::pki_types::ServerName;
 use time::OffsetDateTime;
@@ -19,6 +19,11 @@ use crate::files::{self, Pair};
 use crate::session::Session;
 use crate::{Error, Expiry, Kind, NODE_LIFETIME, Purpose, SqlServer, Stream};
 
+/// How long a command goes by what it has read from the operator's folder.
+const COMMAND_REFRESH: Duration = Duration::from_secs(1);
+
+type MakeConfigs = Box<dyn Fn() -> Result<Configs, Error> + Send>;
+
 /// A handle that all of a process's threads share.
 #[derive(Clone)]
 pub struct Credentials(Arc<Shared>);
@@ -29,6 +34,8 @@ struct Shared {
     /// How long the certificates last that this node issues, if it holds the authority.
     issued_lifetime: Duration,
     configs: Mutex<Arc<Configs>>,
+    /// How a command makes its `configs` anew, and when it last tried.
+    renewal: Mutex<Option<(MakeConfigs, Instant)>>,
     last_failure: Mutex<Option<String>>,
     /// The keys of removed nodes, and the version of that list, once it is known.
     barred: Mutex<Option<(u64, BTreeSet<u128>)>>,
@@ -57,11 +64,31 @@ impl Credentials {
         Self::new(None, NODE_LIFETIME, configs)
     }
 
+    /// A command's. It may outlive both its certificate and the authority, so new connections `make` them anew.
+    pub(crate) fn renewed_by(make: MakeConfigs) -> Result<Self, Error> {
+        let credentials = Self::fixed(make()?);
+        *lock(&credentials.0.renewal) = Some((make, Instant::now()));
+        Ok(credentials)
+    }
+
+    /// If the files are unfit, the old configuration stays.
+    fn renew_if_due(&self) {
+        if let Some((make, tried)) = &mut *lock(&self.0.renewal)
+            && tried.elapsed() >= COMMAND_REFRESH
+        {
+            if let Ok(configs) = make() {
+                *lock(&self.0.configs) = Arc::new(configs);
+            }
+            *tried = Instant::now();
+        }
+    }
+
     fn new(folder: Option<PathBuf>, issued_lifetime: Duration, configs: Configs) -> Self {
         Self(Arc::new(Shared {
             folder,
             issued_lifetime,
             configs: Mutex::new(Arc::new(configs)),
+            renewal: Mutex::default(),
             last_failure: Mutex::default(),
             barred: Mutex::default(),
         }))
@@ -127,6 +154,7 @@ impl Credentials {
         socket: S,
         purpose: Purpose,
     ) -> io::Result<(Stream<S>, Kind)> {
+        self.renew_if_due();
         let config = lock(&self.0.configs).calling[purpose as usize].clone();
         let unchecked_name = ServerName::from(Ipv4Addr::UNSPECIFIED);
         let session = Session::client(config, unchecked_name)?;

@@ -30,7 +30,7 @@ const DECOY_KEY_BYTES: usize = 32;
 const FOUNDED: &str = "founded";
 /// Holds the identity of the authority's file, which no copy or restore preserves.
 const FOUNDING: &str = "founding";
-/// A command's certificate lives in its memory alone, and must outlast the longest drain.
+/// A command's certificate lives in its memory alone, and is made anew for later connections.
 const COMMAND_LIFETIME: Duration = Duration::from_hours(30 * 24);
 
 #[derive(Clone)]
@@ -133,11 +133,12 @@ impl OperatorFolder {
 
     /// What a command shows to the cluster.
     pub fn credentials(&self) -> Result<Credentials, Error> {
-        let configs = match self.0.join(files::ADMIN.certificate).exists() {
-            true => credentials::load(&self.0, files::ADMIN, Kind::Admin, None)?,
-            false => self.certify_command()?,
+        let folder = self.clone();
+        let make = move || match folder.0.join(files::ADMIN.certificate).exists() {
+            true => credentials::load(&folder.0, files::ADMIN, Kind::Admin, None),
+            false => folder.certify_command(),
         };
-        Ok(Credentials::fixed(configs))
+        Credentials::renewed_by(Box::new(make))
     }
 
     fn certify_command(&self) -> Result<Configs, Error> {

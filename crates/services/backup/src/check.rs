@@ -54,7 +54,7 @@ pub async fn check(
         it, moment
     )));
     while reading.through < moment
-        && let Some(digest) = digests.try_next().await?
+        && let Some(digest) = digests.try_next().await.map_err(|it| reading.explain(it))?
     {
         reading.take(digest, moment);
         report(Progress::Checking {
@@ -104,6 +104,16 @@ struct Reading {
 }
 
 impl Reading {
+    fn explain(&self, error: Error) -> Error {
+        match error {
+            Error::Damaged { .. } if self.through > Timestamp::ZERO => Error::DamagedLater {
+                damaged: error.into(),
+                through: self.through,
+            },
+            other => other,
+        }
+    }
+
     fn take(
         &mut self,
         Digest {
@@ -160,6 +170,7 @@ impl Reading {
         }
         positions.extend(later_positions);
         image.start_sequences_at(&positions)?;
+        image.drop_unfinished_indexes()?;
         image.pin_locale(match manifest.predates_locales {
             true => Locale::C,
             false => Locale::Utf8,

@@ -15,6 +15,11 @@ pub enum Error {
     NoBackup,
     #[error("the backup is damaged: its file {file} {damage}")]
     Damaged { file: String, damage: Damage },
+    #[error("{damaged}\nhint: --as-of can still restore any moment up to '{}'", shown(*.through))]
+    DamagedLater {
+        damaged: Box<Self>,
+        through: Timestamp,
+    },
     #[error("the backup was made by a later release\nhint: use that release, for the cluster too")]
     LaterRelease,
     #[error(
@@ -60,6 +65,11 @@ pub enum Error {
     OtherRestore,
     #[error("a restore into this cluster has finished already")]
     Restored,
+    #[error(
+        "a restore into this cluster has not finished\n\
+         hint: if it was interrupted, run it again"
+    )]
+    Restoring,
     /// Another try may well succeed.
     #[error(
         "the cluster does not serve: {0}\nhint: see `ledgerline status`, and then run this again"
@@ -85,7 +95,7 @@ impl From<StreamError> for Error {
         match error {
             StreamError::Unavailable => Self::Unavailable(error.to_string()),
             StreamError::TooOld => Self::HistoryGone,
-            StreamError::Discarded { .. } => Self::Recovered,
+            StreamError::Discarded { .. } | StreamError::LostInPart => Self::Recovered,
         }
     }
 }

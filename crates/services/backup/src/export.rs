@@ -2,6 +2,7 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use base::{Key, KeySpan, Slot, SlotRange, TableId};
 use bytes::Bytes;
@@ -26,18 +27,52 @@ struct Rest {
     span: KeySpan,
 }
 
+/// The storage to read.
+pub struct Tables {
+    named: BTreeSet<TableId>,
+    /// Storage that no definition names yet.
+    pub unnamed: Range<TableId>,
+}
+
+impl From<BTreeSet<TableId>> for Tables {
+    fn from(named: BTreeSet<TableId>) -> Self {
+        let unnamed = TableId(0)..TableId(0);
+        Self { named, unnamed }
+    }
+}
+
+impl Tables {
+    fn contains(&self, table: TableId) -> bool {
+        self.unnamed.contains(&table) || self.named.contains(&table)
+    }
+
+    fn first_from(&self, table: TableId) -> Option<TableId> {
+        let unnamed = Some(table.max(self.unnamed.start)).filter(|it| self.unnamed.contains(it));
+        unnamed
+            .iter()
+            .chain(self.named.range(table..).next())
+            .min()
+            .copied()
+    }
+
+    fn last(&self) -> Option<TableId> {
+        let unnamed = (!self.unnamed.is_empty()).then(|| TableId(self.unnamed.end.0 - 1));
+        unnamed.max(self.named.last().copied())
+    }
+}
+
 /// Some tables, as of a reader's snapshot.
 #[derive(Clone, Copy)]
 struct Wanted<'a> {
     reader: &'a Reader,
-    tables: &'a BTreeSet<TableId>,
+    tables: &'a Tables,
 }
 
 impl Job<'_> {
     pub(crate) async fn export_catalog(&self, reader: &Reader) -> Result<Image, Error> {
         let own = (0..Image::FIRST_USER_TABLE.0).map(TableId);
         let (tables, image) = (
-            own.filter(|it| Image::includes(*it)).collect(),
+            BTreeSet::from_iter(own.filter(|it| Image::includes(*it))).into(),
             RefCell::default(),
         );
         self.export(reader, &tables, || &image).await?;
@@ -48,13 +83,13 @@ impl Job<'_> {
     pub(crate) async fn export<S: Sink>(
         &self,
         reader: &Reader,
-        tables: &BTreeSet<TableId>,
+        tables: &Tables,
         open: impl Fn() -> S,
     ) -> Result<(), Error> {
-        let (Some(first), Some(last)) = (tables.first(), tables.last()) else {
+        let (Some(first), Some(last)) = (tables.first_from(TableId(0)), tables.last()) else {
             return Ok(());
         };
-        let (start, end) = (KeySpan::table(*first).start, KeySpan::table(*last).end);
+        let (start, end) = (KeySpan::table(first).start, KeySpan::table(last).end);
         let (slots, span) = (SlotRange::ALL, KeySpan { start, end });
         let (mut waiting, mut running) = (vec![Rest { slots, span }], FuturesUnordered::new());
         loop {
@@ -88,7 +123,7 @@ impl Job<'_> {
                 break Some(rest);
             };
             let is_wanted =
-                |key: &Key| rest.slots.contains(key.slot()) && tables.contains(&key.table());
+                |key: &Key| rest.slots.contains(key.slot()) && tables.contains(key.table());
             for row in page.rows() {
                 let (key, row) = row.map_err(|it| Error::Refused(format!("a shard sent {it}")))?;
                 if is_wanted(&key) {
@@ -127,9 +162,9 @@ impl Job<'_> {
 }
 
 /// Steps over the rows of dropped tables, which may be many.
-fn first_wanted_from(key: Vec<u8>, tables: &BTreeSet<TableId>) -> Option<Vec<u8>> {
+fn first_wanted_from(key: Vec<u8>, tables: &Tables) -> Option<Vec<u8>> {
     let table = Key::from_bytes(&key).map_or(TableId(0), |it| it.table());
-    Some(key.max(KeySpan::table(*tables.range(table..).next()?).start))
+    Some(key.max(KeySpan::table(tables.first_from(table)?).start))
 }
 
 impl Rest {

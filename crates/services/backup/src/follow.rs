@@ -2,20 +2,27 @@
 //!
 //! A round writes the changes that have come, then where the sequences stand, then the manifest. Only then
 //! does it let the cluster forget that history. So a follower may be killed at any point, and the next goes on
-//! from the manifest. A round in which nothing has happened writes only the manifest.
+//! from the manifest. A round in which nothing has happened writes only the manifest. An empty chunk ends
+//! each quiet spell, so that its moments do not depend on the changes that come next.
 
+use std::cell::Cell;
 use std::convert::Infallible;
 use std::time::Duration;
 
-use base::Timestamp;
+use base::{Generation, Timestamp};
 use changes::{Filter, Stream};
 use coordinator::Transaction;
 use engine::Image;
+use futures_util::future::try_join;
 
-use crate::format::{Draft, MANIFEST, Seal};
+use crate::format::{Draft, Seal};
+use crate::repository::replace_manifest;
 use crate::sequences::Sequences;
 use crate::writer::Writer;
 use crate::{Error, Job, Manifest, Progress, Settings, read_manifest};
+
+/// A follower says so once it has got no further for this long, and again whenever that time has doubled.
+const FIRST_STALL: Duration = Duration::from_secs(10);
 
 impl Job<'_> {
     /// Goes on with the backup that is there, or else begins one.
@@ -24,21 +31,54 @@ impl Job<'_> {
             timeout: Duration::MAX,
             ..self.settings.clone()
         };
-        let job = Job { settings, ..*self };
-        let mut txn = job.begin().await?;
-        let manifest = match read_manifest(job.repository).await? {
-            Some(manifest) => job.own(manifest)?,
+        let progressed = Cell::new(self.cluster.host.now());
+        let report = &|progress| {
+            progressed.set(self.cluster.host.now());
+            (self.report)(progress);
+        };
+        let job = Job {
+            settings,
+            report,
+            ..*self
+        };
+        let stalled_for = || self.cluster.host.now() - progressed.get();
+        Ok(
+            try_join(job.begin_or_go_on(), self.report_stalls(stalled_for))
+                .await?
+                .0,
+        )
+    }
+
+    async fn report_stalls(&self, stalled_for: impl Fn() -> Duration) -> Result<Infallible, Error> {
+        let mut next = FIRST_STALL;
+        loop {
+            self.cluster.host.sleep(FIRST_STALL / 4).await;
+            match stalled_for() {
+                time if time < FIRST_STALL => next = FIRST_STALL,
+                time if time >= next => {
+                    (self.report)(Progress::Stalled(time));
+                    next = 2 * time;
+                }
+                _ => {}
+            }
+        }
+    }
+
+    async fn begin_or_go_on(&self) -> Result<Infallible, Error> {
+        let mut txn = self.begin().await?;
+        let manifest = match read_manifest(self.repository).await? {
+            Some(manifest) => self.own(manifest)?,
             None => {
-                let manifest = job.write_snapshot(&txn).await?;
-                job.create_hold(&manifest).await?;
-                job.publish_snapshot(manifest, &txn).await?
+                let manifest = self.write_snapshot(&txn).await?;
+                self.create_hold(&manifest).await?;
+                self.publish_snapshot(manifest, &txn).await?
             }
         };
         if txn.snapshot() < manifest.through {
             return Err(Error::WentBack);
         }
         txn.import_snapshot(manifest.through);
-        job.follow_from(manifest, txn).await
+        self.follow_from(manifest, txn).await
     }
 
     /// Lets the cluster forget the history that it keeps for this backup's next follower.
@@ -70,6 +110,8 @@ impl Job<'_> {
             stream: Stream::after(self.cluster.coordinator.router(), manifest.through, filter),
             writer: Writer::new(*self),
             stopgap: Some(txn),
+            generation: Generation::default(),
+            quiet_since: (manifest.through > manifest.snapshot).then_some(manifest.through),
             manifest,
         };
         loop {
@@ -87,6 +129,10 @@ struct Follower<'a> {
     sequences: Sequences,
     /// A new hold begins at the present. Until the backup has got that far, this keeps the history before it.
     stopgap: Option<Transaction>,
+    /// Is set while the manifest may reach further than the last chunk says.
+    quiet_since: Option<Timestamp>,
+    /// The latest in which no recovery is known to have discarded any moment that the backup has yet to cover.
+    generation: Generation,
 }
 
 impl Follower<'_> {
@@ -95,6 +141,7 @@ impl Follower<'_> {
         let (draft, through) = self.gather().await?;
         let positions = self.sequences.look(&self.job, through).await?;
         if draft.size_bytes() > 0 || !positions.is_empty() || self.writer.run() != before {
+            self.end_quiet_spell().await?;
             self.writer
                 .write(
                     draft,
@@ -105,6 +152,8 @@ impl Follower<'_> {
                     }),
                 )
                 .await?;
+        } else {
+            self.quiet_since.get_or_insert(after);
         }
         let held = self.job.advance_hold(&self.manifest, through).await?;
         self.publish(through).await?;
@@ -126,6 +175,10 @@ impl Follower<'_> {
                 .job
                 .insist(async || Ok(self.stream.next().await?))
                 .await?;
+            self.enter(batch.generation).await?;
+            if !batch.changes.is_empty() {
+                self.end_quiet_spell().await?;
+            }
             for change in batch.changes {
                 if Image::includes(change.key.table()) {
                     self.sequences
@@ -140,6 +193,40 @@ impl Follower<'_> {
         }
     }
 
+    /// A stream steps over discarded commits that it had not reached. A backup that did so would claim
+    /// their moments, and restore each with an earlier one's rows.
+    async fn enter(&mut self, generation: Generation) -> Result<(), Error> {
+        if std::mem::replace(&mut self.generation, generation) == generation {
+            return Ok(());
+        }
+        let ask = async || {
+            let found = self.job.cluster.incarnation_since(generation).await;
+            found.map_err(|it| Error::Unavailable(it.to_string()))
+        };
+        match self
+            .job
+            .insist(ask)
+            .await?
+            .gap_ahead_of(self.manifest.through)
+        {
+            Some(_) => Err(Error::Recovered),
+            None => Ok(()),
+        }
+    }
+
+    async fn end_quiet_spell(&mut self) -> Result<(), Error> {
+        let Some(after) = self.quiet_since.take() else {
+            return Ok(());
+        };
+        let (through, positions) = (self.manifest.through, Vec::new());
+        let seal = Seal {
+            after,
+            through,
+            positions,
+        };
+        self.writer.write(Draft::default(), Some(seal)).await
+    }
+
     async fn publish(&mut self, through: Timestamp) -> Result<(), Error> {
         let Self {
             job,
@@ -147,15 +234,13 @@ impl Follower<'_> {
             writer,
             ..
         } = self;
-        // Two followers would each keep the backup whole, but each would undo the other's progress.
-        if read_manifest(job.repository).await?.as_ref() != Some(manifest) {
-            return Err(Error::Superseded);
-        }
+        let written = manifest.clone();
         manifest.changes.pop_if(|it| it.name == writer.run().name);
         manifest.changes.push(writer.run());
         manifest.size_bytes += writer.take_written_bytes();
         manifest.cluster_version = job.cluster.map().cluster_version();
         manifest.through = through;
-        Ok(job.repository.put(MANIFEST, manifest.encode()).await?)
+        let is_alone = replace_manifest(job.repository, Some(&written), manifest).await?;
+        is_alone.then_some(()).ok_or(Error::Superseded)
     }
 }

@@ -10,6 +10,7 @@ use changes::{Hold, Holds};
 
 use crate::{Error, Job, Manifest};
 
+const PREFIX: &str = "backup:";
 /// A hold that is abandoned lapses much sooner. After this long it also gives up its place in the list.
 const LIFE: Duration = Duration::from_secs(7 * 24 * 60 * 60);
 
@@ -65,13 +66,19 @@ impl Job<'_> {
             .map(drop)
     }
 
+    /// Whether anything but a backup reads the cluster's changes.
+    pub(crate) async fn has_feeds(&self) -> Result<bool, Error> {
+        let holds = self.holds().list().await?;
+        Ok(holds.iter().any(|it| !it.name.starts_with(PREFIX)))
+    }
+
     fn holds(&self) -> Holds {
         Holds::new(&self.cluster.coordinator)
     }
 }
 
 fn name_of(manifest: &Manifest) -> String {
-    format!("backup:{:016x}", manifest.rows.name)
+    format!("{PREFIX}{:016x}", manifest.rows.name)
 }
 
 fn renew(hold: &mut Hold, now: Timestamp, reach: Timestamp) {

@@ -16,6 +16,8 @@
 //! - A chunk is written once, and is durable before any manifest names it. So a crash at any point leaves
 //!   the last manifest whole.
 //! - The manifest's chunks hold every commit up to its `through`, and sequences that are past those commits.
+//! - The manifest is replaced only by a process that has seen its latest contents.
+//! - No recovery has discarded or lost a commit between two moments that one manifest covers.
 //! - A restore reads all that it needs before it writes anything.
 //! - A restore's rows become visible in one commit, or never.
 //!
@@ -42,7 +44,7 @@ use node::Access;
 
 pub use self::check::{Contents, check};
 pub use self::error::Error;
-pub use self::format::{Damage, Manifest};
+pub use self::format::{Damage, MANIFEST, Manifest};
 pub use self::moment::{parse_moment, shown};
 pub use self::repository::{InMemory, Repository, read_manifest};
 
@@ -82,6 +84,10 @@ pub enum Progress {
     CatchingUp(Timestamp),
     /// The same, and the cluster keeps all later ones even if this process ends.
     Following(Timestamp),
+    /// A backup that does not follow waits until a restore into the cluster has ended.
+    AwaitingRestore,
+    /// A following backup has got no further for this long.
+    Stalled(Duration),
 }
 
 /// One command's cluster and backup.
@@ -112,7 +118,7 @@ impl Job<'_> {
         let (host, mut deadline) = (&self.cluster.host, None);
         loop {
             match step().await {
-                Err(Error::Unavailable(_))
+                Err(Error::Unavailable(_) | Error::Restoring)
                     if host.now() < *deadline.get_or_insert(host.now() + self.settings.timeout) =>
                 {
                     host.sleep(host.jitter(RETRY_PAUSE)).await;

@@ -21,6 +21,9 @@ pub trait Repository {
     async fn get(&self, name: &str) -> io::Result<Option<Bytes>>;
     /// Makes or replaces a file, wholly or not at all. Once this succeeds, it outlasts a power cut.
     async fn put(&self, name: &str, contents: Bytes) -> io::Result<()>;
+    /// The same, but only if the file holds `old` at that instant. Returns whether it is known to have
+    /// done so. Beside a rival's attempt it may do nothing, though the file stays as it was.
+    async fn replace(&self, name: &str, old: Option<Bytes>, new: Bytes) -> io::Result<bool>;
 }
 
 /// The simulator's.
@@ -43,6 +46,33 @@ impl Repository for InMemory {
         self.files().insert(name.to_owned(), contents);
         Ok(())
     }
+
+    async fn replace(&self, name: &str, old: Option<Bytes>, new: Bytes) -> io::Result<bool> {
+        let is_as_it_was = self.files().get(name) == old.as_ref();
+        if is_as_it_was {
+            self.files().insert(name.to_owned(), new);
+        }
+        Ok(is_as_it_was)
+    }
+}
+
+/// Returns false if another process has written the manifest since it was `old`.
+pub async fn replace_manifest(
+    repository: &dyn Repository,
+    old: Option<&Manifest>,
+    new: &Manifest,
+) -> Result<bool, Error> {
+    while !repository
+        .replace(MANIFEST, old.map(Manifest::encode), new.encode())
+        .await?
+    {
+        let found = read_manifest(repository).await?;
+        if found.as_ref() != old {
+            // A request that is repeated may meet its own first attempt.
+            return Ok(found.as_ref() == Some(new));
+        }
+    }
+    Ok(true)
 }
 
 /// `None` until a snapshot has been finished there.

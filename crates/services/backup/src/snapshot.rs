@@ -4,9 +4,11 @@ use std::cell::Cell;
 
 use base::{Key, Timestamp};
 use coordinator::Transaction;
+use engine::Image;
 
-use crate::export::Sink;
-use crate::format::{Draft, MANIFEST, Seal};
+use crate::export::{Sink, Tables};
+use crate::format::{Draft, Seal};
+use crate::repository::replace_manifest;
 use crate::sequences::Sequences;
 use crate::writer::Writer;
 use crate::{Error, Job, Manifest, Progress, read_manifest};
@@ -18,7 +20,7 @@ impl Job<'_> {
     /// Backs up all that was acknowledged before this call.
     pub async fn back_up(&self) -> Result<Manifest, Error> {
         self.check_vacant().await?;
-        let txn = self.begin().await?;
+        let txn = self.begin_after_any_restore().await?;
         self.publish_snapshot(self.write_snapshot(&txn).await?, &txn)
             .await
     }
@@ -43,7 +45,11 @@ impl Job<'_> {
             catalog.push(key.clone(), row);
             catalog.end_page().await?;
         }
-        self.export(&reader, &image.storage()?, open).await?;
+        let mut tables = Tables::from(image.storage()?);
+        if let Some(end) = self.unfinished_restore(txn).await? {
+            tables.unnamed = Image::FIRST_USER_TABLE..end;
+        }
+        self.export(&reader, &tables, open).await?;
         let (after, through) = (Timestamp::ZERO, reader.snapshot());
         writer
             .write(
@@ -83,9 +89,8 @@ impl Job<'_> {
                 .await?)
         };
         self.insist(begin).await?;
-        self.check_vacant().await?;
-        self.repository.put(MANIFEST, manifest.encode()).await?;
-        Ok(manifest)
+        let was_vacant = replace_manifest(self.repository, None, &manifest).await?;
+        was_vacant.then_some(manifest).ok_or(Error::Occupied)
     }
 
     async fn check_vacant(&self) -> Result<(), Error> {

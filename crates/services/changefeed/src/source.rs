@@ -74,11 +74,18 @@ impl<'a> Source<'a> {
                 Err(StreamError::Unavailable) => self.lease.slots().host.sleep(RETRY_PAUSE).await,
                 Err(StreamError::TooOld) => return Err(invalidated(self.lease.name())),
                 Err(StreamError::Discarded { cut }) => return Err(discarded(cut)),
+                Err(StreamError::LostInPart) => return Err(lost_in_part()),
             }
         };
         (self.changes, self.resolved) = (batch.changes.into_iter(), batch.resolved);
         Ok(())
     }
+}
+
+fn lost_in_part() -> SqlError {
+    let message = StreamError::LostInPart.to_string();
+    SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
+        .with_hint("Drop this slot, and start again from a new slot's snapshot.")
 }
 
 fn discarded(cut: Timestamp) -> SqlError {

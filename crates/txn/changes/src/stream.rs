@@ -42,6 +42,8 @@ pub struct Batch {
     pub changes: Vec<Change>,
     /// Every commit up to this has now been given whole.
     pub resolved: Timestamp,
+    /// That in which it was read.
+    pub generation: Generation,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -55,6 +57,10 @@ pub enum StreamError {
         "`ledgerline recover` discarded the commits after {cut}, and some of those had been read"
     )]
     Discarded { cut: Timestamp },
+    #[error(
+        "`ledgerline recover --keep-later` has lost parts of commits, and no change says which"
+    )]
+    LostInPart,
 }
 
 type Answer = Result<Result<ChangePage, Discarded>, Refusal>;
@@ -177,6 +183,10 @@ impl Stream {
         self.lanes[number].is_asking = false;
         let page = match answer {
             Ok(Ok(page)) => page,
+            Ok(Err(Discarded::IN_PART)) => {
+                self.start_again();
+                return Err(StreamError::LostInPart);
+            }
             Ok(Err(Discarded { cut })) => {
                 self.start_again();
                 return match self.given.touched() > cut {
@@ -245,7 +255,12 @@ impl Stream {
             self.lanes[number].changes.push_front(change);
         }
         let resolved = self.given.resolved();
-        Some(Batch { changes, resolved })
+        let generation = self.generation.unwrap_or_default();
+        Some(Batch {
+            changes,
+            resolved,
+            generation,
+        })
     }
 }
 

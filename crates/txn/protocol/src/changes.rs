@@ -102,6 +102,13 @@ pub struct Discarded {
     pub cut: Timestamp,
 }
 
+impl Discarded {
+    /// A recovery has kept what survived of the later commits, so no earlier moment leads to the present.
+    pub const IN_PART: Self = Self {
+        cut: Timestamp::ZERO,
+    };
+}
+
 impl Verb for ReadChanges {
     type Answer = Result<ChangePage, Discarded>;
     const METHOD: Method = Method::ReadChanges;

@@ -2,6 +2,10 @@
 //!
 //! Each of a restore's transactions locks that row, and goes on only if it is still its own. So a process
 //! that was paused writes nothing once another has taken over, nor once the cluster serves.
+//!
+//! The rows that it has written so far belong to no table yet. A following backup copies them all the
+//! same, since it will be given their tables later. A change feed would skip them, so a cluster with a slot
+//! is not fresh.
 
 use base::{Generation, Key, TableId, Timestamp, codec};
 use bytes::Bytes;
@@ -11,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use types::sequence::Position;
 use types::{Value, key, row};
 
-use crate::{Contents, Error, Job};
+use crate::{Contents, Error, Job, Progress};
 
 /// A restored cluster's OIDs begin at a multiple of this, at least this far past the backup's. No client
 /// could draw as many in the instant in which the cluster is claimed.
@@ -125,6 +129,9 @@ impl<'a> Claim<'a> {
                 _ => return Err(Error::Superseded),
             }
             image.install(&mut txn).await.map_err(|it| it.error)?;
+            let no_new_slots = (changes::Hold::key(), Change::lock(Mode::Update, Aim::Key));
+            txn.work_on_newest();
+            txn.write(vec![no_new_slots]).await?;
             check_nothing_is_defined(self.job).await?;
             commit_with(txn, finished).await
         };
@@ -141,10 +148,41 @@ impl<'a> Claim<'a> {
     }
 }
 
+impl Job<'_> {
+    /// If `txn` sees a restore that has not finished: the number below which all of its storage lies.
+    pub(crate) async fn unfinished_restore(
+        &self,
+        txn: &Transaction,
+    ) -> Result<Option<TableId>, Error> {
+        let stored = self.insist(async || Ok(txn.get(&[record_key()]).await?));
+        let record = stored.await?[0].as_ref().map(decode).transpose()?;
+        let record =
+            record.filter(|it| !it.is_finished && !base::planted!("back-up-amid-a-restore"));
+        Ok(record.map(|it| TableId(it.first_oid.cast_unsigned())))
+    }
+
+    /// Waits for any restore to end, since until then the cluster looks empty. It does not wait for one
+    /// that cannot end, because the cluster has been put to another use.
+    pub(crate) async fn begin_after_any_restore(&self) -> Result<Transaction, Error> {
+        let begin = async || {
+            let txn = self.begin().await?;
+            if self.unfinished_restore(&txn).await?.is_some()
+                && (self.export_catalog(&txn.reader().detached()).await?).is_as_founded()
+            {
+                (self.report)(Progress::AwaitingRestore);
+                return Err(Error::Restoring);
+            }
+            Ok(txn)
+        };
+        self.insist(begin).await
+    }
+}
+
 async fn check_nothing_is_defined(job: &Job<'_>) -> Result<(), Error> {
     let now = job.cluster.coordinator.begin().await?;
     let image = job.export_catalog(&now.reader().detached()).await?;
-    image.is_as_founded().then_some(()).ok_or(Error::NotFresh)
+    let is_fresh = image.is_as_founded() && !job.has_feeds().await?;
+    is_fresh.then_some(()).ok_or(Error::NotFresh)
 }
 
 fn record_key() -> Key {
@@ -155,11 +193,14 @@ async fn lock(txn: &mut Transaction, mode: Mode) -> Result<Option<Record>, Error
     let found = txn
         .write(vec![(record_key(), Change::lock(mode, Aim::Key))])
         .await?;
-    let decode = |stored: &Bytes| match &row::decode(stored)?[..] {
+    found[0].row().map(decode).transpose()
+}
+
+fn decode(stored: &Bytes) -> Result<Record, Error> {
+    match &row::decode(stored)?[..] {
         [Value::Bytes(record)] => codec::decode(record).or(Err(Error::OtherRestore)),
         _ => Err(Error::OtherRestore),
-    };
-    found[0].row().map(decode).transpose()
+    }
 }
 
 async fn commit_with(mut txn: Transaction, record: Record) -> Result<(), Error> {

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use base::{Key, TableId};
 use binder::definition::names_of;
 use bytes::Bytes;
-use catalog::{Catalog, Object, Oid, Sequence};
+use catalog::{Catalog, Object, Oid, Sequence, Table};
 use coordinator::{Aim, Change, Counter, Mode, Transaction};
 use types::sequence::Position;
 use types::{Locale, SqlError, key};
@@ -99,6 +99,22 @@ impl Image {
                     ..Sequence::clone(&sequence)
                 };
                 *row = entry_at(key)?.row(&Object::from(sequence))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Takes out each index whose statement had yet to commit, and may never have.
+    pub fn drop_unfinished_indexes(&mut self) -> Result<(), SqlError> {
+        self.rows
+            .retain(|key, _| key.table() != TableId::INDEX_BUILDS);
+        for (key, row) in &mut self.rows {
+            if let Some(Object::Table(table)) = object_in(key, row)?
+                && !table.indexes.iter().all(|it| it.is_complete())
+            {
+                let mut table = Table::clone(&table);
+                table.indexes.retain(|it| it.is_complete());
+                *row = entry_at(key)?.row(&Object::from(table))?;
             }
         }
         Ok(())

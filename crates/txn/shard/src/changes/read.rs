@@ -52,6 +52,13 @@ impl Replica {
     ) -> Result<Result<ChangePage, Discarded>, Refusal> {
         let (node, position) = (&self.node, request.from.touched());
         let incarnation = node.bulletin.incarnation();
+        if incarnation
+            .as_ref()
+            .is_some_and(|it| position < it.written_off)
+            && !base::planted!("read-changes-across-a-loss-in-part")
+        {
+            return Ok(Err(Discarded::IN_PART));
+        }
         let mut gaps = incarnation.iter().flat_map(|it| &it.gaps);
         if let Some(gap) = gaps.find(|it| it.contains(position)) {
             return Ok(Err(Discarded { cut: gap.cut }));

@@ -158,7 +158,7 @@ fn a_backup_has_one_follower_and_none_once_it_is_released() {
 }
 
 #[test]
-fn an_index_that_was_being_built_is_finished_in_the_restored_cluster() {
+fn an_index_that_was_being_built_is_not_restored_and_can_be_made_again() {
     let repository = Rc::default();
     let (before, after) = with_cluster(async |sim, cluster, mut operator| {
         operator.settings = backup::Settings::default();
@@ -182,7 +182,9 @@ fn an_index_that_was_being_built_is_finished_in_the_restored_cluster() {
                 })
                 .await
                 .unwrap();
-            client(cluster, "INSERT INTO t VALUES (0, 0)").await;
+            let teller = &mut client(cluster, "INSERT INTO t VALUES (0, 0)").await;
+            let unfinished = "SELECT count(*) FROM pg_index WHERE NOT indisvalid";
+            assert_eq!(teller.integer(unfinished).await, Ok(0));
             sim.sleep(10 * SECOND).await;
             assert_eq!(
                 client(cluster, finish)
@@ -193,4 +195,59 @@ fn an_index_that_was_being_built_is_finished_in_the_restored_cluster() {
             );
         });
     }
+}
+
+#[test]
+fn a_quiet_moment_needs_none_of_the_changes_that_come_after_it() {
+    for is_restarted in [false, true] {
+        let repository = Rc::<InMemory>::default();
+        let quiet = with_cluster(async |sim, cluster, mut operator| {
+            operator.settings = backup::Settings::default();
+            let teller = &mut client(cluster, TABLE).await;
+            drop(follow(sim, &operator, &repository).await);
+            teller.execute(INSERT).await.unwrap();
+            sim.sleep(5 * SECOND).await;
+            let quiet = moment_after(teller, "SELECT 1").await;
+            sim.sleep(5 * SECOND).await;
+            let earlier = repository.files().clone();
+            if is_restarted {
+                operator.machine.crash();
+            }
+            let deleted = moment_after(teller, "DELETE FROM t").await;
+            if is_restarted {
+                drop(follow(sim, &operator, &repository).await);
+            }
+            cover(sim, &operator, deleted).await;
+            let mut files = repository.files();
+            let last = files.iter_mut().rfind(|it| !earlier.contains_key(it.0));
+            last.unwrap().1.truncate(10);
+            quiet
+        });
+        assert_eq!(restored(&repository, Some(quiet), "SELECT * FROM t"), [[1]]);
+        with_cluster(async |_, _, operator| {
+            let whole = operator.run(&repository, async |job| job.restore(None).await.map(drop));
+            assert!(
+                matches!(whole.await, Err(Error::DamagedLater { through, .. }) if through > quiet)
+            );
+        });
+    }
+}
+
+#[test]
+fn a_follower_says_when_it_gets_no_further_and_goes_on_when_it_can() {
+    with_cluster(async |sim, cluster, operator| {
+        drop(follow(sim, &operator, &Rc::default()).await);
+        cluster.members().for_each(|it| it.crash());
+        sim.sleep(15 * SECOND).await;
+        assert!(matches!(
+            operator.progress.take(),
+            Some(Progress::Stalled(_))
+        ));
+        cluster.heal();
+        sim.sleep(30 * SECOND).await;
+        assert!(matches!(
+            operator.progress.take(),
+            Some(Progress::Following(_))
+        ));
+    });
 }

@@ -7,7 +7,7 @@ use base::probe;
 use sim::Operator;
 use simhost::Sim;
 
-use super::{back_up, client, with_cluster};
+use super::{back_up, client, restored, with_cluster};
 use crate::stage::{SECOND, prove};
 
 const SUM: &str = "SELECT sum(n)::bigint FROM t";
@@ -123,5 +123,56 @@ fn a_cluster_is_not_fresh_while_a_table_is_being_made_in_it() {
             restore(&operator, &repository).await,
             Err(Error::NotFresh)
         ));
+    });
+}
+
+#[test]
+fn a_backup_that_begins_amid_a_restore_has_every_restored_row() {
+    let first = a_backup();
+    prove(&["back-up-amid-a-restore"], |bug| {
+        let (following, plain) = (Rc::default(), Rc::default());
+        with_cluster(async |sim, cluster, restorer| {
+            probe::plant(bug);
+            let outcome = restore_in_part(sim, &restorer, &first).await;
+            let operator = Operator::new(sim, "second", cluster);
+            drop(operator.run(&following, async |job| job.follow().await));
+            let third = Operator::new(sim, "third", cluster);
+            let snapshot = third.run(&plain, async |job| job.back_up().await);
+            sim.sleep(5 * SECOND).await;
+            restorer.machine.resume();
+            outcome.await.unwrap();
+            snapshot.await.unwrap();
+            sim.sleep(5 * SECOND).await;
+        });
+        assert_eq!(restored(&following, None, SUM), [[100]]);
+        assert_eq!(restored(&plain, None, SUM), [[100]]);
+    });
+}
+
+#[test]
+fn a_cluster_that_is_put_to_another_use_after_half_a_restore_is_backed_up() {
+    let first = a_backup();
+    let second = with_cluster(async |sim, cluster, operator| {
+        drop(restore_in_part(sim, &operator, &first).await);
+        client(cluster, "CREATE TABLE t AS SELECT 7 AS n").await;
+        back_up(&operator).await
+    });
+    assert_eq!(restored(&second, None, SUM), [[7]]);
+}
+
+#[test]
+fn a_slot_stops_a_restore_whose_rows_it_would_never_send() {
+    let repository = a_backup();
+    with_cluster(async |sim, cluster, operator| {
+        let outcome = restore_in_part(sim, &operator, &repository).await;
+        client(
+            cluster,
+            "SELECT pg_create_logical_replication_slot('s', 'test_decoding')",
+        )
+        .await;
+        operator.machine.resume();
+        assert!(matches!(outcome.await, Err(Error::NotFresh)));
+        client(cluster, "SELECT pg_drop_replication_slot('s')").await;
+        restore(&operator, &repository).await.unwrap();
     });
 }

@@ -85,7 +85,7 @@ def as_text(rows):
 
 @case("lost")
 def a_table_that_is_read_after_the_current_lsn_has_every_commit_below_that(db):
-    """Debezium's steps from the two cases above, in plain SQL and with no race. The level is left unnamed on purpose."""
+    """These are Debezium's steps if its slot exists already. The level is left unnamed on purpose."""
     copier, payer = db.session(), db.session(1)
     payer("CREATE TABLE payments (id int PRIMARY KEY)", "SELECT pg_create_logical_replication_slot('books', 'test_decoding')")
     copier("BEGIN", "SELECT count(*) FROM pg_class")
@@ -99,9 +99,7 @@ def a_table_that_is_read_after_the_current_lsn_has_every_commit_below_that(db):
 
 @case("lost", seconds=50)
 def a_feed_carries_an_outbox_row_that_the_next_pipelined_transaction_deletes(db):
-    """Group::push (txn/coordinator/src/blind/group.rs) lets two transactions of one pipeline write the same row.
-    The group has one timestamp, so only the last version is stored, and the feed is decoded from stored versions.
-    A committed insert that a later transaction of the group deletes is never sent."""
+    """A committed insert is sent, though the transactions of one pipeline may commit together."""
     s = db.session()
     s("CREATE TABLE outbox (id int PRIMARY KEY, event text)", "SELECT pg_create_logical_replication_slot('f', 'test_decoding')")
     for id in range(20):
@@ -117,9 +115,7 @@ def a_feed_carries_an_outbox_row_that_the_next_pipelined_transaction_deletes(db)
 
 @case("lost")
 def a_feed_sends_a_committed_row_that_the_next_transaction_of_a_pipeline_deletes(db):
-    """Here the insert has a COMMIT of its own, and is acknowledged. But `Group::push` (txn/coordinator/src/blind/group.rs) merges
-    transactions that write the same row into one commit, which leaves no version of it. How many events survive depends on
-    what the coordinator has cached, and on how the bytes arrive."""
+    """The same with both transactions in one query string."""
     session = db.session()
     session("CREATE TABLE outbox (id int PRIMARY KEY, event text)", "SELECT pg_create_logical_replication_slot('books', 'test_decoding')")
     for number in range(1, 21):
@@ -130,8 +126,7 @@ def a_feed_sends_a_committed_row_that_the_next_transaction_of_a_pipeline_deletes
 
 @case("lost")
 def a_feed_sends_an_outbox_row_that_its_transaction_deletes_again(db):
-    """The usual way to keep an outbox empty. Changes come from the stored versions (txn/shard/src/changes), and a row that is inserted
-    and deleted in one transaction leaves none, so the payment is sent and its event is not. change-feeds.md says only "net change"."""
+    """The usual way to keep an outbox empty. The row leaves no version, and its event is sent all the same."""
     session = db.session()
     session("CREATE TABLE payments (id int PRIMARY KEY)", "CREATE TABLE outbox (id int PRIMARY KEY, event text)",
             "SELECT pg_create_logical_replication_slot('books', 'test_decoding')")
@@ -142,10 +137,7 @@ def a_feed_sends_an_outbox_row_that_its_transaction_deletes_again(db):
 
 @case("lost")
 def a_feed_has_the_writes_to_a_partition_that_their_transaction_goes_on_to_drop_or_detach(db):
-    """A year is closed in one transaction: its open rows are carried forward, and its partition goes. The feed has the inserts without the deletes.
-
-    `Decoder::redefine` (changefeed/src/decoder.rs) keeps only the relations of the catalog that the commit leaves, and `survey` passes over all other changes.
-    """
+    """A year is closed in one transaction: its open rows are carried forward, and its partition goes. The deletes are sent."""
     run = db.session()
     run(*ENTRIES, "INSERT INTO entries VALUES (1, 30, 100)", "CREATE PUBLICATION books FOR TABLE entries WITH (publish_via_partition_root)")
     first = as_text(run("TABLE entries"))
@@ -157,8 +149,7 @@ def a_feed_has_the_writes_to_a_partition_that_their_transaction_goes_on_to_drop_
 
 @case("lost")
 def a_feed_sends_a_value_that_became_null_beside_a_change_of_type(db):
-    """`Rewrite::convert` (changefeed/src/rewrite.rs) reads the old value's text as the new type, and takes NULL if that fails,
-    as '-1.00' does for bigint. `each_edit` then finds NULL equal to the new NULL, and sends nothing for the row."""
+    """The update is sent, though the new type cannot read the old value's text."""
     with subscribed(db, "CREATE TABLE limits (id int PRIMARY KEY, amount numeric(10,2))", "INSERT INTO limits VALUES (1, 500), (2, -1)") as (source, copy):
         copy("ALTER TABLE limits ALTER amount TYPE bigint")
         source("BEGIN", "UPDATE limits SET amount = NULL WHERE amount < 0", "ALTER TABLE limits ALTER amount TYPE bigint", "COMMIT")
@@ -167,7 +158,7 @@ def a_feed_sends_a_value_that_became_null_beside_a_change_of_type(db):
 
 @case("lost", control=False)
 def a_feed_sends_a_value_that_using_turns_into_null(db):
-    """The same cause in one statement. PostgreSQL sends nothing for a rewrite, but change-feeds.md promises the rows whose values change."""
+    """PostgreSQL sends nothing for a rewrite, but change-feeds.md promises the rows whose values change."""
     with subscribed(db, "CREATE TABLE limits (id int PRIMARY KEY, amount numeric(10,2))", "INSERT INTO limits VALUES (1, 500), (2, -1)") as (source, copy):
         copy("ALTER TABLE limits ALTER amount TYPE bigint")
         source("ALTER TABLE limits ALTER amount TYPE bigint USING nullif(amount, -1) * 100")
@@ -176,8 +167,7 @@ def a_feed_sends_a_value_that_using_turns_into_null(db):
 
 @case("lost")
 def an_update_beside_a_rewrite_finds_its_row_in_a_copy_with_no_key(db):
-    """`Rewrite::convert` (changefeed/src/rewrite.rs) makes up the old row of an update: NULL for a new column, though it has a constant
-    default, and NULL for a value whose text the new type cannot read. Under identity FULL no row of the copy matches, and it skips the update."""
+    """Under REPLICA IDENTITY FULL, the old row of an update is the one that the rewrite left."""
     schema = "CREATE TABLE entries (account int, amount int); ALTER TABLE entries REPLICA IDENTITY FULL"
     with subscribed(db, schema, "INSERT INTO entries VALUES (1, 10), (2, 20)") as (source, copy):
         change = "ALTER TABLE entries ADD currency text DEFAULT 'EUR', ALTER amount TYPE numeric"
@@ -188,11 +178,7 @@ def an_update_beside_a_rewrite_finds_its_row_in_a_copy_with_no_key(db):
 
 @case("wrong", control=False)
 def the_update_that_a_rewrite_sends_names_the_row_that_the_copy_has(db):
-    """Amounts go from units to cents. The feed promises an update for each row, but under REPLICA IDENTITY FULL its old row has a null amount.
-
-    `Rewrite::convert` (changefeed/src/rewrite.rs) reads the old value's text as the new type, and takes a failure for null.
-    A subscriber whose table has no key finds no such row, and passes over the update in silence.
-    """
+    """Amounts go from units to cents. No old row has a null in place of its amount."""
     run = db.session()
     run("CREATE TABLE fees (id int, amount numeric(10, 2) NOT NULL)", "ALTER TABLE fees REPLICA IDENTITY FULL", "INSERT INTO fees VALUES (1, 12)")
     run("CREATE PUBLICATION books FOR TABLE fees")
@@ -204,8 +190,7 @@ def the_update_that_a_rewrite_sends_names_the_row_that_the_copy_has(db):
 
 @case("lost")
 def a_feed_keeps_a_row_that_was_renumbered_before_its_table_got_a_key(db):
-    """`Rewrite::survey` (changefeed/src/rewrite.rs) decides that keys were kept by counting old rows that find a new row. Two old
-    duplicates find the same one, so the counts agree. The renumbered row is never sent, and its old self is updated into its twin."""
+    """Two old rows have one value of the new key, and the one that was renumbered must still arrive."""
     schema = "CREATE TABLE entries (id int, amount int); ALTER TABLE entries REPLICA IDENTITY FULL"
     with subscribed(db, schema, "INSERT INTO entries VALUES (1, 10), (1, 20), (2, 30)") as (source, copy):
         source("BEGIN", "UPDATE entries SET id = 3 WHERE amount = 20", "ALTER TABLE entries ADD PRIMARY KEY (id)", "COMMIT")
@@ -214,8 +199,7 @@ def a_feed_keeps_a_row_that_was_renumbered_before_its_table_got_a_key(db):
 
 @case("hang")
 def a_subscriber_goes_on_after_a_label_in_a_primary_key_is_renamed(db):
-    """Renaming a label rewrites the table, and `Rewrite::each_edit` (changefeed/src/rewrite.rs) sends deletes that spell the old label
-    and inserts that spell the new one, in one transaction. A copy knows only one of the two, whenever it is altered."""
+    """Renaming a label rewrites the table, and sends nothing: a copy knows only one of its names."""
     schema = "CREATE TYPE kind AS ENUM ('checking', 'savings'); CREATE TABLE balances (id int, kind kind, PRIMARY KEY (id, kind))"
     with subscribed(db, schema, "INSERT INTO balances VALUES (1, 'checking'), (1, 'savings')") as (source, copy):
         for side in copy, source:
@@ -225,7 +209,7 @@ def a_subscriber_goes_on_after_a_label_in_a_primary_key_is_renamed(db):
 
 @case("hang")
 def a_subscriber_goes_on_after_a_label_is_renamed_under_identity_full(db):
-    """The same with REPLICA IDENTITY FULL: one update has the old label in its old row, and the new label in its new row."""
+    """The same with REPLICA IDENTITY FULL."""
     schema = "CREATE TYPE kind AS ENUM ('checking', 'savings'); CREATE TABLE accounts (id int PRIMARY KEY, kind kind); ALTER TABLE accounts REPLICA IDENTITY FULL"
     with subscribed(db, schema, "INSERT INTO accounts VALUES (1, 'checking'), (2, 'savings')") as (source, copy):
         for side in copy, source:
@@ -235,10 +219,7 @@ def a_subscriber_goes_on_after_a_label_is_renamed_under_identity_full(db):
 
 @case("wrong")
 def a_feed_that_publishes_no_deletes_does_not_double_a_row_whose_key_changes(db):
-    """An archive takes inserts and updates. A changed primary key is stored as a delete and an insert, and only the insert is sent.
-
-    `Relation::edit` (changefeed/src/relation.rs) judges each half by itself. `may_collide` heeds this for unique values, and nothing does for keys.
-    """
+    """An archive takes inserts and updates, so a change of primary key must reach it as an update."""
     run = db.session()
     run("CREATE TABLE invoices (number text PRIMARY KEY, amount int)", "INSERT INTO invoices VALUES ('draft-1', 100)")
     run("CREATE PUBLICATION books FOR TABLE invoices WITH (publish = 'insert, update')")
@@ -250,8 +231,7 @@ def a_feed_that_publishes_no_deletes_does_not_double_a_row_whose_key_changes(db)
 
 @case("wrong")
 def a_publication_of_inserts_does_not_repeat_its_rows_when_a_key_is_added(db):
-    """A rewrite that changes keys is sent as a delete and an insert of every row (`Rewrite::each_edit`, changefeed/src/rewrite.rs).
-    `Relation::edit` drops the deletes if the publication has none, and the inserts stand, so the copy has every row twice."""
+    """A rewrite inserts no row, though it stores each under a new key."""
     with subscribed(db, "CREATE TABLE entries (amount int)", "INSERT INTO entries VALUES (10), (20)", "FOR ALL TABLES WITH (publish = 'insert')") as (source, copy):
         copy("ALTER TABLE entries ADD id bigint")
         source("ALTER TABLE entries ADD id bigserial PRIMARY KEY")
@@ -260,8 +240,7 @@ def a_publication_of_inserts_does_not_repeat_its_rows_when_a_key_is_added(db):
 
 @case("hang")
 def a_publication_without_deletes_frees_a_unique_value_before_it_is_taken(db):
-    """`Relation::may_collide` (changefeed/src/relation.rs) is false unless both inserts and deletes are published. So even a lone update
-    that gives up a unique value is not sent first, but in the order of keys, and so after an insert with a lower key that takes the value."""
+    """The update comes before the insert, whose key is lower."""
     rows = "INSERT INTO users SELECT n, 'name' || n FROM generate_series(11, 18) n"
     with subscribed(db, "CREATE TABLE users (id int PRIMARY KEY, name text UNIQUE)", rows, "FOR ALL TABLES WITH (publish = 'insert, update')") as (source, copy):
         for n in range(11, 19):
@@ -271,8 +250,7 @@ def a_publication_without_deletes_frees_a_unique_value_before_it_is_taken(db):
 
 @case("lost")
 def a_feed_does_not_silently_skip_the_commits_before_its_publication_was_renamed(db):
-    """`Decoder::publications_in` (changefeed/src/decoder.rs) looks a publication up by name in the catalog of each commit, and takes one that
-    has that name only today to have had nothing to publish. Sending the row is right, and so is an error, which PostgreSQL 15 gives."""
+    """Sending the row is right, and so is an error, which PostgreSQL 15 gives."""
     with subscribed(db, "CREATE TABLE entries (id int PRIMARY KEY)", "INSERT INTO entries VALUES (1)") as (source, copy):
         copy("ALTER SUBSCRIPTION warehouse DISABLE")
         soon(lambda: source("SELECT bool_or(active) FROM pg_replication_slots") == [(False,)], 10)
@@ -285,9 +263,7 @@ def a_feed_does_not_silently_skip_the_commits_before_its_publication_was_renamed
 
 @case("wrong")
 def a_later_change_to_a_row_has_a_later_lsn(db):
-    """In PostgreSQL one row's changes have rising LSNs, so a sink may keep the version with the highest, which is Debezium's
-    `source.lsn`. `lsn::of_change` (changefeed/src/lsn.rs) counts down from the commit by the size of the transaction, and additions to one
-    row can commit nanoseconds apart. So the later, larger transaction's change gets the lower LSN, and such a sink keeps a stale balance."""
+    """A sink may keep each row's version with the highest LSN, though additions to one row commit side by side."""
     session = db.session()
     session("CREATE TABLE accounts (id int PRIMARY KEY, balance int)", "INSERT INTO accounts VALUES (1, 0)",
             "CREATE TABLE entries (id bigint PRIMARY KEY)", "SELECT pg_create_logical_replication_slot('books', 'test_decoding')")

@@ -77,6 +77,7 @@ impl TableId {
     pub const REPLACEMENT_MARKERS: Self = Self(12);
     pub const OVERSIZE_MARKS: Self = Self(20);
     pub const HISTORY_HOLDS: Self = Self(21);
+    pub const CHANGE_LOG: Self = Self(22);
     pub const RESTORE: Self = Self(30);
 }
 

@@ -14,6 +14,7 @@ use types::{Lsn, SqlError, Value};
 
 use crate::decoder::Decoder;
 use crate::output::Output;
+use crate::published::Subscription;
 use crate::{Chunk, Lease, Options};
 
 pub type RowPages = LocalBoxStream<'static, Result<Vec<Vec<Value>>, SqlError>>;
@@ -47,13 +48,29 @@ impl<'a> Feed<'a> {
         style: Rc<Style>,
         history: Rc<dyn History>,
     ) -> Result<Self, TxnError> {
+        if options.plugin == crate::Plugin::TestDecoding {
+            // It may have been made before the cluster kept change logs.
+            lease
+                .slots()
+                .settle_logging(lease.slots().client.database)
+                .await?;
+        }
         let (start, (sender, chunks)) = (lease.start(from).await?, mpsc::channel(1));
         let (generation, publications) = (
             lease.slots().coordinator.generation(),
             options.publications.clone(),
         );
         let output = Output::new(options, style, start, sender);
-        let decoder = Decoder::open(lease, history, publications, start, output).await?;
+        let decoder = Decoder::open(
+            Subscription {
+                lease,
+                history,
+                publications,
+            },
+            start,
+            output,
+        )
+        .await?;
         let decoding = Box::pin(decoder.run());
         Ok(Self {
             lease,

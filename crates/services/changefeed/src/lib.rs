@@ -7,10 +7,12 @@
 //! ```
 //!
 //! Invariants:
-//! - Transactions come whole and in the order of their commits, each under the catalog of its commit.
+//! - Transactions come whole and in the order of their commits.
 //! - A commit's LSN follows from its timestamp alone, so it is the same for every slot and coordinator.
 //! - A slot advances only as far as its consumer has confirmed, and was sent.
-//! - A transaction gives the net change to each row, in an order that breaks no unique key.
+//! - A transaction gives what its change log says it did, each change under the definitions of its time.
+//!   Only one that has no log of a table gives the net change to each row.
+//! - A feed that has no right way to tell of a commit ends before giving all of it.
 //! - Memory is bounded: a large transaction is read again, and never kept.
 //!
 //! This crate knows nothing of sockets or sessions, nor how a catalog is stored.
@@ -18,13 +20,18 @@
 mod command;
 mod decoder;
 mod feed;
+mod format;
 mod lease;
+mod log;
 pub mod lsn;
 mod net;
 mod options;
 mod output;
 mod pgoutput;
+mod published;
+mod redefinition;
 mod relation;
+mod replay;
 mod rewrite;
 mod slots;
 mod source;
@@ -32,7 +39,8 @@ mod test_decoding;
 
 pub use command::{Command, SnapshotAction, fuzz};
 pub use feed::{Feed, History, RowPages};
+pub use format::{Part, Record, TruncateOptions};
 pub use lease::Lease;
 pub use options::{Given, Options, Plugin};
 pub use output::{Chunk, Message};
-pub use slots::{Client, Slot, Slots, Temporaries, User};
+pub use slots::{Client, Databases, Slot, Slots, Temporaries, User};

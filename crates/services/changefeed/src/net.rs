@@ -1,4 +1,5 @@
-//! The net change that a commit made to each row, as its stored versions show it.
+//! The net change that a commit made to each row, as its stored versions show it. That is all there is
+//! of a transaction that began before cluster version 7, or before the table was published.
 //!
 //! Those come in the order of their keys. They are *surveyed*, and then given in two passes, so that no
 //! unique value is taken before it is given up:

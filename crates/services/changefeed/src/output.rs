@@ -10,7 +10,7 @@ use types::time::Style;
 use types::{Lsn, SqlError, Value};
 
 use crate::relation::{Edit, Relation};
-use crate::{Options, Plugin, lsn, pgoutput, test_decoding};
+use crate::{Options, Plugin, TruncateOptions, lsn, pgoutput, test_decoding};
 
 const FULL_CHUNK_BYTES: usize = 256 << 10;
 
@@ -40,7 +40,7 @@ pub enum Event<'a> {
     Type(catalog::Oid, &'a (String, String)),
     Relation(&'a Relation),
     Edit(&'a Relation, &'a Edit),
-    Truncate(&'a [Rc<Relation>]),
+    Truncate(&'a [Rc<Relation>], TruncateOptions),
 }
 
 pub struct Output {
@@ -79,9 +79,12 @@ impl Output {
         (self.commit, self.changes_left) = (commit, max_changes);
     }
 
-    pub fn truncate(&mut self, relations: &[Rc<Relation>]) {
+    pub fn truncate(&mut self, relations: &[Rc<Relation>], options: TruncateOptions) {
         if !relations.is_empty() {
-            self.change(relations.iter().map(Rc::as_ref), Event::Truncate(relations));
+            self.change(
+                relations.iter().map(Rc::as_ref),
+                Event::Truncate(relations, options),
+            );
         }
     }
 
@@ -123,6 +126,17 @@ impl Output {
         {
             self.flush().await;
         }
+    }
+
+    /// Returns once every whole transaction has been taken.
+    pub async fn drain(&mut self) {
+        let resolved = self.chunk.resolved;
+        self.chunk.messages.retain(|it| it.commit <= resolved);
+        if !self.chunk.messages.is_empty() {
+            self.chunk.ends_within_a_transaction = false;
+            self.flush().await;
+        }
+        let _both_end_together = self.sender.reserve().await;
     }
 
     async fn flush(&mut self) {

@@ -37,10 +37,10 @@ pub fn write(event: Event<'_>, options: &Options, style: &Style, out: &mut Vec<u
         }
         Event::Relation(relation) => put_relation(out, relation),
         Event::Edit(relation, edit) => put_edit(out, relation, edit, (options.format, style)),
-        Event::Truncate(relations) => {
+        Event::Truncate(relations, it) => {
             out.push(b'T');
             out.put_u32(relations.len() as u32);
-            out.push(NO_FLAGS);
+            out.push(u8::from(it.cascades) | u8::from(it.restarts_identity) << 1);
             relations.iter().for_each(|it| out.put_u32(it.oid.0));
         }
     }

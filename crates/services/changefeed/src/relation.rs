@@ -14,6 +14,7 @@ use types::{Columns, Expr, Modifier, SqlError, SqlState, Type, Value};
 /// PostgreSQL takes the types below this to be the same everywhere.
 const FIRST_DESCRIBED_TYPE: u32 = 10_000;
 
+#[derive(Clone)]
 pub struct Relation {
     /// The table that has the rows. A partition may be published as one of its ancestors.
     pub stored: Rc<Table>,
@@ -33,6 +34,7 @@ pub struct Relation {
     is_announced: Cell<bool>,
 }
 
+#[derive(Clone)]
 pub struct Column {
     pub name: String,
     /// In a stored row.
@@ -231,12 +233,64 @@ impl Relation {
 
     /// Those by which a consumer finds a row, keeps it apart from others, or has it at all.
     pub fn distinguishing_positions(&self) -> impl Iterator<Item = usize> {
-        let mut all = self.unique_positions.clone();
+        let key = self
+            .columns
+            .iter()
+            .filter(|it| it.is_key)
+            .map(|it| it.position);
+        key.chain(self.unique_positions.clone())
+            .chain(self.filtered_positions())
+    }
+
+    fn filtered_positions(&self) -> Vec<usize> {
+        let mut all = Vec::new();
         for filter in self.filters.iter().flat_map(|it| &it.1) {
             filter.each_column(&mut |at| all.push(self.positions[at]));
         }
-        let key = self.columns.iter().filter(|it| it.is_key);
-        key.map(|it| it.position).chain(all)
+        all
+    }
+
+    /// Whether a consumer could tell of a change to this column.
+    pub fn reads(&self, position: usize) -> bool {
+        self.columns.iter().any(|it| it.position == position)
+            || self.filtered_positions().contains(&position)
+    }
+
+    /// False for an update that leaves each published value as it was.
+    pub fn shows(&self, edit: &Edit) -> bool {
+        !matches!(edit, Edit::Update(Some(old), new)
+            if self.columns.iter().all(|it| old[it.position].is_identical(&new[it.position])))
+    }
+
+    /// Whether an update leaves alone the primary key, and any other that is the replica identity.
+    pub fn keeps_key(&self, old: &[Value], new: &[Value]) -> bool {
+        self.stored.key.iter().all(|at| old[*at] == new[*at])
+            && (self.identity == ReplicaIdentity::Full
+                || self.old_identity(Some(old), new).is_none())
+    }
+
+    /// How to name the rows of a copy that has yet to be told the values of these new columns.
+    ///
+    /// One that has numbered its rows itself loses them when they are deleted by their new values. One that
+    /// has drawn other values at random would keep them. So it is not told of such a column, and stops if
+    /// that is its key.
+    pub fn before_drawing(&self, drawn: &[usize]) -> Self {
+        self.is_announced.set(false);
+        let mut relation = self.clone();
+        if self
+            .columns
+            .iter()
+            .any(|it| it.is_key && drawn.contains(&it.position))
+        {
+            let is_counted =
+                |it: &Column| matches!(it.ty, Type::SmallInt | Type::Integer | Type::BigInt);
+            relation
+                .columns
+                .retain(|it| is_counted(it) || !drawn.contains(&it.position));
+            relation.columns.iter_mut().for_each(|it| it.is_key = true);
+            relation.identity = ReplicaIdentity::Full;
+        }
+        relation
     }
 
     /// Fails unless a delete and an insert can stand for an update.

@@ -1,4 +1,4 @@
-//! What a consumer is told when `ALTER TABLE` has copied a table to new storage.
+//! What a consumer is told when `ALTER TABLE` has copied a table to new storage, and kept no change log.
 //!
 //! The stream shows every row as inserted, along with whatever else the transaction did to the table.
 //! So the old rows are compared with the new. If they have the same keys, those that may differ are

@@ -1,12 +1,13 @@
 //! Replication slots. Each is a [hold](Hold) on history, so it belongs to the cluster and to no coordinator.
 
 use std::cell::RefCell;
+use std::rc::Rc;
 use std::time::Duration;
 
-use base::{Generation, Host, Timestamp, codec};
+use base::{Generation, Host, LocalFuture, Timestamp, codec};
 use catalog::Oid;
 use changes::{Hold, Holds};
-use coordinator::{Coordinator, TxnError};
+use coordinator::{Coordinator, Transaction, TxnError};
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 use types::{SqlError, SqlState};
@@ -23,7 +24,19 @@ const BUSY_PAUSE: Duration = Duration::from_millis(100);
 pub struct Slots {
     pub host: Host,
     pub coordinator: Coordinator,
+    pub databases: Rc<dyn Databases>,
     pub client: Client,
+}
+
+/// What slots need of the SQL engine.
+pub trait Databases {
+    /// Has `txn` set [`catalog::Catalog::is_decoded_whole`], unless that is so already.
+    fn decode_whole<'a>(
+        &'a self,
+        database: Oid,
+        is_on: bool,
+        txn: &'a mut Transaction,
+    ) -> LocalFuture<'a, Result<(), SqlError>>;
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -115,7 +128,29 @@ impl Slots {
             all.borrow_mut().push((id, sender));
             self.host.spawn(self.clone().keep_temporary(id, ended));
         }
-        Ok(created)
+        let Some(logged_since) = self.settle_logging(self.client.database).await? else {
+            return Ok(created);
+        };
+        self.holds().advance(name, logged_since).await?;
+        Ok(logged_since)
+    }
+
+    /// Has all of a database's tables log their changes for just as long as a slot gives them all.
+    /// Returns when that changed, if it had to.
+    pub(crate) async fn settle_logging(
+        &self,
+        database: Oid,
+    ) -> Result<Option<Timestamp>, TxnError> {
+        let (mut txn, holds) = self.holds().lock().await?;
+        if txn.keeps_change_log() {
+            let mut slots = holds.iter().filter_map(|it| Slot::of(it, Timestamp::ZERO));
+            let is_on =
+                slots.any(|it| (it.database, it.plugin) == (database, Plugin::TestDecoding));
+            self.databases
+                .decode_whole(database, is_on, &mut txn)
+                .await?;
+        }
+        txn.commit().await
     }
 
     async fn keep_temporary(self, id: u64, mut ended: oneshot::Receiver<()>) {
@@ -134,17 +169,29 @@ impl Slots {
             Ok(())
         });
         let _or_it_expires = release.await;
+        let _or_with_the_next_slot = self.settle_logging(self.client.database).await;
     }
 
     /// If it `waits`, it does so for as long as the slot is in use.
     pub async fn drop(&self, name: &str, own: &Temporaries, waits: bool) -> Result<(), TxnError> {
         let remove = |holds: &mut Vec<Hold>, place, slot: Slot, _| {
             holds.remove(place);
-            Ok(slot.id)
+            Ok(slot)
         };
-        let id = self.once_free(name, own, waits, remove).await?;
-        own.0.borrow_mut().retain(|it| it.0 != id);
+        let slot = self.once_free(name, own, waits, remove).await?;
+        own.0.borrow_mut().retain(|it| it.0 != slot.id);
+        let _or_with_the_next_slot = self.settle_logging(slot.database).await;
         Ok(())
+    }
+
+    /// For a database that has been dropped. Whoever is reading one of them is stopped.
+    pub async fn drop_all_of(&self, database: Oid) -> Result<(), TxnError> {
+        let remove = |holds: &mut Vec<Hold>, now| {
+            holds.retain(|it| Slot::of(it, now).is_none_or(|it| it.database != database));
+            Ok(())
+        };
+        self.holds().edit(remove).await?;
+        self.settle_logging(database).await.map(drop)
     }
 
     /// Has `act` edit the holds, given the slot's place among them and the present, once nobody uses it.

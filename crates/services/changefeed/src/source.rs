@@ -56,12 +56,30 @@ impl<'a> Source<'a> {
 
     /// The next change, unless `commit` has no more.
     pub async fn next_of(&mut self, commit: Timestamp) -> Result<Option<Change>, SqlError> {
+        self.next_up_to(commit, TableId(u64::MAX)).await
+    }
+
+    /// The same, as far as the end of its change log.
+    pub async fn next_internal_of(
+        &mut self,
+        commit: Timestamp,
+    ) -> Result<Option<Change>, SqlError> {
+        self.next_up_to(commit, TableId::CHANGE_LOG).await
+    }
+
+    async fn next_up_to(
+        &mut self,
+        commit: Timestamp,
+        last: TableId,
+    ) -> Result<Option<Change>, SqlError> {
         while self.peek().is_err_and(|resolved| resolved < commit)
             && !base::planted!("end-a-transaction-with-its-batch")
         {
             self.fetch().await?;
         }
-        let is_of_it = self.peek().is_ok_and(|it| it.commit == commit);
+        let is_of_it = self
+            .peek()
+            .is_ok_and(|it| it.commit == commit && it.key.table() <= last);
         Ok(is_of_it.then(|| self.changes.next()).flatten())
     }
 

@@ -31,9 +31,15 @@ fn line(event: Event<'_>, options: &Options, style: &Style, out: &mut Vec<u8>) -
                 time.unwrap_or_default()
             )
         }
-        Event::Truncate(relations) => {
+        Event::Truncate(relations, it) => {
             let names = Vec::from_iter(relations.iter().map(|it| name(it)));
-            write!(out, "table {}: TRUNCATE: (no-flags)", names.join(", "))
+            let flags = match (it.restarts_identity, it.cascades) {
+                (false, false) => "(no-flags)",
+                (true, false) => "restart_seqs",
+                (false, true) => "cascade",
+                (true, true) => "restart_seqs cascade",
+            };
+            write!(out, "table {}: TRUNCATE: {flags}", names.join(", "))
         }
         Event::Edit(relation, edit) => {
             write!(out, "table {}: ", name(relation))?;

@@ -28,11 +28,15 @@ pub struct Catalog {
     routines: OrdSet<(String, Oid, Oid)>,
     /// The object that holds each index, trigger, constraint and array type.
     holders: OrdMap<Oid, Oid>,
+    /// Every plan that writes asks for these.
+    publications: OrdSet<Oid>,
     /// The parent and the child of every foreign key.
     references: OrdSet<(Oid, Oid)>,
     /// About how much memory each stored definition takes, and all of them.
     weights: OrdMap<Oid, usize>,
     weight_bytes: usize,
+    /// Whether it has a slot that gives every table's changes, and goes by no publication.
+    pub is_decoded_whole: bool,
     pub interpreter: crate::Interpreter,
 }
 
@@ -124,9 +128,11 @@ impl Catalog {
             user_types: OrdMap::new(),
             routines: OrdSet::new(),
             holders: OrdMap::new(),
+            publications: OrdSet::new(),
             references: OrdSet::new(),
             weights: OrdMap::new(),
             weight_bytes: 0,
+            is_decoded_whole: false,
             interpreter: Default::default(),
         };
         catalog.put(Object::Schema(Schema::public().into()));
@@ -158,7 +164,6 @@ impl Catalog {
     accessors! {
         Schema: schemas, schema;
         Extension: extensions, extension;
-        Publication: publications, publication;
         Table: tables, table;
         View: views, view;
         Sequence: sequences, sequence;
@@ -328,6 +333,19 @@ impl Catalog {
         self.table(relation).is_some()
     }
 
+    pub fn publications(&self) -> impl Iterator<Item = &Rc<Publication>> {
+        self.publications
+            .iter()
+            .filter_map(|oid| self.publication(*oid))
+    }
+
+    pub fn publication(&self, oid: Oid) -> Option<&Rc<Publication>> {
+        match self.objects.get(&oid)? {
+            Object::Publication(it) => Some(it),
+            _ => None,
+        }
+    }
+
     pub fn gate(&self, table: Oid) -> Option<Gate> {
         self.gates.get(&table).copied()
     }
@@ -380,10 +398,8 @@ impl Catalog {
                 self.references.extend(parents.map(|parent| (parent, oid)));
             }
             Object::Routine(it) => drop(self.routines.insert((it.name.clone(), it.schema, oid))),
-            Object::View(_)
-            | Object::Sequence(_)
-            | Object::DefaultAcl(_)
-            | Object::Publication(_) => {}
+            Object::Publication(_) => drop(self.publications.insert(oid)),
+            Object::View(_) | Object::Sequence(_) | Object::DefaultAcl(_) => {}
         }
         self.objects.insert(oid, object);
     }
@@ -402,6 +418,7 @@ impl Catalog {
         parts(&object).for_each(|part| give_up(&mut self.holders, &part, oid));
         match &object {
             Object::Routine(it) => drop(self.routines.remove(&(it.name.clone(), it.schema, oid))),
+            Object::Publication(_) => drop(self.publications.remove(&oid)),
             Object::Extension(it) => give_up(&mut self.extensions, &it.name, oid),
             Object::Schema(schema) => give_up(&mut self.schemas, &schema.name, oid),
             Object::UserType(it) => {

@@ -141,6 +141,18 @@ impl Catalog {
         self.publications().find(|it| it.name == name)
     }
 
+    /// Whether a feed may give this table's changes, so that its writers must keep a change log.
+    pub fn logs_changes_to(&self, table: &Rc<Table>) -> bool {
+        self.is_decoded_whole && table.is_publishable()
+            || self
+                .publications()
+                .any(|it| self.published_as(it, table).is_some())
+    }
+
+    pub fn may_log_changes(&self) -> bool {
+        self.is_decoded_whole || self.publications().next().is_some()
+    }
+
     /// Each table that a publication names, with that publication.
     pub fn published_tables(&self) -> impl Iterator<Item = (&Publication, &PublishedTable)> {
         (self.publications()).flat_map(|it| it.tables.iter().map(move |entry| (&**it, entry)))

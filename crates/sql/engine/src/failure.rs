@@ -263,6 +263,14 @@ impl Failure {
         Self { error, cause }
     }
 
+    pub(crate) fn newly_published(table: &str) -> Self {
+        let error = conflict().with_table(table).with_detail(format!(
+            "Table \"{table}\" became part of a change feed after this transaction changed it."
+        ));
+        let cause = Cause::Conflict;
+        Self { error, cause }
+    }
+
     /// The failure of a commit that was only in aid of another transaction, and can be repeated.
     pub(crate) fn of_side_effect(error: TxnError) -> Self {
         match error {

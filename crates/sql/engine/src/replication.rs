@@ -42,6 +42,23 @@ impl History for Database {
     }
 }
 
+impl changefeed::Databases for Catalogs {
+    fn decode_whole<'a>(
+        &'a self,
+        database: Oid,
+        is_on: bool,
+        txn: &'a mut Transaction,
+    ) -> LocalFuture<'a, Result<(), SqlError>> {
+        let set = async move {
+            if self.committed(database, txn).await?.is_decoded_whole != is_on {
+                crate::catalog::set_decoded_whole(database, is_on, txn).await?;
+            }
+            Ok(())
+        };
+        Box::pin(async { set.await.map_err(|it: Failure| it.error) })
+    }
+}
+
 impl SessionState {
     pub(crate) fn slots(&self, executor: &Executor) -> Slots {
         let client = Client {
@@ -54,6 +71,7 @@ impl SessionState {
         Slots {
             host,
             coordinator,
+            databases: Rc::new(executor.catalogs.clone()),
             client,
         }
     }

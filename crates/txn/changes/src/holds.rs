@@ -90,7 +90,8 @@ impl Holds {
         Ok(outcome)
     }
 
-    async fn lock(&self) -> Result<(Transaction, Vec<Hold>), TxnError> {
+    /// A transaction during which the holds stay as they are, and those.
+    pub async fn lock(&self) -> Result<(Transaction, Vec<Hold>), TxnError> {
         let lock = Lock {
             mode: Mode::Update,
             aim: Aim::Key,

@@ -123,6 +123,9 @@ impl Transaction {
             }
             return Ok(None);
         }
+        if self.has_logged_changes() {
+            Box::pin(self.write_change_log()).await?;
+        }
         if let Some(locks) = self.company.guards() {
             Box::pin(self.take_up(locks)).await?;
         }

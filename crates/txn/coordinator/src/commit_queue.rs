@@ -91,7 +91,8 @@ impl Coordinator {
     }
 
     /// Commits what a speculative transaction has gathered. Drop this, and the outcome is unknown.
-    pub async fn commit_blind(&self, blind: Blind, timeouts: Timeouts) -> Outcome {
+    pub async fn commit_blind(&self, mut blind: Blind, timeouts: Timeouts) -> Outcome {
+        blind.close_change_log(&self.0.host);
         if self.0.jobs.borrow().is_none() {
             self.use_commit_queue(self.open_commit_queue());
         }

@@ -19,6 +19,7 @@
 mod acks;
 mod blind;
 mod cancel;
+mod change_log;
 mod column_read_set;
 mod commit;
 mod commit_queue;

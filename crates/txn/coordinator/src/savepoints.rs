@@ -8,6 +8,7 @@ use base::{SharedCell, SlotRange};
 use futures_util::future::try_join_all;
 use protocol::{self, Refusal, Rewind, Route, Savepoint, ToShard};
 
+use crate::change_log::LogPosition;
 use crate::commit::Reach;
 use crate::read_set::ReadSet;
 use crate::scatter::across_splits;
@@ -42,6 +43,7 @@ struct Level {
     touched: Vec<SlotRange>,
     has_changed_rows: bool,
     reach: Reach,
+    log: LogPosition,
     has_row_locks: bool,
     /// The rows that it has read and kept locked since. A rollback leaves them merely read.
     guarded_reads: Rc<SharedCell<ReadSet>>,
@@ -68,6 +70,11 @@ impl Savepoints {
         Some(&self.levels.last()?.guarded_reads)
     }
 
+    /// Outermost first.
+    pub(crate) fn log_positions(&mut self) -> impl DoubleEndedIterator<Item = &mut LogPosition> {
+        self.levels.iter_mut().map(|it| &mut it.log)
+    }
+
     fn keep(&mut self, count: usize) {
         let released = self.levels.split_off(count);
         self.touch(released.iter().flat_map(|it| &it.touched).copied());
@@ -91,6 +98,7 @@ impl Transaction {
             touched: Vec::new(),
             has_changed_rows: self.has_changed_rows,
             reach: self.reach,
+            log: self.log.position(),
             has_row_locks: self.has_row_locks,
             guarded_reads: Rc::default(),
         });
@@ -115,6 +123,7 @@ impl Transaction {
         let level = &mut self.savepoints.levels[depth];
         (self.reach, self.has_row_locks) = (level.reach, level.has_row_locks);
         self.has_changed_rows = level.has_changed_rows;
+        self.log.go_back_to(&mut level.log);
         if let Some(read_tracker) = &self.snapshot.read_tracker {
             (read_tracker.borrow_mut().read_set).absorb(level.guarded_reads.take());
         }

@@ -20,6 +20,7 @@ use smallvec::SmallVec;
 use tokio::sync::oneshot;
 use types::{ColumnSet, SqlError, SqlState};
 
+use crate::change_log::ChangeLog;
 use crate::commit::Reach;
 use crate::coordinator::Shared;
 use crate::ending::Phase;
@@ -69,6 +70,7 @@ pub struct Transaction {
     pub(crate) progress: ShardProgress,
     /// While it is speculative, its changes are only gathered here.
     pub(crate) gathered: Option<Blind>,
+    pub(crate) log: ChangeLog,
     pub(crate) meter: Meter,
     pub(crate) has_changed_rows: bool,
     pub(crate) reach: Reach,
@@ -107,6 +109,7 @@ impl Transaction {
             terms: Terms::default(),
             progress: ShardProgress::default(),
             gathered: None,
+            log: ChangeLog::new(&shared.router),
             meter: Meter::default(),
             has_changed_rows: false,
             reach: Reach::Rows,
@@ -271,6 +274,7 @@ impl Transaction {
         let to_hold = self.keys_to_hold(&changes);
         for (key, _) in &changes {
             self.note_table(key.table())?;
+            self.log.slot = key.slot();
         }
         let read = (self.snapshot.read_tracker.as_ref()).map(|_| keys_read_by(&changes));
         let read = read.unwrap_or_default();

@@ -35,8 +35,13 @@ impl Editor<'_> {
         (column.ty, column.modifier) = (ty, modifier);
         column.collation = options::collation(collation, ty)?;
         let value = self.converted(table, at, using)?;
+        let was = old.columns[at].ty;
+        let plain = (using.is_some() && types::signature::coercion(was, ty).is_some())
+            .then(|| crate::stored_in(&table.columns[at], Expr::Column(at), was));
         let conversion = self.conversion(table.oid);
         // It takes the place of any earlier `USING` in the same statement.
+        conversion.plain.remove(&at);
+        conversion.plain.extend(plain.map(|it| (at, Some(it))));
         if conversion.values.contains_key(&at)
             || !is_as_stored(&value, at, &old.columns[at], modifier)
         {

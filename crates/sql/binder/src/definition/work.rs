@@ -18,12 +18,13 @@ pub enum Work {
         value: Expr,
     },
     /// Copies every row to the table's new storage, entries and all. `values` read the old row.
-    /// Generated columns are then computed, but for those that are `kept`.
+    /// Generated columns are then computed, but for those that are `kept`. See [`Conversion::plain`].
     Rewrite {
         from: Rc<Table>,
         table: Oid,
         values: Vec<Expr>,
         kept: Vec<usize>,
+        plain: BTreeMap<usize, Option<Expr>>,
     },
     NotNull {
         table: Oid,
@@ -63,6 +64,9 @@ pub struct Conversion {
     pub values: BTreeMap<usize, Expr>,
     /// If not, the only such columns are new ones, each with one value for all rows.
     pub must_rewrite: bool,
+    /// The columns whose values do not follow from the new definition, with what a copy of the table
+    /// would make of them: a cast in place of `USING`, and nothing in place of a volatile default.
+    pub plain: BTreeMap<usize, Option<Expr>>,
 }
 
 impl Editor<'_> {
@@ -155,6 +159,7 @@ impl Editor<'_> {
                 table,
                 values,
                 kept,
+                plain: self.conversions[&table].plain.clone(),
             });
         }
         let new = self.table(table);

@@ -44,6 +44,10 @@ impl Catalogs {
         }
         let (latest, _) = self.latest(database).await?;
         draft.check(&latest, Occasion::Commit(txn.id()))?;
+        if txn.keeps_change_log() {
+            draft.check_logging(&latest)?;
+            draft.close_change_log(txn).await?;
+        }
         // Many transactions may each have been within one share.
         Ok(draft.check_shares(&latest, self.max_weight_bytes)?)
     }
@@ -55,12 +59,15 @@ impl Catalogs {
         draft: Draft,
         mut txn: Transaction,
     ) -> Result<Option<Timestamp>, Failure> {
-        let id = txn.id();
+        let (id, keeps_change_log) = (txn.id(), txn.keeps_change_log());
         let check = async |at_commit: &Transaction| {
             if !draft.premises.are_at_stake() || base::planted!("commit-under-any-schema") {
                 return Ok(());
             }
             let committed = self.committed(database, at_commit).await?;
+            if keeps_change_log {
+                draft.check_logging(&committed)?;
+            }
             draft.check(&committed, Occasion::Commit(id))
         };
         if txn.has_changed_catalog() || (txn.has_only_locked() && draft.premises.has_written_any())

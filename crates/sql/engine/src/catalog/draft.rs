@@ -10,6 +10,7 @@ use coordinator::{CatalogEpoch, Isolation, Transaction};
 use imbl::{OrdMap, OrdSet, Vector};
 
 use super::gate::Leftover;
+use super::logging::Logging;
 use super::premises::Premises;
 use super::stored::Entry;
 use super::weight::Gain;
@@ -24,6 +25,7 @@ pub struct Draft {
     pub(super) has_read: bool,
     /// Most transactions have none.
     pub(super) own: Option<Rc<Own>>,
+    pub(super) logging: Logging,
 }
 
 #[derive(Clone, Default)]
@@ -88,10 +90,12 @@ impl Draft {
         let Self {
             premises,
             own,
+            logging,
             has_read: _,
         } = saved;
         self.premises.go_back_to(premises);
         self.own.clone_from(own);
+        self.logging.clone_from(logging);
     }
 
     /// About how much memory the definitions take that it has made since it was `earlier`.
@@ -117,7 +121,7 @@ impl Draft {
         self.own.as_ref().is_some_and(|own| !own.objects.is_empty())
     }
 
-    pub(super) fn has_changed(&self, oid: Oid) -> bool {
+    pub fn has_changed(&self, oid: Oid) -> bool {
         (self.own.as_ref()).is_some_and(|own| own.objects.contains_key(&oid))
     }
 

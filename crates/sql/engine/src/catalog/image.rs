@@ -36,6 +36,7 @@ impl Image {
         TableId::MOVE_MARKERS,
         TableId::REPLACEMENT_MARKERS,
         TableId::HISTORY_HOLDS,
+        TableId::CHANGE_LOG,
         TableId::RESTORE,
     ];
 

@@ -63,7 +63,10 @@ impl Loaded {
                 Some(row) => self.revisions.insert(entry, stored::revision(row)?),
                 None => self.revisions.remove(&entry),
             };
-            if entry.table == TableId::GATES {
+            if entry == Entry::decoded_whole(database) {
+                catalog.is_decoded_whole = row.is_some();
+                continue;
+            } else if entry.table == TableId::GATES {
                 catalog.set_gate(entry.oid, row.map_or(Ok(None), |row| stored::decode(&row))?);
                 continue;
             }

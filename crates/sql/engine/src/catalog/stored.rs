@@ -65,6 +65,12 @@ impl Entry {
         }
     }
 
+    /// The row whose presence means [`Catalog::is_decoded_whole`]. Like a gate it means nothing in a
+    /// backup, so it is kept with those, under an OID that no relation has.
+    pub fn decoded_whole(database: Oid) -> Self {
+        Self::gate(database, Oid(1))
+    }
+
     pub fn key(self) -> Key {
         key::encode(self.table, &[integer(self.database), integer(self.oid)])
     }

@@ -68,6 +68,7 @@ pub struct Run {
     pub(super) transition_tables: Option<Rc<super::trigger::TransitionTables>>,
     pub(super) tuplestore: RefCell<Option<Box<Tuplestore>>>,
     pub(super) after_statement: RefCell<AfterStatementQueue>,
+    pub(super) event_order: RefCell<Option<Box<super::change_log::EventOrder>>>,
     /// For the client, once the statement ends.
     pub notices: RefCell<Vec<String>>,
 }
@@ -95,6 +96,7 @@ impl Run {
             transition_tables: None,
             tuplestore: RefCell::default(),
             after_statement: RefCell::default(),
+            event_order: RefCell::default(),
             notices: RefCell::default(),
         }
     }
@@ -140,7 +142,19 @@ impl<'a> Context<'a> {
         if !self.run.plan_context.common_tables.is_empty() {
             Box::pin(self.finish_common_writes()).await?;
         }
-        self.settle().await
+        self.settle().await?;
+        match self
+            .run
+            .event_order
+            .borrow()
+            .as_ref()
+            .is_none_or(|it| it.is_empty())
+        {
+            true => Ok(()),
+            false => {
+                Err(SqlError::internal("a statement has not logged all of its changes").into())
+            }
+        }
     }
 
     pub fn services(&self) -> Services<'_> {

@@ -1,6 +1,7 @@
 //! Carries out plans in a transaction. This is the only part of the engine that waits.
 
 mod attempt;
+mod change_log;
 mod context;
 mod cursor;
 mod define;

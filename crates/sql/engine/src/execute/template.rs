@@ -163,7 +163,7 @@ impl Follower<'_> {
             outcome.count += 1;
             mutate.add(key, &change, &mut batch);
         }
-        self.gather(batch)
+        self.gather(write, batch)
     }
 
     /// Changes the one row that `given` names.
@@ -228,7 +228,7 @@ impl Follower<'_> {
             self.give(write, &values, outcome)?;
             outcome.count += 1;
         }
-        self.gather(batch)
+        self.gather(write, batch)
     }
 
     /// Has each row claim its key in each arbiter, on the bet that it wins.
@@ -248,7 +248,7 @@ impl Follower<'_> {
                     batch.add(0, key, Change::InsertOrFind(entry, mode));
                 }
             }
-            self.gather(mem::take(&mut batch))?;
+            self.gather(write, mem::take(&mut batch))?;
         }
         Ok(())
     }
@@ -277,10 +277,11 @@ impl Follower<'_> {
         rows.iter().map(|it| self.evaluate(it, &[])).collect()
     }
 
-    fn gather(&mut self, batch: Batch) -> Result<(), Unexpected> {
+    fn gather(&mut self, write: &Write, mut batch: Batch) -> Result<(), Unexpected> {
         if batch.is_empty() {
             return Ok(());
         }
+        super::change_log::log_blind(&write.target, &mut batch, self.blind)?;
         let (mut rounds, _parents_are_locked) = batch.into_rounds();
         Ok(rounds.try_for_each(|round| self.blind.add_round(round))?)
     }

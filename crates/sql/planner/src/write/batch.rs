@@ -5,10 +5,12 @@
 //! the row's first, then those of its unique indexes, in order. That is also the order in which
 //! PostgreSQL would find a duplicate.
 
+use std::sync::Arc;
+
 use base::Key;
 use coordinator::{Aim, Change, Mode};
 
-use super::Link;
+use super::{Events, Link, RowEvent};
 
 /// A batch is full once it is this large, so that it fits in a frame.
 const MAX_BYTES: usize = 1 << 20;
@@ -25,6 +27,7 @@ pub struct Batch {
     later: Vec<Changes>,
     /// The parents that its rows need.
     links: Vec<Link>,
+    pub events: Events,
     bytes: usize,
 }
 
@@ -57,6 +60,28 @@ impl Batch {
         self.rekeyed.drain(..).map(lock).collect()
     }
 
+    pub(super) fn add_event(&mut self, event: RowEvent) {
+        self.bytes += event.size_bytes();
+        self.events.rows.push(event);
+    }
+
+    /// Has each of its mutations, which are all alike, send back its old row.
+    pub fn echo_old_rows(&mut self) {
+        let mut echoing = None;
+        for (_, change) in &mut self.first {
+            if let Change::Mutate(mutation, _) = change {
+                let echo = types::Echo::Before;
+                let make = || {
+                    Arc::new(types::Mutation {
+                        echo,
+                        ..types::Mutation::clone(mutation)
+                    })
+                };
+                *mutation = echoing.get_or_insert_with(make).clone();
+            }
+        }
+    }
+
     pub fn add_link(&mut self, link: Link) {
         self.bytes += link.size_bytes();
         self.links.push(link);
@@ -69,6 +94,7 @@ impl Batch {
         }
         self.rekeyed.extend(other.rekeyed);
         self.links.extend(other.links);
+        self.events.append(other.events);
         self.bytes += other.bytes;
     }
 

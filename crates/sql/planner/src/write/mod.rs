@@ -7,6 +7,7 @@
 mod batch;
 mod children;
 mod each;
+mod events;
 mod method;
 mod overlap;
 mod reference;
@@ -26,6 +27,7 @@ use types::{Echo, Expr, Mutation, Value};
 pub use batch::{Batch, Changes};
 pub use children::{action, any_child};
 pub use each::MutateEach;
+pub use events::{Events, KeyChanges, RowEvent, UnloggedWrites};
 pub use overlap::{Overlap, Uses};
 pub use reference::{Departure, End, Link, Reference};
 pub use routing::Routing;

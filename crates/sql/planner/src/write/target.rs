@@ -9,7 +9,7 @@ use catalog::{Catalog, Entry, Index, IndexState, ReferentialAction, Source, Tabl
 use coordinator::Change;
 use types::{Expr, SqlError, Value, Vintage};
 
-use super::{Batch, Departure, Link, Reference};
+use super::{Batch, Departure, KeyChanges, Link, Reference, RowEvent};
 
 /// A table that is written to, with the foreign keys at both of its ends.
 pub struct Target {
@@ -19,6 +19,8 @@ pub struct Target {
     children: Vec<Rc<Reference>>,
     /// Whether each new row's key is drawn by a default, so that no rival wants it too.
     draws_keys: bool,
+    /// Whether a feed may give its changes.
+    pub is_logged: bool,
 }
 
 /// A row that meets the rules which it can be held to alone.
@@ -63,6 +65,7 @@ impl Target {
             parents: parents.map(Rc::new).collect(),
             children,
             draws_keys,
+            is_logged: catalog.logs_changes_to(table),
         }
     }
 
@@ -74,6 +77,7 @@ impl Target {
             parents: Vec::new(),
             children: Vec::new(),
             draws_keys: true,
+            is_logged: false,
         }
     }
 
@@ -167,6 +171,7 @@ impl Target {
         batch: &mut Batch,
     ) -> Result<Vec<Value>, SqlError> {
         batch.mark_oversize(&row);
+        self.note_event([None, Some(&row.values)], true, batch)?;
         if !claimed.contains(&row.key) {
             batch.add(0, row.key, Change::Insert(row.encoded));
         }
@@ -230,6 +235,7 @@ impl Target {
             effects.batch.add_rekeyed(self.table.key_of(old));
         }
         let mut placing = Placing::from_round(usize::from(moves));
+        let mut changes_keys = moves;
         for index in &self.table.indexes {
             if index.is_inverted() {
                 let added = self.relist(index, [Some(old), Some(new)], &mut effects.batch)?;
@@ -243,11 +249,14 @@ impl Target {
                 self.entry_to_add(index, new)?,
             );
             if before != after {
+                changes_keys |= index.is_unique();
                 let before = before.filter(|_| !base::planted!("keep-an-old-entry"));
                 remove(before, &mut effects.batch);
                 placing.add(after, &mut effects.arrivals);
             }
         }
+        let is_move = self.note_event([Some(old), Some(new)], changes_keys, &mut effects.batch)?;
+        effects.arrivals.events.arrivals += usize::from(is_move);
         // Whoever is deleting the parent of a row that moves would look for it at its old key.
         let is_new_child = moves && !base::planted!("move-a-child-without-its-parent");
         for parent in (self.parents.iter()).filter(|it| is_new_child || differs(&it.key.columns)) {
@@ -268,6 +277,7 @@ impl Target {
 
     /// Likewise.
     pub fn follow_deletion(&self, old: &[Value], effects: &mut Effects) -> Result<(), SqlError> {
+        self.note_event([Some(old), None], true, &mut effects.batch)?;
         for index in &self.table.indexes {
             match index.is_inverted() {
                 true => drop(self.relist(index, [Some(old), None], &mut effects.batch)?),
@@ -277,6 +287,53 @@ impl Target {
         let departures = (self.children.iter()).filter_map(|child| child.departure(old, None));
         effects.departures.extend(departures);
         Ok(())
+    }
+
+    /// Returns whether it has added an event that [is a move](RowEvent::is_move).
+    fn note_event(
+        &self,
+        [old, new]: [Option<&[Value]>; 2],
+        changes_keys: bool,
+        batch: &mut Batch,
+    ) -> Result<bool, SqlError> {
+        let table = self.table.oid;
+        if !self.is_logged {
+            let [frees, takes] = [old, new].map(|it| it.is_some() && changes_keys);
+            batch
+                .events
+                .unlogged
+                .note(table, KeyChanges { takes, frees });
+            return Ok(false);
+        }
+        let (mut frees, mut takes) = (Vec::new(), Vec::new());
+        let mut compare = |[before, after]: [Option<Key>; 2]| {
+            if before != after {
+                frees.extend(before);
+                takes.extend(after);
+            }
+        };
+        compare([old, new].map(|row| row.map(|it| self.table.key_of(it))));
+        for index in self
+            .table
+            .indexes
+            .iter()
+            .filter(|it| changes_keys && it.is_unique())
+        {
+            let before = old.map_or(Ok(None), |it| self.entry_to_remove(index, it))?;
+            let after = new.map_or(Ok(None), |it| self.entry_to_add(index, it))?;
+            compare([before, after].map(|it| Some(it.filter(|it| it.is_unique)?.key)));
+        }
+        let [old, new] = [old, new].map(|it| it.map(types::row::encode));
+        let event = RowEvent {
+            table,
+            old,
+            new,
+            frees,
+            takes,
+        };
+        let is_move = event.is_move();
+        batch.add_event(event);
+        Ok(is_move)
     }
 
     /// Removes from an inverted index the entries that only a row's old version has, and returns

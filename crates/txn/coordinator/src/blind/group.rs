@@ -6,13 +6,14 @@
 //! nothing of any one transaction. In order it would hold one transaction's locks while it queued for
 //! the next one's, and so could deadlock where its client could not.
 //!
-//! A group stores one version of each row. So it ends before a transaction that would hide an
-//! insert or a delete from change feeds.
+//! A change feed must show each transaction by itself, so one that has a change log joins no group.
+//! Before the cluster keeps such logs, a feed has only the one version that a group stores of each row.
+//! A group then ends before a transaction that would overwrite an earlier one's.
 
 use base::{HashMap, Key};
 use oracle::CatalogEpoch;
 use protocol::{Backdated, Change};
-use types::{Action, Echo};
+use types::Echo;
 
 use super::{Blind, takes_a_turn};
 
@@ -33,8 +34,8 @@ enum Use {
     Write,
     /// It may join an escrow.
     Addition,
-    /// One transaction makes or deletes the row, or has changes of two kinds there. No other may follow.
-    Sole,
+    /// One transaction has changes of two kinds there.
+    Mixture,
 }
 
 impl Use {
@@ -42,9 +43,7 @@ impl Use {
         match change {
             Change::Mutate(it, _) if it.echo == Echo::Nothing && it.is_additive() => Self::Addition,
             _ if change.is_key_share() => Self::KeyShare,
-            Change::Mutate(it, _) if it.action != Action::Delete => Self::Write,
-            Change::Lock(_) => Self::Write,
-            _ => Self::Sole,
+            _ => Self::Write,
         }
     }
 }
@@ -69,12 +68,16 @@ impl Group {
 
     /// Returns false, and stays as it was, if `next` cannot go with the others.
     pub fn push(&mut self, next: Blind) -> bool {
+        if self.merged.log.records > 0 || next.log.records > 0 {
+            return false;
+        }
         if self.uses.is_empty() {
             self.uses.reserve(16 * self.changes);
             note_uses(&mut self.uses, &self.merged);
         }
         let clashes = |(key, change): &(Key, Change)| {
-            (self.uses.get(key)).is_some_and(|&it| it != Use::of(change) || it == Use::Sole)
+            (self.uses.get(key))
+                .is_some_and(|&it| it != Use::of(change) || it == Use::Write && !next.log.is_kept)
         };
         let size = |(key, change): &(Key, Change)| key.as_bytes().len() + change.size_bytes();
         let (changes, bytes) = (next.changes().count(), next.changes().map(size).sum());
@@ -96,6 +99,7 @@ impl Group {
             is_group: _,
             rank: _,
             has_redrawn: _,
+            log: _,
             backdated,
             has_row_locks,
         } = next;
@@ -140,7 +144,7 @@ fn note_uses(uses: &mut HashMap<Key, Use>, blind: &Blind) {
         let kind = Use::of(change);
         let known = uses.entry(key.clone()).or_insert(kind);
         if *known != kind {
-            *known = Use::Sole;
+            *known = Use::Mixture;
         }
     }
 }

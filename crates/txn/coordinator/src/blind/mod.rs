@@ -37,6 +37,7 @@ pub(crate) use self::at_once::Committer;
 pub use self::group::Group;
 pub(crate) use self::waves::Waves;
 pub use self::waves::{AddedRows, Rank};
+use crate::change_log::ChangeLog;
 use crate::{CancelFlag, Coordinator, Interruption, Transaction, TxnError};
 
 /// The most rows that a blind transaction changes.
@@ -63,6 +64,7 @@ pub struct Blind {
     rank: Option<Rank>,
     /// Whether it has been refused before, with other numbers.
     has_redrawn: bool,
+    log: ChangeLog,
 }
 
 /// What a blind transaction expects `ON CONFLICT DO UPDATE` to do.
@@ -166,6 +168,31 @@ impl Blind {
 
     pub fn echoes(&self) -> usize {
         self.echoes
+    }
+
+    pub fn keeps_change_log(&self) -> bool {
+        self.log.is_kept
+    }
+
+    /// Adds a record to its change log, unless that would make it too large.
+    pub fn log_change(&mut self, record: &[u8]) -> Result<(), TxnError> {
+        self.room_bytes = self
+            .room_bytes
+            .checked_sub(record.len())
+            .ok_or(NEEDS_SNAPSHOT)?;
+        self.log.append(record);
+        Ok(())
+    }
+
+    /// Has its last round write its change log too, beside a row that it changes.
+    pub(crate) fn close_change_log(&mut self, host: &base::Host) {
+        if self.log.records == 0 {
+            return;
+        }
+        let changed = self.changes().filter(|it| !matches!(it.1, Change::Lock(_)));
+        self.log.slot = changed.last().expect("it has logged a change").0.slot();
+        let last = self.rounds.last_mut().expect("it has a change");
+        last.extend(self.log.take_pieces(host));
     }
 
     /// Adds a round, and answers it as expected. A change whose row comes back is answered with
@@ -339,6 +366,7 @@ impl Coordinator {
             has_row_locks: false,
             rank: None,
             has_redrawn: false,
+            log: ChangeLog::new(&self.0.router),
         }
     }
 }

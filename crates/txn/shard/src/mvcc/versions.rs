@@ -55,9 +55,11 @@ pub fn is_later(stored: &[u8], moment: Timestamp) -> bool {
     split(stored).is_ok_and(|(committed, _)| committed > moment)
 }
 
-/// Whether a stored key is that of a [move's marker](protocol::move_marker).
+/// Whether a stored key is that of a [move's marker](protocol::move_marker), or of a piece of a change
+/// log. Each only marks what its commit did, and goes when the horizon passes that.
 pub fn is_marker(key: &[u8]) -> bool {
-    key.starts_with(&TableId::MOVE_MARKERS.0.to_be_bytes())
+    let table = key.first_chunk().map(|id| TableId(u64::from_be_bytes(*id)));
+    matches!(table, Some(TableId::MOVE_MARKERS | TableId::CHANGE_LOG))
 }
 
 /// The slot of the row whose version a stored key holds, if it holds one.

@@ -80,7 +80,13 @@ impl Shards {
         let shards = self.clone();
         server.serve(move |AskDiscards { route, cut, from }| {
             let replica = shards.fenced_leader(route.shard, route.slots);
-            async move { Some(replica?.discards(route.slots, cut, from).await) }
+            async move {
+                let mut page = replica?.discards(route.slots, cut, from).await;
+                // It would only repeat the rows.
+                page.discards
+                    .retain(|it| it.key.table() != base::TableId::CHANGE_LOG);
+                Some(page)
+            }
         });
     }
 

@@ -48,6 +48,12 @@ impl Executor {
         }
         // First, since the work may draw from a new sequence.
         self.store_origins(&settled, author.txn).await?;
+        session_state.log_definitions(&settled, author.txn).await?;
+        if let Command::Truncate(truncate) = command {
+            session_state
+                .log_truncation(truncate, &settled, author.txn)
+                .await?;
+        }
         let alteration = &mut settled.alteration;
         self.work_on_rows(alteration, session_state, author.txn)
             .await?;
@@ -169,6 +175,15 @@ impl Executor {
             }
         };
         (settled.alteration.notices.drain(..)).for_each(|it| sink.notice(it));
+        if database != session_state.database_oid
+            && session_state
+                .slots(self)
+                .drop_all_of(database)
+                .await
+                .is_err()
+        {
+            sink.notice("the database is dropped, but its replication slots may be left".into());
+        }
         Ok(sponsor.last_commit.get())
     }
 }

@@ -1,5 +1,6 @@
 //! Pads, rewrites, fills and indexes a table that nobody else can be writing.
 
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -13,6 +14,7 @@ use planner::{PlanContext, Root, Target};
 use types::{Expr, SqlError, key};
 
 use crate::catalog::{Admission, TableRows, duplicate_in};
+use crate::execute::change_log::RewriteLog;
 use crate::execute::{Context, Executor, Row, Run, Stream};
 use crate::{Failure, SessionState};
 
@@ -89,8 +91,9 @@ impl Executor {
         let (mut stream, mut count) = (Stream::open(root, &run.parameters), 0);
         while let Some(rows) = stream.next(&cx).await? {
             count += rows.len() as u64;
-            cx.store_rows(table, cx.evaluate(&values, &rows, &[]).await?)
-                .await?;
+            let rows = cx.evaluate(&values, &rows, &[]).await?;
+            cx.log_first_rows(table, &rows).await?;
+            cx.store_rows(table, rows).await?;
         }
         cx.check_reads_after_locks(Ok(count)).await
     }
@@ -116,10 +119,11 @@ impl Context<'_> {
                 table,
                 values,
                 kept,
+                plain,
             } => {
                 let mut to = Table::clone(table_in(catalog, table));
                 (kept.into_iter()).for_each(|it| to.columns[it].source = Source::Null);
-                self.rewrite(&from, to, &values).await?
+                self.rewrite(&from, to, &values, plain).await?
             }
             Work::NotNull { table, column } => {
                 self.validate_not_null(table_in(catalog, table), column)
@@ -151,16 +155,29 @@ impl Context<'_> {
         Ok(None)
     }
 
-    async fn rewrite(&self, from: &Table, mut to: Table, values: &[Expr]) -> Result<(), Failure> {
+    async fn rewrite(
+        &self,
+        from: &Table,
+        mut to: Table,
+        values: &[Expr],
+        plain: BTreeMap<usize, Option<Expr>>,
+    ) -> Result<(), Failure> {
         // Old rows need not meet a rule that has never been validated.
         let unvalidated = |name: &str| to.constraint_named(name).is_some_and(|it| !it.is_validated);
         let mut rules = to.row_rules.clone();
         rules.checks.retain(|check| !unvalidated(&check.name));
         to.row_rules = rules;
         let (to, mut rows) = (Rc::new(to), TableRows::any(&self.run.reader, from, None));
-        while let Some(rows) = rows.next().await? {
-            self.store_rows(&to, self.evaluate(values, &rows, &[]).await?)
-                .await?;
+        let mut log = RewriteLog::open(self, &to, plain).await;
+        while let Some(old) = rows.next().await? {
+            let new = self.evaluate(values, &old, &[]).await?;
+            if let Some(log) = &mut log {
+                log.add(&old, &new).await?;
+            }
+            self.store_rows(&to, new).await?;
+        }
+        if let Some(log) = log {
+            log.close(from, values).await?;
         }
         Ok(())
     }

@@ -89,8 +89,8 @@ impl<S: RowSink> Writer<'_, '_, S> {
 
     fn is_enough(&self, mutate: &Mutate, batch: &Batch) -> bool {
         batch.is_full(match mutate.mutation.echo {
-            Echo::Nothing => self.cx.batch_rows(),
-            Echo::Row | Echo::Before => self.cx.batch_rows().min(self.pace.rows),
+            Echo::Nothing if !self.write.target.is_logged => self.cx.batch_rows(),
+            _ => self.cx.batch_rows().min(self.pace.rows),
         })
     }
 
@@ -98,12 +98,19 @@ impl<S: RowSink> Writer<'_, '_, S> {
         &mut self,
         mutate: &Mutate,
         parameters: &[Value],
-        batch: Batch,
+        mut batch: Batch,
     ) -> Result<(), Failure> {
         let is_shared = self.write.overlap.is_written;
         let is_late = mutate.mutation.echo == Echo::Row && self.cx.txn().await.is_speculative();
         let keys = Vec::from_iter(batch.keys().filter(|_| is_shared || is_late).cloned());
+        let records = self
+            .cx
+            .describe_mutations(&self.write.target, &mut batch)
+            .await;
         let answers = self.cx.send(self.table(), batch).await?;
+        if !records.is_empty() {
+            Box::pin(self.cx.log_mutations(records, &answers)).await?;
+        }
         for (key, written) in keys.iter().zip(&answers) {
             if is_shared && written.has_changed_row() {
                 self.cx.touch(key)?;

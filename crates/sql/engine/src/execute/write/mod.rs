@@ -77,7 +77,7 @@ impl Context<'_> {
 
     /// Returns the answers to the first round. Parents that are missing are looked for again later.
     async fn send(&self, table: &Rc<Table>, mut batch: Batch) -> Result<Vec<Written>, Failure> {
-        let rekeyed = batch.take_rekeyed();
+        let (rekeyed, events) = (batch.take_rekeyed(), mem::take(&mut batch.events));
         if !rekeyed.is_empty() {
             Box::pin(self.send_round(table, rekeyed)).await?;
         }
@@ -89,7 +89,7 @@ impl Context<'_> {
             Box::pin(self.lock_parent_rows(&links)).await?;
         }
         let Some(first) = rounds.next() else {
-            return Ok(Vec::new());
+            return self.log_events(events).await.map(|()| Vec::new());
         };
         let mut written = self.send_round(table, first).await?;
         if !links.is_empty() {
@@ -100,7 +100,7 @@ impl Context<'_> {
         for round in rounds {
             self.send_round(table, round).await?;
         }
-        Ok(written)
+        self.log_events(events).await.map(|()| written)
     }
 
     async fn send_round(

@@ -1,0 +1,201 @@
+//! The records of a transaction's change log. Each is stored as its length, and then postcard.
+//!
+//! Variants and fields go by position, so add variants at the end and reorder nothing.
+
+use std::sync::Arc;
+
+use base::{Key, codec};
+use bytes::{Buf, Bytes, BytesMut};
+use catalog::{Catalog, Object, Oid};
+use serde::{Deserialize, Serialize};
+use types::{Mutation, SqlError, Value};
+
+const LENGTH_BYTES: usize = size_of::<u32>();
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+pub enum Record {
+    /// An insert, an update or a delete, by the stored forms of its rows.
+    Row {
+        table: Oid,
+        old: Option<Bytes>,
+        new: Option<Bytes>,
+        part: Part,
+    },
+    /// The transaction's only change to this row, which its versions therefore show.
+    Stored { table: Oid, key: Key },
+    /// An update whose old row was not known until the commit.
+    Addition {
+        table: Oid,
+        key: Key,
+        mutation: Arc<Mutation>,
+        parameters: Arc<[Value]>,
+    },
+    /// Later records go by this definition, which is JSON, and null for what has been dropped.
+    Definition {
+        database: Oid,
+        oid: Oid,
+        text: String,
+    },
+    Truncation {
+        tables: Vec<Oid>,
+        options: TruncateOptions,
+    },
+    /// A rewrite has changed what rows are found by, so the records that follow replace them all.
+    /// It has `changed` these columns, of which those that are `drawn` are new, with volatile defaults.
+    Replacement {
+        table: Oid,
+        changed: Vec<usize>,
+        drawn: Vec<usize>,
+    },
+    /// The transaction has changed definitions, and its log has all that any feed should give.
+    Complete,
+}
+
+/// What a [`Record::Row`] stands for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Part {
+    /// A statement's change to a row.
+    Whole,
+    /// An update that exchanges keys with others, at the moment when it gives up its own.
+    Departure,
+    /// The same update, when it takes its new ones.
+    Arrival,
+    /// A rewrite's update.
+    Conversion,
+    /// A [replacement's](Record::Replacement) delete of a row as it was.
+    Unconverted,
+    /// Its delete or its insert of a row as it is.
+    Replacement,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TruncateOptions {
+    pub restarts_identity: bool,
+    pub cascades: bool,
+}
+
+impl Record {
+    pub fn definition(catalog: &Catalog, oid: Oid) -> Result<Self, SqlError> {
+        let text = serde_json::to_string(&catalog.object(oid)).map_err(damaged)?;
+        Ok(Self::Definition {
+            database: catalog.database(),
+            oid,
+            text,
+        })
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        let mut bytes = vec![0; LENGTH_BYTES];
+        codec::encode_into(self, &mut bytes);
+        let length = u32::try_from(bytes.len() - LENGTH_BYTES).expect("rows have a limit");
+        bytes[..LENGTH_BYTES].copy_from_slice(&length.to_be_bytes());
+        bytes
+    }
+}
+
+pub fn object_in(text: &str) -> Result<Option<Object>, SqlError> {
+    Ok(match serde_json::from_str(text).map_err(damaged)? {
+        // This works out what is not stored of it.
+        Some(Object::Table(table)) => Some(std::rc::Rc::unwrap_or_clone(table).into()),
+        other => other,
+    })
+}
+
+/// Finds the records in a log's pieces, which may be cut anywhere.
+#[derive(Default)]
+pub struct RecordReader(BytesMut);
+
+impl RecordReader {
+    pub fn push(&mut self, piece: &[u8]) {
+        self.0.extend_from_slice(piece);
+    }
+
+    /// The next, if all of it has come.
+    pub fn pop(&mut self) -> Result<Option<Record>, SqlError> {
+        let Some((length, rest)) = self.0.split_first_chunk::<LENGTH_BYTES>() else {
+            return Ok(None);
+        };
+        let length = u32::from_be_bytes(*length) as usize;
+        let Some(bytes) = rest.get(..length) else {
+            return Ok(None);
+        };
+        let record = codec::decode(bytes).map_err(damaged)?;
+        self.0.advance(LENGTH_BYTES + length);
+        Ok(Some(record))
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+}
+
+pub fn damaged(reason: impl std::fmt::Display) -> SqlError {
+    SqlError::internal(format!("a transaction's change log is damaged: {reason}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use base::{Slot, TableId};
+
+    use super::*;
+
+    #[test]
+    fn records_keep_their_bytes_and_are_read_wherever_they_are_cut() {
+        let (table, key) = (Oid(7), Key::new(TableId(1), b"k", Slot(2)));
+        let options = TruncateOptions {
+            restarts_identity: true,
+            cascades: false,
+        };
+        let pinned: [(Record, &[u8]); 6] = [
+            (
+                Record::Row {
+                    table,
+                    old: None,
+                    new: Some("r".into()),
+                    part: Part::Replacement,
+                },
+                b"\0\x07\0\x01\x01r\x05",
+            ),
+            (
+                Record::Stored { table, key },
+                b"\x01\x07\x0d\0\0\0\0\0\0\0\x01k\0\0\0\x02",
+            ),
+            (
+                Record::Definition {
+                    database: Oid(5),
+                    oid: table,
+                    text: "null".into(),
+                },
+                b"\x03\x05\x07\x04null",
+            ),
+            (
+                Record::Truncation {
+                    tables: vec![table],
+                    options,
+                },
+                b"\x04\x01\x07\x01\0",
+            ),
+            (
+                Record::Replacement {
+                    table,
+                    changed: vec![2],
+                    drawn: Vec::new(),
+                },
+                b"\x05\x07\x01\x02\0",
+            ),
+            (Record::Complete, b"\x06"),
+        ];
+        let mut reader = RecordReader::default();
+        for (record, bytes) in pinned {
+            assert_eq!(
+                record.encode(),
+                [&[0, 0, 0, bytes.len() as u8], bytes].concat()
+            );
+            for byte in record.encode() {
+                assert_eq!(reader.pop(), Ok(None));
+                reader.push(&[byte]);
+            }
+            assert_eq!(reader.pop(), Ok(Some(record)));
+        }
+    }
+}

@@ -1,0 +1,98 @@
+//! One commit's change log, as it is known once it has been read through.
+
+use std::collections::BTreeSet;
+
+use base::{HashMap, Key};
+use bytes::Bytes;
+use catalog::Oid;
+use changes::Change;
+use types::SqlError;
+
+use crate::Record;
+use crate::format::{RecordReader, damaged};
+
+#[derive(Default)]
+pub struct Log {
+    pub records: u64,
+    /// See [`Record::Complete`].
+    pub is_complete: bool,
+    /// All of its records, unless they take too much.
+    pub kept: Option<Vec<Record>>,
+    /// The rows that it names only by their keys.
+    pub named: HashMap<Key, NamedRow>,
+    tables: BTreeSet<Oid>,
+    reader: RecordReader,
+    room_bytes: usize,
+}
+
+#[derive(Default)]
+pub struct NamedRow {
+    /// How many of the records that name it have yet to be given.
+    pub uses: usize,
+    /// The row before the next of those. `None` if that is to be read as of just before the commit.
+    pub old: Option<Option<Bytes>>,
+    /// What the commit left, likewise.
+    pub last: Option<Option<Bytes>>,
+}
+
+impl Log {
+    pub fn keeping(room_bytes: usize) -> Self {
+        Self {
+            kept: Some(Vec::new()),
+            room_bytes,
+            ..Self::default()
+        }
+    }
+
+    pub fn add_piece(&mut self, piece: &[u8]) -> Result<(), SqlError> {
+        if !self.make_room(piece.len()) {
+            self.kept = None;
+        }
+        self.reader.push(piece);
+        while let Some(record) = self.reader.pop()? {
+            self.records += 1;
+            match &record {
+                Record::Row { table, .. } => _ = self.tables.insert(*table),
+                Record::Stored { table, key } | Record::Addition { table, key, .. } => {
+                    self.tables.insert(*table);
+                    self.named.entry(key.clone()).or_default().uses += 1;
+                }
+                Record::Complete => self.is_complete = true,
+                Record::Definition { .. }
+                | Record::Truncation { .. }
+                | Record::Replacement { .. } => {}
+            }
+            if let Some(kept) = &mut self.kept {
+                kept.push(record);
+            }
+        }
+        Ok(())
+    }
+
+    pub fn check_whole(&self) -> Result<(), SqlError> {
+        self.reader
+            .is_empty()
+            .then_some(())
+            .ok_or_else(|| damaged("it ends within a record"))
+    }
+
+    /// Keeps the versions of a row that it names, if there is room.
+    pub fn add_versions(&mut self, change: &Change) {
+        if self.named.contains_key(&change.key) && self.make_room(change.size_bytes()) {
+            let row = self.named.get_mut(&change.key).expect("it is named");
+            // Or each would keep a whole page of the stream.
+            let copy = |it: &Option<Bytes>| Some(it.as_deref().map(Bytes::copy_from_slice));
+            (row.old, row.last) = (copy(&change.before), copy(&change.after));
+        }
+    }
+
+    /// Whether it has all that is to be given of this table.
+    pub fn covers(&self, table: Oid) -> bool {
+        self.is_complete || self.tables.contains(&table)
+    }
+
+    fn make_room(&mut self, bytes: usize) -> bool {
+        let left = self.room_bytes.checked_sub(bytes);
+        left.inspect(|it| self.room_bytes = *it).is_some()
+    }
+}

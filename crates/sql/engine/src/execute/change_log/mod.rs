@@ -1,0 +1,262 @@
+//! Has a transaction's change log tell of all that it does to the tables that feeds may give.
+//!
+//! A mutation is made to send back its old row for that, unless it would lose by it. A blind one cannot
+//! wait for the row, and an addition to a reservable column would have to lock it. Those are logged by
+//! their keys, and a feed finds their rows among the commit's versions.
+
+mod order;
+mod rewrite;
+
+use std::rc::Rc;
+use std::sync::Arc;
+
+use base::Key;
+use catalog::{Catalog, Oid, Table};
+use changefeed::{Part, Record};
+use coordinator::{Blind, Change, Transaction, TxnError, Written};
+use parser::ast::definition::{Behavior, Truncate};
+use planner::{Batch, Events, KeyChanges, RowEvent, Target};
+use types::{Action, Constraints, Mutation, row};
+
+pub(super) use self::order::EventOrder;
+pub(super) use self::rewrite::RewriteLog;
+use super::{Context, Row};
+use crate::catalog::Settled;
+use crate::{Failure, SessionState};
+
+/// A feed keeps track of each row that is logged by its key. A transaction's further additions lock theirs.
+const MAX_ADDITIONS: usize = 4096;
+
+impl Context<'_> {
+    /// For a batch that has been sent.
+    pub(super) async fn log_events(&self, events: Events) -> Result<(), Failure> {
+        for (table, changes) in events.unlogged.iter() {
+            self.note_unlogged(table, changes);
+        }
+        if !events.rows.is_empty() || events.arrivals > 0 {
+            Box::pin(self.log_rows(events)).await?;
+        }
+        Ok(())
+    }
+
+    async fn log_rows(&self, events: Events) -> Result<(), Failure> {
+        if !self.txn().await.keeps_change_log() {
+            return Ok(());
+        }
+        for (event, part) in self.put_in_order(events).await? {
+            if self
+                .session_state
+                .draft
+                .borrow()
+                .leaves_unlogged(event.table)
+            {
+                let [takes, frees] = [&event.takes, &event.frees].map(|it| !it.is_empty());
+                self.note_unlogged(event.table, KeyChanges { takes, frees });
+            } else {
+                self.log(&record_of(event, part)).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Readies a batch of mutations. Returns a record for each, unless they will send back their rows.
+    pub(super) async fn describe_mutations(
+        &self,
+        target: &Target,
+        batch: &mut Batch,
+    ) -> Vec<Record> {
+        let (txn, table) = (self.txn().await, target.table.oid);
+        let draft = &mut *self.session_state.draft.borrow_mut();
+        if !target.is_logged || !txn.keeps_change_log() || draft.leaves_unlogged(table) {
+            draft.note_unlogged(table, KeyChanges::default(), &self.run.catalog);
+            return Vec::new();
+        }
+        if txn.is_speculative() {
+            return batch.keys().map(|key| stored(table, key)).collect();
+        }
+        // The rows that it has itself rewritten have no earlier version.
+        if let Some((_, Change::Mutate(mutation, parameters))) = batch.changes().next()
+            && mutation.may_be_reserved()
+            && !draft.has_changed(table)
+            && draft.count_additions(batch.keys().count()) <= MAX_ADDITIONS
+        {
+            let mutation = Arc::new(unconstrained(mutation));
+            let addition = |key: &Key| Record::Addition {
+                table,
+                key: key.clone(),
+                mutation: mutation.clone(),
+                parameters: parameters.clone(),
+            };
+            return batch.keys().map(addition).collect();
+        }
+        batch.echo_old_rows();
+        Vec::new()
+    }
+
+    pub(super) async fn log_mutations(
+        &self,
+        records: Vec<Record>,
+        answers: &[Written],
+    ) -> Result<(), Failure> {
+        for (record, _) in records
+            .iter()
+            .zip(answers)
+            .filter(|it| it.1.has_changed_row())
+        {
+            self.log(record).await?;
+        }
+        Ok(())
+    }
+
+    /// For the rows with which a new table is filled.
+    pub(super) async fn log_first_rows(
+        &self,
+        table: &Rc<Table>,
+        rows: &[Row],
+    ) -> Result<(), Failure> {
+        if self.logs(table).await {
+            for new in rows {
+                self.log_row(table.oid, None, Some(new), Part::Whole)
+                    .await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn logs(&self, table: &Rc<Table>) -> bool {
+        self.session_state
+            .logs(table, &self.run.catalog, &**self.txn().await)
+    }
+
+    async fn log_row(
+        &self,
+        table: Oid,
+        old: Option<&Row>,
+        new: Option<&Row>,
+        part: Part,
+    ) -> Result<(), Failure> {
+        let [old, new] = [old, new].map(|it| it.map(|it| row::encode(it)));
+        self.log(&Record::Row {
+            table,
+            old,
+            new,
+            part,
+        })
+        .await
+    }
+
+    async fn log(&self, record: &Record) -> Result<(), Failure> {
+        Ok(self.txn().await.log_change(&record.encode()).await?)
+    }
+
+    fn note_unlogged(&self, table: Oid, changes: KeyChanges) {
+        (self.session_state.draft.borrow_mut()).note_unlogged(table, changes, &self.run.catalog);
+    }
+}
+
+impl SessionState {
+    /// Whether what a definition does to this table's rows is to be logged. If not, that is noted.
+    fn logs(&self, table: &Rc<Table>, catalog: &Rc<Catalog>, txn: &Transaction) -> bool {
+        let is_logged = txn.keeps_change_log() && catalog.logs_changes_to(table);
+        if !is_logged {
+            (self.draft.borrow_mut()).note_unlogged(table.oid, KeyChanges::default(), catalog);
+        }
+        is_logged
+    }
+
+    /// Comes before the alteration's work on rows.
+    pub(super) async fn log_definitions(
+        &self,
+        settled: &Settled,
+        txn: &mut Transaction,
+    ) -> Result<(), Failure> {
+        let (before, after) = (&settled.before, &settled.alteration.catalog);
+        if txn.keeps_change_log() {
+            let is_wanted = before.may_log_changes() || after.may_log_changes();
+            let due = (self.draft.borrow_mut()).definitions_to_log(settled, is_wanted);
+            for oid in due {
+                let record = Record::definition(after, oid)?;
+                txn.log_change(&record.encode()).await?;
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) async fn log_truncation(
+        &self,
+        truncate: &Truncate,
+        settled: &Settled,
+        txn: &mut Transaction,
+    ) -> Result<(), Failure> {
+        let after = &settled.alteration.catalog;
+        let tables = settled
+            .alteration
+            .changed
+            .iter()
+            .filter_map(|it| after.table(*it));
+        let is_emptied = |it: &&Rc<Table>| {
+            settled
+                .before
+                .table(it.oid)
+                .is_some_and(|old| old.id != it.id)
+        };
+        let tables = tables
+            .filter(is_emptied)
+            .filter(|it| self.logs(it, after, txn));
+        let tables = Vec::from_iter(tables.map(|it| it.oid));
+        if !tables.is_empty() {
+            let options = changefeed::TruncateOptions {
+                restarts_identity: truncate.restarts_identity,
+                cascades: truncate.behavior != Behavior::Restrict,
+            };
+            txn.log_change(&Record::Truncation { tables, options }.encode())
+                .await?;
+        }
+        Ok(())
+    }
+}
+
+/// For a template's batch, which frees no key.
+pub(super) fn log_blind(
+    target: &Target,
+    batch: &mut Batch,
+    blind: &mut Blind,
+) -> Result<(), TxnError> {
+    if !target.is_logged || !blind.keeps_change_log() {
+        return Ok(());
+    }
+    let inserts = std::mem::take(&mut batch.events.rows).into_iter();
+    let mutations = batch
+        .changes()
+        .filter(|it| matches!(it.1, Change::Mutate(..)));
+    (inserts.map(|it| record_of(it, Part::Whole)))
+        .chain(mutations.map(|(key, _)| stored(target.table.oid, key)))
+        .try_for_each(|it| blind.log_change(&it.encode()))
+}
+
+fn record_of(
+    RowEvent {
+        table, old, new, ..
+    }: RowEvent,
+    part: Part,
+) -> Record {
+    Record::Row {
+        table,
+        old,
+        new,
+        part,
+    }
+}
+
+fn stored(table: Oid, key: &Key) -> Record {
+    let key = key.clone();
+    Record::Stored { table, key }
+}
+
+fn unconstrained(mutation: &Mutation) -> Mutation {
+    let mut mutation = mutation.clone();
+    if let Action::Update { constraints, .. } = &mut mutation.action {
+        *constraints = Constraints::default();
+    }
+    mutation
+}

@@ -1,0 +1,139 @@
+//! A transaction's own account of what it did, in order, for change feeds. MySQL's binlog is the like.
+//!
+//! The log is a string of bytes, which is cut into *pieces*. Those are ordinary rows, so they commit,
+//! roll back, spill and move with the transaction's others. Each goes to a shard at which it is writing
+//! anyway. Shards drop them as they do old versions.
+//!
+//! ```text
+//! key: CHANGE_LOG ++ the log's id ++ the piece's number ++ slot
+//! ```
+
+use std::mem;
+
+use base::{Host, Key, Slot, TableId};
+use bytes::Bytes;
+use protocol::Change;
+
+use crate::{Transaction, TxnError};
+
+/// A piece takes at most this part of a frame, which is 256 KiB.
+const PIECES_TO_A_FRAME: usize = 256;
+
+#[derive(Clone)]
+pub(crate) struct ChangeLog {
+    /// Whether the cluster's version allowed for one when the transaction began.
+    pub is_kept: bool,
+    /// That of the latest write.
+    pub slot: Slot,
+    pub records: u64,
+    /// Keeps its keys apart from those of other open transactions.
+    id: Option<u64>,
+    pieces: u64,
+    unwritten: Vec<u8>,
+}
+
+/// How far a log had got at a savepoint.
+pub(crate) struct LogPosition {
+    records: u64,
+    pieces: u64,
+    unwritten_bytes: usize,
+    /// Begins with those bytes, if they have been written since. A rollback undoes that write.
+    pub written_since: Option<Bytes>,
+}
+
+impl ChangeLog {
+    pub fn new(router: &protocol::Router) -> Self {
+        Self {
+            is_kept: router.cluster_version() >= base::ClusterVersion::V7,
+            slot: Slot(0),
+            records: 0,
+            id: None,
+            pieces: 0,
+            unwritten: Vec::new(),
+        }
+    }
+
+    pub fn append(&mut self, record: &[u8]) {
+        assert!(self.is_kept, "an older node would keep its pieces for ever");
+        self.records += 1;
+        self.unwritten.extend_from_slice(record);
+    }
+
+    /// The changes that write all that is unwritten.
+    pub fn take_pieces(&mut self, host: &Host) -> Vec<(Key, Change)> {
+        let bytes = Bytes::from(mem::take(&mut self.unwritten));
+        let put = |piece: &[u8]| {
+            let id = *self.id.get_or_insert_with(|| host.random());
+            self.pieces += 1;
+            let name = [id, self.pieces].map(u64::to_be_bytes);
+            let key = Key::new(TableId::CHANGE_LOG, name.as_flattened(), self.slot);
+            (key, Change::Put(Some(bytes.slice_ref(piece))))
+        };
+        bytes.chunks(piece_bytes(host)).map(put).collect()
+    }
+
+    pub fn position(&self) -> LogPosition {
+        LogPosition {
+            records: self.records,
+            pieces: self.pieces,
+            unwritten_bytes: self.unwritten.len(),
+            written_since: None,
+        }
+    }
+
+    pub fn go_back_to(&mut self, position: &mut LogPosition) {
+        if base::planted!("keep-the-log-of-what-was-undone") {
+            return;
+        }
+        let LogPosition {
+            records,
+            pieces,
+            unwritten_bytes,
+            written_since,
+        } = position;
+        (self.records, self.pieces) = (*records, *pieces);
+        if let Some(bytes) = written_since.take() {
+            self.unwritten = bytes.into();
+        }
+        self.unwritten.truncate(*unwritten_bytes);
+    }
+}
+
+fn piece_bytes(host: &Host) -> usize {
+    host.limits().frame_bytes / PIECES_TO_A_FRAME
+}
+
+impl Transaction {
+    pub fn keeps_change_log(&self) -> bool {
+        self.gathered
+            .as_ref()
+            .map_or(self.log.is_kept, |it| it.keeps_change_log())
+    }
+
+    /// Adds a record to its change log.
+    pub async fn log_change(&mut self, record: &[u8]) -> Result<(), TxnError> {
+        if let Some(blind) = &mut self.gathered {
+            return blind.log_change(record);
+        }
+        self.log.append(record);
+        if self.log.unwritten.len() >= piece_bytes(&self.shared.host) {
+            Box::pin(self.write_change_log()).await?;
+        }
+        Ok(())
+    }
+
+    pub fn has_logged_changes(&self) -> bool {
+        self.log.records > 0
+    }
+
+    pub(crate) async fn write_change_log(&mut self) -> Result<(), TxnError> {
+        let (unwritten, mut longest) = (&self.log.unwritten, None);
+        let recent = self.savepoints.log_positions().rev();
+        for position in recent.take_while(|it| it.written_since.is_none()) {
+            let copy = || Bytes::copy_from_slice(&unwritten[..position.unwritten_bytes]);
+            position.written_since = Some(longest.get_or_insert_with(copy).clone());
+        }
+        let pieces = self.log.take_pieces(&self.shared.host);
+        self.write(pieces).await.map(drop)
+    }
+}

@@ -41,6 +41,12 @@ They are overwritten in place, so neither a snapshot nor the stream has them. Th
 that it must cover, once in each round. A restore puts that into the definition, as its origin, and so commits it with the catalog. A moment inside a round takes the further of two positions.
 The cost is one request for each sequence in each round, which would matter at about ten thousand sequences.
 
+A check of that found one way to repeat numbers. A sequence is seen up to a second after its round's last commit, or hours after if the follower was stopped. A `setval` backwards in between was believed at once,
+so a restore to just before `DELETE FROM t; SELECT setval(...)` could give old numbers again. Each round now notes when it looked. A step back that was seen after the moment makes the sequence leap from its earlier position, as in a forced recovery.
+
+A `setval` to a number between the last position seen and the true one looks like a step forwards, and is still missed. So is one while the first snapshot begins. To catch those, a sequence's row would need a history.
+`./dev known-bugs a_restore_to` shows the first.
+
 ## Following
 
 Each process writes chunks under a name of its own, and the manifest only counts them. So the manifest stays about 100 bytes, and two followers cannot spoil each other's files. A manifest with a line for each chunk
@@ -63,7 +69,20 @@ One run of `bench/backup BINARY 40000000 12` on 32 cores, with 1,024 clients. Th
 
 With a million accounts, a change feed and a follower together left 82,800, 91,900 and 94,200 transfers a second, against 101,900, 98,900 and 96,000.
 
-The p99 is a miss, and its cause is not known. The backup runs flat out, and uses a sixth of the time that it is allowed. It also syncs 100 MB a second to the disk that the logs wait for.
-The next things to measure are a rest after each page, and a folder on another disk.
-
 The fuzzer ran 3.3 million inputs through the decoder, and found nothing. The simulator's backups found a fault elsewhere: a false alarm of lost commits, which kept a data node out.
+
+## Pacing
+
+A fixed rest ("Rest after each page of a backup") would slow an idle cluster's backup too, and was never timed. Instead each page takes its turn at the throttle that [refills](refills.md), moves and splits use.
+One cluster of 40 million accounts, with a peak of 77,000 transfers a second at a p99 of 27 ms, ran at half that twice over:
+
+| | the backup took | the transfers' p99, ms |
+|---|---|---|
+| no backup, for 8 s | | 94; 103 |
+| paced, for 12 s | 5.7 s; 5.6 s | 89; 79 |
+| not paced, for 12 s | 5.4 s; 5.6 s | 92; 71 |
+
+**Pacing gained nothing here, and 50 ms is missed even with no backup.** It is kept because it bounds a backup where syncs do slow down, and makes `--copy-rate` apply.
+
+The guess that the backup made this tail was wrong. With none, the p99 is far worse at half the peak than at the peak, and worse in 8 s than it was in 12.
+One stall of about 180 ms at the start of each paced run of pgbench would explain both. That was not checked.

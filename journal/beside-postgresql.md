@@ -96,3 +96,71 @@ The same method, in three rounds, with every answer right. The host kept the pro
 | | 256 | 15,716, 43 | 14,241, 48 | 20,585, 33 |
 
 Much of the rise from 3.1 times PostgreSQL to 4.4 comes of doubling the connections: 0.3.0 once made 91,000 a second with 2,048.
+
+## As the manual of 0.4.0 gave them
+
+Measured on one machine with 32 cores of AMD EPYC: 3 data nodes, 1 coordinator, default settings, TLS, thin LTO, 4 million accounts and an audit each second.
+Stock pgbench ran [each form of the transfer](../bench/quillpay/README.md) in a closed loop, in turn with PostgreSQL 15 and two synchronous standbys.
+Each rate is the median of three runs: of 18 s with 2,048 connections, 10 s with 1,024, and otherwise 4 s. The journal has [each run](beside-postgresql.md).
+
+On 0.4.0, with a host that was noisy in two runs of the three:
+
+| script | what it is | connections | transfers/s | slowest and fastest run | worst p99 ms | times PostgreSQL |
+|---|---|---|---|---|---|---|
+| `idempotent` | one `WITH` statement | 2,048 | 98,763 | 85,601; 110,277 | 45 | 4.4 |
+| | | 1,024 | 65,956 | 42,136; 87,109 | 46 | 2.9 |
+| `interactive` | a statement at a time | 256 | 17,843 | 16,860; 19,349 | 28 | 1.1; 0.94 in the quiet run |
+
+On `e47efd17`, shortly before 0.3.0, with an idle host:
+
+| script | what it is | connections | transfers/s | worst p99 ms | times PostgreSQL |
+|---|---|---|---|---|---|
+| `idempotent` | | 64 | 16,276 | 11 | 0.65 |
+| `guarded` | a pipeline with guards and `RETURNING` | 1,024 | 76,451 | 25 | 3.1 |
+| `guarded:16` | 16 of those in each pipeline | 256 | 159,104 | 113, for all 16 | 7.0 |
+| `function` | one call of a PL/pgSQL function | 1,024 | 51,123 | 35 | 2.1 |
+| `ledger` | a pipeline that also writes two numbered entries | 1,024 | 49,162 | 37 | 3.7 |
+| | | 64 | 13,592 | 10 | 1.0 |
+| `wallet` | that, with a currency and an outbox | 1,024 | 38,483 | 54 | 3.6 |
+| | | 64 | 12,559 | 11 | 1.2 |
+| `wallet-fee` | `wallet`, all adding to one total | 256 | 2,451 | 1,858 | 3.6 |
+| `wallet-reservable` | the same, with that total reservable | 256 | 22,262 | 21 | 32 |
+| `interactive` | | 64 | 8,615 | 15 | 0.49 |
+| `orm` | `FOR UPDATE`, and then the new balances | 256 | 11,043 | 46 | 0.74 |
+| | | 64 | 6,555 | 20 | 0.48 |
+| `merchant-guarded` | `guarded`, all paying one account | 256 | 41,918 | 13 | 46 |
+| `merchant-interactive` | `interactive`, all paying one account | 256 | 232 | 1,289 | 0.31 |
+
+Beside 64 connections PostgreSQL has 64 too, and otherwise the better of 64 and 256. **On an idle host it is the faster at whatever goes a statement at a time.**
+An `idempotent` transfer costs the servers 174 µs of CPU with 2,048 connections, against PostgreSQL's 612.
+
+```sh
+./dev build
+bench/compare target/release/ledgerline --clients 2048 --seconds 18 --threads 8 --scripts idempotent
+bench/compare target/release/ledgerline --clients 1024 --seconds 10 --scripts idempotent,guarded,function,ledger,wallet
+bench/compare target/release/ledgerline postgres-2 --clients 64,256 --seconds 4 --scripts idempotent,guarded:16,interactive,orm
+```
+
+`./dev build --dist`, which the packages use, is about 9% faster than this build.
+
+| what | result | measured on | method |
+|---|---|---|---|
+| a queue with `SKIP LOCKED` | 1,424 to 1,667 claims a second. **PostgreSQL with two standbys made 3,694 to 4,610** | 0.2.0 | 16 workers, batches of ten, three runs of 3 s each on 32 idle cores |
+| a feed and a following backup | cost 19%, 7% and 2% in three runs. The feed's lag had a p99 of 0.32 s at 92,000 transfers a second, and **1.5 s at 100,000** | 0.4.0 | `bench/feed BINARY --style idempotent --seconds 8 --clients 2048`, 32 cores ([journal](change-feed.md)) |
+| 40 million accounts, with `idempotent` at full load | 61,767 transfers a second at a p99 of 36 ms; the slowest of 28 audits took 0.75 s | 0.3.0 | `bench/compare BINARY --scripts idempotent --accounts 40000000 --seconds 45`, one run, 32 cores ([journal](rows-in-memory.md)) |
+
+### Everyday queries
+
+One run of a release build, with `--seconds 0.15`, on a quiet machine of 32 cores that held all seven nodes and PostgreSQL. A ratio is our time over PostgreSQL's. Every answer agreed.
+
+| suite | geometric mean of the ratios | of the reports | slow |
+|---|---|---|---|
+| `wallet`, 150,000 transfers | 1.47 | 0.50 | a deep page by offset: 17 ms against 1.5 |
+| `wallet`, 1.5 million | 1.33 | 0.37 | the same: 15 against 0.8; a day's totals: 12 against 2.2 |
+| `tpch`, scale 1 | 1.14 | 1.14 | Q7: 2.4 s against 0.28 |
+
+The mean hides two kinds of task. Small reads take 0.5 to 3 ms, which is 2 to 12 times PostgreSQL's time, and the reports make up for them.
+Reconciling 100,000 wallets with 3 million postings takes 0.25 s in any of four forms, against 0.8 to 3.0 s. Nine of the 28 reports are less than twice as fast as PostgreSQL's at the larger size.
+The planner was tuned on these tasks, so others may fare worse.
+
+At 2,000 transfers a second, the p99 was 6.6 ms alone, and 15.7 ms while reports ran back to back.

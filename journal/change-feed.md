@@ -48,3 +48,18 @@ The medians differ by 7%. Other machines took some of the CPU during the first t
 One run of 12 s with `--clients 4096 --rate 100000`, on tmpfs, was near all that the machine could do. **It missed the target of a second**: p50 0.72 s, p99 1.5 s.
 We suspect that a feed gets too little of a busy thread, since it takes one batch in each turn. Taking several cut a catch-up beside 1,000 clients from 3.0 s to 2.1 s in one noisy run,
 which was too little evidence to keep it. A coordinator that serves only the feed has not been tried.
+
+## A share of the thread
+
+One batch is about 500 transfers, so a feed that takes one in each turn falls behind 100,000 a second once turns last 5 ms. It now works for as long as the thread's other clients last did, up to 10 ms.
+One run of each, for 8 s on 32 cores, with a following backup too:
+
+| | transfers a second | their p99 | lag, p50 and p99 |
+|---|---|---|---|
+| `--clients 4096 --rate 100000`, one batch to a turn | 99,400 | 80 ms | 0.26 s, 0.31 s |
+| the same, with a share | 99,500 | 50 ms | 0.25 s, 0.31 s |
+| `--clients 2048`, no readers | 110,100; 112,500 | 37 ms | |
+| the same, with both and a share | 105,600; 108,700 | 39 ms | 0.26 s, 0.37 s |
+
+The miss did not recur on this faster host, so **the share's own gain was not seen**. It is kept for the arithmetic, and since it cost nothing. The two readers cost 4% of the rate, and 6 µs of the servers' 171.
+A thin profile put the checking consumer at about 3 µs for each transfer, so one should keep up with 150,000 a second.

@@ -13,8 +13,25 @@ and one of an oracle stopped everything, until an operator vouched.
 | Demote, and let the demoted member count again as soon as it is back | Unsound. The model gives one term two leaders in 15 steps: A wins with C's vote, forgets, asks only B, and wins again. |
 | Demote by the steps of a move, and promote in the same way | Chosen. It holds in every order of a demotion, a promotion, two elections and one old disk, which is about four million states. |
 
-The price is that a member which was away for over 5 s is of no help until it has caught up. If a second dies in that time, the group waits for it or for `vouch`, where it used to elect a leader.
-One existing story met just that, and now sets a longer delay. Five seconds is a guess: longer than a restart, so that a rolling one demotes nobody. No other value was raced.
+The price is that a member which was away for over 5 s is of no help until it is promoted. If a second dies in that time, the group waits for it or for `vouch`, where it used to elect a leader.
+Five seconds is a guess: longer than a restart, so that a rolling one demotes nobody. No other value was raced.
+
+## Why some window must remain
+
+A and B vote, and C is demoted. We would like both of these with no operator:
+
+1. With C down, B restarts on any disk, and A and B go on.
+2. With A down, C returns, and B and C go on.
+
+Let A be cut off, and let B and C commit by 2. Then cut C off, put B's old disk back, and mend A's link. A and B now see just what they see in 1, so they go on without that commit.
+That took one old disk. So C may count only once A knows that it might, which takes a message to A after C's return. The model finds the like when `TheDemotedCountForNothing` is left out.
+
+| to shorten the window | result |
+|---|---|
+| Promote at the first answer, and not once the member keeps up | Chosen. It takes the whole catch-up out of the window. A third voter that lags holds up no commit. Its log is still throttled, unless the group needs it. |
+| Log each step when the last commits, and not at the next tick | Chosen. It saves 200 to 300 ms. With both, a story kills the second node 40 ms after the first returns, of which a redial takes up to 20. |
+| Leave out the joint step, since one voter is added | Unsound, on paper. A and C commit an entry from before the promotion, while C's log still calls it a learner. A forgets, and a learner's log sets no floor. It would save one commit. |
+| Have B tell the oracles, in place of A, that C counts | Not built. It would close the window for shards, but not for the oracles' own groups, and a zone holds both. |
 
 ## Decisions
 

@@ -155,3 +155,21 @@ were stalled reads; all three are told in [bugs.md](bugs.md). No seed has yet fo
 - Types other than `bigint`, and several transactions in one pipeline.
 - The checker reads every row version at the end. Once old versions are cleaned up, it must gather
   them as the run goes.
+
+## Tests that had been loosened
+
+| what had been done | now |
+|---|---|
+| A rest of 2 s before a lasting fault | No rest. The fault waits only while the nodes themselves report a link as cut or a member as demoted, since [no safe rule serves then](demotion.md#why-some-window-must-remain). |
+| The story of a leader among a row's pieces set `demote_after` to 60 s | It has the default. The follower is away for 4 s in place of 6, and both of its planted bugs are still caught. |
+| `build-on-what-was-discarded` was sought in 480 seeds, and the real code ran 13 | The real code runs every seed that the search ran. |
+| `join-two-shipments` was left to its story | Since snapshots resume, the ambush never made a second one: 511 seeds missed the bug. It now restarts the sender half the time, and the first seed catches it. |
+| `trust-a-guessed-schema` was left to its story | The fourth seed catches it under `lose-attendance`. |
+| `draw-off-the-record` was left to its story | It stays there. It needs two recoveries. The one seed on record for it, 3070, failed without the bug too. |
+| Rot spoilt no read | Mostly it now spoils one key in 1, 5 or 25, in frozen views too. A node that reads one restarts, as a real one does. |
+
+## What a seed costs
+
+Seeds 0 to 99 took 0.82 s of CPU each, optimized without LTO, on a busy machine. The profile is flat: no symbol has over 3.5%, and the executor's three largest have 7% together.
+The executor now skips its lock when a poll has woken nobody. With that and a profile-guided build (`-Cprofile-generate`, 1,000 seeds, `-Cprofile-use`), a seed took 0.57 s.
+The two were not timed apart. By the profile, the first can account for no more than 4%.

@@ -13,3 +13,4 @@ at load averages of 70 to 110, so the times are too long. The causes of the firs
 | eight serializable clients that each sum ten rows and update one | 500 commits in 5 s | 157, 255 and 333 | [One of the rivals always wins](serializable-progress.md), but they commit one at a time, so the rate follows the machine's latency. `d6066e1` made 211 and 255, in turn with the last two runs. It was not measured on a quiet machine. |
 
 The first three have passed since [the planner has had statistics](tailored-plans.md).
+`./dev known-bugs a_counter_in_a_wide_row serializable_rivals` shows the other two.

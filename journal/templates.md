@@ -42,6 +42,21 @@ Boxing the one large future makes all that enclose it small.
 - That a transaction which ends by a template has left the plain path. Its last Sync still took a step, and that step copied 110 KB.
 - That parsing could be done while reading ahead. That runs on the thread's own stack, with no check of depth, so it only recalls statements that are cached.
 
+## Routines
+
+On a quiet machine with 2,048 clients, `SELECT transfer(..)` cost a client thread 134 µs, and the same work as one statement 52. The profile was flat: five statements, each with its run, context, admission and boxed futures.
+
+| option | verdict |
+|---|---|
+| a template for the whole body | Its path depends on its arguments, so that would be a second interpreter |
+| record the path of the last call, with a guard for each branch | The same, and a cache to invalidate |
+| let the statements follow their templates inside the session's speculation | It leaves the connection's steps and the session's checkpoints, and calls could form no groups |
+| **poll the usual interpreter once, while reading ahead** | Chosen. Each statement follows its own template, and at anything else the call is given up |
+
+A call that is given up must leave nothing behind. So a notice, a cursor or `EXECUTE` gives up before it acts, and the role and settings of a `SECURITY DEFINER` function are put back.
+Calls in one pipeline now commit as a group, unless one locks a row that an earlier one uses.
+A function that is blind but always gives up, as one that writes a table with a trigger, walks the start of its body twice. That was not timed.
+
 ## What is left
 
 - A write that joins or filters the rows of other writes has no template. Nor has a transaction with a named portal, or with a Sync in its middle.

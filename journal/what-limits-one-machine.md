@@ -63,6 +63,34 @@ These are on the build before, where the defaults made 91,000.
 | two cores, three commit queues, one entry in flight, no polling and no pacer | 96 | 151 |
 | and huge pages, although they take that 390 ns to 175 | 88 | 171 |
 
+## The whole machine, sampled
+
+Shortly after 0.4.0, `perf record -a` for 3 s of the same load with 2,048 clients. CPU is in µs for each transfer, from the threads' own accounts, in one run each.
+
+| | `idempotent` | `function`, before its templates | `wallet` |
+|---|---|---|---|
+| thousands a second | 94; 105 without perf | 70 | 51 |
+| client threads | 54, of which the kernel 19 | 134 | 154 |
+| commit queues | 19 | 19 | 39 |
+| shards' cores | 58, of which the kernel 3 | 72 | 115 |
+| data nodes' links and logs | 20 | 26 | 36 |
+| oracles | 13 | 18 | 30 |
+| all servers, with the store's threads | 186 | 286 | 395 |
+| pgbench | 59 | 66 | 82 |
+| the machine's idle share | 25% | 23% | 25% |
+
+For `idempotent` the servers spend about 40 µs in the kernel, on sockets, wake-ups and syncs. That is two thirds of the target of 60, before any work of ours.
+And at ten times PostgreSQL, pgbench alone would take 13 of the 32 cores.
+
+No function of ours has 1% of the machine. `memmove` has 2.5%, over all threads. On a core the largest are each the first to touch something: a prepared part as it is finished, a lock, a participant.
+So the miss is spread over four visits to three copies of three shards, and mending it takes fewer visits, not faster ones.
+
+| tried | gain |
+|---|---|
+| huge pages for all of jemalloc, again | 104 and 113 thousand against 105, and 167 and 158 µs against 171. Not kept: that is within the noise, and each arena of an idle node would hold whole 2 MB pages |
+| cloning a key in one copy, where `SmallVec` went a byte at a time | up to 3% of a core's samples. Kept, and too small to time |
+| noting which changes send rows back as they are sent, and not when the answer comes | 5% of a commit queue's samples. The same |
+
 ## Not built
 
 - **Merging different clients' transactions into one group** would share participants. But one refusal would fail them all, and the stream of changes would show them as one transaction.

@@ -1,6 +1,6 @@
 # AX. A commit was torn, unnoticed, after four disks were lost
 
-Status: mended, but for a gap that is among the known issues
+Status: mended
 
 **How it showed.** One oracle and one copy of a shard were down while `UPDATE t SET n = n + 1` committed on two shards. The power failed 20 ms later, and the other two disks of both groups were wiped.
 Both went on from their old copies. `recover` found nothing to do, and the sum showed the other shard's half of the update.
@@ -27,5 +27,7 @@ And taking each primary's skipped span at its word shut a sound node out, when o
 
 **Test.** `four_disks`, in `node`, with a planted bug for each of the three.
 
-**Left.** The third check goes by timestamps if both histories have used one term's number, so clocks that were also set back can hide that case. It is made only as a data node starts.
-`recover` cannot mend what it finds, since the other shards have gone on meanwhile. That takes a backup.
+**Two gaps, closed later.** The third check was made only as a data node starts. And if both histories had used one term's number it went by timestamps, which clocks that were also set back could hide.
+A story for each then tore a sum. Now [a shard meets each primary](../meeting-a-primary.md).
+
+**Left.** `recover` cannot mend what it finds, since the other shards have gone on meanwhile. That takes a backup.

@@ -14,6 +14,6 @@ The holder of the first went on in ascending order, and the query got `40P01`. A
 **Why it is open.** The write may have been made in part. Each half knows it for a copy, and so makes no change twice, only if it is sent its whole share under the same number.
 To keep the order would take several writes to each half, and so a change to how copies are told. That risks an update that is made twice, to save a rare error that is safe to retry.
 
-**Test.** `./dev known-bugs a_query_that_waits_through_a_split`.
+**Test.** `splits::locks::a_statement_that_waits_through_a_split_takes_no_later_row_meanwhile`, in `sim`.
 
 **For users.** Run the transaction again.

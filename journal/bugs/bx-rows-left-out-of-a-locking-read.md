@@ -48,6 +48,6 @@ A tester of the latest fixes found three more forms, for which no fix was built.
 or if it changes more than eight rows after its transaction has written. And a row that moves between two locking searches by key is lost, if they differ only in a subquery.
 A query that chooses by the table which it locks, and only loses rows, does not choose again, since [that is how jobs are claimed](bx-claims-that-began-again.md).
 
-**Test.** `./dev known-bugs a_locking_query_that_chooses an_addition_to_many a_row_that_goes_between a_locking_cursor_at_read_committed_leaves a_locking_update a_locking_delete a_locking_query_that_reaches a_locking_query_that_skips a_locking_query_that_always_loses a_locking_query_that_picks a_locking_query_with_an_offset`.
+**Test.** `waits::one_snapshot` and `waits::torn_reads`, in `sim`.
 
 **For users.** Audit with a plain `SELECT`, or at REPEATABLE READ. Or lock the rows in one statement, and read them in the next.

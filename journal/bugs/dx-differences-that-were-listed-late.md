@@ -1,6 +1,6 @@
 # DX. Some rare SQL differs from PostgreSQL 15 in ways that were not listed when the promise was made
 
-Status: open; the silent ones are mended
+Status: those that gave another result are mended; the rest stay, as listed differences
 
 **How it showed.** Promise 45 allows only the differences that [the SQL reference](../../docs/reference/sql.md) listed at `d6066e1`, and has whatever is missing refused with `0A000`. Comparing with PostgreSQL has found more since.
 They were added to that page, which mends none of them. `git diff d6066e1 c5f4d421 -- docs/compatibility.md` shows them all, among the rewordings. They are of three kinds.

@@ -11,7 +11,7 @@ With arrays of 100,000 elements, the longest wait was 0.27 s and the key was res
 **Cause.** This is from reading the code. A reply is decoded in one step, and replies are paced only by their encoded size, though an array then grows some thirty times (`rpc/src/link.rs`). A stalled coordinator does not renew its locks.
 A scan in the order of the key holds a row from every shard, and an index's build is such a scan, of every column (`sql/src/catalog/rows.rs`).
 
-**What was tried.** [A scan now keeps only 128 MiB of wide pages waiting](dx-long-array-stopped-every-dump.md), but it decodes a page before it drops it. Decoding with pauses, and a build that reads only the columns that it needs, were not attempted.
+**What was tried.** [A scan now keeps only 128 MiB of wide pages waiting](dx-long-array-stopped-every-dump.md), but it decodes a page before it drops it. [A build now reads only the columns that it needs](../index-builds.md), and takes 0.1 s on 100 such rows. Decoding with pauses was not attempted.
 
 **Test.** `./dev known-bugs a_scan_of_long_arrays` shows the wait. The errors take many shards and over a gigabyte.
 

@@ -51,6 +51,12 @@ enter_python() {
   PATH=$PWD/venv/bin:$PATH
 }
 
+# Installs these packages here.
+enter_node() {
+  npm install --prefix . --silent --ignore-scripts --no-audit --save-exact "$@"
+  export PATH=$PWD/node_modules/.bin:$PATH NODE_EXTRA_CA_CERTS=$PGSSLROOTCERT
+}
+
 crash() {
   kill -KILL "$(grep -oP '"pid":\K\d+' "$CLUSTER/pids/$1")"
   ledgerline local restart --dir "$CLUSTER" "$1"

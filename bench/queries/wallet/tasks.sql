@@ -241,3 +241,78 @@ SELECT sum(amount) FROM (SELECT DISTINCT ON (payer) amount FROM transfers ORDER 
 
 -- report: a month's export
 SELECT id, reference, amount, currency, created_at FROM transfers WHERE created_at >= '2025-03-01' AND created_at < '2025-04-01' ORDER BY currency, created_at;
+
+-- task: a user's transfers, through a view with computed columns
+SELECT id, cents, day FROM (SELECT t.id, w.user_id, (amount * 100)::bigint AS cents, created_at::date AS day FROM transfers t JOIN wallets w ON w.id = t.payer) v WHERE user_id = 777;
+
+-- task: a page of wallets, with totals from a grouped subquery
+SELECT w.id, p.total FROM wallets w LEFT JOIN (SELECT wallet_id, sum(amount) AS total FROM holds GROUP BY 1) p ON p.wallet_id = w.id WHERE w.id BETWEEN 3000 AND 3020 ORDER BY w.id;
+
+-- task: a page, with the count of all pages
+SELECT id, count(*) OVER () FROM transfers WHERE payer = 120 ORDER BY created_at DESC LIMIT 10;
+
+-- task: a feed of payments in and out
+SELECT * FROM (SELECT id, created_at, -amount AS change FROM transfers WHERE payer = 1 UNION ALL SELECT id, created_at, amount FROM transfers WHERE payee = 1) f
+ORDER BY created_at DESC, change LIMIT 20;
+
+-- task: whether two wallets have ever dealt
+SELECT EXISTS (SELECT FROM transfers WHERE (payer, payee) IN ((2777, 1), (1, 2777)));
+
+-- task: wallets for a list of pairs
+SELECT w.id, v.floor FROM (VALUES {200 times: (#7, #),}) v (user_id, floor) JOIN wallets w USING (user_id) WHERE w.balance > v.floor;
+
+-- task: a week by day, with no gaps
+SELECT d, count(t.id) FROM generate_series(timestamptz '2025-03-03', '2025-03-09', '1 day') d
+LEFT JOIN transfers t ON t.payer = 12 AND t.created_at >= d AND t.created_at < d + interval '1 day' GROUP BY d ORDER BY d;
+
+-- task: each frozen wallet's latest posting
+SELECT w.id, (SELECT max(created_at) FROM postings WHERE wallet_id = w.id) FROM wallets w WHERE is_frozen;
+
+-- task: payments that were sent back within a month
+SELECT a.id, b.id FROM transfers a JOIN transfers b ON b.payer = a.payee AND b.payee = a.payer AND b.created_at BETWEEN a.created_at AND a.created_at + interval '30 days'
+WHERE a.status = 'disputed';
+
+-- task: the latest transfers of gold users
+SELECT t.id FROM transfers t JOIN wallets w ON w.id = t.payer JOIN users u ON u.id = w.user_id WHERE u.tier = 'gold' ORDER BY t.created_at DESC LIMIT 20;
+
+-- task: the latest large transfers with no hold on their payer
+SELECT id FROM transfers t WHERE amount > 4000 AND NOT EXISTS (SELECT FROM holds WHERE wallet_id = t.payer) ORDER BY id DESC LIMIT 20;
+
+-- task: delete a batch of old failures
+DELETE FROM transfers WHERE id IN (SELECT id FROM transfers WHERE status = 'failed' AND created_at < '2025-06-01' ORDER BY created_at LIMIT 100);
+
+-- report: transfers by size
+SELECT CASE WHEN amount < 10 THEN 'small' WHEN amount < 1000 THEN 'medium' ELSE 'large' END, count(*), round(100.0 * count(*) / sum(count(*)) OVER (), 2) FROM transfers GROUP BY 1;
+
+-- report: failures by hour and weekday
+SELECT extract(dow FROM created_at), extract(hour FROM created_at), round(avg((status = 'failed')::int), 4) FROM transfers GROUP BY 1, 2;
+
+-- report: the three largest transfers in each currency
+SELECT id FROM (SELECT id, row_number() OVER (PARTITION BY currency ORDER BY amount DESC, id) AS place FROM transfers) ranked WHERE place <= 3;
+
+-- report: transfers far above their payer's average
+SELECT count(*) FROM transfers t JOIN (SELECT payer, avg(amount) AS usual FROM transfers GROUP BY 1) a USING (payer) WHERE t.amount > 5 * a.usual;
+
+-- report: payers by the month of their first transfer
+WITH firsts AS (SELECT payer, min(created_at) AS at FROM transfers GROUP BY 1) SELECT to_char(at, 'YYYY-MM'), count(*) FROM firsts GROUP BY 1 ORDER BY 1;
+
+-- report: distinct payers and payees
+SELECT count(DISTINCT payer), count(DISTINCT payee) FROM transfers;
+
+-- report: wallets that were ever overdrawn
+SELECT count(DISTINCT wallet_id) FROM (SELECT wallet_id, sum(amount) OVER (PARTITION BY wallet_id ORDER BY created_at, id) AS balance FROM postings) running WHERE balance < 0;
+
+-- report: the median transfer
+SELECT amount FROM transfers ORDER BY amount OFFSET (SELECT count(*) / 2 FROM transfers) LIMIT 1;
+
+-- build: an index on amounts
+CREATE INDEX built ON postings (amount);
+
+-- build: an index whose rows are in order already
+CREATE INDEX built ON postings (created_at, wallet_id);
+
+-- build: a unique index on text, concurrently
+CREATE UNIQUE INDEX CONCURRENTLY built ON transfers (upper(reference));
+
+-- build: an index in a transaction
+BEGIN; CREATE INDEX built ON postings (wallet_id, amount); COMMIT;

@@ -5,7 +5,8 @@
 //! an acknowledgement is received at once, and may be acted on any time later. The replica that
 //! woke asks the witnesses of the configuration in the best log that it has heard of.
 //!
-//! In a second search A demotes C, and later promotes it again.
+//! In a second search A demotes C, and later promotes it again, however little of the log C has.
+//! In a third C is demoted, D may take its place, no disk is old, and an operator vouches for everyone.
 //!
 //! Entries hold no commands, since the first entry of each term is as easily lost as any other.
 
@@ -27,10 +28,17 @@ const LEAVER: usize = 2;
 
 #[derive(Clone, Copy)]
 pub struct Swap {
-    /// C is demoted and promoted, and there is no D.
-    pub is_demotion: bool,
+    pub plot: Plot,
     pub max_term: u8,
     pub without: Option<SwapRule>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Plot {
+    Replacement,
+    /// There is no D.
+    Demotion,
+    Reinstatement,
 }
 
 /// A rule that can be left out, to show that it is needed and that the checks can fail.
@@ -41,6 +49,7 @@ pub enum SwapRule {
     FormerElectorsAreWitnesses,
     OnlyLearnersCopyWhileAsking,
     TheDemotedCountForNothing,
+    NewcomersAreReinstatedJointly,
 }
 
 /// The configurations that a log can come to.
@@ -61,6 +70,9 @@ enum Step {
     PromotionWithdrawn,
     JointPromotion,
     Promoted,
+    /// D is to take the place of C, which is demoted.
+    NewcomerAnnounced,
+    JointNewcomer,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -132,11 +144,12 @@ impl Step {
         match self {
             Self::Learning | Self::Announced | Self::Withdrawn => OLD_VOTERS,
             Self::Joint => EVERYONE,
-            Self::Left | Self::Settled => NEW_VOTERS,
+            Self::Left | Self::Settled | Self::JointNewcomer => NEW_VOTERS,
             Self::Three | Self::JointDemotion | Self::JointPromotion | Self::Promoted => OLD_VOTERS,
             Self::JustDemoted
             | Self::Demoted
             | Self::PromotionAnnounced
+            | Self::NewcomerAnnounced
             | Self::PromotionWithdrawn => PAIR,
         }
     }
@@ -145,7 +158,7 @@ impl Step {
         let is_majority = |voters: Set| (set & voters).count_ones() >= 2;
         match self {
             Self::Joint => is_majority(OLD_VOTERS) && is_majority(NEW_VOTERS),
-            Self::JointDemotion | Self::JointPromotion => is_majority(PAIR),
+            Self::JointDemotion | Self::JointPromotion | Self::JointNewcomer => is_majority(PAIR),
             _ => is_majority(self.voters()),
         }
     }
@@ -214,7 +227,16 @@ impl Swap {
 
     /// The configuration whose quorums `replica` goes by.
     fn electorate(&self, replica: &Replica) -> Step {
+        let is_vouched_for =
+            self.plot == Plot::Reinstatement && !matches!(replica.role, Role::Leader { .. });
         match replica.last().step {
+            Step::Demoted | Step::NewcomerAnnounced if is_vouched_for => Step::Promoted,
+            Step::JointNewcomer if is_vouched_for => {
+                match self.keeps(SwapRule::NewcomersAreReinstatedJointly) {
+                    true => Step::Joint,
+                    false => Step::Settled,
+                }
+            }
             Step::Demoted if !self.keeps(SwapRule::TheDemotedCountForNothing) => Step::Three,
             step => step,
         }
@@ -237,6 +259,9 @@ impl Swap {
                     Step::Three if me != LEAVER => Step::JointDemotion,
                     Step::JointDemotion if me != LEAVER => Step::JustDemoted,
                     Step::JustDemoted => Step::Demoted,
+                    Step::Demoted if self.plot == Plot::Reinstatement => Step::NewcomerAnnounced,
+                    Step::NewcomerAnnounced => Step::JointNewcomer,
+                    Step::JointNewcomer => Step::Settled,
                     Step::Demoted if self.keeps(SwapRule::SwapsAreAnnounced) => {
                         Step::PromotionAnnounced
                     }
@@ -269,7 +294,7 @@ impl Swap {
 
     fn stand(&self, replica: &mut Replica, me: usize) -> Option<()> {
         let is_recovered = replica.inquiry.is_none() && replica.position() >= replica.floor;
-        let is_voter = replica.last().step.voters() & 1 << me != 0;
+        let is_voter = self.electorate(replica).voters() & 1 << me != 0;
         (is_recovered && is_voter && replica.term < self.max_term).then(|| {
             (replica.term, replica.has_voted) = (replica.term + 1, true);
             replica.role = Role::Candidate { votes: 1 << me };
@@ -280,7 +305,7 @@ impl Swap {
         let [from, to] = group.replicas.get_disjoint_mut([leader, follower]).ok()?;
         let is_voter = from.last().step.voters() & 1 << follower != 0;
         let is_barred = is_voter && self.keeps(SwapRule::OnlyLearnersCopyWhileAsking);
-        let has_left = follower == LEAVER && !is_voter && !self.is_demotion;
+        let has_left = follower == LEAVER && matches!(from.last().step, Step::Left | Step::Settled);
         let Role::Leader { holders, .. } = &mut from.role else {
             return None;
         };
@@ -295,7 +320,7 @@ impl Swap {
 
     fn forget(&self, group: &mut Group, me: usize, kept: usize) -> Option<()> {
         let replica = &mut group.replicas[me];
-        if group.has_forgotten || kept > replica.log.len() {
+        if group.has_forgotten || self.plot == Plot::Reinstatement || kept > replica.log.len() {
             return None;
         }
         group.has_forgotten = true;
@@ -393,9 +418,10 @@ impl Model for Swap {
     type Action = Action;
 
     fn init_states(&self) -> Vec<Group> {
-        let (term, step) = match self.is_demotion {
-            true => (1, Step::Three),
-            false => (1, Step::Learning),
+        let (term, step) = match self.plot {
+            Plot::Replacement => (1, Step::Learning),
+            Plot::Demotion => (1, Step::Three),
+            Plot::Reinstatement => (1, Step::Demoted),
         };
         let log = Log::from_slice(&[Entry { term, step }]);
         let mut replicas = [(); 4].map(|()| Replica {
@@ -421,7 +447,7 @@ impl Model for Swap {
 
     fn actions(&self, group: &Group, actions: &mut Vec<Action>) {
         use Action::*;
-        let count = if self.is_demotion { 3 } else { 4 };
+        let count = if self.plot == Plot::Demotion { 3 } else { 4 };
         for (me, replica) in group.replicas[..count].iter().enumerate() {
             actions.extend([Stand, Win, Commit, Advance, Withdraw].map(|action| action(me)));
             actions.extend((1..=replica.log.len()).map(|kept| Forget { replica: me, kept }));
@@ -450,16 +476,24 @@ impl Model for Swap {
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
-        vec![
+        let laggard = Property::<Self>::sometimes("a laggard's vote decides", |_, group| {
+            let has_won_by_it = |it: &Replica| {
+                it.last().step == Step::Promoted && it.role == Role::Candidate { votes: 0b0110 }
+            };
+            group.replicas[LEAVER].log.len() == 1 && group.replicas.iter().any(has_won_by_it)
+        });
+        let mut properties = vec![
             Property::<Self>::always(ONE_LEADER, |_, group| group.broken != Some(ONE_LEADER)),
             Property::<Self>::always(KEPT, |_, group| group.broken != Some(KEPT)),
-            Property::<Self>::sometimes("the swap ends", |_, group| {
-                group.has_forgotten
+            Property::<Self>::sometimes("the swap ends", |swap, group| {
+                (group.has_forgotten || swap.plot == Plot::Reinstatement)
                     && group
                         .committed
                         .iter()
                         .any(|it| matches!(it.step, Step::Settled | Step::Promoted))
             }),
-        ]
+        ];
+        properties.extend((self.plot == Plot::Demotion).then_some(laggard));
+        properties
     }
 }

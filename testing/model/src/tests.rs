@@ -1,16 +1,20 @@
 use stateright::{Checker, HasDiscoveries, Model};
 
-use crate::members::{KEPT, ONE_LEADER, Swap, SwapRule};
+use crate::members::{KEPT, ONE_LEADER, Plot, Swap, SwapRule};
 
 const REPLACEMENT: Swap = Swap {
-    is_demotion: false,
+    plot: Plot::Replacement,
     max_term: 2,
     without: None,
 };
 const DEMOTION: Swap = Swap {
-    is_demotion: true,
+    plot: Plot::Demotion,
     max_term: 3,
     without: None,
+};
+const REINSTATEMENT: Swap = Swap {
+    plot: Plot::Reinstatement,
+    ..DEMOTION
 };
 
 fn assert_safe(swap: Swap) {
@@ -55,4 +59,10 @@ fn a_demotion_and_a_promotion_survive_an_old_disk_and_two_elections() {
 #[test]
 fn a_demoted_member_may_not_count_without_an_operator() {
     assert_needs(DEMOTION, SwapRule::TheDemotedCountForNothing);
+}
+
+#[test]
+fn an_operators_word_is_safe_at_every_step_of_replacing_a_demoted_member() {
+    assert_safe(REINSTATEMENT);
+    assert_needs(REINSTATEMENT, SwapRule::NewcomersAreReinstatedJointly);
 }

@@ -4,7 +4,9 @@
     reason = "a search is timed by the real clock"
 )]
 
+use std::collections::BTreeSet;
 use std::process::ExitCode;
+use std::sync::Mutex;
 use std::time::{Duration, Instant, SystemTime};
 
 use base::probe;
@@ -25,9 +27,9 @@ const LONG_RUN_SEEDS: u64 = 10_000;
 #[command(name = "./dev sim")]
 struct Options {
     /// How many seeds to run [default: 10000]
-    #[arg(long, conflicts_with = "seconds")]
+    #[arg(long)]
     seeds: Option<u64>,
-    /// Run seeds for this long instead
+    /// Stop after this long; with no count, run until then
     #[arg(long)]
     seconds: Option<u64>,
     /// The first seed [default: a fresh one]
@@ -130,8 +132,9 @@ fn hunt(options: &Options) -> bool {
         println!("replay: {}", search.replay_command(*seed));
     }
     println!(
-        "\n{} seeds in {:.0?}, {} failed: {} transactions, {} commits, {:.1} simulated hours",
+        "\n{} seeds from {} in {:.0?}, {} failed: {} transactions, {} commits, {:.1} simulated hours",
         findings.seeds,
+        search.seeds.start,
         started.elapsed(),
         findings.failures.len(),
         findings.transactions,
@@ -168,7 +171,10 @@ fn search(options: &Options, planted: Option<&'static str>) -> (Search, Findings
     std::panic::set_hook(Box::new(|_| {}));
     let first = options.from.unwrap_or_else(fresh_seed);
     let (count, limit) = match options.seconds {
-        Some(seconds) => (u64::MAX, Duration::from_secs(seconds)),
+        Some(seconds) => (
+            options.seeds.unwrap_or(u64::MAX),
+            Duration::from_secs(seconds),
+        ),
         None => (options.seeds.unwrap_or(DEFAULT_SEEDS), Duration::MAX),
     };
     let mut search = Search::of(first..first.saturating_add(count));
@@ -178,7 +184,14 @@ fn search(options: &Options, planted: Option<&'static str>) -> (Search, Findings
     let style = ProgressStyle::with_template("{bar:40} {msg}, {eta} left");
     let bar = ProgressBar::new(options.seconds.unwrap_or(count));
     bar.set_style(style.expect("the template is sound"));
+    let shown = Mutex::new(BTreeSet::new());
     let findings = search.run(|findings| {
+        let mut shown = shown.lock().expect("printing does not panic");
+        for Finding { seed, what } in findings.failures.iter().filter(|_| planted.is_none()) {
+            if shown.insert(*seed) {
+                bar.suspend(|| println!("{seed}: {}", what.lines().next().unwrap_or_default()));
+            }
+        }
         let (seeds, failed) = (findings.seeds, findings.failures.len());
         bar.set_position(options.seconds.map_or(seeds, |_| bar.elapsed().as_secs()));
         bar.set_message(format!("{seeds} seeds, {failed} failed"));

@@ -25,6 +25,8 @@ const MAX_RECOVERY: Duration = Duration::from_secs(20);
 const MAX_REBALANCING: Duration = Duration::from_secs(90);
 /// The longest that a read may take while only other coordinators fail.
 const MAX_AUDIT: Duration = Duration::from_millis(100);
+/// The most that the simulated network and threads add to a page, at which nobody waits for anybody.
+const MAX_PAGE: Duration = Duration::from_millis(4);
 /// The most effort for which one task may keep a node's thread: some milliseconds.
 const MAX_EFFORT_IN_A_POLL: u64 = 5 * base::effort::SLICE;
 const SETTLE_POLL: Duration = Duration::from_millis(100);
@@ -296,9 +298,7 @@ impl<'a> Trial<'a> {
                 self.demand("catch up", cluster.caught_up()).await?;
             }
             if faults.lasting {
-                // A link can stay silent for this long after it is mended, and so cost a member its vote.
-                self.sim.sleep(Duration::from_secs(2)).await;
-                self.demand("catch up", cluster.caught_up()).await?;
+                self.demand("reconnect", cluster.reconnected()).await?;
                 saboteur.disable_minority().await;
                 self.demand_progress().await?;
             } else if faults.lasting_cut {
@@ -453,8 +453,14 @@ impl<'a> Trial<'a> {
 
     /// For runs in which nothing has failed but coordinators other than the auditor's.
     pub fn check_audits_never_stalled(&self) -> Result<(), Violation> {
+        let has_a_page_for_each_row =
+            self.cluster.coordinators[0].settings().shard.page_bytes <= 10;
+        let longest = match has_a_page_for_each_row {
+            true => MAX_AUDIT.max(MAX_PAGE * self.clients.load.mix.accounts as u32),
+            false => MAX_AUDIT,
+        };
         match self.clients.slowest_audit() {
-            Some(audit) if audit.ended - audit.began > MAX_AUDIT => Err(Violation(format!(
+            Some(audit) if audit.ended - audit.began > longest => Err(Violation(format!(
                 "a read stalled, though only other coordinators failed\n{audit}"
             ))),
             _ => Ok(()),

@@ -230,7 +230,6 @@ fn whatever_holds_rows_counts_them_and_whatever_streams_or_spills_need_not() {
             " SELECT 0 NOT IN (TABLE many)",
             " SELECT 0 > ANY (TABLE many)",
             " SELECT array_length(array_agg(n), 1) FROM many",
-            ", kept AS MATERIALIZED (TABLE many) SELECT count(*) FROM kept",
             ", up(n) AS (SELECT 1 UNION SELECT n + 1 FROM up) SELECT count(*) FROM up",
         ] {
             assert_eq!(
@@ -248,6 +247,7 @@ fn whatever_holds_rows_counts_them_and_whatever_streams_or_spills_need_not() {
             " SELECT count(*) FROM (TABLE many INTERSECT ALL TABLE many) t",
             " SELECT max(c) FROM (SELECT count(*) OVER (ORDER BY n) AS c FROM many) t",
             " SELECT max(c) FROM (SELECT max(n) OVER (ORDER BY n ROWS 99 PRECEDING) AS c FROM many) t",
+            ", kept AS MATERIALIZED (TABLE many) SELECT count(*) FROM kept",
             ", up(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM up WHERE n < 100000) SELECT max(n) FROM up",
         ] {
             assert_eq!(

@@ -128,12 +128,13 @@ fn shortcut(bug: &str) -> Option<Fault> {
         | "trust-a-last-copy"
         | "trust-the-last-oracle" => Fault::Disaster,
         "never-demote" => Fault::LoseZone,
-        "skip-lost-pages" => Fault::ResendSnapshot,
+        "join-two-shipments" | "skip-lost-pages" => Fault::ResendSnapshot,
         "go-by-the-highest-configuration" => Fault::CallOffMove,
         "vouch-for-a-half-caught-up-replica" => Fault::Blackout,
-        "commit-past-a-closed-gate" | "commit-under-any-schema" | "commit-whatever-was-read" => {
-            Fault::LoseAttendance
-        }
+        "commit-past-a-closed-gate"
+        | "commit-under-any-schema"
+        | "commit-whatever-was-read"
+        | "trust-a-guessed-schema" => Fault::LoseAttendance,
         "commit-without-the-sessions-locks" | "decide-beside-the-prepares" => Fault::DelayPrepares,
         _ => return None,
     })

@@ -16,6 +16,32 @@ const SCHEMA: &str = "
     CREATE INDEX ON transfers (payer, amount);
     CREATE TABLE totals (id bigint PRIMARY KEY, total numeric);
     CREATE TABLE notes (id bigint, tag uuid DEFAULT gen_random_uuid());
+    CREATE FUNCTION pay(source bigint, target bigint, money bigint, request bigint) RETURNS bigint
+    LANGUAGE plpgsql AS $$ DECLARE remaining accounts.balance%TYPE; due int; BEGIN
+        INSERT INTO transfers VALUES (request, source, money) ON CONFLICT (id) DO NOTHING
+            RETURNING twice / 2 INTO due;
+        IF NOT FOUND THEN RETURN NULL; END IF;
+        PERFORM FROM totals WHERE id IN (source, target) ORDER BY id FOR UPDATE;
+        UPDATE totals SET total = total + due WHERE id = source;
+        UPDATE accounts SET balance = balance - due WHERE id = source AND balance >= due
+            RETURNING balance INTO remaining;
+        IF NOT FOUND OR money = 7 THEN RAISE EXCEPTION 'account % cannot pay', source; END IF;
+        IF money = 8 THEN RAISE NOTICE 'eight'; END IF;
+        UPDATE accounts SET balance = balance + due WHERE id = target;
+        RETURN remaining;
+    END $$;
+    CREATE ROLE clerk;
+    GRANT ALL ON notes, transfers TO clerk;
+    CREATE FUNCTION note(request bigint, times bigint) RETURNS text LANGUAGE plpgsql
+    SECURITY DEFINER SET application_name = noting AS $$ BEGIN
+        FOR n IN 0 .. times % 3 LOOP INSERT INTO notes VALUES (request + n); END LOOP;
+        IF times > 140 THEN EXECUTE 'INSERT INTO notes VALUES (-1)'; END IF;
+        RETURN current_user || 6 / (times / 15 - 8);
+    EXCEPTION WHEN division_by_zero THEN RETURN 'none';
+    END $$;
+    ALTER FUNCTION note OWNER TO clerk;
+    CREATE FUNCTION credit(bigint, bigint) RETURNS bigint LANGUAGE sql
+        AS 'UPDATE accounts SET balance = balance + $2 WHERE id = $1 RETURNING balance';
     INSERT INTO accounts SELECT generate_series(0, 199), 300;
     INSERT INTO totals SELECT generate_series(0, 199), 0";
 const CONTENTS: &str = "SELECT id, balance FROM accounts ORDER BY 1; TABLE transfers ORDER BY 1;
@@ -23,7 +49,7 @@ const CONTENTS: &str = "SELECT id, balance FROM accounts ORDER BY 1; TABLE trans
     SELECT ledgerline.check_index('transfers_payer_amount_idx')";
 
 /// In these, `$1` and `$2` are accounts, `$3` is an amount and `$4` is an id.
-const TEMPLATED: [&[&str]; 13] = [
+const TEMPLATED: [&[&str]; 16] = [
     &[
         "BEGIN",
         "UPDATE accounts SET balance = balance - $3 WHERE id = $1 AND balance > 50",
@@ -70,6 +96,9 @@ const TEMPLATED: [&[&str]; 13] = [
         INSERT INTO transfers SELECT $4, id, $3 FROM debit RETURNING *"],
     &["WITH debit AS (UPDATE accounts SET balance = balance - $3 WHERE id = $1 AND balance > 99 RETURNING 1)
         INSERT INTO transfers SELECT $4, $2, $3 WHERE EXISTS (SELECT FROM debit)"],
+    &["SELECT pay($1, $2, $3, $4)"],
+    &["SELECT note($4, $3)"],
+    &["BEGIN", "SELECT credit($1, 0 - $3)", "SELECT credit($2, $3)", "COMMIT"],
 ];
 const OTHERS: [&[&str]; 7] = [
     &["SELECT balance FROM accounts WHERE id = $1"],
@@ -225,6 +254,15 @@ fn random_pipelines_get_the_same_answers_and_leave_the_same_rows() {
             );
         }
     }
+}
+
+#[test]
+fn a_call_that_is_given_up_would_show_if_it_kept_its_role() {
+    let expected = transcript(0, Templates::Ignore);
+    base::probe::plant(Some("keep-the-role-of-a-call-given-up"));
+    let found = transcript(0, Templates::Follow);
+    base::probe::plant(None);
+    assert!(found != expected);
 }
 
 #[test]

@@ -38,11 +38,21 @@ const MAX_POLLS_WHILE_BUSY: u64 = 2_000_000;
 
 /// The tasks woken since the executor last looked, as numbers of a process and of a task.
 #[derive(Clone, Default)]
-pub(crate) struct Wakeups(Arc<Mutex<VecDeque<(usize, usize)>>>);
+pub(crate) struct Wakeups(Arc<Woken>);
+
+#[derive(Default)]
+struct Woken {
+    tasks: Mutex<VecDeque<(usize, usize)>>,
+    /// Spares the lock after the many polls that wake nobody.
+    has_any: AtomicBool,
+}
 
 impl Wakeups {
     fn with<T>(&self, visit: impl FnOnce(&mut VecDeque<(usize, usize)>) -> T) -> T {
-        visit(&mut self.0.lock().expect("no holder of this lock panics"))
+        let mut tasks = self.0.tasks.lock().expect("no holder of this lock panics");
+        let outcome = visit(&mut tasks);
+        self.0.has_any.store(!tasks.is_empty(), Ordering::Relaxed);
+        outcome
     }
 
     /// Has the tasks that have just been woken hear of it only after `delay`. Anything else may
@@ -60,6 +70,9 @@ impl Wakeups {
 
     /// Hands each woken task to its process.
     pub fn deliver(&self, world: &World) {
+        if !self.0.has_any.load(Ordering::Relaxed) {
+            return;
+        }
         self.with(|woken| {
             while let Some((process, task)) = woken.pop_front() {
                 if let Some(process) = world.processes.borrow()[process].upgrade() {
@@ -83,7 +96,9 @@ impl Wake for Doorbell {
     }
 
     fn wake_by_ref(self: &Arc<Self>) {
-        if !self.rung.swap(true, Ordering::Relaxed) {
+        // A simulation has one thread, so this needs no costly swap.
+        if !self.rung.load(Ordering::Relaxed) {
+            self.rung.store(true, Ordering::Relaxed);
             self.wakeups.with(|woken| woken.push_back(self.task));
         }
     }
@@ -384,6 +399,9 @@ impl Scheduler for Process {
 
     fn halt(&self, reason: &str) -> ! {
         if !self.has_ended() {
+            if self.hardware.drive.take_news_of_rot() {
+                self.restart();
+            }
             tracing::error!("halted: {reason}");
             self.hardware.halts.borrow_mut().push(reason.to_owned());
         }

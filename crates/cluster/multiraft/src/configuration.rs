@@ -11,7 +11,7 @@
 //! 5. it is dropped. Any log with this entry proves that the last one was committed.
 //!
 //! A voter that stays silent is *demoted* to a learner by the same steps, so that a replica which restarts
-//! need not wait for its answer. It is promoted again once it keeps up. Demotion never makes a quorum
+//! need not wait for its answer. It is promoted as soon as it answers. Demotion never makes a quorum
 //! smaller: a group of three keeps two voters and needs both, and one of five keeps three and needs all.
 //! So a majority of the voters and the demoted together always holds a voter that has every commit.
 
@@ -56,6 +56,8 @@ pub enum Stage {
 pub struct Health {
     /// It holds the data, and keeps up with the log.
     pub has_copy: bool,
+    /// It has answered lately, however little it holds.
+    pub is_prompt: bool,
     /// As a voter, it would help to commit.
     pub can_vote: bool,
     /// It is a voter that has yet to sync the latest configuration, since its disk is slow or has hung.
@@ -164,18 +166,35 @@ impl Configuration {
         self.learners.iter().take(self.vacancies())
     }
 
+    /// The demoted, if they need no copy to become voters, because the quorum would not grow.
+    pub fn promotable(&self) -> impl Iterator<Item = NodeId> {
+        let demoted = self.demoted().map(|it| it.node);
+        demoted.filter(|_| {
+            self.voters.len() >= self.fewest_voters() && !base::planted!("promote-once-caught-up")
+        })
+    }
+
     /// This configuration with the demoted as voters, if each of its quorums meets each of this one's.
+    ///
+    /// A newcomer may be taking a demoted member's place. One voter's log may then give it that place
+    /// while another's does not. So once its swap is joint, both sets of voters must agree.
     pub fn reinstated(&self) -> Option<Self> {
         let voters = Vec::from_iter(self.voters.iter().chain(self.demoted()).cloned());
         let is_demoting = self.joint_swap().is_some_and(|it| it.incoming.is_none());
         let is_sound = (self.voters.len() < voters.len() || is_demoting)
             && self.voters.len() >= self.fewest_voters()
-            && voters.len() <= self.goal.members.len()
-            && self.electors().all(|it| voters.contains(it));
+            && voters.len() <= self.goal.members.len();
+        let newcomer = self.electors().find(|it| !voters.contains(it));
+        let swap = self.joint_swap().and(newcomer).map(|it| Swap {
+            incoming: Some(it.node),
+            outgoing: voters.last().map(|it| it.node),
+        });
+        let withdrawn = newcomer.filter(|_| swap.is_none());
         is_sound.then(|| Self {
             learners: self.learners[voters.len() - self.voters.len()..].to_vec(),
             voters,
-            swap: None,
+            swap: swap.map(|it| (it, Stage::Joint)),
+            former: self.former.iter().chain(withdrawn).cloned().collect(),
             ..self.clone()
         })
     }
@@ -285,7 +304,8 @@ impl Configuration {
         let is_ready = |&node: &NodeId| names(&self.learners, node) && health(node).has_copy;
         if self.vacancies() > 0 {
             let mut candidates = missing.chain(self.demoted().map(|it| it.node));
-            let (incoming, outgoing) = (Some(candidates.find(is_ready)?), None);
+            let returned = || self.promotable().find(|&it| health(it).is_prompt);
+            let (incoming, outgoing) = (Some(candidates.find(is_ready).or_else(returned)?), None);
             return Some(Swap { incoming, outgoing });
         }
         let incoming = match missing.peek() {
@@ -383,6 +403,7 @@ mod tests {
         let next = |from: &Configuration, is_behind: bool| {
             from.next(&aim, NodeId(1), |node| Health {
                 has_copy: true,
+                is_prompt: true,
                 can_vote: node != NodeId(4),
                 is_behind: is_behind && node == NodeId(2),
                 is_absent: false,

@@ -39,6 +39,7 @@ mod log;
 mod message;
 mod peer;
 mod permits;
+mod read_back;
 mod replicas;
 mod spec;
 mod status;

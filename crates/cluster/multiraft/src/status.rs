@@ -49,7 +49,7 @@ pub enum Role {
 pub enum Wait {
     /// It has restarted, and these members have yet to say how far the log had got.
     Answers(Vec<NodeId>),
-    /// Its log is behind one that another member reported.
+    /// Its log is behind one that another member reported, or its leader has yet to promote it.
     CatchingUp,
     /// Its store is of no use until the leader has sent a whole copy.
     Snapshot,

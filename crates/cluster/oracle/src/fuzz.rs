@@ -4,13 +4,12 @@ use rpc::fuzz::{Bodies, round_trip};
 
 use crate::format::Command;
 use crate::protocol::{
-    Ask, AwaitReceipt, ChangeCatalog, Decide, LatestDraw, LeapCatalog, Second, Summarize,
-    Timestamps, UnconfirmedTimestamps, WallClock,
+    Ask, AwaitReceipt, Decide, LatestDraw, LeapCatalog, Second, Summarize, Timestamps,
+    UnconfirmedTimestamps, WallClock,
 };
 
 pub const TIMESTAMPS: Bodies = Bodies::request::<Timestamps>();
 pub const LEAP_CATALOG: Bodies = Bodies::request::<LeapCatalog>();
-pub const CHANGE_CATALOG: Bodies = Bodies::request::<ChangeCatalog>();
 pub const UNCONFIRMED_TIMESTAMPS: Bodies = Bodies::request::<UnconfirmedTimestamps>();
 pub const WALL_CLOCK: Bodies = Bodies::request::<WallClock>();
 pub const SECOND: Bodies = Bodies::request::<Second>();

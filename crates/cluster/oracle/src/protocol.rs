@@ -29,11 +29,7 @@ pub struct UnconfirmedTimestamps {
 #[derive(Serialize, Deserialize)]
 pub struct Second;
 
-/// Asks for the first timestamp of a new catalog epoch.
-#[derive(Serialize, Deserialize)]
-pub struct ChangeCatalog;
-
-/// The same, for an epoch that [has leapt](crate::CatalogEpoch::has_leapt_since).
+/// Asks for the first timestamp of a new catalog epoch that [has leapt](crate::CatalogEpoch::has_leapt_since).
 #[derive(Serialize, Deserialize)]
 pub struct LeapCatalog;
 
@@ -148,14 +144,6 @@ impl Message for Timestamps {
 
 impl Request for Timestamps {
     type Reply = Reply<Grant>;
-}
-
-impl Message for ChangeCatalog {
-    const METHOD: Method = Method::ChangeCatalog;
-}
-
-impl Request for ChangeCatalog {
-    type Reply = Reply<Stamp>;
 }
 
 impl Message for LeapCatalog {

@@ -14,8 +14,8 @@ use crate::lineage::TermId;
 use crate::machine::{Applied, Machine};
 use crate::primary::Primary;
 use crate::protocol::{
-    Ask, AwaitReceipt, ChangeCatalog, Decide, LatestDraw, LeapCatalog, Refusal, Second, Summarize,
-    Timestamps, UnconfirmedTimestamps, WallClock,
+    Ask, AwaitReceipt, Decide, LatestDraw, LeapCatalog, Refusal, Second, Summarize, Timestamps,
+    UnconfirmedTimestamps, WallClock,
 };
 use crate::receipts::Receipts;
 
@@ -44,9 +44,6 @@ pub fn serve(
         let first = it.issuer.unconfirmed_timestamps(request.count).await?;
         let claim = door.replicas.claim(GroupId::ORACLE).ok_or(Deposed)?;
         Ok((door.applied.grant(first), claim))
-    });
-    door.admit(server, async |_, it, ChangeCatalog| {
-        Ok(it.issuer.change_catalog().await?)
     });
     door.admit(server, async |_, it, LeapCatalog| {
         Ok(it.issuer.leap_catalog().await?)

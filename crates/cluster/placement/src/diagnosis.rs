@@ -284,6 +284,7 @@ impl Survey {
         let leads =
             |it: &ReplicaStatus| it.role == multiraft::Role::Leader && Some(it.term) == term;
         let leader = members.iter().find(|it| it.replica.is_some_and(leads));
+        let leader = leader.or_else(|| unreported_leader(&members, map));
         let demoted = leader
             .iter()
             .flat_map(|it| it.replica)
@@ -306,6 +307,16 @@ impl Survey {
             },
         }
     }
+}
+
+/// Reports differ in age. So after a handover, a follower's may name a leader whose own is from before it.
+fn unreported_leader<'a>(members: &'a [Member<'a>], map: &ClusterMap) -> Option<&'a Member<'a>> {
+    let replicas = members.iter().filter_map(|it| it.replica);
+    let latest = replicas.max_by_key(|it| (it.term, it.leader))?;
+    let name = &map.find_node(latest.leader?)?.name;
+    let was_following =
+        |it: &ReplicaStatus| it.term < latest.term && it.leader.is_some() && it.waiting.is_none();
+    (members.iter()).find(|it| it.name == name && it.replica.is_some_and(was_following))
 }
 
 /// A parent gives up slots before the map takes them from it. So a sound leader that had seen this map

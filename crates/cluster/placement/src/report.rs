@@ -69,6 +69,12 @@ impl Report {
         self.replicas.iter().find(|replica| replica.group == group)
     }
 
+    /// Whether either node has been failing to reach the other directly.
+    pub fn is_cut_from(&self, other: &Self) -> bool {
+        self.unreachable.contains(&other.profile.address)
+            || other.unreachable.contains(&self.profile.address)
+    }
+
     /// Whether it leads `shard`, and has its rows.
     pub fn serves(&self, shard: ShardId) -> bool {
         (self.replica(shard.into())).is_some_and(|it| it.role == multiraft::Role::Leader)

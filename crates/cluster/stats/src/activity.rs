@@ -124,6 +124,28 @@ impl Activity {
         name.clone_into(&mut self.progress.borrow_mut().application);
     }
 
+    /// Shows a statement that is only being prepared, which may have to wait. It counts as no call.
+    pub fn show(&self, statement: &Rc<Statement>, scope: Scope) {
+        let progress = &mut *self.progress.borrow_mut();
+        progress.shown = Some((statement.clone(), statement.key_in(scope), progress.mark));
+        progress.original.clear();
+    }
+
+    /// The text that is being run, unless only a part of it has been kept.
+    pub fn query(&self) -> Option<String> {
+        let progress = self.progress.borrow();
+        match &*progress.original {
+            "" => progress
+                .shown
+                .as_ref()?
+                .0
+                .whole
+                .as_deref()
+                .map(str::to_owned),
+            text => (text.len() + size_of::<char>() <= MAX_SHOWN_BYTES).then(|| text.to_owned()),
+        }
+    }
+
     pub fn address(&self) -> Option<SocketAddr> {
         self.client.get()?.address
     }

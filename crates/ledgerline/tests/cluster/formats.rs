@@ -94,6 +94,11 @@ async fn folders_of_format_5_that_were_killed_under_load_open_whole() {
     assert_opens_whole(5).await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn folders_of_format_6_that_were_killed_under_load_open_whole() {
+    assert_opens_whole(6).await;
+}
+
 async fn assert_opens_whole(format: u32) {
     // The folders name their ports, so runs on one machine take turns.
     let turn =

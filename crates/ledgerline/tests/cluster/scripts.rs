@@ -18,7 +18,7 @@ pub async fn run_scripts(folder: &str, ports: &[u16], preamble: &'static str) {
         let mut runner = Runner::new(move || Connection::open(ports.next().unwrap(), preamble));
         runner.with_column_validator(strict_column_validator);
         if let Err(error) = runner.run_file_async(script).await {
-            panic!("{}", error.display(false));
+            panic!("{}\n{error:?}", error.display(false));
         }
     }
 }

@@ -103,8 +103,14 @@ impl Admin {
     async fn find(&self, name: &str) -> Result<(Survey, Rc<ClusterMap>, NodeInfo), Objection> {
         let survey = self.survey().await?;
         let map = survey.map.clone().filter(|_| survey.established);
+        let node = (map.iter().flat_map(|it| it.members()))
+            .find(|node| node.name == name)
+            .cloned();
+        // Until it has a leader, a restarted oracle shows the map as it was last flushed.
+        if node.is_none() && survey.map.is_some() && self.status().await?.map.leader.is_none() {
+            return Err(Objection::NoLeader);
+        }
         let map = map.ok_or(Objection::NotFounded)?;
-        let node = map.members().find(|node| node.name == name).cloned();
         let node = node.ok_or_else(|| Objection::NoSuchNode(name.into()))?;
         if node.standing == Standing::Evicted {
             return Err(Objection::Evicted(node.name));

@@ -45,7 +45,7 @@ pub fn tell_catching(bugs: &[&'static str], story: impl AsyncFn(&Cluster) + Copy
     }
 }
 
-/// The same for a bug that takes a race. The seed that catches it must pass without it.
+/// The same for a bug that takes a race. Every seed up to the one that catches it must pass without it.
 pub fn tell_catching_rarely(bug: &'static str, story: impl AsyncFn(&Cluster) + Copy + UnwindSafe) {
     tell(story);
     let run = move |seed| {
@@ -55,7 +55,7 @@ pub fn tell_catching_rarely(bug: &'static str, story: impl AsyncFn(&Cluster) + C
     base::probe::plant(Some(bug));
     let caught = (0..40 * SEEDS).find(|&seed| std::panic::catch_unwind(move || run(seed)).is_err());
     base::probe::plant(None);
-    run(caught.unwrap_or_else(|| panic!("{bug} went unnoticed")));
+    (SEEDS..=caught.unwrap_or_else(|| panic!("{bug} went unnoticed"))).for_each(run);
 }
 
 /// Three oracles, three data nodes and a coordinator.
@@ -184,11 +184,18 @@ impl<'a> Cluster<'a> {
     }
 
     async fn log_in(&self, name: &str, login: &Login) -> Connection<Stream> {
+        Connection::open(self.dial(name).await, login)
+            .await
+            .unwrap()
+    }
+
+    /// Starts a coordinator afresh, and opens a stream to it.
+    pub async fn dial(&self, name: &str) -> Stream {
         let node = self.launch(name, self.config(name)).await.unwrap();
         let (client, server) = (self.machine("client"), self.machine(name));
         let (near, far) = self.sim.network().stream(&client, &server);
         node.sql().unwrap().serve(far);
-        Connection::open(near, login).await.unwrap()
+        near
     }
 
     pub fn crash(&self, names: &[&str]) {

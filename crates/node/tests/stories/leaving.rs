@@ -192,3 +192,24 @@ fn the_last_node_of_a_zone_leaves_only_if_the_operator_insists() {
         );
     });
 }
+
+#[test]
+fn no_node_is_said_to_be_unknown_while_the_map_has_no_leader() {
+    tell(async |cluster| {
+        cluster.found().await;
+        let admin = cluster.admin();
+        let drain = async || admin.drain("data-4", Spread::Keep).await.err();
+        assert_eq!(drain().await, Some(Objection::NoSuchNode("data-4".into())));
+
+        // A lone oracle cannot know that its map is the latest.
+        cluster.crash(&ORACLES);
+        cluster.start(&ORACLES[..1]);
+        cluster.sim.sleep(A_WHILE).await;
+        assert_eq!(drain().await, Some(Objection::NoLeader));
+        let verdict = admin.may_stop("data-4", std::time::Duration::ZERO).await;
+        assert!(
+            matches!(verdict, Err(node::SpareError::Needed { .. })),
+            "{verdict:?}"
+        );
+    });
+}

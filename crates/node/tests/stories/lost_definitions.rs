@@ -118,6 +118,42 @@ fn a_table_whose_truncation_was_lost_keeps_its_rows_however_long_the_shard_was_d
     });
 }
 
+/// How many of the running nodes store any version of a user's row.
+fn nodes_with_rows(cluster: &Cluster<'_>) -> usize {
+    let has_rows = |machine: &Machine| {
+        let store = machine.drive().inspect();
+        let versions = |shard| shard::inspect::versions(&*store, ShardId(shard).into()).unwrap();
+        let mut all = (0..DATA.len() as u32).flat_map(versions);
+        machine.is_up() && all.any(|(key, _)| key.table() >= engine::Image::FIRST_USER_TABLE)
+    };
+    let machines = DATA.iter().map(|name| cluster.machine(name));
+    machines.filter(has_rows).count()
+}
+
+#[test]
+fn a_table_that_was_dropped_just_before_a_recovery_gives_up_its_space_unless_the_drop_is_discarded()
+{
+    for is_discarded in [false, true] {
+        tell(async |cluster| {
+            let mut connection = fill(cluster).await;
+            let [kept, lost] = match is_discarded {
+                true => ["SELECT 1", "DROP TABLE t"],
+                false => ["DROP TABLE t", "CREATE TABLE u (id int PRIMARY KEY)"],
+            };
+            run(&mut connection, kept).await;
+            lose_two_copies(cluster, CATALOG, run(&mut connection, lost)).await;
+            recover(cluster).await;
+            assert_eq!(nodes_with_rows(cluster), 3);
+            let mut connection = cluster.connect().await;
+            cluster.sim.sleep(12 * RETENTION).await;
+            match is_discarded {
+                true => assert_eq!(integers(&mut connection, COUNT).await, [100]),
+                false => assert_eq!(nodes_with_rows(cluster), 0),
+            }
+        });
+    }
+}
+
 /// By then the other shards have purged the table, and the oracle forgotten how every transaction ended.
 #[test]
 fn a_copy_that_is_stale_beyond_the_retention_serves_and_loses_only_its_own_changes() {

@@ -3,7 +3,7 @@
 use base::{GroupId, ShardId};
 use storage::Damage;
 
-use crate::cluster::{A_WHILE, Cluster, DATA, integers, node, tell, tell_catching};
+use crate::cluster::{A_WHILE, Cluster, DATA, everyone, integers, node, tell, tell_catching};
 
 async fn found_with_rows(cluster: &Cluster<'_>) {
     cluster.found().await;
@@ -44,6 +44,29 @@ fn a_damaged_copy_is_refilled_with_no_operator_and_can_then_stand_in_for_another
 }
 
 #[test]
+fn a_copy_of_which_nothing_can_be_read_is_refilled_too() {
+    let shard = ShardId(1).into();
+    for (victim, other, group, damage) in [
+        ("data-1", "data-2", shard, in_shard(1)),
+        ("data-1", "data-2", shard, Damage::Everything),
+        ("oracle-1", "oracle-2", GroupId::MAP, Damage::Everything),
+        ("oracle-1", "oracle-2", GroupId::ORACLE, Damage::Everything),
+    ] {
+        tell(async |cluster| {
+            found_with_rows(cluster).await;
+            let machine = cluster.machine(victim);
+            machine.drive().rot(damage.clone());
+            machine.drive().spoil(group, 1);
+            cluster.sim.sleep(A_WHILE).await;
+            cluster.healthy().await;
+            assert!(!machine.drive().is_rotten());
+            cluster.crash(&[other]);
+            assert_whole(cluster).await;
+        });
+    }
+}
+
+#[test]
 fn a_damaged_copy_is_kept_while_it_is_needed_and_the_status_says_so() {
     tell_catching(&["drop-a-damaged-copy-unasked"], async |cluster| {
         found_with_rows(cluster).await;
@@ -53,6 +76,28 @@ fn a_damaged_copy_is_kept_while_it_is_needed_and_the_status_says_so() {
         assert!(node(&status, "data-1").troubles()[0].contains("damaged"));
         assert_eq!(node(&status, "data-1").leaders, 0);
         assert_whole(cluster).await;
+    });
+}
+
+#[test]
+fn a_node_does_not_restart_for_one_shard_while_another_needs_it() {
+    tell(async |cluster| {
+        cluster.start(&["data-4"]);
+        cluster.start(&everyone());
+        cluster.init().await.unwrap();
+        let shards = cluster.healthy().await.shards;
+        let mut elsewhere = shards
+            .iter()
+            .filter(|it| !it.group.replicas.contains(&"data-4".into()));
+        let damage = in_shard(elsewhere.next().unwrap().id.0);
+        cluster.crash(&["data-4"]);
+        let machine = cluster.machine("data-1");
+        machine.drive().rot(damage);
+        cluster.sim.sleep(A_WHILE).await;
+        assert!(machine.drive().is_rotten());
+        cluster.start(&["data-4"]);
+        cluster.sim.sleep(A_WHILE).await;
+        assert!(!machine.drive().is_rotten());
     });
 }
 

@@ -5,7 +5,8 @@ use node::{Finalized, Refusal, StartError, UpgradeError};
 
 use crate::cluster::{A_WHILE, Cluster, everyone, tell};
 
-const NEXT: ClusterVersion = ClusterVersion(VersionRange::THIS_BUILD.newest.0 + 1);
+const CURRENT: ClusterVersion = VersionRange::THIS_BUILD.newest;
+const NEXT: ClusterVersion = ClusterVersion(CURRENT.0 + 1);
 
 async fn upgrade(cluster: &Cluster<'_>, name: &str) {
     let mut config = cluster.config(name);
@@ -35,7 +36,7 @@ fn the_version_rises_only_once_every_node_supports_it_and_an_operator_says_so_an
                 "{refusal}"
             );
             upgrade(cluster, last).await;
-            assert_eq!(version_after_a_while(cluster).await, ClusterVersion::FIRST);
+            assert_eq!(version_after_a_while(cluster).await, CURRENT);
             assert_eq!(
                 cluster.admin().finalize().await,
                 Ok(Finalized::Raised(NEXT))
@@ -60,7 +61,7 @@ fn the_version_waits_for_any_node_that_is_down() {
                 upgrade(cluster, name).await;
             }
             cluster.crash(&[down]);
-            assert_eq!(version_after_a_while(cluster).await, ClusterVersion::FIRST);
+            assert_eq!(version_after_a_while(cluster).await, CURRENT);
             let waits = UpgradeError::Laggards(NEXT, format!("{down} (down)"));
             assert_eq!(cluster.admin().finalize().await, Err(waits));
         });

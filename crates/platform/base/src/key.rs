@@ -46,8 +46,16 @@ impl SlotRange {
 }
 
 /// The name of one row.
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Key(SmallVec<[u8; 24]>);
+
+/// A `SmallVec` would clone itself a byte at a time.
+impl Clone for Key {
+    #[inline]
+    fn clone(&self) -> Self {
+        Self(SmallVec::from_slice(&self.0))
+    }
+}
 
 impl Key {
     pub fn new(table: TableId, primary_key: &[u8], slot: Slot) -> Self {

@@ -13,10 +13,12 @@ use serde::{Deserialize, Serialize};
 pub struct ClusterVersion(pub u8);
 
 impl ClusterVersion {
-    /// That of every cluster which has never been upgraded while it ran.
+    /// That of a cluster whose map names none.
     pub const FIRST: Self = VersionRange::THIS_BUILD.oldest;
     /// Builds before this one spoke a single version.
     pub const FIRST_IN_A_RANGE: Self = Self(4);
+    /// What each version introduced is in docs/internals/formats.md.
+    pub const V7: Self = Self(7);
 }
 
 /// The cluster versions that one build can serve in.
@@ -27,7 +29,7 @@ pub struct VersionRange {
 }
 
 impl VersionRange {
-    pub const THIS_BUILD: Self = Self::new(6, 6);
+    pub const THIS_BUILD: Self = Self::new(6, 7);
 
     pub const fn new(oldest: u8, newest: u8) -> Self {
         let (oldest, newest) = (ClusterVersion(oldest), ClusterVersion(newest));

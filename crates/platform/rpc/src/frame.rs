@@ -137,7 +137,7 @@ mod tests {
 
     #[test]
     fn the_format_is_what_other_builds_of_this_version_write() {
-        let header = [6, 6, 1, 5, 0, 0, 0, 0, 0, 0, 0, 6, 0, 0, 0, 0, 0, 0, 0];
+        let header = [6, 7, 1, 5, 0, 0, 0, 0, 0, 0, 0, 6, 0, 0, 0, 0, 0, 0, 0];
         let parcel = [1, 1, 9, 3, 0, 0, 0, 2, b'h', b'i'];
         assert_eq!(frame_of_one_request(), [&header[..], &parcel].concat());
     }
@@ -159,7 +159,7 @@ mod tests {
             Parcels::open(&frame).err().map(|it| it.to_string())
         };
         assert_eq!(refusal([4, 9]), None);
-        assert!(refusal([7, 9]).unwrap().contains("speaks versions 7 to 9"));
+        assert!(refusal([8, 9]).unwrap().contains("speaks versions 8 to 9"));
         // Its second byte counted its recoveries.
         assert!(refusal([3, 6]).unwrap().contains("speaks version 3 of"));
     }

@@ -22,7 +22,6 @@ pub enum Method {
 
     // To the oracle nodes.
     Timestamps = 11,
-    ChangeCatalog = 12,
     Heartbeat = 13,
     Waits = 14,
     Hold = 15,
@@ -89,7 +88,9 @@ pub enum Method {
     RenewWatch = 49,
     ReadChanges = 70,
     Survey = 85,
+    Load = 142,
     ReadNewest = 100,
+    Meet = 148,
 
     // To the oracle nodes.
     LogDecisions = 50,
@@ -143,6 +144,7 @@ impl Method {
             | Self::Advance
             | Self::Holders
             | Self::Muster
+            | Self::Meet
             | Self::Precede
             | Self::TestLocks
             | Self::Allot
@@ -150,6 +152,7 @@ impl Method {
             | Self::ReadChanges
             | Self::Inspect
             | Self::Survey
+            | Self::Load
             | Self::ReadNewest
             | Self::Discards => Addressee::Shard,
             _ => Addressee::Node,

@@ -12,6 +12,7 @@ use types::sequence::Position;
 
 use crate::format::{Chunk, Entry, Run, Seal};
 use crate::repository::read_chunks;
+use crate::sequences::{clock_key, past_rows};
 use crate::{Damage, Error, Manifest, Progress, Repository, read_manifest};
 
 /// What a backup holds as of one moment.
@@ -93,10 +94,10 @@ impl Digest {
 #[derive(Default)]
 struct Reading {
     image: Image,
-    /// Those of the last seal that the moment is past.
+    /// The last that were seen before the moment, or else with the snapshot.
     positions: BTreeMap<Key, Position>,
-    /// Those of a round that the moment lies within.
-    later_positions: BTreeMap<Key, Position>,
+    /// For a sequence that was then seen to move: that position, and the later ones.
+    later_positions: BTreeMap<Key, Vec<Position>>,
     through: Timestamp,
     chunks: u64,
     rows: u64,
@@ -131,10 +132,18 @@ impl Reading {
             return;
         };
         self.through = through;
-        if through <= moment {
+        let seen_by = match positions.iter().find(|(key, _)| *key == clock_key()) {
+            Some((_, Position::After(now))) => Timestamp(now.cast_unsigned()),
+            _ => through,
+        };
+        if seen_by <= moment || after == Timestamp::ZERO {
             self.positions.extend(positions);
         } else if after < moment && !base::planted!("restore-sequences-from-before-the-moment") {
-            self.later_positions.extend(positions);
+            for (key, position) in positions {
+                let earlier = Vec::from_iter(self.positions.get(&key).copied());
+                let seen = self.later_positions.entry(key).or_insert(earlier);
+                seen.push(position);
+            }
         }
     }
 
@@ -142,23 +151,21 @@ impl Reading {
         let Self {
             mut image,
             mut positions,
-            mut later_positions,
+            later_positions,
             through: _,
             chunks,
             rows,
             changes,
         } = self;
+        let latest = later_positions.iter();
+        positions.extend(latest.filter_map(|(key, seen)| Some((key.clone(), *seen.last()?))));
         for (key, row) in image.rows() {
-            // A `setval` that took it back may have come after the moment.
             if let Some(counter) = Image::counter_in(key, row)?
-                && !counter.progression.cycles
-                && let Some(earlier) = positions.get(&counter.key)
-                && let Some(later) = later_positions.get_mut(&counter.key)
+                && let Some(seen) = later_positions.get(&counter.key)
             {
-                *later = counter.progression.further(*earlier, *later);
+                positions.extend(past_rows(counter.progression, seen).map(|it| (counter.key, it)));
             }
         }
-        positions.extend(later_positions);
         image.start_sequences_at(&positions)?;
         image.pin_locale(match manifest.predates_locales {
             true => Locale::C,

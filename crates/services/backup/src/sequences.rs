@@ -1,17 +1,35 @@
 //! Notes where sequences stand. They have no history, so each is asked *after* the commits that are backed up:
 //! its position is then past every number that those have used.
+//!
+//! That fails if a `setval` has taken it back meanwhile. So the oracle's clock is noted too, after the
+//! sequences and as if it were one. A restore [heeds](past_rows) a step back only from that time on.
 
 use std::collections::BTreeMap;
 
-use base::{Key, Timestamp};
+use base::{Key, Slot, TableId, Timestamp};
 use coordinator::Counter;
 use engine::Image;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use types::sequence::Position;
+use types::sequence::{Position, Progression};
 
 use crate::{Error, Job};
 
 const QUESTIONS_AT_ONCE: usize = 256;
+
+pub fn clock_key() -> Key {
+    Key::new(TableId::RESTORE, b"clock", Slot(0))
+}
+
+/// Where a sequence must start, given its last position that was seen before some moment and those that were
+/// seen just after it.
+pub fn past_rows(progression: Progression, seen: &[Position]) -> Option<Position> {
+    let further = |one, other| progression.further(one, other);
+    if progression.cycles || seen.is_sorted_by(|one, next| further(*one, *next) == *next) {
+        return seen.last().copied();
+    }
+    // Nobody saw how far it had got when it was taken back.
+    Some(progression.leap(seen.iter().copied().reduce(further)?))
+}
 
 pub struct Sequences {
     /// By the keys of their definitions.
@@ -71,6 +89,11 @@ impl Sequences {
             .noted
             .iter()
             .filter(|(key, it)| earlier.get(*key) != Some(it));
-        Ok(moved.map(|(key, it)| (key.clone(), *it)).collect())
+        let mut moved = Vec::from_iter(moved.map(|(key, it)| (key.clone(), *it)));
+        if !moved.is_empty() {
+            let now = job.begin().await?.snapshot();
+            moved.push((clock_key(), Position::After(now.0.cast_signed())));
+        }
+        Ok(moved)
     }
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 use std::vec;
 
-use base::{TableId, Timestamp};
+use base::{Instant, TableId, Timestamp};
 use changes::{Change, Filter, Stream, StreamError};
 use types::{SqlError, SqlState};
 
@@ -11,6 +11,8 @@ use crate::lease::invalidated;
 use crate::{Lease, lsn};
 
 pub const RETRY_PAUSE: Duration = Duration::from_millis(100);
+/// The longest that a feed keeps its thread from other clients, beyond one batch.
+const MAX_STINT: Duration = Duration::from_millis(10);
 
 pub struct Source<'a> {
     lease: &'a Lease,
@@ -18,6 +20,7 @@ pub struct Source<'a> {
     changes: vec::IntoIter<Change>,
     /// Every commit up to this is whole, once `changes` are taken.
     resolved: Timestamp,
+    stint_ends_at: Instant,
 }
 
 impl<'a> Source<'a> {
@@ -31,6 +34,7 @@ impl<'a> Source<'a> {
             stream: Stream::after(lease.slots().coordinator.router(), moment, filter),
             changes: vec::IntoIter::default(),
             resolved: moment,
+            stint_ends_at: Instant::default(),
         }
     }
 
@@ -52,7 +56,7 @@ impl<'a> Source<'a> {
 
     /// Waits for another batch, for as long as any shard is down.
     pub async fn fetch(&mut self) -> Result<(), SqlError> {
-        self.lease.slots().host.give_way().await;
+        self.share_the_thread().await;
         let batch = loop {
             match self.stream.next().await {
                 Ok(batch) => break batch,
@@ -63,6 +67,17 @@ impl<'a> Source<'a> {
         };
         (self.changes, self.resolved) = (batch.changes.into_iter(), batch.resolved);
         Ok(())
+    }
+
+    /// Gives way, and then works for as long as the others did. With one batch to a turn, a feed would slow
+    /// down just as the cluster grew busy.
+    async fn share_the_thread(&mut self) {
+        let host = &self.lease.slots().host;
+        let paused_at = host.now();
+        if paused_at >= self.stint_ends_at {
+            host.give_way().await;
+            self.stint_ends_at = host.now() + MAX_STINT.min(host.now() - paused_at);
+        }
     }
 }
 

@@ -130,8 +130,8 @@ impl Scope<'_> {
         };
         self.note_literal(text, ty, &value);
         let mut constant = Expr::Constant(value);
-        // An unmarked reference is taken to be to a relation.
-        if ty.is_reference() && ty != Type::RegClass {
+        // An unmarked reference is taken to be to a relation, and an `xid` to be an integer.
+        if ty.is_reference() && ty != Type::RegClass || ty == Type::Xid {
             self.mark_type(&mut constant, ty);
         }
         Ok(constant)
@@ -172,6 +172,10 @@ impl Scope<'_> {
         arguments: Vec<Typed>,
         signature: &Signature<Callee>,
     ) -> Bound<Vec<Expr>> {
+        let function = signature.function.declaration();
+        if let Some(version) = function.since {
+            self.resolver.require_version(version, &function.name)?;
+        }
         let pairs = arguments.into_iter().zip(&signature.parameters);
         let operands = pairs.map(|(argument, &ty)| self.convert(argument, ty));
         let mut operands = operands.collect::<Bound<Vec<_>>>()?;
@@ -259,6 +263,12 @@ impl Scope<'_> {
     }
 
     pub fn convert_explicitly(&mut self, typed: Typed, to: Type) -> Bound<Expr> {
+        if typed.ty == Some(Type::Xid) && to != Type::Xid {
+            // That is how an `xmin` is sorted, or compared with a transaction's id, and a hash would mislead.
+            return Err(SqlError::unsupported("a cast from xid").with_hint(
+                "An xmin tells only whether a row has changed. Compare it with = or <>.",
+            ));
+        }
         if let Some(from) = misfit(&typed, to, Coercion::Explicit) {
             let message = format!("cannot cast type {from} to {to}");
             return Err(SqlError::new(SqlState::CANNOT_COERCE, message));

@@ -209,10 +209,23 @@ impl Scope<'_> {
         low: &Expression,
         high: &Expression,
     ) -> Bound<Typed> {
-        let sides = vec![
-            self.infix(">=", subject, low)?.expr,
-            self.infix("<=", subject, high)?.expr,
-        ];
+        let (mut sides, mut bound) = (Vec::new(), None::<Typed>);
+        for (name, limit) in [(">=", low), ("<=", high)] {
+            if matches!(subject, Expression::Row(_)) {
+                sides.push(self.infix(name, subject, limit)?.expr);
+                continue;
+            }
+            // A copy costs far less than a second binding, unless its type or its effects call for that.
+            let value = match bound.take_if(|it| it.ty.is_some() && it.expr.is_pure()) {
+                Some(copy) => {
+                    self.inputs.count_expressions(copy.expr.node_count())?;
+                    copy
+                }
+                None => bound.insert(self.bind(subject)?).clone(),
+            };
+            let operands = vec![value, self.bind(limit)?];
+            sides.push(self.apply_operator(name, operands)?.expr);
+        }
         Ok(boolean(Operation::And, sides))
     }
 }

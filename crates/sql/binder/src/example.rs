@@ -17,15 +17,25 @@ const SCHEMA: &str = "
     CREATE TABLE loans (reader text, day int, fine numeric, PRIMARY KEY (reader, day))";
 
 pub fn bound(text: &str) -> Result<BoundStatement, SqlError> {
+    let names = defined(SCHEMA, base::VersionRange::THIS_BUILD.newest)?;
+    crate::bind(&parse(text)?[0], &names, &[], Inference::FirstUse)
+}
+
+/// What names mean after a `schema` of up to two definitions.
+pub(crate) fn defined(
+    schema: &str,
+    cluster_version: base::ClusterVersion,
+) -> Result<Namespace, SqlError> {
     let mut names = Namespace {
         zone: types::time::Zone::UTC,
         dates: Default::default(),
+        cluster_version,
         now: None,
         catalog: Catalog::new(Database::LEDGERLINE).into(),
         path: SearchPath::default(),
         actor: catalog::Actor::default(),
     };
-    for (statement, first_free) in parse(SCHEMA)?.iter().zip([20_000, 30_000].map(Oid)) {
+    for (statement, first_free) in parse(schema)?.iter().zip([20_000, 30_000].map(Oid)) {
         let Statement::Definition(definition) = statement else {
             unreachable!()
         };
@@ -34,10 +44,11 @@ pub fn bound(text: &str) -> Result<BoundStatement, SqlError> {
             other_databases: &[],
             salt: [0; 16],
             vintage: types::Vintage::New,
+            first_temporary_storage: base::TableId::FIRST_TEMPORARY,
             first_free,
             accept_setting: &|_, _| unreachable!(),
         };
         names.catalog = define(Step::Run(&definition.command), circumstances)?.catalog;
     }
-    crate::bind(&parse(text)?[0], &names, &[], Inference::FirstUse)
+    Ok(names)
 }

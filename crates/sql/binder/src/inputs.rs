@@ -27,6 +27,8 @@ pub struct Inputs {
     expressions: usize,
     /// Whether the statement is known to call `set_config`.
     pub sets_variables: bool,
+    /// It is part of a standard body that is being defined, whose text will be bound again at each call.
+    pub is_kept_as_text: bool,
     /// Whether a `current_setting` was bound before that was known.
     pub has_steady_variables: bool,
     pub time_literals: TimeLiterals,
@@ -47,6 +49,7 @@ impl Inputs {
             slots: 0,
             expressions: 0,
             sets_variables: false,
+            is_kept_as_text: false,
             has_steady_variables: false,
             time_literals: TimeLiterals::Absolute,
             environment: None,

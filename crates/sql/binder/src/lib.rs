@@ -110,6 +110,14 @@ pub fn bind_in(
     bind_statement(statement, names, Inputs::of_routine(environment))
 }
 
+/// Binds the query that fills a materialized view.
+pub fn bind_view(view: &Rc<catalog::View>, names: &Namespace) -> Bound<BoundStatement> {
+    bind_with(names, Inputs::new(&[], Inference::FirstUse), &|scope| {
+        let query = scope.expand_view(view, &view.name)?;
+        Ok((Work::Select(query.relation), Some(query.columns)))
+    })
+}
+
 fn bind_statement(
     statement: &Statement,
     names: &Namespace,
@@ -222,6 +230,7 @@ fn work(statement: &Statement, scope: &mut Scope<'_>) -> Bound<(Work, Option<Vec
         | Statement::Prepare(_)
         | Statement::Execute(_)
         | Statement::SetConstraints(_)
+        | Statement::Notify { .. }
         | Statement::Definition(_)
         | Statement::Vacuum(_)
         | Statement::Analyze(_) => Ok((Work::Utility, None)),

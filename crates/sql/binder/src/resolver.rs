@@ -229,7 +229,7 @@ impl Resolver {
         while let Some(base) = self.view(relation).and_then(|view| view.base) {
             relation = base;
         }
-        matches!(self.relation(relation), Some(Relation::Table(_)))
+        matches!(self.relation(relation), Some(Relation::Table(it)) if it.materialized.is_none())
     }
 }
 
@@ -275,6 +275,15 @@ impl Resolver {
     /// What the literal `'now'` means, if that is settled.
     pub fn now(&self) -> Option<Timestamp> {
         self.names.now
+    }
+
+    /// See [`Namespace::require_version`]. The version never falls, so nothing need be recorded.
+    pub fn require_version(
+        &self,
+        version: base::ClusterVersion,
+        feature: impl std::fmt::Display,
+    ) -> Result<(), types::SqlError> {
+        self.names.require_version(version, feature)
     }
 
     /// How literal dates and times are read.

@@ -96,3 +96,19 @@ fn a_short_statement_cannot_expand_without_bound() {
         assert_eq!(refusal(&text), SqlState::STATEMENT_TOO_COMPLEX, "{close}");
     }
 }
+
+#[test]
+fn what_version_6_could_not_read_waits_for_version_7() {
+    for schema in [
+        "CREATE TEMP TABLE t ()",
+        "CREATE MATERIALIZED VIEW m AS SELECT 1",
+        "CREATE TABLE t (); CREATE RULE r AS ON DELETE TO t DO INSTEAD NOTHING",
+        "CREATE TABLE t (); CREATE VIEW v AS SELECT xmin AS version FROM t",
+        "CREATE TABLE t (); ALTER TABLE t ENABLE ROW LEVEL SECURITY",
+        "CREATE TABLE t (); ALTER TABLE t FORCE ROW LEVEL SECURITY",
+    ] {
+        let is_accepted = |version| crate::example::defined(schema, version).is_ok();
+        assert!(!is_accepted(base::ClusterVersion(6)), "{schema}");
+        assert!(is_accepted(base::ClusterVersion::V7), "{schema}");
+    }
+}

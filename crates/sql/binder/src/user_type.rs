@@ -101,6 +101,51 @@ impl Scope<'_> {
         fields.into_iter().map(field).collect()
     }
 
+    /// What `column` holds once each of `parts` has been assigned, in `whole`, to the field at its path.
+    pub fn with_fields(
+        &mut self,
+        column: &Column,
+        whole: Expr,
+        parts: &[(&[String], &Expression)],
+    ) -> Bound<Expr> {
+        let (whole, parts) = match parts.iter().rposition(|it| it.0.is_empty()) {
+            Some(last) if *parts[last].1 == Expression::Default => {
+                return Err(SqlError::unsupported("setting a field to DEFAULT"));
+            }
+            Some(last) => (self.assigned(parts[last].1, column)?, &parts[last + 1..]),
+            None => (whole, parts),
+        };
+        if parts.is_empty() {
+            return Ok(whole);
+        }
+        let old = self.fields(&Typed::new(whole, column.ty))?.ok_or_else(|| {
+            mismatch(format!(
+                "cannot assign to a field of \"{}\", whose type {} is not composite",
+                column.name, column.ty
+            ))
+        })?;
+        let (fields, mut values) = (self.columns_of(column.ty)?, Vec::new());
+        if let Some((path, _)) = parts
+            .iter()
+            .find(|it| !fields.iter().any(|field| field.name == it.0[0]))
+        {
+            let message = format!(
+                "there is no column \"{}\" in data type {}",
+                path[0], column.ty
+            );
+            return Err(SqlError::new(SqlState::UNDEFINED_COLUMN, message));
+        }
+        for (field, (old, _)) in fields.iter().zip(old) {
+            let within = parts.iter().filter(|it| it.0[0] == field.name);
+            let within = Vec::from_iter(within.map(|(path, value)| (&path[1..], *value)));
+            values.push((
+                ResultColumn::like(field).field(),
+                self.with_fields(field, old.expr, &within)?,
+            ));
+        }
+        self.assign(Typed::new(Expr::record(values), column.ty), column)
+    }
+
     fn columns_of(&self, ty: Type) -> Bound<Vec<Column>> {
         let missing = || {
             SqlError::new(

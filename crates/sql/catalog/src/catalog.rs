@@ -7,8 +7,8 @@ use imbl::{OrdMap, OrdSet};
 use types::{Expr, Locale, Operation, Type, Value};
 
 use crate::{
-    Cluster, Constraint, DefaultAcl, Extension, ForeignKey, Gate, Index, Object, Oid, Publication,
-    Routine, Schema, Sequence, Table, Trigger, UserType, View,
+    Cluster, Constraint, DefaultAcl, EventTrigger, Extension, ForeignKey, Gate, Index, Object, Oid,
+    Publication, Routine, Schema, Sequence, Table, Trigger, UserType, View,
 };
 
 /// Listings are in the order of [`Oid`]s.
@@ -158,6 +158,7 @@ impl Catalog {
     accessors! {
         Schema: schemas, schema;
         Extension: extensions, extension;
+        EventTrigger: event_triggers, event_trigger;
         Publication: publications, publication;
         Table: tables, table;
         View: views, view;
@@ -170,6 +171,26 @@ impl Catalog {
     /// Those of the database, without the cluster's.
     pub fn objects(&self) -> impl Iterator<Item = &Object> {
         self.objects.values()
+    }
+
+    /// That of each view, materialized or not.
+    pub fn queries(&self) -> impl Iterator<Item = &Rc<View>> {
+        self.objects().filter_map(Object::query)
+    }
+
+    pub fn query_of(&self, view: Oid) -> Option<&Rc<View>> {
+        self.objects.get(&view)?.query()
+    }
+
+    /// The temporary schema, and all that is in it.
+    pub fn temporary_objects(&self) -> impl Iterator<Item = &Object> {
+        self.objects.range(Oid::TEMPORARY_SCHEMA..).map(|it| it.1)
+    }
+
+    /// Whether any object of the database, or any part of one, has one of `oids`.
+    pub fn uses_any(&self, oids: std::ops::Range<Oid>) -> bool {
+        self.objects.range(oids.clone()).next().is_some()
+            || self.holders.range(oids).next().is_some()
     }
 
     /// One of the database's or the cluster's.
@@ -211,8 +232,13 @@ impl Catalog {
     }
 
     pub fn trigger(&self, oid: Oid) -> Option<(&Rc<Table>, &Trigger)> {
-        let table = self.table(*self.holders.get(&oid)?)?;
+        let table = self.table_or_facade(*self.holders.get(&oid)?)?;
         Some((table, table.trigger(oid)?))
+    }
+
+    pub fn rewrite_rule(&self, oid: Oid) -> Option<(&Rc<Table>, &crate::RewriteRule)> {
+        let table = self.table_or_facade(*self.holders.get(&oid)?)?;
+        Some((table, table.rewrite_rules.iter().find(|it| it.oid == oid)?))
     }
 
     /// All that have this name, in any schema.
@@ -313,7 +339,8 @@ impl Catalog {
         while let Some(base) = self.view(relation).and_then(|view| view.base) {
             relation = base;
         }
-        self.table(relation).is_some()
+        self.table(relation)
+            .is_some_and(|it| it.materialized.is_none())
     }
 
     /// Whether the column of `relation` with this number is a table's, or leads to one's by views.
@@ -325,7 +352,8 @@ impl Catalog {
                 None => return false,
             }
         }
-        self.table(relation).is_some()
+        self.table(relation)
+            .is_some_and(|it| it.materialized.is_none())
     }
 
     pub fn gate(&self, table: Oid) -> Option<Gate> {
@@ -341,7 +369,10 @@ impl Catalog {
     }
 
     pub fn schema_named(&self, name: &str) -> Option<&Rc<Schema>> {
-        self.schema(*self.schemas.get(name)?)
+        match name {
+            crate::PG_TEMP => self.schema(Oid::TEMPORARY_SCHEMA),
+            _ => self.schema(*self.schemas.get(name)?),
+        }
     }
 
     pub fn extension_named(&self, name: &str) -> Option<&Rc<Extension>> {
@@ -383,6 +414,7 @@ impl Catalog {
             Object::View(_)
             | Object::Sequence(_)
             | Object::DefaultAcl(_)
+            | Object::EventTrigger(_)
             | Object::Publication(_) => {}
         }
         self.objects.insert(oid, object);
@@ -453,9 +485,10 @@ fn give_up<Name: Ord + Clone>(names: &mut OrdMap<Name, Oid>, name: &Name, bearer
 
 fn parts(object: &Object) -> impl Iterator<Item = Oid> {
     let parts = match object {
-        Object::Table(table) => {
+        _ if let Some(table) = object.table_or_facade() => {
             let constraints = table.constraints.iter().map(|it| it.oid);
             let constraints = constraints.chain(table.triggers.iter().map(|it| it.oid));
+            let constraints = constraints.chain(table.rewrite_rules.iter().map(|it| it.oid));
             (table.all_indexes().map(|it| it.oid).chain(constraints)).collect()
         }
         Object::UserType(it) => (it.domain().iter().flat_map(|it| &it.constraints))

@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 use types::Type;
 
 use crate::{
-    Acl, Database, DefaultAcl, Extension, Grant, Privileges, Publication, Role, Routine, Sequence,
-    Setting, Table, UserType, View,
+    Acl, Database, DefaultAcl, EventTrigger, Extension, Grant, Privileges, Publication, Role,
+    Routine, Sequence, Setting, Table, UserType, View,
 };
 
 /// Names an object for life. No two in a cluster share one, but for each database's `public`.
@@ -99,6 +99,7 @@ pub enum Object {
     #[serde(rename = "Enum")]
     UserType(Rc<UserType>),
     Publication(Rc<Publication>),
+    EventTrigger(Rc<EventTrigger>),
 }
 
 impl Object {
@@ -111,6 +112,7 @@ impl Object {
             Self::Schema(schema) => schema.oid,
             Self::Extension(extension) => extension.oid,
             Self::Publication(publication) => publication.oid,
+            Self::EventTrigger(trigger) => trigger.oid,
             Self::Table(table) => table.oid,
             Self::View(view) => view.oid,
             Self::Sequence(sequence) => sequence.oid,
@@ -128,6 +130,7 @@ impl Object {
             Self::Schema(schema) => &schema.name,
             Self::Extension(extension) => &extension.name,
             Self::Publication(publication) => &publication.name,
+            Self::EventTrigger(trigger) => &trigger.name,
             Self::Table(table) => &table.name,
             Self::View(view) => &view.name,
             Self::Sequence(sequence) => &sequence.name,
@@ -146,6 +149,7 @@ impl Object {
             Self::Schema(it) => Rc::as_ptr(it).addr(),
             Self::Extension(it) => Rc::as_ptr(it).addr(),
             Self::Publication(it) => Rc::as_ptr(it).addr(),
+            Self::EventTrigger(it) => Rc::as_ptr(it).addr(),
             Self::Table(it) => Rc::as_ptr(it).addr(),
             Self::View(it) => Rc::as_ptr(it).addr(),
             Self::Sequence(it) => Rc::as_ptr(it).addr(),
@@ -161,6 +165,7 @@ impl Object {
             Self::DefaultAcl(default) => default.schema,
             Self::Extension(extension) => extension.schema,
             Self::Publication(_) => None,
+            Self::EventTrigger(_) => None,
             Self::Table(table) => Some(table.schema),
             Self::View(view) => Some(view.schema),
             Self::Sequence(sequence) => Some(sequence.schema),
@@ -204,6 +209,7 @@ wrap!(
     Database,
     DefaultAcl,
     Extension,
+    EventTrigger,
     Role,
     Setting,
     Schema,

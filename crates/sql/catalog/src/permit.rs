@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::{Rc, Weak};
 
-use types::SqlError;
+use types::{SqlError, SqlState};
 
 use crate::{
     Catalog, Depth, Extent, Meaning, Object, Oid, Privileges, Role, Securable, View, denied,
@@ -103,6 +103,8 @@ pub enum Use {
     Object(Oid, Privileges, Extent),
     /// Reading the system relation of this name, which is reserved to superusers and these roles.
     Reserved(&'static str, &'static [Oid]),
+    /// Reading a materialized view that had no data when the statement was bound, which nobody may do.
+    Unpopulated(Oid),
 }
 
 /// All that a statement must be allowed to do, and all that it was bound by.
@@ -132,17 +134,26 @@ impl Needs {
         }
         let uses = Vec::from_iter(&self.uses);
         for alike in uses.chunk_by(|a, b| a.via == b.via) {
-            let view = alike[0].via.and_then(|oid| catalog.view(oid));
+            let as_bound = |oid: Oid| {
+                self.views
+                    .iter()
+                    .find(|it| it.oid == oid && oid.is_temporary())
+            };
+            let view = alike[0]
+                .via
+                .and_then(|oid| catalog.view(oid).or_else(|| as_bound(oid)));
             let rights = catalog.rights(view.map_or(role, |view| view.owner));
             for need in alike {
                 match need.what {
                     Use::Object(oid, privilege, extent) => match catalog.object(oid) {
                         Some(object) => rights.require(privilege, &object, extent)?,
-                        None if rights.is_superuser() => {}
+                        // Only its own session can have dropped a temporary one, after it was judged.
+                        None if rights.is_superuser() || oid.is_temporary() => {}
                         None if (rights.implied(Securable::Table) | Privileges::USAGE)
                             .contains(privilege) => {}
                         None => return Err(denied("permission denied for a dropped relation")),
                     },
+                    Use::Unpopulated(oid) => return Err(unpopulated(&self.resolved[&oid].name)),
                     Use::Reserved(_, groups) if rights.acts_as_any(groups) => {}
                     Use::Reserved(name, _) => return Err(denied_for("table", name)),
                 }
@@ -155,16 +166,18 @@ impl Needs {
     /// privilege on a view that has been narrowed must not open up what the view used to show.
     pub fn are_current(&self, catalog: &Catalog) -> bool {
         let exists = |need: &Need| match need.what {
+            Use::Object(oid, ..) if oid.is_temporary() => true,
             Use::Object(oid, _, Extent::Column(number)) if let Some(table) = catalog.table(oid) => {
                 let is_system_column = number < 0;
                 is_system_column || table.visible_columns().any(|(_, it)| it.number == number)
             }
             Use::Object(oid, ..) => catalog.object(oid).is_some(),
-            Use::Reserved(..) => true,
+            Use::Reserved(..) | Use::Unpopulated(_) => true,
         };
         let is_same = |then: &Rc<View>| {
-            let now = catalog.view(then.oid);
-            now.is_some_and(|now| now.query == then.query && now.sources == then.sources)
+            let now = catalog.query_of(then.oid);
+            then.oid.is_temporary()
+                || now.is_some_and(|now| now.query == then.query && now.sources == then.sources)
         };
         self.uses.iter().all(exists) && self.views.iter().all(is_same)
     }
@@ -232,7 +245,7 @@ impl Terms {
         let Self { actor, needs, .. } = self;
         let reads = |need: &Need| match need.what {
             Use::Object(_, privilege, _) => privilege == Privileges::SELECT,
-            Use::Reserved(..) => true,
+            Use::Reserved(..) | Use::Unpopulated(_) => true,
         };
         // A superuser can become any role that there was.
         if !needs.uses.iter().any(reads) || now.rights(actor.current).is_superuser() {
@@ -254,7 +267,7 @@ impl Terms {
                         rights.require(privilege, &object, extent)?;
                     }
                 }
-                Use::Object(..) => {}
+                Use::Object(..) | Use::Unpopulated(_) => {}
                 Use::Reserved(_, groups) if rights.acts_as_any(groups) => {}
                 Use::Reserved(name, _) => return Err(denied_for("table", name)),
             }
@@ -273,4 +286,10 @@ impl Terms {
 fn judge(actor: Actor, needs: &Needs, catalog: &Catalog) -> Result<(), SqlError> {
     actor.check(catalog)?;
     needs.check(actor.current, catalog)
+}
+
+fn unpopulated(name: &str) -> SqlError {
+    let message = format!("materialized view \"{name}\" has not been populated");
+    SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
+        .with_hint("Use the REFRESH MATERIALIZED VIEW command.")
 }

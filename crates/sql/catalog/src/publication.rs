@@ -124,6 +124,8 @@ impl PublishedTable {
 impl Table {
     pub fn is_publishable(&self) -> bool {
         self.persistence == Persistence::Permanent
+            && !self.schema.is_temporary()
+            && self.materialized.is_none()
     }
 
     /// The index by whose columns a feed names its rows, if there is one.

@@ -136,8 +136,23 @@ impl Rights<'_> {
         held
     }
 
-    /// Whether it has at least one of `any_of`.
+    /// The privileges on `object` that row security keeps it from using.
+    fn barred_on(&self, object: &Object) -> Privileges {
+        match object {
+            Object::Table(table)
+                if table.has_row_security
+                    && (table.forces_row_security || !self.acts_as(table.owner))
+                    && !self.has_attribute(|it| it.bypasses_row_security) =>
+            {
+                Privileges::SELECT | Privileges::INSERT | Privileges::UPDATE | Privileges::DELETE
+            }
+            _ => Privileges::empty(),
+        }
+    }
+
+    /// Whether it has, and may use, at least one of `any_of`.
     pub fn has(&self, any_of: Privileges, object: &Object, extent: Extent) -> bool {
+        let any_of = any_of - self.barred_on(object);
         let has_on = |extent| self.held_on(object, extent).0.intersects(any_of);
         has_on(Extent::Whole) || (extent != Extent::Whole && has_on(extent))
     }
@@ -151,6 +166,10 @@ impl Rights<'_> {
     ) -> Result<(), SqlError> {
         match self.has(any_of, object, extent) {
             true => Ok(()),
+            false if self.barred_on(object).intersects(any_of) => {
+                let detail = "It has row-level security, and policies are not supported.";
+                Err(denied_for("table", object.name()).with_detail(detail))
+            }
             false => Err(denied_for(object.kind_word(), object.name())),
         }
     }

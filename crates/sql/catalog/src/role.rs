@@ -130,6 +130,7 @@ impl Role {
                 it.can_log_in,
                 it.creates_roles,
                 it.creates_databases,
+                it.bypasses_row_security,
             ]
         };
         let is_kept = |had: &Membership| {

@@ -46,7 +46,17 @@ pub struct Table {
     /// In the order of their names, in which they fire.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub triggers: Vec<crate::Trigger>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub rewrite_rules: Vec<crate::RewriteRule>,
     pub persistence: Persistence,
+    /// `ENABLE ROW LEVEL SECURITY`. There are no policies, so it keeps out every role that it binds.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_row_security: bool,
+    /// Whether that binds its owner too.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub forces_row_security: bool,
+    #[serde(skip)]
+    pub on_commit: crate::OnCommit,
     #[serde(default, skip_serializing_if = "crate::ReplicaIdentity::is_default")]
     pub replica_identity: crate::ReplicaIdentity,
     /// The storage that its last TRUNCATE gave it. By this a change feed tells one from a rewrite.
@@ -56,6 +66,8 @@ pub struct Table {
     pub partitioning: Option<crate::Partitioning>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub partition: Option<crate::Partition>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub materialized: Option<crate::Materialized>,
     /// Storage parameters, as `name=value`.
     pub options: Vec<String>,
     pub comment: Option<String>,
@@ -114,11 +126,16 @@ impl Table {
             indexes: Vec::new(),
             constraints: Vec::new(),
             triggers: Vec::new(),
+            rewrite_rules: Vec::new(),
             persistence: Persistence::Permanent,
+            has_row_security: false,
+            forces_row_security: false,
+            on_commit: crate::OnCommit::PreserveRows,
             replica_identity: crate::ReplicaIdentity::Default,
             emptied_into: None,
             partitioning: None,
             partition: None,
+            materialized: None,
             options: Vec::new(),
             comment: None,
             row_rules: Constraints::default(),
@@ -128,6 +145,7 @@ impl Table {
 
     /// Brings what is derived from the rest up to date.
     pub fn derive(&mut self) {
+        self.derive_materialized();
         let not_null = self.visible_columns().filter(|(_, it)| it.is_not_null);
         let not_null = not_null.map(|(column, definition)| NotNull {
             column,

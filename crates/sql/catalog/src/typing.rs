@@ -205,6 +205,17 @@ impl Catalog {
         };
         Some(self.constrain(default, ty, modifier))
     }
+
+    /// Gives each of a table's columns its [`Column::domain_default`](crate::Column::domain_default).
+    pub fn settle_domains(&self, table: &mut std::rc::Rc<crate::Table>) {
+        for at in 0..table.columns.len() {
+            let column = &table.columns[at];
+            let default = self.domain_default(column.ty, column.modifier);
+            if default != column.domain_default {
+                std::rc::Rc::make_mut(table).columns[at].domain_default = default;
+            }
+        }
+    }
 }
 
 impl Domain {

@@ -3,10 +3,12 @@
 //! The text is bound again at each use, with those meanings. So renaming a table or a column, adding
 //! a column or changing the search path changes nothing that a view shows.
 
+use std::rc::Rc;
+
 use serde::{Deserialize, Serialize};
 use types::{Modifier, Type, Value};
 
-use crate::{Acl, Oid};
+use crate::{Acl, Object, Oid, Table};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct View {
@@ -31,6 +33,9 @@ pub struct View {
     /// `None` if it has neither these nor mentions, or was stored by a release that did not note them.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub rows: Option<Vec<ViewRow>>,
+    /// Present if it has triggers or rules. See [`to_facade`](Self::to_facade).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub facade: Option<Rc<Table>>,
     pub comment: Option<String>,
 }
 
@@ -100,6 +105,39 @@ pub struct ViewLiteral {
     pub is_sole: bool,
 }
 
+/// What makes a table a materialized view.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Materialized {
+    /// What fills it. That has the table's OID, name and owner, and is no object by itself.
+    pub view: Rc<View>,
+    pub is_populated: bool,
+}
+
+impl Table {
+    /// If it is a materialized view, passes on to its query whatever names and owner it now has.
+    pub(crate) fn derive_materialized(&mut self) {
+        let Some(materialized) = &mut self.materialized else {
+            return;
+        };
+        let view = Rc::make_mut(&mut materialized.view);
+        (view.schema, view.name, view.owner) = (self.schema, self.name.clone(), self.owner);
+        for (column, stored) in view.columns.iter_mut().zip(&self.columns) {
+            column.name.clone_from(&stored.name);
+        }
+    }
+}
+
+impl Object {
+    /// Its query, if it is a view, materialized or not.
+    pub fn query(&self) -> Option<&Rc<View>> {
+        match self {
+            Self::View(view) => Some(view),
+            Self::Table(table) => Some(&table.materialized.as_ref()?.view),
+            _ => None,
+        }
+    }
+}
+
 impl View {
     pub fn row_of(&self, owner: Oid) -> Option<&ViewRow> {
         self.rows.iter().flatten().find(|it| it.owner == owner)
@@ -124,5 +162,16 @@ impl ViewRow {
         let is_read =
             |at: &usize| columns[*at].is_visible() && self.read.contains(&columns[*at].name);
         (0..columns.len()).filter(is_read).collect()
+    }
+}
+
+impl From<&ViewColumn> for crate::Column {
+    /// One of the same name and type, which has yet to be numbered.
+    fn from(column: &ViewColumn) -> Self {
+        Self {
+            modifier: column.modifier,
+            collation: column.collation.clone(),
+            ..Self::new(&column.name, column.ty)
+        }
     }
 }

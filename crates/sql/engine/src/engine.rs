@@ -13,7 +13,7 @@ use types::wire::Format;
 use types::{Array, SqlError, SqlState, Type, Value, wire};
 
 use crate::catalog::Occupancy;
-use crate::catalog::{Admission, Catalogs, Draft};
+use crate::catalog::{Admission, Catalogs, Draft, uses_temporary};
 use crate::execute::{Executor, Reading, Run};
 use crate::lift::{Lifted, lift};
 use crate::prepared::{StatementCache, kept_bytes, script};
@@ -94,13 +94,14 @@ impl Engine {
                     host,
                     &coordinator,
                     &placement,
-                    &settings,
+                    (&settings, &memory),
                     first_locale,
                     Executor::interpreter(itself.clone()),
                 ),
                 statistics: crate::statistics::Statistics::new(host, &coordinator, &memory),
                 host: host.clone(),
                 memory,
+                hub: crate::notifications::Hub::new(host, &coordinator),
                 occupancy: Occupancy::new(host, &coordinator),
                 coordinator,
                 placement,
@@ -389,16 +390,24 @@ impl Engine {
         }
     }
 
-    /// The plan that the statement has had in this epoch, unless it would wait at a table's gate.
+    /// The plan that the statement has had in this epoch, unless it would wait at a table's gate,
+    /// or uses anything temporary.
     pub(crate) fn ready_plan(
         &self,
         prepared: &Prepared,
         session_state: &SessionState,
         epoch: CatalogEpoch,
     ) -> Option<Rc<Plan>> {
-        let plans = prepared.plans.borrow();
+        let own = session_state.draft.borrow().own_plans(&prepared.plans);
+        let plans = own.as_ref().unwrap_or(&prepared.plans).borrow();
         let plan = plans.get(epoch, &session_state.outlook())?;
-        (!meets_a_gate(plan)).then(|| plan.clone())
+        let is_ready = !(meets_a_gate(plan)
+            || own.is_some()
+                && (uses_temporary(plan)
+                    || session_state
+                        .refuse_permanent_writes_if_read_only(plan)
+                        .is_err()));
+        is_ready.then(|| plan.clone())
     }
 
     pub(crate) fn executor(&self) -> &Executor {
@@ -447,13 +456,11 @@ impl Engine {
         txn: &Transaction,
     ) -> Result<Rc<Plan>, Failure> {
         let epoch = session_state.draft.borrow().shared_epoch(txn);
-        if let Some(plan) = epoch.and_then(|epoch| {
-            prepared
-                .plans
-                .borrow()
-                .get(epoch, &session_state.outlook())
-                .cloned()
-        }) {
+        let own = session_state.draft.borrow().own_plans(&prepared.plans);
+        let plans = own.as_ref().unwrap_or(&prepared.plans);
+        if let Some(plan) =
+            epoch.and_then(|epoch| plans.borrow().get(epoch, &session_state.outlook()).cloned())
+        {
             return Ok(plan);
         }
         let names = self.executor.names(session_state, txn).await?;
@@ -465,10 +472,12 @@ impl Engine {
         // A short text can have a huge plan. If there is no room for that, each run makes it anew.
         let unforeseen_bytes = bytes.saturating_sub(prepared.size_bytes());
         if let (Some(epoch), Ok(())) = (epoch, charge.try_set(unforeseen_bytes)) {
-            if prepared.plans.borrow().is_empty() {
-                self.executor.catalogs.look_after(&prepared.plans);
+            if plans.borrow().is_empty() {
+                self.executor.catalogs.look_after(plans);
             }
-            (prepared.plans.borrow_mut()).insert(epoch, &session_state.outlook(), &plan, charge);
+            plans
+                .borrow_mut()
+                .insert(epoch, &session_state.outlook(), &plan, charge);
         }
         Ok(plan)
     }
@@ -566,7 +575,7 @@ fn gates_met(plan: &Plan) -> impl Iterator<Item = Gate> {
     gates.filter_map(|oid| plan.plan_context.catalog.gate(oid))
 }
 
-fn meets_a_gate(plan: &Plan) -> bool {
+pub(crate) fn meets_a_gate(plan: &Plan) -> bool {
     gates_met(plan).next().is_some()
 }
 

@@ -72,6 +72,7 @@ impl Workspace {
                 actor: Actor::default(),
                 zone: Zone::UTC,
                 dates: Default::default(),
+                cluster_version: base::VersionRange::THIS_BUILD.newest,
                 now: None,
             },
             first_free: Oid(20_000),
@@ -104,6 +105,7 @@ impl Workspace {
             salt: [0; 16],
             vintage: types::Vintage::New,
             first_free: self.first_free,
+            first_temporary_storage: base::TableId::FIRST_TEMPORARY,
             accept_setting: &accept_stored,
         };
         let alteration = define(Step::Run(&definition.command), circumstances)?;

@@ -7,7 +7,8 @@ use std::sync::Arc;
 use base::Timestamp;
 use catalog::{Actor, Catalog, Namespace, Oid, SearchPath};
 use coordinator::Transaction;
-use parser::ast::{Access, IsolationLevel};
+use parser::ast::{Access, IsolationLevel, Statement};
+use planner::{Plan, Root};
 use types::time::{self, Style};
 use types::{SqlError, SqlState, Value};
 
@@ -46,6 +47,7 @@ pub struct SessionState {
     pub database_oid: Oid,
     /// What its client knows as its process ID.
     pub connection_id: i32,
+    pub(crate) placement: placement::Client,
     pub(crate) last_commit: Cell<Option<Timestamp>>,
     pub(crate) variables: Variables,
     pub(crate) activity: Rc<stats::Activity>,
@@ -67,6 +69,7 @@ pub struct SessionState {
     pub(crate) watches: RefCell<Watches>,
     pub(crate) calls: crate::execute::Calls,
     pub(crate) notices: crate::notices::Notices,
+    pub(crate) listener: crate::notifications::Listener,
     /// The cursors that it has declared, of which those that are open live.
     pub(crate) declared: Vec<Weak<pg_catalog::OpenCursor>>,
     /// The tables and indexes under its transaction's cursors, as of the start of a definition.
@@ -105,11 +108,16 @@ impl SessionState {
         }
     }
 
+    pub(crate) fn cluster_version(&self) -> base::ClusterVersion {
+        self.placement.map().cluster_version()
+    }
+
     /// What names mean to it in this catalog.
     pub(crate) fn names_in(&self, catalog: Rc<Catalog>) -> Namespace {
         Namespace {
             zone: self.variables.style().zone.clone(),
             dates: self.variables.style().dates,
+            cluster_version: self.cluster_version(),
             now: None,
             catalog,
             actor: self.variables.actor(),
@@ -120,9 +128,10 @@ impl SessionState {
     /// Its transaction has committed, at this time if it wrote anything.
     pub(crate) fn note_commit(&self, timestamp: Option<Timestamp>) {
         self.draws.take();
-        self.draft.take();
+        self.draft.borrow_mut().end();
         self.last_commit.update(|last| timestamp.or(last));
         self.variables.commit();
+        self.listener.commit();
         self.calls.close_cursors();
     }
 
@@ -132,6 +141,30 @@ impl SessionState {
         }
         let message = format!("cannot execute {command} in a read-only transaction");
         Err(SqlError::new(SqlState::READ_ONLY_SQL_TRANSACTION, message))
+    }
+
+    /// Refuses what a read-only transaction may not run. It may write temporary tables, so if there
+    /// are any, a write is judged [by its plan](Self::refuse_permanent_writes_if_read_only).
+    pub(crate) fn check_access_for(&self, statement: &Statement) -> Result<(), SqlError> {
+        use Statement::{CopyIn, Delete, Insert, Merge, Update};
+        match statement {
+            Insert(_) | Update(_) | Delete(_) | Merge(_) | CopyIn(_)
+                if self.draft.borrow().has_temporary() =>
+            {
+                Ok(())
+            }
+            _ => statement
+                .writes()
+                .map_or(Ok(()), |name| self.refuse_if_read_only(name)),
+        }
+    }
+
+    pub(crate) fn refuse_permanent_writes_if_read_only(&self, plan: &Plan) -> Result<(), SqlError> {
+        let writes = matches!(plan.root, Root::Write(_) | Root::Load(_));
+        match writes && plan.written.iter().any(|it| !it.oid.is_temporary()) {
+            true => self.refuse_if_read_only("a write to a permanent table"),
+            false => Ok(()),
+        }
     }
 
     /// How dates and times are read in the open block.

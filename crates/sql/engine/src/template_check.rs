@@ -49,6 +49,8 @@ impl Engine {
             let (mut txn, mut rows) = (self.coordinator().speculate_from(before.clone()), Count(0));
             let (session_state, now) = (invocation.session_state, self.host().now());
             session_state.clearance.borrow_mut().start(now);
+            // A template opens no block, so the modes are still those of the last one.
+            session_state.variables.open_block();
             let draft = session_state.draft.borrow().clone();
             let draws = session_state.blind_draws.borrow().clone();
             let sequences = session_state.sequences.borrow().clone();
@@ -57,10 +59,17 @@ impl Engine {
             session_state.blind_draws.replace(draws);
             session_state.sequences.replace(sequences);
             session_state.draft.replace(draft);
-            Some(summary(tag?.ok()?, rows.0, txn.gathered()?))
+            let tag = tag
+                .ok_or("it waits")?
+                .map_err(|it| it.error.message.clone())?;
+            Ok::<_, String>(summary(
+                tag,
+                rows.0,
+                txn.gathered().ok_or("it is not blind")?,
+            ))
         };
         base::effort::extend_budget(base::effort::BUDGET);
-        let (found, expected) = (Some(summary(tag, rows.count(), after)), execute());
+        let (found, expected) = (Ok(summary(tag, rows.count(), after)), execute());
         // A statement that calls `random()` differs even from itself.
         assert!(
             found == expected || expected != execute(),

@@ -14,6 +14,7 @@ pub struct TrackRecord {
     doubt: Cell<u8>,
     /// How many tries are passed over after the next in which its routine needs a snapshot.
     rest: Cell<u8>,
+    has_called_blind: Cell<bool>,
     /// Each miss tries the other outcome, so that the commoner one is mostly expected.
     upserts: Cell<Upserts>,
     pub forecast: Rc<Forecast>,
@@ -46,10 +47,16 @@ impl TrackRecord {
     /// Whether a routine can be blind shows only as it runs. One that never can is seldom run twice.
     pub fn note_routine(&self, was_blind: bool) {
         if was_blind {
+            self.has_called_blind.set(true);
             return self.rest.update(|it| it / 2);
         }
         self.doubt.set(Self::MAX_DOUBT + self.rest.get());
         self.rest.update(|it| Self::MAX_REST.min(2 * it + 1));
+    }
+
+    /// Whether its routine has ever run blind.
+    pub fn has_called_blind(&self) -> bool {
+        self.has_called_blind.get()
     }
 
     pub fn note_miss(&self) {

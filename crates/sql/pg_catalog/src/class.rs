@@ -85,7 +85,8 @@ impl<'a> Class<'a> {
             Self::Made(Sequence(sequence)) => sequence.id,
             Self::Made(View(_)) | Self::Composite(_) | Self::BuiltIn(_) => return None,
         };
-        id.0.try_into().ok().map(Oid)
+        // A temporary one is known by its low bits.
+        Some(Oid(id.0 as u32))
     }
 
     /// Its `relkind`.
@@ -94,12 +95,24 @@ impl<'a> Class<'a> {
             Self::BuiltIn(relation) if relation.is_view() => 'v',
             Self::Made(Table(_)) if self.is_partitioned() => 'p',
             _ if self.is_partitioned() => 'I',
+            Self::Made(Table(it)) if it.materialized.is_some() => 'm',
             Self::Made(Table(_)) | Self::BuiltIn(_) => 'r',
             Self::Made(Index(..)) => 'i',
             Self::Made(View(_)) => 'v',
             Self::Made(Sequence(_)) => 'S',
             Self::Composite(_) => 'c',
         }
+    }
+
+    pub fn has_rules(self) -> bool {
+        matches!(self.kind(), 'v' | 'm')
+            || self.table().is_some_and(|it| !it.rewrite_rules.is_empty())
+    }
+
+    pub fn is_populated(self) -> bool {
+        self.table()
+            .and_then(|it| it.materialized.as_ref())
+            .is_none_or(|it| it.is_populated)
     }
 
     pub fn comment(self) -> Option<&'a str> {

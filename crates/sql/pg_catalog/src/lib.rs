@@ -29,6 +29,7 @@ mod type_names;
 
 pub use deparse::show_key;
 pub use mirror::{Mirror, Mirrors};
+pub use pg_catalog::event_triggers::Change;
 pub use pg_catalog::replication::{SlotReader, SlotRow, published_tables};
 pub use relation::{Positions, Relation, Source};
 pub use rows::Rows;

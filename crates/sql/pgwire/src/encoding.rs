@@ -129,9 +129,8 @@ impl Conversion {
 
     fn binary(self, ty: Type, bytes: &[u8], depth: u32) -> Converted<'_> {
         match (ty, ty.category()) {
-            (Type::Json | Type::Jsonb, _) | (_, Category::String | Category::Enum) => {
-                self.text(bytes)
-            }
+            (Type::Json | Type::Jsonb | Type::JsonPath, _)
+            | (_, Category::String | Category::Enum) => self.text(bytes),
             _ if depth > MAX_DEPTH => Err(SqlError::new(
                 SqlState::PROGRAM_LIMIT_EXCEEDED,
                 "a value is nested too deeply to be converted",

@@ -51,7 +51,7 @@ pub use planner::{CommonBody, CommonTable, PlanContext, Planner, Subquery};
 pub use reentry::{Firings, Reentry};
 pub use statistics::{Circumstances, Tailor};
 pub use tag::CommandTag;
-pub use template::{Template, WritePlace};
+pub use template::{Template, WritePlace, is_at_hand};
 pub use types::JoinKind;
 pub use write::*;
 

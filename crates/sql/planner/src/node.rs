@@ -45,7 +45,7 @@ macro_rules! operators {
         match (&self.operator, &self.forecast) {
             (Operator::Fetch(fetch), Some(own)) if fetch.selection.filter.is_some() => {
                 let for_each = fetch.input.forecast.as_ref().map_or(1.0, |it| it.rows / own.rows);
-                wanted.max((1.25 * for_each.min(32.0) * wanted as f32) as usize)
+                wanted.max((1.25 * for_each.min(64.0) * wanted as f32) as usize)
             }
             _ => wanted,
         }
@@ -130,6 +130,8 @@ pub struct Shuffle {
     pub partner: Option<Side>,
     /// Groups or sorts a part. In place of its rows, the selection then reads the first result for each key.
     pub grouping: Option<Arc<Selection>>,
+    /// If present, the selection reads all of the sorted rows instead, each with the values of these calls.
+    pub window: Option<Arc<WindowSpec>>,
     /// How many of the input's columns are its key.
     pub keys: usize,
     /// These four are as in a [`Read`].
@@ -183,6 +185,8 @@ pub struct Fetch {
     pub hoisted: Vec<Binding>,
     pub selection: Arc<Selection>,
     pub purpose: Purpose,
+    /// Of an average row of the table, if that is known.
+    pub row_bytes: Option<usize>,
 }
 
 /// Fetches the rows that an inverted index lists for all of some conditions.
@@ -293,6 +297,8 @@ pub struct LookupJoin {
     pub pairing: Pairing,
     /// The same join, to turn to if there prove to be many left rows and few right ones.
     pub instead: Option<Rc<HashJoin>>,
+    /// Whether each lookup reads much of the right side, so that a few of them are already many.
+    pub is_keyless: bool,
     /// Present if one run can find the partners of many left rows. There is then one binding.
     pub together: Option<Together>,
 }
@@ -316,12 +322,16 @@ pub struct Aggregate {
 /// As [in the algebra](binder::algebra::Window), but the input comes by partition, and in order.
 pub struct Window {
     pub input: Node,
+    pub spec: Arc<WindowSpec>,
+}
+
+pub struct WindowSpec {
     pub partition: Vec<usize>,
     pub order: Vec<SortKey>,
     pub calls: Vec<WindowCall>,
 }
 
-impl Window {
+impl WindowSpec {
     /// Whether two rows are of one partition.
     pub fn are_together(&self, a: &[Value], b: &[Value]) -> bool {
         self.partition.iter().all(|&column| a[column] == b[column])

@@ -341,6 +341,7 @@ fn shuffle(shuffle: &Shuffle) -> Outline {
         [first, later @ ..] if shuffle.partner.is_some() => {
             (join("Parallel Hash", first.kind), later)
         }
+        all if shuffle.window.is_some() => ("Parallel Window".to_owned(), all),
         all => ("Parallel Aggregate".to_owned(), all),
     };
     let work = match &shuffle.selection.output {

@@ -91,7 +91,7 @@ impl Reentry {
         {
             self.add_routine(
                 it.function,
-                (it.timing, it.level) == (TriggerTiming::Before, TriggerLevel::Row),
+                it.timing != TriggerTiming::After && it.level == TriggerLevel::Row,
                 catalog,
             );
             self.add_calls(&it.condition, catalog);

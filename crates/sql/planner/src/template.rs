@@ -167,7 +167,7 @@ fn needs_only_parameters(write: &Write, plan_context: &PlanContext) -> bool {
 }
 
 /// Whether `expr` waits for nothing, changes nothing, and is the same before any lock as after it.
-fn is_at_hand(expr: &Expr) -> bool {
+pub fn is_at_hand(expr: &Expr) -> bool {
     use Service::{Database, Now, Random, RandomUuid, RowKey, SessionUser, TimeZone, User};
     let is_remote = |operation| match operation {
         Operation::Service(

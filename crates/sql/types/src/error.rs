@@ -27,6 +27,7 @@ impl SqlState {
     pub const DATETIME_FIELD_OVERFLOW: Self = Self(*b"22008");
     pub const INVALID_TIME_ZONE_DISPLACEMENT_VALUE: Self = Self(*b"22009");
     pub const INVALID_USE_OF_ESCAPE_CHARACTER: Self = Self(*b"2200C");
+    pub const ZERO_LENGTH_CHARACTER_STRING: Self = Self(*b"2200F");
     pub const SEQUENCE_GENERATOR_LIMIT_EXCEEDED: Self = Self(*b"2200H");
     pub const SUBSTRING_ERROR: Self = Self(*b"22011");
     pub const DIVISION_BY_ZERO: Self = Self(*b"22012");
@@ -44,6 +45,14 @@ impl SqlState {
     pub const INVALID_PARAMETER_VALUE: Self = Self(*b"22023");
     pub const INVALID_ESCAPE_SEQUENCE: Self = Self(*b"22025");
     pub const ARRAY_SUBSCRIPT_ERROR: Self = Self(*b"2202E");
+    pub const INVALID_ARGUMENT_FOR_SQL_JSON_DATETIME_FUNCTION: Self = Self(*b"22031");
+    pub const INVALID_SQL_JSON_SUBSCRIPT: Self = Self(*b"22033");
+    pub const NON_NUMERIC_SQL_JSON_ITEM: Self = Self(*b"22036");
+    pub const SINGLETON_SQL_JSON_ITEM_REQUIRED: Self = Self(*b"22038");
+    pub const SQL_JSON_ARRAY_NOT_FOUND: Self = Self(*b"22039");
+    pub const SQL_JSON_MEMBER_NOT_FOUND: Self = Self(*b"2203A");
+    pub const SQL_JSON_NUMBER_NOT_FOUND: Self = Self(*b"2203B");
+    pub const SQL_JSON_OBJECT_NOT_FOUND: Self = Self(*b"2203C");
     pub const INVALID_TEXT_REPRESENTATION: Self = Self(*b"22P02");
     pub const INVALID_BINARY_REPRESENTATION: Self = Self(*b"22P03");
     pub const BAD_COPY_FILE_FORMAT: Self = Self(*b"22P04");
@@ -137,6 +146,7 @@ impl SqlState {
     pub const RAISE_EXCEPTION: Self = Self(*b"P0001");
     pub const NO_DATA_FOUND: Self = Self(*b"P0002");
     pub const TOO_MANY_ROWS: Self = Self(*b"P0003");
+    pub const EVENT_TRIGGER_PROTOCOL_VIOLATED: Self = Self(*b"39P03");
     pub const ASSERT_FAILURE: Self = Self(*b"P0004");
     pub const INTERNAL_ERROR: Self = Self(*b"XX000");
     pub const INDEX_CORRUPTED: Self = Self(*b"XX002");
@@ -248,6 +258,20 @@ impl SqlError {
         let message = format!("{feature} is not supported");
         Self::new(SqlState::FEATURE_NOT_SUPPORTED, message)
             .with_hint("Ledgerline's docs/reference/sql.md lists what works and what is missing.")
+    }
+
+    /// Refuses `feature` while a node of the release before `needed` could still come back.
+    pub fn unless_upgraded(
+        in_force: base::ClusterVersion,
+        needed: base::ClusterVersion,
+        feature: impl fmt::Display,
+    ) -> Result<(), Self> {
+        if in_force >= needed {
+            return Ok(());
+        }
+        let message = format!("{feature} cannot be used until the cluster's upgrade is finalized");
+        Err(Self::new(SqlState::FEATURE_NOT_SUPPORTED, message)
+            .with_hint("Upgrade every node, and run `ledgerline upgrade finalize`."))
     }
 
     /// Something that only a bug or damaged bytes can cause.

@@ -57,6 +57,14 @@ pub enum Type {
     Lsn,
     /// A transaction's id, held as an integer.
     Xid8,
+    /// Held as its canonical text, as are the next two.
+    JsonPath,
+    TsVector,
+    TsQuery,
+    /// A configuration of text search, held as its name.
+    RegConfig,
+    /// An `xmin`, held as an integer.
+    Xid,
 }
 
 /// What an array holds: any type but another array. See [`Type::array`] and [`Type::element`].
@@ -155,6 +163,11 @@ entries! {
     Tid          27   1010 "tid"          "tid"                         6  Other;
     Lsn          3220 3221 "pg_lsn"       "pg_lsn"                      8  Other;
     Xid8         5069 271  "xid8"         "xid8"                        8  Other;
+    JsonPath     4072 4073 "jsonpath"     "jsonpath"                    -1 Other;
+    TsVector     3614 3643 "tsvector"     "tsvector"                    -1 Other;
+    TsQuery      3615 3645 "tsquery"      "tsquery"                     -1 Other;
+    RegConfig    3734 3735 "regconfig"    "regconfig"                   4  Other;
+    Xid          28   1011 "xid"          "xid"                         4  Other;
 }
 
 impl Type {
@@ -216,6 +229,16 @@ impl Type {
     /// Likewise, among those of the schema `pg_catalog`.
     pub fn built_in(name: &str) -> Option<Self> {
         Self::from_catalog_name(name).filter(|it| it.scalar() != Self::Citext)
+    }
+
+    /// The cluster version that it needs, unless every node has it.
+    pub fn since(self) -> Option<base::ClusterVersion> {
+        use Type::{JsonPath, RegConfig, TsQuery, TsVector, Xid};
+        let is_new = matches!(
+            self.scalar(),
+            JsonPath | TsVector | TsQuery | RegConfig | Xid
+        );
+        is_new.then_some(base::ClusterVersion::V7)
     }
 
     /// The size in a row description: -1 if it varies.
@@ -303,7 +326,7 @@ impl Type {
 
     /// Whether its values can be compared, and so sorted, grouped and indexed.
     pub fn is_ordered(self) -> bool {
-        !matches!(self.scalar(), Self::Json | Self::Void)
+        !matches!(self.scalar(), Self::Json | Self::JsonPath | Self::Void)
     }
 
     /// Whether `COLLATE` applies to it.

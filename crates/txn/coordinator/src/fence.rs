@@ -60,6 +60,7 @@ pub struct Sights {
     pub read_set: ColumnReadSet,
     /// Whether it has had one since its last fence was raised.
     has_new: bool,
+    is_past_first_statement: bool,
     /// Its locked rows are in no read set, so the snapshot may move only if it still has these locks.
     progress: ShardProgress,
     /// Rows that it will hold to its end, and that its snapshot therefore shows as they are.
@@ -304,6 +305,7 @@ impl Transaction {
     /// that took a new fence.
     pub fn begin_statement(&mut self) -> bool {
         let has_new = self.snapshot.with_sights(|sights| {
+            sights.is_past_first_statement = true;
             // A rollback to a savepoint may have changed it.
             sights.progress.clone_from(&self.progress);
             std::mem::take(&mut sights.has_new) && !base::planted!("raise-no-fence")
@@ -312,6 +314,11 @@ impl Transaction {
             self.snapshot.fence = Some(Fence::new(self.id));
         }
         has_new == Some(true)
+    }
+
+    /// Whether it is at the default level, and its running statement is the one that took its snapshot.
+    pub(crate) fn is_in_first_statement(&self) -> bool {
+        self.snapshot.with_sights(|it| it.is_past_first_statement) == Some(false)
     }
 
     /// For whatever is about to tell it of the present.

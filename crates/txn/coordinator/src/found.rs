@@ -126,7 +126,9 @@ impl Transaction {
     ) -> impl Future<Output = Result<Vec<Availability>, TxnError>> + use<> {
         let minds_stale_rows =
             self.isolation == Isolation::ReadCommitted && found.write_basis == WriteBasis::Snapshot;
-        let search = found.search.filter(|_| minds_stale_rows).cloned();
+        // A row that is newer than a statement's own snapshot was held during that statement.
+        let skips_stale_rows = minds_stale_rows || self.is_in_first_statement();
+        let search = found.search.filter(|_| skips_stale_rows).cloned();
         let (reader, seniority) = (found.by.clone(), self.seniority);
         async move {
             let router = &reader.shared.router;

@@ -35,12 +35,14 @@ mod holds;
 mod in_doubt;
 mod in_order;
 mod inspect;
+mod load;
 mod local_locks;
 mod outwait;
 mod pieces;
 mod read_set;
 mod reader;
 mod refresh;
+mod retry_point;
 mod savepoints;
 mod scan;
 mod scatter;
@@ -65,14 +67,16 @@ pub use epochs::Plans;
 pub use error::{Interruption, TxnError};
 pub use fence::LockingReads;
 pub use found::Found;
+pub use load::Lot;
 pub use local_locks::{Attend, Attendance, Inquiry, LocalLocks, Users, serve_lock_directory};
 pub use oracle::CatalogEpoch;
 pub use protocol::gc::table_tombstone;
 pub use protocol::{
     Aim, Availability, Change, IfHeld, Lock, Mode, Receipt, RowFilter, Search, WriteBasis, Written,
-    move_marker,
+    move_marker, pack_row, packed_rows,
 };
 pub use reader::Reader;
+pub use retry_point::RetryPoint;
 pub use scan::{Order, OwnWrites, Pages, Scan};
 pub use sequence::Counter;
 pub use session_locks::SessionLocks;

@@ -12,6 +12,7 @@ use std::collections::VecDeque;
 use base::{Key, Timestamp};
 use protocol::{Aim, Change, Lock, Written, too_large};
 
+use crate::savepoints::Activity;
 use crate::{Transaction, TxnError};
 
 /// The rows that one list of changes brings back may take as much as this many of the widest.
@@ -107,7 +108,12 @@ impl Transaction {
                     return Err(TxnError::Conflict(key));
                 }
                 self.note_write(read, &answers);
-                Box::pin(self.refresh_reads(&key)).await?;
+                let refreshed = Box::pin(self.refresh_reads(&key)).await;
+                if matches!(refreshed, Err(TxnError::Conflict(_))) && self.has_retry_point() {
+                    // Every shard has answered, and was asked only for locks.
+                    self.savepoints.activity = Activity::Settled;
+                }
+                refreshed?;
                 snapshot = self.snapshot();
             }
             if echoed_bytes > max_echoed_bytes {

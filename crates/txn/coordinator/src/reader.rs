@@ -168,6 +168,12 @@ impl Reader {
         Pages::new(self, scan, None, (share * ROW_BYTES).max(LEAST_PAGE_BYTES))
     }
 
+    /// The same, for many rows that take about `bytes` in all. Each shard is first asked for its share, and half again.
+    pub fn scan_expecting(&self, scan: Scan, bytes: usize) -> Pages {
+        let share = bytes / self.shards(scan.slot).len();
+        Pages::new(self, scan, None, share / 2 * 3 + LEAST_PAGE_BYTES)
+    }
+
     /// The shards that hold this slot, or all of them.
     pub fn shards(&self, slot: Option<Slot>) -> Vec<ShardId> {
         let routes = self

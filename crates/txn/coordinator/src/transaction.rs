@@ -25,6 +25,7 @@ use crate::coordinator::Shared;
 use crate::ending::Phase;
 use crate::found::Terms;
 use crate::pieces::Fate;
+use crate::retry_point::RetryPoint;
 use crate::savepoints::{Activity, Savepoints};
 use crate::scatter::{in_order, scatter};
 use crate::session_locks::Company;
@@ -65,6 +66,7 @@ pub struct Transaction {
     pub(crate) has_row_locks: bool,
     pub(crate) write_basis: WriteBasis,
     pub(crate) statement: Weak<Statement>,
+    pub(crate) retry_point: Weak<RetryPoint>,
     pub(crate) terms: Terms,
     pub(crate) progress: ShardProgress,
     /// While it is speculative, its changes are only gathered here.
@@ -104,6 +106,7 @@ impl Transaction {
             has_row_locks: false,
             write_basis,
             statement: Weak::new(),
+            retry_point: Weak::new(),
             terms: Terms::default(),
             progress: ShardProgress::default(),
             gathered: None,
@@ -265,6 +268,9 @@ impl Transaction {
             return Err(TxnError::Interrupted(Interruption::NeedsSnapshot));
         }
         self.savepoints.activity = Activity::Writing;
+        if (changes.iter()).any(|(_, change)| !matches!(change, Change::Lock(_))) {
+            self.retry_point = Weak::new();
+        }
         self.note_sight();
         self.terms = terms;
         self.reserve_only_the_unread(&mut changes);
@@ -336,7 +342,11 @@ impl Transaction {
             let is_kept = written.has_changed_row() || matches!(written, Written::Locked(Some(_)));
             if *aim == Aim::Row && !is_kept && !base::planted!("leave-a-passed-row-unnoted") {
                 // At the default level, the columns of a filter that it failed have been noted.
-                let columns = written.row().map_or(ColumnSet::NONE, |_| ColumnSet::ALL);
+                // So have those that are used of a row whose key it shares.
+                let columns = match written {
+                    Written::LockedNewer(_) => ColumnSet::NONE,
+                    _ => written.row().map_or(ColumnSet::NONE, |_| ColumnSet::ALL),
+                };
                 (self.snapshot).note_columns(columns, |read_set| read_set.add_key(key));
             } else if *aim == Aim::NewestRow && self.has_fences() {
                 // The key of a parent tells it nothing of the snapshot.
@@ -365,7 +375,7 @@ impl Transaction {
         stale.unwrap_or(error)
     }
 
-    fn note_table(&mut self, table: TableId) -> Result<(), SqlError> {
+    pub(crate) fn note_table(&mut self, table: TableId) -> Result<(), SqlError> {
         if self.written_tables.contains(&table) {
             return Ok(());
         }
@@ -412,7 +422,7 @@ impl Transaction {
 
     /// Stops once a shard turns out to have split. A share that has its answer by then is never sent
     /// again, so its shard need not keep that.
-    async fn write_shares(
+    pub(crate) async fn write_shares(
         &mut self,
         snapshot: Timestamp,
         shares: Vec<(Route, Vec<(Key, Change)>)>,

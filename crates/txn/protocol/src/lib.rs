@@ -6,6 +6,7 @@ pub mod deadlock;
 mod export;
 pub mod gc;
 mod lane;
+mod load;
 mod mutations;
 mod packed;
 mod precedence;
@@ -30,11 +31,12 @@ pub use self::commit::{
 };
 pub use self::export::{Export, Exported};
 pub use self::lane::{BulkLane, Room};
+pub use self::load::{Load, PackedRow, pack_row, packed_rows};
 pub use self::packed::PackedSelection;
 pub use self::precedence::{
     Allot, Availability, PRECEDENCE_LIFE, Precede, RowFilter, Search, TestLocks,
 };
-pub use self::router::Router;
+pub use self::router::{Meet, Router};
 pub use self::sequence::{Advance, Advanced, Motion, Receipt};
 pub use self::survey::{Survey, Surveyed};
 pub use self::write::{

@@ -10,12 +10,12 @@ use protocol::Outcome;
 use serde::de::DeserializeOwned;
 use storage::{Disk, DiskError, Space};
 
-use crate::machine::Command;
-use crate::mvcc::prefixes::{LAST_COMMIT, ORACLE_POSITION};
+use crate::machine::{Command, Met};
+use crate::mvcc::prefixes::{LAST_COMMIT, MET, ORACLE_POSITION};
 
 /// An entry that its shard never commits counts too: what it says of the oracles was true.
 pub fn reliance_of(disk: &Disk) -> Result<Reliance, DiskError> {
-    let (mut position, mut issued) = (None, Timestamp::ZERO);
+    let (mut position, mut issued, mut primary) = (None, Timestamp::ZERO, None);
     for group in disk
         .log
         .groups()
@@ -24,6 +24,8 @@ pub fn reliance_of(disk: &Disk) -> Result<Reliance, DiskError> {
     {
         position = position.max(saved(disk, group, ORACLE_POSITION)?);
         issued = issued.max(saved(disk, group, LAST_COMMIT)?);
+        let met: Option<Met> = saved(disk, group, MET)?;
+        primary = primary.max(met.map(|it| it.primary));
         multiraft::visit_unsaved_entries(disk, group, |commands| {
             let mut next = ControlFlow::Continue(());
             for mut command in commands.iter().copied() {
@@ -34,13 +36,18 @@ pub fn reliance_of(disk: &Disk) -> Result<Reliance, DiskError> {
                     Command::Finish(_, Outcome::Committed(at)) => {
                         issued = issued.max(at);
                     }
+                    Command::Met(met) => primary = primary.max(Some(met.primary)),
                     _ => {}
                 }
             }
             Ok(next)
         })?;
     }
-    Ok(Reliance { position, issued })
+    Ok(Reliance {
+        position,
+        issued,
+        primary,
+    })
 }
 
 fn saved<T: DeserializeOwned + Default>(

@@ -65,6 +65,7 @@ impl Layout {
         let fixed = placement::Settings {
             replace_after: NEVER,
             calm: NEVER,
+            versions: self.settings.placement.versions,
             ..Default::default()
         };
         Settings {
@@ -174,6 +175,25 @@ impl Cluster {
         while self.is_replacing_oracle.get() || !self.members().all(is_ready) {
             self.host().sleep(CATCH_UP_POLL).await;
         }
+    }
+
+    /// Waits until no two holders of copies report the link between them as cut. A mended link stays
+    /// silent until it is next dialled, and may yet cost a member its vote.
+    pub async fn reconnected(&self) {
+        let admin = self.admin();
+        let is_cut = async || {
+            let holders = self.living_oracles().chain(self.living_data_nodes());
+            let ask = async |it: &Member| admin.report(&it.address()).await;
+            let reports = futures_util::future::join_all(holders.map(ask)).await;
+            let all = || reports.iter().flatten();
+            all().any(|one| {
+                all().any(|it| it.profile.role == one.profile.role && it.is_cut_from(one))
+            })
+        };
+        while is_cut().await {
+            self.host().sleep(CATCH_UP_POLL).await;
+        }
+        self.caught_up().await;
     }
 
     /// All but the spares and the buried.

@@ -63,6 +63,15 @@ impl Saboteur {
         network.cut(&leader, &victim);
         self.host.sleep(LULL).await;
         leader.drive().compact();
+        if self.random.chance(0.5) {
+            // The same sender would go on from where it was. The next has other rows to send.
+            cluster.coordinators.iter().for_each(|it| it.resume());
+            self.load_and_rest().await;
+            self.host.sleep(LULL).await;
+            cluster.coordinators.iter().for_each(|it| it.pause());
+            self.kill(&leader);
+            leader.revive();
+        }
         chunks.set(usize::MAX);
         network.heal();
 

@@ -52,7 +52,9 @@ impl Saboteur {
         let damage = (self.random).pick(&[Damage::Groups(group..=group), Damage::Everything]);
         tracing::info!("{}'s store rots: {damage:?}", victim.name());
         victim.drive().rot(damage);
-        if self.random.chance(0.7) {
+        if self.random.chance(0.6) {
+            victim.drive().spoil(group, self.random.pick(&[1, 5, 25]));
+        } else if self.random.chance(0.7) {
             // As if a read had met the damage.
             self.kill(&victim);
             victim.revive();

@@ -17,6 +17,7 @@ use crate::client::{Failure, Reply};
 pub const DEFAULT_LEVEL: Bill = Bill {
     name: "default-level",
     catches: &[
+        "forget-earlier-statements-reads",
         "lock-and-read-in-one-statement-unfenced",
         "move-to-a-fence-unchecked",
         "pass-over-a-row-behind-a-fence",

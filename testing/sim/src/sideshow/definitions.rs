@@ -150,7 +150,18 @@ impl Sideshow for Builds {
             let (create, excuses) = (format!("CREATE {definition}"), ["23505", "42P07"]);
             return match stage.random.chance(0.8) {
                 true => stage.attempt(&[&create], &excuses).await.map(drop),
-                false => stage.define(&create, &excuses).await,
+                false if stage.random.chance(0.5) => stage.define(&create, &excuses).await,
+                // With no savepoint, a block loads the entries in bulk.
+                false => {
+                    let ending = stage.random.pick(&["COMMIT", "COMMIT", "ROLLBACK"]);
+                    let block = [
+                        "BEGIN",
+                        &create,
+                        "UPDATE built SET a = a + 1 WHERE id = 1",
+                        ending,
+                    ];
+                    stage.attempt(&block, &excuses).await.map(drop)
+                }
             };
         }
         // Several in a row, so that some meet a backfill.

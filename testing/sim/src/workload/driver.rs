@@ -338,7 +338,8 @@ impl Clients {
             self.host.sleep(LOOK_EVERY).await;
             // A machine that lost its power never said goodbye. TCP's keep-alives would find out.
             let is_gone = self.cluster.coordinators[coordinator].starts() != life;
-            let may_give_up = self.now() >= deadline && !self.stopping.get();
+            let is_under_load = self.running.get() > 0 && !self.stopping.get();
+            let may_give_up = self.now() >= deadline && is_under_load;
             if is_gone || (may_give_up && self.random.chance(0.5)) {
                 return HungUp;
             }

@@ -242,3 +242,16 @@ fn an_abandoned_hold_lapses_with_age_or_as_a_disk_fills() {
         assert!(is_too_old(bank, young).await);
     });
 }
+
+#[test]
+fn a_stream_has_nothing_of_temporary_tables() {
+    tell_catching(&[], async |bank| {
+        let (_, mut stream) = bank.live_stream().await;
+        let mut teller = bank.teller().await;
+        teller
+            .run("CREATE TEMP TABLE t AS TABLE accounts")
+            .await
+            .unwrap();
+        assert!(bank.drain(&mut stream).await.is_empty());
+    });
+}

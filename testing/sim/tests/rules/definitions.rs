@@ -207,6 +207,56 @@ fn two_who_create_one_table_take_turns() {
 }
 
 #[test]
+fn two_who_give_a_table_a_sequence_and_then_alter_it_do_not_deadlock() {
+    tell(async |bank| {
+        let (mut first, mut second) = (bank.teller().await, bank.reader().await);
+        let give = |name| format!("BEGIN; CREATE SEQUENCE {name} OWNED BY accounts.id");
+        let alter = |name| format!("ALTER TABLE accounts ADD {name} int; COMMIT");
+        first.run(&give("one")).await.unwrap();
+        let whole = format!("{}; {}", give("two"), alter("two"));
+        let rival = bank.stalled(SECOND, second.run(&whole)).await;
+        first.run(&alter("one")).await.unwrap();
+        rival.await.unwrap();
+    });
+}
+
+#[test]
+fn a_deadlock_through_a_wait_for_writers_is_found_beside_a_frozen_oracle_and_a_slow_coordinator() {
+    for delay in [60, 100, 150, 200].map(|it| it * MILLISECOND) {
+        tell(async |bank| {
+            let (mut owner, mut writer) = (bank.teller().await, bank.teller().await);
+            owner
+                .run("CREATE TABLE other AS SELECT 0 AS n")
+                .await
+                .unwrap();
+            let _bystander = bank.holder("INSERT INTO other VALUES (1)").await;
+            let (begin, update) = (
+                "BEGIN ISOLATION LEVEL READ COMMITTED",
+                "UPDATE other SET n = 2",
+            );
+            owner.run(&format!("{begin}; {update}")).await.unwrap();
+            writer.run(&format!("{begin}; {DEBIT}")).await.unwrap();
+            bank.cluster
+                .oracles
+                .iter()
+                .find(|it| !it.leads())
+                .unwrap()
+                .pause();
+            bank.cluster.coordinators[1].slow_network(delay);
+
+            let truncated = bank
+                .stalled(2 * SECOND, owner.run("TRUNCATE accounts"))
+                .await;
+            assert_eq!(
+                state(bank.within(2 * SECOND, writer.run(update)).await),
+                "40P01"
+            );
+            truncated.await.unwrap();
+        });
+    }
+}
+
+#[test]
 fn a_wait_for_writers_can_time_out_or_be_a_deadlock() {
     tell(async |bank| {
         let mut owner = bank.teller().await;

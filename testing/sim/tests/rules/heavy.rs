@@ -819,7 +819,10 @@ fn a_wide_write_that_is_slow_to_arrive_costs_nobody_a_lock_and_is_not_blamed_for
         let update = wide_update();
         let reads = async {
             loop {
+                // It compares two reads, and a commit may come between them.
+                bystander.run("BEGIN").await.unwrap();
                 bank.within(100 * MILLISECOND, bystander.balances()).await;
+                bystander.run("COMMIT").await.unwrap();
                 bank.sim.sleep(50 * MILLISECOND).await;
             }
         };

@@ -282,8 +282,6 @@ fn a_leader_among_the_pieces_of_a_row_sends_a_snapshot_to_the_one_follower_that_
     let mut settings = Settings::default();
     settings.replica.flush_every_bytes = 1;
     settings.replica.log_tail_bytes = 100;
-    // The follower that is left must keep its vote while it is away.
-    settings.replica.demote_after = 60 * SECOND;
     let bugs = ["ship-nothing-among-pieces", "save-among-pieces"];
     // Any one crash may by chance leave no piece to the snapshot.
     prove(&bugs, |bug| {
@@ -298,9 +296,10 @@ fn a_leader_among_the_pieces_of_a_row_sends_a_snapshot_to_the_one_follower_that_
                 bank.cluster
                     .network
                     .isolate(&followers[0], [&*leader, &*followers[1]]);
+                // It is away for too short a time to be demoted.
                 bank.sim.sleep(3 * SECOND).await;
                 writer.run(FILL).await.unwrap();
-                bank.sim.sleep(3 * SECOND).await;
+                bank.sim.sleep(SECOND).await;
                 bank.slow_down_disks(20 * MILLISECOND);
                 writer.run("BEGIN").await.unwrap();
                 let widening = bank

@@ -17,8 +17,9 @@ const SCHEMA: &str = "
 const SHUFFLED: &str =
     "SELECT sum(c * k) FROM (SELECT id % 3900 k, count(*) c FROM b GROUP BY 1) s";
 
-const QUERIES: [&str; 23] = [
+const QUERIES: [&str; 24] = [
     SHUFFLED,
+    "WITH c AS (SELECT g FROM generate_series(1, 9000) g) (TABLE c LIMIT 70) UNION ALL TABLE c UNION ALL TABLE c",
     "SELECT * FROM a ORDER BY k DESC NULLS LAST, t, id",
     "SELECT * FROM b ORDER BY t DESC, id LIMIT 1500 OFFSET 700",
     "SELECT g FROM generate_series(1, 9000) g ORDER BY g % 7",

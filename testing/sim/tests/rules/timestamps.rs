@@ -109,7 +109,7 @@ fn a_deposed_primary_changes_nothing_that_the_oracles_have_saved() {
         let old = bank.depose(GroupId::ORACLE).await;
         let new = client_of(bank, &primary(bank).unwrap());
         let before = new.now().await.unwrap();
-        let change = client_of(bank, &old).change_catalog().await;
+        let change = client_of(bank, &old).leap_catalog().await;
         assert!(change.is_err());
 
         bank.cluster.heal();

@@ -1,6 +1,7 @@
 //! What a statement sees and leaves when it has waited for another transaction's locks.
 
 mod change_order;
+mod claims;
 mod cursors;
 mod databases;
 mod default_level;

@@ -17,7 +17,7 @@ impl Drive {
         self.0.was_ever_filled.get()
     }
 
-    /// A scrub finds damage in blocks that nothing else reads.
+    /// A scrub finds damage in blocks that nothing else reads, unless they are [spoilt](Self::spoil) too.
     pub fn rot(&self, damage: Damage) {
         self.record_fault();
         self.0.damage.replace(Some(damage));
@@ -50,6 +50,7 @@ impl Medium for Handle {
 
     fn drop_damaged_file(&self) -> Result<(), DiskError> {
         self.device.damage.replace(Some(Damage::Everything));
+        self.device.spoilage.take();
         self.check(DiskFault::FailedSync)
     }
 
@@ -61,6 +62,7 @@ impl Medium for Handle {
     fn set_aside(&self) -> Result<(), DiskError> {
         self.check(DiskFault::FailedSync)?;
         self.device.damage.take();
+        self.device.spoilage.take();
         self.device.store.take();
         self.device.has_set_aside.set(true);
         Ok(())

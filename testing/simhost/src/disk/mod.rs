@@ -4,6 +4,7 @@ mod log;
 mod mark;
 mod medium;
 mod sifted;
+mod spoilage;
 mod store;
 
 use std::cell::{Cell, RefCell};
@@ -23,6 +24,7 @@ use tokio::sync::oneshot;
 use self::log::LogState;
 use self::mark::Mark;
 use self::sifted::{Compactions, Sifted};
+use self::spoilage::Spoilage;
 use self::store::StoreState;
 use crate::Ailment;
 use crate::world::World;
@@ -69,6 +71,7 @@ struct Device {
     free_bytes: Cell<Option<u64>>,
     was_ever_filled: Cell<bool>,
     damage: RefCell<Option<storage::Damage>>,
+    spoilage: RefCell<Option<Arc<Spoilage>>>,
     has_set_aside: Cell<bool>,
     is_congested: Cell<bool>,
     is_compaction_put_off: Cell<bool>,
@@ -115,6 +118,7 @@ impl Drive {
             free_bytes: Cell::default(),
             was_ever_filled: Cell::default(),
             damage: RefCell::default(),
+            spoilage: RefCell::default(),
             has_set_aside: Cell::default(),
             is_congested: Cell::default(),
             is_compaction_put_off: Cell::default(),
@@ -181,6 +185,7 @@ impl Drive {
         self.0.fault.set(None);
         self.0.free_bytes.take();
         self.0.damage.take();
+        self.0.spoilage.take();
         self.0.is_congested.set(false);
         self.0.is_compaction_put_off.set(false);
         self.0.latency.replace(USUAL_LATENCY);
@@ -249,6 +254,7 @@ impl Drive {
     /// Puts a copy back. The machine must be down.
     pub fn restore(&self, image: &DiskImage) {
         self.assert_idle();
+        self.0.spoilage.take();
         self.0.mark.replace(image.mark.clone().into());
         self.0.log.replace(image.log.clone());
         self.0.store.replace(image.store.clone());

@@ -17,6 +17,7 @@ use storage::{
 };
 
 use super::sifted::{Compactions, Reason, Sifted};
+use super::spoilage::Spoilage;
 use super::{DiskFault, FLUSH_LATENCY_IN_SYNCS, Handle};
 use crate::Random;
 
@@ -151,6 +152,7 @@ struct Frozen {
     sifted: Sifted,
     compactions: Compactions,
     earlier_compactions: u64,
+    spoilage: Option<Arc<Spoilage>>,
 }
 
 impl Frozen {
@@ -172,19 +174,29 @@ impl View for Frozen {
     fn get(&self, group: GroupId, space: Space, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
         self.reads.fetch_add(1, Ordering::Relaxed);
         let value = self.contents.get(group, space, key)?;
+        if let (Some(spoilage), Some(_)) = (&self.spoilage, &value) {
+            spoilage.check(group, space, key)?;
+        }
         Ok(value.filter(|value| !self.losses(group, space)(key, value)))
     }
 
     fn walk(&self, stretch: Stretch<'_>, visitor: &mut Visitor<'_>) -> Result<(), DiskError> {
         self.reads.fetch_add(1, Ordering::Relaxed);
-        let is_lost = self.losses(stretch.group, stretch.space);
+        let (group, space) = (stretch.group, stretch.space);
+        let (is_lost, mut outcome) = (self.losses(group, space), Ok(()));
         (self.contents).walk(stretch, &mut |key, value| {
+            if let Some(Err(error)) = (self.spoilage.as_ref()).map(|it| it.check(group, space, key))
+            {
+                outcome = Err(error);
+                return ControlFlow::Break(());
+            }
             if is_lost(key, value) {
                 return ControlFlow::Continue(());
             }
             self.reads.fetch_add(1, Ordering::Relaxed);
             visitor(key, value)
-        })
+        })?;
+        outcome
     }
 }
 
@@ -192,7 +204,11 @@ impl View for Handle {
     fn get(&self, group: GroupId, space: Space, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
         self.check(DiskFault::Unreadable)?;
         self.device.store_reads.fetch_add(1, Ordering::Relaxed);
-        self.device.store.borrow().current.get(group, space, key)
+        let value = self.device.store.borrow().current.get(group, space, key)?;
+        if let (Some(spoilage), Some(_)) = (&*self.device.spoilage.borrow(), &value) {
+            spoilage.check(group, space, key)?;
+        }
+        Ok(value)
     }
 
     fn walk(&self, stretch: Stretch<'_>, visitor: &mut Visitor<'_>) -> Result<(), DiskError> {
@@ -280,6 +296,7 @@ impl Store for Handle {
             sifted: device.sifted.clone(),
             compactions: device.compactions.clone(),
             earlier_compactions: device.compactions.count(),
+            spoilage: device.spoilage.borrow().clone(),
         })
     }
 

@@ -55,7 +55,8 @@ impl Group {
         let timeout = self.timeout();
         let is_time =
             elapsed > timeout || elapsed == timeout && self.context.host.random().is_multiple_of(2);
-        if is_time && self.recovery.is_over() && self.is_voter() {
+        let may_stand = self.is_voter() || self.reinstatement.is_some();
+        if is_time && self.recovery.is_over() && may_stand {
             if self.raft.state == StateRole::Candidate {
                 base::rare!("replica: an election came to nothing");
                 self.ambition.candidacies += 1;

@@ -75,14 +75,13 @@ impl Group {
         let is_learner = self.leader_state.is_some() && !self.configuration.is_voter(peer);
         let is_copying = (self.leader_state.as_ref()).is_some_and(|it| it.leadership.is_copying());
         match &message {
-            Message::Append { after, entries, .. } if is_learner => {
+            Message::Append { after, entries, .. } if self.is_throttled(peer) => {
                 let (after, bytes) = (after.index, entries.iter().map(log::size).sum());
-                self.send_append(
-                    peer,
-                    after,
-                    bytes,
-                    Body::CatchUpAppend(ticket, term, message),
-                );
+                let body = match is_learner {
+                    true => Body::CatchUpAppend(ticket, term, message),
+                    false => Body::Ticketed(ticket, term, message),
+                };
+                self.send_append(peer, after, bytes, body);
             }
             Message::Heartbeat { .. } if is_learner => {
                 self.send(peer, Body::CatchUpAppend(ticket, term, message));
@@ -157,7 +156,7 @@ impl Group {
             Condition::Leaving
         } else if !self.recovery.is_over() || !self.pace.is_keeping_up {
             Condition::Behind
-        } else if self.context.commons.is_sick() {
+        } else if self.context.commons.is_sick() || self.is_beside_a_refill() {
             Condition::Sick
         } else {
             Condition::Fit

@@ -122,6 +122,12 @@ impl Group {
         self.store_page(chunk, page, writes)
     }
 
+    /// Such a voter had better not lead yet. Its node's store is as far behind as copies may make it, and
+    /// its thread has other groups' pages and logs to take in.
+    pub(super) fn is_beside_a_refill(&self) -> bool {
+        self.is_voter() && self.context.commons.receiving.are_any_taken()
+    }
+
     fn hold_permit(&mut self, label: &Label) -> bool {
         let (installer, permits) = (&mut self.installer, &self.context.commons.receiving);
         installer.silent_ticks = 0;

@@ -105,7 +105,7 @@ impl Group {
     pub(super) fn match_leader_state_to_role(&mut self) {
         let leads = self.raft.state == StateRole::Leader;
         if leads && self.leader_state.is_none() {
-            self.ambition = Ambition::default();
+            (self.ambition, self.is_learner_to_leader) = (Ambition::default(), false);
             // `raft` has just appended this term's first entry.
             let log = &self.raft.raft_log;
             let previous = log.term(log.last_index() - 1).map_or(Term(0), Term);

@@ -65,6 +65,11 @@ impl Group {
         let members = committed.demoted().chain(latest.demoted());
         let mut nodes = Vec::from_iter(members.map(|it| it.node));
         nodes.extend(demotion.and_then(|(swap, _)| swap.outgoing));
+        nodes.extend(
+            self.is_learner_to_leader
+                .then_some(self.context.node)
+                .filter(|_| self.is_voter()),
+        );
         nodes.sort_unstable();
         nodes.dedup();
         nodes
@@ -107,6 +112,10 @@ impl Group {
             peer.quiet_ticks = peer.quiet_ticks.saturating_add(1);
             needs_reports || peer.quiet_ticks < STRANGER_TICKS || configuration.has_member(node)
         });
+        self.advance_configuration();
+    }
+
+    pub(super) fn advance_configuration(&mut self) {
         let Some(leader_state) = &self.leader_state else {
             return;
         };
@@ -183,6 +192,7 @@ impl Group {
             let is_leader = node == self.context.node;
             return Health {
                 has_copy: is_leader,
+                is_prompt: is_leader,
                 can_vote: is_leader,
                 is_behind: is_leader && !self.has_synced_configuration(node),
                 is_absent: false,
@@ -198,6 +208,7 @@ impl Group {
         Health {
             has_copy: takes_entries && follower.chase.is_keeping_up()
                 || base::planted!("swap-for-a-learner-with-no-copy"),
+            is_prompt: follower.is_prompt(),
             can_vote: takes_entries && takes_part,
             is_behind: is_voter && !self.has_synced_configuration(node),
             is_absent: TICK * quiet_ticks >= self.context.settings.demote_after

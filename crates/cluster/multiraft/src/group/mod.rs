@@ -14,6 +14,7 @@ mod install;
 mod leader_state;
 mod members;
 mod persist;
+mod promote;
 mod reinstate;
 mod restart;
 mod ship;
@@ -67,6 +68,8 @@ pub struct Group {
     configuration: Rc<Configuration>,
     /// The voters that `raft` goes by instead, from an operator's word until the next election.
     reinstatement: Option<Configuration>,
+    /// The last heartbeat was a learner's. It may come long before the entry that demoted this replica.
+    is_learner_to_leader: bool,
     /// The other members, and any other replica that this one is talking to.
     peers: BTreeMap<NodeId, Peer>,
     recovery: Recovery,
@@ -122,6 +125,7 @@ impl Group {
             raft,
             machine,
             reinstatement: None,
+            is_learner_to_leader: false,
             peers: BTreeMap::new(),
             recovery,
             contents,
@@ -163,6 +167,8 @@ impl Group {
         if let Body::Ticketed(.., Message::Heartbeat { .. })
         | Body::CatchUpAppend(.., Message::Heartbeat { .. }) = envelope.body
         {
+            self.is_learner_to_leader =
+                self.leader_state.is_none() && matches!(envelope.body, Body::CatchUpAppend(..));
             self.note_heartbeat();
         }
         match envelope.body {
@@ -209,6 +215,7 @@ impl Group {
     pub fn end_turn(&mut self) {
         self.check_caught_up();
         self.report_applied();
+        self.send_what_was_read_back();
         self.offer_handover();
         if self.has_entries_to_apply() || self.has_proposals_to_log() {
             self.context.agenda.add(self.id);
@@ -237,6 +244,8 @@ impl Group {
         let applied = self.contents.applied();
         let committed = self.committed_configuration();
         let lacks_store = applied.is_none().then_some(Wait::Snapshot);
+        let demoted = self.demoted();
+        let awaits_promotion = self.leader().is_some() && demoted.contains(&self.context.node);
         ReplicaStatus {
             group: self.id,
             role,
@@ -249,12 +258,13 @@ impl Group {
             is_unproven: self.recovery.is_unproven(),
             can_vote: self.doubt_beyond_vouching().is_none(),
             misses_commits: self.misses_commits(),
-            demoted: self.demoted(),
+            demoted,
             remnant: self.remnant(),
             waiting: self
                 .wait_for_answers()
                 .or(lacks_store)
                 .or(self.wait_for_log())
+                .or(awaits_promotion.then_some(Wait::CatchingUp))
                 .or_else(|| self.wait_for_voters()),
         }
     }

@@ -57,6 +57,7 @@ impl Group {
     /// Takes in new requests, and adds all that has changed to the turn's log write.
     pub fn write_log(&mut self, writes: &mut Writes) {
         self.start_confirmation();
+        self.hasten_promotion();
         self.log_proposals();
         self.take_entries_from_raft();
         let term = self.term();
@@ -97,6 +98,13 @@ impl Group {
         self.raft.mut_store().trim_cache(synced);
         self.release(write.held);
         self.follow_raft();
+    }
+
+    pub(super) fn send_what_was_read_back(&mut self) {
+        if self.log().has_read_back() && self.leader_state.is_some() {
+            self.raft.bcast_append();
+            self.follow_raft();
+        }
     }
 
     pub(super) fn tick_syncs(&mut self) {

@@ -4,7 +4,8 @@
 //! needed both A and B. So B and C could elect B. But if A returned and B had lost its disk, B would ask
 //! only A, which knows nothing of that. So it takes the word of an operator that A is gone.
 //!
-//! B then counts the demoted as voters while it stands, and logs them as voters if it wins.
+//! B then counts the demoted as voters while it stands, and logs them as voters if it wins. So does C,
+//! since A's last entries may have reached C alone, and then only C can win.
 
 use super::Group;
 use crate::Wait;
@@ -39,7 +40,7 @@ impl Group {
 
     /// Voters whose logs name different learners must not each be elected by its own.
     fn reinstated(&self) -> Option<Configuration> {
-        if self.leader().is_some() || !self.is_voter() {
+        if self.leader().is_some() {
             return None;
         }
         let (reinstated, committed) = (
@@ -47,6 +48,6 @@ impl Group {
             self.committed_configuration(),
         );
         let is_agreed = (reinstated.voters.iter()).all(|it| committed.has_member(it.node));
-        is_agreed.then_some(reinstated)
+        (is_agreed && reinstated.is_voter(self.context.node)).then_some(reinstated)
     }
 }

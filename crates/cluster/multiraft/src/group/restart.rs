@@ -217,6 +217,7 @@ impl Group {
             return;
         }
         self.meet(peer, answer.boot);
+        self.note_answer(peer);
         let peer = self.peer_mut(peer);
         (peer.question, peer.unanswered_ticks) = (None, 0);
         peer.held = Some(answer.ticket);

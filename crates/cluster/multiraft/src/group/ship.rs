@@ -120,7 +120,7 @@ impl Group {
         let lag_bytes = self.log().bytes_after(self.progress(peer).matched);
         // A learner is throttled, so it may yet fall back after it has once come near.
         let has_caught_up =
-            lag_bytes <= self.context.settings.log_tail_bytes && self.configuration.is_voter(peer);
+            lag_bytes <= self.context.settings.log_tail_bytes && !self.is_throttled(peer);
         let Some(leader_state) = &mut self.leader_state else {
             return;
         };

@@ -6,10 +6,14 @@ use base::probe;
 
 use crate::{disks, five, moves, restarts, snapshots};
 
-const CATCHERS: [(&str, fn()); 23] = [
+const CATCHERS: [(&str, fn()); 24] = [
     (
         "ask-five-copies-once",
         five::an_answer_from_before_a_forgotten_commit_does_not_count,
+    ),
+    (
+        "promote-once-caught-up",
+        crate::demotions::one_that_returns_has_its_vote_at_once_however_far_behind_it_is,
     ),
     (
         "shrink-the-quorum-by-demoting",

@@ -5,6 +5,7 @@
 //! that is only good for a name, and [`Client::ticket`] one that is only good for a ticket.
 
 mod batches;
+mod continuity;
 mod decisions;
 mod spares;
 
@@ -18,13 +19,13 @@ use multiraft::Position;
 use rpc::{CallError, Link, Links};
 
 use self::batches::{Batches, Gathered};
+pub use self::continuity::Continuation;
 use self::decisions::Appends;
 pub use self::spares::SPARE_LIFE;
 use self::spares::Spares;
-use crate::lineage::{LatestTerm, TermId};
+use crate::lineage::{LatestTerm, PrimaryId, TermId};
 use crate::protocol::{
-    Ask, ChangeCatalog, Grant, LeapCatalog, Refusal, Reply, Second, Timestamps,
-    UnconfirmedTimestamps,
+    Ask, Grant, LeapCatalog, Refusal, Reply, Second, Timestamps, UnconfirmedTimestamps,
 };
 use crate::{CatalogEpoch, Stamp};
 
@@ -63,6 +64,8 @@ struct State {
     /// The highest committed position of the oracle's log that a reply has named.
     position: Cell<Position>,
     latest_term: OnceCell<LatestTerm>,
+    /// The primary that gave the last timestamps.
+    issuer: Cell<Option<PrimaryId>>,
 }
 
 /// How many timestamps a batch asks for. The reply is the first.
@@ -90,6 +93,7 @@ impl Client {
             spares: SharedCell::default(),
             position: Cell::default(),
             latest_term: OnceCell::new(),
+            issuer: Cell::default(),
         }))
     }
 
@@ -144,16 +148,6 @@ impl Client {
     /// The latest epoch that this node has heard of. There may be a later one.
     pub fn likely_catalog(&self) -> CatalogEpoch {
         self.0.spares.borrow().catalog()
-    }
-
-    /// Like [`Client::now`], for the commit of a schema change: it starts a new epoch.
-    pub async fn change_catalog(&self) -> Result<Stamp, Unavailable> {
-        let ask = async |primary: &Link| primary.call(&ChangeCatalog, CALL_TIMEOUT).await;
-        let (stamp, generation) = self.0.ask_primary(ask).await?;
-        Ok(Stamp {
-            generation,
-            ..stamp
-        })
     }
 
     /// Starts an epoch that [has leapt](CatalogEpoch::has_leapt_since) since all before it.
@@ -220,6 +214,7 @@ impl State {
     }
 
     fn note_term(&self, generation: Generation, grant: Grant) {
+        (self.issuer).set(grant.term.map(|term| PrimaryId { generation, term }));
         (self.latest_term.get()).inspect(|latest| latest.note(generation, grant.term));
     }
 

@@ -97,10 +97,6 @@ impl Issuer {
         Ok(Stamp::new(timestamp, catalog))
     }
 
-    pub async fn change_catalog(self: Rc<Self>) -> Result<Stamp, Deposed> {
-        self.skip_epochs(1).await
-    }
-
     pub async fn leap_catalog(self: Rc<Self>) -> Result<Stamp, Deposed> {
         let now = self.issue(1).await?;
         self.skip_epochs(self.catalog.get().leap_at(now)).await

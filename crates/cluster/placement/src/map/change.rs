@@ -73,6 +73,8 @@ pub(crate) enum Change {
     Establish,
     /// Every node that keeps data supports this cluster version.
     Upgrade(ClusterVersion),
+    /// Every founding node supports this cluster version.
+    EstablishAt(ClusterVersion),
 }
 
 impl ClusterMap {
@@ -84,6 +86,10 @@ impl ClusterMap {
             Change::LayOut(shards) => self.lay_out(shards),
             Change::EstablishBeforeLocales => self.establish(Establishment::BeforeLocales),
             Change::Establish => self.establish(Establishment::WithLocales),
+            Change::EstablishAt(version) => self.establish(Establishment::Upgraded {
+                version,
+                predates_locales: false,
+            }),
             Change::Upgrade(version) => self.upgrade(version),
             Change::Stand { node, from, to } => self.stand(node, from, to),
             Change::Move {

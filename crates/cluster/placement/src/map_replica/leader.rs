@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
-use base::{GroupId, KeyId, NodeId, ShardId, codec};
+use base::{ClusterVersion, GroupId, KeyId, NodeId, ShardId, codec};
 use multiraft::{Deposed, Leadership, Replicas};
 
 use super::State;
@@ -153,9 +153,23 @@ impl Leader<'_> {
 
     /// If this leader is deposed first, its successor will do the same.
     pub async fn establish(&self) {
-        if self.propose(&Change::Establish).await.is_ok() {
+        let change = match self.newest_common_version() {
+            Some(version) if version >= ClusterVersion::V7 => Change::EstablishAt(version),
+            _ => Change::Establish,
+        };
+        if self.propose(&change).await.is_ok() {
             tracing::info!("the cluster is established");
         }
+    }
+
+    /// Among the nodes that are up. A new cluster has no earlier release to go back to.
+    fn newest_common_version(&self) -> Option<ClusterVersion> {
+        let roll = self.map_replica.roll.borrow();
+        let heard = roll.fresh(self.map_replica.host.now());
+        let ranges = heard.map(|(_, report)| report.versions);
+        (ranges.chain([self.map_replica.reporter.versions()]))
+            .map(|it| it.newest)
+            .min()
     }
 
     async fn propose(&self, change: &Change) -> Result<(), Deposed> {

@@ -1,4 +1,4 @@
-//! Against a real S3 server: SeaweedFS, on loopback. `./dev test` installs it.
+//! Against a real S3 server: SeaweedFS, on loopback. `./dev test --full` installs it, and runs this.
 
 use std::net::{Ipv4Addr, TcpListener};
 use std::process::{Child, Command, Output, Stdio};

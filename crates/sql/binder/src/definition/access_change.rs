@@ -45,6 +45,17 @@ impl AccessChange {
             (None, Some(new)) if new.protection()?.acl.is_some() => {
                 (protection(cluster, new)?, false)
             }
+            (Some(old), Some(new)) if row_security(old) != row_security(new) => {
+                let state = format!(
+                    "{}, row security {:?}",
+                    protection(cluster, new)?,
+                    row_security(new)
+                );
+                (
+                    state,
+                    row_security(old) < row_security(new) || is_narrowed(before, old, new),
+                )
+            }
             (Some(old), Some(new)) if old.owner() != new.owner() || lists(old) != lists(new) => {
                 (protection(cluster, new)?, is_narrowed(before, old, new))
             }
@@ -107,6 +118,22 @@ fn role(cluster: &Cluster, old: Option<&Role>, new: &Role) -> String {
             .chain(groups),
     )
     .join(", ")
+}
+
+/// Each binds more roles than the last.
+#[derive(Debug, PartialEq, PartialOrd)]
+enum RowSecurity {
+    Off,
+    On,
+    Forced,
+}
+
+fn row_security(object: &Object) -> RowSecurity {
+    match object {
+        Object::Table(it) if it.has_row_security && it.forces_row_security => RowSecurity::Forced,
+        Object::Table(it) if it.has_row_security => RowSecurity::On,
+        _ => RowSecurity::Off,
+    }
 }
 
 /// The lists of an object that are not empty, by the number of their column. Its own is number 0.

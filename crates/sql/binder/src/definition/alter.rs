@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use catalog::{Object, Oid, Persistence, Privileges, Relation, Sequence, View};
+use catalog::{Object, Oid, Persistence, Privileges, Relation, Sequence, Table, View};
 use parser::ast::definition::{Action, Alter, ColumnAction, Kind};
 use types::{SqlError, SqlState};
 
@@ -35,6 +35,15 @@ impl Editor<'_> {
             return self.rename_role(oid, name);
         }
         self.require_ownership(oid)?;
+        if (alter.actions.iter()).any(|it| {
+            matches!(
+                it,
+                Action::EnableRowSecurity(true) | Action::ForceRowSecurity(true)
+            )
+        }) {
+            self.names
+                .require_version(base::ClusterVersion::V7, "row security")?;
+        }
         self.touched.insert(match self.catalog().relation(oid) {
             Some(Relation::Index(table, _)) => table.oid,
             _ => oid,
@@ -82,7 +91,17 @@ impl Editor<'_> {
                 .with_partitions(oid)
                 .into_iter()
                 .try_for_each(|it| self.alter_table(it, action)),
-            (Kind::Table, _) => self.alter_table(oid, action),
+            (Kind::Table | Kind::MaterializedView, Action::ClusterOn(index)) => index
+                .iter()
+                .try_for_each(|it| check_has_index(&self.table(oid), it)),
+
+            (Kind::Table, _)
+            | (
+                Kind::MaterializedView,
+                Action::Column(_, ColumnAction::Rename(_))
+                | Action::SetOptions(_)
+                | Action::ResetOptions(_),
+            ) => self.alter_table(oid, action),
             (Kind::Sequence, Action::Sequence(options)) => {
                 self.configure_sequence(self.sequence(oid), options)
             }
@@ -96,6 +115,7 @@ impl Editor<'_> {
             (Kind::View, Action::Column(_, ColumnAction::SetDefault(_))) => {
                 Err(SqlError::unsupported("a default on a column of a view"))
             }
+            (Kind::EventTrigger, Action::SetFiring(_, it)) => self.enable_event_trigger(oid, *it),
             (Kind::Domain, _) => self.alter_domain(oid, action),
             (Kind::Type, _) if !self.user_type(oid).form.is_enum() => {
                 self.alter_composite(oid, action)
@@ -153,24 +173,16 @@ impl Editor<'_> {
             Action::SetFiring(triggers, firing) => {
                 return self.set_firing(&table, triggers, *firing);
             }
+            Action::SetRuleFiring(name, firing) => {
+                return self.set_rule_firing(&table, name, *firing);
+            }
             Action::ValidateConstraint(name) => return self.validate_constraint(oid, name),
             Action::DeferConstraint(name, deferral) => {
                 return self.defer_constraint(oid, name, *deferral);
             }
             Action::SetReplicaIdentity(it) => return self.set_replica_identity(&table, it),
-            Action::SetPersistence(persistence) => {
-                self.check_may_be_unlogged(&table, *persistence)?;
-                self.change_table(oid, |_, table| table.persistence = *persistence);
-                for sequence in self.sequences_of(oid) {
-                    self.set_persistence(sequence, *persistence);
-                }
-                return Ok(());
-            }
-            _ => {
-                return self.change_table(oid, |_, it| {
-                    alter_options(Kind::Table, &mut it.options, action)
-                });
-            }
+            Action::SetPersistence(it) => return self.set_table_persistence(&table, *it),
+            _ => return self.change_table(oid, |_, it| configure_table(it, action)),
         };
         match self.excuse(*if_exists, piece)? {
             Some(piece) => self.drop_parts(&[piece.of(oid)], *behavior),
@@ -225,6 +237,7 @@ impl Editor<'_> {
             Object::Database(it) => Rc::make_mut(it).name.clone_from(&name),
             Object::Schema(it) => Rc::make_mut(it).name.clone_from(&name),
             Object::Publication(it) => Rc::make_mut(it).name.clone_from(&name),
+            Object::EventTrigger(it) => Rc::make_mut(it).name.clone_from(&name),
             Object::Extension(it) => Rc::make_mut(it).schema = schema,
             Object::Role(_) | Object::Setting(_) | Object::DefaultAcl(_) => {
                 unreachable!("it has no owner")
@@ -267,7 +280,7 @@ impl Editor<'_> {
                 || (schema == Some(object.oid()) && view.query.contains(object.name()))
         };
         if let Some(view) = catalog
-            .views()
+            .queries()
             .find(|view| view.mentions.iter().any(|it| is_spelled(view, *it)))
         {
             return Err(named_by_view("an object", &view.name));
@@ -279,6 +292,7 @@ impl Editor<'_> {
                 }
                 Object::Database(_) => self.check_database_name(name),
                 Object::Publication(_) => self.check_publication_name(name),
+                Object::EventTrigger(_) => self.check_event_trigger_name(name),
                 _ => self.check_schema_name(name),
             };
         };
@@ -303,6 +317,22 @@ impl Editor<'_> {
         }
         self.check_relation_name(schema, name)?;
         self.check_type_name(schema, name)
+    }
+
+    fn set_table_persistence(&mut self, table: &Table, persistence: Persistence) -> Bound<()> {
+        if table.oid.is_temporary() {
+            let message = format!(
+                "cannot change logged status of table \"{}\" because it is temporary",
+                table.name
+            );
+            return refuse(SqlState::INVALID_TABLE_DEFINITION, message);
+        }
+        self.check_may_be_unlogged(table, persistence)?;
+        self.change_table(table.oid, |_, table| table.persistence = persistence);
+        for sequence in self.sequences_of(table.oid) {
+            self.set_persistence(sequence, persistence);
+        }
+        Ok(())
     }
 
     fn set_persistence(&mut self, sequence: Sequence, persistence: Persistence) {
@@ -345,6 +375,26 @@ fn pass(action: &Action) -> u8 {
         Action::AddConstraint(_) | Action::Column(..) => 5,
         _ => 6,
     }
+}
+
+fn check_has_index(table: &catalog::Table, name: &str) -> Bound<()> {
+    if table.all_indexes().any(|it| it.name == name) {
+        return Ok(());
+    }
+    let message = format!(
+        "index \"{name}\" for table \"{}\" does not exist",
+        table.name
+    );
+    refuse(SqlState::UNDEFINED_OBJECT, message)
+}
+
+fn configure_table(table: &mut Table, action: &Action) -> Bound<()> {
+    match action {
+        Action::EnableRowSecurity(is_on) => table.has_row_security = *is_on,
+        Action::ForceRowSecurity(is_on) => table.forces_row_security = *is_on,
+        _ => alter_options(Kind::Table, &mut table.options, action)?,
+    }
+    Ok(())
 }
 
 fn alter_options(kind: Kind, kept: &mut Vec<String>, action: &Action) -> Bound<()> {

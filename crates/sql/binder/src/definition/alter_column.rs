@@ -54,6 +54,7 @@ impl Editor<'_> {
                 self.set_source(table, at, &ColumnSource::Default(value.clone()))?;
             }
             (SetDefault(None), _) => table.columns[at].source = Source::Null,
+            (ColumnAction::Advise, _) => {}
             (SetNotNull, _) => table.columns[at].is_not_null = true,
             (DropNotNull, _) if key.is_some_and(|key| key.contains(&at)) => {
                 let state = SqlState::INVALID_TABLE_DEFINITION;
@@ -65,7 +66,10 @@ impl Editor<'_> {
             }
             (DropNotNull, _) => table.columns[at].is_not_null = false,
             (ColumnAction::SetOptions(given), _) => {
-                for option in given {
+                for option in given
+                    .iter()
+                    .filter(|it| !options::COLUMN_ADVICE.contains(&&*it.name))
+                {
                     let is_reservable = options::is_reservable(option)?;
                     if is_reservable {
                         check_reservable(table, at)?;

@@ -50,6 +50,8 @@ pub struct Alteration {
     pub awaited_index: Option<Oid>,
     /// The first that it has not used.
     pub next_free: Oid,
+    /// Likewise.
+    pub next_temporary_storage: TableId,
     pub access_changes: Vec<AccessChange>,
     /// Whether its client will take a right to be gone. Another may have revoked that a moment ago.
     pub revokes: bool,
@@ -164,6 +166,7 @@ impl Editor<'_> {
             work,
             awaited_index: self.awaited_index,
             next_free: self.next_free,
+            next_temporary_storage: self.next_temporary_storage,
             notices: self.notices,
             warnings: self.warnings,
         }
@@ -382,6 +385,12 @@ impl Editor<'_> {
             for dependency in self.dependencies_to_hold(&new, work) {
                 claim(Claim::Object(dependency), Hold::Rely);
             }
+            // Its maker often goes on to alter the table. Two that only relied on that would then deadlock.
+            let table_of = |it: &Catalog| Some(it.sequence(oid)?.owned_by?.table);
+            if let Some(table) = table_of(self.catalog()).filter(|it| table_of(before) != Some(*it))
+            {
+                claim(Claim::Object(table), Hold::Amend);
+            }
             for role in new.roles().into_iter().filter(|it| *it >= Oid::FIRST_FREE) {
                 claim(Claim::Object(role), Hold::Rely);
             }
@@ -438,9 +447,9 @@ pub fn names_of(catalog: &Catalog, object: &Object) -> Vec<Claim> {
             Some(catalog.database()),
             format!("extension {}", it.name),
         )],
-        Object::Publication(it) => vec![Claim::Name(
+        Object::Publication(_) | Object::EventTrigger(_) => vec![Claim::Name(
             Some(catalog.database()),
-            format!("publication {}", it.name),
+            format!("{} {}", object.kind_word(), object.name()),
         )],
         Object::UserType(it) => within(Some(it.schema)),
         _ => (Relation::all_in(object).into_iter())
@@ -544,6 +553,10 @@ fn essence(table: &Table) -> Table {
         (column.comment, column.acl) = (None, catalog::Acl::default());
     }
     table.triggers.iter_mut().for_each(|it| it.comment = None);
+    table
+        .rewrite_rules
+        .iter_mut()
+        .for_each(|it| it.comment = None);
     for constraint in &mut table.constraints {
         (constraint.comment, constraint.is_validated) = (None, true);
     }

@@ -98,7 +98,7 @@ impl<'a> Editor<'a> {
             .filter_map(|oid| self.catalog().object(*oid))
         {
             for relation in Relation::all_in(&object) {
-                if self.before().relation(relation.oid()).is_none() {
+                if self.before().relation(relation.oid()).is_none() && !object.is_temporary() {
                     self.require(Privileges::CREATE, relation.schema())?;
                 }
             }

@@ -74,7 +74,7 @@ impl Editor<'_> {
             placed_by: 0,
             oid: self.new_oid(),
             name: String::new(),
-            id: self.new_storage(),
+            id: self.new_storage(table.schema),
             keys,
             included: included.collect::<Bound<_>>()?,
             predicate: None,

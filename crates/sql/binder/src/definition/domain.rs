@@ -187,20 +187,9 @@ impl Editor<'_> {
         self.revise_expressions(|it| renew(&catalog, domain, it));
         for table in self.names.catalog.clone().tables() {
             let mut settled = table.clone();
-            self.settle_domains(&mut settled);
+            self.catalog().settle_domains(&mut settled);
             if !Rc::ptr_eq(&settled, table) {
                 self.put(Table::clone(&settled));
-            }
-        }
-    }
-
-    /// Gives each of a table's columns its [`Column::domain_default`].
-    pub fn settle_domains(&self, table: &mut Rc<Table>) {
-        for at in 0..table.columns.len() {
-            let column = &table.columns[at];
-            let default = self.catalog().domain_default(column.ty, column.modifier);
-            if default != column.domain_default {
-                Rc::make_mut(table).columns[at].domain_default = default;
             }
         }
     }

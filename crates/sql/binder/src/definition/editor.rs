@@ -21,6 +21,7 @@ pub struct Editor<'a> {
     /// As edited so far.
     pub names: Namespace,
     pub next_free: Oid,
+    pub next_temporary_storage: TableId,
     /// What it has put or removed, or set out to alter, even if that then stays as it was.
     pub touched: BTreeSet<Oid>,
     /// The names of what it would have changed or removed, had there been any such thing.
@@ -48,6 +49,7 @@ impl<'a> Editor<'a> {
             given,
             names: given.names.clone(),
             next_free: given.first_free,
+            next_temporary_storage: given.first_temporary_storage,
             touched: BTreeSet::new(),
             sought: BTreeSet::new(),
             conversions: BTreeMap::new(),
@@ -76,17 +78,31 @@ impl<'a> Editor<'a> {
         oid
     }
 
-    pub fn new_storage(&mut self) -> TableId {
-        TableId(self.new_oid().0.into())
+    /// For something in `schema`.
+    pub fn new_storage(&mut self, schema: Oid) -> TableId {
+        if !schema.is_temporary() {
+            return TableId(self.new_oid().0.into());
+        }
+        let id = self.next_temporary_storage;
+        self.next_temporary_storage.0 += 1;
+        id
     }
 
     pub fn put(&mut self, object: impl Into<Object>) {
         let mut object = object.into();
-        if let Object::Table(table) = &mut object {
-            self.settle_domains(table);
+        match &mut object {
+            Object::Table(table) => self.catalog().settle_domains(table),
+            Object::View(view) if view.facade.is_some() => {
+                let facade = view.to_facade();
+                Rc::make_mut(view).set_facade(facade);
+            }
+            _ => {}
         }
         base::effort::progress(effort_to_copy(&object));
         self.touched.insert(object.oid());
+        if object.is_temporary() && self.catalog().schema(Oid::TEMPORARY_SCHEMA).is_none() {
+            Rc::make_mut(&mut self.names.catalog).put(catalog::Schema::temporary().into());
+        }
         Rc::make_mut(&mut self.names.catalog).put(object);
     }
 
@@ -110,6 +126,23 @@ impl<'a> Editor<'a> {
         let result = change(self, &mut table);
         self.put(table);
         result
+    }
+
+    pub fn change_table_or_facade(&mut self, oid: Oid, change: impl FnOnce(&mut Table)) {
+        let Some(view) = self.catalog().view(oid) else {
+            return self.change_table(oid, |_, it| change(it));
+        };
+        let (mut view, mut facade) = (catalog::View::clone(view), view.to_facade());
+        change(&mut facade);
+        view.set_facade(facade);
+        self.put(view);
+    }
+
+    pub fn table_or_facade_named(&self, name: &QualifiedName) -> Bound<Rc<Table>> {
+        match self.relation(name)? {
+            Relation::View(view) => Ok(view.to_facade().into()),
+            _ => self.table_named(name),
+        }
     }
 
     /// Turns an error into a notice, if the statement said `IF EXISTS` or `IF NOT EXISTS`.
@@ -167,10 +200,10 @@ impl<'a> Editor<'a> {
 
     /// The schema in which something called `name` is to be made, which takes CREATE on it.
     pub fn home_of(&self, name: &QualifiedName) -> Bound<Oid> {
+        if self.is_to_be_temporary(name) {
+            return self.temporary_home();
+        }
         let schema = match (&name.schema, self.names.schemas().next()) {
-            (Some(schema), _) if schema == "pg_temp" => {
-                Err(SqlError::unsupported("the temporary schema"))
-            }
             (Some(schema), _) => self.schema_named(schema),
             (None, Some(first)) => Ok(first.oid),
             (None, None) => {
@@ -242,6 +275,10 @@ impl<'a> Editor<'a> {
                 )),
                 None => missing(SqlState::UNDEFINED_OBJECT),
             },
+            Kind::EventTrigger => match self.catalog().event_trigger_named(&name.name) {
+                Some(trigger) => Ok(trigger.oid),
+                None => missing(SqlState::UNDEFINED_OBJECT),
+            },
             Kind::Publication => match self.catalog().publication_named(&name.name) {
                 Some(publication) => Ok(publication.oid),
                 None => missing(SqlState::UNDEFINED_OBJECT),
@@ -271,6 +308,7 @@ impl<'a> Editor<'a> {
 
 pub fn kind_of(relation: Relation<'_>) -> Kind {
     match relation {
+        Relation::Table(it) if it.materialized.is_some() => Kind::MaterializedView,
         Relation::Table(_) => Kind::Table,
         Relation::Index(..) => Kind::Index,
         Relation::View(_) => Kind::View,

@@ -92,7 +92,7 @@ impl Editor<'_> {
             }
             for (index, old) in revised.indexes.iter_mut().zip(&table.indexes) {
                 if index != old {
-                    (index.id, index.state) = (self.new_storage(), IndexState::Ready);
+                    (index.id, index.state) = (self.new_storage(table.schema), IndexState::Ready);
                 }
             }
             self.put(revised);
@@ -154,7 +154,7 @@ impl Editor<'_> {
         let label = Value::Label(types::Label { number, name });
         self.put(enumeration);
         self.revise_expressions(|it| relabel(it, &label));
-        for view in self.before().views() {
+        for view in self.before().queries() {
             self.respell_label(view, &label)?;
         }
         for table in self.before().tables() {
@@ -197,7 +197,7 @@ impl Editor<'_> {
                 alike.for_each(|it| it.is_sole = false);
             }
         }
-        self.put(revised);
+        self.put_query(revised);
         Ok(())
     }
 }
@@ -225,6 +225,15 @@ fn for_each_expression(table: &mut Table, mut visit: impl FnMut(&mut Expr)) {
         }
     }
     for_each_condition(&mut table.constraints, &mut visit);
+    let triggers = table.triggers.iter_mut().flat_map(|it| &mut it.condition);
+    triggers
+        .chain(
+            table
+                .rewrite_rules
+                .iter_mut()
+                .flat_map(|it| &mut it.condition),
+        )
+        .for_each(&mut visit);
     for index in &mut table.indexes {
         let keys = index.keys.iter_mut().map(|key| &mut key.value);
         keys.chain(&mut index.predicate).for_each(&mut visit);

@@ -45,7 +45,7 @@ impl Editor<'_> {
         let schema = quote(&schema.expect("references are whole").name);
         let name = quote_literal(&format!("{schema}.{}", quote(&sequence.name)));
         self.default(
-            &parser::parse_expression(&format!("nextval({name})"))?,
+            &parser::parse_expression(&format!("pg_catalog.nextval({name})"))?,
             column,
         )
     }

@@ -17,7 +17,7 @@ const MAX_KEYS: usize = 32;
 
 impl Editor<'_> {
     pub fn create_index(&mut self, create: &CreateIndex, state: IndexState) -> Bound<()> {
-        let table = self.table_named(&create.table)?;
+        let table = self.indexable_named(&create.table)?;
         self.require_ownership(table.oid)?;
         if table.partitioning.is_some() && state != IndexState::Ready {
             return Err(SqlError::unsupported(
@@ -45,7 +45,7 @@ impl Editor<'_> {
         let mut index = Index {
             oid: self.new_oid(),
             name: String::new(),
-            id: self.new_storage(),
+            id: self.new_storage(table.schema),
             keys,
             included: included.collect::<Bound<_>>()?,
             predicate: predicate.map(|it| self.predicate(it, &table)).transpose()?,

@@ -19,11 +19,13 @@ mod domain;
 mod drop;
 mod editor;
 mod enumeration;
+mod event_trigger;
 mod expression;
 mod extension;
 mod foreign_key;
 mod grant;
 mod index;
+mod materialized_view;
 mod naming;
 mod options;
 mod ownership;
@@ -33,9 +35,12 @@ mod publication;
 mod retype;
 mod role;
 mod routine;
+mod rule;
 mod sequence;
 mod storage;
 mod table;
+mod temporary;
+mod temporary_objects;
 mod trigger;
 mod view;
 mod work;
@@ -49,6 +54,7 @@ use types::{SqlError, SqlState};
 pub use access_change::AccessChange;
 pub use alteration::{Alteration, Claim, Hold, names_of};
 pub use dependency::depended_on;
+pub use temporary_objects::TemporaryObjects;
 pub use work::Work;
 
 use crate::Bound;
@@ -68,6 +74,8 @@ pub struct Circumstances<'a> {
     pub salt: [u8; 16],
     /// It may use this one and any that follow.
     pub first_free: Oid,
+    /// Likewise.
+    pub first_temporary_storage: base::TableId,
     pub vintage: types::Vintage,
     pub accept_setting: AcceptSetting<'a>,
 }
@@ -82,6 +90,8 @@ pub enum Step<'a> {
     Advance(Oid, IndexState),
     /// Removes such an index, unless it is complete.
     Abandon(Oid),
+    /// Does to these temporary tables what their `ON COMMIT` says.
+    Commit(&'a [Oid]),
 }
 
 impl Step<'_> {
@@ -96,6 +106,7 @@ pub fn define(step: Step<'_>, circumstances: Circumstances<'_>) -> Bound<Alterat
     let outcome = match step {
         Step::Begin(Command::CreateIndex(it)) => editor.create_index(it, IndexState::DeleteOnly),
         Step::Run(command) | Step::Begin(command) => editor.run(command),
+        Step::Commit(tables) => editor.act_on_commit(tables),
         Step::Advance(index, from) => {
             editor.advance_index(index, from);
             Ok(())
@@ -111,6 +122,7 @@ pub fn define(step: Step<'_>, circumstances: Circumstances<'_>) -> Bound<Alterat
         Step::Run(Command::CreateIndex(it)) => it.is_only,
         _ => false,
     })?;
+    editor.check_temporary()?;
     editor.check_row_types()?;
     editor.require_for_outcome()?;
     editor.hold_indexes_depended_on()?;
@@ -126,7 +138,7 @@ fn only_removes(command: &Command) -> bool {
         Command::Grant(it) => !it.verb.is_grant(),
         // Whatever it gives takes the place of something, and has a small bound.
         Command::AlterRole(..) => true,
-        Command::Drop(_) | Command::Truncate(_) => true,
+        Command::Drop(_) | Command::Truncate(_) | Command::DiscardTemporary => true,
         _ => is_meant_to_revoke(command),
     }
 }
@@ -144,6 +156,7 @@ fn is_meant_to_revoke(command: &Command) -> bool {
             it.creates_roles,
             it.creates_databases,
             it.can_log_in,
+            it.bypasses_row_security,
         ]
         .contains(&Some(false)),
         Command::Drop(it) => it.kind == Kind::Role,
@@ -159,10 +172,13 @@ impl Editor<'_> {
             Command::Configure(it) => self.configure(it),
             Command::CreateSchema(it) => self.create_schema(it),
             Command::CreateExtension(it) => self.create_extension(it),
+            Command::CreateEventTrigger(it) => self.create_event_trigger(it),
             Command::CreateTable(it) => self.create_table(it),
             Command::CreateIndex(it) => self.create_index(it, IndexState::Ready),
             Command::CreateSequence(it) => self.create_sequence(it),
             Command::CreateView(it) => self.create_view(it),
+            Command::CreateMaterializedView(it) => self.create_materialized_view(it),
+            Command::Refresh(it) => self.refresh(it),
             Command::CreateEnum(name, labels) => self.create_enum(name, labels),
             Command::CreateComposite(name, attributes) => self.create_composite(name, attributes),
             Command::CreateDomain(name, definition) => self.create_domain(name, definition),
@@ -171,10 +187,12 @@ impl Editor<'_> {
             Command::Comment(it) => self.comment(it),
             Command::Routine(it) => self.run_on_routine(it),
             Command::Trigger(it) => self.run_on_trigger(it),
+            Command::Rule(it) => self.run_on_rule(it),
             Command::Publish(it) => self.publish(it),
             Command::Truncate(it) => self.truncate(it),
             Command::Reindex(kind, name) => self.reindex(*kind, name),
             Command::Lock(it) => self.lock(it),
+            Command::DiscardTemporary => self.discard_temporary(),
             Command::CreateRole(it) => self.create_role(it),
             Command::AlterRole(role, options) => self.alter_role(role, options),
             Command::GrantRole(it) => self.grant_role(it),

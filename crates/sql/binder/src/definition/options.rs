@@ -3,7 +3,7 @@
 //! own: `reservable` for columns, and `local` for indexes.
 
 use parser::ast::definition::{Kind, StorageOption};
-use types::{Collation, SqlError, SqlState, Type};
+use types::{Collation, SqlState, Type};
 
 use super::refuse;
 use crate::Bound;
@@ -28,6 +28,8 @@ const INDEX_OPTIONS: [&str; 8] = [
     "pages_per_range",
 ];
 
+/// Options of a column that are accepted, and not kept.
+pub const COLUMN_ADVICE: [&str; 2] = ["n_distinct", "n_distinct_inherited"];
 pub const RESERVABLE: &str = "reservable";
 
 /// Adds to the `name=value` list of a table or an index.
@@ -61,11 +63,6 @@ pub fn is_reservable(StorageOption { name, value }: &StorageOption) -> Bound<boo
     let message = match (&**name, types::wire::parse(Type::Boolean, value)) {
         (RESERVABLE, Ok(value)) => return Ok(value == true.into()),
         (RESERVABLE, _) => format!("invalid value for boolean option \"{name}\": {value}"),
-        ("n_distinct" | "n_distinct_inherited", _) => {
-            return Err(SqlError::unsupported(format!(
-                "the column option \"{name}\""
-            )));
-        }
         _ => format!("unrecognized parameter \"{name}\""),
     };
     refuse(SqlState::INVALID_PARAMETER_VALUE, message)

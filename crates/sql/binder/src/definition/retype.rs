@@ -70,11 +70,18 @@ impl Editor<'_> {
     }
 
     fn check_nothing_computes_from(&self, table: &Table, at: usize) -> Bound<()> {
-        let mut sources = self.catalog().views().flat_map(|view| &view.sources);
+        let mut sources = self.catalog().queries().flat_map(|view| &view.sources);
         let generates = |column: &Column| matches!(&column.source, Source::Generated(value) if columns_read(value).contains(&at));
-        let mut rows = self.catalog().views().filter_map(|it| it.row_of(table.oid));
+        let mut rows = self
+            .catalog()
+            .queries()
+            .filter_map(|it| it.row_of(table.oid));
         let user = if sources.any(|it| it.relation == table.oid && it.read.contains(&at))
             || rows.any(|it| it.read.contains(&table.columns[at].name))
+            || table
+                .rewrite_rules
+                .iter()
+                .any(|it| it.columns_used().contains(&at))
         {
             "a view or rule"
         } else if table.columns.iter().any(generates) {
@@ -163,7 +170,7 @@ impl Editor<'_> {
             .iter_mut()
             .filter(|it| outdated.contains(&it.oid))
         {
-            (index.id, index.state) = (self.new_storage(), IndexState::Ready);
+            (index.id, index.state) = (self.new_storage(table.schema), IndexState::Ready);
         }
         Ok(())
     }

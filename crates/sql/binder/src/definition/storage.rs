@@ -8,17 +8,17 @@ use types::{SqlError, SqlState};
 
 use super::Hold;
 use super::editor::EFFORT_FOR_AN_ENTRY;
-use super::editor::{Editor, wrong_kind};
+use super::editor::{Editor, kind_of, wrong_kind};
 use crate::Bound;
 
 impl Editor<'_> {
     /// Moves a table and its indexes to places where nothing is stored yet.
     pub fn renew_storage(&mut self, table: &mut Table) {
-        table.id = self.new_storage();
+        table.id = self.new_storage(table.schema);
         table.columns.iter_mut().for_each(|it| it.missing = None);
         (table.primary_index.iter_mut()).for_each(|index| index.id = table.id);
         for index in &mut table.indexes {
-            (index.id, index.state) = (self.new_storage(), IndexState::Ready);
+            (index.id, index.state) = (self.new_storage(table.schema), IndexState::Ready);
         }
     }
 
@@ -69,7 +69,7 @@ impl Editor<'_> {
             if (sequence.owned_by).is_some_and(|owner| tables.contains(&owner.table)) {
                 self.require_ownership(sequence.oid)?;
                 let mut sequence = Sequence::clone(sequence);
-                sequence.id = self.new_storage();
+                sequence.id = self.new_storage(sequence.schema);
                 sequence.origin = Position::Before(sequence.start);
                 self.put(sequence);
             }
@@ -78,7 +78,10 @@ impl Editor<'_> {
     }
 
     pub fn reindex(&mut self, kind: Kind, name: &QualifiedName) -> Bound<()> {
-        let oid = self.find(kind, name)?;
+        let oid = match kind {
+            Kind::Table => self.indexable_named(name)?.oid,
+            _ => self.find(kind, name)?,
+        };
         self.require_ownership(oid)?;
         let table = match self.catalog().relation(oid) {
             Some(Relation::Index(table, _)) => table.oid,
@@ -91,7 +94,7 @@ impl Editor<'_> {
         self.change_table(table, |editor, table| {
             let indexes = table.indexes.iter_mut();
             for index in indexes.filter(|it| kind == Kind::Table || it.oid == oid) {
-                (index.id, index.state) = (editor.new_storage(), IndexState::Ready);
+                (index.id, index.state) = (editor.new_storage(table.schema), IndexState::Ready);
             }
         });
         Ok(())
@@ -115,7 +118,7 @@ impl Editor<'_> {
         let mut ahead = Vec::new();
         for name in &lock.tables {
             match self.relation(name)? {
-                it @ (Relation::Table(_) | Relation::View(_)) => {
+                it if matches!(kind_of(it), Kind::Table | Kind::View) => {
                     ahead.push((it.oid(), self.user()))
                 }
                 _ => return Err(wrong_kind(&name.name, Kind::Table)),

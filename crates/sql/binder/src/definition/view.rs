@@ -40,7 +40,8 @@ impl Editor<'_> {
         })
     }
 
-    fn define_view(&mut self, create: &CreateView) -> Bound<()> {
+    /// One that is not yet in the catalog.
+    pub(super) fn new_view(&mut self, create: &CreateView) -> Bound<View> {
         let mut text = create.query.clone();
         let mut query = self.query_of_view(&text)?;
         // It may be too long so, or no longer repeat a subquery just as its GROUP BY does.
@@ -51,8 +52,8 @@ impl Editor<'_> {
         }
         query.wording.check_roles(self.given.vintage)?;
         query.wording.check_restorable(&text, &query.sources)?;
-        let (schema, name) = (self.home_of(&create.name)?, &create.name.name);
-        let mut view = View {
+        let (schema, name) = (self.home_of_view(&create.name, &query)?, &create.name.name);
+        Ok(View {
             oid: self.new_oid(),
             schema,
             name: name.clone(),
@@ -67,8 +68,14 @@ impl Editor<'_> {
             search_path: self.names.schemas().map(|it| it.oid).collect(),
             rows: Some(query.rows).filter(|it| !it.is_empty() || !query.mentions.is_empty()),
             mentions: query.mentions,
+            facade: None,
             comment: None,
-        };
+        })
+    }
+
+    fn define_view(&mut self, create: &CreateView) -> Bound<()> {
+        let mut view = self.new_view(create)?;
+        let (schema, name) = (view.schema, &create.name.name);
         match self.catalog().relation_in(schema, name) {
             Some(Relation::View(old)) if create.or_replace => {
                 self.require_ownership(old.oid)?;
@@ -184,5 +191,6 @@ fn succeed(old: &View, new: &mut View) -> Bound<()> {
     }
     (new.oid, new.owner, new.comment) = (old.oid, old.owner, old.comment.clone());
     new.acl.clone_from(&old.acl);
+    new.facade.clone_from(&old.facade);
     Ok(())
 }

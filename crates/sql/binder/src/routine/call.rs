@@ -1,6 +1,6 @@
 //! A call of a user's function or aggregate, and CALL.
 
-use catalog::{Column, Extent, Parameter, Privileges, Routine, RoutineKind, RoutineType};
+use catalog::{Column, Extent, Parameter, Privileges, Routine, RoutineKind};
 use parser::ast::{Call, CallArguments, Expression, QualifiedName, TypeName};
 use types::signature::{self, Pattern};
 use types::{
@@ -46,7 +46,7 @@ impl Scope<'_> {
             && call.order.is_empty()
             && call.over.is_none();
         let mut arguments = self.bind_all_but_rows(written)?;
-        let reading = choose(call, routines, &arguments)?;
+        let reading = choose(self, call, routines, &arguments)?;
         self.bind_rows(written, &mut arguments, reading.as_ref())?;
         let Some(reading) = reading else {
             if !is_plain || call.is_variadic || signature::is_aggregate(&name.name) {
@@ -275,7 +275,7 @@ impl Scope<'_> {
                 "cannot use subquery in CALL argument",
             ));
         }
-        let reading = choose_procedure(call, routines, &arguments)?;
+        let reading = choose_procedure(self, call, routines, &arguments)?;
         self.bind_rows(written, &mut arguments, Some(&reading))?;
         let slot = |place| match arguments[reading.places.iter().position(|it| *it == place)?].expr
         {
@@ -311,7 +311,7 @@ fn check_kind(routine: &Routine, name: &QualifiedName, is_plain: bool) -> Bound<
         RoutineKind::Function if !is_plain => {
             wrong_kind(format!("{name} is not an aggregate or a window function"))
         }
-        RoutineKind::Function if routine.returns == RoutineType::Trigger => SqlError::new(
+        RoutineKind::Function if routine.returns.is_trigger() => SqlError::new(
             SqlState::FEATURE_NOT_SUPPORTED,
             "trigger functions can only be called as triggers",
         ),
@@ -320,12 +320,13 @@ fn check_kind(routine: &Routine, name: &QualifiedName, is_plain: bool) -> Bound<
 }
 
 fn choose_procedure(
+    scope: &Scope<'_>,
     call: &Call,
     routines: Vec<std::rc::Rc<Routine>>,
     arguments: &[Typed],
 ) -> Bound<Reading> {
     let name = &call.function;
-    let reading = choose(call, routines, arguments).and_then(|it| match it {
+    let reading = choose(scope, call, routines, arguments).and_then(|it| match it {
         None if !signature::is_aggregate(&name.name) => {
             signature::function(&name.to_string(), &types_of(arguments)).map(|_| None)
         }

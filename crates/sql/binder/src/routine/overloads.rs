@@ -100,10 +100,20 @@ impl Scope<'_> {
             }
         }
     }
+
+    fn precedes_library(&self, routine: &Routine) -> bool {
+        let path = self.resolver.path().names();
+        let ahead = &path[..path.iter().position(|it| it == "pg_catalog").unwrap_or(0)];
+        !matches!(self.views, Views::Expanding(_))
+            && ahead
+                .iter()
+                .any(|it| self.resolver.schema_name(routine.schema) == Some(it))
+    }
 }
 
 /// `None` if it means one of the library's functions. `routines` are in the order of the search path.
 pub(super) fn choose(
+    scope: &Scope<'_>,
     call: &Call,
     routines: Vec<Rc<Routine>>,
     arguments: &[Typed],
@@ -129,11 +139,20 @@ pub(super) fn choose(
     }
     let overloads = Vec::from_iter(readings.iter().map(|it| it.patterns.clone()));
     let with_library = with_library && call.names.is_empty();
-    let chosen = signature::choose_routine(
-        &call.function.to_string(),
-        with_library,
-        &overloads,
-        &types_of(arguments),
+    let (name, types) = (call.function.to_string(), types_of(arguments));
+    let choose = |ahead| signature::choose_routine(&name, with_library, &overloads, ahead, &types);
+    let chosen = choose(
+        readings
+            .iter()
+            .take_while(|it| scope.precedes_library(&it.routine))
+            .count(),
     )?;
+    // A view keeps its text, in which the name alone will mean the library's function.
+    let is_kept = matches!(scope.views, Views::Defining { .. }) || scope.inputs.is_kept_as_text;
+    if is_kept && choose(0).ok() != Some(chosen) {
+        let feature =
+            format!("a function that hides pg_catalog.{name}, in a view or an atomic body,");
+        return Err(types::SqlError::unsupported(feature).with_hint("Name the function's schema."));
+    }
     Ok(chosen.map(|place| readings.swap_remove(place)))
 }

@@ -169,6 +169,13 @@ impl StoredItem {
         let (value, ty, number) = match (name, &self.router) {
             ("tableoid", Some(router)) => (router.leaf_oid(self.first), Type::Oid, -6),
             ("ctid", None) => (Expr::row_id(key()), Type::Tid, -1),
+            ("xmin", _) => {
+                let values = self
+                    .table
+                    .visible_columns()
+                    .map(|(at, _)| Expr::Column(self.first + at));
+                (Expr::row_version(values.collect()), Type::Xid, -2)
+            }
             ("xmax", None) => (self.xmax.clone()?, Type::Oid, -4),
             _ => return None,
         };

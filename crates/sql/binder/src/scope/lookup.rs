@@ -19,7 +19,9 @@ impl Scope<'_> {
 
     pub fn column_of_item(&mut self, ColumnName { table, name }: &ColumnName) -> Bound<Found> {
         // It would be kept as a number, which a table has no longer once it is restored or copied.
-        if let (Clause::Stored(place), "tableoid" | "ctid") = (self.clause(), name.as_str()) {
+        if let (Clause::Stored(place), "tableoid" | "ctid" | "xmin") =
+            (self.clause(), name.as_str())
+        {
             return Err(SqlError::unsupported(format!("{name} in {place}")));
         }
         if let Some(table) = table {
@@ -217,6 +219,10 @@ impl Scope<'_> {
             return Err(barred_reference());
         }
         self.levels[depth].references += 1;
+        if column.description.ty == Type::Xid {
+            self.resolver
+                .require_version(base::ClusterVersion::V7, "xmin")?;
+        }
         self.views.note_read(column.source);
         self.need_column(&column.description);
         let value = self.carry(depth, column.value);

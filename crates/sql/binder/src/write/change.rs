@@ -1,12 +1,14 @@
 //! UPDATE and DELETE, and the SET clause that ON CONFLICT shares.
 
+use std::collections::BTreeMap;
+
 use catalog::{Column, Identity, Privileges, Source, Table};
 use parser::ast::{self, Expression, FromItem};
 use types::{Assignment, Expr, Operation, SqlError, SqlState, Type};
 
 use super::insert::generated_always;
-use super::subject::Subject;
-use super::{Choice, Described, WriteKind};
+use super::subject::{Subject, Verb};
+use super::{Choice, Described, WriteKind, rules};
 use crate::Bound;
 use crate::algebra::Relation;
 use crate::coerce::fit;
@@ -16,23 +18,29 @@ use crate::scope::{Clause, Scope, syntax_error};
 impl Scope<'_> {
     pub fn update(&mut self, update: &ast::Update) -> Bound<Described> {
         self.with(&update.with, |scope| {
-            let subject = scope.subject(&update.table.name, "update")?;
+            let subject = scope.subject(&update.table.name, Verb::Update)?;
             scope.check_only(&update.table.name, update.table.is_only)?;
             let own_rows = scope.add_subject(&subject, update.table.alias.as_deref());
             let choice = scope.choose(&subject, own_rows, &update.from, &update.filter)?;
             let kind = WriteKind::Update(choice, scope.assignments(&update.assignments, &subject)?);
-            scope.returning(subject.table, kind, &update.returning)
+            rules::obey(
+                scope.returning(subject.table, kind, &update.returning)?,
+                &update.with,
+            )
         })
     }
 
     pub fn delete(&mut self, delete: &ast::Delete) -> Bound<Described> {
         self.with(&delete.with, |scope| {
-            let subject = scope.subject(&delete.table.name, "delete from")?;
+            let subject = scope.subject(&delete.table.name, Verb::Delete)?;
             scope.check_only(&delete.table.name, delete.table.is_only)?;
             let own_rows = scope.add_subject(&subject, delete.table.alias.as_deref());
             let choice = scope.choose(&subject, own_rows, &delete.using, &delete.filter)?;
             scope.need_on(&subject, Privileges::DELETE, &[]);
-            scope.returning(subject.table, WriteKind::Delete(choice), &delete.returning)
+            rules::obey(
+                scope.returning(subject.table, WriteKind::Delete(choice), &delete.returning)?,
+                &delete.with,
+            )
         })
     }
 
@@ -57,6 +65,7 @@ impl Scope<'_> {
         let table = &*subject.table;
         self.enter(Clause::Plain("UPDATE"));
         let mut assignments = Vec::new();
+        let mut fields = BTreeMap::<_, Vec<_>>::new();
         for item in written {
             match item {
                 ast::Assignment::Column(name, value) => {
@@ -93,6 +102,10 @@ impl Scope<'_> {
                         self.store(column, whole, subscripts, part)?,
                     ));
                 }
+                // Those of one column are bound together, below.
+                ast::Assignment::Field(name, path, value) => {
+                    fields.entry(name).or_default().push((&path[..], value));
+                }
                 ast::Assignment::Row(names, query) => {
                     let values = self.row_subquery(query)?;
                     if values.len() != names.len() {
@@ -107,6 +120,24 @@ impl Scope<'_> {
                     }
                 }
             }
+        }
+        self.finish_assignments(assignments, fields, subject)
+    }
+
+    /// Adds those to `fields`, which has each column's paths and values, and notes the privileges that all need.
+    fn finish_assignments(
+        &mut self,
+        mut assignments: Vec<Assignment>,
+        fields: BTreeMap<&String, Vec<(&[String], &Expression)>>,
+        subject: &Subject,
+    ) -> Bound<Vec<Assignment>> {
+        let table = &*subject.table;
+        for (name, parts) in fields {
+            let position = unassigned(subject, name, &assignments)?;
+            check_updatable(&table.columns[position])?;
+            let value =
+                self.with_fields(&table.columns[position], Expr::Column(position), &parts)?;
+            assignments.push(assignment(table, position, value));
         }
         // As in PostgreSQL, effects happen in the order of the table's columns.
         if assignments.iter().any(|it| self.has_effects(&it.value)) {

@@ -5,6 +5,7 @@ mod conflict;
 mod constraints;
 mod insert;
 mod merge;
+mod rules;
 mod subject;
 
 use std::rc::Rc;

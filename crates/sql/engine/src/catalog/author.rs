@@ -16,7 +16,7 @@ use types::SqlError;
 use types::time::Zone;
 
 use super::gate::{Barred, Kind, Leftover};
-use super::oids::Oids;
+use super::oids::Numbers;
 use super::premises::Occasion;
 use super::stored::{self, Entry};
 use super::{Catalogs, Draft, Sponsor, build};
@@ -38,6 +38,7 @@ pub struct Request<'a> {
     pub path: SearchPath,
     pub zone: Zone,
     pub dates: types::time::DateOrder,
+    pub cluster_version: base::ClusterVersion,
     pub vintage: types::Vintage,
     /// What the literal `'now'` means in it, for good.
     pub now: Option<types::time::Timestamp>,
@@ -52,12 +53,32 @@ impl Request<'_> {
         self.actor.check_in(self.connected_to, catalog)
     }
 
-    fn names_in(&self, catalog: Rc<Catalog>) -> Namespace {
+    pub(super) fn define(
+        &self,
+        names: &Namespace,
+        other_databases: &[Rc<Catalog>],
+        salt: [u8; 16],
+        first: Numbers,
+    ) -> Result<Alteration, SqlError> {
+        let circumstances = Circumstances {
+            names,
+            other_databases,
+            salt,
+            vintage: self.vintage,
+            first_free: first.oid,
+            first_temporary_storage: first.temporary_storage,
+            accept_setting: self.accept_setting,
+        };
+        define(self.step, circumstances)
+    }
+
+    pub(super) fn names_in(&self, catalog: Rc<Catalog>) -> Namespace {
         Namespace {
             catalog,
             path: self.path.clone(),
             zone: self.zone.clone(),
             dates: self.dates,
+            cluster_version: self.cluster_version,
             now: self.now,
             actor: self.actor,
         }
@@ -118,18 +139,8 @@ impl<'a> Author<'a> {
             // It may have waited for a lock since its statement was allowed to begin.
             request.check_session(&names.catalog)?;
             let other_databases = self.catalogs.others(request.step, &names.catalog).await?;
-            let define_from = |first_free| {
-                let circumstances = Circumstances {
-                    names: &names,
-                    other_databases: &other_databases,
-                    salt,
-                    vintage: request.vintage,
-                    first_free,
-                    accept_setting: request.accept_setting,
-                };
-                define(request.step, circumstances)
-            };
-            let mut alteration = define_from(Oids::TRIAL)?;
+            let define_from = |first| request.define(&names, &other_databases, salt, first);
+            let mut alteration = define_from(Numbers::TRIAL)?;
             if alteration.revokes {
                 // Even if it then finds that whoever it has waited for has done the same.
                 self.draft.borrow_mut().own_mut().has_revoked = true;
@@ -142,10 +153,9 @@ impl<'a> Author<'a> {
             if (self.hold(&names.catalog, &alteration.claims, if_held)).await? {
                 continue;
             }
-            if let count @ 1.. = alteration.next_free.0 - Oids::TRIAL.0 {
-                let first_free = catalogs.oids.take(count, epoch, &catalogs.coordinator);
-                alteration = define_from(first_free.await?)?;
-            }
+            let alteration = catalogs
+                .number(alteration, &names.catalog, epoch, define_from)
+                .await?;
             if !alteration.changed.is_empty() || !alteration.gated.is_empty() {
                 (self.draft.borrow()).check(&committed, Occasion::Advance)?;
             }
@@ -365,6 +375,55 @@ impl<'a> Author<'a> {
     }
 
     pub async fn store(&mut self, settled: &Settled) -> Result<(), Failure> {
+        let Alteration {
+            catalog: after,
+            changed,
+            ..
+        } = &settled.alteration;
+        if changed.is_empty() {
+            return Ok(());
+        }
+        let mut draft = self.draft.borrow().clone();
+        changed
+            .iter()
+            .for_each(|it| draft.premises.note_own_version(*it));
+        // A default that its work has called may have made temporary objects, which `after` lacks.
+        let outcome = match draft.has_temporary() {
+            true => {
+                let oids = changed
+                    .iter()
+                    .chain(after.schema(Oid::TEMPORARY_SCHEMA).map(|it| &it.oid));
+                let own = BTreeMap::from_iter(oids.map(|it| (*it, after.object(*it))));
+                super::draft::overlay(&draft.over(&settled.committed), &own)
+            }
+            false => after.clone(),
+        };
+        (draft.temporaries).adopt(&outcome, changed, self.catalogs.memory.charge())?;
+        for new in changed.iter().filter_map(|it| after.sequence(*it)) {
+            if settled
+                .before
+                .sequence(new.oid)
+                .is_none_or(|old| old.id != new.id)
+            {
+                let counter = Leftover::new(self.catalogs, Kind::Counter(new.id));
+                draft.own_mut().leftovers.push_back(counter.into());
+            }
+        }
+        if changed.iter().any(|it| !it.is_temporary()) {
+            self.store_permanent(settled, &mut draft).await?;
+        }
+        self.catalogs
+            .rebase(self.database, &mut draft, self.txn)
+            .await?;
+        self.draft.replace(draft);
+        Ok(())
+    }
+
+    async fn store_permanent(
+        &mut self,
+        settled: &Settled,
+        draft: &mut Draft,
+    ) -> Result<(), Failure> {
         let Settled {
             before,
             alteration,
@@ -373,23 +432,20 @@ impl<'a> Author<'a> {
             ..
         } = settled;
         let (database, after) = (self.database, &alteration.catalog);
-        if alteration.changed.is_empty() {
-            return Ok(());
-        }
         let mut changes: Vec<_> = alteration
             .discarded
             .iter()
             .copied()
+            .filter(|id| !id.is_temporary())
             .map(|id| stored::table_tombstone(id, self.txn.catalog_epoch()))
             .collect();
-        let mut draft = self.draft.borrow().clone();
         draft.note_definition(*actor, settled.connected_to, committed, before, alteration);
         let own = draft.own_mut();
         own.note_access_changes(&alteration.access_changes, *actor, before);
         own.newer_rows.extend(settled.newer_rows.iter().copied());
         let is_charged = !alteration.only_removes && !before.rights(actor.current).is_superuser();
         let mut growth_bytes = 0;
-        for &oid in &alteration.changed {
+        for &oid in alteration.changed.iter().filter(|it| !it.is_temporary()) {
             let (old, new) = (before.object(oid), after.object(oid));
             let object = new.as_ref().or(old.as_ref()).expect("it has changed");
             let entry = Entry::of(database, object);
@@ -402,27 +458,16 @@ impl<'a> Author<'a> {
             growth_bytes += grown_bytes;
             changes.push((key, change));
             draft.own_mut().entries.insert(entry);
-            match &new {
-                Some(Object::Table(table)) => changes.extend(build::declared(before, table)),
-                Some(Object::Sequence(it))
-                    if before.sequence(oid).is_none_or(|old| old.id != it.id) =>
-                {
-                    let counter = Leftover::new(self.catalogs, Kind::Counter(it.id));
-                    draft.own_mut().leftovers.push_back(counter.into());
-                }
-                _ => {}
+            if let Some(Object::Table(table)) = &new {
+                changes.extend(build::declared(before, table, &self.catalogs.coordinator));
             }
-            draft.premises.note_own_version(oid);
             draft.own_mut().objects.insert(oid, new);
         }
         if growth_bytes > 0 && !alteration.only_removes {
             (draft.own_mut().gain).check(committed, self.catalogs.max_weight_bytes)?;
             draft.check_shares(committed, self.catalogs.max_weight_bytes)?;
         }
-        self.write(changes).await?;
-        self.catalogs.rebase(database, &mut draft, self.txn).await?;
-        self.draft.replace(draft);
-        Ok(())
+        self.write(changes).await
     }
 
     async fn write(&mut self, changes: Vec<(Key, Change)>) -> Result<(), Failure> {
@@ -466,13 +511,13 @@ impl Catalogs {
         sponsor: &Sponsor,
     ) -> Result<Settled, Failure> {
         sponsor.shield.lower();
-        let (mut txn, draft) = (self.begin_for(sponsor).await?, RefCell::default());
+        let (mut txn, draft) = (self.begin_for(sponsor).await?, RefCell::new(Draft::new()));
         let mut author = Author::new(self, database, &draft, &mut txn);
         let settled = author.settle(request).await?;
         assert!(settled.alteration.work.is_empty(), "it involves no rows");
         author.store(&settled).await?;
         sponsor.shield.raise();
-        let committed = self.commit(database, draft.take(), txn).await?;
+        let committed = self.commit(database, draft.into_inner(), txn).await?;
         sponsor.last_commit.update(|last| committed.or(last));
         Ok(settled)
     }

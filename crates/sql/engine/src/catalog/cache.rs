@@ -28,6 +28,9 @@ pub struct Catalogs {
     pub(super) coordinator: Coordinator,
     pub(super) placement: placement::Client,
     pub(super) oids: Rc<Oids>,
+    /// How many more sweeps of temporary storage this thread owes.
+    pub(super) sweeps_due: Rc<Cell<u8>>,
+    pub(super) memory: crate::Memory,
     /// That of the built-in databases.
     first_locale: Locale,
     interpreter: catalog::Interpreter,
@@ -61,7 +64,7 @@ impl Catalogs {
         host: &Host,
         coordinator: &Coordinator,
         placement: &placement::Client,
-        settings: &Settings,
+        (settings, memory): (&Settings, &crate::Memory),
         first_locale: Locale,
         interpreter: catalog::Interpreter,
     ) -> Self {
@@ -73,6 +76,8 @@ impl Catalogs {
             coordinator: coordinator.clone(),
             placement: placement.clone(),
             oids: Rc::default(),
+            sweeps_due: Rc::default(),
+            memory: memory.clone(),
             first_locale,
             interpreter,
             batch_rows: settings.max_batch_rows,
@@ -88,6 +93,7 @@ impl Catalogs {
             Self::clone(&consulted).adopt_orphaned_builds().await;
             drop(consulted);
         });
+        host.spawn(catalogs.clone().sweep_temporary_storage());
         catalogs
     }
 

@@ -12,18 +12,22 @@ use imbl::{OrdMap, OrdSet, Vector};
 use super::gate::Leftover;
 use super::premises::Premises;
 use super::stored::Entry;
+use super::temporary::Temporaries;
 use super::weight::Gain;
 use super::{Catalogs, snapshot_epoch};
 use crate::Failure;
 
 /// Cheap to clone, as a savepoint must. Dropping it tidies up after a rollback.
-#[derive(Clone, Default)]
+///
+/// It has no `Default`, since to `take` a session's would lose its temporary objects: see [`end`](Self::end).
+#[derive(Clone)]
 pub struct Draft {
     pub(super) premises: Premises,
     /// Until it has, it can move to a later snapshot without anyone being the wiser.
     pub(super) has_read: bool,
     /// Most transactions have none.
     pub(super) own: Option<Rc<Own>>,
+    pub(super) temporaries: Temporaries,
 }
 
 #[derive(Clone, Default)]
@@ -83,13 +87,29 @@ impl Own {
 }
 
 impl Draft {
+    pub fn new() -> Self {
+        Self {
+            premises: Premises::default(),
+            has_read: false,
+            own: None,
+            temporaries: Temporaries::default(),
+        }
+    }
+
+    /// Makes it that of the session's next transaction.
+    pub fn end(&mut self) {
+        self.temporaries = std::mem::replace(self, Self::new()).temporaries.into_next();
+    }
+
     pub fn go_back_to(&mut self, saved: &Self) {
         // What has been read cannot be unread.
         let Self {
             premises,
             own,
+            temporaries,
             has_read: _,
         } = saved;
+        self.temporaries.go_back_to(temporaries);
         self.premises.go_back_to(premises);
         self.own.clone_from(own);
     }
@@ -105,6 +125,11 @@ impl Draft {
     }
 
     pub(super) fn holds(&self, claim: &Claim, hold: Hold) -> bool {
+        if let Claim::Object(oid) | Claim::Name(Some(oid), _) = claim
+            && oid.is_temporary()
+        {
+            return true;
+        }
         let held = self.own.as_ref().and_then(|own| own.held.get(claim));
         held.is_some_and(|held| *held >= hold)
     }
@@ -118,12 +143,15 @@ impl Draft {
     }
 
     pub(super) fn has_changed(&self, oid: Oid) -> bool {
-        (self.own.as_ref()).is_some_and(|own| own.objects.contains_key(&oid))
+        oid.is_temporary() || (self.own.as_ref()).is_some_and(|own| own.objects.contains_key(&oid))
     }
 
-    /// `committed`, with its own changes.
+    /// `committed`, with its own changes and its session's temporary objects.
     pub fn over(&self, committed: &Rc<Catalog>) -> Rc<Catalog> {
-        overlay(committed, self.own.iter().flat_map(|own| &own.objects))
+        self.temporaries.over(overlay(
+            committed,
+            self.own.iter().flat_map(|own| &own.objects),
+        ))
     }
 
     /// The same, to bind names in. Its changes fit the others' only while `txn` has its locks.

@@ -37,6 +37,7 @@ impl Image {
         TableId::REPLACEMENT_MARKERS,
         TableId::HISTORY_HOLDS,
         TableId::RESTORE,
+        TableId::NOTIFICATIONS,
     ];
 
     pub fn includes(table: TableId) -> bool {

@@ -23,6 +23,7 @@ mod cache;
 mod commit;
 mod draft;
 mod draws;
+mod entries;
 mod gate;
 mod image;
 mod listing;
@@ -34,6 +35,7 @@ mod premises;
 mod rows;
 mod sponsor;
 mod stored;
+mod temporary;
 mod weight;
 
 use coordinator::{CatalogEpoch, Transaction};
@@ -47,11 +49,13 @@ pub use catalog::Table;
 pub use commit::PRIVILEGE_LEASE;
 pub use draft::Draft;
 pub use draws::with_sequences;
+pub use entries::Entries;
 pub use image::Image;
 pub use occupancy::{Occupancy, Occupant};
 pub use premises::{Intent, Occasion, Preparations};
 pub use rows::{TableRows, duplicate_in};
 pub use sponsor::{Shield, Sponsor};
+pub use temporary::uses_temporary;
 
 /// That of an imported snapshot is not known.
 fn snapshot_epoch(txn: &Transaction) -> Option<CatalogEpoch> {

@@ -27,7 +27,7 @@ pub type Row = Vec<Value>;
 pub type Parameters = Arc<[Value]>;
 
 /// What passing a row through one operator costs, besides its expressions.
-const EFFORT_FOR_A_ROW: usize = 128;
+pub(super) const EFFORT_FOR_A_ROW: usize = 128;
 /// A selector's memory is claimed each time it has grown by this much.
 const CLAIM_EVERY_BYTES: usize = 1 << 20;
 

@@ -6,6 +6,7 @@ use std::rc::Rc;
 use base::{HashMap, Key};
 use bytes::Bytes;
 use catalog::Table;
+use coordinator::Mode;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use planner::Purpose;
 use tokio::sync::OnceCell;
@@ -125,6 +126,9 @@ impl Context<'_> {
     }
 
     async fn get_now(&self, keys: &[Key], usage: Use) -> Result<Vec<Option<Bytes>>, Failure> {
+        if let Some(rows) = self.run.kept.locked_rows.get(keys, Mode::Share) {
+            return Ok(rows.into_iter().map(Some).collect());
+        }
         let reader = self.fenced(&self.run.reader, usage.purpose);
         Ok(reader.get_columns(keys, usage.columns).await?)
     }

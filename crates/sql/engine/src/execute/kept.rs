@@ -11,6 +11,7 @@ use types::Value;
 use super::Row;
 use super::explain::Activities;
 use super::gather::MAX_LOOKUPS;
+use super::locked_rows::LockedRows;
 use super::stream::{Probed, Spool};
 use super::subquery::Answer;
 use super::watch::Watch;
@@ -50,6 +51,7 @@ pub struct Kept {
     rounds: RefCell<Vec<Weak<Vec<Row>>>>,
     /// What all of a cursor's streams have read ahead, which stays in memory between fetches.
     pub ahead_bytes: Option<Rc<Cell<usize>>>,
+    pub locked_rows: LockedRows,
     /// Present for a cursor that locks rows.
     pub watch: Option<Rc<Watch>>,
     /// What all of its operators hold, once any holds enough to count.

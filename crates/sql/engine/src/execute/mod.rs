@@ -9,6 +9,7 @@ mod explain;
 mod fetcher;
 mod gather;
 mod kept;
+mod locked_rows;
 mod locking;
 mod memory;
 mod routine;
@@ -43,7 +44,7 @@ pub use watch::{SavepointNumber, Watches};
 pub use write::{Deferred, LateRows, Loader};
 
 use crate::authorization::Planned;
-use crate::catalog::{Admission, Catalogs, Occupancy};
+use crate::catalog::{Admission, Catalogs, Occupancy, uses_temporary};
 use crate::{Audience, CommandTag, Failure, Invocation, RowSink, SessionState, Settings};
 use catalog::Namespace;
 use parser::ast::Statement;
@@ -58,6 +59,7 @@ pub struct Executor {
     pub catalogs: Catalogs,
     pub statistics: crate::statistics::Statistics,
     pub occupancy: Occupancy,
+    pub(crate) hub: crate::notifications::Hub,
     pub mirrors: pg_catalog::Mirrors,
     pub settings: Settings,
     pub routines: routine::Routines,
@@ -144,14 +146,21 @@ impl Executor {
     pub async fn commit(
         &self,
         session_state: &SessionState,
-        txn: Transaction,
+        mut txn: Transaction,
     ) -> Result<Option<base::Timestamp>, Failure> {
+        if session_state.draft.borrow().has_temporary() {
+            Box::pin(self.settle_temporary(session_state, &mut txn)).await?;
+        }
         let draft = session_state.draft.borrow_mut().for_commit();
         let outcome = self
             .catalogs
             .commit(session_state.database_oid, draft, txn)
             .await;
-        session_state.draft.take();
+        session_state
+            .draft
+            .borrow_mut()
+            .conclude_temporary(&outcome);
+        session_state.draft.borrow_mut().end();
         outcome
     }
 
@@ -191,6 +200,12 @@ impl Executor {
             &session_state.draft,
             session_state.variables.search_path().into(),
         );
+        if draft.borrow().has_temporary() {
+            session_state.refuse_permanent_writes_if_read_only(plan)?;
+            if uses_temporary(plan) {
+                Box::pin(self.catalogs.confirm_temporary(draft, txn)).await?;
+            }
+        }
         if !plan.written.is_empty() {
             draft.borrow_mut().rely_on(&plan.permit);
         }

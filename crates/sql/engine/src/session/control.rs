@@ -173,15 +173,20 @@ impl Session {
                 self.state.statements.close_named();
                 Ok("DEALLOCATE ALL")
             }
-            // A session has no plans or temporary tables of its own.
+            // No plan that is kept can be out of date.
             Discard(self::Discard::Plans) => Ok("DISCARD PLANS"),
             Discard(self::Discard::Sequences) => {
                 self.session_state.sequences.take();
                 Ok("DISCARD SEQUENCES")
             }
-            Discard(self::Discard::Temp) => Ok("DISCARD TEMP"),
-            // Pools send it whenever they take a connection back. Nothing can have been listened to.
-            Unlisten => Ok("UNLISTEN"),
+            Listen(channel) => {
+                self.session_state.listen(channel, self.engine.memory())?;
+                Ok("LISTEN")
+            }
+            Unlisten(channel) => {
+                self.session_state.unlisten(channel.as_deref());
+                Ok("UNLISTEN")
+            }
             Commit(_)
             | Rollback(_)
             | Savepoint(_)
@@ -264,6 +269,8 @@ impl Session {
         self.session_state.variables.commit();
         self.session_state.last_commit.set(None);
         self.session_state.sequences.take();
+        self.session_state.listener.clear();
+        self.session_state.draft.borrow_mut().forget_temporary();
         Ok("DISCARD ALL")
     }
 }

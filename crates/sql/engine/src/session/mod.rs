@@ -12,6 +12,7 @@ mod early;
 mod guess;
 mod identity;
 mod idle;
+mod listening;
 mod lookahead;
 mod replication;
 mod restart;
@@ -113,9 +114,11 @@ impl SessionState {
             database: database.name,
             database_oid: database.oid,
             connection_id: 0,
+            placement: executor.placement.clone(),
             last_commit: Default::default(),
             calls: Default::default(),
             notices: Default::default(),
+            listener: Default::default(),
             locks: Default::default(),
             locks_charge: executor.memory.room_for_locks().charge().into(),
             shield: Default::default(),
@@ -309,7 +312,7 @@ impl Session {
             && is_alone
             && definition.commits_apart()
             // What follows it in a pipeline may yet fail, and must then take it back.
-            && (lookahead == Lookahead::Sync || definition.stands_alone().is_some()) && !Box::pin(self.engine.executor().indexes_partitions(definition, &self.session_state)).await?
+            && (lookahead == Lookahead::Sync || definition.stands_alone().is_some()) && !Box::pin(self.engine.executor().indexes_at_once(definition, &self.session_state)).await?
         {
             return Box::pin(self.define_apart(definition, sink)).await;
         }
@@ -344,14 +347,7 @@ impl Session {
         if self.isolation() == Isolation::ReadCommitted {
             return Box::pin(self.execute_with_restarts(statement, parameters, sink)).await;
         }
-        let transaction = self.transaction.as_mut().expect("it has a snapshot");
-        let invocation = Invocation {
-            prepared,
-            origin,
-            parameters,
-            session_state: &self.session_state,
-        };
-        Box::pin(self.engine.execute(invocation, transaction, sink)).await
+        Box::pin(self.execute_keeping_locks(statement, parameters, sink)).await
     }
 
     /// The rows that the last blind commit brought back, for the [`LateRows`](crate::LateRows) of its
@@ -406,7 +402,7 @@ impl Session {
     pub async fn commit_implicit_block(&mut self) -> Result<(), Failure> {
         if self.state.block == Block::Idle {
             // The batch has only prepared statements, and its transaction is over.
-            self.session_state.draft.take();
+            self.session_state.draft.borrow_mut().end();
         }
         match self.state.block {
             Block::Implicit => self.commit().await,
@@ -447,7 +443,7 @@ impl Session {
             _ => {}
         }
         self.note_statement_time();
-        (statement.writes()).map_or(Ok(()), |name| self.session_state.refuse_if_read_only(name))
+        self.session_state.check_access_for(statement)
     }
 
     /// Also opens a block, if the statement is in none.
@@ -461,7 +457,7 @@ impl Session {
     }
 
     pub fn has_deferred_checks(&self) -> bool {
-        self.state.block != Block::Failed && self.session_state.deferred.borrow().has_checks()
+        self.state.block != Block::Failed && self.session_state.deferred.borrow().has_work()
     }
 
     /// The part of a commit that can wait for locks. Whoever wants to interrupt it runs it first.
@@ -470,12 +466,14 @@ impl Session {
         let block = std::mem::replace(&mut self.state.block, Block::Idle);
         self.state.savepoints.clear();
         async move {
+            let executor = self.engine.executor();
             if let Some(transaction) = &mut self.transaction {
                 transaction.set_lock_timeout(self.session_state.variables.timeouts().lock);
-                let executor = self.engine.executor();
                 executor
                     .check_deferred(&self.session_state, transaction)
                     .await?;
+            } else {
+                executor.send_outbox(&self.session_state, None).await?;
             }
             self.state.block = block;
             Ok(())

@@ -56,6 +56,8 @@ pub struct Checkpoint {
     variables: Variables,
     sequences: Rc<Sequences>,
     preparations: Preparations,
+    /// A LISTEN takes no snapshot, and so may come before it.
+    deferred: Deferred,
 }
 
 impl StatementStart {
@@ -81,6 +83,7 @@ impl Session {
             savepoints: self.state.savepoints.clone(),
             variables: self.session_state.variables.clone(),
             sequences: self.session_state.sequences.borrow().clone(),
+            deferred: self.session_state.deferred.borrow().clone(),
             preparations: self.session_state.draft.borrow().preparations().clone(),
         })
     }
@@ -193,11 +196,12 @@ impl SessionState {
             sequences,
             draws,
             blind_draws,
-            deferred: _,
+            deferred,
             draft,
             watches,
             calls: _,
             notices,
+            listener,
             // No rollback undoes these. `effects` knows when that forbids a retry.
             locks: _,
             locks_charge: _,
@@ -220,6 +224,7 @@ impl SessionState {
             database: _,
             database_oid: _,
             connection_id: _,
+            placement: _,
             activity: _,
         } = self;
         self.restore_subtransactional(&undo);
@@ -233,13 +238,16 @@ impl SessionState {
             Undo::RetryTransaction(checkpoint, _) => {
                 variables.become_again(&checkpoint.variables);
                 notices.truncate(0);
+                listener.roll_back();
+                deferred.replace(checkpoint.deferred.clone());
                 *sequences.borrow_mut() = checkpoint.sequences.clone();
-                draft.replace(Draft::after(&checkpoint.preparations));
+                draft.borrow_mut().restart_after(&checkpoint.preparations);
                 draws.borrow_mut().take_back();
                 watches.borrow_mut().last_savepoint = checkpoint.savepoints.last_set();
             }
             Undo::Rollback => {
                 variables.roll_back();
+                listener.roll_back();
                 draws.take();
                 blind_draws.take();
             }
@@ -257,7 +265,7 @@ impl SessionState {
             }
             Undo::RetryTransaction(..) | Undo::Rollback => {
                 self.deferred.take();
-                self.draft.take();
+                self.draft.borrow_mut().end();
                 self.watches.borrow_mut().clear();
                 self.calls.close_cursors();
             }

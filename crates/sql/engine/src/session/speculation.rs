@@ -192,7 +192,7 @@ impl SpeculationState {
             return Ok(None);
         };
         backdate_as_a_snapshot_would(&mut speculation.transaction, session_state);
-        session_state.draft.take();
+        session_state.draft.borrow_mut().end();
         let (answers, retries) = (&speculation.answers, speculation.retries);
         let has_timeout = timeouts.at_most.is_some();
         let outcome = match speculation.transaction.into_gathered() {

@@ -323,12 +323,20 @@ impl Session {
     }
 
     async fn plan_to_describe(&mut self, prepared: &Prepared) -> Result<Rc<Plan>, Failure> {
+        let (scope, _) = self
+            .session_state
+            .variables
+            .scope(self.session_state.database_oid);
+        self.activity().show(&prepared.counted, scope);
         self.refresh_snapshot().await?;
         // A snapshot of its own sees every acknowledged change to the schema, and leaves that of the
         // session's transaction to be taken when the statement is run.
         let mut aside = match self.transaction {
             Some(_) => None,
-            None => Some((self.begin_aside().await?, RefCell::default())),
+            None => Some((
+                self.begin_aside().await?,
+                RefCell::new(crate::catalog::Draft::new()),
+            )),
         };
         let (engine, session_state) = (&self.engine, &self.session_state);
         let (txn, draft) = match &mut aside {

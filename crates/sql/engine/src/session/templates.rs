@@ -10,10 +10,11 @@ use std::sync::Arc;
 use bytes::Bytes;
 use coordinator::{Blind, BlindError, CatalogEpoch, Group};
 use parser::ast::{Access, IsolationLevel, Sequel, SessionStatement, Statement, TransactionMode};
+use planner::{Plan, is_at_hand};
 use smallvec::SmallVec;
 use stats::Ending;
-use types::Value;
 use types::time::Style;
+use types::{Expr, RoutineCall, Value};
 
 use super::speculation::{
     Answer, MAX_BACKDATING_RETRIES, SpeculationState, make_ready_to_draw_again, must_backdate_all,
@@ -155,6 +156,13 @@ impl Templated {
 fn may_have_a_template(prepared: &Prepared) -> bool {
     let statement = prepared.statement();
     statement.writes().is_some() && !matches!(statement, Statement::CopyOut(_))
+        || prepared.track_record.has_called_blind()
+}
+
+/// The call, if the statement is only `SELECT f(..)` with operands that are at hand.
+fn call_at_hand<'a>(plan: &'a Plan, prepared: &Prepared) -> Option<&'a (RoutineCall, Vec<Expr>)> {
+    let is_call = plan.is_blind && matches!(prepared.statement(), Statement::Select(_));
+    (plan.lone_call.as_ref()).filter(|(_, operands)| is_call && operands.iter().all(is_at_hand))
 }
 
 impl Session {
@@ -164,6 +172,7 @@ impl Session {
             && matches!(self.speculation_state, SpeculationState::Open)
             && !self.guess.is_provisional()
             && self.holds_nothing()
+            && !self.is_listening()
             && self.first_run.is_none()
             && self.session_state.variables.default_access() == Access::ReadWrite
             && self.engine.executor().settings.templates != Templates::Ignore
@@ -207,7 +216,8 @@ impl Session {
         Unexpected::unless(may_have_a_template(prepared))?;
         let (engine, session_state) = (&self.engine, &self.session_state);
         let plan = (engine.ready_plan(prepared, session_state, txn.epoch)).ok_or(Unexpected)?;
-        let template = plan.template.as_ref().ok_or(Unexpected)?;
+        let call = call_at_hand(&plan, prepared);
+        Unexpected::unless(plan.template.is_some() || call.is_some())?;
         let invocation = Invocation {
             prepared,
             origin,
@@ -218,7 +228,7 @@ impl Session {
             &crate::engine::parameters_if_suited(&plan, invocation).ok_or(Unexpected)?;
         session_state.authorize_blind(&plan.permit)?;
         let track_record = &prepared.track_record;
-        Unexpected::unless(txn.gathered.is_some() || track_record.is_trusted())?;
+        Unexpected::unless(txn.gathered.is_some() && call.is_none() || track_record.is_trusted())?;
         let (blind, first) = txn.gathered.get_or_insert_with(|| {
             let blind = (engine.coordinator()).begin_blind(txn.epoch, track_record.upserts());
             (blind, track_record.clone())
@@ -239,7 +249,10 @@ impl Session {
         };
         let draws = &session_state.blind_draws;
         let lacked_numbers = txn.tally.has_stand_ins();
-        let (tag, rows) = txn.tally.lend(draws, || follower.follow(&plan, template))?;
+        let (tag, rows) = txn.tally.lend(draws, || match &plan.template {
+            Some(template) => follower.follow(&plan, template),
+            None => follower.call(call.ok_or(Unexpected)?),
+        })?;
         let is_first_draw = txn.tally.has_stand_ins() && !lacked_numbers;
         let is_worth_a_try = || blind.may_join_a_wave() || first.forecast.is_worth_a_try();
         Unexpected::unless(!is_first_draw || is_worth_a_try())?;
@@ -382,7 +395,7 @@ impl Session {
             }
         };
         pipeline.track_record.note_try();
-        self.session_state.draft.take();
+        self.session_state.draft.borrow_mut().end();
         self.state.statements.unnamed = unnamed;
         outcome
     }

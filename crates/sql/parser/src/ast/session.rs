@@ -30,7 +30,9 @@ pub enum SessionStatement {
     Deallocate(String),
     DeallocateAll,
     Discard(Discard),
-    Unlisten,
+    Listen(String),
+    /// `None` for `*`.
+    Unlisten(Option<String>),
 }
 
 /// What follows the end of a block.
@@ -74,7 +76,6 @@ pub enum Discard {
     All,
     Plans,
     Sequences,
-    Temp,
 }
 
 #[derive(Debug)]

@@ -66,6 +66,8 @@ pub enum Assignment {
     Column(String, Expression),
     /// `a[1] = ..`, in an array or a jsonb.
     Element(String, Vec<Subscript>, Expression),
+    /// `a.b.c = ..`, in a composite value.
+    Field(String, Vec<String>, Expression),
     /// `(a, b) = (SELECT ..)`.
     Row(Vec<String>, Box<Query>),
 }

@@ -247,8 +247,16 @@ fn statement(node: NodeEnum, text: &str) -> Parsed<Statement> {
         NodeEnum::PrepareStmt(prepare) => Statement::Prepare(session::prepare(*prepare, text)?),
         NodeEnum::ExecuteStmt(execute) => Statement::Execute(session::execute(execute)?),
         NodeEnum::DeallocateStmt(deallocate) => Statement::Session(session::deallocate(deallocate)),
-        NodeEnum::UnlistenStmt(_) => Statement::Session(SessionStatement::Unlisten),
-        NodeEnum::DiscardStmt(discard) => Statement::Session(session::discard(discard)?),
+        NodeEnum::ListenStmt(it) => Statement::Session(SessionStatement::Listen(it.conditionname)),
+        NodeEnum::UnlistenStmt(it) => {
+            let channel = Some(it.conditionname).filter(|it| !it.is_empty());
+            Statement::Session(SessionStatement::Unlisten(channel))
+        }
+        NodeEnum::NotifyStmt(it) => Statement::Notify {
+            channel: it.conditionname,
+            payload: it.payload,
+        },
+        NodeEnum::DiscardStmt(discard) => session::discard(discard)?,
         other => Statement::Definition(Box::new(definition::definition(other, text)?)),
     })
 }
@@ -378,8 +386,8 @@ mod tests {
     fn a_refusal_names_what_is_missing() {
         let refusals = [
             (
-                "ALTER TABLE t ENABLE ROW LEVEL SECURITY",
-                "ALTER TABLE .. ENABLE ROW SECURITY is not supported",
+                "ALTER TABLE t SET ACCESS METHOD m",
+                "ALTER TABLE .. SET ACCESS METHOD is not supported",
             ),
             ("DROP COLLATION c", "DROP COLLATION is not supported"),
         ];

@@ -210,11 +210,16 @@ pub fn assignments(items: Vec<pg::Node>) -> Parsed<Vec<Assignment>> {
 }
 
 fn assign_element(item: pg::ResTarget) -> Parsed<Assignment> {
+    let value = expression(node::required(item.val)?)?;
+    if let Ok(fields) = node::each(item.indirection.clone(), node::word) {
+        return Ok(Assignment::Field(item.name, fields, value));
+    }
     let subscripts = node::each(item.indirection, |step| match step {
         NodeEnum::AIndices(indices) => super::composite::subscript(*indices),
-        _ => Err(SqlError::unsupported("assignment to a field of a column")),
+        _ => Err(SqlError::unsupported(
+            "assignment through both a field and a subscript",
+        )),
     })?;
-    let value = expression(node::required(item.val)?)?;
     Ok(Assignment::Element(item.name, subscripts, value))
 }
 

@@ -131,6 +131,16 @@ impl Printer<'_> {
         }
     }
 
+    fn written(&self, operand: &Expr, ty: Type) -> Printed {
+        match (ty, operand) {
+            // No integer can be cast to one.
+            (Type::Xid, Expr::Constant(value)) => {
+                Printed(self.mirror.constant(value, Some(ty)), Shape::Closed)
+            }
+            _ => self.print(operand, Some(ty)),
+        }
+    }
+
     fn operation(&self, operation: Operation, operands: &[Expr], ty: Option<Type>) -> Printed {
         use Operation::*;
         let call = |name, ty| {
@@ -167,7 +177,7 @@ impl Printer<'_> {
                 self.conversion(operand, ty)
             }
             (Collate(collation), [operand]) => self.collated(operand, collation, ty),
-            (Written(ty), [operand]) => self.print(operand, Some(ty)),
+            (Written(ty), [operand]) => self.written(operand, ty),
             (Function(function, ty), [text, ..]) if function.name() == "enum_in" => {
                 self.cast(self.print(text, None), ty, None)
             }

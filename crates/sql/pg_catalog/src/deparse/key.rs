@@ -18,6 +18,7 @@ pub fn show_key(catalog: &Rc<Catalog>, table: &Table, index: &Index, key: &Key) 
         path: SearchPath::default(),
         zone: Zone::UTC,
         dates: Default::default(),
+        cluster_version: base::VersionRange::THIS_BUILD.newest,
         now: None,
     };
     let mirror = Mirror::new(names);

@@ -15,7 +15,7 @@ use crate::class::Class;
 
 impl Mirror {
     pub(crate) fn view_definition(&self, view: Oid) -> Option<String> {
-        let view = self.catalog().view(view)?;
+        let view = self.catalog().query_of(view)?;
         let spelling = parser::spelling(&view.query).ok()?;
         let mut edits = BTreeMap::new();
         for (span, text) in parser::quoted_literals(&view.query).ok()? {

@@ -4,7 +4,6 @@ use catalog::Oid;
 
 /// Each one's OID, that of its array or else 0, and its name in `pg_type`.
 const TYPES: &[(u32, u32, &str)] = &[
-    (28, 1011, "xid"),
     (29, 1012, "cid"),
     (71, 210, "pg_type"),
     (75, 270, "pg_attribute"),
@@ -34,12 +33,8 @@ const TYPES: &[(u32, u32, &str)] = &[
     (2203, 2208, "regoper"),
     (2204, 2209, "regoperator"),
     (4191, 4192, "regcollation"),
-    (3614, 3643, "tsvector"),
     (3642, 3644, "gtsvector"),
-    (3615, 3645, "tsquery"),
-    (3734, 3735, "regconfig"),
     (3769, 3770, "regdictionary"),
-    (4072, 4073, "jsonpath"),
     (2970, 2949, "txid_snapshot"),
     (5038, 5039, "pg_snapshot"),
     (3904, 3905, "int4range"),

@@ -79,6 +79,10 @@ impl Mirror {
                 .is_type_visible(self.catalog().type_with_oid(oid?)?)
                 .into(),
             Inquiry::CurrentSchema => self.schema_name(*self.named_path().first()?).into(),
+            Inquiry::TemporarySchema => self
+                .schema_named(catalog::PG_TEMP)
+                .unwrap_or(Oid(0))
+                .value(Type::Oid),
             Inquiry::CurrentSchemas => {
                 let is_whole = given.0 == [true.into()];
                 let path = if is_whole {
@@ -106,6 +110,7 @@ impl Mirror {
             Inquiry::IsFunctionVisible => (self.catalog().routine(oid))
                 .is_none_or(|it| self.is_routine_visible(it))
                 .into(),
+            Inquiry::RuleDefinition => self.rule_definition(oid, layout).into(),
             Inquiry::TriggerDefinition => {
                 let (table, trigger) = self.catalog().trigger(oid)?;
                 self.trigger_definition(table, trigger, layout).into()
@@ -213,7 +218,9 @@ impl Mirror {
     fn comment(&self, oid: Oid, catalog: Option<&str>) -> Option<&str> {
         use pg_catalog::{PG_AUTHID, PG_CLASS, PG_CONSTRAINT, PG_DATABASE, PG_NAMESPACE, PG_TYPE};
         let all = self.catalog();
+        let on_event = all.event_trigger(oid).and_then(|it| it.comment.as_deref());
         let comments = [
+            (pg_catalog::event_triggers::PG_EVENT_TRIGGER, on_event),
             (
                 pg_catalog::replication::PG_PUBLICATION,
                 all.publication(oid).and_then(|it| it.comment.as_deref()),
@@ -225,6 +232,10 @@ impl Mirror {
             (
                 pg_catalog::PG_TRIGGER,
                 all.trigger(oid).and_then(|it| it.1.comment.as_deref()),
+            ),
+            (
+                pg_catalog::PG_REWRITE,
+                all.rewrite_rule(oid).and_then(|it| it.1.comment.as_deref()),
             ),
             (
                 PG_AUTHID,

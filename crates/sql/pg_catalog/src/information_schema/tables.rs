@@ -1,6 +1,6 @@
 //! Schemas, tables, views, sequences and columns.
 
-use catalog::{Extent, Identity, Privileges, Securable, Sequence, Source};
+use catalog::{Extent, Identity, Privileges, Securable, Sequence, Source, TriggerEvent};
 use types::Type;
 
 use crate::Mirror;
@@ -27,7 +27,11 @@ pub const RELATIONS: &[Definition] = &[
         table_catalog name = mirror.database(),
         table_schema name = mirror.schema_name(class.schema()),
         table_name name = class.name(),
-        table_type varchar = if class.kind() == 'v' { "VIEW" } else { "BASE TABLE" },
+        table_type varchar = match class.kind() {
+            _ if class.schema().is_temporary() => "LOCAL TEMPORARY",
+            'v' => "VIEW",
+            _ => "BASE TABLE",
+        },
         self_referencing_column_name name, reference_generation varchar,
         user_defined_type_catalog name, user_defined_type_schema name, user_defined_type_name name,
         is_insertable_into varchar = takes_values(mirror, class),
@@ -135,9 +139,9 @@ pub const RELATIONS: &[Definition] = &[
         check_option varchar = "NONE",
         is_updatable varchar = takes_values(mirror, class),
         is_insertable_into varchar = takes_values(mirror, class),
-        is_trigger_updatable varchar = false,
-        is_trigger_deletable varchar = false,
-        is_trigger_insertable_into varchar = false,
+        is_trigger_updatable varchar = has_trigger_instead_of(TriggerEvent::Update, mirror, class),
+        is_trigger_deletable varchar = has_trigger_instead_of(TriggerEvent::Delete, mirror, class),
+        is_trigger_insertable_into varchar = has_trigger_instead_of(TriggerEvent::Insert, mirror, class),
     },
     relation! {
         view_table_usage 13478, Catalog |mirror|
@@ -235,6 +239,13 @@ fn is_column_shown(mirror: &Mirror, it: &Attribute<'_>) -> bool {
             Extent::Column(it.number),
             Securable::Column.privileges(),
         )
+}
+
+fn has_trigger_instead_of(event: TriggerEvent, mirror: &Mirror, class: Class<'_>) -> bool {
+    mirror
+        .catalog()
+        .table_or_facade(class.oid())
+        .is_some_and(|it| it.has_trigger_instead_of(event))
 }
 
 /// Whether INSERT and UPDATE can name it.

@@ -26,7 +26,7 @@ pub const RELATIONS: &[Definition] = &[
         relowner oid = class.owner(),
         relam oid = match class {
             Class::Made(Index(_, index)) => indexes::method(index.method).0,
-            _ if class.kind() == 'r' => indexes::HEAP.0,
+            _ if matches!(class.kind(), 'r' | 'm') => indexes::HEAP.0,
             _ => NO_OID,
         },
         relfilenode oid = class.storage().unwrap_or(NO_OID),
@@ -45,12 +45,12 @@ pub const RELATIONS: &[Definition] = &[
             // A partition's bound is checked too, and has no name.
             table.row_rules.checks.iter().filter(|it| !it.name.is_empty()).count()
         }),
-        relhasrules bool = class.kind() == 'v',
+        relhasrules bool = class.has_rules(),
         relhastriggers bool = has_triggers(mirror, class),
         relhassubclass bool = class.is_partitioned(),
-        relrowsecurity bool = false,
-        relforcerowsecurity bool = false,
-        relispopulated bool = true,
+        relrowsecurity bool = class.table().is_some_and(|it| it.has_row_security),
+        relforcerowsecurity bool = class.table().is_some_and(|it| it.forces_row_security),
+        relispopulated bool = class.is_populated(),
         relreplident char = class.table().map_or('n', |it| it.replica_identity.letter()),
         relispartition bool = class.parent().is_some(),
         relrewrite oid = NO_OID,
@@ -115,17 +115,6 @@ pub const RELATIONS: &[Definition] = &[
         seqcache int8 = sequence.cache,
         seqcycle bool = sequence.cycles,
     },
-    relation! {
-        pg_rewrite 2618, Catalog |mirror| for view in mirror.catalog().views() =>
-        oid oid = rule_oid(view),
-        rulename name = "_RETURN",
-        ev_class oid = view.oid,
-        ev_type char = '1',
-        ev_enabled char = 'O',
-        is_instead bool = true,
-        ev_qual text = "<>",
-        ev_action text = &view.query,
-    },
 ];
 
 /// The expression of a column's DEFAULT or GENERATED clause.
@@ -157,11 +146,14 @@ pub fn rule_oid(view: &catalog::View) -> Oid {
 
 /// PostgreSQL keeps foreign keys by triggers, so tools look for them only where this holds.
 pub fn has_triggers(mirror: &Mirror, class: Class<'_>) -> bool {
-    class.table().is_some_and(|table| {
-        !table.triggers.is_empty()
-            || table.foreign_keys().next().is_some()
-            || mirror.catalog().referrers(table.oid).next().is_some()
-    })
+    mirror
+        .catalog()
+        .table_or_facade(class.oid())
+        .is_some_and(|table| {
+            !table.triggers.is_empty()
+                || table.foreign_keys().next().is_some()
+                || mirror.catalog().referrers(table.oid).next().is_some()
+        })
 }
 
 fn persistence(class: Class<'_>) -> char {
@@ -171,6 +163,7 @@ fn persistence(class: Class<'_>) -> char {
         _ => Persistence::Permanent,
     };
     match persistence {
+        _ if class.schema().is_temporary() => 't',
         Persistence::Permanent => 'p',
         Persistence::Unlogged => 'u',
     }

@@ -5,6 +5,7 @@ use catalog::{Constraint, Oid, Rule, Sequence, Source, Table, View};
 use types::Expr;
 
 use super::classes::{defaults, rule_oid};
+use super::event_triggers::PG_EVENT_TRIGGER;
 use super::extensions::PG_EXTENSION;
 use super::indexes::constrained_columns;
 use super::{PG_ATTRDEF, PG_CLASS, PG_CONSTRAINT, PG_DATABASE, PG_NAMESPACE, PG_REWRITE, PG_TYPE};
@@ -81,6 +82,16 @@ fn comments(mirror: &Mirror) -> impl Iterator<Item = (Address, &str)> {
     let constraints = constraints
         .chain(routines)
         .chain(triggers)
+        .chain(
+            mirror
+                .rewrite_rules()
+                .map(move |(_, it)| (whole(PG_REWRITE, it.oid), &it.comment)),
+        )
+        .chain(
+            catalog
+                .event_triggers()
+                .map(move |it| (whole(PG_EVENT_TRIGGER, it.oid), &it.comment)),
+        )
         .chain(publications);
     let attributes = mirror.classes().flat_map(Class::attributes);
     (schemas
@@ -120,7 +131,7 @@ impl<'a> Dependencies<'a> {
         mirror.classes().for_each(|class| all.add_class(class));
         (mirror.constraints()).for_each(|(table, it)| all.add_constraint(table, it));
         catalog.sequences().for_each(|it| all.add_owner(it));
-        catalog.views().for_each(|view| all.add_rule(view));
+        catalog.queries().for_each(|view| all.add_rule(view));
         all.add_routines_and_triggers();
         for default in defaults(mirror) {
             let address = (PG_ATTRDEF, default.oid, 0);
@@ -234,10 +245,20 @@ impl<'a> Dependencies<'a> {
 
     fn add_routines_and_triggers(&mut self) {
         let (mirror, catalog) = (self.mirror, self.mirror.catalog());
+        for it in catalog.event_triggers() {
+            self.add_object((PG_EVENT_TRIGGER, it.oid, 0), it.function);
+        }
         for routine in catalog.routines() {
             for oid in catalog.used_by(routine).chain([routine.schema]) {
                 self.add_object((super::PG_PROC, routine.oid, 0), oid);
             }
+        }
+        for (table, rule) in mirror.rewrite_rules() {
+            let address = (PG_REWRITE, rule.oid, 0);
+            self.add_columns(address, table, &[], GOES_TOO);
+            rule.condition
+                .iter()
+                .for_each(|it| self.add_mentions(address, it));
         }
         for (table, trigger) in mirror.triggers() {
             let address = (super::PG_TRIGGER, trigger.oid, 0);

@@ -27,6 +27,18 @@ pub const RELATIONS: &[Definition] = &[
         installed_version text = installed(mirror).any(|own| own.name == it.name).then_some(it.version),
         comment text = it.comment,
     },
+    relation! {
+        pg_available_extension_versions 12085, Catalog |mirror| for it in AvailableExtension::ALL =>
+        name name = it.name,
+        version text = it.version,
+        installed bool = installed(mirror).any(|own| own.name == it.name),
+        superuser bool = true,
+        trusted bool = it.name != "pg_stat_statements",
+        relocatable bool = it.name != AvailableExtension::PLPGSQL.name,
+        schema name = (it.name == AvailableExtension::PLPGSQL.name).then_some("pg_catalog"),
+        requires _name,
+        comment text = it.comment,
+    },
 ];
 
 fn installed(mirror: &Mirror) -> impl Iterator<Item = Extension> {

@@ -15,15 +15,25 @@ pub const RELATIONS: &[Definition] = &[
         tableowner name = mirror.role_name(it.owner()),
         tablespace name,
         hasindexes bool = it.table().is_some_and(|it| it.all_indexes().next().is_some()),
-        hasrules bool = false,
+        hasrules bool = it.has_rules(),
         hastriggers bool = has_triggers(mirror, it),
-        rowsecurity bool = false,
+        rowsecurity bool = it.table().is_some_and(|it| it.has_row_security),
     },
     relation! {
         pg_views 12028, Catalog |mirror| for it in mirror.classes().filter(|it| it.kind() == 'v') =>
         schemaname name = mirror.schema_name(it.schema()),
         viewname name = it.name(),
         viewowner name = mirror.role_name(it.owner()),
+        definition text = mirror.view_definition(it.oid()),
+    },
+    relation! {
+        pg_matviews 12038, Catalog |mirror| for it in mirror.classes().filter(|it| it.kind() == 'm') =>
+        schemaname name = mirror.schema_name(it.schema()),
+        matviewname name = it.name(),
+        matviewowner name = mirror.role_name(it.owner()),
+        tablespace name,
+        hasindexes bool = it.table().is_some_and(|it| !it.indexes.is_empty()),
+        ispopulated bool = it.is_populated(),
         definition text = mirror.view_definition(it.oid()),
     },
     relation! {

@@ -6,6 +6,7 @@
 mod answer;
 mod cursor;
 mod extended;
+mod notifications;
 mod pipeline;
 mod portal;
 mod replication;
@@ -166,7 +167,16 @@ impl<'a> Connection<'a> {
                 }))
             };
             let reading = self.input.read_batch(|| self.is_idle.set(false));
-            self.progress.batch = or(dismissal, reading).await?;
+            let notified = notifications::arrival(&self.session, &self.is_idle);
+            let reading = or(async { reading.await.map(Some) }, async {
+                notified.await;
+                Ok(None)
+            });
+            let Some(batch) = or(dismissal, reading).await? else {
+                Box::pin(self.send_notifications()).await?;
+                continue;
+            };
+            self.progress.batch = batch;
             self.seat.ignore_cancellation();
             self.session.activity().begin_batch();
             // Boxed, so that an idle connection does not hold the state of a running statement.
@@ -228,6 +238,10 @@ impl<'a> Connection<'a> {
                 Err(ending) => return Err(ending),
             }
         }
+        self.end_batch().await
+    }
+
+    async fn end_batch(&mut self) -> Result<(), Error> {
         self.is_admitted = false;
         self.turn.set(None);
         self.session.note_answered();
@@ -235,6 +249,10 @@ impl<'a> Connection<'a> {
         // Even when empty, a batch shares the input's buffer, and would keep it from being reused.
         self.progress.batch = Batch::default();
         if self.progress.owes_ready {
+            if self.session.is_listening() {
+                Box::pin(self.session.catch_up_on_notifications()).await;
+                Box::pin(self.send_notifications()).await?;
+            }
             self.say_ready();
         }
         self.charge.set(self.held_bytes());

@@ -1,8 +1,7 @@
-//! Grouping, DISTINCT and windows. Groups are made on the shards wherever they read a table alone.
+//! Grouping and DISTINCT. Groups are made on the shards wherever they read a table alone.
 
 use std::sync::Arc;
 
-use binder::algebra::WindowFunction;
 use types::{AggregateFunction, Direction, Expr, Output, Selection};
 
 use super::order::MAX_EFFORT;
@@ -10,8 +9,8 @@ use super::shape::{sort_keys, unfiltered};
 use super::spread::{Place, SPREAD_ROW_COST, parts_for};
 use super::{Built, Demand, Estimate, Need, cheapest};
 use crate::expr::{Id, columns_of, is_not_null, place, place_of, reads_only, substitute};
-use crate::tree::{self, Grouping, Ordered, Tree};
-use crate::{Aggregate, Distinct, Operator, Planner, Read, Window};
+use crate::tree::{Grouping, Ordered, Tree};
+use crate::{Aggregate, Distinct, Operator, Planner, Read};
 
 /// How many groups there are taken to be for each row.
 const GROUPS_SHARE: f64 = 0.1;
@@ -199,7 +198,11 @@ impl Planner {
     }
 
     /// Adds a column for each FILTER that is not pure, and has the arguments that are not heed it.
-    fn precompute_filters(&mut self, input: Built, mut calls: Vec<&mut types::Aggregate>) -> Built {
+    pub(super) fn precompute_filters(
+        &mut self,
+        input: Built,
+        mut calls: Vec<&mut types::Aggregate>,
+    ) -> Built {
         let filters = calls.iter_mut().flat_map(|it| &mut it.filter);
         let input = self.precompute(input, filters.filter(|it| !it.is_pure()));
         (calls.into_iter()).for_each(|call| call.heed_filter_in(|it| !it.is_pure()));
@@ -336,54 +339,6 @@ impl Planner {
                 ..input.estimate.costing(1.0)
             },
         )
-    }
-
-    pub(super) fn window(&mut self, window: &tree::Window, demand: Demand) -> Built {
-        let is_key = |id| window.partition.contains(&id);
-        let (mut below, rest) =
-            demand.split_conditions(|it| reads_only(it, &is_key).then(|| it.clone()));
-        let (added, mut calls) = (
-            window.first..window.first + window.calls.len(),
-            window.calls.clone(),
-        );
-        let by = |&id: &Id| Ordered::as_stored(Expr::Column(id), Direction::Ascending);
-        below.order = (window.partition.iter().map(by))
-            .chain(window.order.clone())
-            .collect();
-        below.columns.retain(|id| !added.contains(id));
-        below
-            .columns
-            .extend(columns_of(below.order.iter().map(|it| &it.by)));
-        below.columns.extend(columns_of(
-            calls
-                .iter_mut()
-                .flat_map(|it| it.exprs_mut())
-                .map(|it| &*it),
-        ));
-        let rest = rest.given_order(&below.order);
-        let input = self.build(&window.input, below);
-        let aggregates = calls.iter_mut().filter_map(|it| match &mut it.function {
-            WindowFunction::Aggregate(aggregate) => Some(aggregate),
-            _ => None,
-        });
-        let input = self.precompute_filters(input, aggregates.collect());
-        let exprs = calls.iter_mut().flat_map(|it| it.exprs_mut());
-        let input = self.precompute(input, exprs.filter(|it| !it.is_pure()));
-        let exprs = calls.iter_mut().flat_map(|it| it.exprs_mut());
-        exprs.for_each(|it| *it = place(it, &input.layout));
-        let operator = Window {
-            input: input.node,
-            partition: (window
-                .partition
-                .iter()
-                .map(|&id| place_of(id, &input.layout)))
-            .collect(),
-            order: sort_keys(&window.order, &input.layout),
-            calls,
-        };
-        let layout = input.layout.into_iter().chain(added).collect();
-        let built = self.built(operator, layout, input.estimate.gathered());
-        self.meet(built, rest)
     }
 }
 

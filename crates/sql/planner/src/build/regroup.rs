@@ -1,6 +1,7 @@
 //! Groups that are made in two steps: of many rows first, and then of those groups.
 //!
 //! - `count(DISTINCT x)` first groups by `x` too, so that no one group must hold every value.
+//!   With no `GROUP BY`, several such aggregates are each made by themselves.
 //! - If only one member of a join is aggregated, it is grouped before the join (Yan and Larson's eager aggregation).
 //!   `ROLLUP` is such a join.
 //! - Each side of a `UNION ALL` is grouped by itself.
@@ -12,6 +13,9 @@ use types::{Aggregate, AggregateFunction, Duplicates, Expr, Operation};
 use crate::expr::{Id, is_null_if, never_fails, or_else, reads_only, rejects_nulls, renumber};
 use crate::tree::{Grouping, Member, Region, Shaped, Tree};
 use crate::{JoinKind, Planner};
+
+/// Of one table, for its DISTINCT aggregates.
+const MAX_READINGS: usize = 8;
 
 /// The first step, as it is being put together.
 #[derive(Default)]
@@ -32,6 +36,7 @@ impl Planner {
         (self
             .by_distinct_values(grouping)
             .into_iter()
+            .chain(self.each_by_itself(grouping))
             .chain(self.before_joining(grouping))
             .chain(self.in_each_side(grouping)))
         .collect()
@@ -73,6 +78,42 @@ impl Planner {
             .collect::<Option<_>>()?;
         let input = self.first_step(step, grouping.input.clone()).tree;
         Some(self.second_step(grouping, input, keys, aggregates))
+    }
+
+    /// Reads a table once for each DISTINCT aggregate, and once for all others, and joins the single rows.
+    fn each_by_itself(&mut self, grouping: &Grouping) -> Option<Tree> {
+        let is_repeatable = match &*grouping.input {
+            Tree::Region(it) => {
+                matches!(&it.members[..], [only] if matches!(*only.shaped.tree, Tree::Scan(_)))
+                    && !it.conditions.iter().any(|it| self.is_volatile(it))
+            }
+            other => matches!(other, Tree::Scan(_)),
+        };
+        let (distinct, plain): (Vec<_>, Vec<_>) = ((grouping.first..)
+            .zip(grouping.aggregates.clone()))
+        .partition(|(_, it)| it.duplicates == Duplicates::Drop);
+        (is_repeatable && grouping.keys.is_empty() && (2..=MAX_READINGS).contains(&distinct.len()))
+            .then_some(())?;
+        let (mut members, mut added) = (Vec::new(), Vec::new());
+        for some in
+            (distinct.into_iter().map(|it| vec![it]).chain([plain])).filter(|it| !it.is_empty())
+        {
+            let (ids, aggregates): (Vec<_>, _) = some.into_iter().unzip();
+            let own = self
+                .new_grouping(grouping.input.clone(), Vec::new(), aggregates)
+                .shaped();
+            added.extend(
+                ids.into_iter()
+                    .zip(own.columns.iter().copied().map(Expr::Column)),
+            );
+            members.push(Member::inner(own));
+        }
+        let input = Tree::Region(Region {
+            members,
+            conditions: Vec::new(),
+        })
+        .into();
+        Some(Tree::Compute { input, added })
     }
 
     fn in_each_side(&mut self, grouping: &Grouping) -> Option<Tree> {

@@ -290,6 +290,9 @@ impl Planner {
             table: table.clone(),
             hoisted: task.hoisted.clone(),
             selection: selection(table.padding.clone(), &conditions, &stored, output),
+            row_bytes: task
+                .rows
+                .map(|_| self.packed_bytes(stored.clone()) as usize),
             purpose: self.purpose_of(task.scan),
         };
         let estimate = match task.rows {

@@ -372,6 +372,7 @@ impl Planner {
         let shuffle = Shuffle {
             input: self.packed(input, keys, parts),
             partner: None,
+            window: None,
             keys,
             grouping: grouping.map(|it| Selection::of(it).into()),
             hoisted: Vec::new(),

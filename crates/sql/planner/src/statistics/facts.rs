@@ -12,7 +12,7 @@ use super::gauge::Gauge;
 use super::selectivity::{Sampled, in_groups};
 use crate::build::guessed_share;
 use crate::expr::{
-    Id, any_part, columns_of, conjuncts, disjuncts, equal_sides, renumber, rewrite, substitute,
+    Id, Ids, any_part, columns_of, conjuncts, disjuncts, equal_sides, renumber, rewrite, substitute,
 };
 
 /// A statement with more estimates than this has guesses for the rest.
@@ -131,6 +131,9 @@ impl Facts {
             return Some(*share);
         }
         let Some((first, table)) = self.scan_of(&group[0]) else {
+            if let Some(share) = self.share_of_combinations(&disjuncts(&group[0])) {
+                return Some(share);
+            }
             let of_arm = |arm| {
                 let pairs = conjuncts(arm).into_iter().filter_map(equal_sides);
                 pairs
@@ -143,6 +146,20 @@ impl Facts {
         let (table, rows) = (table.clone(), self.rows_of(table)?);
         let conditions = group.iter().map(|it| renumber(it, |id| id - first));
         Some(self.read(Gauge::Rows(table, conditions.collect()))? / rows)
+    }
+
+    /// For an OR whose arms each say something of the same tables, and compare none with another. Each table is
+    /// filtered by what any arm says of it, so only the arms' combinations are left to choose among.
+    fn share_of_combinations(&self, arms: &[&Expr]) -> Option<f64> {
+        let scans_of = |arm: &&Expr| -> Option<Ids> {
+            conjuncts(arm)
+                .into_iter()
+                .map(|it| Some(self.scan_of(it)?.0))
+                .collect()
+        };
+        let scans = scans_of(&arms[0])?;
+        (arms.len() > 1 && arms.iter().all(|it| scans_of(it).as_ref() == Some(&scans)))
+            .then(|| (arms.len() as f64).powi(1 - scans.len() as i32))
     }
 
     /// Of all pairs of rows, those in which each of these expressions equals its fellow. The values of

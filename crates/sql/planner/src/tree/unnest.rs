@@ -6,13 +6,17 @@
 use binder::algebra::{Relation, SubqueryKind};
 use types::{Comparison, Expr, Operation};
 
-use super::Member;
+use super::{Member, Tree};
 use crate::expr::{compare, conjuncts, fill_slots};
 use crate::{Binding, JoinKind, Planned, Planner};
 
 impl Planner {
     /// The member of a region that does just what this condition does, if there is one.
-    pub(super) fn unnest(&mut self, condition: &Expr) -> Planned<Option<Member>> {
+    pub(super) fn unnest(
+        &mut self,
+        condition: &Expr,
+        members: &[Member],
+    ) -> Planned<Option<Member>> {
         let (kind, call) = match condition {
             Expr::Apply(Operation::Not, operands) => (JoinKind::Anti, &operands[0]),
             _ => (JoinKind::Semi, condition),
@@ -24,7 +28,15 @@ impl Planner {
         let subquery = &subqueries[*index];
         let is_joinable = match subquery.kind {
             SubqueryKind::Exists => !subquery.slots.is_empty(),
-            SubqueryKind::In => kind == JoinKind::Semi,
+            SubqueryKind::In if kind == JoinKind::Semi => true,
+            // Only nulls tell NOT IN from NOT EXISTS.
+            SubqueryKind::In => {
+                self.may_spread
+                    && gives_no_nulls(&subquery.relation)
+                    && operands[subquery.slots.len()..]
+                        .iter()
+                        .all(|it| is_never_null(it, members))
+            }
             SubqueryKind::Scalar | SubqueryKind::Any(_) => false,
         };
         if !is_joinable || !call.reads_columns() || self.is_volatile(call) {
@@ -38,7 +50,7 @@ impl Planner {
         if reads_slots(&mut core.clone(), &bindings) {
             return Ok(None);
         }
-        let core = self.lower(core)?;
+        let core = self.lower_part(core)?;
         let named = |expr: &Expr| fill_slots(&core.name(expr), &bindings);
         let (linking, own): (Vec<_>, Vec<_>) =
             (filter.into_iter().flat_map(conjuncts)).partition(|it| reads_any(it, &bindings));
@@ -51,6 +63,26 @@ impl Planner {
         let member = Member::inner(self.filtered(core, own)?);
         Ok(Some(Member { kind, on, ..member }))
     }
+}
+
+fn gives_no_nulls(subquery: &Relation) -> bool {
+    match peel(subquery) {
+        (Relation::Scan(table), _, Some(outputs)) => (outputs.iter())
+            .all(|it| matches!(it, Expr::Column(place) if table.columns[*place].is_not_null)),
+        (Relation::Scan(table), _, None) => table.columns.iter().all(|it| it.is_not_null),
+        _ => false,
+    }
+}
+
+fn is_never_null(value: &Expr, members: &[Member]) -> bool {
+    members
+        .iter()
+        .any(|member| match (value, &*member.shaped.tree, member.kind) {
+            (Expr::Column(id), Tree::Scan(scan), JoinKind::Inner) => (id.checked_sub(scan.first))
+                .and_then(|place| scan.table.columns.get(place))
+                .is_some_and(|it| it.is_not_null),
+            _ => false,
+        })
 }
 
 /// What a subquery selects from, its WHERE and its outputs. Order and duplicates do not matter.

@@ -38,7 +38,10 @@ impl Planner {
         let overlap = self.uses.overlap(table.root());
         self.plan_context.goes_row_by_row |=
             self.locks_between_changes(&kind, returning.as_deref(), overlap);
-        let must_see_rows = overlap.is_read || firings.is_some() || table.partitioning.is_some();
+        let must_see_rows = overlap.is_read
+            || firings.is_some()
+            || table.partitioning.is_some()
+            || table.is_facade();
         let tag: fn(_) -> _ = match kind {
             WriteKind::Insert(_) => CommandTag::Insert,
             WriteKind::Update(..) => CommandTag::Update,
@@ -255,8 +258,13 @@ impl Planner {
             is_inherited: false,
         };
         let columns = |all: &Vec<Assignment>| all.iter().map(|it| it.column).collect();
+        // A view's rows are only handed to its triggers, each as often as it comes.
+        let (rows, may_repeat) = match table.is_facade() {
+            true => (lock.input, false),
+            false => (Relation::Lock(lock.into()), may_repeat),
+        };
         Ok(Rewrite {
-            rows: self.rows_to_change(&Relation::Lock(lock.into()).project(outputs.collect()))?,
+            rows: self.rows_to_change(&rows.project(outputs.collect()))?,
             assigned: changing.assignments.as_ref().map(columns),
             may_repeat,
         })

@@ -154,6 +154,7 @@ impl Write {
             return own.cloned().chain(reached).collect();
         }
         match &self.method {
+            _ if self.target.table.is_facade() => Vec::new(),
             Method::Mutate(it) if it.mutation.echo != Echo::Before => {
                 vec![self.target.table.clone()]
             }

@@ -130,6 +130,7 @@ fn from_integer(integer: i64, to: Type) -> Result<Value, SqlError> {
         Type::Real => Value::Real(Float((integer as f32).into())),
         Type::Double => (integer as f64).into(),
         Type::Xid8 => integer.into(),
+        Type::Xid => i64::from(integer as u32).into(),
         Type::Oid if u32::try_from(integer).is_ok() => integer.into(),
         Type::Oid => {
             return Err(SqlError::new(

@@ -141,7 +141,9 @@ impl Operation {
             Self::Function(function, _) => function.returns_set(),
             Self::Service(Service::Routine(call)) => call.returns_set,
             Self::Service(Service::Replication(it)) => it.returns_set(),
-            other => other == Self::Service(Service::TransitionRows),
+            Self::Service(Service::DefinedObjects | Service::DroppedObjects) => true,
+            Self::Service(Service::TransitionRows | Service::ListeningChannels) => true,
+            _ => false,
         }
     }
 

@@ -68,6 +68,15 @@ pub enum Service {
     ClientAddress,
     ClientPort,
     Replication(Replication),
+    Notify,
+    ListeningChannels,
+    /// The last number that anyone has drawn from a sequence.
+    LastDrawn,
+    /// The text that the client has sent.
+    Query,
+    /// The sets of what the command of the running event trigger has done.
+    DefinedObjects,
+    DroppedObjects,
 }
 
 /// Its operands are one for each input. If any input is polymorphic, a record of nulls follows that
@@ -136,14 +145,16 @@ impl Service {
             Self::ChangingVariable | Self::SetVariable | Self::SequenceRow => Volatility::Volatile,
 
             Self::NextValue | Self::CurrentValue | Self::LastValue => Volatility::Volatile,
-            Self::SetValue | Self::RowKey => Volatility::Volatile,
+            Self::SetValue | Self::LastDrawn | Self::RowKey => Volatility::Volatile,
 
             Self::Advisory(_) | Self::UnlockAll | Self::Sleep => Volatility::Volatile,
 
+            Self::Query | Self::DefinedObjects | Self::DroppedObjects => Volatility::Stable,
             Self::Statistics(statistic) => statistic.volatility(),
             Self::Replication(Replication::PublishedTables) => Volatility::Stable,
             Self::Replication(_) => Volatility::Volatile,
-            Self::CheckIndex => Volatility::Volatile,
+            Self::ListeningChannels => Volatility::Stable,
+            Self::CheckIndex | Self::Notify => Volatility::Volatile,
             Self::Random | Self::RandomUuid | Self::RandomBytes => Volatility::Volatile,
             Self::Routine(call) if call.is_volatile => Volatility::Volatile,
             Self::Routine(_) | Self::TransitionRows | Self::TriggerDepth => Volatility::Stable,
@@ -227,6 +238,8 @@ pub enum Inquiry {
     PartitionConstraint,
     IdentityIndex,
     IsPublishable,
+    TemporarySchema,
+    RuleDefinition,
 }
 
 /// What a question about privileges is asked of.

@@ -69,7 +69,7 @@ impl Writer {
             _ if matches!(ty, Type::Json | Type::Jsonb) => self.push(value),
             _ => {
                 let text = self.scalar(value);
-                let is_identifier = ty == Type::Oid || ty.is_reference();
+                let is_identifier = matches!(ty, Type::Oid | Type::Xid) || ty.is_reference();
                 if ty.category() == Category::Number && !is_identifier && is_number(&text) {
                     return self.push(text);
                 }

@@ -86,7 +86,10 @@ fn inquiries(library: &mut Library) {
         ("col_description(oid, int4) -> text", ColumnComment),
         ("pg_table_is_visible(oid) -> bool", IsClassVisible),
         ("pg_type_is_visible(oid) -> bool", IsTypeVisible),
+        ("pg_get_ruledef(oid) -> text", RuleDefinition),
+        ("pg_get_ruledef(oid, bool) -> text", RuleDefinition),
         ("current_schema() -> name", CurrentSchema),
+        ("pg_my_temp_schema() -> oid", TemporarySchema),
         ("current_schemas(bool) -> name[]", CurrentSchemas),
         ("_pg_acl_lines(text[]) -> text[]", AclLines),
         ("acldefault(char, oid) -> text[]", DefaultPrivileges),
@@ -187,7 +190,6 @@ fn constants(library: &mut Library) {
     let constants: [(&str, Value); _] = [
         ("pg_is_in_recovery() -> bool", false.into()),
         ("pg_is_other_temp_schema(oid) -> bool", false.into()),
-        ("pg_my_temp_schema() -> oid", 0.into()),
         ("getdatabaseencoding() -> name", "UTF8".into()),
         // All of these are in `pg_catalog`.
         (
@@ -198,8 +200,7 @@ fn constants(library: &mut Library) {
         ),
         // There is no such object.
         (
-            "pg_get_ruledef \
-          pg_get_statisticsobjdef pg_get_statisticsobjdef_columns(oid, bool?) -> text",
+            "pg_get_statisticsobjdef pg_get_statisticsobjdef_columns(oid, bool?) -> text",
             Value::Null,
         ),
         ("pg_tablespace_location(oid) -> text", "".into()),

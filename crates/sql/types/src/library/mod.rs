@@ -18,35 +18,43 @@ pub(crate) mod declaration;
 mod documents;
 mod domains;
 mod enums;
+mod event_triggers;
 pub(crate) mod extensions;
 mod formatting;
 mod function;
+mod json_paths;
 mod like;
 mod locks;
 mod mathematics;
 mod networks;
+mod notifications;
 mod numbers;
 mod pictures;
 pub(crate) mod placement;
 mod records;
-mod regex;
+pub(crate) mod regex;
 mod replication;
+mod row_versions;
 mod sequences;
 mod sets;
 mod statistics;
 mod strings;
+mod text_search;
 mod times;
 
 use std::sync::{Arc, LazyLock};
 
-use base::HashMap;
+use base::{ClusterVersion, HashMap};
 
 pub(crate) use self::arguments::Arguments;
 use self::declaration::Declaration;
 pub use self::function::{Function, Rows};
 use crate::{AggregateFunction, Operation, Service, SqlError, Type, Value};
+pub(crate) use placement::parse_row_id;
 
-const FAMILIES: &[fn(&mut Library)] = &[
+type Define = fn(&mut Library);
+
+const FAMILIES: &[Define] = &[
     aggregates::define,
     arrays::define,
     bits::define,
@@ -75,12 +83,26 @@ const FAMILIES: &[fn(&mut Library)] = &[
     extensions::define,
 ];
 
+/// Those that a node which runs an earlier version could not decode. They come last, so that the others keep their OIDs.
+const LATER_FAMILIES: &[(ClusterVersion, Define)] = &[
+    (ClusterVersion::V7, event_triggers::define),
+    (ClusterVersion::V7, json_paths::define),
+    (ClusterVersion::V7, notifications::define),
+    (ClusterVersion::V7, row_versions::define),
+    (ClusterVersion::V7, sequences::define_last_value),
+    (ClusterVersion::V7, text_search::define),
+];
+
 /// The longest text that an expression may build, so that a short query cannot exhaust a shard.
 const MAX_BUILT_BYTES: usize = 16 << 20;
 
 static LIBRARY: LazyLock<Library> = LazyLock::new(|| {
     let mut library = Library::default();
     FAMILIES.iter().for_each(|define| define(&mut library));
+    for (version, define) in LATER_FAMILIES {
+        library.since = Some(*version);
+        define(&mut library);
+    }
     library.add_twins();
     library
 });
@@ -98,6 +120,7 @@ pub(crate) struct Library {
     /// What is said of each function that is declared from now on.
     extension: Option<&'static str>,
     implied: Vec<crate::Expr>,
+    since: Option<ClusterVersion>,
 }
 
 struct Definition {
@@ -210,6 +233,7 @@ impl Library {
     fn add(&mut self, text: &str, body: &Body) {
         for mut declaration in declaration::parse(text) {
             (declaration.extension, declaration.implied) = (self.extension, self.implied.clone());
+            declaration.since = self.since;
             let name = declaration.name.clone();
             let function = self.register(declaration, body.clone());
             let qualified = self.extension.map(|it| format!("{it}.{name}"));

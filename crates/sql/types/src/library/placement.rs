@@ -37,6 +37,27 @@ fn row_id(a: &Arguments<'_>) -> Answer<String> {
     ))
 }
 
+/// Reads a `ctid` that some row could have. No other means anything, since there are no pages.
+pub fn parse_row_id(text: &str) -> Answer<String> {
+    let digits = text
+        .strip_prefix('(')
+        .and_then(|it| it.strip_suffix(",1)"))
+        .filter(|it| it.len() <= 2 * key::MAX_BOUND_BYTES);
+    let is_a_key = |it: &num_bigint::BigUint| {
+        key::decode(&base::Key::new(
+            base::TableId(0),
+            &it.to_bytes_be(),
+            base::Slot(0),
+        ))
+        .is_ok()
+    };
+    match digits.and_then(|it| it.parse().ok()).filter(is_a_key) {
+        Some(number) => Ok(format!("({number},1)")),
+        None => Err(SqlError::unsupported("a ctid that names a page")
+            .with_hint("Name the row by its primary key.")),
+    }
+}
+
 /// Which of `modulus` hash partitions takes these keys.
 pub fn remainder(keys: &[Value], modulus: i64) -> Answer<i64> {
     let mut all = 0_u64;

@@ -10,3 +10,10 @@ pub(super) fn define(library: &mut Library) {
     library.service("setval(regclass, int8) -> int8", Service::SetValue);
     library.service("setval(regclass, int8, bool) -> int8", Service::SetValue);
 }
+
+pub(super) fn define_last_value(library: &mut Library) {
+    library.service(
+        "pg_sequence_last_value(regclass) -> int8",
+        Service::LastDrawn,
+    );
+}

@@ -52,6 +52,8 @@ fn listed(from: Type, to: Type) -> Option<Coercion> {
         (Boolean | Char, Integer) | (Integer, Boolean | Char) => Explicit,
         (SmallInt | Integer | BigInt | Oid, _) if is_oid(to) => Implicit,
         (_, Oid) if is_oid(from) => Implicit,
+        // It stands in for the operators that compare the two.
+        (Integer, Type::Xid) => Implicit,
         (_, Integer | BigInt) if is_oid(from) => Assignment,
         (Date, Timestamp | TimestampTz) | (Timestamp, TimestampTz) | (Time, Interval) => Implicit,
         (Timestamp | TimestampTz, Date | Time | Timestamp) | (Interval, Time) => Assignment,

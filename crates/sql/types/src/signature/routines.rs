@@ -6,17 +6,19 @@ use super::{Pattern, candidates};
 use crate::{SqlError, Type};
 
 /// The place among `overloads` of the one that a call means, or `None` if it means the library's.
-/// That has a say only `with_library`, and then hides any overload that takes just the same types.
+/// That has a say only `with_library`, and then hides any overload that takes just the same types,
+/// unless that is one of the first `ahead`, whose schemas the search path has before `pg_catalog`.
 pub fn choose_routine(
     name: &str,
     with_library: bool,
     overloads: &[Vec<Pattern>],
+    ahead: usize,
     arguments: &[Option<Type>],
 ) -> Result<Option<usize>, SqlError> {
     let candidate = |function, patterns| Candidate { function, patterns };
     let library = candidates(name, arguments)
         .into_iter()
-        .filter(|_| with_library);
+        .filter(|it| with_library && !overloads[..ahead].contains(&it.patterns));
     let library = Vec::from_iter(library.map(|it| it.patterns));
     let own = overloads
         .iter()

@@ -5,6 +5,7 @@ use bytes::BufMut;
 use super::input::anonymous_input;
 use super::{byte_of_char, given_char, parse, take, utf8};
 use crate::library::bits;
+use crate::search::{Configuration, Query, Vector};
 use crate::time::{Date, Interval, Time, Timestamp};
 use crate::{
     Array, Dimension, Float, Inet, Numeric, Padded, Record, SqlError, SqlState, Type, Value,
@@ -34,15 +35,19 @@ pub(super) fn read(ty: Type, mut bytes: &[u8]) -> Result<Value, SqlError> {
         Type::Bytea | Type::Composite(_) => return Ok(bytes.into()),
         Type::Bit | Type::Varbit => return bits::from_binary(bytes),
         Type::Inet => return inet(bytes),
-        Type::Jsonb => match take(rest)? {
+        Type::Jsonb | Type::JsonPath => match take(rest)? {
             [JSONB_VERSION] => return parse(ty, utf8(bytes)?),
             [version] => return Err(unknown_jsonb_version(version)),
         },
+        Type::TsVector => Vector::read_binary(rest)?.into_value()?,
+        Type::TsQuery => Query::read_binary(rest)?.into(),
+        Type::RegConfig => parse(ty, &int4(rest)?.to_string())?,
         Type::Boolean => Value::Boolean(take(rest)? != [0]),
         Type::SmallInt => Value::Integer(i16::from_be_bytes(take(rest)?).into()),
         Type::Integer => Value::Integer(int4(rest)?.into()),
         Type::BigInt | Type::Xid8 => Value::Integer(int8(rest)?),
-        Type::Oid
+        Type::Xid
+        | Type::Oid
         | Type::RegClass
         | Type::RegType
         | Type::RegProc
@@ -55,22 +60,11 @@ pub(super) fn read(ty: Type, mut bytes: &[u8]) -> Result<Value, SqlError> {
         Type::Char => given_char(u8::from_be_bytes(take(rest)?))?,
         Type::Lsn => crate::Lsn(u64::from_be_bytes(take(rest)?)).into(),
         Type::Uuid => Value::Uuid(take(rest)?),
-        Type::Date => match Date(int4(rest)?) {
-            date @ (Date::INFINITY | Date::MINUS_INFINITY) => date.into(),
-            Date(days) => Date::new(days.into())?.into(),
-        },
+        Type::Date => date(rest)?,
         Type::Time => Time::new(int8(rest)?)?.into(),
         Type::Timestamp => Value::Timestamp(timestamp(rest)?),
         Type::TimestampTz => Value::TimestampTz(timestamp(rest)?),
-        Type::Interval => {
-            let (micros, days, months) = (int8(rest)?, int4(rest)?, int4(rest)?);
-            Interval {
-                months,
-                days,
-                micros,
-            }
-            .into()
-        }
+        Type::Interval => interval(rest)?.into(),
         Type::Record => return Err(anonymous_input()),
         Type::Array(_) | Type::Int2Vector | Type::OidVector => read_array(ty, rest)?.into(),
     };
@@ -78,6 +72,15 @@ pub(super) fn read(ty: Type, mut bytes: &[u8]) -> Result<Value, SqlError> {
         return Err(invalid("incorrect binary data format"));
     }
     Ok(value)
+}
+
+fn interval(rest: &mut &[u8]) -> Result<Interval, SqlError> {
+    let (micros, days, months) = (int8(rest)?, int4(rest)?, int4(rest)?);
+    Ok(Interval {
+        months,
+        days,
+        micros,
+    })
 }
 
 fn int4(bytes: &mut &[u8]) -> Result<i32, SqlError> {
@@ -93,6 +96,13 @@ fn timestamp(bytes: &mut &[u8]) -> Result<Timestamp, SqlError> {
         endless @ (Timestamp::INFINITY | Timestamp::MINUS_INFINITY) => Ok(endless),
         Timestamp(micros) => Timestamp::new(micros.into()),
     }
+}
+
+fn date(rest: &mut &[u8]) -> Result<Value, SqlError> {
+    Ok(match Date(int4(rest)?) {
+        date @ (Date::INFINITY | Date::MINUS_INFINITY) => date.into(),
+        Date(days) => Date::new(days.into())?.into(),
+    })
 }
 
 fn inet(bytes: &[u8]) -> Result<Value, SqlError> {
@@ -160,16 +170,10 @@ pub(super) fn write(value: &Value, ty: Type, out: &mut impl BufMut) {
             },
         ),
         Value::Numeric(numeric) => numeric.write_binary(out),
-        Value::Text(text) if matches!(ty, Type::Bit | Type::Varbit) => {
-            out.put_slice(&bits::to_binary(text))
+        Value::Text(text) => write_text(text, ty, out),
+        Value::Padded(Padded(text)) | Value::Caseless(crate::Caseless(text)) => {
+            out.put_slice(text.as_bytes())
         }
-        Value::Text(text) if ty == Type::Tid => {
-            out.put_slice(&xxhash_rust::xxh3::xxh3_64(text.as_bytes()).to_be_bytes()[..6])
-        }
-        Value::Text(text) if ty == Type::Char => out.put_u8(byte_of_char(text)),
-        Value::Text(text)
-        | Value::Padded(Padded(text))
-        | Value::Caseless(crate::Caseless(text)) => out.put_slice(text.as_bytes()),
         Value::Real(Float(number)) => out.put_f32(*number as f32),
         Value::Double(Float(number)) => out.put_f64(*number),
         Value::Bytes(bytes) => out.put_slice(bytes),
@@ -198,6 +202,25 @@ pub(super) fn write(value: &Value, ty: Type, out: &mut impl BufMut) {
             ty.element().unwrap_or(array.element_type()),
         )),
         Value::Record(record) => out.put_slice(&record_bytes(record)),
+    }
+}
+
+/// Of any type that is held as text.
+fn write_text(text: &str, ty: Type, out: &mut impl BufMut) {
+    match ty {
+        Type::Bit | Type::Varbit => out.put_slice(&bits::to_binary(text)),
+        Type::Tid => out.put_slice(&xxhash_rust::xxh3::xxh3_64(text.as_bytes()).to_be_bytes()[..6]),
+        Type::JsonPath => {
+            out.put_u8(JSONB_VERSION);
+            out.put_slice(text.as_bytes());
+        }
+        Type::TsVector => Vector::parse(text).unwrap_or_default().write_binary(out),
+        Type::TsQuery => Query::parse(text, None)
+            .unwrap_or_default()
+            .write_binary(out),
+        Type::RegConfig => out.put_u32(Configuration::named(text).map_or(0, Configuration::oid)),
+        Type::Char => out.put_u8(byte_of_char(text)),
+        _ => out.put_slice(text.as_bytes()),
     }
 }
 

@@ -2,7 +2,7 @@
 
 use super::{bytea, split_digits, trim};
 use crate::time::{self, Style};
-use crate::{Array, Inet, Padded, SqlError, SqlState, Type, Value, float, json};
+use crate::{Array, Inet, Padded, SqlError, SqlState, Type, Value, float, json, search};
 
 /// A longer name is cut short.
 const MAX_NAME_BYTES: usize = 63;
@@ -27,6 +27,7 @@ pub fn parse_in(ty: Type, text: &str, style: &Style) -> Result<Value, SqlError> 
         Type::Name => text[..text.floor_char_boundary(MAX_NAME_BYTES)].into(),
         Type::Char => given_char(byte_of_char(text))?,
         Type::Bytea => bytea::parse(text)?.into(),
+        Type::Xid => parse_integer(Type::Oid, text)?,
         Type::Xid8 => match text.trim().parse::<i64>() {
             Ok(id @ 0..) => id.into(),
             _ => return Err(ty.invalid_syntax(text)),
@@ -39,10 +40,11 @@ pub fn parse_in(ty: Type, text: &str, style: &Style) -> Result<Value, SqlError> 
         }
         Type::Json => json::check(text).map(|_| text)?.into(),
         Type::Jsonb => Value::Jsonb(text.parse()?),
-        Type::Tid => {
-            return Err(SqlError::unsupported("reading a ctid")
-                .with_hint("Name the row by its primary key."));
-        }
+        Type::JsonPath => json::Path::canonical(text)?.into(),
+        Type::TsVector => search::Vector::parse(text)?.into_value()?,
+        Type::TsQuery => search::Query::parse(text, None)?.into(),
+        Type::RegConfig => search::Configuration::named(text)?.name().into(),
+        Type::Tid => crate::library::parse_row_id(text)?.into(),
         Type::Void => "".into(),
         Type::Record => return Err(anonymous_input()),
         Type::Array(_) | Type::Int2Vector | Type::OidVector => {

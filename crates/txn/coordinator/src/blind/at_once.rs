@@ -145,7 +145,7 @@ impl Committer {
                 Some(link) => Call::Posted(link),
                 None => self.call_in_task(flight, route, tag),
             };
-            flight.shares.push(Share { route, call });
+            flight.add_share(route, call);
         }
     }
 
@@ -173,6 +173,7 @@ impl Committer {
             && let Some(Share {
                 route,
                 call: Call::Posted(link),
+                ..
             }) = flight.shares.get(tag.part)
         {
             let Some(answer) = self.shared().router.heed(*route, link, reply) else {

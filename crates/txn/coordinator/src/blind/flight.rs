@@ -37,7 +37,7 @@ pub struct Flight {
     pub shares: SmallVec<[Share; 3]>,
     unanswered: usize,
     /// Each with the place of its change.
-    echoes: Vec<(usize, Bytes)>,
+    echoes: SmallVec<[(u16, Bytes); 2]>,
     is_kept_alive: bool,
     delegated: SmallVec<[Delegated; 1]>,
 }
@@ -46,6 +46,9 @@ pub struct Flight {
 pub struct Share {
     pub route: Route,
     pub call: Call,
+    /// Those of its changes among all, if any row is sent back. The changes themselves will have
+    /// left the processor's cache when the answer comes.
+    places: SmallVec<[u16; 8]>,
 }
 
 pub enum Call {
@@ -75,7 +78,7 @@ impl Flight {
             serial: 0,
             shares: SmallVec::new(),
             unanswered: 0,
-            echoes: Vec::new(),
+            echoes: SmallVec::new(),
             is_kept_alive: false,
             delegated: SmallVec::new(),
         }
@@ -121,19 +124,26 @@ impl Flight {
         self.echoes.clear();
     }
 
+    pub fn add_share(&mut self, route: Route, call: Call) {
+        let blind = &self.queued.job.blind;
+        let changes = blind.changes().zip(0..).take_while(|_| blind.echoes > 0);
+        let here = changes.filter(|((key, _), _)| route.slots.contains(key.slot()));
+        let places = here.map(|(_, place)| place).collect();
+        self.shares.push(Share {
+            route,
+            call,
+            places,
+        });
+    }
+
     /// Takes in the answer to one share, and says whether every shard has now prepared.
     pub fn note_prepared(&mut self, share: usize, written: &[Written], prepared: Prepared) -> bool {
-        let (Share { route, call }, blind) = (&mut self.shares[share], &self.queued.job.blind);
+        let Share { call, places, .. } = &mut self.shares[share];
         let was_over = matches!(std::mem::replace(call, Call::Over), Call::Over);
         assert!(!was_over, "{:?}: a share is answered twice", self.txn);
         note_prepared(&mut self.decision, prepared);
-        if blind.echoes > 0 {
-            let changes = blind.rounds.iter().flatten().enumerate();
-            let here = changes.filter(|(_, (key, _))| route.slots.contains(key.slot()));
-            let echo =
-                |((place, _), it): ((usize, _), &Written)| Some((place, super::echo_in(it)?));
-            self.echoes.extend(here.zip(written).filter_map(echo));
-        }
+        let echo = |(&place, it)| Some((place, super::echo_in(it)?));
+        (self.echoes).extend(places.iter().zip(written).filter_map(echo));
         self.unanswered -= 1;
         self.unanswered == 0
     }

@@ -11,7 +11,7 @@ use oracle::CatalogEpoch;
 use protocol::{Backdated, Change};
 use types::Echo;
 
-use super::{Blind, takes_a_turn};
+use super::{Blind, is_row_lock, takes_a_turn};
 
 const MAX_CHANGES: usize = 1024;
 
@@ -69,7 +69,7 @@ impl Group {
             note_uses(&mut self.uses, &self.merged);
         }
         let clashes = |(key, change): &(Key, Change)| {
-            (self.uses.get(key)).is_some_and(|&it| it != Use::of(change))
+            (self.uses.get(key)).is_some_and(|&it| it != Use::of(change) || is_row_lock(change))
         };
         let size = |(key, change): &(Key, Change)| key.as_bytes().len() + change.size_bytes();
         let (changes, bytes) = (next.changes().count(), next.changes().map(size).sum());

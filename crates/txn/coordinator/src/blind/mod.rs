@@ -282,6 +282,10 @@ impl Transaction {
         self.gathered.as_ref()
     }
 
+    pub fn gathered_mut(&mut self) -> Option<&mut Blind> {
+        self.gathered.as_mut()
+    }
+
     /// Has it lock rows that it expects to exist, but will not look at.
     pub fn lock_unseen(&mut self, keys: Vec<Key>, mode: Mode) -> Result<(), TxnError> {
         let blind = self.gathered.as_mut().expect("it is speculative");
@@ -324,6 +328,19 @@ impl Coordinator {
         transaction.snapshot.is_readable = false;
         transaction.gathered = Some(blind);
         transaction
+    }
+
+    /// Lends `blind` to a speculative transaction, for the length of `work`.
+    pub fn speculate_on<T>(
+        &self,
+        blind: &mut Blind,
+        work: impl FnOnce(&mut Transaction) -> T,
+    ) -> T {
+        let rounds = std::mem::take(&mut blind.rounds);
+        let mut transaction = self.speculate_from(Blind { rounds, ..*blind });
+        let outcome = work(&mut transaction);
+        *blind = transaction.gathered.take().expect("it is speculative");
+        outcome
     }
 
     /// Starts to gather changes that are planned for the schema of that epoch.

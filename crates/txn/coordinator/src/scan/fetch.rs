@@ -2,6 +2,7 @@
 //!
 //! Shards keep their rows in one order, so where one splits both halves go on from the same key.
 
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -47,6 +48,9 @@ pub struct Fetches {
     pub pieces: Option<Pieces>,
     columns: ColumnSet,
     pending: FuturesUnordered<LocalFuture<'static, Result<(usize, Fetched), TxnError>>>,
+    /// The key at which each of those starts.
+    starts: Rc<SharedCell<BTreeMap<u64, Vec<u8>>>>,
+    started: u64,
     last_page_bytes: usize,
     verdicts: LatestVerdicts,
     /// The bytes that wide pages may yet take.
@@ -84,6 +88,8 @@ impl Fetches {
             pieces: None,
             columns,
             pending: FuturesUnordered::new(),
+            starts: Rc::default(),
+            started: 0,
             last_page_bytes: 0,
             verdicts: Rc::default(),
             room: Semaphore::new(MAX_WAITING_BYTES).into(),
@@ -97,6 +103,9 @@ impl Fetches {
         let (verdicts, snapshot) = (self.verdicts.clone(), self.snapshot.clone());
         let (sender, slots) = (self.sender.clone(), self.within(route.slots));
         let (columns, pieces) = (self.columns, self.pieces.clone());
+        self.started += 1;
+        let (starts, number) = (self.starts.clone(), self.started);
+        starts.borrow_mut().insert(number, verb.span.start.clone());
         let read = move || {
             let request = ToShard {
                 route,
@@ -125,6 +134,7 @@ impl Fetches {
         });
         let fetched = async move {
             let (fetched, _room) = receiver.await.expect("a fetch answers")?;
+            starts.borrow_mut().remove(&number);
             Ok((lane, fetched))
         };
         self.pending.push(Box::pin(fetched));
@@ -140,6 +150,10 @@ impl Fetches {
             self.last_page_bytes = rows.len() * size_bytes(&rows[..rows.len().min(1)]);
         }
         Ok(next)
+    }
+
+    pub fn least_start(&self) -> Option<Vec<u8>> {
+        self.starts.borrow().values().min().cloned()
     }
 
     pub fn count(&self) -> usize {

@@ -5,9 +5,9 @@
 //! the catalog has changed. A table tombstone is deleted once every shard has taken over the work of
 //! [purging](super::purge).
 //!
-//! A shard that goes on from its last copy may lose a drop whose table tombstone another shard has
-//! kept, and the table is then in use again. So a table tombstone bears its epoch, and is *void* once
-//! the epoch has leapt.
+//! After `recover --keep-later`, a shard may have lost a drop whose table tombstone another shard has
+//! kept, and the table is then in use again. So a table tombstone bears its epoch, and in such a cluster
+//! is *void* once the epoch has leapt. Any other recovery keeps a drop whole, or discards it whole.
 
 use std::cell::{Cell, Ref, RefCell};
 use std::collections::BTreeMap;
@@ -18,6 +18,8 @@ use protocol::Router;
 use protocol::gc::TABLE_TOMBSTONE_SLOT;
 use protocol::{Caller, PackedSelection, PageEnd, Scan};
 use types::{Expr, Output, Selected, Selection, Value};
+
+use crate::shards::DataNode;
 
 /// Two snapshots, between which a table was dropped.
 #[derive(Clone, Copy)]
@@ -43,8 +45,9 @@ impl TableTombstones {
 
     /// Whether the table may be in use after all. Its rows stay, and its table tombstone goes like any
     /// other.
-    pub fn is_void(&self, dropped: &Dropped) -> bool {
+    pub fn is_void(&self, dropped: &Dropped, node: &DataNode) -> bool {
         self.epoch.get().has_leapt_since(dropped.epoch)
+            && !has_recovered_only_whole(node)
             && !base::planted!("heed-a-void-table-tombstone")
     }
 
@@ -80,6 +83,14 @@ impl TableTombstones {
         }
         has_news
     }
+}
+
+/// Whether every forced recovery so far is known to have left no transaction in part.
+fn has_recovered_only_whole(node: &DataNode) -> bool {
+    // The releases that had no locales had no incarnations either, so their recoveries are not on record.
+    let is_on_record = !node.router.map().predates_locales();
+    let incarnation = node.bulletin.incarnation().filter(|_| is_on_record);
+    incarnation.is_some_and(|it| !it.generation.is_fenced() && it.written_off == Timestamp::ZERO)
 }
 
 /// Lists the table tombstones. `None` if it may have missed one.

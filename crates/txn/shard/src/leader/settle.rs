@@ -41,6 +41,22 @@ impl Leader {
         in_doubt.collect()
     }
 
+    /// If `finish` cannot be [trusted](Self::trusts_finish), begins to ask the oracle instead.
+    pub fn refers_to_the_oracle(self: &Rc<Self>, Finish { txn, recorded, .. }: Finish) -> bool {
+        let Some(recorded) = recorded.filter(|it| !self.trusts_finish(txn, *it)) else {
+            return false;
+        };
+        let ticket = move |it: &Self| it.locks.borrow().participant(txn)?.ticket_in_doubt();
+        let leader = self.clone();
+        let settle = async move {
+            leader.await_meeting(recorded.term).await;
+            if let Some(ticket) = ticket(&leader) {
+                leader.settle_abandoned(txn, ticket).await;
+            }
+        };
+        ticket(self).map(|_| self.spawn(settle)).is_some()
+    }
+
     /// Asks the oracle for an abort, which loses to a commit already there, and applies the answer.
     pub async fn settle_abandoned(self: Rc<Self>, txn: TxnId, ticket: Ticket) {
         let outcome = match self.node.oracle.abort(ticket).await {
@@ -85,7 +101,9 @@ impl Leader {
             };
             finishes.push(self.finish_as_recorded(txn, outcome));
         }
-        join_all(finishes).await;
+        if join_all(finishes).await.contains(&false) {
+            return Err(Unavailable.into());
+        }
         self.fold_through(through).await;
         Ok(())
     }
@@ -98,16 +116,22 @@ impl Leader {
         }
     }
 
-    async fn finish_as_recorded(self: &Rc<Self>, txn: TxnId, outcome: Outcome) {
+    /// Returns `false` if the primary that recorded it cannot be met.
+    async fn finish_as_recorded(self: &Rc<Self>, txn: TxnId, outcome: Outcome) -> bool {
+        let recorded = self.node.oracle.position();
+        if !self.comes_to_rest_on(recorded).await {
+            return false;
+        }
         // Behind a fence the oracle may lack decisions, and what is prepared here is evidence of that.
         if self.node.bulletin.is_fenced() {
-            return;
+            return true;
         }
         let finish = Finish {
             txn,
             outcome,
-            recorded: Some(self.node.oracle.position()),
+            recorded: Some(recorded),
         };
         verbs::finish_and_conclude(self, finish).await;
+        true
     }
 }

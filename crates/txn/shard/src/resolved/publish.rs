@@ -82,10 +82,12 @@ impl Replica {
             // time at which a successor had prepared something.
             leader.leadership.confirm().await.ok()?;
         }
+        let heard = oracle.position();
+        (!has_parts || leader.comes_to_rest_on(heard).await).then_some(())?;
         // The oracle may have gone on from a copy that lacks decisions.
         (!self.node.bulletin.is_fenced()).then_some(())?;
         if has_parts {
-            leader.log_oracle_position(oracle.position());
+            leader.log_oracle_position(heard);
         }
         leader.log(&Command::Resolve(now)).await.ok()?;
         self.readers.wake();

@@ -307,6 +307,7 @@ impl Writer<'_> {
             (Change::Remove(_), _) if base::planted!("remove-what-is-absent-unlocked") => {
                 (Mark::Nothing, Written::Unmatched)
             }
+            (Change::Remove(_), None) => (Mark::Row(None), Written::Mutated),
             (Change::Remove(_), _) => (Mark::RowLock(Mode::Update), Written::Unmatched),
             (Change::Lock(Lock { mode, aim, .. }), row)
                 if aim == Aim::Key || row.is_some() && mode == Mode::KeyShare =>

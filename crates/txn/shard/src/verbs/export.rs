@@ -2,13 +2,15 @@
 //!
 //! The store and the locks are captured in one instant, as for a scan. But a row that the store alone
 //! cannot answer for is only named, and the caller reads it in the ordinary way.
+//!
+//! A backup is a copy like any other, so each page waits for its turn at the node's throttle.
 
 use std::ops::ControlFlow::{Break, Continue};
 use std::rc::Rc;
 
 use base::codec::{self, Raw};
 use base::{GroupId, Key, KeySpan, SlotRange, TxnId};
-use protocol::{Caller, Export, Exported, Refusal};
+use protocol::{Caller, Export, Exported, Refusal, Verb};
 use storage::{DiskError, Space, View};
 
 use super::scan::ROWS_IN_A_LOOKUP;
@@ -47,6 +49,8 @@ pub async fn export(leader: Rc<Leader>, request: Export) -> Result<Exported, Ref
     if oldest_spiller.is_some_and(|txn| leader.may_have_sifted(txn)) {
         return Err(Refusal::AskAgain);
     }
+    let turn = node.replicas.throttle(page.rows.len());
+    let _or_it_would_be_asked_for_again = node.host.timeout(Export::TIMEOUT / 2, turn).await;
     Ok(page)
 }
 

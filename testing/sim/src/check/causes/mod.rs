@@ -210,7 +210,19 @@ impl Case<'_> {
             .steps
             .iter()
             .any(|it| it.words.has_advisory_lock());
+        // So is one whose pipeline had several transactions of unknown outcome.
+        let is_unknown_for_several = |it: &Exchange| {
+            it.failure().and_then(Failure::state) == Some(OUTCOME_UNKNOWN)
+                && it.sql.matches("COMMIT").count() > 1
+                && it.ended == self.failed.sent
+        };
         self.met_a_stop()
+            || self
+                .victim
+                .conversation
+                .exchanges
+                .iter()
+                .any(is_unknown_for_several)
             || self.run.disturbances.iter().any(ended_it)
             || has_session_lock && self.met_a_fault()
     }

@@ -61,6 +61,56 @@ fn at_any_moment_a_sequence_is_past_its_rows() {
 }
 
 #[test]
+fn a_sequence_that_is_set_back_just_after_the_moment_repeats_no_number() {
+    let repository = Rc::default();
+    let (before, after) = with_cluster(async |sim, cluster, operator| {
+        let teller = &mut client(cluster, TABLE).await;
+        let five = "INSERT INTO t SELECT nextval('t_id_seq') FROM generate_series(1, 5)";
+        drop(follow(sim, &operator, &repository).await);
+        cover(sim, &operator, moment_after(teller, five).await).await;
+        let before = moment_after(teller, five).await;
+        moment_after(teller, "DELETE FROM t; SELECT setval('t_id_seq', 1)").await;
+        sim.sleep(2 * SECOND).await;
+        let after = moment_after(teller, "SELECT 1").await;
+        cover(sim, &operator, after).await;
+        (before, after)
+    });
+    assert!(restored(&repository, Some(before), INSERT)[0][0] > 10);
+    assert_eq!(restored(&repository, Some(after), INSERT), [[2]]);
+}
+
+#[test]
+fn no_followed_moment_repeats_a_serial_while_two_coordinators_draw_and_a_follower_restarts() {
+    let repository = Rc::default();
+    let moments = with_cluster(async |sim, cluster, first| {
+        let cached = "ALTER SEQUENCE t_id_seq CACHE 3";
+        let mut tellers = [
+            client(cluster, TABLE).await,
+            cluster.connect(1).await.unwrap(),
+        ];
+        let mut moments = Vec::new();
+        drop(follow(sim, &first, &repository).await);
+        let second = Operator::new(sim, "second", cluster);
+        for step in 0..12 {
+            match step {
+                3 => drop(tellers[0].execute(cached).await.unwrap()),
+                6 => first.machine.crash(),
+                9 => drop(second.run(&repository, async |job| job.follow().await)),
+                _ => {}
+            }
+            moments.push(moment_after(&mut tellers[step % 2], INSERT).await);
+            sim.sleep(SECOND / 5).await;
+        }
+        cover(sim, &second, *moments.last().unwrap()).await;
+        moments
+    });
+    let ask = "SELECT count(*), (nextval('t_id_seq') > max(id))::int FROM t";
+    for (moment, rows) in moments.into_iter().zip(1..) {
+        assert_eq!(restored(&repository, Some(moment), ask), [[rows, 1]]);
+    }
+}
+
+#[test]
 fn a_quiet_time_is_covered_and_adds_no_file() {
     let repository = Rc::<InMemory>::default();
     let quiet = with_cluster(async |sim, cluster, operator| {

@@ -1,4 +1,4 @@
-//! Rolling upgrades under load. A node that reports a wider range of versions stands for the next release.
+//! Rolling upgrades under load. A node that reports a narrower range of versions stands for the last release.
 
 use base::{ClusterVersion, VersionRange, probe};
 use futures_lite::future::or;
@@ -7,11 +7,17 @@ use node::{Finalized, Role, UpgradeError};
 use sim::{Cluster, Layout, Member};
 use simhost::Sim;
 
-use super::{SOME_COMMITS, under_load};
+use super::{SOME_COMMITS, under_load_on};
 use crate::stage::{MILLISECOND, SECOND, prove};
 
-const OLD: VersionRange = VersionRange::THIS_BUILD;
-const NEW: VersionRange = VersionRange::new(OLD.oldest.0, OLD.newest.0 + 1);
+const NEW: VersionRange = VersionRange::THIS_BUILD;
+const OLD: VersionRange = VersionRange::new(NEW.oldest.0, NEW.oldest.0);
+
+fn founded_by_the_last_release() -> Layout {
+    let mut layout = Layout::default();
+    layout.settings.placement.versions = OLD;
+    layout
+}
 
 async fn restart_with(versions: VersionRange, cluster: &Cluster, member: &Member) {
     cluster
@@ -50,7 +56,7 @@ async fn watch<T>(sim: &Sim, cluster: &Cluster) -> T {
 
 #[test]
 fn a_cluster_serves_while_it_is_upgraded_taken_back_upgraded_again_and_finalized() {
-    under_load(&[], async |sim, trial| {
+    under_load_on(&founded_by_the_last_release(), &[], async |sim, trial| {
         let (cluster, admin) = (&trial.cluster, trial.cluster.admin());
         let upgrade = async {
             for versions in [NEW, OLD, NEW] {
@@ -84,7 +90,7 @@ fn a_node_that_goes_back_during_finalizing_either_prevents_that_or_is_refused() 
             for seed in 0..40 {
                 let sim = Sim::new(seed);
                 sim.run(async {
-                    let cluster = &Cluster::start(&sim, &Layout::default()).await;
+                    let cluster = &Cluster::start(&sim, &founded_by_the_last_release()).await;
                     for member in cluster.members() {
                         member.install(NEW);
                         member.start();

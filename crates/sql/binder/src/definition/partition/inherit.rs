@@ -319,7 +319,7 @@ impl Editor<'_> {
         let oid = match own.find(|it| are_alike((parent, original), (&table, *it))) {
             Some(oid) => oid,
             None => {
-                let (oid, id) = (self.new_oid(), self.new_storage());
+                let (oid, id) = (self.new_oid(), self.new_storage(table.schema));
                 let copy = Index {
                     oid,
                     id,

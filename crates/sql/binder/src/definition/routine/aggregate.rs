@@ -93,7 +93,7 @@ impl Editor<'_> {
             .iter()
             .any(|it| matches!(it, RoutineType::Polymorphic(_)));
         let (support, declared, settled) =
-            match signature::choose_routine(&name.name, with_library, &overloads, &types)? {
+            match signature::choose_routine(&name.name, with_library, &overloads, 0, &types)? {
                 Some(place) => {
                     self.require(Privileges::EXECUTE, own[place].oid)?;
                     let declared = own[place].returns.pattern();

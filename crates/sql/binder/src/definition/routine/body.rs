@@ -10,7 +10,7 @@ use types::{SqlError, SqlState, Type};
 
 use super::invalid;
 use crate::definition::editor::Editor;
-use crate::{Bound, Environment, ResultColumn, ValueType, Work, bind_in, fields_of};
+use crate::{Bound, Environment, Inputs, ResultColumn, ValueType, Work, bind_statement, fields_of};
 
 impl Editor<'_> {
     /// Returns the objects that it has found the body to name.
@@ -37,11 +37,9 @@ impl Editor<'_> {
             let types = routine
                 .inputs()
                 .map(|it| ValueType::new(plain(it.ty), it.ty.modifier()));
-            let bound = bind_in(
-                statement,
-                &self.names,
-                Environment::of_inputs(routine, types.collect()),
-            )?;
+            let mut inputs = Inputs::of_routine(Environment::of_inputs(routine, types.collect()));
+            inputs.is_kept_as_text = is_standard;
+            let bound = bind_statement(statement, &self.names, inputs)?;
             if is_standard && matches!(bound.work, Work::Utility) {
                 return Err(SqlError::unsupported(
                     "a utility statement in an unquoted function body",

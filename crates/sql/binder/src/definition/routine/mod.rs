@@ -45,7 +45,8 @@ impl Editor<'_> {
         {
             self.change_table(table.oid, |editor, table| {
                 for index in table.indexes.iter_mut().filter(|it| is_outdated(it)) {
-                    (index.id, index.state) = (editor.new_storage(), catalog::IndexState::Ready);
+                    (index.id, index.state) =
+                        (editor.new_storage(table.schema), catalog::IndexState::Ready);
                 }
             });
         }

@@ -43,11 +43,10 @@ impl Preparations {
 }
 
 impl Draft {
-    /// That of a transaction which has so far only prepared these statements.
-    pub fn after(preparations: &Preparations) -> Self {
-        let mut draft = Self::default();
-        draft.premises.preparations = preparations.clone();
-        draft
+    /// Makes it that of a transaction which has so far only prepared these statements.
+    pub fn restart_after(&mut self, preparations: &Preparations) {
+        self.end();
+        self.premises.preparations = preparations.clone();
     }
 
     pub fn preparations(&self) -> &Preparations {

@@ -1,7 +1,9 @@
 //! Runs definitions: the catalog's part is left to an [`Author`], and the rows' part is done here.
 
 mod check_index;
+mod event_triggers;
 mod in_use;
+mod refresh;
 mod validate;
 mod work;
 
@@ -15,6 +17,7 @@ use parser::ast::Access;
 use parser::ast::definition::{Behavior, Command, Definition, Kind, TableLock};
 use types::{SqlError, SqlState};
 
+pub use self::event_triggers::Occasions;
 use super::Executor;
 use crate::catalog::{Author, Built, Request, Settled, Sponsor};
 use crate::{CommandTag, Failure, RowSink, SessionState, variables};
@@ -39,6 +42,11 @@ impl Executor {
         );
         let request = request(Step::Run(command), session_state);
         let mut settled = author.settle(&request).await?;
+        if Box::pin(self.fire_before((definition.tag, &settled), session_state, author.txn)).await?
+        {
+            // What the triggers have done may change what the command comes to.
+            settled = Box::pin(author.settle(&request)).await?;
+        }
         refuse_if_checks_are_pending(definition, &settled, session_state)?;
         in_use::refuse_if_under_a_cursor(definition, &settled, session_state)?;
         if let Some(index) = settled.alteration.awaited_index {
@@ -56,15 +64,42 @@ impl Executor {
             .warnings
             .drain(..)
             .for_each(|it| sink.warning(&it));
+        if let Command::Refresh(refresh) = command
+            && refresh.with_data
+        {
+            Box::pin(self.refresh(&refresh.name, &settled, session_state, author.txn)).await?;
+        }
         author.store(&settled).await?;
+        Box::pin(self.complete(definition, &settled, session_state, txn)).await
+    }
+
+    /// What follows once the catalog is stored: filling a new table, and the event triggers.
+    async fn complete(
+        &self,
+        definition: &Definition,
+        settled: &Settled,
+        session_state: &SessionState,
+        txn: &mut Transaction,
+    ) -> Result<CommandTag, Failure> {
+        let mut tag = CommandTag::Plain(definition.tag);
+        if let Command::CreateMaterializedView(create) = &definition.command
+            && let Some(table) = settled.new_table().filter(|_| create.with_data)
+        {
+            tag = CommandTag::Select(
+                Box::pin(self.populate(table, work::Contents::Empty, session_state, txn)).await?,
+            );
+        }
         if let Command::CreateTable(create) = &definition.command
             && let Some(query) = &create.source
             && let Some(table) = settled.new_table()
         {
-            let count = self.fill(table, query, session_state, txn).await?;
-            return Ok(CommandTag::Select(count));
+            let count = self
+                .fill_new_table(table, query, session_state, txn)
+                .await?;
+            tag = CommandTag::Select(count);
         }
-        Ok(CommandTag::Plain(definition.tag))
+        Box::pin(self.fire_after((definition.tag, settled), session_state, txn)).await?;
+        Ok(tag)
     }
 
     /// `pg_dump` locks each table that it will read. One that has its name only in an imported snapshot
@@ -108,8 +143,8 @@ impl Executor {
         Ok(())
     }
 
-    /// Whether it makes an index on each of a table's partitions. Those are built in one transaction.
-    pub async fn indexes_partitions(
+    /// Whether it makes an index on a temporary table, on each of a table's partitions, or under an event trigger. Those are built in one transaction.
+    pub async fn indexes_at_once(
         &self,
         definition: &Definition,
         session_state: &SessionState,
@@ -117,11 +152,28 @@ impl Executor {
         let Command::CreateIndex(create) = &definition.command else {
             return Ok(false);
         };
-        let names =
-            session_state.names_in(self.catalogs.latest(session_state.database_oid).await?.0);
+        let (latest, _) = self.catalogs.latest(session_state.database_oid).await?;
+        let names = session_state.names_in(session_state.draft.borrow().over(&latest));
         let found = names.relation(create.table.schema.as_deref(), &create.table.name);
-        Ok(!create.is_concurrent
-            && matches!(found, Some(Relation::Table(it)) if it.partitioning.is_some()))
+        let is_partitioned =
+            matches!(found, Some(Relation::Table(it)) if it.partitioning.is_some());
+        Ok(found.is_some_and(|it| it.schema().is_temporary())
+            || (catalog::DdlEvent::ALL.iter()).any(|it| {
+                *it != catalog::DdlEvent::Drop
+                    && !latest.event_triggers_on(*it, definition.tag).is_empty()
+            })
+            || is_partitioned && !create.is_concurrent)
+    }
+
+    pub(super) async fn settle_temporary(
+        &self,
+        session_state: &SessionState,
+        txn: &mut Transaction,
+    ) -> Result<(), Failure> {
+        let request = request(Step::Commit(&[]), session_state);
+        self.catalogs
+            .settle_temporary(request, &session_state.draft, txn)
+            .await
     }
 
     /// Runs one that commits by itself, outside any transaction of the session's. Returns the
@@ -250,6 +302,7 @@ fn request<'a>(step: Step<'a>, session_state: &'a SessionState) -> Request<'a> {
         path: session_state.variables.search_path().into(),
         zone: session_state.variables.style().zone.clone(),
         dates: session_state.variables.style().dates,
+        cluster_version: session_state.cluster_version(),
         vintage: session_state.variables.vintage(),
         now: Some(session_state.block_time.get()),
         accept_setting: &variables::accept_stored,

@@ -3,21 +3,30 @@
 use std::rc::Rc;
 use std::sync::Arc;
 
-use base::Key;
-use binder::Inference;
+use base::{Key, KeySpan};
 use binder::definition::{Alteration, Work};
-use catalog::{Catalog, Index, Object, Oid, Relation, Sequence, Source, Table};
-use coordinator::{Change, Reader, Transaction, TxnError};
+use binder::{BoundStatement, Inference};
+use catalog::{Catalog, Index, Namespace, Object, Oid, Relation, Sequence, Source, Table};
+use coordinator::{Change, Lot, Reader, Transaction, TxnError};
 use parser::ast::{Query, Statement};
 use planner::{PlanContext, Root, Target};
 use types::{Expr, SqlError, key};
 
-use crate::catalog::{Admission, TableRows, duplicate_in};
+use crate::catalog::{Admission, Entries, TableRows, duplicate_in};
+use crate::execute::spill::Sorter;
 use crate::execute::{Context, Executor, Row, Run, Stream};
 use crate::{Failure, SessionState};
 
 /// A request is closed once it is this large, so that it fits in a frame.
 const MAX_BATCH_BYTES: usize = 1 << 20;
+
+/// What a table has before it is filled.
+#[derive(PartialEq, Eq)]
+pub(super) enum Contents {
+    Empty,
+    OldRows,
+}
+const LOTS_INSERTED_AT_ONCE: usize = 4;
 
 impl Executor {
     pub(super) async fn work_on_rows(
@@ -46,8 +55,8 @@ impl Executor {
         Ok(())
     }
 
-    /// Inserts a query's rows in a table that has just been made from it, and counts them.
-    pub(super) async fn fill(
+    /// Fills a table that has just been made from `query`.
+    pub(super) async fn fill_new_table(
         &self,
         table: &Rc<Table>,
         query: &Query,
@@ -55,12 +64,28 @@ impl Executor {
         txn: &mut Transaction,
     ) -> Result<u64, Failure> {
         let statement = Statement::Select(query.clone().into());
-        let plan = loop {
+        let bind = |names: &mut Namespace| {
             // The query is bound as any other would be now, but cannot name the table that it fills.
-            let mut names = self.names(session_state, txn).await?;
             names.catalog =
                 (session_state.draft.borrow_mut()).for_filling(table.oid, &names.catalog);
-            let bound = binder::bind(&statement, &names, &[], Inference::FirstUse)?;
+            Ok(binder::bind(&statement, names, &[], Inference::FirstUse)?)
+        };
+        self.fill(table, Contents::Empty, bind, session_state, txn)
+            .await
+    }
+
+    /// Gives a table just the rows of the query that `bind` gives, and counts them.
+    pub(super) async fn fill(
+        &self,
+        table: &Rc<Table>,
+        contents: Contents,
+        bind: impl Fn(&mut Namespace) -> Result<BoundStatement, Failure>,
+        session_state: &SessionState,
+        txn: &mut Transaction,
+    ) -> Result<u64, Failure> {
+        let plan = loop {
+            let mut names = self.names(session_state, txn).await?;
+            let bound = bind(&mut names)?;
             let plan = planner::plan(bound, &names.catalog)?;
             if self.admit(&plan, session_state, txn).await? == Admission::Granted {
                 break plan;
@@ -87,10 +112,23 @@ impl Executor {
             .map(|it| it.default());
         let values: Vec<_> = given.chain(hidden).collect();
         let (mut stream, mut count) = (Stream::open(root, &run.parameters), 0);
+        // A function in the query may read the old rows, so they stay until it has ended.
+        let mut spool = (contents == Contents::OldRows)
+            .then(|| Sorter::of_rows(&self.spill_resources(), Vec::new()));
         while let Some(rows) = stream.next(&cx).await? {
             count += rows.len() as u64;
-            cx.store_rows(table, cx.evaluate(&values, &rows, &[]).await?)
-                .await?;
+            let rows = cx.evaluate(&values, &rows, &[]).await?;
+            match &mut spool {
+                Some(spool) => spool.add_rows(rows).await?,
+                None => cx.store_rows(table, rows).await?,
+            }
+        }
+        if let Some(spool) = spool {
+            cx.delete_all(table).await?;
+            let mut spooled = spool.finish().await?;
+            while let Some(rows) = spooled.take(cx.batch_rows()).await? {
+                cx.store_rows(table, rows).await?;
+            }
         }
         cx.check_reads_after_locks(Ok(count)).await
     }
@@ -176,23 +214,34 @@ impl Context<'_> {
             }
             self.breathe(1);
         }
-        self.insert_all(table, changes).await
+        self.write_in_batches(table, changes).await
     }
 
-    async fn build(&self, reader: &Reader, table: &Table, index: &Index) -> Result<(), Failure> {
-        let mut rows = TableRows::any(reader, table, None);
-        while let Some(rows) = rows.next().await? {
-            let mut entries = Vec::new();
-            for row in &rows {
-                entries.extend(self.entries_of(table, index, row)?);
-                self.breathe(1);
-                if entries.len() > rows.len().max(self.batch_rows()) {
-                    self.insert_all(table, std::mem::take(&mut entries)).await?;
+    async fn build(
+        &self,
+        reader: &Reader,
+        table: &Rc<Table>,
+        index: &Index,
+    ) -> Result<(), Failure> {
+        let (subject, start) = (
+            (&self.run.catalog, table, index),
+            KeySpan::table(table.id).start,
+        );
+        let mut entries = Entries::new(&self.executor.catalogs, subject, reader, start);
+        loop {
+            let waves = entries.next().await?;
+            if waves.is_empty() {
+                return Ok(());
+            }
+            for wave in waves {
+                crate::room::check_growth(self.executor.placement.room())?;
+                let mut txn = self.txn().await;
+                let since = txn.id().start();
+                for left in txn.load(&wave, since).await?.chunks(LOTS_INSERTED_AT_ONCE) {
+                    insert_left(&mut txn, table, index, left).await?;
                 }
             }
-            self.insert_all(table, entries).await?;
         }
-        Ok(())
     }
 
     fn entries_of(
@@ -205,8 +254,12 @@ impl Context<'_> {
         Ok(entries.map(|it| (it.key, Change::Insert(it.row))))
     }
 
-    /// Into storage that is new, so that any clash is between two of the table's rows.
-    async fn insert_all(&self, table: &Table, changes: Vec<(Key, Change)>) -> Result<(), Failure> {
+    /// Nobody else writes that storage, so any clash is between two of the table's rows.
+    pub(super) async fn write_in_batches(
+        &self,
+        table: &Table,
+        changes: Vec<(Key, Change)>,
+    ) -> Result<(), Failure> {
         let mut changes = changes.into_iter().peekable();
         while changes.peek().is_some() {
             crate::room::check_growth(self.executor.placement.room())?;
@@ -229,6 +282,23 @@ impl Context<'_> {
         }
         Ok(())
     }
+}
+
+/// Inserts the entries that a load has left, unless they are there.
+async fn insert_left(
+    txn: &mut Transaction,
+    table: &Table,
+    index: &Index,
+    left: &[Lot],
+) -> Result<(), Failure> {
+    let each = || left.iter().flat_map(Lot::each);
+    let changes = each().map(|(key, row)| (key, Change::InsertOrFind(row, None)));
+    for ((_, row), found) in each().zip(txn.write(changes.collect()).await?) {
+        if found.row().is_some_and(|other| *other != row) {
+            return Err(duplicate_in(table, index, &types::row::decode(&row)?).into());
+        }
+    }
+    Ok(())
 }
 
 fn table_in(catalog: &Catalog, oid: Oid) -> &Rc<Table> {

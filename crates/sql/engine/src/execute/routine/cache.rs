@@ -58,6 +58,8 @@ pub(super) struct Planned {
     pub variables: Vec<(Slot, ValueType)>,
     /// Its outputs, if it is a query with nothing else.
     pub simple: Option<Vec<Expr>>,
+    /// Whether it has those, and a [template](super::template) could work them out.
+    pub is_at_hand: bool,
     /// If not, it is the same at any snapshot.
     pub touches_data: bool,
 }
@@ -110,7 +112,8 @@ impl Routines {
         routine: &Rc<Routine>,
         epoch: CatalogEpoch,
         memory: &Memory,
-    ) -> Result<Rc<Compiled>, SqlError> {
+        calls: &super::Calls,
+    ) -> Result<Rc<Compiled>, crate::Failure> {
         let is_stale =
             |it: &Kept| it.epoch < epoch || it.body_bytes > memory.limit_bytes() / BODIES_IN_MEMORY;
         if is_stale(&self.0.borrow()) {
@@ -128,6 +131,7 @@ impl Routines {
         {
             return Ok(known.clone());
         }
+        calls.refuse_if_templating()?;
         let compiled = Rc::new(match &routine.body {
             Body::PlPgSql(text) => Compiled::new(text, memory, |it| {
                 parser::parse_plpgsql(it, &Heading::of(routine)).map(Code::PlPgSql)

@@ -1,6 +1,6 @@
 //! What a session keeps of the routines that it is running: their depth, and their cursors.
 
-use std::cell::{Cell, OnceCell, RefCell};
+use std::cell::{Cell, OnceCell, Ref, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
@@ -9,6 +9,8 @@ use planner::PlanContext;
 use types::{SqlError, SqlState};
 
 use super::open_cursor::{Cursor, Remainder};
+use super::template::Templating;
+use crate::Failure;
 use crate::execute::memory::Share;
 use crate::execute::trigger::Firing;
 use crate::execute::{Executor, Run, SavepointNumber};
@@ -19,6 +21,7 @@ const MAX_CURSORS: usize = 1000;
 
 #[derive(Default)]
 pub struct Calls {
+    pub occasions: crate::execute::define::Occasions,
     stack: RefCell<Vec<Call>>,
     /// Whether the client's statement is a transaction by itself, which a procedure may then end.
     is_alone: Cell<bool>,
@@ -26,6 +29,7 @@ pub struct Calls {
     is_transaction_new: Cell<bool>,
     /// See [`confined`](super::confined).
     are_confined: Cell<bool>,
+    templating: RefCell<Option<Templating>>,
     cursors: RefCell<BTreeMap<String, Cursor>>,
     unnamed_cursors: Cell<u64>,
     /// What all the rows that they hold take together.
@@ -64,6 +68,19 @@ impl Calls {
 
     pub fn are_confined(&self) -> bool {
         self.are_confined.get()
+    }
+
+    pub(super) fn set_templating(&self, templating: Option<Templating>) {
+        self.templating.replace(templating);
+    }
+
+    pub(super) fn templating(&self) -> Ref<'_, Option<Templating>> {
+        self.templating.borrow()
+    }
+
+    /// Guards whatever would parse text, or outlast a call that is [given up](super::template).
+    pub(super) fn refuse_if_templating(&self) -> Result<(), Failure> {
+        (self.templating().is_none().then_some(())).ok_or_else(Failure::needs_snapshot)
     }
 
     pub(super) fn is_at_top_and_alone(&self) -> bool {

@@ -23,6 +23,7 @@ mod procedure;
 mod restart;
 mod rows;
 mod sql;
+mod template;
 
 use std::rc::Rc;
 
@@ -207,6 +208,11 @@ impl Context<'_> {
         Ok(self.enter(invocation, Some(firing)).await?.into_value())
     }
 
+    pub(super) async fn call_event_trigger(&self, function: Oid) -> Result<(), Failure> {
+        let invocation = Invocation::new(function, Row::new(), &self.run.catalog)?;
+        self.enter(invocation, None).await.map(drop)
+    }
+
     async fn enter(
         &self,
         invocation: Invocation,
@@ -250,6 +256,7 @@ impl Nest<'_> {
                 &routine,
                 self.txn.catalog_epoch(),
                 &self.executor.memory,
+                &self.session_state.calls,
             )?;
             // A foreign key's action runs with the rights of its table's owner, and so does what it calls.
             let definer = Some(routine.owner)

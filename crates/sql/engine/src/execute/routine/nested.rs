@@ -146,6 +146,7 @@ impl<'a> Nest<'a> {
                 && !plan.plan_context.takes_explicit_locks;
             let touches_data = !is_inert || matches!(source.statement, Some(Statement::Call(_)));
             Ok::<_, SqlError>(Rc::new(Planned {
+                is_at_hand: !touches_data && simple.iter().flatten().all(planner::is_at_hand),
                 plan,
                 outlook,
                 trigger,
@@ -171,6 +172,11 @@ impl<'a> Nest<'a> {
             && (outcome.is_some() || !base::planted!("use-a-late-value-early"))
         {
             return outcome.ok_or_else(Failure::needs_snapshot);
+        }
+        if let Some(templating) = &*self.session_state.calls.templating() {
+            let statement = (&*planned, &parameters(&planned, source));
+            let outcome = self.follow_template(templating, statement, source.needed);
+            return outcome.map_err(|_unexpected| Failure::needs_snapshot());
         }
         // Most of a routine's expressions need nothing but its variables.
         if let Some(outputs) = planned
@@ -267,7 +273,7 @@ impl<'a> Nest<'a> {
                 SqlState::FEATURE_NOT_SUPPORTED,
                 format!("{name} is not allowed in a non-volatile function"),
             )),
-            _ => writes.map_or(Ok(()), |name| self.session_state.refuse_if_read_only(name)),
+            _ => statement.map_or(Ok(()), |it| self.session_state.check_access_for(it)),
         }
     }
 
@@ -462,6 +468,10 @@ impl<'a> Nest<'a> {
                 *scope,
             )?,
             SessionStatement::Reset(name) => set(name, None, SetScope::Session)?,
+            SessionStatement::Listen(channel) => {
+                self.session_state.listen(channel, &self.executor.memory)?
+            }
+            SessionStatement::Unlisten(channel) => self.session_state.unlisten(channel.as_deref()),
             SessionStatement::Show(name) => {
                 rows = Rows::just(vec![self.session_state.variables.show(name)?.into()]);
                 Rc::make_mut(&mut description).columns = Some(vec![ResultColumn::new(

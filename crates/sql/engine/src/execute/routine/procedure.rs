@@ -20,7 +20,11 @@ use crate::variables::{ISOLATION, Moment};
 use crate::{CommandTag, Failure, RowSink, SessionState};
 
 impl Executor {
-    fn nest<'a>(&'a self, session_state: &'a SessionState, txn: &'a mut Transaction) -> Nest<'a> {
+    pub(super) fn nest<'a>(
+        &'a self,
+        session_state: &'a SessionState,
+        txn: &'a mut Transaction,
+    ) -> Nest<'a> {
         Nest {
             executor: self,
             session_state,
@@ -152,7 +156,7 @@ impl Nest<'_> {
             return Err(SqlError::new(SqlState::INVALID_TRANSACTION_TERMINATION, message).into());
         }
         let (executor, session_state) = (self.executor, self.session_state);
-        if commits && session_state.deferred.borrow().has_checks() {
+        if commits && session_state.deferred.borrow().has_work() {
             executor.check_deferred(session_state, self.txn).await?;
         }
         session_state.calls.close_cursors();

@@ -13,17 +13,32 @@ use super::{Invocation, Nest, Rows, Variable, in_context};
 use crate::Failure;
 
 /// A standard body looks for its names where it did when it was made.
-fn names_for(routine: &Routine, names: &Namespace) -> Namespace {
+fn names_for(routine: &Routine, names: &Namespace) -> Result<Namespace, types::SqlError> {
     let Body::Standard { search_path, .. } = &routine.body else {
-        return names.clone();
+        return Ok(names.clone());
     };
     let schemas = search_path
         .iter()
         .filter_map(|it| names.catalog.schema(*it));
-    Namespace {
-        path: std::rc::Rc::from_iter(schemas.map(|it| it.name.clone())).into(),
-        ..names.clone()
+    // No temporary table may take the place of a permanent one that the body was made with.
+    let used = Vec::from_iter(
+        (names.catalog.used_by(routine)).filter_map(|it| names.catalog.relation(it)),
+    );
+    let reads_temporary = used.iter().any(|it| it.oid().is_temporary());
+    let mut namesakes = used
+        .iter()
+        .filter_map(|it| names.relation(Some(catalog::PG_TEMP), it.name()));
+    if reads_temporary && namesakes.any(|new| used.iter().all(|it| it.oid() != new.oid())) {
+        let feature = "hiding a table from a standard body that reads a temporary one";
+        return Err(types::SqlError::unsupported(feature));
     }
+    let path = schemas
+        .map(|it| it.name.clone())
+        .chain((!reads_temporary).then(|| catalog::PG_TEMP.to_owned()));
+    Ok(Namespace {
+        path: std::rc::Rc::from_iter(path).into(),
+        ..names.clone()
+    })
 }
 
 impl Nest<'_> {
@@ -49,7 +64,7 @@ impl Nest<'_> {
             let bind = |other: Option<&Statement>, names: &Namespace| {
                 binder::bind_in(
                     other.unwrap_or(statement),
-                    &names_for(&routine, names),
+                    &names_for(&routine, names)?,
                     Environment::of_inputs(&routine, numbered(&variables).types),
                 )
             };

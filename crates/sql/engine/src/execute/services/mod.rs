@@ -97,6 +97,9 @@ impl Services<'_> {
             Service::Database => self.session_state.database.as_str().into(),
             Service::LastCommit => self.session_state.last_commit.get().map(bigint).into(),
 
+            Service::Query => (self.session_state.activity.query())
+                .ok_or_else(|| SqlError::unsupported("current_query() in so long a query"))?
+                .into(),
             Service::ConnectionId => i64::from(self.session_state.connection_id).into(),
             Service::ClientAddress => self.client_address()?,
             Service::ClientPort => self
@@ -204,6 +207,7 @@ impl Context<'_> {
             Service::TransactionId => for_all(bigint(self.txn().await.serial())),
             Service::Routine(call) => Box::pin(self.call_for_each(call, calls)).await,
             Service::SequenceRow => self.sequence_rows(&calls).await,
+            Service::LastDrawn => Box::pin(self.last_drawn(&calls)).await,
             Service::Statistics(it) => Box::pin(self.statistics(it, &calls)).await,
             Service::Replication(it) => Box::pin(self.replication(it, &calls)).await,
             Service::CheckIndex => self.check_indexes(&calls).await,
@@ -221,6 +225,13 @@ impl Context<'_> {
                     answers.push(self.advise(call, name).await?);
                 }
                 Ok(answers)
+            }
+            Service::Notify => {
+                for call in &calls {
+                    let [channel, payload] = [0, 1].map(|it| call[it].as_text().unwrap_or(""));
+                    (self.session_state).notify(channel, payload, &self.executor.memory)?;
+                }
+                for_all(advisory::void())
             }
             Service::Sleep => {
                 let seconds = calls.iter().filter_map(|call| sleep_seconds(&call[0]));

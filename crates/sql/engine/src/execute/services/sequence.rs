@@ -84,6 +84,27 @@ impl Context<'_> {
         self.newest_catalog(calls).await.map(|_| values)
     }
 
+    pub(super) async fn last_drawn(&self, calls: &[Row]) -> Result<Vec<Value>, Failure> {
+        let (latest, _) = (self
+            .executor
+            .catalogs
+            .latest(self.session_state.database_oid))
+        .await?;
+        let (services, mut values) = (self.services(), vec![Value::Null; calls.len()]);
+        for (call, value) in calls.iter().zip(&mut values) {
+            let Some(sequence) = services.sequence(call)? else {
+                continue;
+            };
+            services.require(Privileges::SELECT | Privileges::USAGE, sequence.oid)?;
+            if let [last, Value::Boolean(true)] =
+                self.position_now(sequence, &latest).await?.values()
+            {
+                *value = last;
+            }
+        }
+        Ok(values)
+    }
+
     /// Waits for any other transaction that is changing a sequence that `calls` name.
     async fn newest_catalog(&self, calls: &[Row]) -> Result<Rc<Catalog>, Failure> {
         let (known, draft) = (&self.run.catalog, &self.session_state.draft);
@@ -114,7 +135,7 @@ impl Context<'_> {
             latest = self.lock_sequences(&others).await?;
         }
         draft.borrow_mut().note_draw((known, &latest), &others)?;
-        Ok(match is_author {
+        Ok(match is_author || draft.borrow().has_temporary() {
             true => with_sequences(known, &latest, &others),
             false => latest,
         })
@@ -184,7 +205,9 @@ impl Services<'_> {
         count: usize,
         values: &mut Vec<Value>,
     ) -> Result<(), Failure> {
-        self.session_state.refuse_if_read_only("nextval()")?;
+        if !sequence.oid.is_temporary() {
+            self.session_state.refuse_if_read_only("nextval()")?;
+        }
         let end = values.len() + count;
         let cached = self.remembered().cached.remove(&sequence.oid);
         let epoch = self.executor.coordinator.likely_catalog();
@@ -240,7 +263,9 @@ impl Services<'_> {
             return Ok(Value::Null);
         };
         self.require(Privileges::UPDATE, sequence.oid)?;
-        self.session_state.refuse_if_read_only("setval()")?;
+        if !sequence.oid.is_temporary() {
+            self.session_state.refuse_if_read_only("setval()")?;
+        }
         let (number, position) = match operands[1..] {
             [Value::Integer(next), Value::Boolean(false)] => (next, Position::Before(next)),
             [Value::Integer(last), ..] => (last, Position::After(last)),

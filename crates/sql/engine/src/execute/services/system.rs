@@ -167,7 +167,7 @@ impl Context<'_> {
     /// only reads, and sees the rows that a table has since lost to a truncation, is shown the
     /// counter that numbered those, if it is further on. A dump would otherwise restore a sequence
     /// that repeats them.
-    async fn position_now(
+    pub(super) async fn position_now(
         &self,
         known: &Rc<Sequence>,
         latest: &Catalog,

@@ -7,11 +7,13 @@
 mod merge;
 mod run;
 mod sorter;
+mod stored;
 
 use types::{Accumulator, Direction, Nulls, SortKey, Value, row};
 
 pub use run::{Quota, Resources, Run, RunFile};
 pub use sorter::{Sorted, Sorter};
+pub use stored::StoredRows;
 
 use super::Row;
 

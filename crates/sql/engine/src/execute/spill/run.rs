@@ -97,13 +97,14 @@ impl RunFile {
         }
         self.file.write_at(offset, &bytes).map_err(unusable)?;
         Ok(Block {
+            entries: entries.len(),
             offset,
             length: bytes.len(),
             checksum: xxh3_64(&bytes),
         })
     }
 
-    fn read(&self, block: &Block) -> Result<Vec<Entry>, SqlError> {
+    pub(super) fn read(&self, block: &Block) -> Result<Vec<Entry>, SqlError> {
         let mut bytes = vec![0; block.length];
         (self.file.read_at(block.offset, &mut bytes)).map_err(unusable)?;
         effort::progress(codec::EFFORT_FOR_A_BYTE * bytes.len());
@@ -128,7 +129,9 @@ fn unusable(error: io::Error) -> SqlError {
         .with_hint("A coordinator keeps them in its --dir, or else in TMPDIR.")
 }
 
-struct Block {
+#[derive(Clone, Copy)]
+pub(super) struct Block {
+    pub entries: usize,
     offset: u64,
     length: usize,
     checksum: u64,
@@ -166,6 +169,10 @@ impl Run {
             loaded: Vec::new().into_iter(),
             block_bytes,
         })
+    }
+
+    pub(super) fn into_blocks(self) -> VecDeque<Block> {
+        self.blocks
     }
 
     pub fn read(&mut self) -> Result<Option<Entry>, SqlError> {

@@ -12,6 +12,7 @@ use super::sets::Seen;
 use super::{Pulled, Source, Stream, pick};
 use crate::execute::evaluate::with_slots;
 use crate::execute::memory::MemoryReservation;
+use crate::execute::spill::StoredRows;
 use crate::execute::write::{Field, LateRows, Superseded};
 use crate::execute::{Context, Parameters, Row};
 use crate::{Failure, ResultColumn, RowSink};
@@ -21,6 +22,8 @@ use crate::{Failure, ResultColumn, RowSink};
 pub struct Spool {
     has_started: bool,
     rest: Option<Stream>,
+    /// The first of a query's rows, if they are many. `rows` has those that follow.
+    stored: StoredRows,
     rows: Vec<Row>,
     /// In a blind transaction, the rows that are yet to come. `rows` has nulls for what is not known.
     late: LateRows,
@@ -56,6 +59,20 @@ impl Spool {
     fn add(&mut self, cx: &Context<'_>, rows: Vec<Row>) -> Result<(), SqlError> {
         self.reservation.keep(cx, &rows)?;
         self.rows.extend(rows);
+        Ok(())
+    }
+
+    async fn add_or_store(&mut self, cx: &Context<'_>, rows: Vec<Row>) -> Result<(), SqlError> {
+        rows.iter().for_each(|it| self.reservation.add(it));
+        self.rows.extend(rows);
+        if self.reservation.must_spill(cx, true)? {
+            let (resources, rows) = (
+                cx.executor.spill_resources(),
+                std::mem::take(&mut self.rows),
+            );
+            Box::pin(self.stored.append(&resources, rows)).await?;
+            self.reservation = MemoryReservation::default();
+        }
         Ok(())
     }
 }
@@ -156,20 +173,27 @@ impl Source for Sharing {
         if !spool.late.0.iter().all(is_known) {
             return Err(Failure::needs_snapshot());
         }
-        if self.given == spool.rows.len() {
+        if self.given == spool.stored.count() + spool.rows.len() {
             let Some(rest) = &mut spool.rest else {
                 spool.superseded.reveal(cx, usize::MAX);
                 return Ok(None);
             };
             match rest.take(cx, wanted).await? {
-                Some(rows) => spool.add(cx, rows)?,
+                Some(rows) => spool.add_or_store(cx, rows).await?,
                 None => spool.rest = None,
             }
         }
-        let rows = spool.rows[self.given..]
-            .iter()
-            .take(wanted.min(cx.step_rows()));
-        let rows: Vec<_> = rows.map(|row| pick(row, &common.columns)).collect();
+        let picked = |row: &Row| pick(row, &common.columns);
+        let rows: Vec<_> = match self.given.checked_sub(spool.stored.count()) {
+            Some(place) => (spool.rows[place..].iter().take(wanted.min(cx.step_rows())))
+                .map(picked)
+                .collect(),
+            None => Box::pin(spool.stored.from(&cx.executor.host, self.given))
+                .await?
+                .iter()
+                .map(picked)
+                .collect(),
+        };
         self.given += rows.len();
         spool.superseded.reveal(cx, self.given);
         Ok(Some(rows))

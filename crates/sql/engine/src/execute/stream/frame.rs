@@ -3,10 +3,10 @@
 use std::cmp::Ordering;
 use std::collections::VecDeque;
 use std::ops::Range;
-use std::rc::Rc;
+use std::sync::Arc;
 
 use binder::algebra::{Frame, FrameEdge, FrameExclusion, FrameOffset, FrameUnit};
-use planner::Window;
+use planner::WindowSpec;
 use types::{Direction, SortKey, SqlError, SqlState, Value, compare_rows, row};
 
 use crate::execute::{Parameters, Row};
@@ -14,7 +14,7 @@ use crate::execute::{Parameters, Row};
 /// The rows that have come so far, but for the forgotten ones, and which of them are peers.
 /// Places and groups count from the partition's start.
 pub struct Partition {
-    window: Rc<Window>,
+    window: Arc<WindowSpec>,
     pub parameters: Parameters,
     rows: VecDeque<Row>,
     held_bytes: usize,
@@ -31,7 +31,7 @@ enum Side {
 }
 
 impl Partition {
-    pub fn new(window: &Rc<Window>, parameters: &Parameters) -> Self {
+    pub fn new(window: &Arc<WindowSpec>, parameters: &Parameters) -> Self {
         Self {
             window: window.clone(),
             parameters: parameters.clone(),

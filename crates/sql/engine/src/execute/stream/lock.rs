@@ -179,6 +179,9 @@ impl Locking {
         let (target, mut free) = (&lock.targets[0], Vec::new());
         // Sharers do not keep each other out, and a row of a join may fail at another of its locks.
         let is_contested = lock.targets.len() == 1 && target.lock.mode > Mode::Share;
+        // A cursor may be fetched long after its snapshot, and at the default level has no second look.
+        let is_late = cx.run.kept.watch.is_some() && cx.txn().await.has_fences();
+        let may_skip_stale = target.router.is_none() && !is_late;
         loop {
             let wanted = (free.len() + window).min(cx.batch_rows());
             self.read_ahead(cx, wanted).await?;
@@ -189,7 +192,7 @@ impl Locking {
             if keys.is_empty() {
                 return Ok(());
             }
-            let found = cx.found(self.searches.first().filter(|_| target.router.is_none()));
+            let found = cx.found(self.searches.first().filter(|_| may_skip_stale));
             let tested = (cx.txn().await).test_locks(found, target.lock.mode, keys.clone());
             let tested = tested.await?;
             if tested.contains(&Availability::Stale) {
@@ -281,15 +284,8 @@ async fn lock_keys(
     request: coordinator::Lock,
     search: Option<&Search>,
 ) -> Result<Vec<Written>, Failure> {
-    let changes = Vec::from_iter(keys.iter().map(|key| (key.clone(), Change::Lock(request))));
-    let mut txn = cx.txn().await;
-    let written = match request.if_held.waits() {
-        true => txn.write_in_order(cx.found(search), changes).await,
-        false => txn.write_found(cx.found(search), changes).await,
-    };
-    let is_read_committed = txn.isolation() == Isolation::ReadCommitted;
-    drop(txn);
-    let mut written = written.map_err(|error| cx.failure_in(table, error))?;
+    let mut written = take_locks(cx, table, keys, request, search).await?;
+    let is_read_committed = cx.txn().await.isolation() == Isolation::ReadCommitted;
     cx.note_explicit_lock();
     for (_, answer) in (keys.iter().zip(&mut written)).filter(|it| cx.has_superseded(it.0)) {
         *answer = Written::Skipped;
@@ -322,6 +318,28 @@ async fn lock_keys(
     Ok(written)
 }
 
+/// Asks the shards, unless the statement holds all of these rows already.
+async fn take_locks(
+    cx: &Context<'_>,
+    table: &Rc<Table>,
+    keys: &[Key],
+    request: coordinator::Lock,
+    search: Option<&Search>,
+) -> Result<Vec<Written>, Failure> {
+    if let Some(rows) = cx.run.kept.locked_rows.get(keys, request.mode) {
+        return Ok(rows.into_iter().map(Some).map(Written::Locked).collect());
+    }
+    let changes = Vec::from_iter(keys.iter().map(|key| (key.clone(), Change::Lock(request))));
+    let mut txn = cx.txn().await;
+    let written = match request.if_held.waits() {
+        true => txn.write_in_order(cx.found(search), changes).await,
+        false => txn.write_found(cx.found(search), changes).await,
+    };
+    let written = written.map_err(|error| cx.failure_in(table, error))?;
+    cx.note_locked_rows(keys, request.mode, &written);
+    Ok(written)
+}
+
 /// KEY SHARE keeps no update out, so above READ COMMITTED it gives the snapshot's version of a row
 /// that has changed since. It meets a conflict if the key that it is meant to keep is among the changes.
 async fn keep_to_snapshot(
@@ -336,7 +354,12 @@ async fn keep_to_snapshot(
         return Ok(());
     }
     let keys = Vec::from_iter(newer.iter().map(|(key, _)| Key::clone(key)));
-    for ((key, written), seen) in newer.into_iter().zip(cx.run.reader.get(&keys).await?) {
+    // The statement has noted the columns that it uses. Only at the default level do the others not count.
+    let reader = match cx.txn().await.has_fences() {
+        true => cx.run.reader.clone().detached(),
+        false => cx.run.reader.clone(),
+    };
+    for ((key, written), seen) in newer.into_iter().zip(reader.get(&keys).await?) {
         if let (Some(seen), Some(newest)) = (&seen, written.row())
             && table.is_rekeyed(&table.decode(seen)?, &table.decode(newest)?)
         {

@@ -193,6 +193,11 @@ impl Pace {
         Self(Self::FIRST_ROWS)
     }
 
+    /// For rows that are thought to take so much each. It allows for eight times that.
+    fn expecting(row_bytes: usize) -> Self {
+        Self(Self::FIRST_ROWS.max(Self::BYTES / 8 / row_bytes.max(1)))
+    }
+
     fn limit(&self, wanted: usize) -> usize {
         wanted.min(self.0)
     }

@@ -10,7 +10,7 @@ use base::{Key, KeySpan};
 use bytes::Bytes;
 use coordinator::{Order, Pages, Scan};
 use planner::{Fetch, Reach, Read, Span};
-use types::{Direction, Output, Selected, Selection, Selector, SqlError, Value, key};
+use types::{Direction, Limit, Output, Selected, Selection, Selector, SqlError, Value, key};
 
 use super::gathered::{Finished, Gathering};
 use super::lock::lock_rows;
@@ -30,6 +30,9 @@ const MAX_PIECES_BYTES: usize = 64 << 10;
 const MAX_BROADCAST_BYTES: usize = 12 << 20;
 /// or one row could become more than this many, all of which would have to fit in its page.
 const MAX_ROWS_FOR_ONE: usize = 1024;
+/// A smaller limit is not worth the risk of another round trip, and a larger one fills whole pages.
+const MIN_SHARED_LIMIT: usize = 256;
+const MAX_SHARED_LIMIT: usize = 1 << 24;
 
 pub struct Reading {
     read: Rc<Read>,
@@ -309,6 +312,17 @@ fn scan(
         Output::Rows { limit: None, .. } if wanted < cx.batch_rows() => {
             reader.scan_gradually(scan, wanted)
         }
+        // Otherwise each shard would send as many rows as are wanted of them all.
+        Output::Rows {
+            ref columns,
+            limit: Some(ref limit @ Limit::First(_)),
+            ..
+        } if scan.slot.is_none()
+            && let Some(count @ MIN_SHARED_LIMIT..=MAX_SHARED_LIMIT) = limit.count(parameters) =>
+        {
+            let row_bytes = size_of::<Row>() + columns.len() * size_of::<Value>();
+            reader.scan_expecting(scan, count * row_bytes)
+        }
         _ => reader.scan(scan),
     }
 }
@@ -327,7 +341,7 @@ impl Fetching {
             fetch: fetch.clone(),
             keys: Stream::open(&fetch.input, parameters),
             parameters: parameters.clone(),
-            pace: Pace::new(),
+            pace: fetch.row_bytes.map_or_else(Pace::new, Pace::expecting),
             is_bound: false,
         }
     }

@@ -12,7 +12,7 @@ use base::host::Pool;
 use base::{HashSet, LocalFuture};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use planner::Shuffle;
+use planner::{Shuffle, WindowSpec};
 use types::packed::{self, Run};
 use types::{Output, Selected, Selection, Selector, SqlError};
 
@@ -110,6 +110,7 @@ impl Jobs {
                 .as_mut()
                 .map(|it| std::mem::take(&mut it.each[part])),
             grouping: shuffle.grouping.clone().map(|it| (it, shuffle.keys)),
+            window: shuffle.window.clone(),
             input,
             run: Run::default(),
             read_bytes: 0,
@@ -166,6 +167,7 @@ struct Job {
     /// These two are taken as it first runs.
     partner: Option<Part>,
     grouping: Option<(Arc<Selection>, usize)>,
+    window: Option<Arc<WindowSpec>>,
     input: Part,
     /// The latest from the input, and how much of it has been read.
     run: Run,
@@ -186,7 +188,9 @@ impl Job {
             let mut selector = Selector::new(&grouping, &parameters);
             self.feed(&mut selector, usize::MAX)?;
             let (mut rows, mut seen) = (selector.finish_alone()?, HashSet::<Row>::default());
-            if let Output::Rows { .. } = grouping.output {
+            if let Some(window) = &self.window {
+                rows = super::window::with_calls(rows, window, &parameters)?;
+            } else if let Output::Rows { .. } = grouping.output {
                 rows.retain(|row| {
                     !seen.contains(&row[..keys]) && seen.insert(row[..keys].to_vec())
                 });

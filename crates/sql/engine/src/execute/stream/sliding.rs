@@ -6,27 +6,34 @@
 
 use std::ops::Range;
 
+use base::effort;
 use types::{Accumulator, Aggregate, SqlError, Value};
 
 use super::frame::Partition;
 use crate::execute::Context;
+use crate::execute::context::EFFORT_FOR_A_ROW;
 use crate::execute::memory::Share;
 
 /// What an aggregate is fed from.
 #[derive(Clone, Copy)]
 pub struct Input<'a, 'c> {
-    pub cx: &'a Context<'c>,
+    /// Absent on another thread, whose memory the host watches.
+    pub cx: Option<&'a Context<'c>>,
     pub aggregate: &'a Aggregate,
     pub partition: &'a Partition,
 }
 
 impl Input<'_, '_> {
+    fn hold(self, share: &mut Share, bytes: usize) -> Result<(), SqlError> {
+        self.cx.map_or(Ok(()), |cx| cx.hold(share, bytes))
+    }
+
     fn feed(self, accumulator: &mut Accumulator, places: Range<usize>) -> Result<(), SqlError> {
         let (partition, mut share) = (self.partition, Share::default());
         for place in places {
             accumulator.feed(self.aggregate, partition.row(place), &partition.parameters)?;
-            self.cx.hold(&mut share, accumulator.size_bytes())?;
-            self.cx.breathe(1);
+            self.hold(&mut share, accumulator.size_bytes())?;
+            effort::progress(EFFORT_FOR_A_ROW);
         }
         Ok(())
     }
@@ -108,7 +115,7 @@ impl Piece {
             }
             (self.older.last()).map_or(Ok(()), |later| rest.merge(later.clone()))?;
             bytes += rest.size_bytes();
-            input.cx.hold(&mut self.share, bytes)?;
+            input.hold(&mut self.share, bytes)?;
             self.older.push(rest);
         }
         Ok(())

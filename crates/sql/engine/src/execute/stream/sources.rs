@@ -145,6 +145,19 @@ impl Expansion {
             let (function, arguments) = parts(call);
             let values = (values.split_off(..arguments.len())).expect("each has been evaluated");
             let elements: Rows = match function {
+                Some(Operation::Service(types::Service::ListeningChannels)) => {
+                    Box::new((cx.session_state.listener.channel_names()).map(|it| Ok(vec![it])))
+                }
+                Some(Operation::Service(
+                    it @ (types::Service::DefinedObjects | types::Service::DroppedObjects),
+                )) => Box::new(
+                    cx.session_state
+                        .calls
+                        .occasions
+                        .rows_of(it, call.width)?
+                        .into_iter()
+                        .map(Ok),
+                ),
                 Some(Operation::Function(function, ty)) if call.width == 1 => {
                     function.values(ty, values)?
                 }

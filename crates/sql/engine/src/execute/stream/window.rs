@@ -3,22 +3,30 @@
 
 use std::ops::Range;
 use std::rc::Rc;
+use std::sync::Arc;
 
 use async_trait::async_trait;
 use binder::algebra::{FrameEdge, FrameExclusion, WindowCall, WindowFunction};
-use planner::Window;
+use planner::{Window, WindowSpec};
 use types::{Expr, SqlError, SqlState, Value, row};
 
 use super::frame::Partition;
 use super::sliding::{Input, Sliding};
 use super::{Pace, Pulled, Source, Stream};
 use crate::Failure;
+use crate::execute::context::EFFORT_FOR_A_ROW;
 use crate::execute::memory::Share;
 use crate::execute::{Context, Parameters, Row};
 
 pub struct Windowing {
-    window: Rc<Window>,
     input: Stream,
+    calculator: Calculator,
+    share: Share,
+}
+
+/// Works out the calls for the rows that it has been given.
+struct Calculator {
+    window: Arc<WindowSpec>,
     /// Rows that have been read, and are of later partitions.
     ahead: std::vec::IntoIter<Row>,
     partition: Partition,
@@ -26,7 +34,6 @@ pub struct Windowing {
     /// The place in it of the next row to go out.
     next: usize,
     progress: Vec<Progress>,
-    share: Share,
 }
 
 /// How far one call has got in the partition.
@@ -37,17 +44,32 @@ struct Progress {
     sliding: Sliding,
 }
 
-impl Windowing {
-    pub fn new(window: &Rc<Window>, parameters: &Parameters) -> Self {
+/// Whole partitions, in order, with the values of the calls.
+pub fn with_calls(
+    rows: Vec<Row>,
+    window: &Arc<WindowSpec>,
+    parameters: &Parameters,
+) -> Result<Vec<Row>, SqlError> {
+    let (count, mut calculator) = (rows.len(), Calculator::new(window, parameters));
+    let mut done = Vec::with_capacity(count);
+    calculator.ahead = rows.into_iter();
+    while done.len() < count {
+        calculator.take_from_ahead();
+        calculator.is_whole = true;
+        done.extend(calculator.complete_next(None)?);
+    }
+    Ok(done)
+}
+
+impl Calculator {
+    fn new(window: &Arc<WindowSpec>, parameters: &Parameters) -> Self {
         Self {
             window: window.clone(),
-            input: Stream::open(&window.input, parameters),
             ahead: Vec::new().into_iter(),
             partition: Partition::new(window, parameters),
             is_whole: false,
             next: 0,
             progress: window.calls.iter().map(|_| Progress::default()).collect(),
-            share: Share::default(),
         }
     }
 
@@ -69,7 +91,7 @@ impl Windowing {
     }
 
     /// The next row with its calls' values, unless that must wait for more rows.
-    fn complete_next(&mut self, cx: &Context<'_>) -> Result<Option<Row>, SqlError> {
+    fn complete_next(&mut self, cx: Option<&Context<'_>>) -> Result<Option<Row>, SqlError> {
         let (partition, place, calls) = (&self.partition, self.next, &self.window.calls);
         if place == partition.len() {
             return Ok(None);
@@ -89,20 +111,30 @@ impl Windowing {
             let value = partition.value(cx, call, place, progress)?;
             held.add(value.size_bytes())?;
             row.push(value);
-            cx.breathe(1);
+            base::effort::progress(EFFORT_FOR_A_ROW);
         }
         self.partition.forget_before(first_needed);
         self.next += 1;
         Ok(Some(row))
     }
+}
+
+impl Windowing {
+    pub fn new(window: &Rc<Window>, parameters: &Parameters) -> Self {
+        Self {
+            input: Stream::open(&window.input, parameters),
+            calculator: Calculator::new(&window.spec, parameters),
+            share: Share::default(),
+        }
+    }
 
     /// False at the end.
     async fn read(&mut self, cx: &Context<'_>, wanted: usize) -> Result<bool, Failure> {
-        cx.hold(&mut self.share, self.partition.held_bytes())?;
+        cx.hold(&mut self.share, self.calculator.partition.held_bytes())?;
         match self.input.take(cx, wanted).await? {
-            Some(rows) => self.ahead = rows.into_iter(),
-            None if self.next == self.partition.len() => return Ok(false),
-            None => self.is_whole = true,
+            Some(rows) => self.calculator.ahead = rows.into_iter(),
+            None if self.calculator.next == self.calculator.partition.len() => return Ok(false),
+            None => self.calculator.is_whole = true,
         }
         Ok(true)
     }
@@ -113,11 +145,13 @@ impl Source for Windowing {
     async fn pull(&mut self, cx: &Context<'_>, wanted: usize) -> Pulled {
         let (mut rows, mut bytes) = (Vec::new(), 0);
         while rows.len() < wanted && bytes < Pace::BYTES {
-            self.take_from_ahead();
-            if let Some(row) = self.complete_next(cx)? {
+            self.calculator.take_from_ahead();
+            if let Some(row) = self.calculator.complete_next(Some(cx))? {
                 bytes += row::held_bytes(&row);
                 rows.push(row);
-            } else if !self.is_whole && (!rows.is_empty() || !self.read(cx, wanted).await?) {
+            } else if !self.calculator.is_whole
+                && (!rows.is_empty() || !self.read(cx, wanted).await?)
+            {
                 break;
             }
         }
@@ -167,7 +201,7 @@ impl Partition {
     /// The call's value for the row at `place`.
     fn value(
         &self,
-        cx: &Context<'_>,
+        cx: Option<&Context<'_>>,
         call: &WindowCall,
         place: usize,
         Progress { edges, sliding }: &mut Progress,

@@ -1,4 +1,4 @@
-//! The checks of foreign keys and the triggers that a transaction has put off, and SET CONSTRAINTS.
+//! The checks of foreign keys, the triggers and the notifications that a transaction has put off, and SET CONSTRAINTS.
 //!
 //! A check asks only whether a child has no parent now. So one whose cause has since been undone,
 //! or rolled back, simply passes.
@@ -15,6 +15,7 @@ use types::SqlError;
 use crate::execute::memory::Share;
 use crate::execute::trigger::Firing;
 use crate::execute::{Context, Executor, Parameters, Run};
+use crate::notifications::Outbox;
 use crate::{Charge, CommandTag, Failure, SessionState};
 
 /// Cheap to clone, for a savepoint.
@@ -30,6 +31,7 @@ struct State {
     bytes: usize,
     firings: imbl::Vector<Rc<(Firing, Charge)>>,
     firing_bytes: usize,
+    outbox: Outbox,
 }
 
 /// What one statement put off.
@@ -49,7 +51,16 @@ impl Deferred {
         })
     }
 
-    pub fn has_checks(&self) -> bool {
+    /// Whether anything must be done before the commit.
+    pub fn has_work(&self) -> bool {
+        self.has_checks() || self.0.as_ref().is_some_and(|it| !it.outbox.is_empty())
+    }
+
+    pub(crate) fn outbox(&mut self) -> &mut Outbox {
+        &mut self.state().outbox
+    }
+
+    fn has_checks(&self) -> bool {
         self.0
             .as_ref()
             .is_some_and(|state| !state.lots.is_empty() || !state.firings.is_empty())
@@ -99,7 +110,7 @@ impl Deferred {
 }
 
 impl Executor {
-    /// Makes the checks that have been put off until the commit.
+    /// Makes the checks that have been put off until the commit, and then sends the notifications.
     pub async fn check_deferred(
         &self,
         session_state: &SessionState,
@@ -114,7 +125,16 @@ impl Executor {
             cx.check(links).await?;
             cx.fire_deferred(firings).await?;
         }
-        Ok(())
+        self.send_outbox(session_state, Some(txn)).await
+    }
+
+    pub async fn send_outbox(
+        &self,
+        session_state: &SessionState,
+        txn: Option<&mut Transaction>,
+    ) -> Result<(), Failure> {
+        let outbox = std::mem::take(session_state.deferred.borrow_mut().outbox());
+        outbox.send(self, session_state, txn).await
     }
 
     pub(in crate::execute) async fn set_constraints(

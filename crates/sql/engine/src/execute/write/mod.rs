@@ -112,6 +112,7 @@ impl Context<'_> {
         crate::room::check_changes(room, changes.iter().map(|(_, it)| it))?;
         let watched = self.session_state.watches.borrow().keys_among(&changes);
         let noted = self.keys_to_note(table, &changes);
+        self.run.kept.locked_rows.note_write();
         let written = self.make(changes).await;
         let written = written.map_err(|error| self.failure_in(table, error))?;
         self.note_overwritten(noted, &written)?;

@@ -102,7 +102,7 @@ impl Context<'_> {
     /// The child's defaults and checks are its owner's code, and so run with its owner's rights.
     async fn carry_out(&self, departures: &[Departure]) -> Result<(), Failure> {
         let (write, plan_context) =
-            planner::lone_write(planner::action(departures), &self.run.catalog)?;
+            planner::lone_write(planner::action(departures)?, &self.run.catalog)?;
         let child = &departures[0].link.reference.child;
         let today = self.session_state.judge_or(&self.run.catalog);
         let mut run = self.run_inside(plan_context).await;

@@ -59,6 +59,7 @@ impl<'a, S: RowSink> Writer<'a, '_, S> {
     pub(super) async fn begin_reentrant(&mut self) -> Result<(), Failure> {
         let (cx, table) = (self.cx, self.table());
         let is_watched = cx.run.plan_context.reentry.has_effects
+            && !table.is_facade()
             && matches!(
                 self.write.method,
                 planner::Method::Rewrite(_) | planner::Method::Merge(..)
@@ -126,6 +127,9 @@ impl<'a, S: RowSink> Writer<'a, '_, S> {
 
     /// Returns the row as it is stored, unless a trigger has said to leave it out.
     pub(super) async fn insert_row(&mut self, values: Row) -> Result<Option<Row>, Failure> {
+        if self.table().is_facade() {
+            return Box::pin(self.fire_instead(None, values)).await;
+        }
         let Some(row) = self.admit_new(values).await? else {
             return Ok(None);
         };
@@ -147,6 +151,9 @@ impl<'a, S: RowSink> Writer<'a, '_, S> {
         let (target, mut new) = (&self.write.target, old.to_vec());
         for (&column, value) in assigned.iter().zip(values) {
             new[column] = value;
+        }
+        if self.table().is_facade() {
+            return Box::pin(self.fire_instead(Some(old), new)).await;
         }
         let new = match self.reentrant {
             None => Some(self.cx.services().admit(target, new)?),
@@ -178,6 +185,9 @@ impl<'a, S: RowSink> Writer<'a, '_, S> {
         if self.reentrant.is_some() && !Box::pin(self.fire_before(Some(old), None, &[])).await? {
             return Ok(false);
         }
+        if self.table().is_facade() {
+            return Ok(true);
+        }
         self.supersede(old)?;
         self.write.target.delete(old, &mut self.effects)?;
         self.note_changed(Change {
@@ -187,6 +197,18 @@ impl<'a, S: RowSink> Writer<'a, '_, S> {
         })
         .await
         .map(|()| true)
+    }
+
+    /// Hands a view's new row to its triggers. Returns what they make of it, unless they say that they did nothing.
+    async fn fire_instead(
+        &self,
+        old: Option<&[Value]>,
+        mut new: Row,
+    ) -> Result<Option<Row>, Failure> {
+        Ok(self
+            .fire_before(old, Some(&mut new), &[])
+            .await?
+            .then_some(new))
     }
 
     async fn trigger_and_admit(
@@ -217,7 +239,7 @@ impl<'a, S: RowSink> Writer<'a, '_, S> {
             .collect()
     }
 
-    /// Returns whether the change is to go ahead.
+    /// Returns whether the change is to go ahead. A view's INSTEAD OF triggers pass a row along in the same way.
     pub(super) async fn fire_before(
         &self,
         old: Option<&[Value]>,
@@ -235,13 +257,17 @@ impl<'a, S: RowSink> Writer<'a, '_, S> {
                 *value = Value::Null;
             }
         }
+        let timing = match self.table().is_facade() {
+            true => TriggerTiming::InsteadOf,
+            false => TriggerTiming::Before,
+        };
         for trigger in self.row_triggers(
             Change {
                 old,
                 new: new.as_ref().map(|it| &it[..]),
                 assigned,
             },
-            TriggerTiming::Before,
+            timing,
         ) {
             let change = Change {
                 old,

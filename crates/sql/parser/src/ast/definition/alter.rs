@@ -21,6 +21,8 @@ pub enum Action {
     SetSchema(String),
     SetOwner(Role),
     SetPersistence(Persistence),
+    EnableRowSecurity(bool),
+    ForceRowSecurity(bool),
     SetReplicaIdentity(catalog::ReplicaIdentity<String>),
     SetOptions(Vec<StorageOption>),
     ResetOptions(Vec<String>),
@@ -46,7 +48,10 @@ pub enum Action {
     Attach(QualifiedName, Option<catalog::PartitionBound<Expression>>),
     Detach(QualifiedName),
     DeferConstraint(String, Deferral),
+    /// The index, if any, by which PostgreSQL would order the rows. It changes nothing.
+    ClusterOn(Option<String>),
     SetFiring(super::Triggers, catalog::Firing),
+    SetRuleFiring(String, catalog::Firing),
     Sequence(Vec<SequenceOption>),
     AddLabel {
         label: String,
@@ -66,6 +71,8 @@ pub enum ColumnAction {
     },
     /// `None` drops it.
     SetDefault(Option<Expression>),
+    /// How PostgreSQL should store or sample it. It changes nothing.
+    Advise,
     SetNotNull,
     DropNotNull,
     SetOptions(Vec<StorageOption>),

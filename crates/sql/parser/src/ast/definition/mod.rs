@@ -4,6 +4,7 @@ mod access;
 mod alter;
 mod publication;
 mod routine;
+mod rule;
 mod table;
 
 pub use access::{
@@ -12,10 +13,11 @@ pub use access::{
 pub use alter::{Action, Alter, ColumnAction, LabelPlace, SequenceOption};
 pub use publication::{Publish, PublishVerb, TableToPublish};
 pub use routine::{
-    CreateAggregate, CreateRoutine, CreateTrigger, ParameterDefinition, RoutineBody,
-    RoutineCommand, RoutineName, RoutineOption, TriggerAction, TriggerCommand, Triggers,
-    TypeReference,
+    CreateAggregate, CreateEventTrigger, CreateRoutine, CreateTrigger, ParameterDefinition,
+    RoutineBody, RoutineCommand, RoutineName, RoutineOption, TriggerAction, TriggerCommand,
+    Triggers, TypeReference,
 };
+pub use rule::{RuleAction, RuleCommand};
 pub use table::{
     ColumnDefinition, ColumnSource, Constraint, ConstraintKind, CreateIndex, CreateTable,
     ForeignKey, IndexKey, Key, Like, LikeParts, StorageOption, TableElement,
@@ -38,10 +40,13 @@ pub enum Command {
     Configure(Configure),
     CreateSchema(CreateSchema),
     CreateExtension(CreateExtension),
+    CreateEventTrigger(CreateEventTrigger),
     CreateTable(CreateTable),
     CreateIndex(CreateIndex),
     CreateSequence(CreateSequence),
     CreateView(CreateView),
+    CreateMaterializedView(CreateMaterializedView),
+    Refresh(Refresh),
     CreateEnum(QualifiedName, Vec<String>),
     CreateComposite(QualifiedName, Vec<ColumnDefinition>),
     /// A domain is defined as a column is.
@@ -51,8 +56,10 @@ pub enum Command {
     Comment(Comment),
     Routine(Box<RoutineCommand>),
     Trigger(TriggerCommand),
+    Rule(RuleCommand),
     Publish(Publish),
     Truncate(Truncate),
+    DiscardTemporary,
     Reindex(Kind, QualifiedName),
     Lock(LockTables),
     CreateRole(CreateRole),
@@ -70,11 +77,13 @@ pub enum Kind {
     Database,
     Role,
     Extension,
+    EventTrigger,
     Publication,
     Schema,
     Table,
     Index,
     View,
+    MaterializedView,
     Sequence,
     Domain,
     Type,
@@ -87,10 +96,12 @@ impl Kind {
             Self::Role => "role",
             Self::Extension => "extension",
             Self::Publication => "publication",
+            Self::EventTrigger => "event trigger",
             Self::Schema => "schema",
             Self::Table => "table",
             Self::Index => "index",
             Self::View => "view",
+            Self::MaterializedView => "materialized view",
             Self::Sequence => "sequence",
             Self::Domain => "domain",
             Self::Type => "type",
@@ -163,6 +174,21 @@ pub struct CreateView {
     /// As text, which is how it is kept.
     pub query: String,
     pub or_replace: bool,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct CreateMaterializedView {
+    pub view: CreateView,
+    pub options: Vec<StorageOption>,
+    pub if_not_exists: bool,
+    pub with_data: bool,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Refresh {
+    pub name: QualifiedName,
+    pub is_concurrent: bool,
+    pub with_data: bool,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -246,6 +272,7 @@ impl Definition {
     pub fn writes(&self) -> Option<&'static str> {
         match &self.command {
             Command::Lock(lock) if lock.mode <= TableLock::RowExclusive => None,
+            Command::DiscardTemporary => None,
             _ => Some(self.tag),
         }
     }

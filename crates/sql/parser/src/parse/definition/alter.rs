@@ -72,8 +72,8 @@ fn action(command: pg::AlterTableCmd, table: &str) -> Parsed<Action> {
         (Type::AtAlterConstraint, Some(NodeEnum::AtalterConstraint(it))) => defer(it)?,
         (Type::AtChangeOwner, _) => Action::SetOwner(role(node::present(newowner)?)?),
         (_, Some(NodeEnum::ReplicaIdentityStmt(it))) => super::publication::identity(it),
-        (Type::AtSetLogged, _) => Action::SetPersistence(Persistence::Permanent),
-        (Type::AtSetUnLogged, _) => Action::SetPersistence(Persistence::Unlogged),
+        (Type::AtClusterOn | Type::AtDropCluster, _) => Action::ClusterOn(node::non_empty(name)),
+        _ if let Some(action) = switch(subtype) => action,
         (Type::AtSetRelOptions, Some(it)) => Action::SetOptions(storage_options(node::list(it)?)?),
         (Type::AtResetRelOptions, Some(it)) => {
             let options = storage_options(node::list(it)?)?;
@@ -84,7 +84,22 @@ fn action(command: pg::AlterTableCmd, table: &str) -> Parsed<Action> {
             Action::Column(name, ColumnAction::DropExpression { if_exists })
         }
         _ if let Some(action) = super::trigger::set_firing(subtype, &name) => action,
+        _ if let Some(action) = super::rule::set_firing(subtype, &name) => action,
         (_, given) => Action::Column(name, column_action(subtype, given)?),
+    })
+}
+
+/// An action that takes no operand.
+fn switch(subtype: pg::AlterTableType) -> Option<Action> {
+    use pg::AlterTableType as Type;
+    Some(match subtype {
+        Type::AtSetLogged => Action::SetPersistence(Persistence::Permanent),
+        Type::AtSetUnLogged => Action::SetPersistence(Persistence::Unlogged),
+        Type::AtEnableRowSecurity => Action::EnableRowSecurity(true),
+        Type::AtDisableRowSecurity => Action::EnableRowSecurity(false),
+        Type::AtForceRowSecurity => Action::ForceRowSecurity(true),
+        Type::AtNoForceRowSecurity => Action::ForceRowSecurity(false),
+        _ => return None,
     })
 }
 
@@ -117,6 +132,10 @@ fn column_action(subtype: pg::AlterTableType, given: Option<NodeEnum>) -> Parsed
             let options = storage_options(node::list(it)?)?;
             ColumnAction::ResetOptions(options.into_iter().map(|it| it.name).collect())
         }
+        (Type::AtSetStatistics, _) => ColumnAction::Advise,
+        (Type::AtSetStorage | Type::AtSetCompression, Some(it)) => {
+            super::advice::on_storage(subtype, it)?
+        }
         (Type::AtSetNotNull, _) => ColumnAction::SetNotNull,
         (Type::AtDropNotNull, _) => ColumnAction::DropNotNull,
         (Type::AtAlterColumnType, Some(NodeEnum::ColumnDef(it))) => ColumnAction::SetType {
@@ -146,7 +165,7 @@ fn column_action(subtype: pg::AlterTableType, given: Option<NodeEnum>) -> Parsed
     })
 }
 
-/// Turns `AT_EnableRowSecurity` into `ALTER TABLE .. ENABLE ROW SECURITY`.
+/// Turns `AT_SetAccessMethod` into `ALTER TABLE .. SET ACCESS METHOD`.
 fn unsupported(subtype: pg::AlterTableType) -> SqlError {
     let action = node::in_words(subtype.as_str_name().trim_start_matches("AT_"));
     SqlError::unsupported(format!("ALTER TABLE .. {action}"))

@@ -44,7 +44,10 @@ pub fn definition(definition: pg::ColumnDef, table: &str) -> Parsed<ColumnDefini
         location: _,
     } = definition;
     refuse([
-        (!compression.is_empty(), "COMPRESSION"),
+        (
+            !matches!(&*compression, "" | "default" | "lz4" | "pglz"),
+            "this COMPRESSION",
+        ),
         (!storage_name.is_empty(), "STORAGE"),
         (!fdwoptions.is_empty(), "OPTIONS on a column"),
     ])?;

@@ -1,15 +1,19 @@
 //! Statements that define things.
 
 mod access;
+mod advice;
 mod alter;
 mod cluster;
 mod column;
 mod constraint;
+mod event_trigger;
 mod index;
+mod materialized_view;
 mod object;
 mod partition;
 mod publication;
 pub mod routine;
+mod rule;
 mod sequence;
 mod table;
 mod trigger;
@@ -31,8 +35,10 @@ use crate::ast::definition::{
 /// Any statement that is of no other sort, so this refuses what nothing supports.
 pub fn definition(node: NodeEnum, text: &str) -> Parsed<Definition> {
     let command = match node {
+        _ if let Some(advice) = advice::definition(&node)? => return Ok(advice),
         NodeEnum::CreateFunctionStmt(it) => routine::create(*it, text)?,
         node if is_of_a_routine_or_trigger(&node) => of_a_routine_or_trigger(node)?,
+        node if object_type(&node) == pg::ObjectType::ObjectRule => rule::command(node)?,
         NodeEnum::CreatedbStmt(it) => cluster::create_database(it)?,
         NodeEnum::DropdbStmt(it) => cluster::drop_database(it),
         NodeEnum::AlterDatabaseSetStmt(it) => cluster::configure_database(it)?,
@@ -42,7 +48,13 @@ pub fn definition(node: NodeEnum, text: &str) -> Parsed<Definition> {
         NodeEnum::AlterExtensionStmt(it) => object::update_extension(it)?,
         NodeEnum::CreatePublicationStmt(it) => publication::create(it)?,
         NodeEnum::AlterPublicationStmt(it) => publication::alter(it)?,
+        NodeEnum::CreateEventTrigStmt(it) => event_trigger::create(it)?,
+        NodeEnum::AlterEventTrigStmt(it) => event_trigger::enable(it),
         NodeEnum::CreateStmt(it) => table::create(it)?,
+        NodeEnum::CreateTableAsStmt(it) if it.objtype() == pg::ObjectType::ObjectMatview => {
+            materialized_view::create(*it, text)?
+        }
+        NodeEnum::RefreshMatViewStmt(it) => materialized_view::refresh(it)?,
         NodeEnum::CreateTableAsStmt(it) => table::create_as(*it)?,
         NodeEnum::IndexStmt(it) => index::create(*it)?,
         NodeEnum::ReindexStmt(it) => index::reindex(it)?,
@@ -74,7 +86,7 @@ pub fn definition(node: NodeEnum, text: &str) -> Parsed<Definition> {
         NodeEnum::AlterDefaultPrivilegesStmt(it) => access::default_privileges(it)?,
         NodeEnum::DropOwnedStmt(it) => access::drop_owned(it)?,
         NodeEnum::ReassignOwnedStmt(it) => access::reassign_owned(it)?,
-        other => return Err(refusal(&other)),
+        other => return Err(node::unsupported(&other)),
     };
     Ok(command.into())
 }
@@ -89,6 +101,7 @@ fn object_type(node: &NodeEnum) -> pg::ObjectType {
         NodeEnum::CommentStmt(it) => it.objtype(),
         NodeEnum::DefineStmt(it) => it.kind(),
         NodeEnum::AlterFunctionStmt(it) => it.objtype(),
+        NodeEnum::RuleStmt(_) => pg::ObjectType::ObjectRule,
         NodeEnum::CreateTrigStmt(_) => pg::ObjectType::ObjectTrigger,
         _ => pg::ObjectType::Undefined,
     }
@@ -125,16 +138,6 @@ fn of_a_routine_or_trigger(node: NodeEnum) -> Parsed<Command> {
     }
 }
 
-/// Says what to do in place of the statements that migrations often have.
-fn refusal(statement: &NodeEnum) -> SqlError {
-    use NodeEnum::*;
-    let hint = match statement {
-        ListenStmt(_) | NotifyStmt(_) => "Poll a table with FOR UPDATE SKIP LOCKED.",
-        _ => return node::unsupported(statement),
-    };
-    node::unsupported(statement).with_hint(hint)
-}
-
 impl From<Command> for Definition {
     fn from(command: Command) -> Self {
         let tags = |kind| match kind {
@@ -142,10 +145,12 @@ impl From<Command> for Definition {
             Kind::Role => ("ALTER ROLE", "DROP ROLE"),
             Kind::Extension => ("ALTER EXTENSION", "DROP EXTENSION"),
             Kind::Publication => ("ALTER PUBLICATION", "DROP PUBLICATION"),
+            Kind::EventTrigger => ("ALTER EVENT TRIGGER", "DROP EVENT TRIGGER"),
             Kind::Schema => ("ALTER SCHEMA", "DROP SCHEMA"),
             Kind::Table => ("ALTER TABLE", "DROP TABLE"),
             Kind::Index => ("ALTER INDEX", "DROP INDEX"),
             Kind::View => ("ALTER VIEW", "DROP VIEW"),
+            Kind::MaterializedView => ("ALTER MATERIALIZED VIEW", "DROP MATERIALIZED VIEW"),
             Kind::Sequence => ("ALTER SEQUENCE", "DROP SEQUENCE"),
             Kind::Domain => ("ALTER DOMAIN", "DROP DOMAIN"),
             Kind::Type => ("ALTER TYPE", "DROP TYPE"),
@@ -157,12 +162,15 @@ impl From<Command> for Definition {
             }
             Command::Configure(_) => "ALTER ROLE",
             Command::CreateSchema(_) => "CREATE SCHEMA",
+            Command::CreateEventTrigger(_) => "CREATE EVENT TRIGGER",
             Command::CreateExtension(_) => "CREATE EXTENSION",
             Command::CreateTable(it) if it.is_from_query() => "CREATE TABLE AS",
             Command::CreateTable(_) => "CREATE TABLE",
             Command::CreateIndex(_) => "CREATE INDEX",
             Command::CreateSequence(_) => "CREATE SEQUENCE",
             Command::CreateView(_) => "CREATE VIEW",
+            Command::CreateMaterializedView(_) => "CREATE MATERIALIZED VIEW",
+            Command::Refresh(_) => "REFRESH MATERIALIZED VIEW",
             Command::CreateEnum(..) | Command::CreateComposite(..) => "CREATE TYPE",
             Command::CreateDomain(..) => "CREATE DOMAIN",
             Command::Alter(alter) => tags(alter.kind).0,
@@ -170,9 +178,11 @@ impl From<Command> for Definition {
             Command::Comment(_) => "COMMENT",
             Command::Routine(it) => it.tag(),
             Command::Trigger(it) => it.tag(),
+            Command::Rule(it) => it.tag(),
             Command::Publish(it) => it.tag(),
             Command::Truncate(_) => "TRUNCATE TABLE",
             Command::Reindex(..) => "REINDEX",
+            Command::DiscardTemporary => "DISCARD TEMP",
             Command::Lock(_) => "LOCK TABLE",
             Command::CreateRole(_) => "CREATE ROLE",
             Command::AlterRole(..) => "ALTER ROLE",
@@ -198,6 +208,7 @@ fn kind(verb: &str, object: pg::ObjectType) -> Parsed<Kind> {
         Object::ObjectRole => Kind::Role,
         Object::ObjectExtension => Kind::Extension,
         Object::ObjectPublication => Kind::Publication,
+        Object::ObjectEventTrigger => Kind::EventTrigger,
         Object::ObjectSchema => Kind::Schema,
         Object::ObjectTable => Kind::Table,
         Object::ObjectIndex => Kind::Index,
@@ -205,7 +216,7 @@ fn kind(verb: &str, object: pg::ObjectType) -> Parsed<Kind> {
         Object::ObjectSequence => Kind::Sequence,
         Object::ObjectDomain => Kind::Domain,
         Object::ObjectType => Kind::Type,
-        Object::ObjectMatview => return Err(SqlError::unsupported("a materialized view")),
+        Object::ObjectMatview => Kind::MaterializedView,
         other => {
             let object = other.as_str_name().trim_start_matches("OBJECT_");
             let feature = format!("{verb} {}", object.replace('_', " "));
@@ -244,13 +255,25 @@ fn relations(nodes: Vec<pg::Node>) -> Parsed<Vec<QualifiedName>> {
     })
 }
 
-/// The name of something to be made, with which the grammar keeps `UNLOGGED`.
+/// The name of something to be made, with which the grammar keeps `UNLOGGED` and `TEMPORARY`.
+/// The latter only says which schema it goes in.
 fn new_relation(name: Option<pg::RangeVar>) -> Parsed<(QualifiedName, Persistence)> {
     let mut name = node::present(name)?;
     let mut persistence = Persistence::Permanent;
     if name.relpersistence == "u" {
         name.relpersistence.clear();
         persistence = Persistence::Unlogged;
+    }
+    if name.relpersistence == "t" {
+        if name.schemaname.is_empty() {
+            name.schemaname = catalog::PG_TEMP.to_owned();
+        } else if !name.schemaname.starts_with(catalog::PG_TEMP) {
+            let message = "cannot create temporary relation in non-temporary schema";
+            return Err(SqlError::new(
+                types::SqlState::INVALID_TABLE_DEFINITION,
+                message,
+            ));
+        }
     }
     Ok((relation(Some(name))?, persistence))
 }

@@ -43,6 +43,7 @@ impl Interpreter<'_, '_> {
                 return Err(self.report(raise, SqlState::RAISE_EXCEPTION).await?.into());
             }
         };
+        self.nest.session_state.calls.refuse_if_templating()?;
         let notice = self
             .report(raise, usual)
             .await?

@@ -98,6 +98,9 @@ impl<'i> Interpreter<'i, '_> {
         async move {
             // Even an empty loop can be cancelled.
             base::effort::progress(EFFORT_FOR_A_STEP * (1 + steps.len()));
+            if let Some(templating) = &*self.nest.session_state.calls.templating() {
+                templating.enter_block()?;
+            }
             for step in steps {
                 match self.step(step).await {
                     Ok(Flow::Next) => {}
@@ -143,7 +146,8 @@ impl<'i> Interpreter<'i, '_> {
                 Box::pin(self.diagnose(*is_stacked, items, step)).await?
             }
             Action::Open(..) | Action::Fetch(..) | Action::Close(_)
-                if self.variables.iter().any(|it| it.late.is_some()) =>
+                if self.variables.iter().any(|it| it.late.is_some())
+                    || self.nest.session_state.calls.templating().is_some() =>
             {
                 return Err(Failure::needs_snapshot());
             }

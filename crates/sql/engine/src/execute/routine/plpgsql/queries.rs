@@ -132,6 +132,7 @@ impl Interpreter<'_, '_> {
         arguments: &[Sql],
         needed: Needed,
     ) -> Result<Outcome, Failure> {
+        self.nest.session_state.calls.refuse_if_templating()?;
         let text = self
             .show(text)
             .await?

@@ -1,13 +1,11 @@
 """Waits that must end."""
 
 import itertools
-import os
-import socket
 import threading
 import time
 from concurrent.futures import wait
 
-from rig import beside, case, expect, waiting
+from rig import beside, case, expect
 from steps import whole
 
 DEPOSIT = "UPDATE accounts SET balance = balance + 1 WHERE id = 7"
@@ -32,19 +30,6 @@ def repeat(session, text, until):
         if error := session.error(text):
             session("ROLLBACK")
             return error
-
-
-def unfinished(futures, seconds):
-    """The names of those that have no answer after so long."""
-    wait(futures.values(), seconds)
-    return [name for name, future in futures.items() if not future.done()]
-
-
-def pipeline(session, *statements):
-    """Sends each (text, parameters...) by the extended protocol, all before one Sync."""
-    with session.connection.pipeline():
-        for text, *parameters in statements:
-            session.connection.execute(text, parameters)
 
 
 def make_accounts(session):
@@ -99,65 +84,6 @@ def rename_a_busy_parent(db, *statements):
     is_over.set()
     wait(crowd, 5)
     return error, seconds
-
-
-@case("hang", seconds=50)
-def a_migration_ends_though_a_writer_that_it_waits_for_loses_a_race(db):
-    """A transaction that has lost a race is run again unseen, and its first run keeps its row locks as the session's
-    `predecessor` (Session::restore, sql/engine/src/session/restore.rs). The 250 ms that bound this start only in
-    begin_again (txn/coordinator/src/coordinator.rs), when the second run takes its snapshot. But a driver's Parse comes
-    first, and plan_to_describe (sql/engine/src/session/statements.rs) waits at the migration's gate in a transaction
-    of its own. The migration waits for the first run's locks, and no deadlock detector knows that the two are one session."""
-    holder, writer, migrator, other = (db.session() for _ in range(4))
-    make_accounts(holder)
-    holder("BEGIN", "UPDATE accounts SET balance = balance - 1 WHERE id = 7")
-    add = "UPDATE accounts SET balance = balance + %s WHERE id = %s"
-    credits = [(add, 1, payee) for payee in (1, 2, 3, 4)]
-    payroll = beside(pipeline, writer, *credits, ("SELECT balance FROM accounts WHERE id = %s", 7), (add, -4, 7))
-    time.sleep(1)
-    migration = waiting(migrator, "ALTER TABLE accounts ADD COLUMN note text")
-    holder("COMMIT")
-    deposit = beside(other, "UPDATE accounts SET balance = balance + 1 WHERE id = 30")
-    stuck = unfinished({"the payroll": payroll, "the ALTER TABLE": migration, "a deposit to another row": deposit}, 20)
-    expect(not stuck, f"20 s after the only open transaction had committed, there was no answer to {', '.join(stuck)}")
-
-
-@case("hang", seconds=50)
-def a_session_that_has_ended_its_transaction_holds_no_row(db):
-    """If the second run of a transaction fails before it takes its snapshot, and a savepoint is in force, Session::fail
-    (sql/engine/src/session/mod.rs) goes to fail_to_savepoint, which leaves `predecessor` as it is. So does Session::commit.
-    The first run's row locks then outlive COMMIT, and are kept alive for as long as the connection stays idle."""
-    holder, writer, migrator, other = (db.session() for _ in range(4))
-    make_accounts(holder)
-    holder("BEGIN", "UPDATE accounts SET balance = balance - 1 WHERE id = 19")
-    writer("SET lock_timeout = '2s'", "BEGIN ISOLATION LEVEL REPEATABLE READ", "SAVEPOINT s")
-    interest = beside(writer.connection.execute, "UPDATE accounts SET balance = balance * 2 WHERE branch = %s", [0])
-    time.sleep(0.5)
-    migration = waiting(migrator.error, "SET lock_timeout = '4s'", "ALTER TABLE accounts ADD COLUMN note text")
-    holder("COMMIT")
-    wait([interest, migration])
-    writer("ROLLBACK TO s", "COMMIT")
-    error = other.error("SET lock_timeout = '15s'", "UPDATE accounts SET balance = balance + 1")
-    expect(not error, f"no other session was in a transaction, and an UPDATE got {error} after waiting 15 s for a row")
-
-
-@case("promise", control=False, seconds=70)
-def a_client_that_hangs_up_while_its_statement_is_being_prepared_loses_its_locks(db):
-    """A Parse waits for any migration of the table that its statement writes. Connection::parse
-    (sql/pgwire/src/connection/extended.rs) heeds a cancel and a timeout meanwhile, but unlike every other wait
-    it does not watch the socket. So the dead client's transaction keeps its rows, in any table, until the migration ends."""
-    migrator, leaver, other = (db.session() for _ in range(3))
-    make_accounts(other)
-    other("CREATE TABLE notes (id int PRIMARY KEY)")
-    migrator("BEGIN", "ALTER TABLE notes ADD COLUMN body text")
-    leaver("BEGIN", "UPDATE accounts SET balance = balance - 1 WHERE id = 7")
-    wire = leaver.connection.pgconn
-    wire.send_query_params(b"INSERT INTO notes (id) VALUES ($1)", [b"1"])
-    wire.flush()
-    time.sleep(1)
-    socket.socket(fileno=os.dup(wire.socket)).shutdown(socket.SHUT_RDWR)
-    error = other.error("SET lock_timeout = '35s'", "UPDATE accounts SET balance = balance + 1 WHERE id = 7")
-    expect(not error, f"35 s after its client had hung up, a transaction still held its row: {error}")
 
 
 @case("promise", seconds=50)

@@ -120,6 +120,13 @@ impl Activity {
         assert!(self.client.set(client).is_ok(), "a session has one client");
     }
 
+    /// Takes its session out of the list, for good.
+    pub fn unlist(&self) {
+        if let Some(client) = self.client.get() {
+            self.recorder.sessions.borrow_mut().remove(&client.pid);
+        }
+    }
+
     pub fn name_application(&self, name: &str) {
         name.clone_into(&mut self.progress.borrow_mut().application);
     }
@@ -334,9 +341,7 @@ impl Activity {
 impl Drop for Activity {
     fn drop(&mut self) {
         self.end_transaction(Ending::Rollback);
-        if let Some(client) = self.client.get() {
-            self.recorder.sessions.borrow_mut().remove(&client.pid);
-        }
+        self.unlist();
     }
 }
 

@@ -56,6 +56,11 @@ pub enum WriteKind {
 }
 
 impl Statement {
+    /// Whether it is `text`, which has no constants, but for case and a last semicolon.
+    pub fn is_spelled(&self, text: &str) -> bool {
+        (self.general.trim().trim_end_matches(';')).eq_ignore_ascii_case(text)
+    }
+
     pub fn new(written: String, general: String, fingerprint: u64) -> Self {
         Self {
             written: written.into(),

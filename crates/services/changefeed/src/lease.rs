@@ -135,18 +135,17 @@ impl Lease {
         self.0.generation.set(generation);
     }
 
-    /// Passes over all below `to`, and releases the slot. Returns where it then stands.
-    pub async fn skip_to(self, to: Lsn) -> Result<Lsn, TxnError> {
-        let (coordinator, least) = (&self.0.slots.coordinator, lsn::after(self.confirmed()));
+    /// Passes over all from `position` to below `to`. Returns the moment that is then to be confirmed.
+    pub async fn skip(&self, position: Timestamp, to: Lsn) -> Result<Timestamp, TxnError> {
+        let (coordinator, least) = (&self.0.slots.coordinator, lsn::after(position));
         if to < least {
             let message = format!("cannot advance replication slot to {to}, minimum is {least}");
             return Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message).into());
         }
         let moment = lsn::passed_by(to).min(coordinator.now().await?);
         self.note_sent(moment);
-        self.confirm(moment);
         self.enter(coordinator.generation());
-        self.release().await.map(|()| lsn::after(moment))
+        Ok(moment)
     }
 
     /// Returns once the slot is free, and has advanced as far as was confirmed.

@@ -1,22 +1,30 @@
 //! The one record of what a session has done that no rollback undoes.
 //!
 //! A statement or a transaction is retried unseen only if its client cannot tell. Whatever would
-//! then be done twice, or be left done by a run that never happened, must be noted here.
+//! then be done twice, or be left done by a run that never happened, must be noted here. All else is
+//! put back by `session::restore`.
+//!
+//! Statements nest, so each is judged by the effects since its own [`Mark`]. A procedure's COMMIT
+//! rules out a retry of its CALL, but not of the statements that follow it.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+
+use base::Key;
+use coordinator::Mode;
 
 use crate::Cause;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Effect {
+    /// Part of the block is durable, whatever becomes of the rest: a procedure has committed a write,
+    /// or a replication slot has been created, moved or dropped.
+    Committed,
     SetSequence,
-    /// It has created, advanced or dropped a replication slot.
-    ChangedSlot,
     /// It has cancelled or ended another session.
     Signalled,
-    TookSessionLock,
+    TookSessionLock(Key, Mode),
     /// The statement that took it has failed, and has released it again.
-    GaveBackSessionLock,
+    GaveBackSessionLock(Key, Mode),
     ReleasedSessionLock,
     /// It has read from a cursor that an earlier transaction declared WITH HOLD.
     MovedHeldCursor,
@@ -28,73 +36,100 @@ pub enum Effect {
     CalledVolatile,
 }
 
+/// Those of the open block.
 #[derive(Default)]
-pub struct Effects(Cell<Forbidden>);
+pub struct Effects {
+    tally: Cell<Tally>,
+    /// While it has any, its transaction is not retried.
+    session_locks: RefCell<LockCounts>,
+}
 
-/// The retries that the effects so far rule out.
+/// How often the block has taken each lock for its session, since it last released one.
+type LockCounts = imbl::OrdMap<(Key, Mode), usize>;
+
 #[derive(Clone, Copy, Default)]
-struct Forbidden {
-    statement: bool,
-    /// A second run of a statement whose first has succeeded.
-    repeat: bool,
-    transaction: bool,
-    /// While it has any that it has taken, its transaction is not retried either.
-    session_locks: u64,
+struct Tally {
+    /// Counts the effects that must not happen twice.
+    lasting: u64,
+    volatile_calls: u64,
+    has_committed: bool,
     /// A retry of the transaction would have the same snapshot, and so lose the same race.
-    later_snapshot: bool,
+    has_imported_snapshot: bool,
+}
+
+/// The effects up to some point in a block.
+#[derive(Clone)]
+pub struct Mark {
+    tally: Tally,
+    session_locks: LockCounts,
 }
 
 impl Effects {
     pub fn note(&self, effect: Effect) {
-        let mut forbidden = self.0.get();
+        let (mut tally, mut locks) = (self.tally.get(), self.session_locks.borrow_mut());
         match effect {
+            Effect::Committed => (tally.lasting, tally.has_committed) = (tally.lasting + 1, true),
             Effect::SetSequence
-            | Effect::ChangedSlot
             | Effect::Signalled
-            | Effect::ReleasedSessionLock
             | Effect::MovedHeldCursor
-            | Effect::EndedTransaction => {
-                (forbidden.statement, forbidden.transaction) = (true, true);
+            | Effect::EndedTransaction => tally.lasting += 1,
+            Effect::ReleasedSessionLock => {
+                tally.lasting += 1;
+                locks.clear();
             }
-            // A statement that is retried first releases the session locks that it has taken.
-            Effect::TookSessionLock => forbidden.session_locks += 1,
-            Effect::GaveBackSessionLock => forbidden.session_locks -= 1,
-            Effect::ImportedSnapshot => forbidden.later_snapshot = true,
-            Effect::CalledVolatile => forbidden.repeat = true,
+            // A statement that is retried first gives back the session locks that it has taken.
+            Effect::TookSessionLock(key, mode) => *locks.entry((key, mode)).or_default() += 1,
+            Effect::GaveBackSessionLock(key, mode) => {
+                if let Some((lock, count @ 2..)) = locks.remove_with_key(&(key, mode)) {
+                    locks.insert(lock, count - 1);
+                }
+            }
+            Effect::ImportedSnapshot => tally.has_imported_snapshot = true,
+            Effect::CalledVolatile => tally.volatile_calls += 1,
         }
-        self.0.set(forbidden);
+        self.tally.set(tally);
     }
 
-    pub fn begin_block(&self) {
-        self.0.take();
+    /// For the start of a block, or its end once the client knows of that.
+    pub fn clear(&self) {
+        self.tally.take();
+        self.session_locks.borrow_mut().clear();
     }
 
-    /// What earlier statements have done is no bar to retrying this one.
-    pub fn begin_statement(&self) {
-        self.0.update(|forbidden| Forbidden {
-            statement: false,
-            repeat: false,
-            ..forbidden
-        });
+    pub fn mark(&self) -> Mark {
+        Mark {
+            tally: self.tally.get(),
+            session_locks: self.session_locks.borrow().clone(),
+        }
     }
 
-    /// How many locks the transaction has taken for its session.
-    pub fn session_locks(&self) -> u64 {
-        self.0.get().session_locks
+    /// Each as often as it has been taken.
+    pub fn session_locks_since(&self, mark: &Mark) -> impl Iterator<Item = (Key, Mode)> {
+        let now = self.session_locks.borrow().clone();
+        now.into_iter().flat_map(|(lock, count)| {
+            let earlier = mark.session_locks.get(&lock).copied().unwrap_or(0);
+            std::iter::repeat_n(lock, count.saturating_sub(earlier))
+        })
     }
 
-    pub fn allow_statement_retry(&self) -> bool {
-        !self.0.get().statement
+    pub fn has_committed(&self) -> bool {
+        self.tally.get().has_committed
     }
 
-    pub fn allow_statement_repeat(&self) -> bool {
-        self.allow_statement_retry() && !self.0.get().repeat
+    pub fn allow_statement_retry(&self, start: &Mark) -> bool {
+        self.tally.get().lasting == start.tally.lasting
+    }
+
+    /// A second run of a statement whose first has succeeded.
+    pub fn allow_statement_repeat(&self, start: &Mark) -> bool {
+        self.allow_statement_retry(start)
+            && self.tally.get().volatile_calls == start.tally.volatile_calls
     }
 
     pub fn allow_transaction_retry(&self, cause: Cause) -> bool {
-        let forbidden = self.0.get();
+        let tally = self.tally.get();
         let is_hopeless =
-            forbidden.later_snapshot && matches!(cause, Cause::Conflict | Cause::Redefined);
-        !forbidden.transaction && forbidden.session_locks == 0 && !is_hopeless
+            tally.has_imported_snapshot && matches!(cause, Cause::Conflict | Cause::Redefined);
+        tally.lasting == 0 && self.session_locks.borrow().is_empty() && !is_hopeless
     }
 }

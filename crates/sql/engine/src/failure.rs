@@ -304,6 +304,29 @@ impl Failure {
     }
 }
 
+/// Makes an error true of a request of which part has committed. It must then neither say that nothing
+/// has, nor bear a code on which clients run a request again.
+pub fn own_up_to_a_commit(error: &mut SqlError) {
+    const RUN_AGAIN: [SqlState; 6] = [
+        SqlState::SERIALIZATION_FAILURE,
+        SqlState::DEADLOCK_DETECTED,
+        SqlState::INSUFFICIENT_RESOURCES,
+        SqlState::ADMIN_SHUTDOWN,
+        SqlState::CONNECTION_FAILURE,
+        SqlState::SNAPSHOT_TOO_OLD,
+    ];
+    if RUN_AGAIN.contains(&error.state) {
+        let (code, why) = (error.state.code(), &error.message);
+        error.message = format!("part of the request has committed, and then it met {code}: {why}");
+        error.state = SqlState::STATEMENT_COMPLETION_UNKNOWN;
+    }
+    // The other classes are of SQL and of data, and their hints say nothing of what was committed.
+    if ["40", "53", "54", "55", "57", "58", "XX"].contains(&&error.state.code()[..2]) {
+        let hint = "What was committed stays. Check how far the request got before you repeat it.";
+        error.hint = Some(hint.to_owned());
+    }
+}
+
 fn read_behind_lock() -> SqlError {
     let detail = "What this statement reads has changed since the transaction's snapshot. That is older than \
                   a lock which it has taken, and what it read earlier keeps it from moving.";

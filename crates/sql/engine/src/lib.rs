@@ -47,7 +47,7 @@ pub use ::catalog::{Role, Verifier};
 pub use binder::{Description, ResultColumn};
 pub use engine::{Engine, Settings, have_one_shape};
 pub use execute::{LateRows, Loader, Unexpected};
-pub use failure::{Cause, Failure};
+pub use failure::{Cause, Failure, own_up_to_a_commit};
 pub use interface::{Audience, Invocation, Origin, Outlook, RowSink, SessionState};
 pub use memory::{Charge, Memory};
 pub use parser::ast;

@@ -63,6 +63,10 @@ impl Prepared {
         &self.statement
     }
 
+    pub fn is_spelled(&self, text: &str) -> bool {
+        self.counted.is_spelled(text)
+    }
+
     /// Notes that it runs `plan`, and says whether it last ran another.
     pub(crate) fn turns_to(&self, plan: &Rc<Plan>) -> bool {
         let address = Rc::as_ptr(plan).addr();

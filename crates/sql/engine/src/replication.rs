@@ -1,8 +1,9 @@
 //! What a change feed needs of the engine, and who may have one.
 
+use std::cell::RefCell;
 use std::rc::Rc;
 
-use base::LocalFuture;
+use base::{LocalFuture, Timestamp};
 use catalog::{Catalog, Oid, Table};
 use changefeed::{Client, Feed, Given, History, Lease, Options, RowPages, Slots, Temporaries};
 use coordinator::{Reader, Transaction};
@@ -10,15 +11,78 @@ use futures_util::stream::try_unfold;
 use types::{Lsn, SqlError};
 
 use crate::catalog::{Catalogs, TableRows};
+use crate::effects::Effect;
 use crate::execute::Executor;
 use crate::{Failure, SessionState};
 
-/// No rollback changes any of this.
+/// A slot that SQL reads or advances moves only when the transaction ends, and not if that fails or is
+/// retried. So no error costs a consumer its changes.
 #[derive(Default)]
 pub struct ReplicationState {
     /// Whether the session was opened with `replication=database`.
     pub takes_commands: bool,
     pub temporaries: Temporaries,
+    /// Keeps other consumers from the changes that the transaction has taken.
+    leases: RefCell<Vec<Rc<Lease>>>,
+    positions: RefCell<SlotPositions>,
+}
+
+/// How far a transaction has taken each slot's changes, by the slot's name.
+#[derive(Clone, Default)]
+pub struct SlotPositions(imbl::OrdMap<String, Timestamp>);
+
+impl ReplicationState {
+    pub fn lease(&self, name: &str) -> Option<Rc<Lease>> {
+        (self.leases.borrow().iter().find(|it| it.name() == name)).cloned()
+    }
+
+    /// Where the slot stands for this transaction.
+    pub fn position(&self, lease: &Lease) -> Timestamp {
+        let taken = self.positions.borrow().0.get(lease.name()).copied();
+        taken.unwrap_or(lease.confirmed())
+    }
+
+    /// Has the slot move to `moment` when the transaction ends.
+    pub fn take_up_to(&self, lease: Rc<Lease>, moment: Timestamp) {
+        let moment = moment.max(self.position(&lease));
+        (self.positions.borrow_mut().0).insert(lease.name().to_owned(), moment);
+        if self.lease(lease.name()).is_none() {
+            self.leases.borrow_mut().push(lease);
+        }
+    }
+
+    /// Gives up a slot that is about to be dropped.
+    pub fn forget(&self, name: &str) -> Option<Rc<Lease>> {
+        let lease = self.lease(name)?;
+        self.leases.borrow_mut().retain(|it| it.name() != name);
+        self.positions.borrow_mut().0.remove(name);
+        Some(lease)
+    }
+
+    pub fn positions(&self) -> SlotPositions {
+        self.positions.borrow().clone()
+    }
+
+    pub fn go_back_to(&self, earlier: &SlotPositions) {
+        let Self {
+            positions,
+            // A retry would only have to take these again.
+            leases: _,
+            // Creating or dropping one is an `Effect`.
+            temporaries: _,
+            takes_commands: _,
+        } = self;
+        // A slot that has been dropped since stays forgotten.
+        let now = positions.take().0;
+        let kept = (earlier.0.clone().into_iter()).filter(|(name, _)| now.contains_key(name));
+        positions.replace(SlotPositions(kept.collect()));
+    }
+
+    /// Leaves each slot where the transaction found it.
+    pub fn abandon(&self) {
+        self.positions.take();
+        self.leases.take();
+    }
 }
 
 struct Database(Catalogs, Oid);
@@ -60,6 +124,22 @@ impl changefeed::Databases for Catalogs {
 }
 
 impl SessionState {
+    /// For a transaction that has committed, or that its client has chosen to roll back.
+    pub(crate) async fn move_slots(&self) {
+        let (leases, positions) = (
+            self.replication.leases.take(),
+            self.replication.positions.take(),
+        );
+        for lease in leases {
+            if let Some(&moment) = positions.0.get(lease.name()) {
+                self.effects.note(Effect::Committed);
+                lease.confirm(moment);
+            }
+            // If this fails, the changes come again. An error would say that nothing has committed.
+            let _either_way = Box::pin(lease.release()).await;
+        }
+    }
+
     pub(crate) fn slots(&self, executor: &Executor) -> Slots {
         let client = Client {
             pid: self.connection_id,

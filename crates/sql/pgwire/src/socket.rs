@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 use std::future::{pending, poll_fn};
 use std::io;
 use std::mem::{self, MaybeUninit};
+use std::ops::Range;
 use std::pin::Pin;
 use std::task::{Poll, ready};
 
@@ -53,6 +54,7 @@ pub fn split(stream: Box<dyn Stream>, hang_up: HangUp) -> (Input, Output) {
         sent_bytes: 0,
         flushes: 0,
         gaps: Vec::new(),
+        tentative: None,
         charge: Charge::default(),
     };
     (input, output)
@@ -180,6 +182,8 @@ pub struct Output {
     flushes: u64,
     /// The places at which rows are missing, in order. Nothing is flushed until they are filled.
     gaps: Vec<(usize, Gap)>,
+    /// Where an unsent reply is that may yet be retracted. It follows every gap.
+    tentative: Option<Range<usize>>,
     charge: Charge,
 }
 
@@ -227,18 +231,35 @@ impl Output {
         );
         self.replies.bytes.truncate(mark.length);
         self.gaps.retain(|(place, _)| *place < mark.length);
+        self.tentative.take_if(|it| it.end > mark.length);
     }
 
-    /// Takes back the last reply, which has that length, unless it has been sent.
-    pub fn take_back_unsent(&mut self, reply_bytes: usize) {
-        if let Some(length) = self.replies.bytes.len().checked_sub(reply_bytes) {
-            self.replies.bytes.truncate(length);
+    /// Lets the reply that follows `mark` be retracted, until it is sent or confirmed.
+    pub fn make_tentative(&mut self, mark: Mark) {
+        self.tentative = Some(mark.length..self.replies.bytes.len());
+    }
+
+    pub fn has_tentative(&self) -> bool {
+        self.tentative.is_some()
+    }
+
+    pub fn confirm_tentative(&mut self) {
+        self.tentative = None;
+    }
+
+    /// Takes the tentative reply out from among the others, if there is one.
+    pub fn retract_tentative(&mut self) {
+        if let Some(reply) = self.tentative.take() {
+            let bytes = &mut self.replies.bytes;
+            bytes.copy_within(reply.end.., reply.start);
+            bytes.truncate(bytes.len() - reply.len());
         }
     }
 
     /// Takes back what follows `mark`, but not a gap that is just there.
     pub fn take_back_tag(&mut self, mark: Mark) {
-        self.take_back_unsent(self.replies.bytes.len() - mark.length);
+        assert!(self.is_unseen_since(mark), "the tag has been sent");
+        self.replies.bytes.truncate(mark.length);
     }
 
     pub fn leave_gap(&mut self, gap: Gap) {
@@ -254,6 +275,7 @@ impl Output {
             mem::take(&mut self.gaps),
             self.replies.bytes.split_off(first),
         );
+        let tentative = self.tentative.take();
         let echoes = echoes.ok_or_else(|| {
             let message = "the commit was asked for, but its outcome is unknown";
             SqlError::new(SqlState::STATEMENT_COMPLETION_UNKNOWN, message)
@@ -265,11 +287,14 @@ impl Output {
             gap(echoes, &mut self.replies)?;
         }
         self.replies.bytes.extend_from_slice(&rest[copied..]);
+        let growth = self.replies.bytes.len() - first - rest.len();
+        self.tentative = tentative.map(|it| it.start + growth..it.end + growth);
         Ok(())
     }
 
     pub async fn flush(&mut self) -> io::Result<()> {
         self.flushes += 1;
+        self.tentative = None;
         (self.charge).set(chargeable(self.replies.bytes.len()).max(self.charge.bytes()));
         while self.sent_bytes < self.replies.bytes.len() {
             match self

@@ -8,7 +8,6 @@ use base::{Generation, HashMap, Host, ShardId, SharedCell, SlotRange, Timestamp,
 use oracle::{Stamp, Unavailable};
 use protocol::{BulkLane, Router};
 use protocol::{KEEP_ALIVE_EVERY, KeepAlive, ToShard, WriteBasis};
-use tokio::sync::oneshot;
 
 use crate::acks::Acks;
 use crate::blind::Waves;
@@ -19,9 +18,6 @@ use crate::gathering::Gathering;
 use crate::holds::Holds;
 use crate::{Interruption, Transaction, TxnError};
 
-/// How long a retry has to take over its predecessor's locks. If it goes another way it may wait for
-/// someone who waits for them, and no deadlock detector would see that.
-const PREDECESSOR_LIFE: Duration = Duration::from_millis(250);
 /// How long a transaction that holds locks waits for the oracle: time enough for a failover.
 pub const LOCKED_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -89,21 +85,6 @@ impl Coordinator {
     pub async fn begin_beside_locks(&self) -> Result<Transaction, TxnError> {
         let start = self.0.while_holding_locks(self.0.oracle.now()).await?;
         Ok(Transaction::new(&self.0, start, WriteBasis::Snapshot))
-    }
-
-    /// Starts the retry of a transaction that has lost a race. That one keeps any locks that it has
-    /// while the new snapshot is taken, so the retry cannot lose the same race again.
-    pub async fn begin_again(&self, failed: Transaction) -> Result<Transaction, TxnError> {
-        let mut retry = self.begin_beside_locks().await?;
-        retry.seniority = failed.seniority;
-        let (line, dropped) = oneshot::channel();
-        retry.predecessor = Some((failed.id, line));
-        let host = self.0.host.clone();
-        self.0.host.spawn(async move {
-            let _either_way = host.timeout(PREDECESSOR_LIFE, dropped).await;
-            drop(failed);
-        });
-        Ok(retry)
     }
 
     pub fn router(&self) -> &Router {

@@ -39,6 +39,7 @@ mod inspect;
 mod local_locks;
 mod outwait;
 mod pieces;
+mod predecessor;
 mod read_set;
 mod reader;
 mod refresh;
@@ -68,6 +69,7 @@ pub use fence::LockingReads;
 pub use found::Found;
 pub use local_locks::{Attend, Attendance, Inquiry, LocalLocks, Users, serve_lock_directory};
 pub use oracle::CatalogEpoch;
+pub use predecessor::Predecessor;
 pub use protocol::gc::table_tombstone;
 pub use protocol::{
     Aim, Availability, Change, IfHeld, Lock, Mode, Receipt, RowFilter, Search, WriteBasis, Written,

@@ -21,7 +21,7 @@ use types::{SqlError, SqlState};
 
 use crate::coordinator::Shared;
 use crate::traffic::{Meter, RoundTrips};
-use crate::{Interruption, Transaction, TxnError};
+use crate::{Coordinator, Interruption, Transaction, TxnError};
 
 /// Every write of the session names them all.
 const MAX_LOCKS: usize = 4096;
@@ -212,7 +212,7 @@ pub enum Company {
     #[default]
     Alone,
     Session(SessionLocks),
-    /// That of a standing transaction, while it takes its lock.
+    /// That of a standing transaction while it takes its lock, or of one that acts on behalf of another.
     Of(Arc<[TxnId]>),
 }
 
@@ -231,6 +231,19 @@ impl Company {
             Self::Session(locks) if locks.guard_commits() => Some(locks.clone()),
             _ => None,
         }
+    }
+}
+
+impl Coordinator {
+    /// Starts a transaction that commits by itself, while `own` waits for it. Its waits are those of
+    /// `own` to the deadlock detectors, to the lock timeout and to whoever lists a session's waits.
+    pub async fn begin_on_behalf_of(&self, own: &Transaction) -> Result<Transaction, TxnError> {
+        let mut txn = self.begin().await?;
+        let companions = own.company.companions().unwrap_or_default();
+        txn.company = Company::Of(companions.iter().copied().chain([own.id]).collect());
+        (txn.seniority, txn.lock_timeout) = (own.seniority, own.lock_timeout);
+        txn.predecessor = own.predecessor.clone();
+        Ok(txn)
     }
 }
 

@@ -17,7 +17,6 @@ use protocol::{
 };
 
 use smallvec::SmallVec;
-use tokio::sync::oneshot;
 use types::{ColumnSet, SqlError, SqlState};
 
 use crate::change_log::ChangeLog;
@@ -26,6 +25,7 @@ use crate::coordinator::Shared;
 use crate::ending::Phase;
 use crate::found::Terms;
 use crate::pieces::Fate;
+use crate::predecessor::Inheritance;
 use crate::savepoints::{Activity, Savepoints};
 use crate::scatter::{in_order, scatter};
 use crate::session_locks::Company;
@@ -75,8 +75,8 @@ pub struct Transaction {
     pub(crate) has_changed_rows: bool,
     pub(crate) reach: Reach,
     written_tables: SmallVec<[TableId; 4]>,
-    /// The transaction of which this is a retry, and a line whose dropping ends that one.
-    pub(crate) predecessor: Option<(TxnId, oneshot::Sender<()>)>,
+    /// The transaction of which this is a retry.
+    pub(crate) predecessor: Option<Inheritance>,
     pub(crate) phase: Phase,
 }
 
@@ -490,7 +490,7 @@ impl Transaction {
         let verb = Write {
             caller,
             write_basis,
-            predecessor: self.predecessor.as_ref().map(|(txn, _)| *txn),
+            predecessor: self.predecessor.as_ref().map(|it| it.from),
             seniority: self.seniority,
             retry_age: self.statement().and_then(|it| it.retry_age()),
             only_reports: self.terms.only_reports,

@@ -20,6 +20,7 @@ mod routines;
 mod savepoints;
 mod sizes;
 mod troupe;
+mod wages;
 
 use async_trait::async_trait;
 use base::Host;
@@ -56,6 +57,7 @@ pub const BILLS: &[Bill] = &[
     pipelines::PIPELINES,
     routines::ROUTINES,
     feed::FEED,
+    wages::WAGES,
 ];
 
 /// How a sideshow is named and made.

@@ -100,7 +100,7 @@ impl Author<'_> {
         for (oid, gate) in gates.filter(|(_, gate)| gate.keeper != self.txn.id()) {
             base::rare!("sql: a writer takes away an abandoned gate");
             catalogs
-                .remove_gate(Entry::gate(database, oid), gate)
+                .remove_gate(Entry::gate(database, oid), gate, Some(self.txn))
                 .await?;
         }
         Ok(latest)

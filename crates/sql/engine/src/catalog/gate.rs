@@ -21,7 +21,7 @@ use std::rc::Rc;
 use base::{Key, TableId};
 use binder::definition::{Claim, Hold};
 use catalog::{Catalog, Gate, Oid};
-use coordinator::{Change, IfHeld, Written};
+use coordinator::{Change, IfHeld, Transaction, Written};
 
 use super::news::announce;
 use super::premises::inquiry;
@@ -78,11 +78,13 @@ impl Drop for Leftover {
         let catalogs = self.catalogs.clone();
         self.catalogs.host.spawn(async move {
             let _left_if_not = match kind {
-                Kind::Gate(entry, gate) => catalogs.remove_gate(entry, gate).await,
+                Kind::Gate(entry, gate) => catalogs.remove_gate(entry, gate, None).await,
                 Kind::Counter(storage) => {
                     let table_tombstone =
                         stored::table_tombstone(storage, catalogs.coordinator.likely_catalog());
-                    catalogs.commit_apart(vec![table_tombstone], &[]).await
+                    catalogs
+                        .commit_apart(vec![table_tombstone], &[], None)
+                        .await
                 }
                 Kind::Index { database, index } => catalogs.abandon(database, index).await,
             };
@@ -152,24 +154,18 @@ impl Author<'_> {
             .collect();
         let leftover = |entry: &Entry| Rc::new(Leftover::new(catalogs, Kind::Gate(*entry, open)));
         let leftovers: Vec<_> = entries.iter().map(leftover).collect();
-        let put = |gate| {
-            entries
-                .iter()
-                .map(|it| it.put(&gate))
-                .collect::<Result<_, _>>()
-        };
 
         let tables = relations.iter().filter_map(|oid| committed.table(*oid));
         let storage: Vec<_> = tables.map(|it| it.id).collect();
         if !storage.is_empty() || gates.len() > relations.len() {
-            catalogs.commit_apart(put(open)?, &entries).await?;
+            self.put_gates(&entries, open).await?;
             let inquiry = inquiry(open, database, gates.iter().copied());
             self.txn.outwait_users(&storage, &inquiry, if_held).await?;
         }
         let kept = BTreeMap::from([(Claim::Gates(open.since), Hold::Replace)]);
         self.hold(committed, &kept, |_| (IfHeld::Wait, None))
             .await?;
-        catalogs.commit_apart(put(closed)?, &entries).await?;
+        self.put_gates(&entries, closed).await?;
 
         self.txn.changes_catalog();
         let removals = entries.iter().map(|it| it.remove(&closed));
@@ -187,6 +183,12 @@ impl Author<'_> {
 }
 
 impl Author<'_> {
+    async fn put_gates(&self, entries: &[Entry], gate: Gate) -> Result<(), Failure> {
+        let puts = entries.iter().map(|it| it.put(&gate));
+        let puts = puts.collect::<Result<_, _>>()?;
+        (self.catalogs.commit_apart(puts, entries, Some(self.txn))).await
+    }
+
     /// Waits until these closed gates have no keepers, and takes away any that are left.
     pub(super) async fn outwait_keepers(
         &mut self,
@@ -198,7 +200,9 @@ impl Author<'_> {
             .await?;
         for &(oid, gate) in gates {
             let entry = Entry::gate(self.database, oid);
-            self.catalogs.remove_gate(entry, gate).await?;
+            self.catalogs
+                .remove_gate(entry, gate, Some(self.txn))
+                .await?;
         }
         Ok(())
     }
@@ -206,19 +210,29 @@ impl Author<'_> {
 
 impl Catalogs {
     /// Open or closed, unless another has taken its place. Its keeper cannot then commit.
-    pub(super) async fn remove_gate(&self, entry: Entry, gate: Gate) -> Result<(), Failure> {
+    pub(super) async fn remove_gate(
+        &self,
+        entry: Entry,
+        gate: Gate,
+        waiter: Option<&Transaction>,
+    ) -> Result<(), Failure> {
         let remove = |is_closed| entry.remove(&Gate { is_closed, ..gate });
-        self.commit_apart(vec![remove(false)?, remove(true)?], &[entry])
+        self.commit_apart(vec![remove(false)?, remove(true)?], &[entry], waiter)
             .await
     }
 
     /// Changes the catalog in a transaction of its own, in a way that does no harm if it is in vain.
+    /// `waiter` is the transaction that waits for this, if any does.
     async fn commit_apart(
         &self,
         changes: Vec<(Key, Change)>,
         entries: &[Entry],
+        waiter: Option<&Transaction>,
     ) -> Result<(), Failure> {
-        let mut txn = self.coordinator.begin().await?;
+        let mut txn = match waiter {
+            Some(waiter) => self.coordinator.begin_on_behalf_of(waiter).await?,
+            None => self.coordinator.begin().await?,
+        };
         txn.changes_catalog();
         if !txn
             .write(changes)

@@ -1,47 +1,38 @@
-//! How a statement's locks and changes reach its transaction, and what one run of it must give back.
+//! How a statement's locks and changes reach its transaction.
 //!
 //! At READ COMMITTED a run either keeps to its snapshot or works on the newest versions of the rows
 //! that it names. [`coordinator::Statement`] has the rule.
 
-use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::cell::Cell;
 use std::rc::Rc;
 
-use base::Key;
-use coordinator::{Found, Isolation, Mode, Search, Statement, Transaction, TxnError, WriteBasis};
+use coordinator::{Found, Isolation, Search, Statement, Transaction, WriteBasis};
 use planner::{Basis, Node, Operator, Plan, PlanContext};
 
 use super::{Context, Executor, Run, Stream};
+use crate::effects::Mark;
 use crate::{Failure, SessionState};
 
 /// Past this many conflicts over anything but rows, the client gets one.
 pub const MAX_OTHER_CONFLICTS: usize = 256;
 
-/// One run of a statement that may be retried.
-#[derive(Default)]
+/// One run of a client's statement that may be retried.
 pub struct Attempt {
-    /// How often it has taken each lock for its session.
-    session_locks: RefCell<BTreeMap<(Key, Mode), usize>>,
+    start: Mark,
     /// Whether it had done what must not be done twice, when it last gave rows.
     is_final: Cell<bool>,
 }
 
 impl Attempt {
-    pub fn is_final(&self) -> bool {
-        self.is_final.get()
+    pub fn begin(session_state: &SessionState) -> Rc<Self> {
+        Rc::new(Self {
+            start: session_state.effects.mark(),
+            is_final: Cell::default(),
+        })
     }
 
-    pub async fn release_session_locks(
-        &self,
-        session_state: &SessionState,
-    ) -> Result<(), TxnError> {
-        for ((key, mode), count) in self.session_locks.take() {
-            for _ in 0..count {
-                session_state.locks.unlock(key.clone(), mode).await?;
-            }
-        }
-        session_state.count_locks();
-        Ok(())
+    pub fn is_final(&self) -> bool {
+        self.is_final.get()
     }
 }
 
@@ -55,6 +46,13 @@ pub(super) fn write_basis_for(plan_context: &PlanContext, txn: &Transaction) -> 
     }
 }
 
+/// Whether a cursor of this query takes all of its locks as it is opened.
+pub(super) fn locks_when_opened(plan_context: &PlanContext, txn: &Transaction) -> bool {
+    plan_context.basis != Basis::OneKey
+        && plan_context.waits_for_rows
+        && txn.isolation() == Isolation::ReadCommitted
+}
+
 impl Executor {
     /// At READ COMMITTED a cursor cannot be retried once it has given rows, so it locks all of them
     /// as it is opened. None can be stale after that. Returns whether it must be read whole instead.
@@ -66,8 +64,7 @@ impl Executor {
         txn: &mut Transaction,
     ) -> Result<bool, Failure> {
         let plan_context = &plan.plan_context;
-        let is_exempt = plan_context.basis == Basis::OneKey || !plan_context.waits_for_rows;
-        if plan_context.has_writes() || is_exempt || txn.isolation() != Isolation::ReadCommitted {
+        if plan_context.has_writes() || !locks_when_opened(plan_context, txn) {
             return Ok(plan_context.has_writes());
         }
         txn.statement().inspect(|it| it.keep_to_snapshot());
@@ -106,18 +103,11 @@ impl Context<'_> {
 
     /// Tells whoever holds its rows back, if there can be no second run to give them.
     pub(super) fn note_if_final(&self) {
-        if !self.session_state.effects.allow_statement_repeat() {
-            (self.session_state.attempt.upgrade()).inspect(|attempt| attempt.is_final.set(true));
+        if let Some(attempt) = self.session_state.attempt.upgrade()
+            && !(self.session_state.effects).allow_statement_repeat(&attempt.start)
+        {
+            attempt.is_final.set(true);
         }
-    }
-
-    /// For an advisory lock that it has just taken for its session.
-    pub(super) fn note_session_lock(&self, key: Key, mode: Mode) {
-        if let Some(attempt) = self.session_state.attempt.upgrade() {
-            let mut counts = attempt.session_locks.borrow_mut();
-            *counts.entry((key.clone(), mode)).or_default() += 1;
-        }
-        (self.statement()).inspect(|statement| statement.note_locked(key, mode));
     }
 
     /// Present at READ COMMITTED, until a cursor has been opened.

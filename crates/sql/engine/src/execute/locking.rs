@@ -12,7 +12,6 @@ use coordinator::{LockingReads, Mode, Reader, Transaction};
 use planner::{PlanContext, Purpose};
 
 use super::Context;
-use crate::effects::Effect;
 use crate::{Cause, Failure};
 
 #[derive(Default)]
@@ -72,11 +71,7 @@ impl Context<'_> {
         let session_locks = locking.session_locks.take();
         // A conflict leaves no trace. Its client would take these again, and release them only once.
         if (outcome.as_ref()).is_err_and(|it| it.cause == Cause::Conflict) {
-            for (key, mode) in session_locks {
-                self.session_state.locks.unlock(key, mode).await?;
-                self.session_state.effects.note(Effect::GaveBackSessionLock);
-            }
-            self.session_state.count_locks();
+            self.session_state.give_back_locks(session_locks).await?;
         }
         outcome
     }

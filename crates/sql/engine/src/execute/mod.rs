@@ -34,7 +34,7 @@ use types::SqlError;
 pub use attempt::{Attempt, MAX_OTHER_CONFLICTS, may_meet_stale_rows, unless_mixed};
 pub use context::{Context, Parameters, Row, Run};
 pub use cursor::{Held, Reading};
-pub use routine::{Calls, Remainder};
+pub use routine::{Calls, Remainder, SavedCalls};
 pub use services::{BlindDraws, Draws, Sequences, Services, Tally, counter};
 
 pub use spill::Quota;

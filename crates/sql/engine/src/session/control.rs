@@ -96,6 +96,9 @@ impl Session {
     async fn end_without_a_commit(&mut self, statement: &SessionStatement) -> Result<(), Failure> {
         let (transaction, recovery) = (self.transaction.take(), self.recovery.take());
         let shortage = self.state.savepoints.take_shortage();
+        if self.state.block != Block::Failed {
+            self.session_state.move_slots().await;
+        }
         self.restore(Undo::Rollback);
         if let Some(transaction) = transaction {
             Box::pin(transaction.roll_back()).await;

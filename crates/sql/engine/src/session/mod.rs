@@ -29,7 +29,7 @@ use std::time::Duration;
 
 use base::TxnId;
 use bytes::Bytes;
-use coordinator::{CancelFlag, Isolation, Timeouts, Transaction};
+use coordinator::{CancelFlag, Isolation, Predecessor, Timeouts, Transaction};
 use types::time::Style;
 use types::{SqlError, SqlState, Value};
 
@@ -84,7 +84,7 @@ pub struct Session {
     /// How often the templated transaction that comes next has drawn its numbers in vain.
     redraws: u32,
     /// A transaction that has met a conflict or a deadlock, until its retry begins.
-    predecessor: Option<Transaction>,
+    predecessor: Option<Predecessor>,
     /// The first run of a transaction that is about to be run again, for whatever cause.
     first_run: Option<TxnId>,
     cancel: Arc<CancelFlag>,
@@ -256,6 +256,21 @@ impl Session {
         !is_hopeless && self.session_state.effects.allow_transaction_retry(cause)
     }
 
+    /// Whether part of its block is durable, though its client has been told of no commit.
+    pub fn has_committed_in_part(&self) -> bool {
+        self.session_state.effects.has_committed()
+    }
+
+    /// The timestamp of its last commit that wrote anything.
+    pub fn last_commit(&self) -> Option<base::Timestamp> {
+        self.session_state.last_commit.get()
+    }
+
+    /// For a client that says goodbye, and so has had all of its answers.
+    pub async fn log_out(&self) {
+        self.session_state.move_slots().await;
+    }
+
     /// Has the transaction run in the ordinary way, in which a wait can be cancelled.
     pub fn forgo_blindness(&mut self) {
         let _already_gathering = self.speculation_state.turn_ordinary();
@@ -264,6 +279,7 @@ impl Session {
     /// The client is being answered, so there is no going back to any checkpoint.
     pub fn note_answered(&mut self) {
         self.session_state.draws.take();
+        self.predecessor = None;
         self.transaction
             .iter_mut()
             .for_each(Transaction::forgo_retry);
@@ -398,7 +414,7 @@ impl Session {
         if self.state.block == Block::Idle {
             self.state.block = Block::Implicit;
             self.session_state.variables.open_block();
-            self.session_state.effects.begin_block();
+            self.session_state.effects.clear();
             self.session_state.block_time.set(self.engine.wall_time());
         }
     }
@@ -506,8 +522,10 @@ impl Session {
             timestamp = Box::pin(self.engine.commit(&self.session_state, transaction)).await?;
             self.cursors.keep_held();
         }
-        self.first_run = None;
+        (self.predecessor, self.first_run) = (None, None);
         self.session_state.note_commit(timestamp);
+        self.session_state.move_slots().await;
+        self.session_state.effects.clear();
         Ok(())
     }
 

@@ -155,15 +155,15 @@ impl Session {
         let (start, statement) = (self.mark_start(), self.running().track_statement());
         let (mut is_repeat, mut other_conflicts) = (false, 0);
         let outcome = loop {
-            let attempt = Rc::new(Attempt::default());
+            let attempt = Attempt::begin(&self.session_state);
             self.session_state.attempt = Rc::downgrade(&attempt);
             sink.held = (!is_repeat).then(|| self.hold_results(&plan.0, &attempt));
             let outcome = statement.supervise(pin!(run(self, plan, &mut sink))).await;
             let outcome = unless_mixed(outcome, &statement);
             let is_conflict = (outcome.as_ref()).is_err_and(|it| it.cause == Cause::Conflict);
             other_conflicts += usize::from(is_conflict && !statement.is_stale());
-            let may_retry = self.session_state.effects.allow_statement_retry();
-            let may_repeat = self.session_state.effects.allow_statement_repeat();
+            let may_retry = self.session_state.may_retry(&start.session);
+            let may_repeat = self.session_state.may_repeat(&start.session);
             let next = match &sink.held {
                 None => break outcome,
                 Some(_) if statement.is_hopeless() && is_conflict => break outcome,
@@ -180,7 +180,7 @@ impl Session {
             (sink.held, is_repeat) = (None, next != Next::Retry);
             drop(outcome);
             let again = async {
-                self.go_back(next, &start, &statement, &attempt).await?;
+                self.go_back(next, &start, &statement).await?;
                 self.admitted_plan(source, parameters).await
             };
             match Box::pin(again).await {
@@ -209,7 +209,7 @@ impl Session {
             sink.held = Some(Results {
                 names_its_rows: false,
                 if_too_large: IfTooLarge::UndoAndRepeat,
-                ..self.hold_results(&plan, &Rc::default())
+                ..self.hold_results(&plan, &Attempt::begin(&self.session_state))
             });
             let invocation = Invocation {
                 prepared,
@@ -267,7 +267,6 @@ impl Session {
         next: Next,
         start: &Start,
         statement: &Rc<coordinator::Statement>,
-        attempt: &Attempt,
     ) -> Result<(), Failure> {
         match next {
             Next::Retry => statement.lose().await?,
@@ -279,7 +278,7 @@ impl Session {
             self.running().forget_tables_after(start.tables_written);
         }
         self.restore(Undo::RetryStatement(&start.session));
-        attempt.release_session_locks(&self.session_state).await?;
+        (self.session_state.give_back_locks_since(&start.session)).await?;
         if next == Next::Retry {
             base::rare!("sql: a statement is run again at a later snapshot");
             self.take_snapshot().await?;

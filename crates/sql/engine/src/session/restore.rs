@@ -16,9 +16,11 @@ use super::speculation::SpeculationState;
 use super::statements::Statements;
 use super::{Block, Session};
 use crate::catalog::{Draft, Preparations};
-use crate::execute::{Deferred, SavepointNumber, Sequences};
+use crate::effects::Mark;
+use crate::execute::{Deferred, SavedCalls, SavepointNumber, Sequences};
+use crate::replication::SlotPositions;
 use crate::variables::Variables;
-use crate::{Cause, SessionState};
+use crate::{Cause, Failure, SessionState};
 
 /// How far back to go, and why.
 #[derive(Clone, Copy)]
@@ -39,11 +41,14 @@ pub struct Saved {
     pub variables: Variables,
     pub deferred: Deferred,
     pub draft: Draft,
+    slots: SlotPositions,
 }
 
 /// A session as it was before a statement that may be retried.
 pub struct StatementStart {
     saved: Saved,
+    effects: Mark,
+    calls: SavedCalls,
     notices: usize,
     sequences: Rc<Sequences>,
 }
@@ -56,6 +61,7 @@ pub struct Checkpoint {
     variables: Variables,
     sequences: Rc<Sequences>,
     preparations: Preparations,
+    calls: SavedCalls,
 }
 
 impl StatementStart {
@@ -82,6 +88,7 @@ impl Session {
             variables: self.session_state.variables.clone(),
             sequences: self.session_state.sequences.borrow().clone(),
             preparations: self.session_state.draft.borrow().preparations().clone(),
+            calls: self.session_state.calls.save(),
         })
     }
 
@@ -91,7 +98,6 @@ impl Session {
     }
 
     pub(super) fn save_for_statement(&mut self) -> StatementStart {
-        self.session_state.effects.begin_statement();
         let saved = self.save(self.state.savepoints.len());
         self.session_state.save_for_statement(saved)
     }
@@ -144,8 +150,8 @@ impl Session {
                 if cause == Cause::Deadlock {
                     failed.iter_mut().for_each(Transaction::release);
                 }
-                *predecessor =
-                    failed.filter(|_| matches!(cause, Cause::Conflict | Cause::Deadlock));
+                let has_lost_a_race = matches!(cause, Cause::Conflict | Cause::Deadlock);
+                *predecessor = failed.filter(|_| has_lost_a_race).map(Into::into);
                 guess.rewind(speculation_state.is_provisional());
                 speculation_state.rewind();
                 *block = checkpoint.block;
@@ -159,6 +165,7 @@ impl Session {
                 (*guess, *speculation_state) = (Guess::Allowed, SpeculationState::Open);
                 *block = Block::Idle;
                 savepoints.clear();
+                session_state.effects.clear();
             }
         }
         session_state.restore(undo);
@@ -176,15 +183,36 @@ impl SessionState {
             variables: self.variables.clone(),
             deferred: self.deferred.borrow().clone(),
             draft: self.draft.borrow_mut().clone(),
+            slots: self.replication.positions(),
         }
     }
 
     pub(crate) fn save_for_statement(&self, saved: Saved) -> StatementStart {
         StatementStart {
             saved,
+            effects: self.effects.mark(),
+            calls: self.calls.save(),
             notices: self.notices.count(),
             sequences: self.sequences.borrow().clone(),
         }
+    }
+
+    /// Whether all that a statement has done since its `start` can be undone.
+    pub(crate) fn may_retry(&self, start: &StatementStart) -> bool {
+        self.effects.allow_statement_retry(&start.effects) && start.calls.can_be_restored()
+    }
+
+    /// The same, and a second run at the same snapshot would give the same result.
+    pub(super) fn may_repeat(&self, start: &StatementStart) -> bool {
+        self.may_retry(start) && self.effects.allow_statement_repeat(&start.effects)
+    }
+
+    /// The part of [`Undo::RetryStatement`] that must be waited for.
+    pub(crate) async fn give_back_locks_since(
+        &self,
+        start: &StatementStart,
+    ) -> Result<(), Failure> {
+        (self.give_back_locks(self.effects.session_locks_since(&start.effects))).await
     }
 
     pub(crate) fn restore(&self, undo: Undo<'_>) {
@@ -197,13 +225,13 @@ impl SessionState {
             draft,
             watches,
             calls: _,
+            replication: _,
             notices,
             // No rollback undoes these. `effects` knows when that forbids a retry.
             locks: _,
             locks_charge: _,
             last_commit: _,
             effects: _,
-            replication: _,
             // An entry lives as long as its cursor.
             declared: _,
             // These are set afresh for each block, transaction or statement.
@@ -224,13 +252,16 @@ impl SessionState {
             activity: _,
         } = self;
         self.restore_subtransactional(&undo);
+        self.restore_positions(undo);
         match undo {
             Undo::RetryStatement(start) => {
                 variables.become_again(&start.saved.variables);
                 notices.truncate(start.notices);
                 *sequences.borrow_mut() = start.sequences.clone();
             }
-            Undo::Savepoint(saved) => variables.go_back_to(&saved.variables),
+            Undo::Savepoint(saved) => {
+                variables.go_back_to(&saved.variables);
+            }
             Undo::RetryTransaction(checkpoint, _) => {
                 variables.become_again(&checkpoint.variables);
                 notices.truncate(0);
@@ -247,20 +278,40 @@ impl SessionState {
         }
     }
 
-    /// The part of that which a retry undoes just as a rollback does.
+    /// The part of that which concerns routines' cursors, and replication slots.
+    fn restore_positions(&self, undo: Undo<'_>) {
+        match undo {
+            Undo::RetryStatement(start) => {
+                self.calls.restore(&start.calls);
+                self.replication.go_back_to(&start.saved.slots);
+            }
+            Undo::Savepoint(saved) => {
+                self.calls.close_cursors_since(saved.number);
+                self.replication.go_back_to(&saved.slots);
+            }
+            Undo::RetryTransaction(checkpoint, _) => {
+                self.calls.restore(&checkpoint.calls);
+                self.replication.go_back_to(&SlotPositions::default());
+            }
+            Undo::Rollback => {
+                self.calls.close_cursors();
+                self.replication.abandon();
+            }
+        }
+    }
+
+    /// The part which a retry undoes just as a rollback does.
     fn restore_subtransactional(&self, undo: &Undo<'_>) {
         match *undo {
             Undo::RetryStatement(StatementStart { saved, .. }) | Undo::Savepoint(saved) => {
                 *self.deferred.borrow_mut() = saved.deferred.clone();
                 self.draft.borrow_mut().go_back_to(&saved.draft);
                 self.watches.borrow_mut().go_back_to(saved.number);
-                self.calls.close_cursors_since(saved.number);
             }
             Undo::RetryTransaction(..) | Undo::Rollback => {
                 self.deferred.take();
                 self.draft.take();
                 self.watches.borrow_mut().clear();
-                self.calls.close_cursors();
             }
         }
     }

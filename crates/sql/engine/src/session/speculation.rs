@@ -228,10 +228,15 @@ impl SpeculationState {
                     false => Self::Ordinary,
                 }
             }
-            Err(BlindError::Round(..)) if has_drawn => Self::Ordinary,
             Err(error) => {
                 let retries = (!has_timeout).then_some(retries);
-                Self::after(error, answers, &speculation.track_record, retries)
+                Self::after(
+                    error,
+                    answers,
+                    &speculation.track_record,
+                    retries,
+                    has_drawn,
+                )
             }
         };
         *self = Self::Lost(next.into());
@@ -245,6 +250,7 @@ impl SpeculationState {
         answers: &[Answer],
         track_record: &TrackRecord,
         retries: Option<u32>,
+        has_drawn: bool,
     ) -> Self {
         match (error, retries) {
             (BlindError::TimedOut, Some(times @ ..MAX_BLIND_RETRIES)) => {
@@ -255,6 +261,8 @@ impl SpeculationState {
                 track_record.note_miss();
                 Self::Ordinary
             }
+            // Its numbers will be given back, so no client may see an error that could show them.
+            (BlindError::Round(..), _) if has_drawn => Self::Ordinary,
             (BlindError::Round(round, error), _) => Self::replaying(answers, round, error),
             _ => Self::Ordinary,
         }

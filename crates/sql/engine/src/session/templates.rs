@@ -368,16 +368,16 @@ impl Session {
                 PipelineOutcome::Unknown(echoes, Failure::of_unknown_blind_commit(has_drawn))
             }
             Err(error) => {
-                self.activity()
-                    .leave_fast_path(super::slow_path::of_commit(&error));
+                (self.activity()).leave_fast_path(super::slow_path::of_commit(&error));
                 self.activity().retry();
                 if is_group && !matches!(error, BlindError::TimedOut) {
                     return PipelineOutcome::Refused;
                 }
                 pipeline.track_record.note_try();
                 let (answers, retries) = (&pipeline.answers, (!has_timeout).then_some(0));
-                self.speculation_state =
-                    SpeculationState::after(error, answers, &pipeline.track_record, retries);
+                let record = &pipeline.track_record;
+                let next = SpeculationState::after(error, answers, record, retries, has_drawn);
+                self.speculation_state = next;
                 return PipelineOutcome::Failed;
             }
         };

@@ -8,14 +8,13 @@ use bytes::Bytes;
 use catalog::Oid;
 use engine::ast::Statement;
 use engine::{Charge, CommandTag, Described, Origin, Prepared, ResultColumn};
-use futures_lite::future::or;
 use types::time::Style;
 use types::{SqlError, SqlState, Type, Value, wire};
 
 use super::Connection;
 use super::answer::Rows;
 use super::portal::{Portal, Stage};
-use super::statement::{Call, contained, interruption};
+use super::statement::{Call, contained, interruptible, interruption};
 use crate::encoding::Conversion;
 use crate::error::Error;
 use crate::socket::chargeable;
@@ -31,7 +30,7 @@ impl Connection<'_> {
         let stop = interruption(&self.service.host, &self.seat, timeout);
         {
             let work = pin!(self.session.prepare(parse.statement, parse.text, &declared));
-            or(contained(&self.service.host, work), stop).await?;
+            interruptible(&self.service.host, work, stop, self.input).await?;
         }
         if let Some(prepared) = self.session.statement(parse.statement)?.prepared.clone() {
             self.adopt_cursor(prepared.statement())?;
@@ -152,7 +151,7 @@ impl Connection<'_> {
     }
 
     fn complete(&mut self, statement: &Described, tag: CommandTag) {
-        let start = self.output.replies.bytes.len();
+        let start = self.output.mark();
         self.output.replies.command_complete(tag);
         let writes = |prepared: &Prepared| match prepared.statement() {
             // What it names may be a write, even if its tag is that of a query.
@@ -162,7 +161,7 @@ impl Connection<'_> {
         if statement.description.columns.is_some()
             && statement.prepared.as_deref().is_some_and(writes)
         {
-            self.progress.tag_bytes = self.output.replies.bytes.len() - start;
+            self.output.make_tentative(start);
         }
     }
 

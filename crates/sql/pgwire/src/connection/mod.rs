@@ -5,6 +5,7 @@
 
 mod answer;
 mod cursor;
+mod dismissal;
 mod extended;
 mod pipeline;
 mod portal;
@@ -24,8 +25,8 @@ use std::time::Duration;
 use base::effort;
 use base::prefetch::Span;
 use base::waiting::{Observer, announced};
-use engine::{Block, Cause, Charge, Lookahead, Reported, Session, Severity};
-use futures_lite::future::{or, poll_once};
+use engine::{Block, Cause, Charge, Failure, Lookahead, Reported, Session, Severity};
+use futures_lite::future::poll_once;
 use types::SqlError;
 
 use crate::admission::Turn;
@@ -33,6 +34,7 @@ use crate::error::Error;
 use crate::service::{Seat, Service};
 use crate::socket::{Input, Output, chargeable};
 use crate::wire::{Batch, Frame, Request};
+use dismissal::Dismissal;
 use pipeline::Window;
 use portal::Portals;
 use retry::{Attempt, Place};
@@ -57,6 +59,7 @@ pub struct Connection<'a> {
     /// The client has been told that we are ready, and has begun no pipeline since. As in
     /// PostgreSQL, the idle timeouts count only then.
     is_idle: Cell<bool>,
+    dismissal: Dismissal,
     /// For its variables, savepoints and portals.
     charge: Charge,
 }
@@ -77,8 +80,6 @@ struct Progress {
     owes_flush: bool,
     /// The last message was a Parse, a Bind or a Describe, none of which runs anything.
     is_preparing: bool,
-    /// The length of the last reply, if that is the tag of a write that has returned rows.
-    tag_bytes: usize,
 }
 
 impl Progress {
@@ -132,6 +133,7 @@ impl<'a> Connection<'a> {
             window: Window::default(),
             time_spent: Duration::ZERO,
             is_idle: Cell::new(true),
+            dismissal: Dismissal::default(),
             charge: memory.charge(),
         }
     }
@@ -140,12 +142,18 @@ impl<'a> Connection<'a> {
     pub async fn serve(&mut self) -> Result<Infallible, Error> {
         // Hundreds of other connections have run since it was last woken.
         let state = [Span::of(self), Span::of(self.input), Span::of(self.output)];
-        let mut serving = pin!(self.serve_batches());
-        poll_fn(|context| {
-            state.into_iter().for_each(Span::prefetch);
-            serving.as_mut().poll(context)
-        })
-        .await
+        let Err(mut ending) = {
+            let mut serving = pin!(self.serve_batches());
+            poll_fn(|context| {
+                state.into_iter().for_each(Span::prefetch);
+                serving.as_mut().poll(context)
+            })
+            .await
+        };
+        if let Error::Statement(Failure { error, .. }) | Error::Fatal(error) = &mut ending {
+            self.make_true(error);
+        }
+        Err(ending)
     }
 
     async fn serve_batches(&mut self) -> Result<Infallible, Error> {
@@ -157,16 +165,7 @@ impl<'a> Connection<'a> {
         loop {
             self.seat.unless_expelled(self.output.flush()).await?;
             self.output.shrink();
-            let dismissal = self.seat.dismissed(self.session.block());
-            let expiry = self.session.expiry(&self.is_idle);
-            let dismissal = async {
-                Err(Error::Fatal(match expiry {
-                    Some(expiry) => or(dismissal, expiry).await,
-                    None => dismissal.await,
-                }))
-            };
-            let reading = self.input.read_batch(|| self.is_idle.set(false));
-            self.progress.batch = or(dismissal, reading).await?;
+            self.progress.batch = self.next_batch().await?;
             self.seat.ignore_cancellation();
             self.session.activity().begin_batch();
             // Boxed, so that an idle connection does not hold the state of a running statement.
@@ -178,8 +177,9 @@ impl<'a> Connection<'a> {
     async fn run_batch(&mut self) -> Result<(), Error> {
         let mut attempt = Attempt::default();
         while self.progress.has_steps() {
+            self.dismissal.end_statement();
             // A tag that may have to be taken back waits for one more step.
-            let is_full = self.output.is_full() && self.progress.tag_bytes == 0;
+            let is_full = self.output.is_full() && !self.output.has_tentative();
             if std::mem::take(&mut self.progress.owes_flush) || is_full {
                 let flush = self.seat.unless_expelled(self.output.flush());
                 Box::pin(announced(&self.service.host, flush)).await?;
@@ -228,6 +228,11 @@ impl<'a> Connection<'a> {
                 Err(ending) => return Err(ending),
             }
         }
+        self.end_batch();
+        Ok(())
+    }
+
+    fn end_batch(&mut self) {
         self.is_admitted = false;
         self.turn.set(None);
         self.session.note_answered();
@@ -238,7 +243,6 @@ impl<'a> Connection<'a> {
             self.say_ready();
         }
         self.charge.set(self.held_bytes());
-        Ok(())
     }
 
     fn held_bytes(&self) -> usize {
@@ -262,7 +266,7 @@ impl<'a> Connection<'a> {
         self.progress.owes_ready |= frame.awaits_ready();
         self.progress.is_preparing = matches!(frame.tag, b'P' | b'B' | b'D');
         if frame.tag != b'S' {
-            self.progress.tag_bytes = 0;
+            self.output.confirm_tentative();
         }
         // Data that is sent outside a COPY is ignored anyway.
         if frame.is_dropped && frame.tag != b'd' {
@@ -285,7 +289,10 @@ impl<'a> Connection<'a> {
             Request::Flush => {}
             // The rest of a COPY that has failed.
             Request::CopyData(_) | Request::CopyDone | Request::CopyFail(_) => {}
-            Request::Terminate => return Err(Error::Closed),
+            Request::Terminate => {
+                self.session.log_out().await;
+                return Err(Error::Closed);
+            }
             Request::FunctionCall => {
                 return Err(SqlError::unsupported("the function call message").into());
             }
@@ -293,12 +300,21 @@ impl<'a> Connection<'a> {
         Ok(())
     }
 
+    /// Every error passes through this on its way to the client. Whoever made it knew only of one
+    /// transaction, but the client takes it to speak of all that it has asked for.
+    fn make_true(&self, error: &mut SqlError) {
+        if self.session.has_committed_in_part() || self.is_tidying_after_a_commit() {
+            engine::own_up_to_a_commit(error);
+        }
+    }
+
     fn fail(&mut self, mut error: SqlError) {
         self.session.review(&mut error);
+        self.make_true(&mut error);
         // A client that streams rows may read no error behind their tag. A broken constraint is
         // left where PostgreSQL puts it, but here a commit can also fail with a node.
         if !error.state.code().starts_with("23") {
-            self.output.take_back_unsent(self.progress.tag_bytes);
+            self.output.retract_tentative();
         }
         self.output.replies.report(Severity::Error, &error);
         self.session.fail();

@@ -170,9 +170,10 @@ impl Connection<'_> {
             before_commit: _,
         } = end;
         self.input.skip_batches(batches_ahead);
+        self.output.confirm_tentative();
         let progress = &mut self.progress;
         (progress.batch, progress.query, progress.owes_ready) = (batch, query, owes_ready);
-        (progress.is_preparing, progress.tag_bytes) = (false, 0);
+        progress.is_preparing = false;
         progress.portals.close_all_but_held();
         // It has nothing left to commit, so it is not worth a step.
         if progress.batch.is_only_a_sync() {

@@ -34,6 +34,7 @@ impl Connection<'_> {
         call: Call<'_>,
         rows: &mut Rows<'_>,
     ) -> Result<CommandTag, Error> {
+        self.dismissal.begin_statement(call.prepared)?;
         self.session.note_begun(call.prepared, call.origin);
         self.session.admit(call.prepared)?;
         let statement = call.prepared.statement();
@@ -73,6 +74,7 @@ impl Connection<'_> {
 
     /// Waits to be let in, if the next statement to touch data will begin a transaction.
     pub(super) async fn take_turn(&mut self) -> Result<(), Error> {
+        self.dismissal.begin_work()?;
         if !self.is_admitted && self.session.holds_nothing() {
             let Service {
                 host, admission, ..

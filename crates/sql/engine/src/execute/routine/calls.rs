@@ -26,10 +26,29 @@ pub struct Calls {
     is_transaction_new: Cell<bool>,
     /// See [`confined`](super::confined).
     are_confined: Cell<bool>,
-    cursors: RefCell<BTreeMap<String, Cursor>>,
+    cursors: RefCell<BTreeMap<Rc<str>, Rc<RefCell<Cursor>>>>,
     unnamed_cursors: Cell<u64>,
     /// What all the rows that they hold take together.
     held_bytes: OnceCell<Rc<Cell<usize>>>,
+}
+
+/// What a retry puts back. A cursor keeps the rows that it has read, so it can give them again.
+pub struct SavedCalls {
+    cursors: Vec<SavedCursor>,
+    unnamed_cursors: u64,
+}
+
+struct SavedCursor {
+    name: Rc<str>,
+    cursor: Rc<RefCell<Cursor>>,
+    position: usize,
+    lasting_reads: u64,
+}
+
+impl SavedCalls {
+    pub fn can_be_restored(&self) -> bool {
+        (self.cursors.iter()).all(|it| it.cursor.borrow().lasting_reads == it.lasting_reads)
+    }
 }
 
 struct Call {
@@ -51,6 +70,39 @@ impl Calls {
     pub fn begin_statement(&self, is_alone: bool) {
         self.is_alone.set(is_alone);
         self.is_transaction_new.set(false);
+    }
+
+    pub fn save(&self) -> SavedCalls {
+        let save = |(name, cursor): (&Rc<str>, &Rc<RefCell<Cursor>>)| SavedCursor {
+            name: name.clone(),
+            cursor: cursor.clone(),
+            position: cursor.borrow().position,
+            lasting_reads: cursor.borrow().lasting_reads,
+        };
+        SavedCalls {
+            cursors: self.cursors.borrow().iter().map(save).collect(),
+            unnamed_cursors: self.unnamed_cursors.get(),
+        }
+    }
+
+    pub fn restore(&self, saved: &SavedCalls) {
+        let Self {
+            cursors,
+            unnamed_cursors,
+            // A run's frames and rows take their shares of these with them.
+            stack: _,
+            held_bytes: _,
+            // These change only between statements.
+            is_alone: _,
+            is_transaction_new: _,
+            are_confined: _,
+        } = self;
+        let reopen = |it: &SavedCursor| {
+            it.cursor.borrow_mut().position = it.position;
+            (it.name.clone(), it.cursor.clone())
+        };
+        cursors.replace(saved.cursors.iter().map(reopen).collect());
+        unnamed_cursors.set(saved.unnamed_cursors);
     }
 
     /// Returns what it was before.
@@ -109,7 +161,8 @@ impl Calls {
         (self.stack.borrow().iter())
             .any(|it| it.table == Some(store) || it.caller.as_ref().is_some_and(uses))
             || (self.cursors.borrow().values()).any(|it| {
-                it.outcome
+                it.borrow()
+                    .outcome
                     .unread
                     .as_ref()
                     .is_some_and(|it| uses(it.plan_context()))
@@ -144,7 +197,7 @@ impl Calls {
                 "this transaction has too many open cursors",
             ));
         }
-        cursors.insert(name.to_owned(), cursor);
+        cursors.insert(name.into(), Rc::new(cursor.into()));
         Ok(())
     }
 
@@ -160,9 +213,9 @@ impl Calls {
             )
         };
         self.cursors
-            .borrow_mut()
-            .get_mut(name)
-            .map(work)
+            .borrow()
+            .get(name)
+            .map(|it| work(&mut it.borrow_mut()))
             .ok_or_else(missing)
     }
 
@@ -174,13 +227,15 @@ impl Calls {
 
     /// Gives a cursor over to the client: its columns, and the rows that it has yet to come to.
     pub fn hand_over(&self, name: &str) -> Option<(Vec<crate::ResultColumn>, Remainder)> {
-        self.cursors.borrow_mut().remove(name)?.into_remainder()
+        let cursor = self.cursors.borrow_mut().remove(name)?;
+        let cursor = Rc::into_inner(cursor).expect("no statement is running");
+        cursor.into_inner().into_remainder()
     }
 
     pub fn close_cursors_since(&self, savepoint: SavepointNumber) {
         self.cursors
             .borrow_mut()
-            .retain(|_, it| it.opened_after < savepoint);
+            .retain(|_, it| it.borrow().opened_after < savepoint);
     }
 
     pub fn close_cursors(&self) {

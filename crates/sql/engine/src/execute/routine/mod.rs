@@ -34,7 +34,7 @@ use types::{RoutineCall, SqlError, SqlState, Type, Value, signature};
 
 pub use self::cache::Routines;
 use self::cache::{Code, Compiled};
-pub use self::calls::Calls;
+pub use self::calls::{Calls, SavedCalls};
 pub use self::open_cursor::Remainder;
 pub use self::rows::Rows;
 use super::trigger::Firing;

@@ -5,6 +5,7 @@ use types::{SqlError, SqlState};
 
 use super::Nest;
 use super::nested::Outcome;
+use crate::execute::attempt::locks_when_opened;
 use crate::execute::{Held, Reading, SavepointNumber};
 use crate::{Failure, ResultColumn};
 
@@ -15,6 +16,9 @@ pub(super) struct Cursor {
     pub opened_after: SavepointNumber,
     /// Set while it is being read, and for good if that fails.
     pub is_taken: bool,
+    /// Counts the reads of its query that have failed, or may have locked or changed something. A
+    /// retry would undo that and keep the rows, so no statement that has made such a read is retried.
+    pub lasting_reads: u64,
 }
 
 /// What a client is given of a [`Cursor`]: the rows that it has yet to come to.
@@ -54,6 +58,7 @@ impl Nest<'_> {
             let missing = needed(it.position as i64) - it.outcome.rows.as_slice().len() as i64;
             let reading = it.outcome.unread.take_if(|_| missing > 0);
             it.is_taken = reading.is_some();
+            it.lasting_reads += u64::from(it.is_taken);
             Ok(reading.map(|reading| {
                 (
                     reading,
@@ -66,6 +71,8 @@ impl Nest<'_> {
             return Ok(());
         };
         self.catch_up().await?;
+        let effects = &self.session_state.effects;
+        let (start, write_requests) = (effects.mark(), self.txn.write_requests());
         let mut sink = self.collector();
         sink.rows = rows;
         let fetching = (self.executor).fetch(
@@ -75,7 +82,11 @@ impl Nest<'_> {
             &mut sink,
         );
         let count = Box::pin(fetching).await?;
+        let has_only_read = effects.allow_statement_repeat(&start)
+            && (self.txn.write_requests() == write_requests
+                || locks_when_opened(reading.plan_context(), self.txn));
         Ok(calls.with_cursor(name, |it| {
+            it.lasting_reads = it.lasting_reads.saturating_sub(has_only_read.into());
             (it.outcome.rows, it.is_taken) = (sink.rows, false);
             it.outcome.unread = (count == missing).then_some(reading);
         })?)

@@ -162,10 +162,15 @@ impl Nest<'_> {
             session_state.deferred.take();
             session_state.shield.raise();
             let outcome = executor.commit(session_state, ended).await;
+            if let Ok(timestamp) = outcome {
+                timestamp.inspect(|_| session_state.effects.note(Effect::Committed));
+                session_state.move_slots().await;
+            }
             session_state.shield.lower();
             session_state.note_commit(outcome?);
         } else {
             ended.roll_back().await;
+            session_state.move_slots().await;
             session_state.restore(Undo::Rollback);
         }
         session_state.effects.note(Effect::EndedTransaction);

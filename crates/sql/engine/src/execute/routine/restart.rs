@@ -18,13 +18,9 @@ impl Nest<'_> {
         mut planned: Rc<Planned>,
         source: Source<'_>,
     ) -> Result<Outcome, Failure> {
-        let (session_state, effects) = (self.session_state, &self.session_state.effects);
+        let session_state = self.session_state;
         let start = session_state.save_for_statement(session_state.save());
-        let (depth, tables_written, session_locks) = (
-            self.txn.savepoints(),
-            self.txn.tables_written(),
-            effects.session_locks(),
-        );
+        let (depth, tables_written) = (self.txn.savepoints(), self.txn.tables_written());
         self.txn.set_savepoint();
         let (statement, mut other_conflicts) = (self.txn.track_statement(), 0);
         let outcome = loop {
@@ -42,10 +38,7 @@ impl Nest<'_> {
                         && other_conflicts <= MAX_OTHER_CONFLICTS
                 }
             };
-            if !(may_help
-                && effects.allow_statement_retry()
-                && effects.session_locks() == session_locks)
-            {
+            if !(may_help && session_state.may_retry(&start)) {
                 break outcome;
             }
             base::rare!("sql: a routine's statement is run again at a later snapshot");
@@ -54,6 +47,7 @@ impl Nest<'_> {
                 self.txn.roll_back_to(depth).await?;
                 self.txn.forget_tables_after(tables_written);
                 session_state.restore(Undo::RetryStatement(&start));
+                session_state.give_back_locks_since(&start).await?;
                 self.begin(planned, source).await
             };
             match again.await {

@@ -17,7 +17,20 @@ impl SessionState {
         Ok(self.locks.unlock_all().await?)
     }
 
-    pub(in crate::execute) fn count_locks(&self) {
+    /// Releases locks that were taken by a run of a statement which is to leave no trace.
+    pub(crate) async fn give_back_locks(
+        &self,
+        locks: impl IntoIterator<Item = (Key, Mode)>,
+    ) -> Result<(), Failure> {
+        for (key, mode) in locks {
+            self.locks.unlock(key.clone(), mode).await?;
+            self.effects.note(Effect::GaveBackSessionLock(key, mode));
+        }
+        self.count_locks();
+        Ok(())
+    }
+
+    fn count_locks(&self) {
         (self.locks_charge.borrow_mut()).set(self.locks.count() * LOCK_BYTES);
     }
 }
@@ -87,9 +100,9 @@ impl Context<'_> {
         room.check(LOCK_BYTES, (locks.count() + 1) * LOCK_BYTES)?;
         let is_taken = locks.lock(txn, key.clone(), mode, if_held).await?;
         if is_taken {
-            self.session_state.effects.note(Effect::TookSessionLock);
+            (self.session_state.effects).note(Effect::TookSessionLock(key.clone(), mode));
             self.note_untold_session_lock(&key, mode);
-            self.note_session_lock(key, mode);
+            (self.statement()).inspect(|statement| statement.note_locked(key, mode));
         }
         Ok(is_taken)
     }

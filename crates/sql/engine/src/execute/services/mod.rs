@@ -99,12 +99,7 @@ impl Services<'_> {
 
             Service::ConnectionId => i64::from(self.session_state.connection_id).into(),
             Service::ClientAddress => self.client_address()?,
-            Service::ClientPort => self
-                .session_state
-                .activity
-                .address()
-                .map(|it| i64::from(it.port()))
-                .into(),
+            Service::ClientPort => self.client_port(),
             Service::Variable | Service::ChangingVariable => self.variable(operands)?,
             Service::SetVariable => self.set_variable(operands)?,
             Service::Catalog(inquiry @ Inquiry::Privilege(_)) => {
@@ -124,8 +119,31 @@ impl Services<'_> {
             Service::RowKey => self.row_key(),
             Service::TriggerDepth => (self.session_state.calls.trigger_depth() as i64).into(),
 
-            _ => return Ok(None),
+            // No `_`: whoever adds a service must say what a retry does about it.
+            // These change nothing.
+            Service::OracleTime
+            | Service::Snapshot
+            | Service::SnapshotName
+            | Service::TransactionId
+            | Service::CheckIndex
+            | Service::SequenceRow
+            | Service::Sleep
+            | Service::TransitionRows
+            // `session::restore` undoes what these do.
+            | Service::NextValue
+            | Service::Routine(_)
+            // These note an `Effect` for whatever that cannot undo.
+            | Service::SetValue
+            | Service::Advisory(_)
+            | Service::UnlockAll
+            | Service::Statistics(_)
+            | Service::Replication(_) => return Ok(None),
         }))
+    }
+
+    fn client_port(&self) -> Value {
+        let address = self.session_state.activity.address();
+        address.map(|it| i64::from(it.port())).into()
     }
 
     fn client_address(&self) -> Result<Value, SqlError> {

@@ -1,5 +1,6 @@
 //! The functions and the views of replication slots and publications.
 
+use std::rc::Rc;
 use std::time::Duration;
 
 use base::Timestamp;
@@ -40,12 +41,12 @@ impl Context<'_> {
         function: Replication,
         operands: &[Value],
     ) -> Result<Value, Failure> {
+        let _one_call_at_a_time = self.txn().await;
         let (slots, state) = (self.permitted_slots().await?, self.session_state);
         let (name, own) = (
             operands[0].as_text().unwrap_or_default(),
             &state.replication.temporaries,
         );
-        state.effects.note(Effect::ChangedSlot);
         let (column, position) = match (function, &operands[1..]) {
             (
                 Replication::CreateSlot,
@@ -58,18 +59,25 @@ impl Context<'_> {
                 let start = slots
                     .create(name, Plugin::named(plugin)?, is_temporary.then_some(own))
                     .await?;
+                state.effects.note(Effect::Committed);
                 state.audit_slot("created", name);
                 ("lsn", lsn::after(start))
             }
             (Replication::CreateSlot, _) => {
                 return Err(SqlError::unsupported("a two-phase slot").into());
             }
-            (Replication::AdvanceSlot, [Value::Lsn(to)]) => (
-                "end_lsn",
-                slots.acquire(name, own).await?.skip_to(*to).await?,
-            ),
+            (Replication::AdvanceSlot, [Value::Lsn(to)]) => {
+                let lease = self.lease(&slots, name).await?;
+                let moment = (lease.skip(state.replication.position(&lease), *to)).await?;
+                state.replication.take_up_to(lease, moment);
+                ("end_lsn", lsn::after(moment))
+            }
             (Replication::DropSlot, []) => {
+                if let Some(lease) = state.replication.forget(name) {
+                    lease.release().await.map_err(Failure::of_side_effect)?;
+                }
                 slots.drop(name, own, false).await?;
+                state.effects.note(Effect::Committed);
                 state.audit_slot("dropped", name);
                 return Ok(void());
             }
@@ -116,21 +124,32 @@ impl Context<'_> {
                 .ok_or_else(missing)?;
             return Ok(pg_catalog::published_tables(&self.run.catalog, publication));
         };
-        self.txn().await.note_sight();
-        let own = &self.session_state.replication.temporaries;
-        let lease = self.permitted_slots().await?.acquire(name, own).await?;
+        // Held to the end, so that a statement's calls take their changes one after another.
+        let txn = self.txn().await;
+        txn.note_sight();
+        let lease = self.lease(&self.permitted_slots().await?, name).await?;
         if !is_binary && lease.plugin() == Plugin::PgOutput {
             let message = "logical decoding output plugin \"pgoutput\" produces binary output, but this function expects textual data";
             return Err(SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, message).into());
         }
         let (rows, reached) = self.read_changes(&lease, &operands[1..], is_binary).await?;
+        let state = &self.session_state.replication;
         if consumes {
-            self.session_state.effects.note(Effect::ChangedSlot);
-            lease.confirm(reached);
+            state.take_up_to(lease, reached);
+        } else if state.lease(name).is_none() {
+            let _or_it_runs_out = lease.release().await;
         }
-        // If this fails, the changes come again. An error would lose them, should the slot have moved.
-        let _either_way = lease.release().await;
         Ok(rows)
+    }
+
+    /// The transaction's lease on a slot, or else a new one.
+    async fn lease(&self, slots: &Slots, name: &str) -> Result<Rc<Lease>, Failure> {
+        let state = &self.session_state.replication;
+        if let Some(lease) = state.lease(name) {
+            return Ok(lease);
+        }
+        let lease = slots.acquire(name, &state.temporaries).await;
+        Ok(lease.map_err(Failure::of_side_effect)?.into())
     }
 
     /// Whole transactions, and the moment up to which there are no others.
@@ -149,11 +168,15 @@ impl Context<'_> {
             .as_integer()
             .filter(|it| *it > 0)
             .map_or(usize::MAX, |it| it as usize);
+        let mut reached = self.session_state.replication.position(lease);
+        let from = match reached > lease.confirmed() {
+            true => lsn::after(reached),
+            false => Lsn(0),
+        };
         let mut feed = (self.session_state)
-            .open_feed(self.executor, lease, Lsn(0), &options(&operands[2..])?)
+            .open_feed(self.executor, lease, from, &options(&operands[2..])?)
             .await?;
-        let (mut rows, mut charge, mut reached) =
-            (Vec::new(), self.executor.memory.charge(), lease.confirmed());
+        let (mut rows, mut charge) = (Vec::new(), self.executor.memory.charge());
         while reached < end {
             let chunk = feed.next().await?;
             for message in chunk.messages.iter().take_while(|it| it.commit <= end) {

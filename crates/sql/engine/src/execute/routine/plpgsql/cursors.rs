@@ -78,6 +78,7 @@ impl Interpreter<'_, '_> {
                 position: 0,
                 opened_after,
                 is_taken: false,
+                lasting_reads: 0,
             },
         )?)
     }

@@ -1,0 +1,120 @@
+//! Ends an idle connection, but not in the middle of a driver's call that has committed.
+//!
+//! A driver may tidy up within the call that commits: psycopg deallocates a statement, and asyncpg's
+//! pool resets the session. An error for that is raised from the call, and `57P01` would have its
+//! caller pay again. So for a moment after a commit, a connection that must end still serves such
+//! statements. It gives its last words to any other, or when the moment is over.
+
+use std::time::Duration;
+
+use base::{Instant, Timestamp};
+use engine::ast::{CursorStatement, SessionStatement, Statement};
+use engine::{Block, Prepared};
+use futures_lite::future::or;
+use types::{SqlError, SqlState};
+
+use super::Connection;
+use crate::error::Error;
+use crate::wire::Batch;
+
+/// How long a driver has to tidy up, from when it is told of a commit.
+const TIME_TO_TIDY: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub struct Dismissal {
+    /// The last commit of which the client has been told.
+    last_commit: Option<Timestamp>,
+    /// `None` once the client has gone on from that commit to other work.
+    tidy_by: Option<Instant>,
+    /// Whether the running statement only tidies up.
+    is_tidying: bool,
+    /// Why the connection must end, if it must.
+    last_words: Option<SqlError>,
+}
+
+impl Dismissal {
+    pub fn end_statement(&mut self) {
+        self.is_tidying = false;
+    }
+
+    /// Ends the connection if that is due, unless the statement only tidies up.
+    pub fn begin_statement(&mut self, prepared: &Prepared) -> Result<(), Error> {
+        self.is_tidying = only_tidies(prepared);
+        self.begin_work()
+    }
+
+    /// The same, for whatever is about to touch data.
+    pub fn begin_work(&mut self) -> Result<(), Error> {
+        if self.is_tidying {
+            return Ok(());
+        }
+        self.tidy_by = None;
+        (self.last_words.take()).map_or(Ok(()), |it| Err(Error::Fatal(it)))
+    }
+}
+
+impl Connection<'_> {
+    /// Waits for the client, which has been sent all of its answers.
+    pub(super) async fn next_batch(&mut self) -> Result<Batch, Error> {
+        let (host, dismissal) = (&self.service.host, &mut self.dismissal);
+        dismissal.end_statement();
+        if let commit @ Some(_) = self.session.last_commit()
+            && std::mem::replace(&mut dismissal.last_commit, commit) != commit
+            && self.session.block() == Block::Idle
+            && !self.session.takes_replication_commands()
+        {
+            dismissal.tidy_by = Some(host.now() + TIME_TO_TIDY);
+        }
+        let dismissed = self.seat.dismissed(self.session.block());
+        let expiry = self.session.expiry(&self.is_idle);
+        let dismissed = async {
+            Err(match expiry {
+                Some(expiry) => or(dismissed, expiry).await,
+                None => dismissed.await,
+            })
+        };
+        let reading = async { Ok(self.input.read_batch(|| self.is_idle.set(false)).await) };
+        match or(dismissed, reading).await {
+            Ok(batch) => batch,
+            Err(last_words) => Box::pin(self.linger(last_words)).await,
+        }
+    }
+
+    async fn linger(&mut self, last_words: SqlError) -> Result<Batch, Error> {
+        let says_to_run_again = [SqlState::ADMIN_SHUTDOWN, SqlState::CONNECTION_FAILURE];
+        let time_left = self.time_left_to_tidy();
+        let Some(span) = time_left.filter(|_| says_to_run_again.contains(&last_words.state)) else {
+            return Err(Error::Fatal(last_words));
+        };
+        if self.session.holds_nothing() {
+            // Whoever has ended the session may be waiting to see it gone.
+            self.session.activity().unlist();
+        }
+        self.dismissal.last_words = Some(last_words.clone());
+        let reading = self
+            .service
+            .host
+            .timeout(span, self.input.read_batch(|| {}));
+        reading.await.unwrap_or(Err(Error::Fatal(last_words)))
+    }
+
+    pub(super) fn is_tidying_after_a_commit(&self) -> bool {
+        self.dismissal.is_tidying && self.time_left_to_tidy().is_some()
+    }
+
+    fn time_left_to_tidy(&self) -> Option<Duration> {
+        let (end, now) = (self.dismissal.tidy_by?, self.service.host.now());
+        (now < end).then(|| end - now)
+    }
+}
+
+/// Whether it only gives up what the end of its session would.
+fn only_tidies(prepared: &Prepared) -> bool {
+    use SessionStatement::{Deallocate, DeallocateAll, Discard, ResetAll, Unlisten};
+    match prepared.statement() {
+        Statement::Session(Deallocate(_) | DeallocateAll | Discard(_) | ResetAll | Unlisten)
+        | Statement::Cursor(CursorStatement::CloseAll) => true,
+        Statement::Select(_) => prepared.is_spelled("SELECT pg_advisory_unlock_all()"),
+        _ => false,
+    }
+}

@@ -74,9 +74,7 @@ def plain_and_then_partitioned(session):
 
 @case("lost")
 def an_upsert_does_not_overwrite_what_its_own_function_wrote_to_the_row(db):
-    """`begin_reentrant` (sql/engine/src/execute/write/row.rs) watches for a routine's changes only under UPDATE, DELETE and MERGE.
-    `resolve` (write/upsert.rs) builds the new row from the copy that it read before SET and WHERE were evaluated, and so puts back the
-    old value of every column, even those that it does not assign. PostgreSQL refuses with 27000, as a plain UPDATE does here."""
+    """An upsert gets 27000, as an UPDATE does, if a function in its SET has changed the row."""
     session = db.session()
     session("CREATE TABLE accounts (id int PRIMARY KEY, balance int, plan text)", *PLANS)
     for statement in (
@@ -90,8 +88,7 @@ def an_upsert_does_not_overwrite_what_its_own_function_wrote_to_the_row(db):
 
 @case("lost")
 def an_upsert_keeps_what_its_before_trigger_wrote_and_its_indexes_stay_true(db):
-    """As with a function in SET, `begin_reentrant` (sql/engine/src/execute/write/row.rs) starts no watch for an upsert. The trigger's
-    change to the row is overwritten. Its change to the index is not, since the upsert takes that column for unchanged."""
+    """An upsert gets 27000 if its BEFORE trigger has changed the row, so the entries, the row and the index agree."""
     session = db.session()
     session(
         "CREATE TABLE accounts (id int PRIMARY KEY, balance int, plan text)",
@@ -113,9 +110,7 @@ def an_upsert_keeps_what_its_before_trigger_wrote_and_its_indexes_stay_true(db):
 
 @case("lost")
 def an_update_of_a_partitioned_table_does_not_overwrite_what_its_own_function_wrote(db):
-    """A partition's watch for such changes starts in `Leaves::writer_for` (sql/engine/src/execute/write/partitions.rs), when its first
-    row has been read and that row's SET worked out. What a routine has written before then goes unseen, and is overwritten.
-    PostgreSQL refuses with 27000, as a plain table does here."""
+    """A routine's changes are watched for in every partition, from the start of the statement."""
     session = db.session()
     for kind, is_partitioned in plain_and_then_partitioned(session):
         session(*table("accounts", "id int PRIMARY KEY, balance int, plan text", is_partitioned), *PLANS)
@@ -126,9 +121,7 @@ def an_update_of_a_partitioned_table_does_not_overwrite_what_its_own_function_wr
 
 @case("wrong")
 def a_trigger_that_is_dropped_from_a_partitioned_table_fires_no_more(db):
-    """`run_on_trigger` (sql/binder/src/definition/trigger.rs) removes the parent's trigger alone, and `inherit_parts`
-    (definition/partition/inherit.rs) passes on only what is new or changed. Each partition keeps its copy, and those are the ones
-    that fire. So a migration that replaces a posting trigger by its next version has every entry posted twice."""
+    """DROP TRIGGER takes each partition's copy too, so a replaced posting trigger posts once."""
     session = db.session()
     for kind, is_partitioned in plain_and_then_partitioned(session):
         session(
@@ -147,8 +140,7 @@ def a_trigger_that_is_dropped_from_a_partitioned_table_fires_no_more(db):
 
 @case("wrong")
 def a_detached_partition_with_partitions_of_its_own_loses_its_old_parents_triggers(db):
-    """`detach_partition` (sql/binder/src/definition/partition/mod.rs) removes them from the detached table alone. As with DROP TRIGGER,
-    nothing passes a removal down to the partitions that hold the rows."""
+    """DETACH takes the parent's triggers from every level of the table that leaves."""
     session = db.session()
     session(
         "CREATE TABLE entries (id int) PARTITION BY LIST (id)",
@@ -164,8 +156,7 @@ def a_detached_partition_with_partitions_of_its_own_loses_its_old_parents_trigge
 
 @case("lost")
 def enabling_a_partitioned_tables_trigger_enables_it_on_every_partition(db):
-    """`inherit_parts` (sql/binder/src/definition/partition/inherit.rs) passes a trigger down only if the parent's own has changed. If it
-    was disabled on one partition, as for a load, ENABLE TRIGGER on the parent succeeds and does nothing."""
+    """ENABLE TRIGGER reaches each partition, though the parent's own was enabled already."""
     session = db.session()
     session(*table("entries", "id int", True), *NOTING)
     for number, disabled in enumerate(("entries", "entries_low")):
@@ -175,10 +166,7 @@ def enabling_a_partitioned_tables_trigger_enables_it_on_every_partition(db):
 
 @case("promise")
 def a_partition_keeps_the_row_trigger_that_it_has_from_its_parent(db):
-    """DROP TRIGGER and CREATE OR REPLACE TRIGGER on a partition take its parent's trigger away, while the parent still shows it.
-
-    Neither asks whether the trigger is inherited (`run_on_trigger`, binder/src/definition/trigger.rs), though `add_inheritance` ties it to the parent's.
-    """
+    """An inherited trigger can be neither dropped nor replaced on the partition."""
     run = db.session()
     run(*ENTRIES, REFUSE, "INSERT INTO entries VALUES (1, 30, 100), (2, 31, 100)")
     run("CREATE TRIGGER append_only BEFORE DELETE ON entries FOR EACH ROW EXECUTE FUNCTION refuse()")
@@ -190,11 +178,7 @@ def a_partition_keeps_the_row_trigger_that_it_has_from_its_parent(db):
 
 @case("wrong")
 def old_rows_of_a_partitioned_table_get_the_default_that_their_column_was_added_with(db):
-    """One ALTER TABLE gives old rows one value and future rows another. On a partitioned table the old rows get the future one.
-
-    `inherit_columns` (binder/src/definition/partition/inherit.rs) runs once, after all the statement's actions. It copies the
-    parent's final default to each partition, and only then calls `fill_column`. A plain table is filled as the column is added.
-    """
+    """One ALTER TABLE can give old rows one value and future rows another, in partitions as in a plain table."""
     run = db.session()
     run(*ENTRIES, "CREATE TABLE plain (LIKE entries)", "INSERT INTO entries VALUES (1, 30, 5)", "INSERT INTO plain VALUES (1, 30, 5)")
     for table in ("plain", "entries"):
@@ -206,11 +190,7 @@ def old_rows_of_a_partitioned_table_get_the_default_that_their_column_was_added_
 
 @case("lost")
 def a_cascade_into_a_partitioned_table_fires_its_statement_triggers(db):
-    """A journal is made append-only by a statement trigger. ON DELETE CASCADE deletes its rows all the same, if it is partitioned.
-
-    `Target::new` (planner/src/write/target.rs) leaves out a partitioned child, and acts on each partition as a table of its own.
-    So the parent's statement triggers do not fire, and those of the partitions do, which is the reverse of PostgreSQL.
-    """
+    """A foreign key's action fires the statement triggers of the table on which the key was declared."""
     run = db.session()
     run(*ENTRIES, REFUSE, "CREATE TABLE plain (LIKE entries)", "CREATE TABLE accounts (id int PRIMARY KEY)")
     for account, table in enumerate(("plain", "entries")):
@@ -224,11 +204,7 @@ def a_cascade_into_a_partitioned_table_fires_its_statement_triggers(db):
 
 @case("lost")
 def truncating_a_parent_fires_the_truncate_triggers_of_its_partitions(db):
-    """A closed year is guarded by a BEFORE TRUNCATE trigger. TRUNCATE of the parent empties that year, and the trigger does not fire.
-
-    The tables whose triggers fire (`emptied_by`, engine/src/execute/trigger.rs) are gathered apart from those that are emptied
-    (binder/src/definition/storage.rs), and without their partitions.
-    """
+    """TRUNCATE fires the triggers of every table that it empties."""
     run = db.session()
     run(*ENTRIES, REFUSE, "INSERT INTO entries VALUES (1, 30, 100)", "CREATE TRIGGER closed BEFORE TRUNCATE ON entries_30 EXECUTE FUNCTION refuse()")
     expect(run.error("TRUNCATE entries_30") == "P0001", "the trigger does not guard its own table")
@@ -238,10 +214,7 @@ def truncating_a_parent_fires_the_truncate_triggers_of_its_partitions(db):
 
 @case("wrong")
 def a_constraint_that_is_added_to_only_a_partitioned_table_is_refused_or_enforced(db):
-    """`ALTER TABLE ONLY parent ADD FOREIGN KEY` or `CHECK` succeeds, and shows as validated, but no row is ever held to it.
-
-    `settle_tree` (binder/src/definition/partition/mod.rs) skips `inherit_parts` under ONLY, which is right for keys and indexes alone.
-    """
+    """No check or foreign key shows as valid on a parent while its partitions lack it."""
     run = db.session()
     run(*ENTRIES, "CREATE TABLE accounts (id int PRIMARY KEY)")
     unenforced = []
@@ -253,10 +226,7 @@ def a_constraint_that_is_added_to_only_a_partitioned_table_is_refused_or_enforce
 
 @case("lost")
 def dropping_a_column_from_only_a_parent_leaves_its_partitions_values(db):
-    """PostgreSQL refuses `ALTER TABLE ONLY parent DROP COLUMN`. Here it drops the column from every partition.
-
-    The drop follows the ties of `add_inheritance` (binder/src/definition/dependency.rs), which know nothing of ONLY.
-    """
+    """`ALTER TABLE ONLY parent DROP COLUMN` is refused."""
     run = db.session()
     run(*ENTRIES, "INSERT INTO entries VALUES (1, 30, 100)")
     outcome, rows = run.error("ALTER TABLE ONLY entries DROP COLUMN amount"), run("TABLE entries_30")
@@ -265,10 +235,7 @@ def dropping_a_column_from_only_a_parent_leaves_its_partitions_values(db):
 
 @case("wrong")
 def on_conflict_relies_on_no_unique_index_that_the_partitions_lack(db):
-    """An index that is made ON ONLY a parent is invalid until each partition's is attached. It is taken as an arbiter all the same.
-
-    `Upsert::for_leaf` (planner/src/write/routing.rs) then finds no arbiter in the partition, and inserts every repeat.
-    """
+    """An index that is made ON ONLY a parent is no arbiter until each partition's is attached."""
     run = db.session()
     run("CREATE TABLE payouts (request int, year int) PARTITION BY LIST (year)", "CREATE TABLE payouts_30 PARTITION OF payouts FOR VALUES IN (30)")
     run("CREATE UNIQUE INDEX once ON ONLY payouts (request, year)")
@@ -280,20 +247,14 @@ def on_conflict_relies_on_no_unique_index_that_the_partitions_lack(db):
 
 @case("wrong")
 def a_read_after_a_lock_sees_what_its_last_holder_put_in_a_new_partition(db):
-    """With no level named, no read may be older than a lock: the snapshot moves, or the read gets 40001.
-
-    A reader that has used the parent cannot move into the epoch of the ATTACH, so its next statement is planned with the old
-    list of partitions (`advance_snapshot`, sql/engine/src/session/snapshot.rs). `read_behind_fence` (txn/coordinator/src/fence.rs)
-    then checks only the spans that this plan reads. The new partition is not among them, so the old sum passes as unchanged.
-    """
+    """With no level named, no read may be older than a lock, and nor may its list of partitions: the snapshot moves, or the read gets 40001."""
     total, error = sum_under_a_lock(db, "SELECT pg_advisory_xact_lock(1)")
     expect(total in (0, None), f"the sum under the lock was {total}, not 0, and COMMIT gave {error or 'no error'}")
 
 
 @case("wrong")
 def copy_into_a_partitioned_table_works_out_each_default_after_the_rows_before(db):
-    """`insert_each` (engine/src/execute/write/load.rs) evaluates the defaults of a whole batch before it routes any row. So a volatile
-    default that reads the table, as for gapless numbers, gives every row the same value. A plain table, and INSERT, are right."""
+    """A volatile default that reads the table sees the rows that COPY has stored so far."""
     session = db.session()
     session("CREATE TABLE invoices (year int, amount int, number int) PARTITION BY LIST (year)",
             "CREATE TABLE invoices_2030 PARTITION OF invoices FOR VALUES IN (2030)",
@@ -307,10 +268,7 @@ def copy_into_a_partitioned_table_works_out_each_default_after_the_rows_before(d
 
 @case("hole")
 def altering_a_parent_needs_the_ownership_of_its_partitions(db):
-    """The parent's owner changes the columns, defaults and checks of a partition that is another role's.
-
-    `settle_tree` (binder/src/definition/partition/mod.rs) hands a parent's changes down, and never calls `require_ownership` for a partition.
-    """
+    """A parent's owner cannot change the columns, defaults or checks of another role's partition."""
     admin, clerk, _ = users(db, "clerk", "archivist")
     clerk(*MEMOS)
     admin("ALTER TABLE entries_30 OWNER TO archivist")
@@ -325,10 +283,7 @@ def altering_a_parent_needs_the_ownership_of_its_partitions(db):
 
 @case("hole")
 def a_trigger_on_a_parent_needs_the_privilege_on_its_partitions(db):
-    """TRIGGER on the parent alone puts a role's code on each partition, where it runs as whoever writes there.
-
-    `create_trigger` (binder/src/definition/trigger.rs) checks the named table, and `inherit_parts` (partition/inherit.rs) copies with no check.
-    """
+    """A row trigger on a parent takes TRIGGER on each partition, where its code will run."""
     admin, clerk = users(db, "clerk")
     admin(*MEMOS, "GRANT TRIGGER ON entries TO clerk")
     clerk("CREATE FUNCTION watch() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN RETURN NEW; END $$")

@@ -33,8 +33,7 @@ def a_subquery_in_from_works_out_no_column_of_a_row_that_the_join_drops(db):
 
 @case("promise")
 def a_cascade_from_two_parents_lets_one_childs_trigger_change_the_others_child(db):
-    """`act_on` (sql/engine/src/execute/write/references.rs) deletes the children of all the parents in one statement, where PostgreSQL
-    runs one for each. So `refuse_if_changed` (write/row.rs) gives a needless 27000 if a child's BEFORE trigger changes another's."""
+    """A child's BEFORE trigger may change the child of another parent that the same statement deletes."""
     session = db.session()
     session(
         "CREATE TABLE accounts (id int PRIMARY KEY)",

@@ -13,9 +13,7 @@ WALLETS = (
 
 @case("wrong")
 def a_row_that_a_before_trigger_returns_is_held_to_its_columns_types(db):
-    """`fire_before` (sql/engine/src/execute/write/row.rs) compares only the bare types of the returned row with the table's, and then
-    copies its values in. Nothing later applies a column's scale, length or domain. So the table holds what its definition forbids,
-    and its dump does not load back. Refusing such a row, as PostgreSQL does, would do as well as converting it."""
+    """A row that a trigger returns goes through its columns' scales, lengths and domains, or is refused, as in PostgreSQL."""
     session = db.session()
     session(*WALLETS)
     bodies = [

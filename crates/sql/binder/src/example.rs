@@ -17,7 +17,12 @@ const SCHEMA: &str = "
     CREATE TABLE loans (reader text, day int, fine numeric, PRIMARY KEY (reader, day))";
 
 pub fn bound(text: &str) -> Result<BoundStatement, SqlError> {
-    let mut names = Namespace {
+    let names = defined(empty(), SCHEMA, [20_000, 30_000].map(Oid))?;
+    crate::bind(&parse(text)?[0], &names, &[], Inference::FirstUse)
+}
+
+pub(crate) fn empty() -> Namespace {
+    Namespace {
         cluster_version: base::VersionRange::THIS_BUILD.newest,
         zone: types::time::Zone::UTC,
         dates: Default::default(),
@@ -25,8 +30,16 @@ pub fn bound(text: &str) -> Result<BoundStatement, SqlError> {
         catalog: Catalog::new(Database::LEDGERLINE).into(),
         path: SearchPath::default(),
         actor: catalog::Actor::default(),
-    };
-    for (statement, first_free) in parse(SCHEMA)?.iter().zip([20_000, 30_000].map(Oid)) {
+    }
+}
+
+/// `names` after the definitions in `text`, each of which numbers its objects from the next of `firsts`.
+pub(crate) fn defined(
+    mut names: Namespace,
+    text: &str,
+    firsts: impl IntoIterator<Item = Oid>,
+) -> Result<Namespace, SqlError> {
+    for (statement, first_free) in parse(text)?.iter().zip(firsts) {
         let Statement::Definition(definition) = statement else {
             unreachable!()
         };
@@ -40,5 +53,5 @@ pub fn bound(text: &str) -> Result<BoundStatement, SqlError> {
         };
         names.catalog = define(Step::Run(&definition.command), circumstances)?.catalog;
     }
-    crate::bind(&parse(text)?[0], &names, &[], Inference::FirstUse)
+    Ok(names)
 }

@@ -82,6 +82,11 @@ impl Resolver {
         Some(router)
     }
 
+    /// Whether one of a table's indexes holds for all of its partitions.
+    pub fn covers_partitions(&self, table: &Rc<catalog::Table>, index: Oid) -> bool {
+        self.router(table).is_none() || self.names.catalog.covers_partitions(table, index)
+    }
+
     pub fn view(&self, oid: Oid) -> Option<&Rc<View>> {
         match self.relation(oid)? {
             Relation::View(view) => Some(view),

@@ -36,6 +36,7 @@ mod routine;
 mod sequence;
 mod table;
 mod trigger;
+mod truncation;
 mod typing;
 mod user_type;
 mod verifier;
@@ -67,6 +68,7 @@ pub use routine::{
 pub use sequence::{Owner, Sequence};
 pub use table::{AdmittedRow, Gate, Persistence, Table, Version};
 pub use trigger::{Firing, Trigger, TriggerEvent, TriggerLevel, TriggerTiming};
+pub use truncation::{Emptied, Reached};
 pub use typing::FullType;
 pub use user_type::{Domain, Form, Label, UserType};
 pub use verifier::Verifier;

@@ -66,6 +66,11 @@ impl Strategy {
 }
 
 impl Partition {
+    /// Whether `row`, as the partition would store it, is within its bound.
+    pub fn takes(&self, row: &[Value]) -> Result<bool, SqlError> {
+        (self.conditions.iter()).try_fold(true, |so_far, it| Ok(so_far && it.holds(row, &[])?))
+    }
+
     /// Its own counterpart of one of its parent's parts.
     pub fn copy_of(&self, original: Oid) -> Option<Oid> {
         self.inherited

@@ -6,6 +6,7 @@
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
+use base::Key;
 use types::{Expr, Operation, SqlError, SqlState, Value};
 
 use crate::{Catalog, Oid, Presence, Table};
@@ -53,6 +54,11 @@ impl Table {
         self.columns.iter().enumerate().map(find).collect()
     }
 
+    /// Whether it has this index, constraint or trigger from its parent.
+    pub fn inherits(&self, part: Oid) -> bool {
+        (self.partition.as_ref()).is_some_and(|it| it.original_of(part).is_some())
+    }
+
     /// The OID of its topmost ancestor, or else its own.
     pub fn root(&self) -> Oid {
         self.partition.as_ref().map_or(self.oid, |it| it.root)
@@ -85,6 +91,32 @@ impl Catalog {
             .flat_map(|it| self.partitions_of(it));
         own.flat_map(|it| [it].into_iter().chain(self.descendants(it.oid)))
             .collect()
+    }
+
+    /// `table`, and then its [descendants](Self::descendants).
+    pub fn with_descendants<'a>(
+        &'a self,
+        table: &'a Rc<Table>,
+    ) -> impl Iterator<Item = &'a Rc<Table>> {
+        let below = (table.partitioning.iter()).flat_map(|_| self.descendants(table.oid));
+        [table].into_iter().chain(below)
+    }
+
+    /// The counterparts that its descendants have of one of a table's indexes, constraints or triggers.
+    pub fn copies_of<'a>(&'a self, table: &'a Table, part: Oid) -> Vec<(&'a Rc<Table>, Oid)> {
+        let own = (self.partitions_of(table))
+            .filter_map(|it| Some((it, it.partition.as_ref()?.copy_of(part)?)));
+        own.flat_map(|it| [it].into_iter().chain(self.copies_of(it.0, it.1)))
+            .collect()
+    }
+
+    /// Whether each of a table's descendants has its counterpart of `index`. Until then the index is
+    /// not valid, and says nothing of the rows.
+    pub fn covers_partitions(&self, table: &Table, index: Oid) -> bool {
+        self.partitions_of(table).all(|it| {
+            let copy = it.partition.as_ref().and_then(|it| it.copy_of(index));
+            copy.is_some_and(|copy| self.covers_partitions(it, copy))
+        })
     }
 
     /// `None` unless `table` is partitioned.
@@ -158,6 +190,17 @@ impl Router {
                 }
             }
         }
+    }
+
+    /// The partition that has a row, and the row's key, given the values of its [`locating`](Self::locating) columns.
+    pub fn locate<'v>(
+        &self,
+        values: impl IntoIterator<Item = &'v Value>,
+    ) -> Result<(&Leaf, Key), SqlError> {
+        let mut whole = vec![Value::Null; self.top.table.columns.len()];
+        (self.locating.iter().zip(values)).for_each(|(at, value)| whole[*at] = value.clone());
+        let leaf = &self.leaves[self.route(&whole)?];
+        Ok((leaf, leaf.table.key_of(&leaf.row_from_parent(&whole))))
     }
 
     /// The `tableoid` of a row of the parent's, whose columns begin at `first`.

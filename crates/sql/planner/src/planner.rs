@@ -28,6 +28,8 @@ pub struct PlanContext {
     pub common_tables: Vec<CommonTable>,
     /// The tables and indexes that it may read.
     pub read: Vec<TableId>,
+    /// The partitioned tables that it reads, even if it passes over all of their partitions.
+    pub partitioned: Vec<(catalog::Oid, crate::Purpose)>,
     /// The tables whose rows it may lock, other than to write them.
     pub locked: Vec<Rc<Table>>,
     /// Those of its writes.
@@ -345,6 +347,7 @@ impl PlanContext {
             waits_for_rows: false,
             basis: Basis::NamedKeys,
             upserts: false,
+            partitioned: Vec::new(),
             goes_row_by_row: false,
             may_restyle: false,
             reentry: crate::Reentry::default(),

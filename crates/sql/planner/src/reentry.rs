@@ -77,18 +77,33 @@ impl Reentry {
         }
     }
 
+    /// For the table that a write names.
     pub(crate) fn add_table(&mut self, table: &Table, firings: &Firings, catalog: &Catalog) {
+        self.add_triggers(table, firings, TriggerLevel::Statement, catalog);
+        self.add_rows(table, firings, catalog);
+    }
+
+    /// For a table whose rows are written. Only the one that is named fires its statement triggers.
+    pub(crate) fn add_rows(&mut self, table: &Table, firings: &Firings, catalog: &Catalog) {
         if firings.events != [TriggerEvent::Delete] {
             self.add_calls(
                 table.row_rules.checks.iter().map(|it| &it.condition),
                 catalog,
             );
         }
-        for it in firings
-            .events
-            .iter()
-            .flat_map(|it| table.triggers_on(*it, &firings.assigned))
-        {
+        self.add_triggers(table, firings, TriggerLevel::Row, catalog);
+    }
+
+    fn add_triggers(
+        &mut self,
+        table: &Table,
+        firings: &Firings,
+        level: TriggerLevel,
+        catalog: &Catalog,
+    ) {
+        let fired =
+            (firings.events.iter()).flat_map(|it| table.triggers_on(*it, &firings.assigned));
+        for it in fired.filter(|it| it.level == level) {
             self.add_routine(
                 it.function,
                 (it.timing, it.level) == (TriggerTiming::Before, TriggerLevel::Row),

@@ -36,7 +36,7 @@ use crate::read_set::{ReadSet, add_table_tombstones};
 use crate::refresh::ReadCounts;
 use crate::shard_progress::ShardProgress;
 use crate::snapshot::Snapshot;
-use crate::{Reader, Transaction, TxnError};
+use crate::{Reader, Transaction, TxnError, WriteBasis};
 
 /// How many of its locked rows a transaction remembers, to read them back without a fence.
 const MAX_HELD_KEYS: usize = 64;
@@ -439,6 +439,15 @@ fn columns_judged(fate: &Fate) -> Option<(&Key, ColumnSet)> {
         filter.each_column(&mut |column| columns.insert(column));
     }
     Some((key, columns))
+}
+
+impl Reader {
+    /// A transaction that reads as of its fence, if definitions have changed between its snapshot and that.
+    pub async fn in_epoch_of_fence(&self) -> Result<Option<Transaction>, TxnError> {
+        let ahead = self.snapshot.fence_ahead(&self.shared).await?;
+        let later = ahead.filter(|(_, stamp)| stamp.catalog != self.snapshot.epoch());
+        Ok(later.map(|(_, stamp)| Transaction::new(&self.shared, stamp, WriteBasis::Snapshot)))
+    }
 }
 
 impl LockingReads {

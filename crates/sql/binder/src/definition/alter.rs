@@ -13,6 +13,7 @@ use super::dependency::Piece;
 use super::editor::{Editor, kind_of};
 use super::enumeration::named_by_view;
 use super::index::index_mut;
+use super::partition::Reach;
 use super::{options, refuse};
 use crate::Bound;
 use crate::relation::target_column;
@@ -39,6 +40,7 @@ impl Editor<'_> {
             Some(Relation::Index(table, _)) => table.oid,
             _ => oid,
         });
+        let reach = Reach::new(alter.is_only);
         let mut actions: Vec<Action> = alter.actions.clone();
         while let Some(next) = (0..actions.len()).min_by_key(|&it| pass(&actions[it])) {
             let action = actions.remove(next);
@@ -52,18 +54,18 @@ impl Editor<'_> {
                 ) => {
                     let checked = check_column_name(&self.table(oid), &column.name);
                     if self.excuse(*if_not_exists, checked)?.is_some() {
-                        self.add_column(oid, column)?;
+                        self.add_column_with_partitions(oid, column, reach)?;
                         let constraints = column.constraints.iter().cloned();
                         actions.splice(next..next, constraints.map(Action::AddConstraint));
                     }
                 }
-                _ => self.act(kind, oid, &action)?,
+                _ => self.act(kind, oid, &action, reach)?,
             }
         }
         Ok(())
     }
 
-    fn act(&mut self, kind: Kind, oid: Oid, action: &Action) -> Bound<()> {
+    fn act(&mut self, kind: Kind, oid: Oid, action: &Action, reach: Reach) -> Bound<()> {
         match (kind, action) {
             (Kind::Index, _) => self.alter_index(oid, action),
             (Kind::Domain | Kind::Type, Action::Rename(name)) => self
@@ -78,11 +80,7 @@ impl Editor<'_> {
                 self.attach_partition(oid, self.find(Kind::Table, name)?, bound, false)
             }
             (Kind::Table, Action::Detach(name)) => self.detach_partition(oid, name),
-            (Kind::Table, Action::Column(_, ColumnAction::SetType { .. })) => self
-                .with_partitions(oid)
-                .into_iter()
-                .try_for_each(|it| self.alter_table(it, action)),
-            (Kind::Table, _) => self.alter_table(oid, action),
+            (Kind::Table, _) => self.alter_with_partitions(oid, action, reach),
             (Kind::Sequence, Action::Sequence(options)) => {
                 self.configure_sequence(self.sequence(oid), options)
             }
@@ -116,7 +114,8 @@ impl Editor<'_> {
         }
     }
 
-    fn alter_table(&mut self, oid: Oid, action: &Action) -> Bound<()> {
+    /// For that table alone.
+    pub(super) fn alter_table(&mut self, oid: Oid, action: &Action) -> Bound<()> {
         let table = self.table(oid);
         let (piece, if_exists, behavior) = match action {
             Action::DropColumn {
@@ -150,9 +149,6 @@ impl Editor<'_> {
             }
             Action::AddConstraint(constraint) => return self.add_constraint(oid, constraint),
             Action::RenameConstraint(from, to) => return self.rename_constraint(oid, from, to),
-            Action::SetFiring(triggers, firing) => {
-                return self.set_firing(&table, triggers, *firing);
-            }
             Action::ValidateConstraint(name) => return self.validate_constraint(oid, name),
             Action::DeferConstraint(name, deferral) => {
                 return self.defer_constraint(oid, name, *deferral);

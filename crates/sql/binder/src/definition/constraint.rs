@@ -21,6 +21,15 @@ impl Editor<'_> {
                 return self.add_key(oid, name, key, Rule::PrimaryKey);
             }
             ConstraintKind::Unique(key) => return self.add_key(oid, name, key, Rule::Unique),
+            ConstraintKind::Check(_)
+                if constraint.is_no_inherit && table.partitioning.is_some() =>
+            {
+                let message = format!(
+                    "cannot add NO INHERIT constraint to partitioned table \"{}\"",
+                    table.name
+                );
+                return refuse(SqlState::INVALID_TABLE_DEFINITION, message);
+            }
             ConstraintKind::Check(condition) => {
                 let condition = self.check(condition, &table)?;
                 let only = Some(columns_read(&condition)).filter(|read| read.len() == 1);

@@ -63,7 +63,11 @@ impl Editor<'_> {
         let key_names = key_names.collect::<Bound<_>>()?;
         let name =
             (create.name.clone()).unwrap_or_else(|| self.name_by_keys(&table, &index, key_names));
+        let oid = index.oid;
         let attached = self.attach_index(table.oid, index, Some(&name));
+        if attached.is_ok() && !create.is_only {
+            self.hand_down(table.oid, oid)?;
+        }
         if self.excuse(create.if_not_exists, attached)?.is_none()
             && let Some(name) = &create.name
             && let Some(Relation::Index(of, found)) = self.before().relation_in(table.schema, name)

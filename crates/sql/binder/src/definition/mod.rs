@@ -106,11 +106,7 @@ pub fn define(step: Step<'_>, circumstances: Circumstances<'_>) -> Bound<Alterat
         }
     };
     outcome.map_err(|error| name_types(&editor.names, error))?;
-    editor.settle_partitions(match step {
-        Step::Run(Command::Alter(it)) => it.is_only,
-        Step::Run(Command::CreateIndex(it)) => it.is_only,
-        _ => false,
-    })?;
+    editor.settle_partitions()?;
     editor.check_row_types()?;
     editor.require_for_outcome()?;
     editor.hold_indexes_depended_on()?;

@@ -1,13 +1,14 @@
 //! TRUNCATE, REINDEX and LOCK, which leave definitions as they are.
 
-use catalog::{Extent, IndexState, Oid, Privileges, Relation, Sequence, Table};
+use std::collections::BTreeSet;
+
+use catalog::{Emptied, Extent, IndexState, Oid, Privileges, Reached, Relation, Sequence, Table};
 use parser::ast::QualifiedName;
 use parser::ast::definition::{Behavior, Kind, LockTables, TableLock, Truncate};
 use types::sequence::Position;
 use types::{SqlError, SqlState};
 
 use super::Hold;
-use super::editor::EFFORT_FOR_AN_ENTRY;
 use super::editor::{Editor, wrong_kind};
 use crate::Bound;
 
@@ -24,7 +25,7 @@ impl Editor<'_> {
 
     pub fn truncate(&mut self, truncate: &Truncate) -> Bound<()> {
         let tables = truncate.tables.iter().map(|it| self.find(Kind::Table, it));
-        let mut tables: Vec<Oid> = tables.collect::<Bound<_>>()?;
+        let named: Vec<Oid> = tables.collect::<Bound<_>>()?;
         for name in &truncate.only {
             if self.table_named(name)?.partitioning.is_some() {
                 return super::refuse(
@@ -33,30 +34,20 @@ impl Editor<'_> {
                 );
             }
         }
-        let mut partitions = Vec::new();
         let catalog = self.before();
-        let mut next = 0;
-        while let Some(&parent) = tables.get(next) {
-            next += 1;
-            if !partitions.contains(&parent) {
-                self.require(Privileges::TRUNCATE, parent)?;
+        let named = named.iter().filter_map(|it| catalog.table(*it));
+        let emptied = catalog.emptied_by(named, truncate.behavior == Behavior::Cascade);
+        let tables = BTreeSet::from_iter(emptied.iter().map(|it| it.table.oid));
+        for Emptied { table, reached } in emptied {
+            if reached != Reached::AsPartition {
+                self.require(Privileges::TRUNCATE, table.oid)?;
             }
-            for partition in catalog.partitions_of(&self.table(parent)) {
-                partitions.push(partition.oid);
-                tables.extend((!tables.contains(&partition.oid)).then_some(partition.oid));
+            if reached == Reached::ByCascade {
+                (self.notices).push(format!("truncate cascades to table \"{}\"", table.name));
             }
-            base::effort::progress(EFFORT_FOR_AN_ENTRY);
-            for (child, ..) in catalog.referrers(parent) {
-                base::effort::progress(tables.len());
-                if tables.contains(&child.oid) {
-                    continue;
-                }
-                if truncate.behavior == Behavior::Restrict {
-                    return Err(still_referenced(&self.table(parent).name, &child.name));
-                }
-                let notice = format!("truncate cascades to table \"{}\"", child.name);
-                self.notices.push(notice);
-                tables.push(child.oid);
+            let mut children = catalog.referrers(table.oid);
+            if let Some((child, ..)) = children.find(|it| !tables.contains(&it.0.oid)) {
+                return Err(still_referenced(&table.name, &child.name));
             }
         }
         for &table in &tables {

@@ -1,5 +1,7 @@
 //! CREATE, ALTER, COMMENT ON and DROP TRIGGER, and enabling triggers.
 
+use std::rc::Rc;
+
 use catalog::{
     Catalog, Firing, Oid, Privileges, Relation, RoutineType, Source, Table, Trigger, TriggerEvent,
     TriggerLevel, TriggerTiming,
@@ -12,6 +14,7 @@ use parser::ast::plpgsql::Precedence;
 use types::{Expr, Operation, SqlError, SqlState, Type};
 
 use super::editor::Editor;
+use super::partition::Reach;
 use super::refuse;
 use crate::inputs::Inputs;
 use crate::relation::target_column;
@@ -44,15 +47,74 @@ impl Editor<'_> {
             return Ok(());
         };
         self.require_ownership(table.oid)?;
-        if let TriggerAction::Rename(name) = action {
-            check_name(&table, name)?;
+        let oid = table.triggers[place].oid;
+        match action {
+            TriggerAction::Rename(to) => self.rename_trigger(&table, place, to)?,
+            TriggerAction::Comment(text) => {
+                self.change_triggers(table.oid, |all| all[place].comment.clone_from(text));
+            }
+            _ if let Some(parent) = self.parent_behind(&table, oid) => {
+                let original = format!("trigger {name} on table {}", parent.name);
+                let message = format!(
+                    "cannot drop trigger {name} on table {} because {original} requires it",
+                    table.name
+                );
+                return Err(
+                    SqlError::new(SqlState::DEPENDENT_OBJECTS_STILL_EXIST, message)
+                        .with_hint(format!("You can drop {original} instead.")),
+                );
+            }
+            _ => self.change_with_copies(&table, oid, |all, place| drop(all.remove(place))),
         }
-        self.change_triggers(table.oid, |all| match action {
-            TriggerAction::Rename(name) => all[place].name.clone_from(name),
-            TriggerAction::Comment(text) => all[place].comment.clone_from(text),
-            _ => drop(all.remove(place)),
-        });
         Ok(())
+    }
+
+    fn rename_trigger(&mut self, table: &Table, place: usize, to: &str) -> Bound<()> {
+        let Trigger { oid, name, .. } = &table.triggers[place];
+        if let Some(parent) = self.parent_behind(table, *oid) {
+            let message = format!(
+                "cannot rename trigger \"{name}\" on table \"{}\"",
+                table.name
+            );
+            let hint = format!(
+                "Rename the trigger on the partitioned table \"{}\" instead.",
+                parent.name
+            );
+            return Err(SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, message).with_hint(hint));
+        }
+        check_name(table, to)?;
+        (self.catalog().copies_of(table, *oid).iter()).try_for_each(|it| check_name(it.0, to))?;
+        self.change_with_copies(table, *oid, |all, place| all[place].name = to.to_owned());
+        Ok(())
+    }
+
+    /// The parent whose trigger a partition's is a copy of. A stored catalog may have a copy that has
+    /// outlived its original. That has no such parent, and so can be dropped.
+    fn parent_behind(&self, table: &Table, trigger: Oid) -> Option<Rc<Table>> {
+        let partition = table.partition.as_ref()?;
+        let original = partition.original_of(trigger)?;
+        Some(self.table(partition.parent)).filter(|it| it.trigger(original).is_some())
+    }
+
+    /// Changes a trigger and each copy of it. `change` is given a table's triggers, and its place among them.
+    pub fn change_with_copies(
+        &mut self,
+        table: &Table,
+        trigger: Oid,
+        change: impl Fn(&mut Vec<Trigger>, usize),
+    ) {
+        let copies = self.catalog().copies_of(table, trigger).into_iter();
+        for (table, oid) in Vec::from_iter(
+            copies
+                .map(|it| (it.0.oid, it.1))
+                .chain([(table.oid, trigger)]),
+        ) {
+            self.change_triggers(table, |all| {
+                if let Some(place) = all.iter().position(|it| it.oid == oid) {
+                    change(all, place);
+                }
+            });
+        }
     }
 
     fn change_triggers(&mut self, table: Oid, change: impl FnOnce(&mut Vec<Trigger>)) {
@@ -62,7 +124,13 @@ impl Editor<'_> {
         });
     }
 
-    pub fn set_firing(&mut self, table: &Table, triggers: &Triggers, firing: Firing) -> Bound<()> {
+    pub fn set_firing(
+        &mut self,
+        table: &Table,
+        triggers: &Triggers,
+        firing: Firing,
+        reach: Reach,
+    ) -> Bound<()> {
         let has_foreign_keys = table.foreign_keys().next().is_some()
             || self.catalog().referrers(table.oid).next().is_some();
         let places = match triggers {
@@ -73,9 +141,16 @@ impl Editor<'_> {
             }
             Triggers::User | Triggers::All => 0..table.triggers.len(),
         };
-        self.change_triggers(table.oid, |all| {
-            all[places].iter_mut().for_each(|it| it.firing = firing)
-        });
+        for place in places {
+            match reach {
+                Reach::Only => self.change_triggers(table.oid, |all| all[place].firing = firing),
+                Reach::Partitions => {
+                    self.change_with_copies(table, table.triggers[place].oid, |all, place| {
+                        all[place].firing = firing
+                    })
+                }
+            }
+        }
         Ok(())
     }
 
@@ -103,7 +178,7 @@ impl Editor<'_> {
         let old = table
             .triggers
             .iter()
-            .find(|it| it.name == name && create.or_replace && it.deferral.is_none());
+            .find(|it| it.name == name && create.or_replace && self.is_replaceable(table, it));
         if old.is_none() {
             check_name(table, name)?;
         }
@@ -131,10 +206,54 @@ impl Editor<'_> {
             comment: old.and_then(|it| it.comment.clone()),
         };
         check_condition(&trigger, table)?;
+        self.put_trigger(table, trigger, create)
+    }
+
+    fn put_trigger(
+        &mut self,
+        table: &Table,
+        trigger: Trigger,
+        create: &CreateTrigger,
+    ) -> Bound<()> {
+        let (oid, name) = (trigger.oid, &*trigger.name.clone());
+        // It may replace a copy that has outlived its original.
+        self.change_table(table.oid, |_, it| {
+            (it.partition.iter_mut()).for_each(|it| it.inherited.retain(|it| it.0 != oid));
+        });
         self.change_triggers(table.oid, |all| {
             all.retain(|it| it.name != name);
             all.push(trigger);
         });
+        self.make_way_in_partitions(table.oid, name, create)?;
+        self.hand_down(table.oid, oid)
+    }
+
+    fn is_replaceable(&self, table: &Table, trigger: &Trigger) -> bool {
+        trigger.deferral.is_none() && self.parent_behind(table, trigger.oid).is_none()
+    }
+
+    /// A row trigger is created on each partition too, which takes the same privilege there, and
+    /// may replace one of that partition's own.
+    fn make_way_in_partitions(
+        &mut self,
+        oid: Oid,
+        name: &str,
+        create: &CreateTrigger,
+    ) -> Bound<()> {
+        let (catalog, table) = (self.names.catalog.clone(), self.table(oid));
+        for partition in catalog.descendants(oid) {
+            check_no_transition_tables(&table)?;
+            if create.level == TriggerLevel::Statement {
+                break;
+            }
+            self.require(Privileges::TRIGGER, partition.oid)?;
+            let is_replaced = |it: &&Trigger| {
+                create.or_replace && it.name == name && self.is_replaceable(partition, it)
+            };
+            if let Some(own) = partition.triggers.iter().find(is_replaced) {
+                self.change_with_copies(partition, own.oid, |all, place| drop(all.remove(place)));
+            }
+        }
         Ok(())
     }
 
@@ -229,6 +348,16 @@ fn check_transition_tables(create: &CreateTrigger) -> Bound<()> {
     }
 }
 
+/// For a table that has a partition, or is about to.
+pub fn check_no_transition_tables(parent: &Table) -> Bound<()> {
+    match (parent.triggers.iter()).all(|it| it.transition_tables == [None, None]) {
+        true => Ok(()),
+        false => Err(SqlError::unsupported(
+            "a transition table of a partitioned table",
+        )),
+    }
+}
+
 /// Refuses to give a column another type while a trigger names it.
 pub fn check_retypable(table: &Table, column: usize) -> Bound<()> {
     match table
@@ -269,7 +398,7 @@ fn place_of(table: &Table, name: &str) -> Bound<usize> {
         })
 }
 
-fn check_name(table: &Table, name: &str) -> Bound<()> {
+pub fn check_name(table: &Table, name: &str) -> Bound<()> {
     match place_of(table, name) {
         Ok(_) => refuse(
             SqlState::DUPLICATE_OBJECT,

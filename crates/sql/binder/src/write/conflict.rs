@@ -38,6 +38,8 @@ impl Scope<'_> {
     ) -> Bound<OnConflict> {
         let table = &subject.table;
         let unique = (table.all_indexes()).filter(|it| it.is_unique() && it.is_complete());
+        let unique =
+            Vec::from_iter(unique.filter(|it| self.resolver.covers_partitions(table, it.oid)));
         let arbiters = match &clause.arbiter {
             // An index that is being built already refuses the duplicates that it has entries for.
             Arbiter::All => (table.all_indexes())
@@ -46,11 +48,16 @@ impl Scope<'_> {
                 .collect(),
             Arbiter::Constraint(name) => {
                 let index = index_of_constraint(table, name)?;
+                if unique.iter().all(|it| it.oid != index) {
+                    return Err(no_arbiter());
+                }
                 let keys = table.index(index).and_then(Index::columns);
                 self.need_on(subject, Privileges::SELECT, &keys.unwrap_or_default());
                 vec![index]
             }
-            Arbiter::Inferred(keys, predicate) => self.infer_arbiters(unique, keys, predicate)?,
+            Arbiter::Inferred(keys, predicate) => {
+                self.infer_arbiters(unique.into_iter(), keys, predicate)?
+            }
         };
         let resolution = clause.resolution.as_ref();
         Ok(OnConflict {
@@ -87,9 +94,7 @@ impl Scope<'_> {
         };
         let arbiters: Vec<_> = unique.filter(suits).map(|index| index.oid).collect();
         if arbiters.is_empty() {
-            let message = "there is no unique or exclusion constraint matching the ON CONFLICT \
-                           specification";
-            return Err(SqlError::new(SqlState::INVALID_COLUMN_REFERENCE, message));
+            return Err(no_arbiter());
         }
         Ok(arbiters)
     }
@@ -113,6 +118,12 @@ impl Scope<'_> {
             values,
         })
     }
+}
+
+fn no_arbiter() -> SqlError {
+    let message =
+        "there is no unique or exclusion constraint matching the ON CONFLICT specification";
+    SqlError::new(SqlState::INVALID_COLUMN_REFERENCE, message)
 }
 
 fn index_of_constraint(table: &Table, name: &str) -> Bound<Oid> {

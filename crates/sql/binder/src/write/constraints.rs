@@ -40,11 +40,16 @@ fn constraints_named(name: &QualifiedName, names: &Namespace) -> Bound<Vec<(Oid,
                 .iter()
                 .filter(|it| it.name == name.name)
                 .filter_map(|it| Some((it.oid, it.deferral?)));
-            triggers.chain(
+            let own = triggers.chain(
                 table
                     .constraint_named(&name.name)
                     .map(|it| (it.oid, deferral(it))),
-            )
+            );
+            // A partition's copy may have another name, or be in another schema.
+            own.flat_map(move |(oid, deferral)| {
+                let copies = names.catalog.copies_of(table, oid).into_iter();
+                (copies.map(|it| it.1).chain([oid])).map(move |it| (it, deferral))
+            })
         }))
     };
     let mut found = schemas.into_iter().map(|schema| named_in(schema.oid));

@@ -125,6 +125,10 @@ impl Draft {
         (self.own.as_ref()).is_some_and(|own| own.objects.contains_key(&oid))
     }
 
+    pub fn relations_read(&self) -> impl Iterator<Item = Oid> {
+        self.premises.read()
+    }
+
     /// `committed`, with its own changes.
     pub fn over(&self, committed: &Rc<Catalog>) -> Rc<Catalog> {
         overlay(committed, self.own.iter().flat_map(|own| &own.objects))

@@ -121,7 +121,10 @@ impl<'a> Context<'a> {
         txn: &'a mut Transaction,
     ) -> Self {
         if run.plan_context.reentry.happens {
-            run.view.get_or_init(|| run.keep_view(txn));
+            run.view.get_or_init(|| {
+                (run.after_statement.borrow_mut()).watch_routines(&run.plan_context, session_state);
+                run.keep_view(txn)
+            });
         }
         Self {
             executor,

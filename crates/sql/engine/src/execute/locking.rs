@@ -8,6 +8,7 @@ use std::borrow::Cow;
 use std::cell::RefCell;
 
 use base::Key;
+use catalog::Catalog;
 use coordinator::{LockingReads, Mode, Reader, Transaction};
 use planner::{PlanContext, Purpose};
 
@@ -50,12 +51,52 @@ impl Context<'_> {
     /// The outcome of a statement, or of one fetch from it, unless a read of it is older than a lock.
     pub(super) async fn check_reads_after_locks<T>(
         &self,
-        outcome: Result<T, Failure>,
+        mut outcome: Result<T, Failure>,
     ) -> Result<T, Failure> {
+        if outcome.is_ok()
+            && (!self.run.plan_context.partitioned.is_empty() || self.lends_locking_reads())
+            && let Err(failure) = Box::pin(self.check_partitions()).await
+        {
+            outcome = Err(failure);
+        }
         match &self.run.locking {
             Some(locking) => Box::pin(self.conclude_locking(locking, outcome)).await,
             None => outcome,
         }
+    }
+
+    /// Whether what its routines have read must hold after its last lock too.
+    fn lends_locking_reads(&self) -> bool {
+        self.run.locking.is_some() && self.run.plan_context.reentry.lends_snapshot
+    }
+
+    /// Which partitions a table has is part of what is read of it. The plan has that from the snapshot,
+    /// and a check of the rows that were read cannot tell that there are now others to read.
+    async fn check_partitions(&self) -> Result<(), Failure> {
+        let (then, mut read) = (&self.run.catalog, self.run.plan_context.partitioned.clone());
+        if self.lends_locking_reads() {
+            let draft = self.session_state.draft.borrow();
+            let used = draft.relations_read().filter_map(|oid| then.table(oid));
+            read.extend(
+                used.filter(|it| it.partitioning.is_some())
+                    .map(|it| (it.oid, Purpose::Read)),
+            );
+        }
+        for (table, purpose) in read {
+            let reader = self.fenced(&self.run.reader, purpose);
+            let Some(later) = reader.in_epoch_of_fence().await? else {
+                continue;
+            };
+            let database = self.session_state.database_oid;
+            let now = self.executor.catalogs.committed(database, &later).await?;
+            let now = self.session_state.draft.borrow().over(&now);
+            let partitions =
+                |it: &Catalog| Vec::from_iter(it.descendants(table).iter().map(|it| it.oid));
+            if partitions(then) != partitions(&now) {
+                return Err(Failure::concurrent_definition(then.table(table)));
+            }
+        }
+        Ok(())
     }
 
     async fn conclude_locking<T>(

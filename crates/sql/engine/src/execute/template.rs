@@ -209,7 +209,10 @@ impl Follower<'_> {
             if let Some(completion) = &insert.completion {
                 values = self.evaluate(completion, &values)?;
             }
-            rows.push((self.services.admit(&write.target, values)?, SmallVec::new()));
+            rows.push((
+                self.services.admit(&write.target, values, &[])?,
+                SmallVec::new(),
+            ));
         }
         if let Some(since) = self.services.take_date_of_draws() {
             self.blind.backdate(since);

@@ -7,7 +7,8 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use catalog::{
-    Catalog, Oid, Privileges, Relation, Table, Trigger, TriggerEvent, TriggerLevel, TriggerTiming,
+    Catalog, Emptied, Oid, Privileges, Reached, Relation, Table, Trigger, TriggerEvent,
+    TriggerLevel, TriggerTiming,
 };
 use coordinator::Transaction;
 use parser::ast::definition::{Behavior, Definition, Truncate};
@@ -234,6 +235,20 @@ impl Context<'_> {
         Some(queue.event(table, event)?.transition_tables.clone())
     }
 
+    /// The transition tables of an event. That of a partition opens with its first row, and fires nothing.
+    pub(super) fn open_event(&self, table: Oid, event: TriggerEvent) -> Rc<TransitionTables> {
+        self.transition_tables(table, event).unwrap_or_else(|| {
+            let transition_tables = Rc::<TransitionTables>::default();
+            self.run.triggers.borrow_mut().open.push(OpenEvent {
+                table,
+                event,
+                transition_tables: transition_tables.clone(),
+                endings: BTreeMap::new(),
+            });
+            transition_tables
+        })
+    }
+
     /// Fires the BEFORE STATEMENT triggers of an event, unless the statement has done so already.
     pub(super) async fn begin_event(
         &self,
@@ -244,12 +259,7 @@ impl Context<'_> {
         if self.transition_tables(table.oid, event).is_some() {
             return Ok(());
         }
-        self.run.triggers.borrow_mut().open.push(OpenEvent {
-            table: table.oid,
-            event,
-            transition_tables: Rc::default(),
-            endings: BTreeMap::new(),
-        });
+        self.open_event(table.oid, event);
         for firing in self
             .statement_firings(table, (event, assigned), TriggerTiming::Before)
             .await?
@@ -310,17 +320,25 @@ impl Executor {
         sink: &mut impl RowSink,
     ) -> Result<CommandTag, Failure> {
         let names = self.names(session_state, txn).await?;
-        let mut tables = emptied_by(truncate, &names);
+        let emptied = emptied_by(truncate, &names);
+        let mut tables = Vec::from_iter(emptied.iter().map(|it| it.table));
         tables.retain(|it| it.triggers_on(TriggerEvent::Truncate, &[]).next().is_some());
         let run = Run::new(
             &PlanContext::new(&names.catalog).into(),
             &Parameters::default(),
             txn,
         );
-        for table in &tables {
+        if !tables.is_empty() {
             let cx = Context::new(self, session_state, &run, txn);
-            cx.services().require(Privileges::TRUNCATE, table.oid)?;
-            cx.begin_event(table, TriggerEvent::Truncate, &[]).await?;
+            for it in emptied
+                .iter()
+                .filter(|it| it.reached != Reached::AsPartition)
+            {
+                cx.services().require(Privileges::TRUNCATE, it.table.oid)?;
+            }
+            for table in &tables {
+                cx.begin_event(table, TriggerEvent::Truncate, &[]).await?;
+            }
         }
         let tag = self.define(definition, session_state, txn, sink).await?;
         // A definition goes by the latest catalog, which may have a trigger that the snapshot lacked.
@@ -331,13 +349,16 @@ impl Executor {
                     .map(|it| it.oid),
             )
         };
-        let emptied = emptied_by(truncate, &self.names(session_state, txn).await?);
+        let latest = self.names(session_state, txn).await?;
+        let emptied = emptied_by(truncate, &latest);
         if !emptied
             .iter()
-            .flat_map(|it| fired(it))
+            .flat_map(|it| fired(it.table))
             .eq(tables.iter().flat_map(|it| fired(it)))
         {
-            return Err(Failure::concurrent_definition(emptied.first()));
+            return Err(Failure::concurrent_definition(
+                emptied.first().map(|it| it.table),
+            ));
         }
         let cx = Context::new(self, session_state, &run, txn);
         for table in &tables {
@@ -348,28 +369,12 @@ impl Executor {
 }
 
 /// A name that means no table is left for the definition to refuse.
-fn emptied_by(truncate: &Truncate, names: &catalog::Namespace) -> Vec<Rc<Table>> {
+fn emptied_by<'n>(truncate: &Truncate, names: &'n catalog::Namespace) -> Vec<Emptied<'n>> {
     let named = truncate.tables.iter().filter_map(|it| {
         match names.relation(it.schema.as_deref(), &it.name)? {
             Relation::Table(table) => Some(table),
             _ => None,
         }
     });
-    let (mut ahead, mut tables) = (
-        std::collections::VecDeque::from_iter(named),
-        Vec::<Rc<Table>>::new(),
-    );
-    while let Some(table) = ahead.pop_front() {
-        if tables.iter().all(|it| it.oid != table.oid) {
-            tables.push(table.clone());
-            ahead.extend(
-                names
-                    .catalog
-                    .referrers(table.oid)
-                    .map(|it| it.0)
-                    .filter(|_| truncate.behavior == Behavior::Cascade),
-            );
-        }
-    }
-    tables
+    (names.catalog).emptied_by(named, truncate.behavior == Behavior::Cascade)
 }

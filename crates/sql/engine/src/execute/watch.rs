@@ -1,4 +1,5 @@
-//! Tells a cursor that locks rows which of them its own transaction has changed since it was opened.
+//! Tells a cursor that locks rows which of them its own transaction has changed since it was opened,
+//! and a statement that writes which rows its routines have changed since it began.
 
 use std::cell::{Cell, RefCell};
 use std::rc::{Rc, Weak};
@@ -15,7 +16,7 @@ use super::memory::Share;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct SavepointNumber(pub(crate) u64);
 
-/// What has been changed in the tables that one cursor locks.
+/// What has been changed in the tables that one cursor locks, or that one statement writes.
 pub struct Watch {
     tables: Vec<TableId>,
     /// Each key with the last savepoint that had been set when its row first changed.
@@ -24,7 +25,7 @@ pub struct Watch {
     share: RefCell<Share>,
 }
 
-/// The watches of a session's open cursors. Most sessions have none.
+/// The watches of a session's open cursors and running statements. Most sessions have none.
 #[derive(Default)]
 pub struct Watches {
     all: Vec<Weak<Watch>>,
@@ -67,7 +68,7 @@ impl Watches {
         keys: Vec<Key>,
         written: &[Written],
     ) -> Result<(), SqlError> {
-        for watch in self.live() {
+        for watch in self.live().filter(|it| !cx.owns(it)) {
             let changed = (keys.iter().zip(written)).filter(|(_, it)| it.has_changed_row());
             for (key, _) in changed {
                 if watch.tables.contains(&key.table()) && !watch.has_seen(key) {

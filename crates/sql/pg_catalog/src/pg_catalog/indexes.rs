@@ -34,7 +34,7 @@ pub const RELATIONS: &[Definition] = &[
         indisexclusion bool = false,
         indimmediate bool = true,
         indisclustered bool = false,
-        indisvalid bool = index.is_complete() && mirror.covers_partitions(table, index),
+        indisvalid bool = index.is_complete() && mirror.catalog().covers_partitions(table, index.oid),
         indcheckxmin bool = false,
         indisready bool = index.state >= IndexState::WriteOnly,
         indislive bool = true,

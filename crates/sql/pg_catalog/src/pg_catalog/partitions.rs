@@ -1,6 +1,6 @@
 //! Partitioned tables and indexes, and their bounds as SQL.
 
-use catalog::{Index, IndexKey, Oid, PartitionBound, RangeEnd, Relation, Table};
+use catalog::{IndexKey, Oid, PartitionBound, RangeEnd, Relation, Table};
 use types::{Type, Value};
 
 use crate::Mirror;
@@ -61,14 +61,6 @@ pub fn original_of(table: &Table, part: Oid) -> Option<Oid> {
 }
 
 impl Mirror {
-    /// Whether each of the table's partitions has its counterpart of `index`.
-    pub(crate) fn covers_partitions(&self, table: &Table, index: &Index) -> bool {
-        let has_it = |it: &catalog::Partition| it.copy_of(index.oid).is_some();
-        self.catalog()
-            .partitions_of(table)
-            .all(|it| it.partition.as_ref().is_some_and(has_it))
-    }
-
     pub(crate) fn partition_key(&self, table: Oid) -> Option<String> {
         let table = self.catalog().table(table)?;
         let partitioning = table.partitioning.as_ref()?;

@@ -19,6 +19,10 @@ impl Planner {
         router: &Router,
         mut demand: Demand,
     ) -> Built {
+        let read = (scan.table.oid, self.purpose_of(scan));
+        if !self.plan_context.partitioned.contains(&read) {
+            self.plan_context.partitioned.push(read);
+        }
         let conditions = std::mem::take(&mut demand.conditions);
         let layout = Vec::from_iter(demand.columns_read());
         // The first few of all are among the first few of each.

@@ -2,20 +2,23 @@
 
 use binder::algebra::{Join, JoinKind, Limit, Relation};
 use binder::{Choice, WriteKind};
-use catalog::ReferentialAction;
+use catalog::{ReferentialAction, Router};
 use types::{Assignment, Comparison, Expr, Operation, Value};
 
 use super::{Departure, Link, Reference};
 
 /// Gives the place in `links`, which are of one foreign key, of one that a child refers to, and
-/// then that child's primary key.
-pub fn any_child(links: &[Link]) -> Relation {
+/// then that child's primary key, or the columns by which `router` locates it.
+pub fn any_child(links: &[Link], router: Option<&Router>) -> Relation {
     let numbered = (links.iter().zip(0..))
         .map(|(link, place)| link.values.iter().cloned().chain([Value::Integer(place)]));
     let reference = &links[0].reference;
     let (choice, mut columns) = reference.children_of(numbered.map(Vec::from_iter).collect());
     let mut outputs = columns.split_off(reference.referring.len());
-    outputs.extend(reference.child.key.iter().copied().map(Expr::Column));
+    match router {
+        Some(router) => outputs.extend(router.locating.iter().copied().map(Expr::Column)),
+        None => outputs.extend(reference.child.key.iter().copied().map(Expr::Column)),
+    }
     Relation::Limit(Box::new(Limit {
         input: choice.rows.filter(choice.filter).project(outputs),
         offset: None,

@@ -30,7 +30,7 @@ pub use each::MutateEach;
 pub use events::{Events, KeyChanges, RowEvent, UnloggedWrites};
 pub use overlap::{Overlap, Uses};
 pub use reference::{Departure, End, Link, Reference};
-pub use routing::Routing;
+pub use routing::{Home, Routing};
 pub use target::{Effects, NewRow, Target};
 pub use upsert::{Claim, Upsert};
 
@@ -147,21 +147,17 @@ impl Load {
 impl Write {
     /// Its table, and every other that it may write, lock or look into for a foreign key.
     pub fn reach(&self, catalog: &Catalog) -> Vec<Rc<Table>> {
-        if let Some(routing) = &self.routing {
-            let reached = routing.writes.iter().flat_map(|it| it.reach(catalog));
-            let own = catalog
-                .descendants(self.target.table.oid)
-                .into_iter()
-                .chain([&self.target.table]);
-            return own.cloned().chain(reached).collect();
-        }
-        match &self.method {
-            Method::Mutate(it) if it.mutation.echo != Echo::Before => {
-                vec![self.target.table.clone()]
-            }
-            Method::Insert(Insert { upsert: None, .. }) => self.target.with_parents(),
-            _ => self.target.with_relatives(catalog),
-        }
+        let reach_of = |target: &Target| match &self.method {
+            Method::Mutate(it) if it.mutation.echo != Echo::Before => vec![target.table.clone()],
+            Method::Insert(Insert { upsert: None, .. }) => target.with_parents(),
+            _ => target.with_relatives(catalog),
+        };
+        let Some(routing) = &self.routing else {
+            return reach_of(&self.target);
+        };
+        let reached = routing.partitions.iter().flat_map(|it| reach_of(&it.0));
+        let own = catalog.with_descendants(&self.target.table);
+        own.cloned().chain(reached).collect()
     }
 }
 

@@ -21,6 +21,8 @@ pub struct Reference {
     pub(super) is_validated: bool,
     pub child: Rc<Table>,
     pub parent: Rc<Table>,
+    /// The constraints by which the child's partitions have it.
+    pub copies: Vec<Oid>,
     /// The child's columns, as values of the parent's types.
     pub(super) referring: Vec<Expr>,
     /// Where the parent's keys are, and which of the values comes at each place in one.
@@ -84,6 +86,9 @@ impl Reference {
             is_validated: constraint.is_validated,
             child: child.clone(),
             parent: parent.clone(),
+            copies: (catalog.copies_of(child, constraint.oid).iter())
+                .map(|it| it.1)
+                .collect(),
             referring: referring.collect(),
             index: (
                 index.id,

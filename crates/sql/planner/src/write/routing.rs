@@ -1,138 +1,171 @@
-//! A write to a partitioned table finds its rows as any other does, and hands each to a write of
-//! the partition that has it, or is to have it.
+//! Which table stores each row of a write.
+//!
+//! A write finds, works out and returns its rows as the table that it names has them. Only what
+//! becomes of one row goes by its [`Home`]: that table itself, or one of its partitions.
 
+use std::borrow::Cow;
 use std::rc::Rc;
 
-use binder::Resolution;
-use catalog::{Catalog, Leaf, Oid, Router, Table, TriggerLevel, repositioned};
-use types::Expr;
+use base::Key;
+use catalog::{Catalog, Index, IndexState, Leaf, Oid, Router, Table, TriggerEvent};
+use types::{SqlError, Value};
 
-use super::{Given, Insert, Method, Rewrite, Target, Upsert, Write};
+use super::{Method, Rewrite, Target, Upsert, Write};
 use crate::{Firings, Reentry};
 
 pub struct Routing {
-    pub router: Rc<Router>,
-    /// One for each of the router's leaves.
-    pub writes: Vec<Write>,
+    router: Rc<Router>,
+    may_move_rows: bool,
+    /// For each of the router's leaves, its target and its [arbiters](Home::arbiters).
+    pub(super) partitions: Vec<(Target, Vec<Option<Index>>)>,
+}
+
+/// The table that stores a row.
+#[derive(Clone, Copy)]
+pub struct Home<'a> {
+    pub target: &'a Target,
+    /// Its own unique indexes that have a say in an upsert, in order. `None` is the primary key.
+    pub arbiters: &'a [Option<Index>],
+    /// Among the named table's partitions, in the order of their bounds.
+    pub place: usize,
+    /// `None` if it is the table that the write names.
+    leaf: Option<&'a Leaf>,
+}
+
+impl<'a> Home<'a> {
+    pub fn table(self) -> &'a Rc<Table> {
+        &self.target.table
+    }
+
+    /// A row of the named table, as this one stores it.
+    pub fn stored<'r>(self, row: impl Into<Cow<'r, [Value]>>) -> Cow<'r, [Value]> {
+        match self.leaf {
+            Some(leaf) => leaf.row_from_parent(&row.into()).into(),
+            None => row.into(),
+        }
+    }
+
+    /// One of its rows, as the named table has it.
+    pub fn named(self, row: Vec<Value>) -> Vec<Value> {
+        match self.leaf {
+            Some(leaf) => leaf.row_for_parent(&row),
+            None => row,
+        }
+    }
+
+    /// Its own positions for these columns of the named table.
+    pub fn columns(self, columns: &[usize]) -> Cow<'_, [usize]> {
+        match self.leaf {
+            Some(leaf) => columns_in(leaf, columns).into(),
+            None => columns.into(),
+        }
+    }
+
+    /// Whether an update that makes this of one of its rows must find the row another partition.
+    pub fn is_left_by(self, row: &[Value]) -> Result<bool, SqlError> {
+        let partition = self.leaf.and_then(|it| it.table.partition.as_ref());
+        partition.map_or(Ok(false), |it| Ok(!it.takes(row)?))
+    }
 }
 
 impl Write {
+    /// Where a row of the named table is, or belongs.
+    pub fn home_of(&self, row: &[Value]) -> Result<Home<'_>, SqlError> {
+        let Some(routing) = &self.routing else {
+            return Ok(Home {
+                target: &self.target,
+                arbiters: self.upsert().map_or(&[], |it| &it.arbiters),
+                place: 0,
+                leaf: None,
+            });
+        };
+        let place = routing.router.route(row)?;
+        let (target, arbiters) = &routing.partitions[place];
+        Ok(Home {
+            target,
+            arbiters,
+            place,
+            leaf: Some(&routing.router.leaves[place]),
+        })
+    }
+
+    /// The key under which a row of the named table is stored.
+    pub fn key_of(&self, row: &[Value]) -> Result<Key, SqlError> {
+        let home = self.home_of(row)?;
+        Ok(home.table().key_of(&home.stored(row)))
+    }
+
+    /// Whether it is an UPDATE that may take a row from one partition to another.
+    pub fn may_move_rows(&self) -> bool {
+        self.routing.as_ref().is_some_and(|it| it.may_move_rows)
+    }
+
+    fn upsert(&self) -> Option<&Upsert> {
+        match &self.method {
+            Method::Insert(insert) => insert.upsert.as_deref(),
+            _ => None,
+        }
+    }
+
     /// Gives it its routing, if its table is partitioned.
     pub(super) fn route(&mut self, events: &Firings, reentry: &mut Reentry, catalog: &Rc<Catalog>) {
         let Some(router) = catalog.router(&self.target.table) else {
             return;
         };
-        let writes = router
-            .leaves
-            .iter()
-            .map(|leaf| self.for_leaf(leaf, events, reentry, catalog))
-            .collect();
-        self.routing = Some(Box::new(Routing { router, writes }));
-    }
-
-    fn for_leaf(
-        &self,
-        leaf: &Leaf,
-        events: &Firings,
-        reentry: &mut Reentry,
-        catalog: &Rc<Catalog>,
-    ) -> Self {
-        let table = with_row_triggers_alone(leaf.table.clone());
-        let mut firings = Firings {
-            events: events.events.clone(),
-            assigned: columns_in(leaf, &events.assigned),
-        };
-        let (method, returning) = match &self.method {
+        let mut firings = events.clone();
+        let is_update = matches!(
+            self.method,
             Method::Rewrite(Rewrite {
-                rows,
-                assigned,
-                may_repeat,
-            }) => {
-                // A row that moves is deleted from one partition, and inserted in another.
-                let moves = [catalog::TriggerEvent::Delete, catalog::TriggerEvent::Insert];
-                firings.events.extend(assigned.iter().flat_map(|_| moves));
-                let assigned = assigned.as_ref().map(|it| columns_in(leaf, it));
-                (
-                    Method::Rewrite(Rewrite {
-                        rows: rows.clone(),
-                        assigned,
-                        may_repeat: *may_repeat,
-                    }),
-                    None,
-                )
-            }
-            Method::Insert(insert) => {
-                let upsert = insert
-                    .upsert
-                    .as_ref()
-                    .map(|it| it.for_leaf(&self.target.table, leaf, catalog).into());
-                let returning = self.returning.as_ref().filter(|_| upsert.is_some());
-                let returning =
-                    returning.map(|all| all.iter().map(|it| expr_in(leaf, it)).collect());
-                (
-                    Method::Insert(Insert {
-                        given: Given::Listed(Vec::new()),
-                        completion: None,
-                        upsert,
-                    }),
-                    returning,
-                )
-            }
-            Method::Mutate(_) | Method::Merge(..) => {
-                unreachable!("no partitioned table is written so")
-            }
-        };
-        reentry.add_table(&table, &firings, catalog);
-        Self {
-            target: Target::new(&table, catalog, false),
-            method,
-            routing: None,
-            blind_method: None,
-            returning,
-            tag: self.tag,
-            overlap: self.overlap,
-            firings: firings.on(&table),
+                assigned: Some(_),
+                ..
+            })
+        );
+        if is_update {
+            // A row that moves is deleted from one partition, and inserted in another.
+            (firings.events).extend([TriggerEvent::Delete, TriggerEvent::Insert]);
         }
+        let partition = |leaf: &Leaf| {
+            firings.assigned = columns_in(leaf, &events.assigned);
+            reentry.add_rows(&leaf.table, &firings, catalog);
+            let arbiters =
+                (self.upsert()).map(|it| it.arbiters_in(leaf, &self.target.table, catalog));
+            (
+                Target::new(&leaf.table, catalog, false),
+                arbiters.unwrap_or_default(),
+            )
+        };
+        let partitions = router.leaves.iter().map(partition).collect();
+        let assigns_a_key = events
+            .assigned
+            .iter()
+            .any(|it| router.locating.contains(it));
+        self.routing = Some(Box::new(Routing {
+            may_move_rows: is_update && (assigns_a_key || reentry.happens),
+            router,
+            partitions,
+        }));
     }
 }
 
 impl Upsert {
-    fn for_leaf(&self, parent: &Table, leaf: &Leaf, catalog: &Rc<Catalog>) -> Self {
+    fn arbiters_in(&self, leaf: &Leaf, parent: &Table, catalog: &Catalog) -> Vec<Option<Index>> {
         let named = Vec::from_iter(
             self.arbiters
                 .iter()
                 .filter_map(|it| Some(it.as_ref().or(parent.primary_index.as_ref())?.oid)),
         );
-        let has_say = |it: &&catalog::Index| {
-            (self.is_for_any_index && it.is_unique() && it.state >= catalog::IndexState::WriteOnly)
+        let has_say = |it: &&Index| {
+            (self.is_for_any_index && it.is_unique() && it.state >= IndexState::WriteOnly)
                 || descends(catalog, &leaf.table, it.oid, &named)
         };
-        let arbiters = leaf.table.all_indexes().filter(has_say);
-        let own = |it: &Expr| expr_in(leaf, it);
-        Self {
-            arbiters: arbiters
-                .map(|it| (it.id != leaf.table.id).then(|| it.clone()))
-                .collect(),
-            is_for_any_index: self.is_for_any_index,
-            resolution: self.resolution.as_ref().map(
-                |Resolution {
-                     view,
-                     filter,
-                     columns,
-                     values,
-                 }| Resolution {
-                    view: view.as_ref().map(|(name, it)| (name.clone(), own(it))),
-                    filter: filter.as_ref().map(own),
-                    columns: columns_in(leaf, columns),
-                    values: values.iter().map(own).collect(),
-                },
-            ),
-        }
+        (leaf.table.all_indexes().filter(has_say))
+            .map(|it| (it.id != leaf.table.id).then(|| it.clone()))
+            .collect()
     }
 }
 
 /// Whether a partition has `index` from one of `originals`, by way of however many levels.
-fn descends(catalog: &Rc<Catalog>, table: &Table, index: Oid, originals: &[Oid]) -> bool {
+fn descends(catalog: &Catalog, table: &Table, index: Oid, originals: &[Oid]) -> bool {
     let above = table
         .partition
         .as_ref()
@@ -142,28 +175,6 @@ fn descends(catalog: &Rc<Catalog>, table: &Table, index: Oid, originals: &[Oid])
     })
 }
 
-/// Only the table that a statement names fires its statement triggers.
-fn with_row_triggers_alone(mut table: Rc<Table>) -> Rc<Table> {
-    if table
-        .triggers
-        .iter()
-        .any(|it| it.level != TriggerLevel::Row)
-    {
-        Rc::make_mut(&mut table)
-            .triggers
-            .retain(|it| it.level == TriggerLevel::Row);
-    }
-    table
-}
-
 fn columns_in(leaf: &Leaf, columns: &[usize]) -> Vec<usize> {
     columns.iter().filter_map(|at| leaf.places[*at]).collect()
-}
-
-/// `expr` reads one of the parent's rows, or two of them side by side.
-fn expr_in(leaf: &Leaf, expr: &Expr) -> Expr {
-    let (width, own_width) = (leaf.places.len(), leaf.sources.len());
-    repositioned(expr, &|at| {
-        Some(at / width * own_width + leaf.places[at % width]?)
-    })
 }

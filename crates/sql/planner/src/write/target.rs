@@ -1,13 +1,18 @@
 //! All that must be written, locked or looked into when one row of a table comes, changes or goes.
 
+use std::cell::OnceCell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
+use std::sync::Arc;
 
 use base::Key;
 use bytes::Bytes;
-use catalog::{Catalog, Entry, Index, IndexState, ReferentialAction, Source, Table};
+use catalog::{
+    Catalog, Entry, Index, IndexState, ReferentialAction, Source, Table, TriggerEvent,
+    TriggerLevel, TriggerTiming,
+};
 use coordinator::Change;
-use types::{Expr, SqlError, Value, Vintage};
+use types::{Expr, Field, Record, SqlError, Value, Vintage};
 
 use super::{Batch, Departure, KeyChanges, Link, Reference, RowEvent};
 
@@ -21,6 +26,8 @@ pub struct Target {
     draws_keys: bool,
     /// Whether a feed may give its changes.
     pub is_logged: bool,
+    /// The fields of its rows as records, once a trigger has needed one.
+    fields: OnceCell<Arc<[Field]>>,
 }
 
 /// A row that meets the rules which it can be held to alone.
@@ -54,8 +61,8 @@ impl Target {
         let parents = (table.foreign_keys())
             .filter_map(|(constraint, _)| Reference::new(table, constraint, catalog));
         let children = (catalog.referrers(table.oid))
-            // A partitioned child's rows are seen to by its partitions' own foreign keys.
-            .filter(|it| it.0.partitioning.is_none())
+            // A partition's rows are seen to by way of the table on which the key was declared.
+            .filter(|(child, constraint, _)| !child.inherits(constraint.oid))
             .filter_map(|(child, constraint, _)| Reference::new(child, constraint, catalog));
         let mut children = Vec::from_iter(children.map(Rc::new));
         children.sort_by_key(|it| it.oid);
@@ -66,6 +73,7 @@ impl Target {
             children,
             draws_keys,
             is_logged: catalog.logs_changes_to(table),
+            fields: OnceCell::new(),
         }
     }
 
@@ -78,6 +86,7 @@ impl Target {
             children: Vec::new(),
             draws_keys: true,
             is_logged: false,
+            fields: OnceCell::new(),
         }
     }
 
@@ -106,9 +115,11 @@ impl Target {
         while let Some(table) = unseen.pop() {
             relatives.extend(table.foreign_keys().map(|(_, key)| key.parent));
             for (child, _, key) in catalog.referrers(table.oid) {
-                relatives.insert(child.oid);
-                if (acts(key.on_delete) || acts(key.on_update)) && written.insert(child.oid) {
-                    unseen.push(child);
+                for child in catalog.with_descendants(child) {
+                    relatives.insert(child.oid);
+                    if (acts(key.on_delete) || acts(key.on_update)) && written.insert(child.oid) {
+                        unseen.push(child);
+                    }
                 }
             }
         }
@@ -138,15 +149,48 @@ impl Target {
             || self.table.columns.iter().any(|it| derives(&it.source))
     }
 
-    /// Works out a row's generated columns, and holds it to its `NOT NULL`s and `CHECK`s.
+    /// One of its rows, as a trigger is given it.
+    pub fn record(&self, row: &[Value]) -> Result<Record, SqlError> {
+        let field = |(_, it): (_, &catalog::Column)| Field {
+            name: it.name.clone(),
+            ty: it.ty,
+        };
+        let columns = || self.table.visible_columns();
+        let fields = self.fields.get_or_init(|| columns().map(field).collect());
+        Record::new(
+            fields.clone(),
+            columns().map(|(at, _)| row[at].clone()).collect(),
+        )
+    }
+
+    /// The generated columns that keep their values in an update of the `assigned` ones. As in
+    /// PostgreSQL, none does if a trigger could change the row.
+    pub fn kept_by_update(&self, assigned: &[usize]) -> Vec<usize> {
+        let may_change_it = |it: &catalog::Trigger| {
+            (it.timing, it.level) == (TriggerTiming::Before, TriggerLevel::Row)
+                && it.events.contains(&TriggerEvent::Update)
+        };
+        let is_kept = |at: &usize| {
+            matches!(&self.table.columns[*at].source, Source::Generated(value)
+                if !assigned.iter().any(|it| reads(value, *it))
+                    && !self.table.triggers.iter().any(may_change_it))
+        };
+        (0..self.table.columns.len()).filter(is_kept).collect()
+    }
+
+    /// Works out a row's generated columns, but for those that are `kept`, and holds it to its
+    /// `NOT NULL`s and `CHECK`s.
     pub fn admit(
         &self,
         mut values: Vec<Value>,
+        kept: &[usize],
         vintage: Vintage,
         evaluate: impl Fn(&Expr, &[Value]) -> Result<Value, SqlError>,
     ) -> Result<NewRow, SqlError> {
         for (position, column) in self.table.columns.iter().enumerate() {
-            if let Source::Generated(expr) = &column.source {
+            if let Source::Generated(expr) = &column.source
+                && !kept.contains(&position)
+            {
                 values[position] = self.catalog.compute(expr, &values)?;
             }
         }

@@ -1,11 +1,11 @@
 //! What a partition has from its parent: columns, checks, foreign keys, indexes and row triggers.
 //!
-//! Many statements change those, so this goes by the difference between two versions of the parent.
+//! Whatever gives the parent one hands it down at once. A table that is attached is given them all.
 
 use catalog::{
     Column, Constraint, Index, Oid, Rule, Source, Table, Trigger, TriggerLevel, repositioned,
 };
-use types::{Expr, SqlError, SqlState};
+use types::{Expr, SqlState};
 
 use crate::Bound;
 use crate::definition::column::append;
@@ -27,7 +27,6 @@ impl Translation {
     fn source(&self, source: &Source) -> Source {
         match source {
             Source::Generated(value) => Source::Generated(self.expr(value)),
-            Source::Identity(..) => Source::Null,
             other => other.clone(),
         }
     }
@@ -57,14 +56,13 @@ impl Translation {
         }
     }
 
-    fn trigger(&self, trigger: &Trigger, oid: Oid) -> Trigger {
+    fn trigger(&self, trigger: &Trigger) -> Trigger {
         let in_either_row = |at: usize| Some(2 * self.0[at / 2]? + at % 2);
         let condition = trigger
             .condition
             .as_ref()
             .map(|it| repositioned(it, &in_either_row));
         Trigger {
-            oid,
             columns: self.columns(&trigger.columns),
             condition,
             comment: None,
@@ -97,6 +95,38 @@ pub fn check_columns(parent: &Table, child: &Table) -> Bound<()> {
             refuse(SqlState::DATATYPE_MISMATCH, message)
         }
     }
+}
+
+/// A table that is attached must already be held to its parent's checks and generation expressions.
+pub fn check_rules(parent: &Table, child: &Table) -> Bound<()> {
+    let translation = Translation(parent.positions_in(child));
+    let is_same = |its: &Expr, own: &Expr| translation.expr(its).unmarked() == own.unmarked();
+    for (column, place) in parent.columns.iter().zip(&translation.0) {
+        if let Source::Generated(its) = &column.source
+            && let Some(Source::Generated(own)) = place.map(|at| &child.columns[at].source)
+            && !is_same(its, own)
+        {
+            let message = format!(
+                "column \"{}\" in child table has a conflicting generation expression",
+                column.name
+            );
+            return refuse(SqlState::DATATYPE_MISMATCH, message);
+        }
+    }
+    for (name, its) in
+        (parent.constraints.iter()).filter_map(|it| Some((&it.name, it.condition()?)))
+    {
+        let message = match child.constraint_named(name).and_then(Constraint::condition) {
+            Some(own) if is_same(its, own) => continue,
+            Some(_) => format!(
+                "child table \"{}\" has different definition for check constraint \"{name}\"",
+                child.name
+            ),
+            None => format!("child table is missing constraint \"{name}\""),
+        };
+        return refuse(SqlState::DATATYPE_MISMATCH, message);
+    }
+    Ok(())
 }
 
 /// The OIDs of a table's indexes, constraints and triggers.
@@ -141,6 +171,7 @@ fn link(child: &mut Table, pair: (Oid, Oid)) {
         .expect("it is a partition")
         .inherited;
     if !inherited.contains(&pair) {
+        inherited.retain(|it| it.0 != pair.0);
         inherited.push(pair);
     }
 }
@@ -150,152 +181,110 @@ fn copy_of(child: &Table, original: Oid) -> Option<Oid> {
 }
 
 impl Editor<'_> {
-    pub(super) fn inherit_columns(
-        &mut self,
-        old: &Table,
-        parent: &Table,
-        oid: Oid,
-        is_only: bool,
-    ) -> Bound<()> {
-        let mut child = Table::clone(&self.table(oid));
-        let mut translation = Translation(old.positions_in(&child));
-        translation.0.resize(parent.columns.len(), None);
-        let mut added = Vec::new();
-        for (at, column) in parent
-            .visible_columns()
-            .filter(|it| it.0 >= old.columns.len() && !is_only)
-        {
-            if let Source::Identity(..) = column.source {
-                return refuse(
-                    SqlState::INVALID_TABLE_DEFINITION,
-                    "cannot recursively add identity column to table that has child tables",
-                );
-            }
-            translation.0[at] = Some(child.columns.len());
-            added.push(child.columns.len());
-            append(
-                &mut child,
-                Column {
-                    acl: Default::default(),
-                    ..column.clone()
-                },
-            )?;
+    /// Gives a descendant the column that has just been added to `ancestor`, and its rows the same values.
+    pub(super) fn inherit_last_column(&mut self, ancestor: &Table, oid: Oid) -> Bound<()> {
+        let column = ancestor.columns.last().expect("it has just been added");
+        if let Source::Identity(..) = column.source {
+            return refuse(
+                SqlState::INVALID_TABLE_DEFINITION,
+                "cannot recursively add identity column to table that has child tables",
+            );
         }
-        for (at, is) in parent.visible_columns().filter(|_| !is_only) {
-            let (Some(own), was) = (
-                translation.0[at].map(|at| &mut child.columns[at]),
-                old.columns.get(at),
-            ) else {
-                continue;
-            };
-            own.name.clone_from(&is.name);
-            if was.is_some_and(|was| was.is_not_null != is.is_not_null) {
-                own.is_not_null = is.is_not_null
-                    || (child.primary_index.iter().flat_map(|it| &it.keys))
-                        .any(|it| it.column() == translation.0[at]);
-            }
-            if was.is_none_or(|was| was.source != is.source) {
-                own.source = translation.source(&is.source);
-            }
-        }
-        check_columns(parent, &child)
-            .map_err(|it| SqlError::new(SqlState::INVALID_TABLE_DEFINITION, it.message.clone()))?;
-        self.put_if_changed(child);
-        added
-            .into_iter()
-            .for_each(|position| self.fill_column(oid, position));
+        let table = self.table(oid);
+        let copy = Column {
+            source: Translation(ancestor.positions_in(&table)).source(&column.source),
+            ..column.clone()
+        };
+        self.change_table(oid, |_, it| append(it, copy))?;
+        self.fill_column(oid, table.columns.len());
         Ok(())
     }
 
-    /// Gives a partition those of its parent's parts that are new or changed since `old`.
-    pub(super) fn inherit_parts(
-        &mut self,
-        old: Option<&Table>,
-        parent: &Table,
-        child: Oid,
-    ) -> Bound<()> {
+    /// Gives a table's descendants one of its indexes, constraints or triggers.
+    pub fn hand_down(&mut self, table: Oid, part: Oid) -> Bound<()> {
+        let parent = self.table(table);
+        let partitions = Vec::from_iter(self.catalog().partitions_of(&parent).map(|it| it.oid));
+        (partitions.into_iter()).try_for_each(|it| self.inherit(&parent, part, it))
+    }
+
+    /// Gives it to one partition, and to those of that.
+    pub(super) fn inherit(&mut self, parent: &Table, part: Oid, child: Oid) -> Bound<()> {
         let translation = Translation(parent.positions_in(&self.table(child)));
-        for index in parent
-            .all_indexes()
-            .filter(|it| old.is_none_or(|old| old.index(it.oid).is_none()))
-        {
-            self.inherit_index(parent, translation.index(index), child)?;
-        }
-        let is_changed = |it: &&Constraint| {
-            it.index().is_none() && old.is_none_or(|old| !old.constraints.contains(it))
-        };
-        for constraint in parent.constraints.iter().filter(is_changed) {
+        // The constraint of a key comes with its index.
+        let constraint =
+            (parent.constraints.iter()).find(|it| it.oid == part && it.index().is_none());
+        let copy = if let Some(index) = parent.index(part) {
+            self.inherit_index(parent, translation.index(index), child)?
+        } else if let Some(constraint) = constraint {
             let copy = Constraint {
                 rule: translation.rule(&constraint.rule),
                 comment: None,
                 ..constraint.clone()
             };
-            self.change_table(child, |editor, child| {
-                editor.inherit_constraint(copy, child)
-            })?;
-        }
-        let is_changed = |it: &&Trigger| {
-            it.level == TriggerLevel::Row && old.is_none_or(|old| !old.triggers.contains(it))
-        };
-        for trigger in parent.triggers.iter().filter(is_changed) {
-            self.change_table(child, |editor, child| {
-                let oid = copy_of(child, trigger.oid).unwrap_or_else(|| editor.new_oid());
-                child.triggers.retain(|it| it.oid != oid);
-                if child.triggers.iter().any(|it| it.name == trigger.name) {
-                    return refuse(
-                        SqlState::DUPLICATE_OBJECT,
-                        format!(
-                            "trigger \"{}\" for relation \"{}\" already exists",
-                            trigger.name, child.name
-                        ),
-                    );
-                }
-                child.triggers.push(translation.trigger(trigger, oid));
-                child.triggers.sort_by(|a, b| a.name.cmp(&b.name));
-                link(child, (oid, trigger.oid));
-                Ok(())
-            })?;
-        }
-        match parent
-            .triggers
-            .iter()
-            .all(|it| it.transition_tables == [None, None])
+            self.change_table(child, |editor, it| editor.inherit_constraint(copy, it))?
+        } else if let Some(trigger) = parent
+            .trigger(part)
+            .filter(|it| it.level == TriggerLevel::Row)
         {
-            true => Ok(()),
-            false => Err(SqlError::unsupported(
-                "a transition table of a partitioned table",
-            )),
-        }
+            let copy = translation.trigger(trigger);
+            self.change_table(child, |editor, it| editor.inherit_trigger(parent, copy, it))?
+        } else {
+            return Ok(());
+        };
+        self.hand_down(child, copy)
     }
 
-    /// `copy` still has the OID of the parent's.
-    fn inherit_constraint(&mut self, copy: Constraint, child: &mut Table) -> Bound<()> {
+    /// `copy` still has the OID of the parent's. It takes the place of any earlier copy, and of one by
+    /// its name that has outlived its original. Returns its own OID.
+    fn inherit_trigger(&mut self, parent: &Table, copy: Trigger, child: &mut Table) -> Bound<Oid> {
+        let partition = child.partition.as_ref().expect("it is a partition");
+        let gives_way = |it: &&Trigger| {
+            partition.original_of(it.oid).is_some_and(|original| {
+                original == copy.oid || (it.name == copy.name && parent.trigger(original).is_none())
+            })
+        };
+        let (oid, comment) = match child.triggers.iter().find(gives_way) {
+            Some(it) => (it.oid, it.comment.clone()),
+            None => (self.new_oid(), None),
+        };
+        child.triggers.retain(|it| it.oid != oid);
+        crate::definition::trigger::check_name(child, &copy.name)?;
+        link(child, (oid, copy.oid));
+        child.triggers.push(Trigger {
+            oid,
+            comment,
+            ..copy
+        });
+        child.triggers.sort_by(|a, b| a.name.cmp(&b.name));
+        Ok(oid)
+    }
+
+    /// Likewise. A constraint that the partition has already serves, if it is alike.
+    fn inherit_constraint(&mut self, mut copy: Constraint, child: &mut Table) -> Bound<Oid> {
         let linked = copy_of(child, copy.oid);
-        let is_free = |it: &Constraint| {
-            child
-                .partition
-                .as_ref()
-                .is_some_and(|own| own.original_of(it.oid).is_none())
+        let is_alike = |it: &Constraint| match it.condition().zip(copy.condition()) {
+            Some((own, its)) => it.name == copy.name && own.unmarked() == its.unmarked(),
+            None => it.rule == copy.rule,
         };
         let serves = |it: &Constraint| match linked {
             Some(oid) => it.oid == oid,
-            None => {
-                is_free(it)
-                    && it.rule == copy.rule
-                    && (it.name == copy.name || it.foreign_key().is_some())
-            }
+            None => !child.inherits(it.oid) && is_alike(it),
         };
         let (original, place) = (copy.oid, child.constraints.iter().position(serves));
         let oid = match place {
             Some(place) => {
                 let own = &mut child.constraints[place];
-                if copy.condition().is_some() {
-                    own.name = copy.name;
-                }
-                (own.rule, own.is_validated) = (copy.rule, own.is_validated || copy.is_validated);
+                own.is_validated |= copy.is_validated;
                 own.oid
             }
             None => {
+                if let Some(key) = copy.foreign_key()
+                    && child.constraint_named(&copy.name).is_some()
+                {
+                    let columns =
+                        Vec::from_iter(key.columns.iter().map(|at| &*child.columns[*at].name));
+                    copy.name = self.constraint_name(child, &columns, "fkey");
+                }
                 crate::definition::constraint::check_constraint_name(child, &copy.name)?;
                 let oid = self.new_oid();
                 child.constraints.push(Constraint { oid, ..copy });
@@ -303,20 +292,18 @@ impl Editor<'_> {
             }
         };
         link(child, (oid, original));
-        Ok(())
+        Ok(oid)
     }
 
-    /// Likewise. An index that the partition has already serves, if it is alike.
-    fn inherit_index(&mut self, parent: &Table, copy: Index, child: Oid) -> Bound<()> {
+    /// Likewise for an index.
+    fn inherit_index(&mut self, parent: &Table, copy: Index, child: Oid) -> Bound<Oid> {
         let (original, table) = (copy.oid, self.table(child));
-        let is_free = |oid: &Oid| {
-            table
-                .partition
-                .as_ref()
-                .is_some_and(|it| it.original_of(*oid).is_none_or(|it| it == original))
-        };
-        let mut own = table.all_indexes().map(|it| it.oid).filter(is_free);
-        let oid = match own.find(|it| are_alike((parent, original), (&table, *it))) {
+        let mut free = table
+            .all_indexes()
+            .map(|it| it.oid)
+            .filter(|it| !table.inherits(*it));
+        let alike = || free.find(|it| are_alike((parent, original), (&table, *it)));
+        let oid = match copy_of(&table, original).or_else(alike) {
             Some(oid) => oid,
             None => {
                 let (oid, id) = (self.new_oid(), self.new_storage());
@@ -330,7 +317,13 @@ impl Editor<'_> {
                 oid
             }
         };
-        self.change_table(child, |_, it| link_index(parent, original, it, oid));
-        Ok(())
+        self.change_table(child, |_, it| {
+            link_index(parent, original, it, oid);
+            // A mere unique constraint may serve for a primary key.
+            for (column, place) in parent.columns.iter().zip(parent.positions_in(it)) {
+                (place.into_iter()).for_each(|at| it.columns[at].is_not_null |= column.is_not_null);
+            }
+        });
+        Ok(oid)
     }
 }

@@ -1,12 +1,17 @@
 //! PARTITION BY, PARTITION OF, ATTACH and DETACH.
 
+mod alter;
 mod bound;
 mod inherit;
+#[cfg(test)]
+mod tests;
 
 use catalog::{Oid, Partition, PartitionBound, Partitioning, Relation, Strategy, Table};
 use parser::ast::definition::Kind;
 use parser::ast::{Expression, QualifiedName};
 use types::{SqlError, SqlState};
+
+pub use alter::Reach;
 
 use super::editor::Editor;
 use super::index::key_on;
@@ -76,15 +81,8 @@ impl Editor<'_> {
         let bound = self.partition_bound(partitioning, bound, &below.name)?;
         self.check_attachable(&above, &below)?;
         inherit::check_columns(&above, &below)?;
-        let mut checks = above
-            .constraints
-            .iter()
-            .filter(|it| !is_new && it.condition().is_some());
-        if let Some(check) = checks.find(|it| below.constraint_named(&it.name).is_none()) {
-            return refuse(
-                SqlState::DATATYPE_MISMATCH,
-                format!("child table is missing constraint \"{}\"", check.name),
-            );
+        if !is_new {
+            inherit::check_rules(&above, &below)?;
         }
         self.change_table(parent, |_, it| {
             let all = &mut it.partitioning.as_mut().expect("it was checked").partitions;
@@ -97,7 +95,8 @@ impl Editor<'_> {
             inherited: Vec::new(),
         };
         self.change_table(child, |_, it| it.partition = Some(partition));
-        self.inherit_parts(None, &above, child)
+        super::trigger::check_no_transition_tables(&above)?;
+        (inherit::parts(&above).into_iter()).try_for_each(|it| self.inherit(&above, it, child))
     }
 
     fn check_attachable(&self, parent: &Table, child: &Table) -> Bound<()> {
@@ -135,19 +134,22 @@ impl Editor<'_> {
 
     pub fn detach_partition(&mut self, parent: Oid, name: &QualifiedName) -> Bound<()> {
         let child = self.table_named(name)?;
-        let Some(partition) = child.partition.as_ref().filter(|it| it.parent == parent) else {
+        if child
+            .partition
+            .as_ref()
+            .is_none_or(|it| it.parent != parent)
+        {
             let message = format!(
                 "relation \"{}\" is not a partition of relation \"{}\"",
                 child.name,
                 self.table(parent).name
             );
             return refuse(SqlState::UNDEFINED_TABLE, message);
-        };
-        self.change_table(child.oid, |_, it| {
-            it.triggers
-                .retain(|it| partition.original_of(it.oid).is_none());
-            it.partition = None;
-        });
+        }
+        for trigger in child.triggers.iter().filter(|it| child.inherits(it.oid)) {
+            self.change_with_copies(&child, trigger.oid, |all, place| drop(all.remove(place)));
+        }
+        self.change_table(child.oid, |_, it| it.partition = None);
         Ok(())
     }
 
@@ -183,9 +185,9 @@ impl Editor<'_> {
         }
     }
 
-    /// Has the partitions of each table that the statement has changed follow it, and the other way round.
-    /// With `is_only`, they are given none of its new indexes, constraints and defaults.
-    pub fn settle_partitions(&mut self, is_only: bool) -> Bound<()> {
+    /// For each tree that the statement has changed, checks that it is sound, and works out again what
+    /// follows from its bounds. No change is handed down here: each action has seen to that itself.
+    pub fn settle_partitions(&mut self) -> Bound<()> {
         let (before, after) = (self.before(), self.names.catalog.clone());
         let versions = self
             .touched
@@ -197,10 +199,10 @@ impl Editor<'_> {
         );
         roots
             .into_iter()
-            .try_for_each(|root| self.settle_tree(root, is_only))
+            .try_for_each(|root| self.settle_tree(root))
     }
 
-    fn settle_tree(&mut self, oid: Oid, is_only: bool) -> Bound<()> {
+    fn settle_tree(&mut self, oid: Oid) -> Bound<()> {
         let mut table = Table::clone(&self.table(oid));
         let Some(partitioning) = &mut table.partitioning else {
             return Ok(());
@@ -213,14 +215,11 @@ impl Editor<'_> {
         self.check_keys(&table, &partitioning)?;
         self.put_if_changed(table.clone());
         for (bound, child) in &partitioning.partitions {
-            if let Some(old) = self.before().table(oid) {
-                self.inherit_columns(old, &table, *child, is_only)?;
-                if !is_only {
-                    self.inherit_parts(Some(old), &table, *child)?;
-                }
-            }
+            inherit::check_columns(&table, &self.table(*child)).map_err(|it| {
+                SqlError::new(SqlState::INVALID_TABLE_DEFINITION, it.message.clone())
+            })?;
             self.confine(&table, bound, *child);
-            self.settle_tree(*child, is_only)?;
+            self.settle_tree(*child)?;
         }
         Ok(())
     }
@@ -238,11 +237,7 @@ impl Editor<'_> {
             if let Some(was) = was.filter(|was| {
                 (was.ty, was.modifier, was.presence) != (is.ty, is.modifier, is.presence)
             }) {
-                let message = format!(
-                    "cannot drop or alter column \"{}\" because it is part of the partition key of relation \"{}\"",
-                    was.name, table.name
-                );
-                return refuse(SqlState::INVALID_TABLE_DEFINITION, message);
+                return Err(in_partition_key(&was.name, table));
             }
         }
         let has_keys = |index: &catalog::Index| {
@@ -290,20 +285,20 @@ impl Editor<'_> {
         self.put_if_changed(child);
     }
 
-    /// A table, its partitions and theirs.
-    pub fn with_partitions(&self, oid: Oid) -> Vec<Oid> {
-        [oid]
-            .into_iter()
-            .chain(self.catalog().descendants(oid).iter().map(|it| it.oid))
-            .collect()
-    }
-
     /// A table that is put is also locked.
     fn put_if_changed(&mut self, table: Table) {
         if *self.table(table.oid) != table {
             self.put(table);
         }
     }
+}
+
+fn in_partition_key(column: &str, table: &Table) -> SqlError {
+    let message = format!(
+        "cannot drop or alter column \"{column}\" because it is part of the partition key of relation \"{}\"",
+        table.name
+    );
+    SqlError::new(SqlState::INVALID_TABLE_DEFINITION, message)
 }
 
 pub fn unreferable() -> SqlError {

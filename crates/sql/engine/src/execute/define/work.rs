@@ -185,7 +185,7 @@ impl Context<'_> {
     async fn store_rows(&self, table: &Rc<Table>, rows: Vec<Row>) -> Result<(), Failure> {
         let (target, mut changes) = (Target::unrelated(table, &self.run.catalog), Vec::new());
         for values in rows {
-            let row = self.admit(&target, values).await?;
+            let row = self.admit(&target, values, &[]).await?;
             changes.extend(row.oversize_mark());
             changes.push((row.key, Change::Insert(row.encoded)));
             for index in &table.indexes {

@@ -189,9 +189,9 @@ impl Services<'_> {
     }
 
     /// See [`Target::admit`].
-    pub fn admit(&self, target: &Target, values: Row) -> Result<NewRow, SqlError> {
+    pub fn admit(&self, target: &Target, values: Row, kept: &[usize]) -> Result<NewRow, SqlError> {
         let vintage = self.session_state.variables.vintage();
-        target.admit(values, vintage, |check, row| {
+        target.admit(values, kept, vintage, |check, row| {
             self.evaluate_at_once(check, row, &[])
         })
     }

@@ -250,10 +250,7 @@ fn locate<'t>(target: &'t LockTarget, row: &[Value]) -> Result<(Option<&'t Leaf>
     let Some(router) = &target.router else {
         return Ok((None, key::encode(target.table.id, values)));
     };
-    let mut whole = vec![Value::Null; target.table.columns.len()];
-    (router.locating.iter().zip(values)).for_each(|(at, value)| whole[*at] = value.clone());
-    let leaf = &router.leaves[router.route(&whole)?];
-    Ok((Some(leaf), leaf.table.key_of(&leaf.row_from_parent(&whole))))
+    router.locate(values).map(|(leaf, key)| (Some(leaf), key))
 }
 
 /// The row at each of `keys` that could be locked.

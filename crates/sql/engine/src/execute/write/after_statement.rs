@@ -6,17 +6,20 @@ use std::rc::Rc;
 use base::{HashMap, HashSet, Key, TableId};
 use catalog::Table;
 use coordinator::{Change, Written};
-use planner::{Batch, Changes, Departure, Link};
+use planner::{Batch, Changes, Departure, Link, PlanContext};
 use types::SqlError;
 
-use crate::Failure;
 use crate::execute::Context;
 use crate::execute::memory::Share;
+use crate::execute::watch::Watch;
+use crate::{Failure, SessionState};
 
 #[derive(Default)]
 pub struct AfterStatementQueue {
     /// The rows that it has written, of those that it could meet again.
     touched: HashSet<Key>,
+    /// Tells which rows of the tables that it writes have been changed by its routines.
+    watch: Option<Rc<Watch>>,
     held_back: Vec<(Rc<Table>, Batch)>,
     /// What the last of those does to each key. It is kept only if the statement has an upsert.
     held_changes: HashMap<Key, HeldChange>,
@@ -32,6 +35,16 @@ pub struct AfterStatementQueue {
     share: Share,
 }
 
+impl AfterStatementQueue {
+    /// For the start of a statement, before any of its routines has run.
+    pub fn watch_routines(&mut self, plan_context: &PlanContext, session_state: &SessionState) {
+        let targets = &plan_context.targets;
+        if plan_context.reentry.has_effects && plan_context.takes_rows && !targets.is_empty() {
+            self.watch = Some(session_state.watches.borrow_mut().start(targets.clone()));
+        }
+    }
+}
+
 #[derive(Clone, Copy)]
 pub(super) enum HeldChange {
     Fills,
@@ -39,8 +52,21 @@ pub(super) enum HeldChange {
 }
 
 impl Context<'_> {
+    /// Whether a routine or a trigger has written at `key` since the statement began.
+    pub(in crate::execute) fn routine_has_changed(&self, key: &Key) -> bool {
+        let watch = &self.run.after_statement.borrow().watch;
+        watch.as_ref().is_some_and(|it| it.has_seen(key))
+    }
+
+    /// Whether `watch` is the statement's own, to which its own changes are no news.
+    pub(in crate::execute) fn owns(&self, watch: &Rc<Watch>) -> bool {
+        let own = &self.run.after_statement.borrow().watch;
+        own.as_ref().is_some_and(|it| Rc::ptr_eq(it, watch))
+    }
+
     /// Ends a statement that may have written: sees to its foreign keys and then its triggers, unless they are deferred.
     pub(in crate::execute) async fn settle(&self) -> Result<(), Failure> {
+        self.run.after_statement.borrow_mut().watch = None;
         let is_settled = |it: &AfterStatementQueue| {
             it.held_back.is_empty() && it.departures.is_empty() && it.doubtful.is_empty()
         };
@@ -63,12 +89,14 @@ impl Context<'_> {
         Ok(())
     }
 
-    /// Sends the changes to `table` that are held back. Later ones can go at once.
-    pub(super) async fn stop_holding_back(&self, table: &Table) -> Result<(), Failure> {
+    /// Sends the changes to `root` and its partitions that are held back. Later ones can go at once.
+    pub(super) async fn stop_holding_back(&self, root: &Rc<Table>) -> Result<(), Failure> {
         let due = {
             let after_statement = &mut *self.run.after_statement.borrow_mut();
-            after_statement.overwritten.entry(table.id).or_default();
-            let due = (after_statement.held_back).extract_if(.., |(of, _)| of.id == table.id);
+            for table in self.run.catalog.with_descendants(root) {
+                after_statement.overwritten.entry(table.id).or_default();
+            }
+            let due = (after_statement.held_back).extract_if(.., |(of, _)| of.root() == root.oid);
             let due = Vec::from_iter(due);
             for (key, _) in due.iter().flat_map(|(_, batch)| batch.changes()) {
                 after_statement.held_changes.remove(key);

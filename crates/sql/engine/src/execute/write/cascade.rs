@@ -44,7 +44,10 @@ impl Context<'_> {
             if (seen.len() == 2 || triggers.has_begun(table.oid)) && sees_statements(table) {
                 return ActionOrder::ByPlace;
             }
-            let children = (self.run.catalog.referrers(table.oid))
+            let catalog = &self.run.catalog;
+            let children = (catalog.with_descendants(table))
+                .flat_map(|it| catalog.referrers(it.oid))
+                .filter(|(child, constraint, _)| !child.inherits(constraint.oid))
                 .filter(|(_, _, key)| acts(key.on_delete) || acts(key.on_update));
             ahead.extend(children.map(|(child, ..)| (child, level + 1)));
         }
@@ -89,7 +92,7 @@ fn kind(departure: &Departure) -> (bool, Oid, bool) {
 }
 
 /// Whether one parent has taken the key that another has left, so that their children must move at once.
-fn is_chain(alike: &[Departure]) -> bool {
+pub(super) fn is_chain(alike: &[Departure]) -> bool {
     let taken = HashSet::from_iter(alike.iter().flat_map(|it| &it.successor));
     alike.iter().any(|it| taken.contains(&it.link.values))
 }

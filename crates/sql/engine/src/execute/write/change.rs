@@ -178,14 +178,11 @@ impl<S: RowSink> Writer<'_, '_, S> {
         {
             return self.mutate_each(each, joined).await;
         }
-        if let Some(routing) = &self.write.routing {
-            return Box::pin(self.rewrite_routed(routing, rewrite)).await;
-        }
         let may_repeat = rewrite.may_repeat || self.write.overlap.is_written;
         let mut found = Stream::open(&rewrite.rows, self.parameters);
         while let Some(rows) = self.next_to_lock(&mut found).await? {
             for mut row in rows {
-                if may_repeat && !self.cx.touch(&self.table().key_of(&row))? {
+                if may_repeat && !self.cx.touch(&self.write.key_of(&row)?)? {
                     continue;
                 }
                 if let Some(assigned) = &rewrite.assigned {
@@ -195,9 +192,6 @@ impl<S: RowSink> Writer<'_, '_, S> {
                         continue;
                     };
                     row = new;
-                    if self.write.overlap.is_written {
-                        self.cx.touch(&self.table().key_of(&row))?;
-                    }
                     row.extend(joined);
                 } else if !self.delete(&row).await? {
                     continue;

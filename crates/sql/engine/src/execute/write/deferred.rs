@@ -225,18 +225,24 @@ impl Context<'_> {
         Ok(())
     }
 
-    /// Leaves out those whose foreign keys have been dropped.
+    /// Leaves out those whose foreign keys have been dropped, and adds those of each partition that has
+    /// since been detached from a child.
     fn as_now_defined<'l>(&self, links: impl Iterator<Item = &'l Link>) -> Vec<Link> {
         let (catalog, mut references) = (&self.run.catalog, HashMap::default());
-        let look_up = |oid| {
-            let (child, constraint) = catalog.constraint(oid)?;
-            Reference::new(child, constraint, catalog).map(Rc::new)
+        let look_up = |then: &Reference| {
+            let copies = then.copies.iter().filter_map(|it| catalog.constraint(*it));
+            let detached = copies.filter(|(child, it)| !child.inherits(it.oid));
+            let all = catalog.constraint(then.oid).into_iter().chain(detached);
+            Vec::from_iter(
+                all.filter_map(|(child, it)| Reference::new(child, it, catalog).map(Rc::new)),
+            )
         };
-        let renew = |link: &Link| {
-            let oid = link.reference.oid;
-            let reference = references.entry(oid).or_insert_with(|| look_up(oid));
-            Some(reference.as_ref()?.link(link.values.clone(), link.end))
-        };
-        links.filter_map(renew).collect()
+        let mut renewed = Vec::new();
+        for link in links {
+            let now = (references.entry((link.reference.oid, link.reference.copies.as_slice())))
+                .or_insert_with(|| look_up(&link.reference));
+            renewed.extend(now.iter().map(|it| it.link(link.values.clone(), link.end)));
+        }
+        renewed
     }
 }

@@ -58,9 +58,6 @@ impl<S: RowSink> Writer<'_, '_, S> {
         if let Some(completion) = &insert.completion {
             rows = Box::pin(self.cx.evaluate(completion, &rows, self.parameters)).await?;
         }
-        if let Some(routing) = &self.write.routing {
-            return Box::pin(self.insert_routed(routing, rows)).await;
-        }
         if let Some(upsert) = &insert.upsert {
             return Box::pin(self.upsert(upsert, rows)).await;
         }

@@ -140,10 +140,10 @@ impl Shared<'_> {
     }
 
     fn needs_a_writer(&self) -> bool {
-        self.run.plan_context.reentry.happens || self.load.write.routing.is_some()
+        self.run.plan_context.reentry.happens
     }
 
-    /// For a table with partitions or triggers, or whose defaults or checks call routines.
+    /// For a table with triggers, or whose defaults or checks call routines.
     async fn insert_each(
         &self,
         cx: &Context<'_>,
@@ -152,20 +152,7 @@ impl Shared<'_> {
     ) -> Result<(), Failure> {
         let mut sink = crate::interface::Nowhere;
         let mut writer = super::Writer::new(cx, &self.load.write, &self.run.parameters, &mut sink);
-        if self.run.plan_context.reentry.happens {
-            writer.begin_reentrant().await?;
-        }
-        if let Some(routing) = &self.load.write.routing {
-            writer
-                .insert_routed(
-                    routing,
-                    cx.evaluate(&self.load.completion, &sent, &[]).await?,
-                )
-                .await?;
-            self.left_out
-                .update(|it| it + sent.len() as u64 - writer.count);
-            return writer.end_reentrant().await;
-        }
+        writer.begin_events().await?;
         for (sent, line) in sent.into_iter().zip(lines) {
             let values = cx
                 .evaluate(&self.load.completion, &[sent], &[])
@@ -184,7 +171,7 @@ impl Shared<'_> {
             }
         }
         writer.send_all().await?;
-        writer.end_reentrant().await
+        writer.end_events().await
     }
 
     /// Finds the line and the column at which completing `rows` has failed, by trying each alone.
@@ -223,10 +210,13 @@ impl Shared<'_> {
     }
 
     fn add(&self, values: Row, line: u64, batch: &mut Batch) -> Result<(), SqlError> {
-        let target = &self.load.write.target;
-        let added =
-            (self.services().admit(target, values)).and_then(|row| target.insert(row, &[], batch));
-        let place = || format!("COPY {}, line {line}", target.table.name);
+        let write = &self.load.write;
+        let added = write.home_of(&values).and_then(|home| {
+            let row =
+                (self.services()).admit(home.target, home.stored(values).into_owned(), &[])?;
+            home.target.insert(row, &[], batch)
+        });
+        let place = || format!("COPY {}, line {line}", write.target.table.name);
         added.map(drop).map_err(|error| error.with_context(place()))
     }
 }

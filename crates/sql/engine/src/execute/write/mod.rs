@@ -16,10 +16,11 @@ mod insert;
 mod late;
 mod load;
 mod merge;
+mod moves;
 mod pace;
-mod partitions;
 mod references;
 mod row;
+mod row_triggers;
 mod superseded;
 mod upsert;
 
@@ -54,8 +55,8 @@ impl Context<'_> {
         sink: &mut impl RowSink,
     ) -> Result<(CommandTag, Superseded), Failure> {
         let mut writer = Writer::new(self, write, parameters, sink);
-        if self.run.plan_context.reentry.happens {
-            Box::pin(writer.begin_reentrant()).await?;
+        if write.firings.is_some() {
+            Box::pin(writer.begin_events()).await?;
         }
         match &write.method {
             Method::Insert(insert) => writer.insert(insert).await?,
@@ -64,12 +65,13 @@ impl Context<'_> {
             Method::Rewrite(rewrite) => Box::pin(writer.rewrite(rewrite)).await?,
             Method::Merge(rows, merging) => Box::pin(writer.merge(rows, merging)).await?,
         }
+        writer.check_moves()?;
         if !writer.effects.arrivals.is_empty() {
             self.retain(writer.effects.arrivals.size_bytes())?;
         }
         writer.send_all().await?;
         if write.firings.is_some() {
-            Box::pin(writer.end_reentrant()).await?;
+            Box::pin(writer.end_events()).await?;
         }
         writer.note_if_bulk();
         Ok(((write.tag)(writer.count), writer.superseded))
@@ -171,7 +173,16 @@ impl Context<'_> {
     }
 
     pub(super) fn failure_in(&self, table: &Rc<Table>, error: TxnError) -> Failure {
-        Failure::naming_key(&self.run.catalog, std::slice::from_ref(table), error)
+        let tables = Vec::from_iter(self.run.catalog.with_descendants(table).cloned());
+        Failure::naming_key(&self.run.catalog, &tables, error)
+    }
+
+    /// Whether the statement's reads of `table` may show what it writes there. An index can count as
+    /// written when its table does not, for a lock on one of its entries.
+    fn sees_own_writes(&self, table: &Rc<Table>) -> bool {
+        let tables = self.run.catalog.with_descendants(table);
+        let mut stores = tables.flat_map(|it| it.indexes.iter().map(|it| it.id).chain([it.id]));
+        stores.any(|id| self.run.reader.own_writes_to(id) == OwnWrites::Seen)
     }
 }
 
@@ -188,8 +199,8 @@ struct Writer<'a, 'c, S> {
     to_return: Vec<Row>,
     pace: Pace,
     count: u64,
-    reentrant: Option<Box<row::Reentrant>>,
     superseded: Superseded,
+    moves: Option<Box<moves::Moves>>,
 }
 
 impl<'a, 'c, S: RowSink> Writer<'a, 'c, S> {
@@ -200,7 +211,6 @@ impl<'a, 'c, S: RowSink> Writer<'a, 'c, S> {
         sink: &'a mut S,
     ) -> Self {
         Self {
-            reentrant: None,
             cx,
             write,
             parameters,
@@ -210,19 +220,47 @@ impl<'a, 'c, S: RowSink> Writer<'a, 'c, S> {
             to_return: Vec::new(),
             pace: Pace::default(),
             count: 0,
+            moves: None,
             superseded: Superseded::default(),
         }
     }
 
+    /// The table that the write names.
     fn table(&self) -> &'a Rc<Table> {
         &self.write.target.table
     }
 
-    /// An index can count as written when its table does not, for a lock on one of its entries.
-    fn sees_own_writes(&self) -> bool {
-        let (table, reader) = (self.table(), &self.cx.run.reader);
-        let mut stores = table.indexes.iter().map(|it| it.id).chain([table.id]);
-        stores.any(|id| reader.own_writes_to(id) == OwnWrites::Seen)
+    /// Its topmost ancestor, if it is a partition. The writes to all of that hold back together.
+    fn root(&self) -> &'a Rc<Table> {
+        let root = self.cx.run.catalog.table(self.table().root());
+        root.unwrap_or(self.table())
+    }
+
+    /// Whether its statement calls any routine or fires any trigger.
+    fn is_reentrant(&self) -> bool {
+        self.cx.run.plan_context.reentry.happens
+    }
+
+    /// Fires its BEFORE STATEMENT triggers.
+    async fn begin_events(&self) -> Result<(), Failure> {
+        let Some(firings) = &self.write.firings else {
+            return Ok(());
+        };
+        for event in &firings.events {
+            (self.cx.begin_event(self.table(), *event, &firings.assigned)).await?;
+        }
+        Ok(())
+    }
+
+    /// Queues its AFTER STATEMENT triggers, once its changes have been sent.
+    async fn end_events(&self) -> Result<(), Failure> {
+        let Some(firings) = &self.write.firings else {
+            return Ok(());
+        };
+        for event in firings.events.iter().rev() {
+            (self.cx.end_event(self.table(), *event, &firings.assigned)).await?;
+        }
+        Ok(())
     }
 
     fn holds_back(&self) -> bool {
@@ -232,14 +270,14 @@ impl<'a, 'c, S: RowSink> Writer<'a, 'c, S> {
         }
         let overlap = self.write.overlap;
         (overlap.is_locked && !self.cx.notes_overwritten(self.table()))
-            || (overlap.is_read && self.sees_own_writes())
+            || (overlap.is_read && self.cx.sees_own_writes(self.table()))
     }
 
     /// Whether it holds back only for the sake of locks, and its statement has kept too much.
     fn should_stop_holding_back(&self) -> bool {
         self.holds_back()
             && self.cx.retains_much()
-            && !self.sees_own_writes()
+            && !self.cx.sees_own_writes(self.root())
             && !base::planted!("hold-back-to-the-end")
     }
 
@@ -280,7 +318,7 @@ impl<'a, 'c, S: RowSink> Writer<'a, 'c, S> {
     /// Sends what has gathered, but for arrivals that must wait for the end of the write.
     async fn flush(&mut self) -> Result<(), Failure> {
         let arrivals = mem::take(&mut self.effects.arrivals);
-        if arrivals.inserts() || !arrivals.is_empty() && self.sees_own_writes() {
+        if arrivals.inserts() || !arrivals.is_empty() && self.cx.sees_own_writes(self.table()) {
             self.cx.retain(arrivals.size_bytes())?;
             self.arrivals.push(arrivals);
         } else {
@@ -302,12 +340,12 @@ impl<'a, 'c, S: RowSink> Writer<'a, 'c, S> {
     }
 
     async fn send_effects(&mut self) -> Result<(), Failure> {
-        if self.reentrant.is_some() {
+        if self.is_reentrant() {
             Box::pin(self.cx.send_parked()).await?;
         }
         let (cx, batch) = (self.cx, mem::take(&mut self.effects.batch));
         if self.should_stop_holding_back() {
-            Box::pin(cx.stop_holding_back(self.table())).await?;
+            Box::pin(cx.stop_holding_back(self.root())).await?;
         }
         if self.holds_back() {
             cx.hold_back(self.table(), batch)?;

@@ -14,7 +14,7 @@ use coordinator::{Change, Isolation, Written};
 use planner::{Batch, Departure, End, Link, Node, PlanContext};
 use types::{SqlError, SqlState, Value, key};
 
-use super::cascade::ActionOrder;
+use super::cascade::{ActionOrder, is_chain};
 use crate::Failure;
 use crate::execute::{Context, Parameters, Row, Run, Stream};
 use crate::interface::Nowhere;
@@ -103,6 +103,13 @@ impl Context<'_> {
     async fn carry_out(&self, departures: &[Departure]) -> Result<(), Failure> {
         let (write, plan_context) =
             planner::lone_write(planner::action(departures), &self.run.catalog)?;
+        // As in PostgreSQL, a routine that runs for one parent's child may change those of the next.
+        if plan_context.reentry.is_between_rows && departures.len() > 1 && !is_chain(departures) {
+            for departure in departures {
+                Box::pin(self.carry_out(from_ref(departure))).await?;
+            }
+            return Ok(());
+        }
         let child = &departures[0].link.reference.child;
         let today = self.session_state.judge_or(&self.run.catalog);
         let mut run = self.run_inside(plan_context).await;
@@ -113,7 +120,7 @@ impl Context<'_> {
         inner.write(&write, &run.parameters, &mut Nowhere).await?;
         run.triggers.swap(&self.run.triggers);
         let after_statement = run.after_statement.take();
-        if write.firings.is_some() {
+        if run.plan_context.reentry.happens {
             self.retain(after_statement.bytes)?;
         }
         self.note_departures(after_statement.departures)?;
@@ -214,11 +221,18 @@ impl Context<'_> {
     /// One of `links`, which are of one foreign key, that a child refers to, and that child's key.
     async fn with_child<'l>(&self, links: &'l [Link]) -> Result<Option<(&'l Link, Key)>, Failure> {
         for links in links.chunks(MAX_PARENTS) {
-            let (query, plan_context) =
-                planner::lone_query(&planner::any_child(links), &self.run.catalog)?;
+            let table = &links[0].reference.child;
+            let router = self.run.catalog.router(table);
+            let (query, plan_context) = planner::lone_query(
+                &planner::any_child(links, router.as_deref()),
+                &self.run.catalog,
+            )?;
             let row = self.first_row(&query, plan_context).await?;
             if let Some([Value::Integer(place), child @ ..]) = row.as_deref() {
-                let child = key::encode(links[0].reference.child.id, child);
+                let child = match &router {
+                    Some(router) => router.locate(child)?.1,
+                    None => key::encode(table.id, child),
+                };
                 return Ok(links.get(*place as usize).map(|link| (link, child)));
             }
         }

@@ -1,33 +1,25 @@
 //! What becomes of one row that the coordinator writes: its BEFORE triggers, its checks, its changes,
 //! and its AFTER triggers. A statement that calls no routine passes straight through.
 //!
+//! Every kind of write comes this way, for a plain table and a partitioned one alike. Rows come and
+//! go as the named table has them. In between, they are as their [`Home`] stores them.
+//!
 //! A routine that runs between rows must see the earlier ones. So their changes are *parked* with the
 //! statement, and sent only once a routine is about to look. Most BEFORE triggers never do.
 
 use std::cell::RefCell;
 use std::mem;
 use std::rc::Rc;
-use std::sync::Arc;
 
-use catalog::{Source, Table, Trigger, TriggerEvent, TriggerLevel, TriggerTiming};
-use planner::{Batch, NewRow, Target};
-use types::{Expr, Field, Record, SqlError, SqlState, Value};
+use catalog::Table;
+use coordinator::Change;
+use planner::{Batch, Home, Method, NewRow, Target};
+use types::{Expr, SqlError, SqlState, Value};
 
 use super::Writer;
-use crate::execute::watch::Watch;
+use super::row_triggers::RowChange;
 use crate::execute::{Context, Row};
 use crate::{Failure, RowSink};
-
-/// A row's triggers fire by name, and PostgreSQL's for the actions of foreign keys begin so.
-const ACTION_TRIGGER_NAME: &str = "RI_ConstraintTrigger_a";
-
-/// What a write keeps if its statement calls any routine.
-pub(super) struct Reentrant {
-    /// Those of its table's rows.
-    fields: Arc<[Field]>,
-    /// Tells which rows a routine has changed, if one may run before this write comes to them.
-    watch: Option<Rc<Watch>>,
-}
 
 /// Changes that wait for a routine to look, or for their write to end.
 pub(super) struct Parked {
@@ -36,104 +28,48 @@ pub(super) struct Parked {
     arrivals: Vec<Batch>,
 }
 
-/// A change to one row, by its stored values.
-#[derive(Clone, Copy)]
-struct Change<'r> {
-    old: Option<&'r [Value]>,
-    new: Option<&'r [Value]>,
-    assigned: &'r [usize],
-}
-
-impl Change<'_> {
-    fn event(&self) -> TriggerEvent {
-        match (self.old, self.new) {
-            (None, _) => TriggerEvent::Insert,
-            (_, None) => TriggerEvent::Delete,
-            _ => TriggerEvent::Update,
-        }
-    }
-}
-
 impl<'a, S: RowSink> Writer<'a, '_, S> {
-    /// For the start of a write whose statement calls routines.
-    pub(super) async fn begin_reentrant(&mut self) -> Result<(), Failure> {
-        let (cx, table) = (self.cx, self.table());
-        let is_watched = cx.run.plan_context.reentry.has_effects
-            && matches!(
-                self.write.method,
-                planner::Method::Rewrite(_) | planner::Method::Merge(..)
-            );
-        self.reentrant = Some(Box::new(Reentrant {
-            fields: table
-                .visible_columns()
-                .map(|(_, it)| Field {
-                    name: it.name.clone(),
-                    ty: it.ty,
-                })
-                .collect(),
-            watch: is_watched.then(|| cx.session_state.watches.borrow_mut().start(vec![table.id])),
-        }));
-        let Some(firings) = &self.write.firings else {
-            return Ok(());
-        };
-        for event in &firings.events {
-            cx.begin_event(table, *event, &firings.assigned).await?;
-        }
-        Ok(())
-    }
-
-    /// For its end, once its other changes have been sent.
-    pub(super) async fn end_reentrant(&self) -> Result<(), Failure> {
-        let Some(firings) = &self.write.firings else {
-            return Ok(());
-        };
-        for event in firings.events.iter().rev() {
-            self.cx
-                .end_event(self.table(), *event, &firings.assigned)
-                .await?;
-        }
-        Ok(())
-    }
-
     /// The row that is to be inserted, unless a trigger has said to leave it out.
-    pub(super) async fn admit_new(&self, values: Row) -> Result<Option<NewRow>, Failure> {
-        match self.reentrant {
-            None => Ok(Some(self.cx.services().admit(&self.write.target, values)?)),
-            Some(_) => Box::pin(self.trigger_and_admit(None, values, &[])).await,
+    pub(super) async fn admit_new(
+        &self,
+        values: Row,
+    ) -> Result<Option<(Home<'a>, NewRow)>, Failure> {
+        let home = self.write.home_of(&values)?;
+        let mut new = home.stored(values).into_owned();
+        if self.is_reentrant()
+            && !Box::pin(self.fire_before(home, None, Some(&mut new), &[])).await?
+        {
+            return Ok(None);
         }
+        Ok(Some((home, self.admit(home, new, &[]).await?)))
     }
 
-    /// Inserts a row that has been admitted, and returns its values.
-    pub(super) fn insert_admitted(
-        &mut self,
-        row: NewRow,
-        claimed: &[base::Key],
-    ) -> Result<Row, SqlError> {
-        self.write
-            .target
-            .insert(row, claimed, &mut self.effects.batch)
-    }
-
-    /// For a row whose insertion is among the effects.
-    pub(super) async fn note_inserted(&mut self, new: &[Value]) -> Result<(), Failure> {
-        self.note_changed(Change {
-            old: None,
-            new: Some(new),
-            assigned: &[],
-        })
-        .await
+    async fn admit(&self, home: Home<'_>, values: Row, kept: &[usize]) -> Result<NewRow, Failure> {
+        match self.is_reentrant() {
+            false => Ok(self.cx.services().admit(home.target, values, kept)?),
+            true => Box::pin(self.cx.admit(home.target, values, kept)).await,
+        }
     }
 
     /// Returns the row as it is stored, unless a trigger has said to leave it out.
     pub(super) async fn insert_row(&mut self, values: Row) -> Result<Option<Row>, Failure> {
-        let Some(row) = self.admit_new(values).await? else {
+        let Some((home, row)) = self.admit_new(values).await? else {
             return Ok(None);
         };
-        if self.write.overlap.is_written {
-            self.cx.touch(&row.key)?;
-        }
-        let new = self.insert_admitted(row, &[])?;
-        self.note_inserted(&new).await.map(|()| Some(new))
+        self.keep_from_other_writes(&row)?;
+        let new = home.target.insert(row, &[], &mut self.effects.batch)?;
+        self.note_inserted(home, new).await.map(Some)
+    }
+
+    /// For a row whose insertion is among the effects.
+    pub(super) async fn note_inserted(&mut self, home: Home<'_>, new: Row) -> Result<Row, Failure> {
+        let change = RowChange {
+            old: None,
+            new: Some(&new),
+            assigned: &[],
+        };
+        self.note_changed(home, change).await?;
+        Ok(home.named(new))
     }
 
     /// Gives the `assigned` columns of a locked row these values. Returns the new row, unless a
@@ -144,150 +80,118 @@ impl<'a, S: RowSink> Writer<'a, '_, S> {
         assigned: &[usize],
         values: Row,
     ) -> Result<Option<Row>, Failure> {
-        let (target, mut new) = (&self.write.target, old.to_vec());
+        let home = self.write.home_of(old)?;
+        let (old, assigned) = (&*home.stored(old), &*home.columns(assigned));
+        let mut new = old.to_vec();
         for (&column, value) in assigned.iter().zip(values) {
             new[column] = value;
         }
-        let new = match self.reentrant {
-            None => Some(self.cx.services().admit(target, new)?),
-            Some(_) => Box::pin(self.trigger_and_admit(Some(old), new, assigned)).await?,
+        self.refuse_if_changed(home, old, "updated")?;
+        if self.is_reentrant()
+            && !Box::pin(self.fire_before(home, Some(old), Some(&mut new), assigned)).await?
+        {
+            return Ok(None);
+        }
+        // A trigger has the last word on where the row belongs.
+        if home.is_left_by(&new)? {
+            return Box::pin(self.move_row(home, old, new)).await;
+        }
+        // As in PostgreSQL, an upsert works out every generated column again.
+        let kept = match self.write.method {
+            Method::Insert(_) => Vec::new(),
+            _ => home.target.kept_by_update(assigned),
         };
-        let Some(new) = new else { return Ok(None) };
-        self.update_admitted(old, assigned, new).await.map(Some)
-    }
-
-    pub(super) async fn update_admitted(
-        &mut self,
-        old: &[Value],
-        assigned: &[usize],
-        new: NewRow,
-    ) -> Result<Row, Failure> {
-        self.supersede(old)?;
-        let new = self.write.target.update(old, new, &mut self.effects)?;
-        self.note_changed(Change {
+        kept.iter().for_each(|&at| new[at] = old[at].clone());
+        let new = self.admit(home, new, &kept).await?;
+        self.note_keys((home, old), (home, &new.values))?;
+        self.refuse_if_changed(home, old, "updated")?;
+        self.supersede(home, old)?;
+        self.keep_from_other_writes(&new)?;
+        let new = home.target.update(old, new, &mut self.effects)?;
+        let change = RowChange {
             old: Some(old),
             new: Some(&new),
             assigned,
-        })
-        .await?;
-        Ok(new)
+        };
+        self.note_changed(home, change).await?;
+        Ok(Some(home.named(new)))
+    }
+
+    /// Deletes a row from its partition, and inserts its new version in another. That is an arrival,
+    /// as when a key changes, so the statement cannot come upon it again.
+    async fn move_row(
+        &mut self,
+        from: Home<'_>,
+        old: &[Value],
+        new: Row,
+    ) -> Result<Option<Row>, Failure> {
+        if let Method::Insert(_) = self.write.method {
+            let detail =
+                "The result tuple would appear in a different partition than the original tuple.";
+            let error = SqlError::new(
+                SqlState::FEATURE_NOT_SUPPORTED,
+                "invalid ON UPDATE specification",
+            );
+            return Err(error.with_detail(detail).into());
+        }
+        if !self.delete_from(from, old).await? {
+            return Ok(None);
+        }
+        // Whoever waits for the row must learn that it has moved, and has not been deleted.
+        let marker = coordinator::move_marker(&from.table().key_of(old));
+        self.effects.batch.add(0, marker, Change::Put(None));
+        let mut new = from.named(new);
+        // It may come from a partition that has a primary key, to one that has none.
+        for (value, column) in new.iter_mut().zip(&self.table().columns) {
+            if column.presence == catalog::Presence::Hidden && value.is_null() {
+                *value = (self.cx.evaluate_alone(&[column.default()], &[]).await?).remove(0);
+            }
+        }
+        let Some((to, row)) = self.admit_new(new).await? else {
+            return Ok(None);
+        };
+        self.keep_from_other_writes(&row)?;
+        self.note_keys((from, old), (to, &row.values))?;
+        let new = to.target.insert(row, &[], &mut self.effects.arrivals)?;
+        self.note_inserted(to, new).await.map(Some)
     }
 
     /// Deletes a locked row, unless a trigger has said to leave it. Returns whether it has.
     pub(super) async fn delete(&mut self, old: &[Value]) -> Result<bool, Failure> {
-        if self.reentrant.is_some() && !Box::pin(self.fire_before(Some(old), None, &[])).await? {
+        let home = self.write.home_of(old)?;
+        self.delete_from(home, &home.stored(old)).await
+    }
+
+    async fn delete_from(&mut self, home: Home<'_>, old: &[Value]) -> Result<bool, Failure> {
+        self.refuse_if_changed(home, old, "deleted")?;
+        if self.is_reentrant() && !Box::pin(self.fire_before(home, Some(old), None, &[])).await? {
             return Ok(false);
         }
-        self.supersede(old)?;
-        self.write.target.delete(old, &mut self.effects)?;
-        self.note_changed(Change {
+        self.refuse_if_changed(home, old, "deleted")?;
+        self.supersede(home, old)?;
+        home.target.delete(old, &mut self.effects)?;
+        let change = RowChange {
             old: Some(old),
             new: None,
             assigned: &[],
-        })
-        .await
-        .map(|()| true)
+        };
+        self.note_changed(home, change).await.map(|()| true)
     }
 
-    async fn trigger_and_admit(
-        &self,
-        old: Option<&[Value]>,
-        mut new: Row,
-        assigned: &[usize],
-    ) -> Result<Option<NewRow>, Failure> {
-        match self.fire_before(old, Some(&mut new), assigned).await? {
-            true => self.cx.admit(&self.write.target, new).await.map(Some),
-            false => Ok(None),
+    /// No other write of the statement may change a row that this one has made.
+    fn keep_from_other_writes(&self, row: &NewRow) -> Result<(), SqlError> {
+        match self.write.overlap.is_written {
+            true => self.cx.touch(&row.key).map(drop),
+            false => Ok(()),
         }
     }
 
-    fn row_triggers(&self, change: Change<'_>, timing: TriggerTiming) -> Vec<&'a Trigger> {
-        let table = self.table();
-        let fired = Vec::from_iter(
-            table
-                .triggers_on(change.event(), change.assigned)
-                .map(|it| it.oid),
-        );
-        table
-            .triggers
-            .iter()
-            .filter(|it| {
-                (it.level, it.timing) == (TriggerLevel::Row, timing) && fired.contains(&it.oid)
-            })
-            .collect()
-    }
-
-    /// Returns whether the change is to go ahead.
-    pub(super) async fn fire_before(
-        &self,
-        old: Option<&[Value]>,
-        mut new: Option<&mut Row>,
-        assigned: &[usize],
-    ) -> Result<bool, Failure> {
-        self.refuse_if_changed(old, new.is_some())?;
-        for (value, column) in new
-            .as_deref_mut()
-            .into_iter()
-            .flatten()
-            .zip(&self.table().columns)
-        {
-            if let Source::Generated(_) = column.source {
-                *value = Value::Null;
-            }
-        }
-        for trigger in self.row_triggers(
-            Change {
-                old,
-                new: new.as_ref().map(|it| &it[..]),
-                assigned,
-            },
-            TriggerTiming::Before,
-        ) {
-            let change = Change {
-                old,
-                new: new.as_ref().map(|it| &it[..]),
-                assigned,
-            };
-            let rows = self.records(change)?;
-            if !self.is_due(trigger, change, &rows).await? {
-                continue;
-            }
-            let Value::Record(returned) = self
-                .cx
-                .fire(&self.cx.firing(self.table(), trigger, change.event(), rows))
-                .await?
-            else {
-                return Ok(false);
-            };
-            let Some(new) = &mut new else { continue };
-            if !returned
-                .fields()
-                .iter()
-                .map(|it| it.ty)
-                .eq(self.table().visible_columns().map(|it| it.1.ty))
-            {
-                let message =
-                    "returned row structure does not match the structure of the triggering table";
-                return Err(SqlError::new(SqlState::DATATYPE_MISMATCH, message).into());
-            }
-            for ((position, _), value) in self.table().visible_columns().zip(returned.values()) {
-                new[position] = value.clone();
-            }
-        }
-        self.refuse_if_changed(old, new.is_some())?;
-        Ok(true)
-    }
-
-    /// As in PostgreSQL, neither a routine's change to a row nor this statement's may be lost to the other.
-    fn refuse_if_changed(&self, old: Option<&[Value]>, is_update: bool) -> Result<(), SqlError> {
-        let watch = self.reentrant.as_ref().and_then(|it| it.watch.as_ref());
-        if !watch
-            .zip(old)
-            .is_some_and(|(watch, old)| watch.has_seen(&self.table().key_of(old)))
-        {
+    /// As in PostgreSQL, neither a routine's change to a row nor this statement's may be lost to the
+    /// other. No routine may run between the last call of this and the change that is made of `old`.
+    fn refuse_if_changed(&self, home: Home<'_>, old: &[Value], deed: &str) -> Result<(), SqlError> {
+        if !self.is_reentrant() || !self.cx.routine_has_changed(&home.table().key_of(old)) {
             return Ok(());
         }
-        let deed = if is_update { "updated" } else { "deleted" };
         let message = format!(
             "tuple to be {deed} was already modified by an operation triggered by the current command"
         );
@@ -295,72 +199,13 @@ impl<'a, S: RowSink> Writer<'a, '_, S> {
             .with_hint("Consider using an AFTER trigger instead of a BEFORE trigger to propagate changes to other rows."))
     }
 
-    fn records(&self, change: Change<'_>) -> Result<[Value; 2], SqlError> {
-        let fields = &self.reentrant.as_ref().expect("it has triggers").fields;
-        let record = |row: Option<&[Value]>| {
-            let visible = |row: &[Value]| {
-                self.table()
-                    .visible_columns()
-                    .map(|(at, _)| row[at].clone())
-                    .collect()
-            };
-            row.map(|it| Record::new(fields.clone(), visible(it)))
-                .transpose()
-                .map(Value::from)
-        };
-        Ok([record(change.old)?, record(change.new)?])
-    }
-
-    async fn is_due(
-        &self,
-        trigger: &Trigger,
-        change: Change<'_>,
-        rows: &[Value; 2],
-    ) -> Result<bool, Failure> {
-        let Some(condition) = &trigger.condition else {
-            return Ok(true);
-        };
-        let both = |at: usize| {
-            [change.old, change.new].map(|row| row.map_or(Value::Null, |it| it[at].clone()))
-        };
-        let row = Row::from_iter((0..self.table().columns.len()).flat_map(both));
-        Ok(self.cx.test(condition, &[row], rows).await?[0])
-    }
-
-    async fn note_changed(&mut self, change: Change<'_>) -> Result<(), Failure> {
-        match self.reentrant {
-            None => Ok(()),
-            Some(_) => Box::pin(self.park_and_queue(change)).await,
+    async fn note_changed(&mut self, home: Home<'_>, change: RowChange<'_>) -> Result<(), Failure> {
+        if self.cx.run.plan_context.reentry.is_between_rows {
+            Box::pin(self.park()).await?;
         }
-    }
-
-    async fn park_and_queue(&mut self, change: Change<'_>) -> Result<(), Failure> {
-        let (cx, table, event) = (self.cx, self.table(), change.event());
-        if cx.run.plan_context.reentry.is_between_rows {
-            self.park().await?;
+        if self.is_reentrant() {
+            Box::pin(self.queue_after(home, change)).await?;
         }
-        if self.write.firings.is_none() {
-            return Ok(());
-        }
-        let rows = self.records(change)?;
-        if table
-            .triggers_on(event, change.assigned)
-            .any(|it| it.transition_tables != [None, None])
-        {
-            cx.retain(rows.iter().map(Value::size_bytes).sum())?;
-            cx.transition_tables(table.oid, event)
-                .expect("the event has begun")
-                .add(&rows);
-        }
-        for trigger in self.row_triggers(change, TriggerTiming::After) {
-            if trigger.name.as_str() > ACTION_TRIGGER_NAME {
-                (cx.run.triggers.borrow_mut()).place(&mut self.effects.departures);
-            }
-            if self.is_due(trigger, change, &rows).await? {
-                cx.fire_later(cx.firing(table, trigger, event, rows.clone()))?;
-            }
-        }
-        (cx.run.triggers.borrow_mut()).place(&mut self.effects.departures);
         Ok(())
     }
 
@@ -427,6 +272,7 @@ impl Context<'_> {
         &self,
         target: &Target,
         values: Row,
+        kept: &[usize],
     ) -> Result<NewRow, Failure> {
         let calls = |check: &Expr| check.contains(&|it| it.routine().is_some());
         if !target
@@ -436,12 +282,12 @@ impl Context<'_> {
             .iter()
             .any(|it| calls(&it.condition))
         {
-            return Ok(self.services().admit(target, values)?);
+            return Ok(self.services().admit(target, values, kept)?);
         }
         let (mut answers, unanswered) = (Vec::<(Expr, Value)>::new(), RefCell::new(None));
         loop {
             let vintage = self.session_state.variables.vintage();
-            let outcome = target.admit(values.clone(), vintage, |check, row| {
+            let outcome = target.admit(values.clone(), kept, vintage, |check, row| {
                 match answers.iter().find(|it| it.0 == *check) {
                     Some((_, answer)) => Ok(answer.clone()),
                     None if calls(check) => {

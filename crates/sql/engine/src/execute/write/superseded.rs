@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 
 use base::Key;
+use planner::Home;
 use types::{SqlError, Value};
 
 use super::Writer;
@@ -34,11 +35,11 @@ impl Superseded {
 
 impl<S: RowSink> Writer<'_, '_, S> {
     /// Notes that the next row to be counted replaces or deletes `old`.
-    pub(super) fn supersede(&mut self, old: &[Value]) -> Result<(), SqlError> {
+    pub(super) fn supersede(&mut self, home: Home<'_>, old: &[Value]) -> Result<(), SqlError> {
         if !self.write.overlap.is_locked {
             return Ok(());
         }
-        let (run, key) = (self.cx.run, self.table().key_of(old));
+        let (run, key) = (self.cx.run, home.table().key_of(old));
         (self.cx).retain(size_of::<(usize, Key)>() + key.as_bytes().len())?;
         if run.plan_context.goes_row_by_row {
             (run.after_statement.borrow_mut().superseded).insert(key.clone());

@@ -12,7 +12,7 @@ use binder::Resolution;
 use bytes::Bytes;
 use catalog::Index;
 use coordinator::{Aim, Blind, Change, Isolation, Mode, TxnError, Upserts, Written};
-use planner::{Batch, NewRow, Upsert};
+use planner::{Batch, Home, NewRow, Upsert};
 use types::{SqlError, SqlState, row};
 
 use super::Writer;
@@ -28,15 +28,17 @@ const MAX_PROPOSED_BYTES: usize = 1 << 20;
 struct Proposal<'a> {
     /// Among those of its batch.
     place: usize,
+    home: Home<'a>,
     row: NewRow,
     claimed: Vec<Key>,
     obstacle: Option<Obstacle<'a>>,
 }
 
-impl Proposal<'_> {
-    fn new(place: usize, row: NewRow) -> Self {
+impl<'a> Proposal<'a> {
+    fn new(place: usize, home: Home<'a>, row: NewRow) -> Self {
         Self {
             place,
+            home,
             row,
             claimed: Vec::new(),
             obstacle: None,
@@ -54,25 +56,25 @@ struct Obstacle<'a> {
 /// The rows that were written, each with the place of its proposal.
 type Outcomes = Vec<(usize, Row)>;
 
-impl<S: RowSink> Writer<'_, '_, S> {
+impl<'a, S: RowSink> Writer<'a, '_, S> {
     pub(super) async fn upsert(&mut self, upsert: &Upsert, rows: Vec<Row>) -> Result<(), Failure> {
         let expected = self.cx.txn().await.gathered().map(Blind::upserts);
         if let (Some(each), Some(Upserts::Update)) = (&self.write.blind_method, expected) {
             for values in rows {
-                let proposed = self.cx.services().admit(&self.write.target, values)?;
+                let proposed = self.cx.services().admit(&self.write.target, values, &[])?;
                 self.mutate_for(each, &proposed.values).await?;
             }
             return Ok(());
         }
         let (mut proposals, mut bytes) = (Vec::new(), 0);
         for (place, values) in rows.into_iter().enumerate() {
-            let Some(row) = self.admit_new(values).await? else {
+            let Some((home, row)) = self.admit_new(values).await? else {
                 continue;
             };
             bytes += row.encoded.len();
-            proposals.push(Proposal::new(place, row));
+            proposals.push(Proposal::new(place, home, row));
             // Triggers fire in the order of the rows, whatever becomes of each.
-            if self.write.firings.is_some()
+            if self.is_reentrant() && !home.table().triggers.is_empty()
                 || bytes >= MAX_PROPOSED_BYTES
                 || proposals.len() >= self.pace.rows
             {
@@ -89,10 +91,10 @@ impl<S: RowSink> Writer<'_, '_, S> {
         row
     }
 
-    async fn propose<'u>(
+    async fn propose(
         &mut self,
-        upsert: &'u Upsert,
-        mut proposals: Vec<Proposal<'u>>,
+        upsert: &Upsert,
+        mut proposals: Vec<Proposal<'a>>,
     ) -> Result<(), Failure> {
         let (mut outcomes, mut races) = (Outcomes::new(), 0);
         while let Some(first) = proposals.first() {
@@ -114,14 +116,15 @@ impl<S: RowSink> Writer<'_, '_, S> {
     }
 
     /// Returns those that must try again.
-    async fn try_once<'u>(
+    async fn try_once(
         &mut self,
-        upsert: &'u Upsert,
-        mut proposals: Vec<Proposal<'u>>,
+        upsert: &Upsert,
+        mut proposals: Vec<Proposal<'a>>,
         outcomes: &mut Outcomes,
-    ) -> Result<Vec<Proposal<'u>>, Failure> {
-        for arbiter in &upsert.arbiters {
-            self.claim(upsert, arbiter.as_ref(), &mut proposals).await?;
+    ) -> Result<Vec<Proposal<'a>>, Failure> {
+        let arbiters = proposals.iter().map(|it| it.home.arbiters.len()).max();
+        for turn in 0..arbiters.unwrap_or(0) {
+            self.claim(upsert, turn, &mut proposals).await?;
         }
         let found = proposals
             .iter()
@@ -149,8 +152,9 @@ impl<S: RowSink> Writer<'_, '_, S> {
         }
         // These come after the updates, which may vacate keys of theirs that no arbiter judges.
         for winner in winners {
-            let row = self.insert_admitted(winner.row, &winner.claimed)?;
-            self.note_inserted(&row).await?;
+            let (target, batch) = (winner.home.target, &mut self.effects.batch);
+            let row = target.insert(winner.row, &winner.claimed, batch)?;
+            let row = self.note_inserted(winner.home, row).await?;
             outcomes.push((winner.place, self.with_xmax(row, 0)));
             if self.is_full() {
                 self.send_all().await?;
@@ -163,23 +167,25 @@ impl<S: RowSink> Writer<'_, '_, S> {
         Ok(again)
     }
 
-    async fn claim<'u>(
+    /// Has each proposal claim its key in the arbiter at this place among its table's.
+    async fn claim(
         &self,
         upsert: &Upsert,
-        arbiter: Option<&'u Index>,
-        proposals: &mut [Proposal<'u>],
+        turn: usize,
+        proposals: &mut [Proposal<'_>],
     ) -> Result<(), Failure> {
-        let is_to_lock = arbiter.is_none() && upsert.resolution.is_some();
-        let mode = is_to_lock.then_some(Mode::NoKeyUpdate);
         let (mut batch, mut claimants) = (Batch::default(), Vec::new());
-        let obstacle = |key, found| Obstacle {
+        let obstacle = |arbiter, key, found| Obstacle {
             arbiter,
             key,
             found,
         };
         let mut retaken = HashSet::default();
         for proposal in proposals.iter_mut().filter(|it| it.obstacle.is_none()) {
-            let Some((key, row)) = Upsert::claim(&self.write.target, arbiter, &proposal.row)?
+            let Some(arbiter) = proposal.home.arbiters.get(turn).map(Option::as_ref) else {
+                continue;
+            };
+            let Some((key, row)) = Upsert::claim(proposal.home.target, arbiter, &proposal.row)?
             else {
                 continue;
             };
@@ -188,17 +194,21 @@ impl<S: RowSink> Writer<'_, '_, S> {
                 Some(HeldChange::Vacates) if retaken.insert(key.clone()) => {
                     proposal.claimed.push(key);
                 }
-                Some(_) => proposal.obstacle = Some(obstacle(key, None)),
+                Some(_) => proposal.obstacle = Some(obstacle(arbiter, key, None)),
                 None => {
+                    let is_to_lock = arbiter.is_none() && upsert.resolution.is_some();
+                    let mode = is_to_lock.then_some(Mode::NoKeyUpdate);
                     batch.add(0, key.clone(), Change::InsertOrFind(row, mode));
-                    claimants.push((proposal, key));
+                    claimants.push((proposal, arbiter, key));
                 }
             }
         }
         let answers = self.cx.send(self.table(), batch).await?;
-        for ((proposal, key), answer) in claimants.into_iter().zip(answers) {
+        for ((proposal, arbiter, key), answer) in claimants.into_iter().zip(answers) {
             match answer {
-                Written::Existing(found) => proposal.obstacle = Some(obstacle(key, Some(found))),
+                Written::Existing(found) => {
+                    proposal.obstacle = Some(obstacle(arbiter, key, Some(found)))
+                }
                 _ => proposal.claimed.push(key),
             }
         }
@@ -232,14 +242,15 @@ impl<S: RowSink> Writer<'_, '_, S> {
             };
             unsettled.extend(proposal.claimed.iter().cloned());
             if unsettled.contains(&obstacle.key) {
-                for arbiter in &upsert.arbiters {
-                    let claim = Upsert::claim(&self.write.target, arbiter.as_ref(), &proposal.row)?;
+                for arbiter in proposal.home.arbiters {
+                    let claim =
+                        Upsert::claim(proposal.home.target, arbiter.as_ref(), &proposal.row)?;
                     contested.extend(claim.map(|(key, _)| key));
                 }
             } else if let (Some(_), Some(index), Some(entry)) =
                 (&upsert.resolution, obstacle.arbiter, &obstacle.found)
             {
-                contested.insert(self.table().owner_of(index, entry)?);
+                contested.insert(proposal.home.table().owner_of(index, entry)?);
             }
         }
         Ok(unsettled)
@@ -260,33 +271,37 @@ impl<S: RowSink> Writer<'_, '_, S> {
         self.cx.send(self.table(), batch).await.map(drop)
     }
 
-    /// For each proposal, the row in its way followed by its own. If that row has left the key by the
-    /// time it is locked, the proposal goes to `again` instead.
-    async fn lock_obstacles<'u>(
+    /// For each proposal, the row in its way followed by its own, as the named table has them. If that
+    /// row has left the key by the time it is locked, the proposal goes to `again` instead.
+    async fn lock_obstacles(
         &self,
-        obstructed: Vec<Proposal<'u>>,
-        again: &mut Vec<Proposal<'u>>,
+        obstructed: Vec<Proposal<'a>>,
+        again: &mut Vec<Proposal<'a>>,
     ) -> Result<Outcomes, Failure> {
-        let (table, mut batch) = (self.table(), Batch::default());
+        let mut batch = Batch::default();
         // A row that was found after the snapshot is wanted even if another has left its key since.
         let aim = match self.cx.txn().await.isolation() {
             Isolation::ReadCommitted => Aim::NewestRow,
             Isolation::RepeatableRead | Isolation::Serializable => Aim::Row,
         };
-        for obstacle in obstructed.iter().flat_map(|it| &it.obstacle) {
+        for proposal in &obstructed {
+            let table = proposal.home.table();
+            let obstacle = proposal.obstacle.as_ref().expect("it is obstructed");
             let found = obstacle.found.as_ref().ok_or_else(affected_twice)?;
             let owner = obstacle.arbiter.map(|index| table.owner_of(index, found));
             let owner = owner.transpose()?;
-            if self.cx.has_touched(owner.as_ref().unwrap_or(&obstacle.key)) {
+            let key = owner.as_ref().unwrap_or(&obstacle.key);
+            if self.cx.has_touched(key) || self.cx.routine_has_changed(key) {
                 return Err(affected_twice().into());
             }
             if let Some(owner) = owner {
                 batch.add(0, owner, Change::lock(Mode::NoKeyUpdate, aim));
             }
         }
-        let mut locked = self.cx.send(table, batch).await?.into_iter();
+        let mut locked = self.cx.send(self.table(), batch).await?.into_iter();
         let mut met = Outcomes::new();
         for mut proposal in obstructed {
+            let (home, table) = (proposal.home, proposal.home.table());
             let obstacle = proposal.obstacle.take().expect("it is obstructed");
             let row = match obstacle.arbiter {
                 None => obstacle.found,
@@ -301,7 +316,10 @@ impl<S: RowSink> Writer<'_, '_, S> {
                 row = None;
             }
             match row {
-                Some(row) => met.push((proposal.place, [row, proposal.row.values].concat())),
+                Some(row) => met.push((
+                    proposal.place,
+                    [row, proposal.row.values].map(|it| home.named(it)).concat(),
+                )),
                 None => {
                     base::rare!("sql: the row in an upsert's way goes before it is locked");
                     again.push(proposal);
@@ -316,7 +334,7 @@ impl<S: RowSink> Writer<'_, '_, S> {
         resolution: &Resolution,
         met: Outcomes,
         outcomes: &mut Outcomes,
-        again: &mut Vec<Proposal<'_>>,
+        again: &mut Vec<Proposal<'a>>,
     ) -> Result<(), Failure> {
         let (cx, (places, pairs)): (_, (Vec<_>, Vec<_>)) = (self.cx, met.into_iter().unzip());
         // This comes first, since the statement's own condition could reveal a hidden row.
@@ -332,12 +350,14 @@ impl<S: RowSink> Writer<'_, '_, S> {
         };
         let (mut chosen_places, mut chosen) = (Vec::new(), Vec::new());
         for ((place, mut pair), passes) in places.into_iter().zip(pairs).zip(passes) {
-            let key = self.table().key_of(&pair);
+            let key = self.write.key_of(&pair)?;
             if cx.has_touched(&key) {
                 // An earlier proposal is about to change that row, and may take it out of the way.
                 let values = pair.split_off(self.table().columns.len());
-                let row = Box::pin(cx.admit(&self.write.target, values)).await?;
-                again.push(Proposal::new(place, row));
+                let home = self.write.home_of(&values)?;
+                let values = home.stored(values).into_owned();
+                let row = Box::pin(cx.admit(home.target, values, &[])).await?;
+                again.push(Proposal::new(place, home, row));
             } else if passes {
                 cx.touch(&key)?;
                 chosen_places.push(place);
@@ -350,7 +370,7 @@ impl<S: RowSink> Writer<'_, '_, S> {
             let Some(new) = self.update(old, &resolution.columns, values).await? else {
                 continue;
             };
-            cx.touch(&self.table().key_of(&new))?;
+            cx.touch(&self.write.key_of(&new)?)?;
             outcomes.push((place, self.with_xmax(new, 1)));
             if self.is_full() {
                 self.send_all().await?;

@@ -211,6 +211,7 @@ pub fn rename(statement: pg::RenameStmt) -> Parsed<Command> {
         behavior: _,
         missing_ok: if_exists,
     } = statement;
+    let is_only = relation.as_ref().is_some_and(|it| !it.inh);
     let alter = match renamed {
         pg::ObjectType::ObjectColumn => {
             let action = Action::Column(subname, ColumnAction::Rename(newname));
@@ -235,7 +236,11 @@ pub fn rename(statement: pg::RenameStmt) -> Parsed<Command> {
             kind => alone(kind, target(relation, object)?, Action::Rename(newname)),
         },
     };
-    Ok(Command::Alter(Alter { if_exists, ..alter }))
+    Ok(Command::Alter(Alter {
+        if_exists,
+        is_only,
+        ..alter
+    }))
 }
 
 pub fn set_schema(statement: pg::AlterObjectSchemaStmt) -> Parsed<Command> {

@@ -3,10 +3,12 @@
 //! It is a wait like any other to the deadlock detectors and to the lock timeout. It promises
 //! nothing: a leader may be out of date, and a transaction may take its first lock afterwards.
 
+use std::cell::RefCell;
 use std::time::Duration;
 
-use base::{Key, SlotRange, TableId, TxnId};
-use futures_util::future::{join, join_all};
+use base::{Key, Signal, SlotRange, TableId, TxnId};
+use futures_lite::future::or;
+use futures_util::future::{join, select_all};
 use protocol::deadlock::{Reporter, Wait, Waits, consult};
 use protocol::{Holders, IfHeld};
 
@@ -20,6 +22,13 @@ const LONGEST_PAUSE: Duration = Duration::from_millis(20);
 const MOMENT: Duration = Duration::from_millis(60);
 /// A commit that takes longer is stuck, most likely with its coordinator, and is not waited for.
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Those who have been waited for long enough to be reported.
+#[derive(Default)]
+struct Awaited {
+    holders: RefCell<Vec<TxnId>>,
+    changed: Signal,
+}
 
 impl Transaction {
     /// Returns once no other that has already begun is found to hold any, twice running: the pause
@@ -70,6 +79,29 @@ impl Transaction {
         inquiry: Option<&Inquiry>,
         if_held: IfHeld,
     ) -> Result<(), TxnError> {
+        // Reports go on beside the polls. One that waited for a slow node would lapse before the next confirmed it.
+        let awaited = &Awaited::default();
+        let deadlock = async {
+            let reports = (0..self.shared.oracle.links().len())
+                .map(|it| Box::pin(self.await_deadlock(it, awaited)));
+            select_all(reports).await;
+            base::rare!("txn: a wait for a table's writers is a deadlock");
+            (if_held.evicts_after().map(drop)).ok_or(TxnError::Deadlock)
+        };
+        or(
+            self.poll_holders(tables, inquiry, if_held, awaited),
+            deadlock,
+        )
+        .await
+    }
+
+    async fn poll_holders(
+        &self,
+        tables: &[TableId],
+        inquiry: Option<&Inquiry>,
+        if_held: IfHeld,
+        awaited: &Awaited,
+    ) -> Result<(), TxnError> {
         let host = &self.shared.host;
         let now = self.shared.oracle.now().await?;
         let request = Holders {
@@ -106,9 +138,10 @@ impl Transaction {
                 return Err(TxnError::Held(key));
             } else if self.lock_timeout.is_some_and(|it| host.now() - began >= it) {
                 return Err(TxnError::LockTimeout(key));
-            } else if pause == LONGEST_PAUSE && self.closes_deadlock(holders).await {
-                base::rare!("txn: a wait for a table's writers is a deadlock");
-                return (if_held.evicts_after().map(drop)).ok_or(TxnError::Deadlock);
+            }
+            if were_none || pause == LONGEST_PAUSE {
+                awaited.holders.replace(holders);
+                awaited.changed.notify();
             }
             if !were_none && host.now() - began >= MOMENT {
                 base::waiting::announce();
@@ -118,7 +151,21 @@ impl Transaction {
         }
     }
 
-    async fn closes_deadlock(&self, holders: Vec<TxnId>) -> bool {
+    /// Keeps reporting to the detector of the oracle at this `place`, until that makes it a victim.
+    async fn await_deadlock(&self, place: usize, awaited: &Awaited) {
+        loop {
+            let any = || Some(awaited.holders.borrow().clone()).filter(|it| !it.is_empty());
+            let holders = awaited.changed.wait_for(any).await;
+            if let Some(detector) = self.shared.oracle.links().into_iter().nth(place)
+                && self.closes_deadlock(detector, holders).await
+            {
+                return;
+            }
+            self.shared.host.sleep(LONGEST_PAUSE).await;
+        }
+    }
+
+    async fn closes_deadlock(&self, detector: rpc::Link, holders: Vec<TxnId>) -> bool {
         let wait = Wait {
             waiter: self.id,
             seniority: self.seniority,
@@ -132,8 +179,7 @@ impl Transaction {
             answers: None,
         };
         // This wait stands for as long as its holders live, and the rest of a cycle proves that they do.
-        let ask = |link| consult(link, &report, || report.waits.clone());
-        let verdicts = join_all(self.shared.oracle.links().into_iter().map(ask));
-        (verdicts.await.iter()).any(|verdict| !verdict.victims.is_empty())
+        let verdict = consult(detector, &report, || report.waits.clone()).await;
+        !verdict.victims.is_empty()
     }
 }

@@ -534,3 +534,39 @@ fn a_connection_starts_with_the_settings_of_its_database_and_over_those_its_role
         }
     });
 }
+
+#[test]
+fn a_deadlock_through_a_wait_for_writers_is_found_beside_a_frozen_oracle_and_a_slow_coordinator() {
+    for delay in [60, 100, 150, 200].map(|it| it * MILLISECOND) {
+        tell(async |bank| {
+            let (mut owner, mut writer) = (bank.teller().await, bank.teller().await);
+            owner
+                .run("CREATE TABLE other AS SELECT 0 AS n")
+                .await
+                .unwrap();
+            let _bystander = bank.holder("INSERT INTO other VALUES (1)").await;
+            let (begin, update) = (
+                "BEGIN ISOLATION LEVEL READ COMMITTED",
+                "UPDATE other SET n = 2",
+            );
+            owner.run(&format!("{begin}; {update}")).await.unwrap();
+            writer.run(&format!("{begin}; {DEBIT}")).await.unwrap();
+            bank.cluster
+                .oracles
+                .iter()
+                .find(|it| !it.leads())
+                .unwrap()
+                .pause();
+            bank.cluster.coordinators[1].slow_network(delay);
+
+            let truncated = bank
+                .stalled(2 * SECOND, owner.run("TRUNCATE accounts"))
+                .await;
+            assert_eq!(
+                state(bank.within(2 * SECOND, writer.run(update)).await),
+                "40P01"
+            );
+            truncated.await.unwrap();
+        });
+    }
+}

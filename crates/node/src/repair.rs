@@ -1,7 +1,7 @@
 //! Replaces the copies that a node's store has found damaged, with no operator.
 //!
-//! 1. While it serves, the node waits until the other members could do without those copies. Then it
-//!    hands over its leads, and restarts.
+//! 1. While it serves, the node waits until the other members could do without those copies, and for a
+//!    moment without all its others. Then it hands over its leads, and restarts.
 //! 2. Before it opens any replica it asks them again, and only then drops the copies. It counts as a
 //!    copy for nobody by then, so two damaged nodes cannot each rely on the other.
 //! 3. The leaders send snapshots. The log is kept, so the node forgets no vote or acknowledgement.
@@ -120,12 +120,14 @@ impl Repairer {
                 self.medium.drop_set_aside();
                 has_set_aside = false;
             }
-            let Some(damage) = self.medium.damage() else {
+            if self.medium.damage().is_none() {
                 continue;
-            };
+            }
             // Two that restart together are in each other's way.
             self.host.sleep(self.host.jitter(LOOK_EVERY)).await;
-            if self.can_spare(&damage).await {
+            if let Some(damage) = self.medium.damage()
+                && self.can_do_without(self.held(), &damage).await
+            {
                 tracing::warn!("restarting, to drop damaged copies");
                 node.wind_down().await;
                 self.host.restart();
@@ -140,10 +142,14 @@ impl Repairer {
         is_refilled || own.room() > Room::Ample && self.can_spare(&Damage::Everything).await
     }
 
-    /// Whether each of the groups has a majority of whole copies elsewhere, and one with no known damage.
     async fn can_spare(&self, damage: &Damage) -> bool {
         let mut held = self.held();
         held.retain(|it| damage.touches(it.group));
+        self.can_do_without(held, damage).await
+    }
+
+    /// Whether each of the groups has a majority of whole copies elsewhere, and one with no known damage.
+    async fn can_do_without(&self, held: Vec<Held>, damage: &Damage) -> bool {
         let mut others = BTreeSet::from_iter(held.iter().flat_map(|it| &it.holders));
         others.remove(&self.profile.address);
         let calls = (others.iter()).map(|it| self.links.to(it).call(&AskReport, TIMEOUT));
@@ -158,7 +164,7 @@ impl Repairer {
                     .as_ref()
                     .is_some_and(|it| it.touches(group))
             };
-            whole.clone().count() > copies / 2 && whole.any(is_sound)
+            whole.clone().count() > copies / 2 && (!damage.touches(group) || whole.any(is_sound))
                 || base::planted!("drop-a-damaged-copy-unasked")
         })
     }

@@ -3,7 +3,7 @@
 use base::{GroupId, ShardId};
 use storage::Damage;
 
-use crate::cluster::{A_WHILE, Cluster, DATA, integers, node, tell, tell_catching};
+use crate::cluster::{A_WHILE, Cluster, DATA, everyone, integers, node, tell, tell_catching};
 
 async fn found_with_rows(cluster: &Cluster<'_>) {
     cluster.found().await;
@@ -64,5 +64,27 @@ fn copies_that_are_all_damaged_are_all_kept() {
         cluster.start(&DATA);
         cluster.sim.sleep(A_WHILE).await;
         assert_whole(cluster).await;
+    });
+}
+
+#[test]
+fn a_node_does_not_restart_for_one_shard_while_another_needs_it() {
+    tell(async |cluster| {
+        cluster.start(&["data-4"]);
+        cluster.start(&everyone());
+        cluster.init().await.unwrap();
+        let shards = cluster.healthy().await.shards;
+        let mut elsewhere = shards
+            .iter()
+            .filter(|it| !it.group.replicas.contains(&"data-4".into()));
+        let damage = in_shard(elsewhere.next().unwrap().id.0);
+        cluster.crash(&["data-4"]);
+        let machine = cluster.machine("data-1");
+        machine.drive().rot(damage);
+        cluster.sim.sleep(A_WHILE).await;
+        assert!(machine.drive().is_rotten());
+        cluster.start(&["data-4"]);
+        cluster.sim.sleep(A_WHILE).await;
+        assert!(!machine.drive().is_rotten());
     });
 }

@@ -59,3 +59,9 @@ comparisons within a row mean anything.
 | the data nodes' CPU for a sum of a million rows | 220 ms before | 200 ms now |
 
 TPC-C is in [`bench/tpcc`](../bench/tpcc/README.md).
+
+## Lookups that no key helps
+
+A `NOT EXISTS` between two subqueries did not end when it was planned without statistics. Its left side was guessed at ten rows, for which ten scans that stop early cost less than one hash table.
+Only a lookup by a key could turn to hashing, and only a bare scan was hashed once it had been repeated. Now any lookup that is thought to read an eighth of its side turns after four rows, to a join that can go to disk.
+With 500 rows on each side, 6,012 requests became 68. Forbidding such lookups would have made a join with one left row send and hold a whole table.

@@ -158,7 +158,7 @@ def insist(db, *statements):
     deadline = time.monotonic() + 40
     while True:
         try:
-            return db.session()(*statements)
+            return sql(db, *statements)
         except psycopg.OperationalError:
             if time.monotonic() > deadline:
                 raise

@@ -28,14 +28,28 @@ macro_rules! cells {
 }
 
 cells! {
-    i64, f64, Value, &str, String, Label, types::Lsn => |it| it;
+    i64, Value, &str, String, Label, types::Lsn => |it| it;
     i16, i32, u32 => |it| i64::from(it);
     u64, usize => |it| i64::try_from(it).ok();
-    f32 => |it| Value::Real(Float(it.into()));
     &String, Cow<'_, str> => |it| &it[..];
     char => |it| it.to_string();
     Oid => |it| i64::from(it.0);
     Type => |it| i64::from(it.oid());
+}
+
+impl Cell for f64 {
+    fn value(self, ty: Type) -> Value {
+        match ty {
+            Type::Real => Value::Real(Float((self as f32).into())),
+            _ => self.into(),
+        }
+    }
+}
+
+impl Cell for f32 {
+    fn value(self, ty: Type) -> Value {
+        f64::from(self).value(ty)
+    }
 }
 
 impl Cell for Timestamp {

@@ -9,8 +9,8 @@ use types::{Arithmetic, Comparison, Expr, Operation, Service, Type, Value};
 pub type Id = usize;
 pub type Ids = BTreeSet<Id>;
 
-/// Substitution may make an expression this large. Unchecked, it can double one at every level.
-const MAX_GROWN_SIZE: usize = 512;
+/// Substitution may add this much to an expression. Unchecked, it can double one at every level.
+const MAX_GROWTH: usize = 512;
 
 /// The conditions that must all hold for this one to.
 pub fn conjuncts(condition: &Expr) -> Vec<&Expr> {
@@ -164,11 +164,11 @@ pub fn substitute<'a>(expr: &Expr, definition: impl Fn(Id) -> Option<&'a Expr>) 
         let &Expr::Column(column) = part else {
             return None;
         };
-        let definition = definition(column).filter(|_| growth <= MAX_GROWN_SIZE)?;
+        let definition = definition(column).filter(|_| growth <= MAX_GROWTH)?;
         growth += size(definition) - 1;
         Some(definition.clone())
     });
-    let is_small = || size(&result) <= MAX_GROWN_SIZE && result.depth() < Expr::MAX_DEPTH;
+    let is_small = || growth <= MAX_GROWTH && result.depth() < Expr::MAX_DEPTH;
     (growth == 0 || is_small()).then_some(result)
 }
 
@@ -204,6 +204,9 @@ pub fn is_null_if(expr: &Expr, is_null: &impl Fn(Id) -> bool) -> bool {
         Expr::Column(column) => is_null(*column),
         Expr::Apply(operation, operands) if operation.is_strict() => {
             operands.iter().any(|it| is_null_if(it, is_null))
+        }
+        Expr::Apply(Operation::Case, arms) => {
+            matches!(&arms[..], [when, _, Expr::Constant(Value::Null)] if is_null_if(when, is_null))
         }
         _ => false,
     }

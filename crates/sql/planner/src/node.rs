@@ -293,6 +293,8 @@ pub struct LookupJoin {
     pub pairing: Pairing,
     /// The same join, to turn to if there prove to be many left rows and few right ones.
     pub instead: Option<Rc<HashJoin>>,
+    /// Whether each lookup reads much of the right side, so that a few of them are already many.
+    pub is_keyless: bool,
     /// Present if one run can find the partners of many left rows. There is then one binding.
     pub together: Option<Together>,
 }

@@ -6,6 +6,7 @@
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -19,6 +20,7 @@ use types::statistics::Sampler;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::leader::Leader;
+use crate::locks::participant::Stage;
 use crate::machine::sizes::Size;
 use crate::mvcc::versions;
 use crate::replica::{LeaderTerm, Replica};
@@ -28,6 +30,8 @@ const MAX_KEPT_BYTES: usize = 8 << 20;
 const ENTRY_BYTES: usize = 256;
 /// A caller waits this long for a sample, before it is told to ask again.
 const MAX_WAIT: Duration = Duration::from_millis(100);
+/// An ANALYZE waits this long for the commits that are under way.
+const MAX_COMMIT_WAIT: Duration = Duration::from_secs(10);
 /// The pause after a pass, for each row passed. It keeps sampling to about a twentieth of one thread.
 const REST_FOR_A_ROW: Duration = Duration::from_micros(3);
 /// The pause is this many times as long if the table has only been rewritten, and is of the same size.
@@ -164,6 +168,12 @@ impl Pass {
     /// `None` if the node is short of memory.
     async fn make(leader: &Leader, survey: Survey, size: Size) -> Option<Self> {
         let (node, group, slots) = (&leader.node, leader.group(), leader.slots);
+        if survey.order.is_some() {
+            let _or_sooner = node
+                .host
+                .timeout(MAX_COMMIT_WAIT, outwait_commits(leader))
+                .await;
+        }
         let _turn = node.surveys.turn.acquire().await;
         let (store, open) = (
             node.store.freeze(group),
@@ -202,13 +212,29 @@ impl Pass {
         let has_ended = |txn: &TxnId| leader.spills.borrow().open().all(|it| it != *txn);
         let is_rewritten = self.size.writes.abs_diff(now.writes) > self.rows / 10;
         match leader.node.host.now() - self.ended_at {
+            _ if self.loaders.iter().any(has_ended) => Worth::Misleading,
             age if age <= self.rest => Worth::Fresh,
-            _ if more > 2 * less || self.loaders.iter().any(has_ended) => Worth::Misleading,
+            _ if more > 2 * less => Worth::Misleading,
             age if more - less > less / 10 || is_rewritten && age > LONGER_REST * self.rest => {
                 Worth::Stale
             }
             _ => Worth::Fresh,
         }
+    }
+}
+
+/// A client hears of its commit before the shards do, so the store may lack rows that it has loaded.
+async fn outwait_commits(leader: &Leader) {
+    let committing = Vec::from_iter(
+        (leader.locks.borrow().participants())
+            .filter(|it| !it.is_running())
+            .cloned(),
+    );
+    for participant in committing {
+        let is_gone = || matches!(participant.stage(), Stage::Gone(_));
+        let _deposed = leader
+            .within_term(pin!(participant.changed.wait_until(is_gone)))
+            .await;
     }
 }
 

@@ -108,3 +108,53 @@ fn deleted_rows_are_stepped_over_only_by_those_who_see_them_deleted() {
         assert_eq!(count(writer).await, 2);
     });
 }
+
+#[test]
+fn a_join_that_no_key_helps_reads_each_side_a_few_times_though_it_has_no_statistics() {
+    tell(async |_, _, client| {
+        // Nobody has statistics of a table that is not committed.
+        let load = "BEGIN; CREATE TABLE slips (id int PRIMARY KEY, a int, b int);
+            INSERT INTO slips SELECT n, 1, 1 FROM generate_series(1, 500) n";
+        client.execute(load).await.unwrap();
+        let query =
+            "SELECT l.id FROM (SELECT id FROM slips WHERE a = 1 AND b = 1) l WHERE NOT EXISTS
+            (SELECT FROM (SELECT id + 1 AS next FROM slips OFFSET 0) r WHERE r.next = l.id)";
+        assert_eq!(client.execute(query).await.unwrap().integers(), [[1]]);
+        let explained = client.execute(&format!("EXPLAIN ANALYZE {query}")).await;
+        let plan = format!("{:?}", explained.unwrap().rows);
+        let number = |it: &str| {
+            it.split(|it: char| !it.is_ascii_digit())
+                .next()?
+                .parse::<u32>()
+                .ok()
+        };
+        let most_loops = plan.split("loops=").filter_map(number).max();
+        assert!(
+            plan.contains("Lookup") && most_loops.is_some_and(|it| it <= 4),
+            "{plan}"
+        );
+    });
+}
+
+#[test]
+fn analyze_straight_after_a_load_sees_all_of_it() {
+    tell(async |_, _, client| {
+        for rows in [40, 2000, 60_000] {
+            let steps = [
+                format!("CREATE TABLE t{rows} (id int PRIMARY KEY, note text)"),
+                format!(
+                    "INSERT INTO t{rows} SELECT n, repeat('x', 99) FROM generate_series(1, {rows}) n"
+                ),
+                format!("ANALYZE t{rows}"),
+            ];
+            for step in steps {
+                client.execute(&step).await.unwrap();
+            }
+            let seen = format!(
+                "SELECT reltuples::int, (SELECT count(*) FROM pg_stats WHERE tablename = relname)
+                FROM pg_class WHERE relname = 't{rows}'"
+            );
+            assert_eq!(client.execute(&seen).await.unwrap().integers(), [[rows, 2]]);
+        }
+    });
+}

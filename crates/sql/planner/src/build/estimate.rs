@@ -113,9 +113,14 @@ impl Estimate {
 
     /// Whether it costs less than a read with fewer conditions, as only a key can make it.
     pub fn has_key_unlike(self, wider: Self) -> bool {
+        self.share_read_of(wider) < 0.9
+    }
+
+    /// How much it reads of what a read with fewer conditions does.
+    pub fn share_read_of(self, wider: Self) -> f64 {
         match wider.scanned > 0.0 {
-            true => self.scanned < 0.9 * wider.scanned,
-            false => self.cost < 0.9 * wider.cost,
+            true => self.scanned / wider.scanned,
+            false => self.cost / wider.cost,
         }
     }
 

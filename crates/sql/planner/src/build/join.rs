@@ -107,16 +107,15 @@ impl Planner {
         &mut self,
         kind: JoinKind,
         left: Built,
-        (
-            Lookup {
-                rows,
-                bindings,
-                together,
-            },
-            whole,
-        ): (Lookup, Option<Whole>),
+        (lookup, whole): (Lookup, Option<Whole>),
         kept: &Ids,
     ) -> Built {
+        let is_keyless = whole.as_ref().is_some_and(|it| lookup.is_keyless(it));
+        let Lookup {
+            rows,
+            bindings,
+            together,
+        } = lookup;
         let hashed =
             |it: Whole| self.hash_join(kind, [left.clone(), it.rows], &it.conditions, kept);
         let instead = whole.map(hashed).and_then(|it| match it.node.operator {
@@ -133,6 +132,7 @@ impl Planner {
             right: right.node,
             pairing,
             instead,
+            is_keyless,
             together,
         };
         self.built(join, layout, left.estimate)

@@ -30,9 +30,9 @@ use types::Expr;
 
 pub use estimate::{Estimate, FEW_ROWS, guessed_share};
 
-use crate::expr::{Id, Ids, columns_of};
+use crate::expr::{Id, Ids, columns_of, suits_any_row};
 use crate::tree::{Ordered, Shaped, Tree};
-use crate::{Forecast, Node, Operator, Planner};
+use crate::{Forecast, JoinKind, Node, Operator, Planner};
 
 #[derive(Clone, Default, PartialEq)]
 pub struct Demand {
@@ -138,6 +138,25 @@ const EFFORT_FOR_A_NODE: usize = 4096;
 
 impl Planner {
     pub(crate) fn build(&mut self, tree: &Tree, demand: Demand) -> Built {
+        if demand.order.iter().all(|it| suits_any_row(&it.by)) {
+            return self.choose(tree, demand);
+        }
+        let built = self.choose(tree, demand.clone());
+        if !drops_sorted_rows(&built.node) {
+            return built;
+        }
+        // A key that may fail is worked out only for the rows that are kept.
+        let unordered = Demand {
+            conditions: demand.conditions.clone(),
+            ..Demand::of_columns(
+                &demand.columns | &columns_of(demand.order.iter().map(|it| &it.by)),
+            )
+        };
+        let built = self.choose(tree, unordered);
+        self.sort(built, &demand.order, &demand.need)
+    }
+
+    fn choose(&mut self, tree: &Tree, demand: Demand) -> Built {
         self.effort += 1;
         base::effort::progress(EFFORT_FOR_A_NODE);
         match tree {
@@ -250,6 +269,23 @@ impl Planner {
             .map(|it| &it.body);
         !matches!(body, Some(crate::CommonBody::Query(node)) if !node.has_effects)
     }
+}
+
+/// Whether its rows come from a sort, and some of that one's may be dropped on the way.
+fn drops_sorted_rows(mut node: &Node) -> bool {
+    let mut may_drop = false;
+    while let Some(&input) = node.operator.inputs().first() {
+        may_drop |= match &node.operator {
+            Operator::Sort(_) => return may_drop,
+            Operator::Filter(_) | Operator::ProjectSet(_) => true,
+            Operator::Fetch(it) => it.selection.filter.is_some(),
+            Operator::HashJoin(it) => it.pairing.kind != JoinKind::Left,
+            Operator::LookupJoin(it) => it.pairing.kind != JoinKind::Left,
+            _ => false,
+        };
+        node = input;
+    }
+    false
 }
 
 fn cheapest(choices: impl IntoIterator<Item = Built>, need: &Need) -> Built {

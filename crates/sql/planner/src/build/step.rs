@@ -15,6 +15,9 @@ use crate::expr::{Id, any_part, equal_sides, rewrite};
 use crate::tree::Member;
 use crate::{Binding, JoinKind, Operator, Planner, Together};
 
+/// A filter alone can make a read this much cheaper, since the rows that it drops are not sent or held.
+const MIN_KEYLESS_SHARE: f64 = 0.125;
+
 pub(super) struct Step {
     pub kind: JoinKind,
     pub method: Method,
@@ -227,8 +230,19 @@ impl Lookup {
         so_far.looking_up_by(self.rows.estimate.limited(&Need::of_partners(kind)))
     }
 
+    /// What it may turn to, if the rows so far prove to be many.
+    pub fn fallback(&self, whole: &Whole) -> Option<Whole> {
+        (self.may_turn_to(whole) || self.is_keyless(whole)).then(|| whole.clone())
+    }
+
+    /// Whether it reads much of the whole each time, though the whole could be hashed.
+    pub fn is_keyless(&self, whole: &Whole) -> bool {
+        let share = self.rows.estimate.share_read_of(whole.rows.estimate);
+        whole.has_key() && !self.may_turn_to(whole) && share >= MIN_KEYLESS_SHARE
+    }
+
     /// Whether it has a key that the whole lacks, and the whole can be read a page at a time.
-    pub fn may_turn_to(&self, whole: &Whole) -> bool {
+    fn may_turn_to(&self, whole: &Whole) -> bool {
         let read = match &whole.rows.node.operator {
             Operator::Fetch(fetch) => &fetch.input.operator,
             other => other,
@@ -286,16 +300,15 @@ fn guessed_ways(
             vec![(estimate, Method::Lookup(lookup, Some(whole)))]
         }
         (lookup, whole) => {
-            let looked_up = |it: Lookup| (it.estimate(so_far, kind), Method::Lookup(it, None));
+            let looked_up = lookup.map(|it| {
+                let instead = whole.as_ref().and_then(|whole| it.fallback(whole));
+                (it.estimate(so_far, kind), Method::Lookup(it, instead))
+            });
             let hashed = |it: Whole| match may_turn && so_far.rows < it.rows.estimate.rows {
                 true => (it.turned_estimate(so_far, partners), Method::TurnedHash(it)),
                 false => (it.estimate(so_far, partners), Method::Hash(it)),
             };
-            lookup
-                .map(looked_up)
-                .into_iter()
-                .chain(whole.map(hashed))
-                .collect()
+            looked_up.into_iter().chain(whole.map(hashed)).collect()
         }
     }
 }

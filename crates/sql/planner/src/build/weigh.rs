@@ -46,7 +46,7 @@ impl Planner {
         let tried = member.rows * self.share_with_equal(&keys, [so_far.rows, member.rows]);
         let rows = (so_far.rows * rows_for_each(kind, tried * self.facts.share(&rest))).max(1.0);
         let mut ways = Vec::from_iter(lookup.map(|it| {
-            let instead = it.may_turn_to(whole).then(|| whole.clone());
+            let instead = it.fallback(whole);
             (it.estimate(so_far, kind), Method::Lookup(it, instead), None)
         }));
         ways.push((

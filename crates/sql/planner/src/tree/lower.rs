@@ -5,6 +5,7 @@ use std::rc::Rc;
 use binder::algebra::{self, Relation, SetCall, SetOperator};
 use types::{Duplicates, Expr, Operation, Service, SortKey};
 
+use super::pull_up::computing;
 use super::{
     Grouping, Limit, Lock, Member, Ordered, ProjectSet, Region, Scan, Shaped, Tree, Window,
 };
@@ -49,6 +50,12 @@ impl Shaped {
 
 impl Planner {
     pub(crate) fn lower(&mut self, relation: &Relation) -> Planned<Shaped> {
+        let shaped = self.lower_part(relation)?;
+        Ok(self.with_columns_pulled_up(shaped))
+    }
+
+    /// For a reader that sees to [pulling up](super::pull_up) its columns.
+    pub(super) fn lower_part(&mut self, relation: &Relation) -> Planned<Shaped> {
         self.descend(|planner| match relation {
             Relation::Scan(_)
             | Relation::System(_)
@@ -78,6 +85,7 @@ impl Planner {
             Relation::Sort { input, keys } => planner
                 .lower_for(input, || keys.iter().take(1).map(|it| it.column).collect())
                 .map(|shaped| {
+                    let shaped = planner.with_columns_pulled_up(shaped);
                     let order = shaped.order(keys);
                     shaped.under(&[], |input| Tree::Sort { input, order })
                 }),
@@ -98,7 +106,7 @@ impl Planner {
             Relation::Project { input, outputs } if self.may_spread => {
                 self.descend(|planner| planner.lower_project(input, outputs, &positions()))
             }
-            _ => self.lower(relation),
+            _ => self.lower_part(relation),
         }
     }
 
@@ -108,7 +116,7 @@ impl Planner {
         outputs: &[Expr],
         needed: &Ids,
     ) -> Planned<Shaped> {
-        let input = self.lower(input)?;
+        let input = self.lower_part(input)?;
         let output = |it| self.with_settings_read_here(input.name(it), &input.tree);
         let mut outputs = Vec::from_iter(outputs.iter().map(output));
         let needed = outputs
@@ -166,10 +174,7 @@ impl Planner {
             }
         };
         let columns = outputs.into_iter().map(column).collect();
-        let tree = match added.is_empty() {
-            true => input,
-            false => Rc::new(Tree::Compute { input, added }),
-        };
+        let tree = computing(input, added);
         Shaped { tree, columns }
     }
 
@@ -201,13 +206,13 @@ impl Planner {
     }
 
     fn lower_join(&mut self, join: &algebra::Join) -> Planned<Shaped> {
-        let left = self.lower(&join.left)?;
+        let left = self.lower_part(&join.left)?;
         let bindings = (join.bindings.iter()).map(|(slot, value)| (*slot, left.name(value)));
         let bindings: Vec<_> = bindings.collect();
         if let Some(joined) = self.decorrelate_lateral(&left, join, &bindings)? {
             return Ok(joined);
         }
-        let (right, mut both) = (self.lower(&join.right)?, left.clone());
+        let (right, mut both) = (self.lower_part(&join.right)?, left.clone());
         both.columns.extend(&right.columns);
         let conditions = both.name_conditions(&join.condition);
         let (first, second, kind) = match join.kind {
@@ -277,7 +282,8 @@ impl Planner {
             .iter_mut()
             .filter(|it| it.filter.is_none() && it.is_compact());
         let input = self.decorrelate_all(input, unfiltered.flat_map(|it| &mut it.arguments))?;
-        Ok(self.new_grouping(input, keys, aggregates).shaped())
+        let grouping = self.new_grouping(input, keys, aggregates);
+        Ok(self.pull_up_into(grouping).shaped())
     }
 
     pub(crate) fn new_grouping(

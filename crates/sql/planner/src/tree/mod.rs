@@ -5,6 +5,7 @@
 
 mod decorrelate;
 mod lower;
+mod pull_up;
 mod unnest;
 
 use std::rc::Rc;

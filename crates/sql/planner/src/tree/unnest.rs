@@ -38,7 +38,7 @@ impl Planner {
         if reads_slots(&mut core.clone(), &bindings) {
             return Ok(None);
         }
-        let core = self.lower(core)?;
+        let core = self.lower_part(core)?;
         let named = |expr: &Expr| fill_slots(&core.name(expr), &bindings);
         let (linking, own): (Vec<_>, Vec<_>) =
             (filter.into_iter().flat_map(conjuncts)).partition(|it| reads_any(it, &bindings));

@@ -246,16 +246,16 @@ impl Hashing {
         }
     }
 
-    /// One that takes over the rest of the left rows from another join.
+    /// One that takes over the rest of the left rows from another join, and the right ones if it has read them.
     pub fn taking_over(
         join: &Rc<HashJoin>,
         parameters: &Parameters,
         left: Stream,
-        right: Hashed,
+        right: Option<Hashed>,
     ) -> Self {
         Self {
             left,
-            right: Right::Hashed(Matching::new(right)),
+            right: right.map_or(Right::Unread, |it| Right::Hashed(Matching::new(it))),
             ..Self::new(join, parameters)
         }
     }

@@ -3,6 +3,8 @@
 //! Lookups cost in proportion to the left side, and hashing in proportion to the right. So a join
 //! that has made many lookups also reads a little of the whole right side for every so many more, and
 //! if that comes to an end it turns to hashing. Neither size need be known.
+//!
+//! Where no key leads to the partners, each lookup costs about as much as the whole, and it turns after a few.
 
 use std::collections::VecDeque;
 use std::rc::Rc;
@@ -22,6 +24,7 @@ use crate::execute::{Context, Parameters, Row};
 
 /// For so many lookups, and rows that they find, a page of the right side is read at each shard.
 const WORK_FOR_A_PAGE: usize = 4096;
+const MAX_KEYLESS_LOOKUPS: usize = 4;
 
 type Partners = Rc<(Vec<Row>, MemoryReservation)>;
 
@@ -35,6 +38,8 @@ pub struct LookingUp {
     /// How many of its partners the first of those has gone out with.
     given: usize,
     share: Share,
+    /// How many more left rows it may look up before it must turn.
+    lookups_left: usize,
     turning: Option<Box<Turning>>,
     hashed: Option<Box<Hashing>>,
 }
@@ -97,7 +102,12 @@ impl LookingUp {
             waiting: VecDeque::new(),
             given: 0,
             share: Share::default(),
-            turning: join.instead.as_ref().map(turning),
+            lookups_left: if join.is_keyless {
+                MAX_KEYLESS_LOOKUPS
+            } else {
+                usize::MAX
+            },
+            turning: (join.instead.as_ref().filter(|_| !join.is_keyless)).map(turning),
             hashed: None,
         }
     }
@@ -191,6 +201,9 @@ impl LookingUp {
     }
 
     async fn try_turning(&mut self, cx: &Context<'_>) -> Result<(), Failure> {
+        if self.lookups_left == 0 && self.hashed.is_none() {
+            self.turn(None);
+        }
         let is_due = |it: &mut Box<Turning>| it.work >= WORK_FOR_A_PAGE;
         let Some(mut turning) = self.turning.take_if(is_due) else {
             return Ok(());
@@ -198,15 +211,16 @@ impl LookingUp {
         match turning.read_on(cx, &self.parameters).await? {
             Progress::Partial => self.turning = Some(turning),
             Progress::TooLarge => {}
-            Progress::Whole => {
-                let unopened = Stream::open(&self.join.left, &self.parameters);
-                let left = std::mem::replace(&mut self.left, unopened);
-                let join =
-                    Hashing::taking_over(&turning.join, &self.parameters, left, turning.hashed);
-                self.hashed = Some(Box::new(join));
-            }
+            Progress::Whole => self.turn(Some(turning.hashed)),
         }
         Ok(())
+    }
+
+    fn turn(&mut self, right: Option<Hashed>) {
+        let unopened = Stream::open(&self.join.left, &self.parameters);
+        let left = std::mem::replace(&mut self.left, unopened);
+        let join = self.join.instead.as_ref().expect("only then does it turn");
+        self.hashed = Some(Hashing::taking_over(join, &self.parameters, left, right).into());
     }
 }
 
@@ -218,9 +232,11 @@ impl Source for LookingUp {
             if let Some(hashed) = &mut self.hashed {
                 return hashed.pull(cx, wanted).await;
             }
-            let Some(rows) = self.left.take(cx, self.pace.limit(wanted)).await? else {
+            let most = self.pace.limit(wanted).min(self.lookups_left);
+            let Some(rows) = self.left.take(cx, most).await? else {
                 return Ok(None);
             };
+            self.lookups_left -= rows.len();
             self.look_up(cx, rows).await?;
         }
         let (pairing, mut rows) = (&self.join.pairing, Vec::new());

@@ -6,9 +6,7 @@ from steps import attempt, users
 
 @case("wrong")
 def a_begin_atomic_body_keeps_its_meaning_when_a_column_is_added(db):
-    """Such a body is kept as text, and `run_sql_body` (sql/engine/src/execute/routine/sql.rs) binds it anew in each catalog. PostgreSQL
-    binds it once, when it is made. So here a new column takes the place of a parameter of its name, and a transfer loses its debit.
-    Likewise the body turns to a new overload, or to a new table that has a renamed one's name. Refusing the ALTER would do too."""
+    """A new column does not take the place of a parameter of its name."""
     session = db.session()
     session(
         "CREATE TABLE accounts (id int PRIMARY KEY, balance int)",
@@ -27,11 +25,7 @@ def a_begin_atomic_body_keeps_its_meaning_when_a_column_is_added(db):
 
 @case("wrong", coordinators=1)
 def a_standard_body_keeps_to_its_table_when_that_is_renamed(db):
-    """A `BEGIN ATOMIC` body is kept as text, and `names_for` (crates/sql/engine/src/execute/routine/sql.rs) looks its names up again at each call.
-
-    So after a rename it fails, or reads whichever table has taken the name, and the database's dump no longer loads. A renamed label of an enum does the same.
-    PostgreSQL binds such a body once. To refuse the rename would be right too.
-    """
+    """A `BEGIN ATOMIC` body follows its table, and not the table's name."""
     session = db.session()
     session(
         "CREATE TABLE rates (percent int)",
@@ -46,7 +40,7 @@ def a_standard_body_keeps_to_its_table_when_that_is_renamed(db):
 
 @case("wrong")
 def a_standard_body_keeps_reading_the_table_that_it_was_made_with(db):
-    """The same cause: `names_for` (engine/src/execute/routine/sql.rs) has the text bound anew, so it reads whichever table has the name now."""
+    """A new table that takes a renamed one's name is not read in its place."""
     session = db.session()
     session("CREATE TABLE fees (amount int)", "INSERT INTO fees VALUES (5)")
     session("CREATE FUNCTION total() RETURNS bigint BEGIN ATOMIC SELECT sum(amount) FROM fees; END")
@@ -60,7 +54,7 @@ def a_standard_body_keeps_reading_the_table_that_it_was_made_with(db):
 
 @case("wrong")
 def a_users_aggregate_heeds_distinct(db):
-    """`group_as_array` (sql/binder/src/routine/call.rs) always calls `array_agg` with `CallArguments::All`, so DISTINCT is dropped."""
+    """With DISTINCT, a user's aggregate is given each value once."""
     session = db.session()
     session(
         "CREATE FUNCTION plus(numeric, numeric) RETURNS numeric LANGUAGE sql IMMUTABLE AS 'SELECT $1 + $2'",
@@ -74,8 +68,7 @@ def a_users_aggregate_heeds_distinct(db):
 
 @case("wrong")
 def a_columns_default_follows_the_new_default_of_its_functions_parameter(db):
-    """`argument_bound` (sql/binder/src/routine/call.rs) copies a parameter's default into the call, and a column's default or a CHECK
-    is stored so. After CREATE OR REPLACE they run the new body with the old default."""
+    """A stored call that leaves an argument out uses the default that the function has now."""
     session = db.session()
     fee = "CREATE OR REPLACE FUNCTION fee(rate int DEFAULT {}) RETURNS int LANGUAGE sql AS 'SELECT 10 * rate'"
     session(fee.format(1), "CREATE TABLE invoices (id int, fee int DEFAULT fee())", fee.format(2))
@@ -85,11 +78,7 @@ def a_columns_default_follows_the_new_default_of_its_functions_parameter(db):
 
 @case("hole")
 def a_standard_body_keeps_calling_the_function_that_it_was_made_with(db):
-    """A role's later function of the same name is called in place of the built-in one, with the rights of a superuser who owns the caller.
-
-    PostgreSQL binds a `RETURN` or `BEGIN ATOMIC` body once. Here `Body::Standard` keeps its text and schemas, and `names_for`
-    (engine/src/execute/routine/sql.rs) has it bound anew in today's catalog, where a closer overload wins.
-    """
+    """A role's later, closer overload never runs in place of the built-in function that a body was made with."""
     admin, clerk = users(db, "clerk")
     admin("CREATE FUNCTION shout(given varchar) RETURNS text SECURITY DEFINER SET search_path = pg_catalog RETURN upper(given)")
     expect(clerk("SELECT shout('a')") == [("A",)], "it is wrong even with no namesake")

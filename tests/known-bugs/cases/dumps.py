@@ -10,7 +10,7 @@ from steps import another_cluster, must, sql
 # The command of docs/operating/dumps.md.
 LOAD = r"""
 psql -X -d postgres -c 'ALTER DATABASE ledgerline RENAME TO unused' &&
-sed -E '1,/^\\connect /{/^CREATE ROLE (ledgerline|postgres);$/d;}' all.sql |
+sed -E '1,/^\\connect /{/^CREATE ROLE (ledgerline|postgres);$/d; /^ALTER ROLE ledgerline WITH /s/ PASSWORD [^ ;]+//;}' all.sql |
     psql -X -v ON_ERROR_STOP=1 -d postgres
 """
 
@@ -48,12 +48,7 @@ def expect_alike(sessions, *statements):
 
 @case("wrong", coordinators=1)
 def a_view_that_compares_citext_ignores_case_once_its_dump_is_loaded(db):
-    """The dump loads with no error, and the view then compares as text: a blocked address is no longer left out.
-
-    `view_definition` (crates/sql/pg_catalog/src/deparse/view.rs) puts schemas before relations, types and functions, but before no operator.
-    A dump is loaded with an empty search path, where `operator` (crates/sql/binder/src/extension.rs) falls back on text, as PostgreSQL does.
-    PostgreSQL prints OPERATOR(public.=). LIKE, and `strpos` and its like on citext, go the same way.
-    """
+    """A dump is loaded with an empty search path, so an extension's operator is printed with its schema."""
     sessions = dumped_and_loaded(
         db,
         "CREATE EXTENSION citext",
@@ -68,10 +63,7 @@ def a_view_that_compares_citext_ignores_case_once_its_dump_is_loaded(db):
 
 @case("wrong", coordinators=1)
 def a_view_that_calls_an_overload_of_a_built_in_function_still_does_once_its_dump_is_loaded(db):
-    """`respell` (crates/sql/pg_catalog/src/deparse/view.rs) gives a call no schema if the library has a function of that name.
-
-    Under the dump's empty search path, the built-in one is chosen in silence. If none fits, as with the common `round(float8, int)`, the load stops.
-    """
+    """A call of a user's function has its schema in a dump, even if a built-in one has its name."""
     sessions = dumped_and_loaded(
         db,
         "CREATE FUNCTION round(cents bigint) RETURNS numeric IMMUTABLE LANGUAGE sql AS 'SELECT round(cents::numeric, -2)'",
@@ -84,11 +76,7 @@ def a_view_that_calls_an_overload_of_a_built_in_function_still_does_once_its_dum
 
 @case("lost", coordinators=1)
 def a_standard_body_that_names_two_tables_of_one_name_means_the_same_once_its_dump_is_loaded(db):
-    """A procedure moves `entries` to `archive.entries`. Its dump says `DELETE FROM archive.entries`, so once loaded, it empties the archive.
-
-    `standard_body` (crates/sql/pg_catalog/src/deparse/routine.rs) gives a bare name the schema of the first object of that name that the body mentions,
-    which is the oldest, and not the one that the name meant. Functions of one name in two schemas are mixed up in the same way.
-    """
+    """Each name in a dumped body has the schema of the object that it meant."""
     sessions = dumped_and_loaded(
         db,
         "CREATE SCHEMA archive",
@@ -107,7 +95,7 @@ def a_standard_body_that_names_two_tables_of_one_name_means_the_same_once_its_du
 
 @case("promise", coordinators=1)
 def a_dump_of_a_view_that_uses_a_trigram_operator_loads(db):
-    """As with citext, `view_definition` leaves the operator without its schema. There is nothing to fall back on, so the load stops."""
+    """An operator that only an extension has is printed with its schema."""
     sessions = dumped_and_loaded(
         db,
         "CREATE EXTENSION pg_trgm",
@@ -120,7 +108,7 @@ def a_dump_of_a_view_that_uses_a_trigram_operator_loads(db):
 
 @case("promise", coordinators=1)
 def a_dump_of_a_standard_body_that_draws_from_a_sequence_loads(db):
-    """`standard_body` (crates/sql/pg_catalog/src/deparse/routine.rs) passes over literals, so `nextval('numbers')` keeps its bare name, and the load stops."""
+    """A literal that names a sequence is printed with its schema."""
     sessions = dumped_and_loaded(
         db,
         "CREATE SEQUENCE numbers",
@@ -131,10 +119,7 @@ def a_dump_of_a_standard_body_that_draws_from_a_sequence_loads(db):
 
 @case("promise", coordinators=1)
 def a_dump_of_a_check_that_asks_whether_two_citexts_are_distinct_loads(db):
-    """The printer (crates/sql/pg_catalog/src/deparse/expression.rs) takes IS DISTINCT FROM for an operator of the extension.
-
-    It writes `a OPERATOR(public.IS DISTINCT FROM) b`, which is a syntax error. So the table is not made, and its rows are not loaded.
-    """
+    """IS DISTINCT FROM has no place for a schema, and so is printed in a form that needs none."""
     sessions = dumped_and_loaded(
         db,
         "CREATE EXTENSION citext",
@@ -168,9 +153,5 @@ def a_dump_loads_though_the_function_of_a_generated_column_needs_a_grant(db):
 
 @case("promise", control=False, coordinators=1)
 def the_documented_restore_of_a_dump_works_though_the_superusers_password_was_changed(db):
-    """Once `ledgerline` has been given a password, pg_dumpall writes it. The load then changes the new cluster's, and is refused at its first reconnection.
-
-    No database is loaded, and the new cluster's own password no longer works, though docs/operating/dumps.md says that it is kept.
-    If that page's command is what is mended, change LOAD to match.
-    """
+    """The manual's command leaves out the dumped password of `ledgerline`, so the load can go on logging in."""
     load_as_documented(db, changes_the_password=True)

@@ -9,7 +9,7 @@ use crate::tools::{output, tool};
 /// built-in roles exist already. The new cluster keeps its own password for `ledgerline`.
 const RESTORE_ALL: &str = r"
     psql -X -d postgres -c 'ALTER DATABASE ledgerline RENAME TO unused' &&
-    sed -E '1,/^\\connect /{/^CREATE ROLE (ledgerline|postgres);$/d;}' all.sql |
+    sed -E '1,/^\\connect /{/^CREATE ROLE (ledgerline|postgres);$/d; /^ALTER ROLE ledgerline WITH /s/ PASSWORD [^ ;]+//;}' all.sql |
         psql -X -v ON_ERROR_STOP=1 -d postgres";
 
 pub fn psql(cluster: &TestCluster, database: &str, statements: &str) -> Command {

@@ -81,6 +81,22 @@ const ANSWERS_SINCE_FORMAT_6: [(&str, &str); 5] = [
     ),
 ];
 
+/// Release 0.4.0 stored no bindings with a standard body. No later definition may change what one does.
+const BODIES_KEEP_THEIR_MEANING: [(&str, &str); 3] = [
+    (
+        "BEGIN; ALTER TABLE members ADD source int, ADD member int; CALL move_credit(1, 2, 10); \
+         SELECT credit_of(1), credit_of(2); ROLLBACK",
+        "90|60",
+    ),
+    (
+        "BEGIN; ALTER TABLE members RENAME credit TO balance; ALTER TABLE members RENAME TO former; \
+         CREATE TABLE members AS SELECT 1 AS id, 0::bigint AS credit; CALL move_credit(1, 2, 10); \
+         SELECT credit_of(1), sum(balance) FROM former; ROLLBACK",
+        "90|150",
+    ),
+    ("ALTER TABLE members DROP credit", "2BP01"),
+];
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_dump_of_format_1_is_restored_whole() {
     let (fixture, cluster) = (unpack(1), TestCluster::start().await);
@@ -128,6 +144,7 @@ async fn a_following_backup_of_format_6_is_restored_whole() {
     output(restore.arg("--dir").arg(cluster.dir()));
     assert_whole(&cluster, &backup);
     assert_answers(&cluster, &ANSWERS_SINCE_FORMAT_6);
+    assert_answers(&cluster, &BODIES_KEEP_THEIR_MEANING);
 }
 
 async fn assert_opens_whole(format: u32) {
@@ -142,6 +159,7 @@ async fn assert_opens_whole(format: u32) {
     assert_whole(&cluster, &fixture);
     if format >= 6 {
         assert_answers(&cluster, &ANSWERS_SINCE_FORMAT_6);
+        assert_answers(&cluster, &BODIES_KEEP_THEIR_MEANING);
         assert_answers(
             &cluster,
             &[("SELECT slot_name FROM pg_replication_slots", "gifts")],

@@ -141,7 +141,7 @@ impl Scope<'_> {
     }
 
     pub fn aggregate_call(&mut self, call: &Call) -> Bound<(Aggregate, Type, Derivation)> {
-        let name = call.function.name.as_str();
+        let (name, is_gathered) = (call.function.name.as_str(), self.gathers_inputs);
         let (arguments, duplicates) = match &call.arguments {
             _ if !call.names.is_empty() => {
                 return Err(SqlError::unsupported("a named argument of an aggregate"));
@@ -175,17 +175,7 @@ impl Scope<'_> {
         aggregate.filter = filter;
         aggregate.duplicates = duplicates;
         if duplicates == Duplicates::Drop {
-            for argument in &arguments {
-                argument.ty.map(check_ordered).transpose()?;
-                argument.collation.check_sortable()?;
-            }
-            if !keys
-                .iter()
-                .all(|key| arguments.iter().any(|it| it.expr == key.expr))
-            {
-                let message = "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list";
-                return Err(SqlError::new(SqlState::INVALID_COLUMN_REFERENCE, message));
-            }
+            check_distinct(&arguments, &keys, is_gathered)?;
         }
         for (by, key) in call.order.iter().zip(keys) {
             key.collation.check_sortable()?;
@@ -221,6 +211,24 @@ impl Scope<'_> {
         };
         Ok((aggregate, signature.returns))
     }
+}
+
+/// Checks an aggregate with DISTINCT. If `is_gathered`, a key may be one of the values of its one row.
+fn check_distinct(arguments: &[Typed], keys: &[Typed], is_gathered: bool) -> Bound<()> {
+    for argument in arguments {
+        argument.ty.map(check_ordered).transpose()?;
+        argument.collation.check_sortable()?;
+    }
+    let has = |it: &Expr, key| it == key || (is_gathered && it.operands().contains(key));
+    if !keys
+        .iter()
+        .all(|key| arguments.iter().any(|it| has(&it.expr, &key.expr)))
+    {
+        let message =
+            "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list";
+        return Err(SqlError::new(SqlState::INVALID_COLUMN_REFERENCE, message));
+    }
+    Ok(())
 }
 
 /// Puts the elements of a VARIADIC array in its place, once they have been given one type.

@@ -118,6 +118,9 @@ impl Scope<'_> {
                 .evaluate_alone(&[])?,
             Type::Composite(_) => {
                 let value = self.template(ty)?.finish_input(ty, &value, &style)?;
+                if self.views.defines_a_body() {
+                    self.note_literal(text, ty, &Value::Null);
+                }
                 let mut constant = Expr::Constant(value);
                 self.mark_type(&mut constant, ty);
                 return self.check_input(constant.guarded(ty, self.resolver.field_guards(ty)));
@@ -172,6 +175,7 @@ impl Scope<'_> {
         arguments: Vec<Typed>,
         signature: &Signature<Callee>,
     ) -> Bound<Vec<Expr>> {
+        self.note_arguments(signature.function, &arguments, &signature.parameters);
         let pairs = arguments.into_iter().zip(&signature.parameters);
         let operands = pairs.map(|(argument, &ty)| self.convert(argument, ty));
         let mut operands = operands.collect::<Bound<Vec<_>>>()?;

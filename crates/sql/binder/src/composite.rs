@@ -280,17 +280,25 @@ impl Scope<'_> {
         record: &Expression,
         name: Option<&str>,
     ) -> Bound<Vec<(Typed, ResultColumn)>> {
-        let record = self.bind(record)?;
-        self.fields_named(&record, name)?
-            .ok_or_else(|| match record.ty {
-                Some(Type::Record) => {
-                    SqlError::unsupported("taking apart a record whose fields are not known")
-                }
-                ty => {
-                    let message = format!("type {} is not composite", ty.unwrap_or(Type::Text));
-                    SqlError::new(SqlState::WRONG_OBJECT_TYPE, message)
-                }
-            })
+        let (written, record) = (record, self.bind(record)?);
+        let mut fields = self.fields_named(&record, name)?;
+        // Aliases for a relation's columns do not hide the names that its row's type has for them.
+        if let (Some([]), Some(ty @ Type::Composite(_))) = (fields.as_deref(), record.ty) {
+            fields = self.fields_named(&Typed::new(record.expr.clone(), ty), name)?;
+        }
+        if let (Some(name), Some(ty), Some([(field, _), ..])) = (name, record.ty, fields.as_deref())
+        {
+            self.note_field(written, name, ty, &field.expr);
+        }
+        fields.ok_or_else(|| match record.ty {
+            Some(Type::Record) => {
+                SqlError::unsupported("taking apart a record whose fields are not known")
+            }
+            ty => {
+                let message = format!("type {} is not composite", ty.unwrap_or(Type::Text));
+                SqlError::new(SqlState::WRONG_OBJECT_TYPE, message)
+            }
+        })
     }
 
     /// `(record).name`

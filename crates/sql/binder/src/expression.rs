@@ -18,6 +18,13 @@ const _: () = assert!(MAX_LEVELS_EACH * parser::MAX_NESTING <= Expr::MAX_DEPTH);
 
 impl Scope<'_> {
     pub fn bind(&mut self, expression: &Expression) -> Bound<Typed> {
+        match self.choices {
+            None => self.bind_node(expression),
+            Some(_) => self.noting(expression, |it| it.bind_node(expression)),
+        }
+    }
+
+    fn bind_node(&mut self, expression: &Expression) -> Bound<Typed> {
         self.inputs.count_expressions(1)?;
         match expression {
             Expression::Literal(bits @ Literal::Bits(_)) => {

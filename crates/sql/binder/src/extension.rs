@@ -1,5 +1,6 @@
 //! Which names an extension has made visible.
 
+use catalog::BoundName;
 use parser::ast::QualifiedName;
 use types::signature::{self, Signature};
 use types::{Function, Operation, SqlError, SqlState, Type};
@@ -39,7 +40,13 @@ impl Scope<'_> {
             return false;
         };
         let is_found = match schema {
-            _ if let Views::Expanding(view) = &self.views => view.mentions.contains(&oid),
+            _ if let Views::Running(bindings) = &self.views => {
+                BoundName::find(&bindings.extensions, schema, name).any(|it| it == oid)
+            }
+            _ if let Views::Expanding(view) = &self.views => {
+                view.mentions.contains(&oid)
+                    && (schema.is_some() || !view.hidden_extensions.contains(&oid))
+            }
             _ if self.resolver.is_closed(home) => false,
             Some(schema) => schema == home,
             None => {
@@ -48,6 +55,10 @@ impl Scope<'_> {
         };
         if is_found {
             self.mention(oid.0);
+        }
+        if is_found && self.views.defines_a_body() {
+            let found = BoundName::new(schema, name, oid);
+            self.wording.extensions.borrow_mut().insert(found);
         }
         is_found
     }
@@ -60,6 +71,7 @@ impl Scope<'_> {
         let signature = signature::operator(symbol, operands)?;
         let extension = signature.function.declaration().extension;
         if extension.map_or(schema.is_none(), |it| self.finds_extension(it, schema)) {
+            self.note_function(signature.function);
             return Ok(signature);
         }
         // As in PostgreSQL, a `citext` whose operators are out of sight is compared as text.

@@ -12,7 +12,6 @@ use types::{Expr, Value};
 
 use crate::Bound;
 use crate::coerce::fit;
-use crate::query::Views;
 use crate::scope::{Clause, Scope, Typed};
 
 impl Scope<'_> {
@@ -42,7 +41,7 @@ impl Scope<'_> {
     /// Has `input`, which reads no columns, evaluated before the statement runs.
     pub fn check_input(&mut self, input: Expr) -> Bound<Expr> {
         // A definition's text is bound again whenever it is used, but was read only once.
-        if matches!(self.clause(), Clause::Stored(_)) || matches!(self.views, Views::Expanding(_)) {
+        if matches!(self.clause(), Clause::Stored(_)) || self.views.referents().is_some() {
             return Ok(input);
         }
         if input.is_pure() && !has_parameter(&input) {

@@ -19,6 +19,7 @@ mod composite;
 pub mod definition;
 mod description;
 pub mod example;
+mod explicit;
 mod expression;
 mod extension;
 mod input_checks;
@@ -42,13 +43,14 @@ use types::{Expr, SqlError, SqlState, Type};
 
 pub use collation::Derivation;
 pub use description::{Description, Preparation, ResultColumn, TimeLiterals};
+pub use explicit::explicit;
 pub use expression::number;
 pub use inputs::Inference;
 pub use query::{ViewQuery, view_query};
 pub use relation::upkeep;
 pub use routine::{
-    Environment, ValueType, VariableName, conversion, declared_type, fields_of, row_type_of,
-    support_call,
+    Environment, ValueType, VariableName, bind_in_body, conversion, declared_type, fields_of,
+    row_type_of, support_call,
 };
 pub use type_name::{named_type, parameter_type};
 pub use write::{
@@ -98,7 +100,7 @@ pub fn bind(
     declared: &[Option<Type>],
     inference: Inference,
 ) -> Bound<BoundStatement> {
-    bind_statement(statement, names, Inputs::new(declared, inference))
+    bind_statement(statement, names, Inputs::new(declared, inference), &|_| {})
 }
 
 /// Binds one of a routine's statements.
@@ -107,17 +109,22 @@ pub fn bind_in(
     names: &Namespace,
     environment: Environment,
 ) -> Bound<BoundStatement> {
-    bind_statement(statement, names, Inputs::of_routine(environment))
+    bind_statement(statement, names, Inputs::of_routine(environment), &|_| {})
 }
 
+/// `prepare` tells each scope whose text the statement is part of.
 fn bind_statement(
     statement: &Statement,
     names: &Namespace,
     inputs: Inputs,
+    prepare: &dyn Fn(&mut Scope<'_>),
 ) -> Bound<BoundStatement> {
     Ok(BoundStatement {
         is_explained: matches!(statement, Statement::Explain(_)),
-        ..bind_with(names, inputs, &|scope| work(statement, scope))?
+        ..bind_with(names, inputs, &|scope| {
+            prepare(scope);
+            work(statement, scope)
+        })?
     })
 }
 

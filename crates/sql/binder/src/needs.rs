@@ -18,16 +18,16 @@ impl Scope<'_> {
     fn need_use(&mut self, what: Use) {
         let via = match &self.views {
             Views::Expanding(view) => Some(view.oid),
-            Views::Outside | Views::Defining(_) => None,
+            Views::Outside | Views::Defining(_) | Views::Running(_) => None,
         };
         self.needs.uses.insert(Need { via, what });
     }
 
-    /// Notes that `found` was looked up by name. A view's sources were, when it was made.
+    /// Notes that `found` was looked up by name. A definition's sources were, when it was made.
     pub fn need_to_find(&mut self, found: &Named) {
         let relation = found.oid().and_then(|oid| self.resolver.relation(oid));
         if let Some(schema) = relation.map(|it| it.schema())
-            && !matches!(self.views, Views::Expanding(_))
+            && self.views.referents().is_none()
         {
             self.need(Privileges::USAGE, schema, Extent::Whole);
         }

@@ -4,6 +4,7 @@ use types::{
     Expr, Label, Modifier, Operation, Service, SqlError, SqlState, Type, Value, Volatility,
 };
 
+use crate::query::Views;
 use crate::scope::{Clause, KnownField, Provenance, RecordKind, Scope, Typed, syntax_error};
 use crate::{Bound, ResultColumn};
 
@@ -58,7 +59,13 @@ impl Scope<'_> {
         value: &Typed,
         name: Option<&str>,
     ) -> Bound<Option<Vec<(Typed, ResultColumn)>>> {
-        let fields = self.unread_fields(value, name)?;
+        let is_bound = matches!(self.views, Views::Running(_));
+        let mut fields = self.unread_fields(value, name.filter(|_| !is_bound))?;
+        if let (true, Some(fields)) = (is_bound, &mut fields) {
+            fields.retain_mut(|(_, column, source)| {
+                self.name_field_as_then(column, *source) && name.is_none_or(|it| column.name == it)
+            });
+        }
         let read = |(value, column, source)| {
             self.views.note_read(source);
             (value, column)
@@ -66,7 +73,17 @@ impl Scope<'_> {
         Ok(fields.map(|it| it.into_iter().map(read).collect()))
     }
 
-    /// Likewise, but a view that is being defined does not yet depend on them.
+    /// Gives a field the name that a bound body knows it by, and says whether it knows it at all.
+    pub fn name_field_as_then(&self, field: &mut ResultColumn, source: Option<Provenance>) -> bool {
+        let (Views::Running(bindings), Some(Provenance::Bound(row, at))) = (&self.views, source)
+        else {
+            return true;
+        };
+        let then = bindings.rows[row].columns.get(at).and_then(Option::as_ref);
+        then.inspect(|it| field.name.clone_from(it)).is_some()
+    }
+
+    /// The fields of `value` as they are now, of which a definition does not yet depend on any.
     pub fn unread_fields(
         &mut self,
         value: &Typed,
@@ -106,10 +123,16 @@ impl Scope<'_> {
         let columns = self.resolver.row_columns(ty)?;
         let owner = self.resolver.type_owner((ty, None));
         let row = owner.and_then(|it| self.views.note_row(it, &columns));
+        let bound = match &self.views {
+            Views::Running(it) => it.rows.iter().position(|it| Some(it.owner) == owner),
+            _ => None,
+        };
+        let positions = bound.map_or(Vec::new(), |_| self.resolver.field_positions(ty));
         let field = |(place, column)| KnownField {
             place,
             column: ResultColumn::like(column),
-            source: row.map(|row| Provenance::Field(row, place)),
+            source: (row.map(|row| Provenance::Field(row, place)))
+                .or_else(|| Some(Provenance::Bound(bound?, positions[place]))),
         };
         index(self.modifier_of(RecordKind {
             width: columns.len(),

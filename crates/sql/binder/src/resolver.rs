@@ -127,6 +127,13 @@ impl Resolver {
         self.types(ty, None).row_columns(ty)
     }
 
+    /// Where each field of a row type is among all the columns that its owner has had.
+    pub fn field_positions(&self, ty: Type) -> Vec<usize> {
+        let owner = self.type_owner((ty, None));
+        let names = owner.map_or(Vec::new(), |it| self.names.catalog.column_names(it));
+        (0..names.len()).filter(|it| names[*it].is_some()).collect()
+    }
+
     pub fn field_guards(&self, ty: Type) -> Vec<Expr> {
         self.types(ty, None).field_guards(ty)
     }
@@ -255,13 +262,11 @@ impl Resolver {
         schema.is_some_and(|it| !self.names.may_search(it))
     }
 
-    /// Whether a call of this name is a cast to an enum or a domain.
-    pub fn names_a_cast(&self, schema: Option<&str>, name: &str) -> bool {
-        let found = self
-            .names
-            .type_named(schema, name)
-            .and_then(|it| it.own_type());
-        found.is_some_and(|(ty, domain)| !ty.is_row() || domain.is_some())
+    /// The enum or the domain to which a call of this name could be a cast.
+    pub fn cast_named(&self, schema: Option<&str>, name: &str) -> Option<Oid> {
+        let found = self.names.type_named(schema, name)?;
+        let (ty, domain) = found.own_type()?;
+        (!ty.is_row() || domain.is_some()).then(|| found.oid())
     }
 
     pub fn is_superuser(&self) -> bool {

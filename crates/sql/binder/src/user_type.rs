@@ -41,8 +41,11 @@ impl Scope<'_> {
                 Ok(base.ty.map(|ty| Typed::new(expr, ty)))
             }
             (Some([value]), _)
-                if Function::named(name).is_empty() && self.resolver.names_a_cast(schema, name) =>
+                if Function::named(name).is_empty()
+                    && self.names_a_cast(schema, name)
+                    && !self.prefers_a_routine(call, value)? =>
             {
+                self.note_cast(call);
                 let (schema, name) = (schema.map(str::to_owned), name.to_owned());
                 let written = TypeName {
                     schema,
@@ -54,6 +57,28 @@ impl Scope<'_> {
             }
             _ => Ok(None),
         }
+    }
+
+    /// Whether a call that has a type's name is of a routine that takes just its argument's type.
+    fn prefers_a_routine(&mut self, call: &Call, value: &Expression) -> Bound<bool> {
+        let routines = self.routines_named(&call.function)?;
+        if routines.is_empty() {
+            return Ok(false);
+        }
+        let Typed { ty, modifier, .. } = self.bind(value)?;
+        let domain = modifier.filter(|it| it.as_domain().is_some());
+        let given = Vec::from_iter(ty.map(|ty| catalog::RoutineType::Plain(ty, domain)));
+        Ok(ty.is_some() && routines.iter().any(|it| it.signature() == given))
+    }
+
+    /// Whether a call of this name is a cast to an enum or a domain.
+    fn names_a_cast(&self, schema: Option<&str>, name: &str) -> bool {
+        if let Some(bound) = self.views.referents() {
+            let then = bound.type_spelled(schema, name);
+            return then.is_some_and(|(ty, domain)| !ty.is_row() || domain.is_some());
+        }
+        let is_known = |oid| self.made_with.as_ref().is_none_or(|it| it.contains(&oid));
+        self.resolver.cast_named(schema, name).is_some_and(is_known)
     }
 
     /// The fields of the composite value `base`, each replaced by its namesake in a JSON `object`.
@@ -73,12 +98,16 @@ impl Scope<'_> {
             );
             return Err(SqlError::unsupported(feature));
         }
+        // A body, like a whole row, makes do with whichever fields there are.
+        if !self.views.defines_a_body() {
+            self.fields(base)?;
+        }
         let fields = self
-            .fields(base)?
+            .unread_fields(base, None)?
             .ok_or_else(|| mismatch(format!("first argument of {function} must be a row type")))?;
         self.inputs
             .count_expressions(2 * fields.len() * object.node_count())?;
-        let field = |(old, column): (Typed, ResultColumn)| {
+        let field = |(old, column, _): (Typed, ResultColumn, _)| {
             let new = self.member(
                 object.clone(),
                 &column.name,

@@ -38,6 +38,7 @@ pub struct Catalog {
     /// Whether it has a slot that gives every table's changes, and goes by no publication.
     pub is_decoded_whole: bool,
     pub interpreter: crate::Interpreter,
+    pub speller: crate::Speller,
 }
 
 /// The things whose names must differ within a schema.
@@ -134,6 +135,7 @@ impl Catalog {
             weight_bytes: 0,
             is_decoded_whole: false,
             interpreter: Default::default(),
+            speller: |_, _| None,
         };
         catalog.put(Object::Schema(Schema::public().into()));
         catalog

@@ -14,6 +14,7 @@
 
 mod acl;
 mod acl_item;
+mod bindings;
 mod catalog;
 mod cluster;
 mod column;
@@ -43,6 +44,7 @@ mod verifier;
 mod view;
 
 pub use acl::{Acl, DefaultAcl, Grant, Privileges, Securable};
+pub use bindings::{Bindings, BoundName, BoundRow, Referents, Speller};
 pub use catalog::{Catalog, Relation};
 pub use cluster::{Cluster, Database, Setting};
 pub use column::{Column, Identity, Presence, Source};

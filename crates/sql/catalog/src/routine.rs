@@ -1,12 +1,15 @@
 //! A function, a procedure or an aggregate that a user has defined.
 //!
-//! A body is kept as text, and its names are looked up when it runs, as in PostgreSQL.
+//! A body is kept as text. As in PostgreSQL, the names in a quoted one are looked up when it runs,
+//! and those in any other keep the meanings that they had when it was made.
+
+use std::rc::Rc;
 
 use serde::{Deserialize, Serialize};
 use types::signature::Pattern;
 use types::{Expr, Modifier, Type};
 
-use crate::{Acl, Oid};
+use crate::{Acl, Bindings, Oid};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Routine {
@@ -74,6 +77,9 @@ pub enum Body {
         text: String,
         search_path: Vec<Oid>,
         mentions: Vec<Oid>,
+        /// `None` if it was stored below cluster version 7.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        bindings: Option<Rc<Bindings>>,
     },
     Aggregate(Aggregation),
 }
@@ -175,6 +181,20 @@ impl Routine {
             .map(|it| it.ty)
             .chain([self.returns])
             .chain(state)
+    }
+
+    pub fn standard_text(&self) -> Option<&str> {
+        match &self.body {
+            Body::Standard { text, .. } => Some(text),
+            _ => None,
+        }
+    }
+
+    pub fn bindings(&self) -> Option<&Rc<Bindings>> {
+        match &self.body {
+            Body::Standard { bindings, .. } => bindings.as_ref(),
+            _ => None,
+        }
     }
 
     /// The objects that its body is known to need.

@@ -31,6 +31,10 @@ pub struct View {
     /// `None` if it has neither these nor mentions, or was stored by a release that did not note them.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub rows: Option<Vec<ViewRow>>,
+    /// The extensions among its mentions that were off its path, so that no bare name meant anything
+    /// of theirs. None is noted below cluster version 7.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub hidden_extensions: Vec<Oid>,
     pub comment: Option<String>,
 }
 
@@ -103,18 +107,6 @@ pub struct ViewLiteral {
 impl View {
     pub fn row_of(&self, owner: Oid) -> Option<&ViewRow> {
         self.rows.iter().flatten().find(|it| it.owner == owner)
-    }
-
-    pub fn type_spelled(&self, schema: Option<&str>, name: &str) -> Option<crate::FullType> {
-        let is_spelled = |it: &&ViewType| it.schema.as_deref() == schema && it.name == name;
-        self.types
-            .iter()
-            .find(is_spelled)
-            .map(|it| (it.ty, it.domain))
-    }
-
-    pub fn literal(&self, text: &str, ty: Type) -> Option<&ViewLiteral> {
-        (self.literals.iter()).find(|it| it.text == text && it.ty == ty)
     }
 }
 

@@ -8,15 +8,18 @@
 
 pub mod ast;
 mod parse;
+mod print;
 mod tokens;
 mod wording;
 
 pub use parse::spelling::{
-    Mention, Source, Spelling, quoted_literals, spelling, stars_after, with_outputs_named,
+    Mention, Source, Spelling, quoted_literals, spelling, spelling_of_body, stars_after,
+    with_outputs_named,
 };
 pub use parse::{
     MAX_NESTING, as_it_was_meant, copied_bytes, is_inflated, parse, parse_expression,
     parse_plpgsql, parse_standard_body, parse_stored, parse_type_name,
 };
+pub use print::{Printer, Reviser};
 pub use tokens::Census;
 pub use wording::Wording;

@@ -11,7 +11,7 @@ use super::comment::view_column;
 use super::constraint::constraint_place;
 use super::dependency::Piece;
 use super::editor::{Editor, kind_of};
-use super::enumeration::named_by_view;
+use super::enumeration::named_by;
 use super::index::index_mut;
 use super::partition::Reach;
 use super::{options, refuse};
@@ -266,7 +266,7 @@ impl Editor<'_> {
             .views()
             .find(|view| view.mentions.iter().any(|it| is_spelled(view, *it)))
         {
-            return Err(named_by_view("an object", &view.name));
+            return Err(named_by("an object", "view", &view.name));
         }
         let Some(schema) = to.or(object.schema()) else {
             return match object {

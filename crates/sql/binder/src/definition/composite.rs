@@ -112,6 +112,7 @@ impl Editor<'_> {
             let is_user = |it: &Object| {
                 row_types_in(it).into_iter().any(holds_it)
                     || matches!((it, change), (Object::View(view), Some(change)) if would_misread(after, view, oid, change))
+                    || matches!(it, Object::Routine(it) if loses_a_field(it, oid, before, after))
             };
             if let Some(user) = others.find(|it| is_user(it)) {
                 let (kind, user) = (user.kind_word(), user.name());
@@ -138,6 +139,24 @@ impl Editor<'_> {
             ))),
         }
     }
+}
+
+/// Whether a field of `owner` that the body of `routine` reads has gone, or has another type.
+fn loses_a_field(
+    routine: &catalog::Routine,
+    owner: Oid,
+    before: &Catalog,
+    after: &Catalog,
+) -> bool {
+    let kind = |catalog: &Catalog, at: usize| {
+        let field = catalog.stored_columns(owner).get(at)?;
+        Some((field.is_visible(), field.ty, field.modifier))
+    };
+    let mut used = routine
+        .bindings()
+        .into_iter()
+        .flat_map(|it| it.columns_used());
+    used.any(|(of, at)| of == owner && kind(before, at) != kind(after, at))
 }
 
 /// Whether the text of `view` could mean something else, once the fields of `owner` go from `old` to `new`.
@@ -175,7 +194,11 @@ fn row_types_in(object: &Object) -> Vec<FullType> {
     match object {
         Object::Table(table) => {
             table.columns.iter().for_each(|it| note(it.ty));
-            table.expressions().for_each(|it| each_type(it, &mut note));
+            let conditions = table.triggers.iter().flat_map(|it| &it.condition);
+            table
+                .expressions()
+                .chain(conditions)
+                .for_each(|it| each_type(it, &mut note));
         }
         Object::View(view) => (view
             .columns
@@ -183,6 +206,12 @@ fn row_types_in(object: &Object) -> Vec<FullType> {
             .map(|it| it.ty)
             .chain(view.types.iter().map(|it| it.ty)))
         .for_each(note),
+        Object::Routine(it) => {
+            let literals = it.bindings().into_iter().flat_map(|it| &it.literals);
+            literals.for_each(|it| note(it.ty));
+            let defaults = it.parameters.iter().flat_map(|it| &it.default);
+            defaults.for_each(|it| each_type(&it.0, &mut note));
+        }
         Object::UserType(it) => {
             let attributes = it.attributes().into_iter().flatten().map(|it| it.ty);
             attributes

@@ -101,11 +101,7 @@ pub fn dependencies(catalog: &Catalog, object: &Object) -> Vec<Dependency> {
         Object::View(view) => list.add_view(view),
         Object::UserType(it) => list.add_type(it),
         Object::Publication(it) => list.add_publication(it),
-        Object::Routine(routine) => list.add(
-            whole,
-            catalog.used_by(routine).map(Part::whole),
-            Tie::Blocks,
-        ),
+        Object::Routine(routine) => list.add_routine(routine),
         Object::Sequence(sequence) => {
             let column = sequence
                 .owned_by
@@ -275,9 +271,40 @@ impl List<'_> {
         }
     }
 
-    fn add_view(&mut self, view: &View) {
-        let whole = Part::whole(view.oid);
-        for source in &view.sources {
+    fn add_routine(&mut self, routine: &catalog::Routine) {
+        let (whole, catalog) = (Part::whole(routine.oid), self.catalog);
+        self.add(
+            whole,
+            catalog.used_by(routine).map(Part::whole),
+            Tie::Blocks,
+        );
+        let Some(bindings) = routine.bindings() else {
+            return;
+        };
+        self.add_referents(whole, bindings.referents());
+        for row in &bindings.rows {
+            let read = row.read.iter().map(|it| Piece::Column(*it).of(row.owner));
+            self.add(whole, read, Tie::Blocks);
+        }
+        for (table, it) in bindings
+            .constraints
+            .iter()
+            .filter_map(|it| catalog.constraint(it.oid))
+        {
+            self.add(
+                whole,
+                [Piece::Constraint(it.oid).of(table.oid)],
+                Tie::Blocks,
+            );
+        }
+    }
+
+    fn add_referents(&mut self, whole: Part, referents: catalog::Referents<'_>) {
+        for literal in referents.literals {
+            self.add_use_of_type(whole, literal.ty, None);
+            self.add_indexes(whole, &Expr::Constant(literal.value.clone()));
+        }
+        for source in referents.sources {
             let table = self
                 .catalog
                 .table(source.relation)
@@ -298,6 +325,11 @@ impl List<'_> {
                 Tie::Blocks,
             );
         }
+    }
+
+    fn add_view(&mut self, view: &View) {
+        let whole = Part::whole(view.oid);
+        self.add_referents(whole, view.referents());
         for row in view.rows.iter().flatten() {
             let table = self.catalog.table(row.owner);
             let read = table.map_or(Vec::new(), |it| row.positions_in(&it.columns));
@@ -305,12 +337,8 @@ impl List<'_> {
             self.add(whole, read.chain([Part::whole(row.owner)]), Tie::Blocks);
         }
         (view.columns.iter()).for_each(|it| self.add_use_of_type(whole, it.ty, it.modifier));
-        (view.literals.iter()).for_each(|it| self.add_use_of_type(whole, it.ty, None));
         let mentioned = view.mentions.iter().copied();
         self.add(whole, mentioned.map(Part::whole), Tie::Blocks);
-        for literal in &view.literals {
-            self.add_indexes(whole, &Expr::Constant(literal.value.clone()));
-        }
     }
 
     /// `tie` is to the columns that it reads.

@@ -33,6 +33,8 @@ pub struct Editor<'a> {
     pub seized: BTreeSet<Oid>,
     /// The sequences that it has given options, even if those change nothing.
     pub retuned: BTreeSet<Oid>,
+    /// The routines that it has given new bodies.
+    pub redefined: BTreeSet<Oid>,
     /// What must be found true of stored rows, besides all that follows from the changes to their tables.
     pub work: Vec<super::Work>,
     pub awaited_index: Option<Oid>,
@@ -54,6 +56,7 @@ impl<'a> Editor<'a> {
             held: BTreeMap::new(),
             seized: BTreeSet::new(),
             retuned: BTreeSet::new(),
+            redefined: BTreeSet::new(),
             work: Vec::new(),
             awaited_index: None,
             disowns: false,

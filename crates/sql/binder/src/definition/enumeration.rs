@@ -69,14 +69,14 @@ impl Editor<'_> {
         Ok(())
     }
 
-    /// Edits the expressions that tables and domains keep. An index whose own are changed is built again.
-    pub fn revise_expressions(&mut self, revise: impl Fn(&mut Expr)) {
+    /// Edits the expressions that tables, domains and routines keep. An index whose own are changed is built again.
+    pub fn revise_expressions(&mut self, mut revise: impl FnMut(&mut Expr)) {
         for old in self.names.catalog.clone().user_types() {
             let Some(mut domain) = old.domain().cloned() else {
                 continue;
             };
-            domain.default.iter_mut().for_each(&revise);
-            for_each_condition(&mut domain.constraints, &revise);
+            domain.default.iter_mut().for_each(&mut revise);
+            for_each_condition(&mut domain.constraints, &mut revise);
             if Some(&domain) != old.domain() {
                 self.put(UserType {
                     form: Form::Domain(domain),
@@ -84,9 +84,20 @@ impl Editor<'_> {
                 });
             }
         }
+        for old in self.names.catalog.clone().routines() {
+            let mut parameters = old.parameters.clone();
+            let defaults = parameters.iter_mut().flat_map(|it| &mut it.default);
+            defaults.for_each(|it| revise(&mut it.0));
+            if parameters != old.parameters {
+                self.put(catalog::Routine {
+                    parameters,
+                    ..catalog::Routine::clone(old)
+                });
+            }
+        }
         for table in self.names.catalog.clone().tables() {
             let mut revised = Table::clone(table);
-            for_each_expression(&mut revised, &revise);
+            for_each_expression(&mut revised, &mut revise);
             if revised == **table {
                 continue;
             }
@@ -154,9 +165,7 @@ impl Editor<'_> {
         let label = Value::Label(types::Label { number, name });
         self.put(enumeration);
         self.revise_expressions(|it| relabel(it, &label));
-        for view in self.before().views() {
-            self.respell_label(view, &label)?;
-        }
+        self.respell_label_in_texts(&label)?;
         for table in self.before().tables() {
             for (position, column) in table.visible_columns() {
                 if column.ty.scalar() == Type::Enum(oid.0) {
@@ -170,43 +179,82 @@ impl Editor<'_> {
         Ok(())
     }
 
-    /// A view is kept as text, so each literal in it that holds `label` is written anew.
-    fn respell_label(&mut self, view: &View, label: &Value) -> Bound<()> {
-        let (mut revised, mut spellings) = (view.clone(), BTreeMap::new());
-        for literal in &mut revised.literals {
-            let value = relabelled(&literal.value, label);
-            if value.is_identical(&literal.value) {
-                continue;
-            }
-            if !literal.is_sole {
-                return Err(named_by_view("a label", &view.name));
-            }
-            let old = std::mem::replace(&mut literal.text, value.to_string());
-            spellings.insert(old, literal.text.clone());
-            literal.value = value;
-        }
-        if spellings.is_empty() {
-            return Ok(());
-        }
-        for (span, text) in parser::quoted_literals(&view.query)?.into_iter().rev() {
-            if let Some(new) = spellings.get(&text) {
-                revised.query.replace_range(span, &quote_literal(new));
-            } else if spellings.values().any(|new| *new == text) {
-                // The view already reads the new spelling, and perhaps as something else.
-                let alike = revised.literals.iter_mut().filter(|it| it.text == text);
-                alike.for_each(|it| it.is_sole = false);
+    fn respell_label_in_texts(&mut self, label: &Value) -> Bound<()> {
+        for old in self.before().views() {
+            let mut view = View::clone(old);
+            let refusal = || named_by("a label", "view", &old.name);
+            if respell_label(&mut view.query, &mut view.literals, label, refusal)? {
+                self.put(view);
             }
         }
-        self.put(revised);
+        let bound = self
+            .catalog()
+            .routines()
+            .filter(|it| it.bindings().is_some());
+        for old in Vec::from_iter(bound.cloned()) {
+            let mut routine = catalog::Routine::clone(&old);
+            let refusal = || named_by("a label", old.kind.word(), &old.name);
+            if let catalog::Body::Standard {
+                text,
+                bindings: Some(bindings),
+                ..
+            } = &mut routine.body
+                && respell_label(
+                    text,
+                    &mut std::rc::Rc::make_mut(bindings).literals,
+                    label,
+                    refusal,
+                )?
+            {
+                self.put(routine);
+            }
+        }
         Ok(())
     }
 }
 
-pub fn named_by_view(what: &str, view: &str) -> SqlError {
+/// Writes anew each literal of a view's or a body's `text` that holds `label`, and says if there was any.
+fn respell_label(
+    text: &mut String,
+    literals: &mut [catalog::ViewLiteral],
+    label: &Value,
+    refusal: impl Fn() -> SqlError,
+) -> Bound<bool> {
+    let mut spellings = BTreeMap::new();
+    for literal in &mut *literals {
+        let value = relabelled(&literal.value, label);
+        if value.is_identical(&literal.value) {
+            continue;
+        }
+        if !literal.is_sole {
+            return Err(refusal());
+        }
+        let old = std::mem::replace(&mut literal.text, value.to_string());
+        spellings.insert(old, literal.text.clone());
+        literal.value = value;
+    }
+    if spellings.is_empty() {
+        return Ok(false);
+    }
+    for (span, quoted) in parser::quoted_literals(text)?.into_iter().rev() {
+        if let Some(new) = spellings.get(&quoted) {
+            text.replace_range(span, &quote_literal(new));
+        } else if spellings.values().any(|new| *new == quoted) {
+            // The text already reads the new spelling, and perhaps as something else.
+            let alike = literals.iter_mut().filter(|it| it.text == quoted);
+            alike.for_each(|it| it.is_sole = false);
+        }
+    }
+    Ok(true)
+}
+
+pub fn named_by(what: &str, kind: &str, name: &str) -> SqlError {
     SqlError::unsupported(format!(
-        "renaming or moving {what} that view \"{view}\" names"
+        "renaming or moving {what} that {kind} \"{name}\" names"
     ))
-    .with_hint("Drop the view first, and create it again afterwards, in one transaction.")
+    .with_hint(format!(
+        "Drop the {kind} first, and create it again afterwards, in one transaction."
+    ))
 }
 
 fn for_each_condition(constraints: &mut [catalog::Constraint], mut visit: impl FnMut(&mut Expr)) {
@@ -225,6 +273,8 @@ fn for_each_expression(table: &mut Table, mut visit: impl FnMut(&mut Expr)) {
         }
     }
     for_each_condition(&mut table.constraints, &mut visit);
+    let conditions = table.triggers.iter_mut().flat_map(|it| &mut it.condition);
+    conditions.for_each(&mut visit);
     for index in &mut table.indexes {
         let keys = index.keys.iter_mut().map(|key| &mut key.value);
         keys.chain(&mut index.predicate).for_each(&mut visit);

@@ -24,12 +24,17 @@ impl Editor<'_> {
     /// but its names are looked up now.
     pub fn query(&self, query: &Query) -> Bound<ViewQuery> {
         let query = view_query(query, &self.names)?;
-        for need in &query.needs.uses {
+        self.require_schemas(&query.needs).map(|()| query)
+    }
+
+    /// Requires USAGE on each schema in which a definition's text has looked up a name.
+    pub fn require_schemas(&self, needs: &catalog::Needs) -> Bound<()> {
+        for need in &needs.uses {
             if let Use::Object(schema, Privileges::USAGE, _) = need.what {
                 self.require(Privileges::USAGE, schema)?;
             }
         }
-        Ok(query)
+        Ok(())
     }
 
     pub fn default(&self, value: &Expression, column: &Column) -> Bound<Expr> {
@@ -157,6 +162,7 @@ impl Editor<'_> {
     ) -> Bound<T> {
         let mut inputs = Inputs::new(&[], Inference::FirstUse);
         let mut scope = Scope::new(&self.names, &mut inputs);
+        scope.marks_omissions = self.stores_bindings();
         scope.enter(Clause::Stored(place));
         if let Some(table) = table {
             scope.add_table(&Rc::new(table.clone()), None);

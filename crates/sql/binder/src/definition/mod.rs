@@ -95,7 +95,9 @@ pub fn define(step: Step<'_>, circumstances: Circumstances<'_>) -> Bound<Alterat
     let mut editor = Editor::new(circumstances);
     let outcome = match step {
         Step::Begin(Command::CreateIndex(it)) => editor.create_index(it, IndexState::DeleteOnly),
-        Step::Run(command) | Step::Begin(command) => editor.run(command),
+        Step::Run(command) | Step::Begin(command) => {
+            editor.keeping_bodies(command, |it| it.run(command))
+        }
         Step::Advance(index, from) => {
             editor.advance_index(index, from);
             Ok(())

@@ -78,10 +78,13 @@ impl Editor<'_> {
         let mut sources = self.catalog().views().flat_map(|view| &view.sources);
         let generates = |column: &Column| matches!(&column.source, Source::Generated(value) if columns_read(value).contains(&at));
         let mut rows = self.catalog().views().filter_map(|it| it.row_of(table.oid));
+        let mut bodies = self.catalog().routines().filter_map(|it| it.bindings());
         let user = if sources.any(|it| it.relation == table.oid && it.read.contains(&at))
             || rows.any(|it| it.read.contains(&table.columns[at].name))
         {
             "a view or rule"
+        } else if bodies.any(|it| it.columns_used().any(|it| it == (table.oid, at))) {
+            "a function or procedure"
         } else if table.columns.iter().any(generates) {
             "a generated column"
         } else {
@@ -96,10 +99,7 @@ impl Editor<'_> {
         let original = self.before().table(table.oid).expect("it is being altered");
         let column = &table.columns[at];
         let (name, ty) = (&column.name, column.ty);
-        let itself = Expression::Column(ColumnName {
-            table: None,
-            name: name.clone(),
-        });
+        let itself = Expression::Column(ColumnName::new(None, name.clone()));
         let value = self.transformed(using.unwrap_or(&itself), original, column);
         value.map_err(|error| match error.state {
             SqlState::DATATYPE_MISMATCH if error.message.starts_with("column ") => {

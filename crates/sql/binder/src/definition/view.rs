@@ -66,6 +66,7 @@ impl Editor<'_> {
             types: query.wording.types,
             search_path: self.names.schemas().map(|it| it.oid).collect(),
             rows: Some(query.rows).filter(|it| !it.is_empty() || !query.mentions.is_empty()),
+            hidden_extensions: self.hidden_extensions(&query.mentions),
             mentions: query.mentions,
             comment: None,
         };
@@ -87,6 +88,15 @@ impl Editor<'_> {
         }
         self.put(view);
         Ok(())
+    }
+
+    fn hidden_extensions(&self, mentions: &[Oid]) -> Vec<Oid> {
+        let is_hidden = |oid: &Oid| {
+            let home = self.catalog().extension(*oid).and_then(|it| it.schema);
+            self.stores_bindings()
+                && home.is_some_and(|home| self.names.schemas().all(|it| it.oid != home))
+        };
+        mentions.iter().copied().filter(is_hidden).collect()
     }
 
     /// A view that an earlier release stored does not say what its collations are, but its query does.

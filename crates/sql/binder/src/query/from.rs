@@ -146,11 +146,8 @@ impl Scope<'_> {
 
     /// `ONLY` changes nothing, except that it would leave a partitioned table no rows.
     pub fn check_only(&self, name: &QualifiedName, is_only: bool) -> Bound<()> {
-        match is_only.then(|| {
-            self.resolver
-                .relation_named(name.schema.as_deref(), &name.name)
-        }) {
-            Some(Some(catalog::Relation::Table(it))) if it.partitioning.is_some() => Err(
+        match is_only.then(|| self.relation_named(name)) {
+            Some(Ok(Named::Table(it))) if it.partitioning.is_some() => Err(
                 types::SqlError::unsupported("ONLY before a partitioned table"),
             ),
             _ => Ok(()),
@@ -171,11 +168,7 @@ impl Scope<'_> {
             self.forbid_named_lock(called, "a WITH query")?;
             return Ok((relation, Item::new(Some(&name.name), columns, first)));
         }
-        let source = self.views.source(name);
-        let found = match &source {
-            Some(source) => Named::with_oid(source.relation, &self.resolver)?,
-            None => self.other_relation(name)?,
-        };
+        let found = self.relation_named(name)?;
         self.need_to_find(&found);
         self.need_rows(&found, !self.locking_of(called).is_empty());
         let (relation, mut item) = match &found {
@@ -209,13 +202,10 @@ impl Scope<'_> {
         };
         item.name = Some(name.name.clone());
         item.schema = name.schema.clone().or(found.schema(&self.resolver));
-        if source.is_some() || alias.is_some_and(|it| !it.columns.is_empty()) {
+        if alias.is_some_and(|it| !it.columns.is_empty()) {
             item.own_columns = Some(item.columns.clone());
         }
-        match source {
-            Some(source) => super::view::name_as_then(&mut item, &source, first),
-            None => self.views.note_source(name, &found, &mut item, first),
-        }
+        self.views.know_columns(name, found.oid(), &mut item, first);
         Ok((relation, item))
     }
 

@@ -26,7 +26,7 @@ impl Scope<'_> {
         let (mut calls, mut columns, mut is_scalar) = (Vec::new(), Vec::new(), false);
         let (mut outputs, mut sources, mut width) = (Vec::new(), Vec::new(), 0);
         let mut row_type = None;
-        for FromFunction { call, definitions } in &written {
+        for function @ FromFunction { call, definitions } in &written {
             let mut add_records = |(call, fields): (Expr, Fields)| {
                 for (output, column, source) in fields {
                     sources.push((columns.len(), source));
@@ -50,6 +50,7 @@ impl Scope<'_> {
                 {
                     row_type = Some(catalog::Oid(oid));
                 }
+                self.note_row_source(function, value.ty);
                 add_records(self.composite_rows(value, width)?);
                 width += 1;
                 continue;
@@ -59,12 +60,10 @@ impl Scope<'_> {
                 .to_owned();
             let (call, own) = self.function_columns(&name, value)?;
             is_scalar = written.len() == 1 && !ordinality && own.len() == 1;
-            calls.push(SetCall {
-                call,
-                width: own.len(),
-            });
-            outputs.extend((width..width + own.len()).map(Expr::Column));
-            width += own.len();
+            let count = own.len();
+            calls.push(SetCall { call, width: count });
+            outputs.extend((width..width + count).map(Expr::Column));
+            width += count;
             columns.extend(own);
         }
         if ordinality {
@@ -78,6 +77,7 @@ impl Scope<'_> {
         };
         (sources.into_iter()).for_each(|(at, source)| item.columns[at].source = source);
         item.own_columns = row_type.map(|_| item.columns.clone());
+        (item.columns).retain_mut(|it| self.name_field_as_then(&mut it.description, it.source));
         let rows = self.function_scan(calls, ordinality)?;
         Ok((rows.project(outputs), item))
     }

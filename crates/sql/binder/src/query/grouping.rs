@@ -129,9 +129,9 @@ impl Scope<'_> {
     /// Unlike ORDER BY, GROUP BY prefers a column of FROM to an output of the same name.
     fn group_key(&mut self, key: &Expression, outputs: &mut Outputs) -> Bound<Key> {
         let in_from = match key {
-            Expression::Column(ColumnName { table: None, name }) => {
-                self.unqualified(self.levels.len() - 1, name)?.is_some()
-            }
+            Expression::Column(ColumnName {
+                table: None, name, ..
+            }) => self.unqualified(self.levels.len() - 1, name)?.is_some(),
             _ => false,
         };
         let (expr, ty, output) =

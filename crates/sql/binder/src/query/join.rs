@@ -34,8 +34,8 @@ impl Scope<'_> {
                 let bind = |scope: &mut Self| scope.condition("JOIN/ON", condition);
                 (Some(self.hiding(start, bind)?), Vec::new())
             }
-            JoinCondition::Using { columns, .. } => self.using(join.kind, columns, &mut sides)?,
-            JoinCondition::Natural => self.using(join.kind, &common_names(&sides), &mut sides)?,
+            JoinCondition::Using { columns, .. } => self.using(join, columns, &mut sides)?,
+            JoinCondition::Natural => self.using(join, &common_names(&sides), &mut sides)?,
         };
         self.name_join(join, start, merged, sides)?;
         let is_left = |part: &Expr| matches!(part, Expr::Column(it) if *it >= left.first);
@@ -106,11 +106,11 @@ impl Scope<'_> {
     /// Takes the named columns out of both sides, and gives a condition and one column for each.
     fn using(
         &mut self,
-        kind: JoinKind,
+        join: &ast::Join,
         names: &[String],
         [left, right]: &mut Sides,
     ) -> Bound<(Option<Expr>, Vec<ItemColumn>)> {
-        let (mut tests, mut merged) = (Vec::new(), Vec::new());
+        let (mut tests, mut merged, mut pairs) = (Vec::new(), Vec::new(), Vec::new());
         for (index, name) in names.iter().enumerate() {
             if names[..index].contains(name) {
                 let message =
@@ -122,7 +122,11 @@ impl Scope<'_> {
                 self.views.note_read(column.source);
                 self.need_column(&column.description);
             }
-            merged.push(self.merge(kind, &pair)?);
+            pairs.push(pair);
+        }
+        self.note_join(join, &pairs);
+        for pair in &pairs {
+            merged.push(self.merge(join.kind, pair)?);
             let operands = pair.iter().map(ItemColumn::typed).collect();
             tests.push(self.apply_operator("=", operands)?.expr);
         }

@@ -282,7 +282,9 @@ pub fn check_ordered(ty: Type) -> Bound<()> {
 pub fn output_named(clause: &str, item: &Expression, outputs: &Outputs) -> Bound<Option<usize>> {
     let width = outputs.columns.len();
     match item {
-        Expression::Column(ColumnName { table: None, name }) => {
+        Expression::Column(ColumnName {
+            table: None, name, ..
+        }) => {
             let mut named = (0..width).filter(|&output| outputs.columns[output].name == *name);
             let Some(first) = named.next() else {
                 return Ok(None);

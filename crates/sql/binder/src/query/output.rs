@@ -1,6 +1,6 @@
 //! The select list, or RETURNING: the columns of a result and their names.
 
-use parser::ast::{Expression, Output, SubqueryUse};
+use parser::ast::{Expression, Output, Subquery, SubqueryUse};
 use types::{Expr, SqlError, SqlState};
 
 use crate::scope::{Scope, Typed};
@@ -104,45 +104,52 @@ impl Scope<'_> {
 
     /// Of an expression that has been bound.
     pub fn default_name<'n>(&'n self, expression: &'n Expression) -> &'n str {
-        self.own_name(expression)
-            .unwrap_or_else(|| match expression {
-                Expression::Cast(_, to) => &to.name,
-                Expression::Case(_) => "case",
-                Expression::Collate(value, _) | Expression::Subscript(value, _) => {
-                    self.default_name(value)
-                }
-                _ => "?column?",
-            })
+        let known = &self.subquery_names;
+        default_name(expression, &|it| {
+            known.get(&std::ptr::from_ref(it)).map(String::as_str)
+        })
     }
+}
 
-    /// A name that survives being cast, or being the ELSE of a CASE.
-    fn own_name<'n>(&'n self, expression: &'n Expression) -> Option<&'n str> {
-        match expression {
-            Expression::Column(column) => Some(&column.name),
-            Expression::WholeRow(table, _) => Some(&table.name),
-            Expression::Call(call) => Some(&call.function.name),
-            Expression::Grouping(_) => Some("grouping"),
-            Expression::Coalesce(_) => Some("coalesce"),
-            Expression::NullIf(_) => Some("nullif"),
-            Expression::Greatest(_) => Some("greatest"),
-            Expression::Least(_) => Some("least"),
-            Expression::Array(_) => Some("array"),
-            Expression::Row(_) => Some("row"),
-            Expression::Field(_, name) => name.as_deref(),
-            Expression::Cast(value, _)
-            | Expression::Collate(value, _)
-            | Expression::Subscript(value, _) => self.own_name(value),
-            Expression::Case(case) => self.own_name(case.otherwise.as_ref()?),
-            Expression::Subquery(subquery) => match subquery.usage {
-                SubqueryUse::Scalar => self
-                    .subquery_names
-                    .get(&std::ptr::from_ref(&**subquery))
-                    .map(String::as_str),
-                SubqueryUse::Exists => Some("exists"),
-                SubqueryUse::Array => Some("array"),
-                SubqueryUse::Any(..) | SubqueryUse::All(..) => None,
-            },
-            _ => None,
+/// Gives what a scalar subquery calls its column.
+type InnerName<'f, 'n> = &'f dyn Fn(&Subquery) -> Option<&'n str>;
+
+/// What an output is called for want of an alias.
+pub fn default_name<'n>(expression: &'n Expression, inner: InnerName<'_, 'n>) -> &'n str {
+    own_name(expression, inner).unwrap_or_else(|| match expression {
+        Expression::Cast(_, to) => &to.name,
+        Expression::Case(_) => "case",
+        Expression::Collate(value, _) | Expression::Subscript(value, _) => {
+            default_name(value, inner)
         }
+        _ => "?column?",
+    })
+}
+
+/// A name that survives being cast, or being the ELSE of a CASE.
+fn own_name<'n>(expression: &'n Expression, inner: InnerName<'_, 'n>) -> Option<&'n str> {
+    match expression {
+        Expression::Column(column) => Some(&column.name),
+        Expression::WholeRow(table, _) => Some(&table.name),
+        Expression::Call(call) => Some(&call.function.name),
+        Expression::Grouping(_) => Some("grouping"),
+        Expression::Coalesce(_) => Some("coalesce"),
+        Expression::NullIf(_) => Some("nullif"),
+        Expression::Greatest(_) => Some("greatest"),
+        Expression::Least(_) => Some("least"),
+        Expression::Array(_) => Some("array"),
+        Expression::Row(_) => Some("row"),
+        Expression::Field(_, name) => name.as_deref(),
+        Expression::Cast(value, _)
+        | Expression::Collate(value, _)
+        | Expression::Subscript(value, _) => own_name(value, inner),
+        Expression::Case(case) => own_name(case.otherwise.as_ref()?, inner),
+        Expression::Subquery(subquery) => match subquery.usage {
+            SubqueryUse::Scalar => inner(subquery),
+            SubqueryUse::Exists => Some("exists"),
+            SubqueryUse::Array => Some("array"),
+            SubqueryUse::Any(..) | SubqueryUse::All(..) => None,
+        },
+        _ => None,
     }
 }

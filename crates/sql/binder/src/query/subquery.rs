@@ -19,6 +19,10 @@ impl Scope<'_> {
         if may_repeat
             && let Some((_, value, name)) = known.find(|known| known.0 == *written).cloned()
         {
+            if self.choices.is_some() {
+                // Its names stand elsewhere in the text, and so must be noted too.
+                self.new_subquery(written)?;
+            }
             self.subquery_names.insert(written, name);
             return Ok(value);
         }

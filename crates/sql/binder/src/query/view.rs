@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use catalog::{Namespace, Needs, Oid, View, ViewRow, ViewSource};
+use catalog::{Bindings, Namespace, Needs, Oid, Referents, View, ViewRow, ViewSource};
 use parser::ast::{self, QualifiedName, Statement};
 use types::{Expr, SqlError, SqlState};
 
@@ -18,17 +18,29 @@ pub enum Views {
     /// The statement's.
     #[default]
     Outside,
-    /// That of a view that is being made.
+    /// That of a view or a standard body that is being made.
     Defining(Noted),
     Expanding(Rc<View>),
+    /// That of a standard body, which has these bindings.
+    Running(Rc<Bindings>),
 }
 
-/// What a new view has read so far.
+/// What a new view or body has read so far.
 #[derive(Default)]
 pub struct Noted {
-    sources: Vec<ViewSource>,
+    pub sources: Vec<ViewSource>,
     /// Each with the names of all its fields.
-    rows: Vec<(ViewRow, Vec<String>)>,
+    pub rows: Vec<(ViewRow, Vec<String>)>,
+    is_body: bool,
+}
+
+impl Noted {
+    pub fn of_body() -> Self {
+        Self {
+            is_body: true,
+            ..Self::default()
+        }
+    }
 }
 
 /// What the catalog must keep of a view's query, beside its text.
@@ -55,7 +67,7 @@ pub fn view_query(query: &ast::Query, names: &Namespace) -> Bound<ViewQuery> {
     let base = only_source(query).filter(|_| scope.level().keeps_rows);
     let needs = scope.take_needs();
     let wording = scope.wording;
-    let Views::Defining(Noted { sources, rows }) = scope.views else {
+    let Views::Defining(Noted { sources, rows, .. }) = scope.views else {
         unreachable!("expanding a view puts this back")
     };
     if inputs.has_parameters() {
@@ -90,26 +102,56 @@ fn only_source(query: &ast::Query) -> Option<&QualifiedName> {
 
 impl Views {
     pub fn allow_writes(&self) -> bool {
-        matches!(self, Self::Outside)
+        matches!(self, Self::Outside | Self::Running(_)) || self.defines_a_body()
     }
 
-    /// What `name` meant when the view that is being expanded was made.
+    pub fn defines_a_body(&self) -> bool {
+        matches!(self, Self::Defining(it) if it.is_body)
+    }
+
+    /// What the text's names meant, if it was bound before.
+    pub fn referents(&self) -> Option<Referents<'_>> {
+        match self {
+            Self::Expanding(view) => Some(view.referents()),
+            Self::Running(bindings) => Some(bindings.referents()),
+            Self::Outside | Self::Defining(_) => None,
+        }
+    }
+
+    /// What `name` meant when the text was first bound.
     pub fn source(&self, name: &QualifiedName) -> Option<ViewSource> {
-        let Self::Expanding(view) = self else {
-            return None;
-        };
-        view.sources.iter().find(|it| is_spelled(it, name)).cloned()
+        (self
+            .referents()?
+            .source_spelled(name.schema.as_deref(), &name.name))
+        .cloned()
     }
 
-    /// Notes that `name` means `found`, whose columns begin at `first` in the level's row.
-    pub fn note_source(
+    /// Gives `item` the columns that the text knows `name` to have, or notes what they are now.
+    pub fn know_columns(
         &mut self,
         name: &QualifiedName,
-        found: &Named,
+        relation: Option<Oid>,
         item: &mut Item,
         first: usize,
     ) {
-        let (Self::Defining(Noted { sources, .. }), Some(relation)) = (self, found.oid()) else {
+        match self.source(name) {
+            Some(source) => {
+                item.own_columns = Some(item.columns.clone());
+                name_as_then(item, &source, first);
+            }
+            None => self.note_source(name, relation, item, first),
+        }
+    }
+
+    /// Notes that `name` means `relation`, whose columns begin at `first` in the level's row.
+    fn note_source(
+        &mut self,
+        name: &QualifiedName,
+        relation: Option<Oid>,
+        item: &mut Item,
+        first: usize,
+    ) {
+        let (Self::Defining(Noted { sources, .. }), Some(relation)) = (self, relation) else {
             return;
         };
         let known = sources.iter().position(|it| is_spelled(it, name));
@@ -162,7 +204,7 @@ impl Views {
     }
 
     pub fn note_read(&mut self, source: Option<Provenance>) {
-        let Self::Defining(Noted { sources, rows }) = self else {
+        let Self::Defining(Noted { sources, rows, .. }) = self else {
             return;
         };
         match source {
@@ -194,7 +236,7 @@ impl Views {
 }
 
 /// Gives `item` just the columns that a view knows it to have, by the names that they had then.
-pub fn name_as_then(item: &mut Item, source: &ViewSource, first: usize) {
+fn name_as_then(item: &mut Item, source: &ViewSource, first: usize) {
     let mut now = std::mem::take(&mut item.columns);
     for (at, name) in source.columns.iter().enumerate() {
         let Some(name) = name else { continue };
@@ -229,8 +271,15 @@ impl Scope<'_> {
         }
     }
 
-    /// The relation that `name` means, which is none of the sources of a view being expanded.
-    pub(super) fn other_relation(&self, name: &QualifiedName) -> Bound<Named> {
+    /// The relation that `name` means, or meant when the text was first bound.
+    pub fn relation_named(&self, name: &QualifiedName) -> Bound<Named> {
+        if let Some(source) = self.views.source(name) {
+            return Named::with_oid(source.relation, &self.resolver);
+        }
+        if let Views::Running(_) = self.views {
+            let system = ["information_schema", "ledgerline"];
+            return relation_on(system.into_iter(), name, &self.resolver);
+        }
         let Views::Expanding(view) = &self.views else {
             return relation(name, &self.resolver);
         };
@@ -251,11 +300,12 @@ impl Scope<'_> {
         let outside = (
             std::mem::replace(&mut self.levels, vec![Level::new(Boundary::Open)]),
             std::mem::replace(&mut self.views, Views::Expanding(view.clone())),
+            self.choices.take(),
         );
         let reader = self.resolver.enter_view();
         let bound = self.deeper(|scope| scope.settled(&query, around));
         self.resolver.leave_view(reader);
-        (self.levels, self.views) = outside;
+        (self.levels, self.views, self.choices) = outside;
         self.need_view(view);
         let mut query = bound?;
         for ((column, own), number) in query.columns.iter_mut().zip(&view.columns).zip(1..) {

@@ -4,9 +4,10 @@
 //! `*` are written into that text as what they meant when the view was made, and a dump keeps them
 //! too. What a type's name or a literal names in the catalog is kept beside the text, by identity.
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 
-use catalog::{ViewLiteral, ViewSource, ViewType};
+use catalog::{BoundName, ViewLiteral, ViewSource, ViewType};
 use parser::Mention;
 use parser::ast::{ColumnName, Location, QualifiedName, TypeName};
 use types::identifier::quote;
@@ -31,6 +32,10 @@ pub struct Wording {
     /// What FROM calls the tables and views whose whole rows are read.
     whole_rows: BTreeSet<String>,
     pub types: Vec<ViewType>,
+    /// See [`catalog::Bindings`], for these three.
+    pub routines: BTreeSet<BoundName>,
+    pub extensions: RefCell<BTreeSet<BoundName>>,
+    pub constraints: BTreeSet<BoundName>,
     names_a_role: bool,
 }
 
@@ -51,8 +56,8 @@ impl Scope<'_> {
     /// The type that a name means here.
     pub fn type_named(&mut self, written: &TypeName) -> Bound<(Type, Option<Modifier>)> {
         let TypeName { schema, name, .. } = written;
-        if let Views::Expanding(view) = &self.views
-            && let Some(ty) = view.type_spelled(schema.as_deref(), name)
+        if let Some(bound) = self.views.referents()
+            && let Some(ty) = bound.type_spelled(schema.as_deref(), name)
         {
             return modified(self.resolver.type_as_then(ty), written);
         }
@@ -77,12 +82,9 @@ impl Scope<'_> {
         Ok(found)
     }
 
-    /// What a literal named when the view that is being expanded was made.
+    /// What a literal named when the text was first bound.
     pub fn literal_as_then(&self, text: &str, ty: Type) -> Option<Value> {
-        let Views::Expanding(view) = &self.views else {
-            return None;
-        };
-        Some(view.literal(text, ty)?.value.clone())
+        Some(self.views.referents()?.literal(text, ty)?.value.clone())
     }
 
     pub fn note_literal(&mut self, text: &str, ty: Type, value: &Value) {
@@ -120,12 +122,26 @@ impl Scope<'_> {
         // That of `TABLE t` stands nowhere.
         if matches!(self.views, Views::Defining(_))
             && offset > 0
-            && let Some(columns) = self.names_for_star(table).filter(|it| !it.is_empty())
+            && let Some(columns) = self
+                .names_for_star(table)
+                .or_else(|| self.names_for_fields(table?))
+            && !columns.is_empty()
         {
             let spelled = Vec::from_iter(columns.iter().map(spelling));
             let star = Star::Columns(spelled.join(", "));
             self.wording.stars.insert(offset, star);
         }
+    }
+
+    /// Names that mean what `parameter.*` does.
+    fn names_for_fields(&mut self, parameter: &QualifiedName) -> Option<Vec<ColumnName>> {
+        let ty = self.record_variable(parameter)?.ty?;
+        let fields = self.resolver.row_columns(ty)?.into_iter();
+        Some(
+            fields
+                .map(|it| ColumnName::new(Some(parameter.clone()), it.name))
+                .collect(),
+        )
     }
 
     /// Notes what `(record).*` is short for.
@@ -209,7 +225,7 @@ impl Wording {
                 continue;
             };
             let Some(spelling) = uses.lasting_spelling(&text, zone) else {
-                let feature = format!("a view that reads '{text}' as two different values");
+                let feature = format!("a definition that reads '{text}' as two different values");
                 let hint = "Spell one of them otherwise: a blank at its end will do.";
                 return Err(SqlError::unsupported(feature).with_hint(hint));
             };

@@ -11,7 +11,6 @@ use super::overloads::{Reading, choose, passed};
 use crate::algebra::Relation;
 use crate::call::wrong_kind;
 use crate::coerce::types_of;
-use crate::query::Views;
 use crate::scope::{Clause, Scope, Typed};
 use crate::{Bound, Derivation, ResultColumn, Work};
 
@@ -47,6 +46,9 @@ impl Scope<'_> {
             && call.over.is_none();
         let mut arguments = self.bind_all_but_rows(written)?;
         let reading = choose(call, routines, &arguments)?;
+        if let Some(reading) = &reading {
+            self.note_reading(call, reading, &arguments);
+        }
         self.bind_rows(written, &mut arguments, reading.as_ref())?;
         let Some(reading) = reading else {
             if !is_plain || call.is_variadic || signature::is_aggregate(&name.name) {
@@ -61,12 +63,7 @@ impl Scope<'_> {
         let mut applied = self.apply_routine(&reading, arguments)?;
         check_kind(&routine, name, is_plain)?;
         if routine.kind == RoutineKind::Aggregate {
-            let element = if is_listable {
-                written[0].clone()
-            } else {
-                Expression::Row(written.to_vec())
-            };
-            let group = self.group_as_array(call, element)?;
+            let group = self.group_as_array(call, written, &reading, is_listable)?;
             applied.operands.splice(..routine.inputs().count(), [group]);
         }
         Ok(Some(
@@ -105,18 +102,45 @@ impl Scope<'_> {
     }
 
     /// A user's aggregate is folded over an array of its inputs, so it takes every clause that `array_agg` does.
-    fn group_as_array(&mut self, call: &Call, element: Expression) -> Bound<Expr> {
-        let function = QualifiedName {
-            schema: Some("pg_catalog".to_owned()),
-            name: "array_agg".to_owned(),
+    fn group_as_array(
+        &mut self,
+        call: &Call,
+        written: &[Expression],
+        reading: &Reading,
+        is_listable: bool,
+    ) -> Bound<Expr> {
+        let (mut call, mut inputs) = (call.clone(), written.to_vec());
+        let is_distinct = matches!(call.arguments, CallArguments::Distinct(_));
+        let schema = || Some("pg_catalog".to_owned());
+        // Inputs are told apart as values of their parameters' types.
+        for (input, pattern) in inputs.iter_mut().zip(&reading.patterns) {
+            if let (true, &Pattern::Exactly(ty)) = (is_distinct, pattern)
+                && Type::built_in(ty.catalog_name()) == Some(ty)
+            {
+                let to = TypeName {
+                    schema: schema(),
+                    name: ty.catalog_name().to_owned(),
+                    modifiers: Vec::new(),
+                    is_array: false,
+                };
+                let cast = Expression::Cast(input.clone().into(), to.into());
+                let keys = call.order.iter_mut().map(|it| &mut it.expression);
+                (keys.filter(|it| *it == input)).for_each(|it| *it = cast.clone());
+                *input = cast;
+            }
+        }
+        if !is_listable {
+            inputs = vec![Expression::Row(inputs)];
+        }
+        (call.function.schema, call.function.name) = (schema(), "array_agg".to_owned());
+        call.arguments = match is_distinct {
+            true => CallArguments::Distinct(inputs),
+            false => CallArguments::All(inputs),
         };
-        Ok(self
-            .call(&Call {
-                function,
-                arguments: CallArguments::All(vec![element]),
-                ..call.clone()
-            })?
-            .expr)
+        let outer = std::mem::replace(&mut self.gathers_inputs, !is_listable);
+        let group = self.call(&call);
+        self.gathers_inputs = outer;
+        Ok(group?.expr)
     }
 
     fn result_of_routine(&mut self, routine: &Routine, applied: Applied) -> Bound<Typed> {
@@ -196,21 +220,34 @@ impl Scope<'_> {
         ty: Type,
         mut given: Vec<Typed>,
     ) -> Bound<Expr> {
-        match (given.pop(), &parameter.default) {
-            (Some(row), _) if ty == Type::Record && row.ty.is_some() => Ok(row.expr),
-            (Some(value), _) => self.assign(
+        match given.pop() {
+            Some(row) if ty == Type::Record && row.ty.is_some() => Ok(row.expr),
+            Some(value) => self.assign(
                 value,
                 &Column {
                     modifier: parameter.ty.modifier(),
                     ..Column::new(&parameter.name, ty)
                 },
             ),
-            (None, Some((default, Some(from)))) => {
-                self.convert(Typed::new(default.unmarked(), *from), ty)
-            }
-            (None, Some((default, None))) => self.convert(Typed::unknown(default.clone()), ty),
-            (None, None) => unreachable!("the reading has been found to fit"),
+            None => self.omitted_argument(parameter, ty),
         }
+    }
+
+    /// A parameter's default, as an argument of type `ty`.
+    pub(crate) fn omitted_argument(&mut self, parameter: &Parameter, ty: Type) -> Bound<Expr> {
+        let value = match &parameter.default {
+            Some((default, Some(from))) if self.marks_omissions => {
+                Typed::new(default.clone(), *from)
+            }
+            Some((default, Some(from))) => Typed::new(default.unmarked(), *from),
+            Some((default, None)) => Typed::unknown(default.clone()),
+            None => unreachable!("the reading has been found to fit"),
+        };
+        let value = self.convert(value, ty)?;
+        Ok(match self.marks_omissions {
+            true => Expr::Apply(Operation::Omitted, vec![value]),
+            false => value,
+        })
     }
 
     /// Even through a view, it is the current role that must be allowed to.
@@ -218,7 +255,7 @@ impl Scope<'_> {
         self.mention(routine.oid.0);
         let what = catalog::Use::Object(routine.oid, Privileges::EXECUTE, Extent::Whole);
         self.needs.uses.insert(catalog::Need { via: None, what });
-        if !matches!(self.views, Views::Expanding(_)) {
+        if self.views.referents().is_none() {
             self.need(Privileges::USAGE, routine.schema, Extent::Whole);
         }
     }
@@ -276,6 +313,7 @@ impl Scope<'_> {
             ));
         }
         let reading = choose_procedure(call, routines, &arguments)?;
+        self.note_reading(call, &reading, &arguments);
         self.bind_rows(written, &mut arguments, Some(&reading))?;
         let slot = |place| match arguments[reading.places.iter().position(|it| *it == place)?].expr
         {
@@ -367,6 +405,9 @@ pub fn support_call(
                     routine,
                 };
                 let applied = scope.apply_routine(&reading, arguments)?;
+                // Its name was looked up when the aggregate was made.
+                let uses = &mut scope.needs.uses;
+                uses.retain(|it| !matches!(it.what, catalog::Use::Object(_, Privileges::USAGE, _)));
                 scope.result_of_routine(&reading.routine, applied)?
             }
         };

@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use catalog::{Parameter, ParameterMode, Routine, RoutineKind};
+use catalog::{BoundName, Parameter, ParameterMode, Routine, RoutineKind};
 use parser::ast::{Call, QualifiedName};
 use types::signature::{self, Pattern};
 
@@ -68,37 +68,97 @@ impl Reading {
         })
     }
 
-    /// Decides between two that want the same types: by their domains, and then against VARIADIC.
-    fn merit(&self, arguments: &[Typed]) -> (usize, bool) {
-        let (parameters, pairs) = (passed(&self.routine), self.places.iter().zip(arguments));
-        let domain = |it: &Typed| it.modifier.filter(|it| it.as_domain().is_some());
-        (
-            pairs
-                .filter(|(place, it)| parameters[**place].ty.modifier() == domain(it))
-                .count(),
-            !self.gathers,
-        )
+    /// For each argument, the domain that its parameter is of, if any.
+    fn domains(&self) -> Vec<Option<types::Modifier>> {
+        let parameters = passed(&self.routine);
+        self.places
+            .iter()
+            .map(|it| parameters[*it].ty.modifier())
+            .collect()
+    }
+
+    /// Whether it wants a domain, and the arguments are of just the types that it wants.
+    fn matches_domains(&self, arguments: &[Typed]) -> bool {
+        let types = arguments.iter().map(|it| it.ty.map(Pattern::Exactly));
+        self.domains().iter().any(Option::is_some)
+            && arguments.iter().map(domain_of).eq(self.domains())
+            && types.eq(self.patterns.iter().copied().map(Some))
+    }
+
+    fn overload(&self) -> signature::Overload {
+        let domains = self.domains();
+        signature::Overload {
+            patterns: self.patterns.clone(),
+            domains: (0..domains.len())
+                .filter(|it| domains[*it].is_some())
+                .collect(),
+        }
     }
 }
 
+fn domain_of(value: &Typed) -> Option<types::Modifier> {
+    value.modifier.filter(|it| it.as_domain().is_some())
+}
+
 impl Scope<'_> {
-    /// A view goes on calling the routines that it was made with.
+    /// A view or a standard body goes on calling the routines that it was made with.
     pub(crate) fn routines_named(&self, name: &QualifiedName) -> Bound<Vec<Rc<Routine>>> {
-        match (&self.views, &name.schema) {
+        let (schema, name) = (name.schema.as_deref(), &*name.name);
+        Ok(match (&self.views, schema) {
+            (Views::Running(bindings), _) => BoundName::find(&bindings.routines, schema, name)
+                .filter_map(|it| self.resolver.routine(it).cloned())
+                .collect(),
             (Views::Expanding(view), None) => {
-                Ok(self.resolver.routines_among(&view.mentions, &name.name))
+                let all = self.resolver.routines_among(&view.mentions, name);
+                let path = &view.search_path;
+                let place = |it: &Rc<Routine>| path.iter().position(|schema| *schema == it.schema);
+                let mut all = Vec::from_iter(all.into_iter().filter(|it| place(it).is_some()));
+                all.sort_by_key(place);
+                all
             }
             (_, Some(schema)) if self.resolver.is_closed(schema) => {
-                Err(catalog::denied_for("schema", schema))
+                return Err(catalog::denied_for("schema", schema));
             }
-            (views, schema) => {
-                let mut all = self.resolver.routines_named(schema.as_deref(), &name.name);
+            (views, _) => {
+                let mut all = self.resolver.routines_named(schema, name);
                 if let Views::Expanding(view) = views {
                     all.retain(|it| view.mentions.contains(&it.oid));
+                } else if let Some(known) = &self.made_with
+                    // Otherwise its routine was renamed under an earlier release, and it has turned to another.
+                    && (self.is_in_library(schema, name) || all.iter().any(|it| known.contains(&it.oid)))
+                {
+                    all.retain(|it| known.contains(&it.oid));
                 }
-                Ok(all)
+                all
             }
+        })
+    }
+
+    fn is_in_library(&self, schema: Option<&str>, name: &str) -> bool {
+        let function = QualifiedName {
+            schema: schema.map(str::to_owned),
+            name: name.to_owned(),
+        };
+        let is_built_in = signature::is_built_in(name) || types::Type::built_in(name).is_some();
+        (schema.is_none() && is_built_in) || self.extension_function(&function).is_some()
+    }
+
+    /// Notes that `call` is read in this way.
+    pub(super) fn note_reading(&mut self, call: &Call, reading: &Reading, arguments: &[Typed]) {
+        let (QualifiedName { schema, name }, oid) = (&call.function, reading.routine.oid);
+        if self.views.defines_a_body() {
+            (self.wording.routines).insert(BoundName::new(schema.as_deref(), name, oid));
         }
+        let domains = reading.domains();
+        let conversion = |(at, given): (usize, &Typed)| {
+            let Pattern::Exactly(ty) = reading.patterns[at] else {
+                return None;
+            };
+            let (domain, own) = (domains[at], domain_of(given));
+            (ty != types::Type::Record && (given.ty, own) != (Some(ty), domain))
+                .then_some((ty, domain))
+        };
+        self.note_callee(call, oid, arguments.iter().enumerate().map(conversion));
     }
 }
 
@@ -113,13 +173,15 @@ pub(super) fn choose(
         .into_iter()
         .filter_map(|it| Reading::new(it, call, arguments.len()))
     {
-        let (merit, schema) = (reading.merit(arguments), reading.routine.schema);
-        let is_rival = |it: &Reading| it.patterns == reading.patterns;
+        // Of two that want the same types, the earlier schema's wins, and then the one without VARIADIC.
+        let (gathers, schema) = (reading.gathers, reading.routine.schema);
+        let is_rival =
+            |it: &Reading| it.patterns == reading.patterns && it.domains() == reading.domains();
         if !readings
             .iter()
-            .any(|it| is_rival(it) && (it.routine.schema != schema || it.merit(arguments) > merit))
+            .any(|it| is_rival(it) && (it.routine.schema != schema || (gathers && !it.gathers)))
         {
-            readings.retain(|it| !is_rival(it) || it.merit(arguments) == merit);
+            readings.retain(|it| !is_rival(it) || it.gathers == gathers);
             readings.push(reading);
         }
     }
@@ -127,8 +189,10 @@ pub(super) fn choose(
     if readings.is_empty() && with_library {
         return Ok(None);
     }
-    let overloads = Vec::from_iter(readings.iter().map(|it| it.patterns.clone()));
-    let with_library = with_library && call.names.is_empty();
+    let is_exact = readings.iter().any(|it| it.matches_domains(arguments));
+    readings.retain(|it| !is_exact || it.matches_domains(arguments));
+    let overloads = Vec::from_iter(readings.iter().map(Reading::overload));
+    let with_library = with_library && call.names.is_empty() && !is_exact;
     let chosen = signature::choose_routine(
         &call.function.to_string(),
         with_library,

@@ -34,8 +34,9 @@ pub struct VariableName {
 impl Environment {
     /// That of a body in SQL, whose inputs have these types.
     pub fn of_inputs(routine: &Routine, types: Vec<ValueType>) -> Self {
+        let label = routine.bindings().map_or(&routine.name, |it| &it.label);
         let names = routine.inputs().enumerate().map(|(slot, it)| VariableName {
-            label: Some(routine.name.clone()),
+            label: Some(label.clone()),
             name: it.name.clone(),
             slot,
         });
@@ -130,10 +131,14 @@ impl Scope<'_> {
             column => column.transpose()?,
         };
         let whole = self.variable(slot);
+        let ty = whole.ty;
         let value = match field {
             Some(field) => self.field_of_variable(&whole, &record, field),
             None => Ok(whole),
         };
+        if let (Ok(value), Some(ty)) = (&value, ty) {
+            self.note_variable(name, slot, ty, &value.expr);
+        }
         match (value, column) {
             (Ok(_), Some(_)) => {
                 let message = format!("column reference \"{}\" is ambiguous", words.join("."));

@@ -31,6 +31,8 @@ pub struct Item {
     pub witness: Option<Expr>,
     /// A function with one column, whose whole row is that column's value.
     pub is_scalar: bool,
+    /// Whether it is what a statement writes, or the `excluded` row of that.
+    pub is_target: bool,
 }
 
 #[derive(Clone)]
@@ -48,6 +50,8 @@ pub enum Provenance {
     Column(usize, usize),
     /// One of the row types that the view takes apart, and a place in it.
     Field(usize, usize),
+    /// In a bound body: one of the row types of its bindings, and a position in its owner.
+    Bound(usize, usize),
 }
 
 impl Item {

@@ -17,7 +17,8 @@ impl Scope<'_> {
         self.described_column(name).map(|(typed, _)| typed)
     }
 
-    pub fn column_of_item(&mut self, ColumnName { table, name }: &ColumnName) -> Bound<Found> {
+    pub fn column_of_item(&mut self, written: &ColumnName) -> Bound<Found> {
+        let ColumnName { table, name, .. } = written;
         // It would be kept as a number, which a table has no longer once it is restored or copied.
         if let (Clause::Stored(place), "tableoid" | "ctid") = (self.clause(), name.as_str()) {
             return Err(SqlError::unsupported(format!("{name} in {place}")));
@@ -27,10 +28,12 @@ impl Scope<'_> {
             let column = only_column([item], name)?;
             let column =
                 column.ok_or_else(|| undefined(name, &format!("{}.{name}", table.name)))?;
+            self.note_column(written, depth, &column);
             return self.read(depth, column);
         }
         for depth in (0..self.levels.len()).rev() {
             if let Some(column) = self.unqualified(depth, name)? {
+                self.note_column(written, depth, &column);
                 return self.read(depth, column);
             }
         }
@@ -74,7 +77,9 @@ impl Scope<'_> {
         };
         let table = match record {
             Expression::WholeRow(table, _) => table.clone(),
-            Expression::Column(ColumnName { table: None, name }) if !is_column(name) => {
+            Expression::Column(ColumnName {
+                table: None, name, ..
+            }) if !is_column(name) => {
                 let (schema, name) = (None, name.clone());
                 QualifiedName { schema, name }
             }
@@ -82,10 +87,7 @@ impl Scope<'_> {
         };
         let (_, item) = self.find_item(&table).ok()??;
         let is_there = !item.is_scalar && item.columns_named(field).next().is_some();
-        is_there.then(|| ColumnName {
-            table: Some(table),
-            name: field.to_owned(),
-        })
+        is_there.then(|| ColumnName::new(Some(table), field.to_owned()))
     }
 
     /// What `*` or `table.*` stands for.
@@ -94,6 +96,9 @@ impl Scope<'_> {
             return self
                 .fields(&record)?
                 .ok_or_else(|| crate::ValueType::unassigned(&name.name));
+        }
+        if table.is_none() {
+            self.note_bare_star();
         }
         let (depth, columns) = self.columns_for_star(table)?;
         self.inputs.count_expressions(columns.len())?;
@@ -140,10 +145,7 @@ impl Scope<'_> {
             let qualifier = qualifiers.iter().find(leads_to_it).cloned();
             let is_named =
                 qualifier.is_some() || (table.is_none() && is_it(self.unqualified(depth, &name)));
-            is_named.then_some(ColumnName {
-                table: qualifier,
-                name,
-            })
+            is_named.then(|| ColumnName::new(qualifier, name))
         };
         columns.iter().map(name).collect()
     }
@@ -236,7 +238,14 @@ impl Scope<'_> {
                 }
             }
         }
-        Ok(None)
+        // Its relation may have moved to another schema since the text was bound.
+        match (&qualifier.schema, self.views.referents()) {
+            (Some(_), Some(bound)) if bound.source_spelled(None, &qualifier.name).is_some() => {
+                let (schema, name) = (None, qualifier.name.clone());
+                self.find_item(&QualifiedName { schema, name })
+            }
+            _ => Ok(None),
+        }
     }
 
     fn item(&self, qualifier: &QualifiedName) -> Bound<(usize, &Item)> {

@@ -115,6 +115,15 @@ pub struct Scope<'a> {
     pub usages: Vec<Usage>,
     pub budget: Budget,
     pub views: Views,
+    /// For a standard body that has no bindings: the objects that its names could have meant when it
+    /// was made. No later routine or type takes one of its calls.
+    pub made_with: Option<Vec<catalog::Oid>>,
+    /// Present if the text is being bound in order to be printed.
+    pub choices: Option<Box<crate::explicit::Choices>>,
+    /// Whether it marks each argument that a call leaves out as [`Omitted`](types::Operation::Omitted).
+    pub marks_omissions: bool,
+    /// Whether the aggregate being bound gathers, as one row, the several inputs of a user's.
+    pub gathers_inputs: bool,
     pub needs: Needs,
     pub mentions: RefCell<BTreeSet<catalog::Oid>>,
     /// The array of each enum's labels, which all expressions that need it share.
@@ -141,6 +150,10 @@ impl<'a> Scope<'a> {
             usages: Vec::new(),
             budget: Budget::default(),
             views: Views::default(),
+            made_with: None,
+            choices: None,
+            marks_omissions: false,
+            gathers_inputs: false,
             needs: Needs::default(),
             mentions: RefCell::default(),
             enum_labels: RefCell::default(),

@@ -1,11 +1,12 @@
 //! ON CONFLICT: which unique indexes it means, and what it does to the row in the way.
 
-use catalog::{Index, IndexState, Oid, Privileges, Table};
+use catalog::{BoundName, Index, IndexState, Oid, Privileges, Table};
 use parser::ast::{self, Arbiter, Expression};
 use types::{Expr, Operation, SqlError, SqlState};
 
 use super::subject::Subject;
 use crate::Bound;
+use crate::query::Views;
 use crate::scope::{Clause, Scope};
 
 #[derive(Clone)]
@@ -47,8 +48,8 @@ impl Scope<'_> {
                 .map(|index| index.oid)
                 .collect(),
             Arbiter::Constraint(name) => {
-                let index = index_of_constraint(table, name)?;
-                if unique.iter().all(|it| it.oid != index) {
+                let index = index_of_constraint(table, self.constraint_named(table, name))?;
+                if unique.iter().all(|it| it.oid != index) && self.needs_arbiter() {
                     return Err(no_arbiter());
                 }
                 let keys = table.index(index).and_then(Index::columns);
@@ -65,6 +66,23 @@ impl Scope<'_> {
             is_for_any_index: matches!(clause.arbiter, Arbiter::All),
             resolution: (resolution.map(|it| self.resolution(it, subject))).transpose()?,
         })
+    }
+
+    /// A body needs its index only when it runs, and a dump makes indexes last.
+    fn needs_arbiter(&self) -> bool {
+        !self.views.defines_a_body() && self.choices.is_none()
+    }
+
+    /// The present name of the constraint that the text calls `name`.
+    fn constraint_named<'t>(&mut self, table: &'t Table, name: &'t str) -> &'t str {
+        if let Views::Running(bindings) = &self.views {
+            return bindings.constraint(table, name).map_or(name, |it| &it.name);
+        }
+        let found = table
+            .constraint_named(name)
+            .filter(|_| self.views.defines_a_body());
+        (self.wording.constraints).extend(found.map(|it| BoundName::new(None, name, it.oid)));
+        name
     }
 
     fn infer_arbiters<'t>(
@@ -93,7 +111,7 @@ impl Scope<'_> {
                 })
         };
         let arbiters: Vec<_> = unique.filter(suits).map(|index| index.oid).collect();
-        if arbiters.is_empty() {
+        if arbiters.is_empty() && self.needs_arbiter() {
             return Err(no_arbiter());
         }
         Ok(arbiters)

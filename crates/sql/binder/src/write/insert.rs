@@ -100,7 +100,10 @@ impl Scope<'_> {
             for value in row {
                 let record = match value {
                     Expression::Field(record, None) => record,
-                    Expression::WholeRow(..) => value,
+                    Expression::WholeRow(table, location) => {
+                        self.note_star(Some(table), *location);
+                        value
+                    }
                     _ => {
                         values.push(value.clone());
                         continue;

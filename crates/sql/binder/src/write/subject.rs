@@ -6,15 +6,24 @@ use catalog::{Extent, Privileges, Table, View};
 use parser::ast::QualifiedName;
 use types::{Expr, Operation, SqlError, SqlState};
 
-use crate::Bound;
 use crate::algebra::Relation;
-use crate::query::replace;
-use crate::relation::{Named, relation, repeated_column, target_column};
+use crate::query::{Views, replace};
+use crate::relation::{Named, repeated_column, target_column};
 use crate::scope::{Item, ItemColumn, Scope};
+use crate::{Bound, ResultColumn};
 
 pub struct Subject {
     pub table: Rc<Table>,
     view: Option<Through>,
+    /// Present if the statement is part of a standard body.
+    known: Option<Known>,
+}
+
+/// The subject as a body knows it, which is as it was when the body was made.
+struct Known {
+    name: QualifiedName,
+    /// Each one's value is its position in the table or the view.
+    columns: Vec<ItemColumn>,
 }
 
 /// A view, in terms of its table's stored row.
@@ -29,14 +38,18 @@ impl Scope<'_> {
     /// `verb` is what the statement does to it, such as "insert into".
     pub(super) fn subject(&mut self, name: &QualifiedName, verb: &str) -> Bound<Subject> {
         let refusal = |message| Err(SqlError::new(SqlState::WRONG_OBJECT_TYPE, message));
-        let found = relation(name, &self.resolver)?;
+        let found = self.relation_named(name)?;
         self.need_to_find(&found);
-        match found {
+        let mut subject = match found {
             Named::Table(table) => {
                 for trigger in &table.triggers {
                     self.resolver.routine(trigger.function);
                 }
-                Ok(Subject { table, view: None })
+                Ok(Subject {
+                    table,
+                    view: None,
+                    known: None,
+                })
             }
             Named::View(view) => self.through(&view, verb),
             Named::Sequence(_) => refusal(format!("cannot change sequence \"{}\"", name.name)),
@@ -44,6 +57,34 @@ impl Scope<'_> {
                 Err(catalog::denied_for("table", it.name()))
             }
             Named::System(_) => refusal(format!("\"{name}\" is not a table")),
+        }?;
+        if !matches!(self.views, Views::Outside) {
+            subject.known = Some(self.known_as(name, &subject));
+        }
+        Ok(subject)
+    }
+
+    fn known_as(&mut self, name: &QualifiedName, subject: &Subject) -> Known {
+        let (oid, columns): (_, Vec<_>) = match &subject.view {
+            Some(view) => {
+                let shown = view.columns.iter().map(|it| it.description.clone());
+                (view.oid, shown.enumerate().collect())
+            }
+            None => {
+                let shown = subject.table.visible_columns();
+                let shown = shown.map(|(at, it)| (at, ResultColumn::like(it)));
+                (subject.table.oid, shown.collect())
+            }
+        };
+        let mut item = Item {
+            columns: columns.into_iter().map(ItemColumn::at).collect(),
+            ..Item::default()
+        };
+        self.views.know_columns(name, Some(oid), &mut item, 0);
+        self.note_target(oid);
+        Known {
+            name: name.clone(),
+            columns: item.columns,
         }
     }
 
@@ -73,7 +114,11 @@ impl Scope<'_> {
             columns: query.columns.into_iter().zip(values).map(column).collect(),
             conditions,
         });
-        Ok(Subject { table, view })
+        Ok(Subject {
+            table,
+            view,
+            known: None,
+        })
     }
 
     /// Notes the need of `privilege` on the stored columns at `positions`, or on any if there are none.
@@ -83,6 +128,14 @@ impl Scope<'_> {
         privilege: Privileges,
         positions: &[usize],
     ) {
+        for column in subject.known.iter().flat_map(|it| &it.columns) {
+            if subject
+                .stored_at(column)
+                .is_some_and(|it| positions.contains(&it))
+            {
+                self.views.note_read(column.source);
+            }
+        }
         let extent = |&position: &usize| match &subject.view {
             None => Extent::Column(subject.table.columns[position].number),
             Some(view) => {
@@ -102,6 +155,38 @@ impl Scope<'_> {
 
     /// Puts the table's stored columns next in the level's row, under the subject's names.
     pub(super) fn add_subject(&mut self, subject: &Subject, alias: Option<&str>) -> Relation {
+        let (first, rows) = (self.level().width, self.add_as_it_is(subject, alias));
+        let Some(Known { name, columns }) = &subject.known else {
+            return rows;
+        };
+        let item = self
+            .level_mut()
+            .items
+            .last_mut()
+            .expect("it was just added");
+        let now = std::mem::take(&mut item.columns);
+        for known in columns {
+            let present = match subject.view {
+                Some(_) => now.get(position_of(known)),
+                None => now
+                    .iter()
+                    .find(|it| it.value == Expr::Column(first + position_of(known))),
+            };
+            if let Some(mut column) = present.cloned() {
+                column.description.name.clone_from(&known.description.name);
+                column.source = known.source;
+                item.columns.push(column);
+            }
+        }
+        (item.own_columns, item.is_target) = (Some(now), true);
+        if alias.is_none() {
+            item.name = Some(name.name.clone());
+            item.schema = name.schema.clone().or(item.schema.take());
+        }
+        rows
+    }
+
+    fn add_as_it_is(&mut self, subject: &Subject, alias: Option<&str>) -> Relation {
         let Some(view) = &subject.view else {
             return self.add_table(&subject.table, alias);
         };
@@ -134,6 +219,11 @@ impl Subject {
 
     /// The stored column that a statement names in order to give it a value.
     pub fn column(&self, name: &str) -> Bound<usize> {
+        let mut known = self.known.iter().flat_map(|it| &it.columns);
+        let then = known.find(|it| it.description.name == name);
+        if let Some(position) = then.and_then(|it| self.stored_at(it)) {
+            return Ok(position);
+        }
         let Some(Through {
             name: view,
             columns,
@@ -157,6 +247,19 @@ impl Subject {
             ),
         };
         Err(SqlError::new(state, message))
+    }
+
+    /// Where one of the [`Known`] columns is stored, unless a view computes it.
+    fn stored_at(&self, known: &ItemColumn) -> Option<usize> {
+        match self
+            .view
+            .as_ref()
+            .map(|it| &it.columns[position_of(known)].value)
+        {
+            None => Some(position_of(known)),
+            Some(Expr::Column(position)) => Some(*position),
+            Some(_) => None,
+        }
     }
 
     /// The columns that are named, or else the leading ones, as far as they can be given values.
@@ -193,6 +296,13 @@ impl Subject {
             }
             _ => filter,
         }
+    }
+}
+
+fn position_of(known: &ItemColumn) -> usize {
+    match known.value {
+        Expr::Column(position) => position,
+        _ => unreachable!("a relation's own columns are plain"),
     }
 }
 

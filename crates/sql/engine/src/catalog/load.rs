@@ -30,6 +30,7 @@ impl Loaded {
     pub fn empty(database: Oid, first_locale: Locale, interpreter: &catalog::Interpreter) -> Self {
         let mut catalog = Catalog::founded(database, first_locale);
         catalog.interpreter = interpreter.clone();
+        catalog.speller = binder::explicit;
         Self {
             catalog: catalog.into(),
             first_locale,

@@ -78,6 +78,19 @@ pub enum Subscript {
 pub struct ColumnName {
     pub table: Option<QualifiedName>,
     pub name: String,
+    pub location: Location,
+}
+
+impl ColumnName {
+    /// One that stands nowhere in the text.
+    pub fn new(table: Option<QualifiedName>, name: String) -> Self {
+        let location = Location::default();
+        Self {
+            table,
+            name,
+            location,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -94,6 +107,22 @@ pub struct Call {
     /// An aggregate's `FILTER (WHERE ...)`.
     pub filter: Option<Box<Expression>>,
     pub over: Option<Box<Over>>,
+}
+
+impl Call {
+    /// One that has nothing but positional arguments.
+    pub fn plain(function: QualifiedName, arguments: Vec<Expression>) -> Self {
+        Self {
+            function,
+            arguments: CallArguments::All(arguments),
+            names: Vec::new(),
+            is_variadic: false,
+            order: Vec::new(),
+            within_group: false,
+            filter: None,
+            over: None,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq)]

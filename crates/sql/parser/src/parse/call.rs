@@ -57,19 +57,9 @@ pub fn keyword_function(function: &pg::SqlValueFunction) -> Expression {
     let keyword = function.op().as_str_name().trim_start_matches("SVFOP_");
     let digits =
         (function.typmod >= 0).then_some(Expression::Literal(Literal::Integer(function.typmod)));
-    Expression::Call(Box::new(Call {
-        function: QualifiedName {
-            schema: None,
-            name: keyword.trim_end_matches("_N").to_ascii_lowercase(),
-        },
-        arguments: CallArguments::All(Vec::from_iter(digits)),
-        names: Vec::new(),
-        is_variadic: false,
-        order: Vec::new(),
-        within_group: false,
-        filter: None,
-        over: None,
-    }))
+    let name = keyword.trim_end_matches("_N").to_ascii_lowercase();
+    let function = QualifiedName { schema: None, name };
+    Expression::Call(Call::plain(function, Vec::from_iter(digits)).into())
 }
 
 pub fn type_name(name: Option<pg::TypeName>) -> Parsed<TypeName> {

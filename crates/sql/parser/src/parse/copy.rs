@@ -76,7 +76,7 @@ fn select_returned(body: WithBody) -> Query {
 
 fn select_columns(table: TableReference, columns: Vec<String>) -> Query {
     let output = |name| Output::Expression {
-        expression: Expression::Column(ColumnName { table: None, name }),
+        expression: Expression::Column(ColumnName::new(None, name)),
         alias: None,
     };
     let outputs = if columns.is_empty() {

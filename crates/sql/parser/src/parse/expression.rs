@@ -144,7 +144,12 @@ fn column(
     let table = (!words.is_empty())
         .then(|| node::qualified_name(words))
         .transpose()?;
-    Ok(Expression::Column(ColumnName { table, name }))
+    let location = select::location(location);
+    Ok(Expression::Column(ColumnName {
+        table,
+        name,
+        location,
+    }))
 }
 
 fn negated(expression: Expression) -> Expression {
@@ -163,12 +168,7 @@ fn operator(operation: pg::AExpr) -> Parsed<Expression> {
         rexpr_list_end: _,
         location: _,
     } = operation;
-    let name = node::qualified_name(node::each(name, node::word)?)?;
-    // An extension's operators are in its schema.
-    let name = match name.schema.as_deref() {
-        None | Some("pg_catalog") => name.name,
-        Some(schema) => format!("{schema}.{}", name.name),
-    };
+    let name = operator_name(name)?;
     let mut operands = Vec::from_iter(optional(lexpr)?);
     match node::required(rexpr)? {
         NodeEnum::List(list) => operands.extend(node::each(list.items, expression)?),
@@ -193,6 +193,15 @@ fn operator(operation: pg::AExpr) -> Parsed<Expression> {
         }
         Kind::AexprOpAny => Expression::Quantified(name, Quantifier::Any, exactly(operands)?),
         Kind::AexprOpAll => Expression::Quantified(name, Quantifier::All, exactly(operands)?),
+    })
+}
+
+/// An extension's operators are in its schema.
+pub fn operator_name(words: Vec<pg::Node>) -> Parsed<String> {
+    let name = node::qualified_name(node::each(words, node::word)?)?;
+    Ok(match name.schema.as_deref() {
+        None | Some("pg_catalog") => name.name,
+        Some(schema) => format!("{schema}.{}", name.name),
     })
 }
 

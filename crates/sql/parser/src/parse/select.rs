@@ -4,7 +4,7 @@ use pg_query::NodeEnum;
 use pg_query::protobuf as pg;
 use types::Duplicates;
 
-use super::expression::{built_in, expression, optional};
+use super::expression::{built_in, expression, operator_name, optional};
 use super::write::{delete, insert, target, update};
 use super::{Parsed, from, nesting, node, refuse, syntax_error, window};
 use crate::ast::{
@@ -293,7 +293,7 @@ pub fn subquery(link: pg::SubLink) -> Parsed<Expression> {
     } = link;
     let operator = match oper_name.is_empty() {
         true => "=".to_owned(),
-        false => built_in(oper_name)?,
+        false => operator_name(oper_name)?,
     };
     let subject = || match node::required(testexpr)? {
         NodeEnum::RowExpr(row) => node::each(row.args, expression),

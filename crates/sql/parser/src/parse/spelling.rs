@@ -46,6 +46,8 @@ pub struct Source {
     enclosure: Enclosure,
     /// Whether it is that of `TABLE name`, and so has that word before it.
     pub is_table_statement: bool,
+    /// Whether it is what a statement writes, and so can have no aliases for its columns.
+    pub is_target: bool,
 }
 
 impl Source {
@@ -69,13 +71,22 @@ pub enum Mention {
     /// The `schema.relation` before a column's name.
     Qualifier(QualifiedName),
     Type(QualifiedName),
-    Function(QualifiedName),
     /// A quoted literal that is read as a `regclass`.
     Literal(String),
 }
 
 pub fn spelling(query: &str) -> Parsed<Spelling> {
     super::elsewhere_if_long(query, read_spelling)
+}
+
+/// Likewise, for a `BEGIN ATOMIC` or `RETURN` body.
+pub fn spelling_of_body(body: &str) -> Parsed<Spelling> {
+    const HEADING: &str = "CREATE FUNCTION f() ";
+    let mut spelling = spelling(&format!("{HEADING}{body}"))?;
+    for (span, _) in &mut spelling.mentions {
+        *span = span.start - HEADING.len()..span.end - HEADING.len();
+    }
+    Ok(spelling)
 }
 
 fn tree_of(query: &str) -> Parsed<Json> {
@@ -264,7 +275,8 @@ impl Reader {
         for (field, part) in node.as_object().into_iter().flatten() {
             match field.as_str() {
                 "with_clause" | "locking_clause" => continue,
-                "RangeVar" | "relation" => self.note_relation(part),
+                "RangeVar" => self.note_relation(part, false),
+                "relation" => self.note_relation(part, true),
                 "ColumnRef" => self.note_column(part),
                 "FuncCall" => self.note_call(part),
                 "TypeCast" => self.note_cast(part),
@@ -324,10 +336,11 @@ impl Reader {
         }
     }
 
-    fn note_relation(&mut self, relation: &Json) {
+    fn note_relation(&mut self, relation: &Json, is_target: bool) {
         let (schema, name) = (text(&relation["schemaname"]), text(&relation["relname"]));
-        let Some(name) = name.filter(|it| schema.is_some() || !self.common_tables.contains(it))
-        else {
+        let is_hidden =
+            |it: &String| !is_target && schema.is_none() && self.common_tables.contains(it);
+        let Some(name) = name.filter(|it| !is_hidden(it)) else {
             return;
         };
         let Some(Range { start, mut end }) = self.name_at(relation, 1 + schema.iter().count())
@@ -340,6 +353,7 @@ impl Reader {
             column_aliases: words(&relation["alias"]["colnames"]),
             enclosure: self.enclosure.clone(),
             is_table_statement: false,
+            is_target,
         };
         let kind = |place: usize| self.tokens.get(place).map(ScanToken::token);
         let before = |place: usize| kind(place.wrapping_sub(1));
@@ -384,18 +398,7 @@ impl Reader {
     }
 
     fn note_call(&mut self, call: &Json) {
-        let mut names = words(&call["funcname"]);
-        let (tokens, name) = (self.name_at(call, names.len()), names.pop());
-        // The grammar puts those that stand for special syntax in `pg_catalog`.
-        if let Some(name) = name.clone().filter(|_| names != ["pg_catalog"]) {
-            self.note(
-                tokens,
-                Mention::Function(QualifiedName {
-                    schema: names.pop(),
-                    name,
-                }),
-            );
-        }
+        let name = words(&call["funcname"]).pop();
         if matches!(name.as_deref(), Some("nextval" | "currval" | "setval")) {
             self.note_literal(&call["args"][0]);
         }

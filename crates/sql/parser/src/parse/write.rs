@@ -154,7 +154,7 @@ fn arbiter_key(node: NodeEnum) -> Parsed<Expression> {
         (!collation.is_empty(), "COLLATE in ON CONFLICT"),
         (!opclass.is_empty(), "an operator class in ON CONFLICT"),
     ])?;
-    let column = Expression::Column(ColumnName { table: None, name });
+    let column = Expression::Column(ColumnName::new(None, name));
     Ok(optional(expr)?.unwrap_or(column))
 }
 

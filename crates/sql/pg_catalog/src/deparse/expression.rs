@@ -2,7 +2,7 @@
 
 use catalog::Table;
 use types::identifier::quote;
-use types::signature::{Coercion, coercion};
+use types::signature::{Coercion, coercion, is_built_in};
 use types::{
     Collation, Comparison, Expr, Function, Modifier, Operation, Pattern, Service, Test, Type, Value,
 };
@@ -134,22 +134,21 @@ impl Printer<'_> {
     fn operation(&self, operation: Operation, operands: &[Expr], ty: Option<Type>) -> Printed {
         use Operation::*;
         let call = |name, ty| {
-            Printed(
-                format!("{name}({})", self.arguments(operands, ty)),
-                Shape::Call,
-            )
+            let arguments = self.arguments(operands, ty);
+            Printed(format!("{name}({arguments})"), Shape::Call)
         };
         let array = |ty| {
-            Printed(
-                format!("ARRAY[{}]", self.arguments(operands, ty)),
-                Shape::Closed,
-            )
+            let elements = self.arguments(operands, ty);
+            Printed(format!("ARRAY[{elements}]"), Shape::Closed)
         };
         match (operation, operands) {
             (And, _) => self.infix("AND", Shape::And, operands, |_| ty),
             (Or, _) => self.infix("OR", Shape::Or, operands, |_| ty),
             (Not, [operand]) => self.negation(operand),
             (IsNull | IsTrue | IsFalse, [operand]) => self.test(operand, "IS", operation),
+            (IsDistinctFrom | NullIf, [a, b]) if self.compares_hidden_citext(operands) => {
+                self.through_arrays(operation, a, b)
+            }
             (IsDistinctFrom, _) => self.comparison("IS DISTINCT FROM", operands),
             (Compare(comparison), _) => self.comparison(comparison.symbol(), operands),
             (In, [needle, rest @ ..]) => self.membership(needle, Comparison::Equal, "ANY", rest),
@@ -223,25 +222,68 @@ impl Printer<'_> {
             Expr::Constant(Value::Record(it)) => Some(it.fields().get(place)?.ty),
             _ => None,
         };
-        let arguments =
-            routine
-                .inputs()
-                .zip(operands)
-                .enumerate()
-                .map(
-                    |(place, (parameter, operand))| match parameter.ty.pattern() {
-                        Pattern::Exactly(ty) => self.argument(operand, Some(ty)),
-                        _ => self.argument(operand, settled(place)),
-                    },
-                );
+        let namesakes = Vec::from_iter(self.mirror.catalog().routines_named(&routine.name));
+        let mut parameters = namesakes
+            .iter()
+            .filter(|it| it.oid != routine.oid)
+            .flat_map(|it| it.inputs());
+        // An argument may be of a domain, which only a cast keeps from the overload for that.
+        let has_rival = parameters.any(|it| it.ty.modifier().is_some());
+        // With an argument left out, the call might be of another overload.
+        let is_alone = namesakes
+            .iter()
+            .filter(|it| it.schema == routine.schema)
+            .count()
+            == 1;
+        let mut arguments = Vec::new();
+        for (place, (parameter, operand)) in routine.inputs().zip(operands).enumerate() {
+            let value = match parameter.ty.pattern() {
+                _ if is_alone && matches!(operand, Expr::Apply(Operation::Omitted, _)) => continue,
+                Pattern::Exactly(ty)
+                    if has_rival && parameter.ty.modifier().is_none() && ty != Type::Record =>
+                {
+                    self.cast(self.print(operand, Some(ty)), ty, None).0
+                }
+                Pattern::Exactly(ty) => self.argument(operand, Some(ty)),
+                _ => self.argument(operand, settled(place)),
+            };
+            let value = match arguments.len() < place {
+                true => format!("{} => {value}", quote(&parameter.name)),
+                false => value,
+            };
+            arguments.push(match parameter.mode {
+                catalog::ParameterMode::Variadic => format!("VARIADIC {value}"),
+                _ => value,
+            });
+        }
+        let visible = self.mirror.namespace.routines(None, &routine.name);
+        let name = match visible.iter().any(|it| it.schema != routine.schema)
+            || is_built_in(&routine.name)
+        {
+            true => self.mirror.qualified(routine.schema, &routine.name),
+            false => self.mirror.bare_routine_name(routine),
+        };
+        Printed(format!("{name}({})", list(arguments)), Shape::Call)
+    }
+
+    /// IS DISTINCT FROM and NULLIF have no place for a schema. But an array's elements are compared as
+    /// their type says, whatever the search path.
+    fn through_arrays(&self, operation: Operation, one: &Expr, other: &Expr) -> Printed {
+        if operation == Operation::IsDistinctFrom {
+            let arrays = [one, other].map(in_array);
+            return self.infix("IS DISTINCT FROM", Shape::Operator, &arrays, |_| None);
+        }
+        let (array, unwanted) = (self.plain(&in_array(one)), self.whole(other, Type::Citext));
         Printed(
-            format!(
-                "{}({})",
-                self.mirror.bare_routine_name(routine),
-                list(arguments)
-            ),
-            Shape::Call,
+            format!("(array_remove({array}, {unwanted}))[1]"),
+            Shape::Closed,
         )
+    }
+
+    /// Whether these are compared as `citext`, whose operators the search path does not lead to.
+    fn compares_hidden_citext(&self, operands: &[Expr]) -> bool {
+        self.common_type(operands) == Some(Type::Citext)
+            && self.mirror.extension_qualifier("citext").is_some()
     }
 
     fn collated(&self, operand: &Expr, collation: Collation, ty: Option<Type>) -> Printed {
@@ -467,7 +509,7 @@ impl Printer<'_> {
             }
             _ if function.is_operator() => {
                 let symbol = self.operator(name, function.declaration().extension);
-                self.infix(&symbol, Shape::of_operator(name), operands, wanted)
+                self.infix(&symbol, Shape::of_operator(&symbol), operands, wanted)
             }
             _ => {
                 let operands = operands.iter().enumerate();
@@ -489,4 +531,10 @@ impl Printer<'_> {
             }
         }
     }
+}
+
+/// An array of one `citext`.
+fn in_array(value: &Expr) -> Expr {
+    let ty = Type::Citext.array().expect("citext has arrays");
+    Expr::Apply(Operation::Array(ty), vec![value.clone()])
 }

@@ -177,49 +177,6 @@ impl Mirror {
         Some(lines.join("\n"))
     }
 
-    /// As it was written, but with its schema before each name that the search path would not find.
-    pub(crate) fn standard_body(&self, routine: &Routine) -> Option<String> {
-        use parser::Mention;
-        const HEADING: &str = "CREATE FUNCTION f() ";
-        let Body::Standard { text, mentions, .. } = &routine.body else {
-            return None;
-        };
-        let mut text = format!("{HEADING}{text}");
-        for (span, mention) in parser::spelling(&text).ok()?.mentions.iter().rev() {
-            let name = match mention {
-                Mention::Relation(it) => &it.name,
-                Mention::Type(name) | Mention::Function(name) => name,
-                _ => continue,
-            };
-            let is_meant = |it: &catalog::Object| {
-                it.name() == name.name
-                    && matches!(it, catalog::Object::Routine(_))
-                        == matches!(mention, Mention::Function(_))
-            };
-            let meant = mentions
-                .iter()
-                .filter_map(|it| self.catalog().object(*it))
-                .find(is_meant);
-            if let Some(schema) = meant
-                .and_then(|it| it.schema())
-                .filter(|it| name.schema.is_none() && !self.path().contains(it))
-            {
-                let mut rest = &text[span.clone()];
-                while let Some((word, after)) =
-                    rest.split_once(|it: char| it.is_whitespace() || it == '(')
-                    && ["", "table", "only"].contains(&&*word.to_lowercase())
-                {
-                    rest = after;
-                }
-                text.insert_str(
-                    span.end - rest.len(),
-                    &format!("{}.", quote(self.schema_name(schema)?)),
-                );
-            }
-        }
-        Some(text.split_off(HEADING.len()))
-    }
-
     pub(crate) fn trigger_condition(
         &self,
         table: &Table,

@@ -30,7 +30,7 @@ impl Printer<'_> {
             }
             NullIf if operands.len() > 2 => self.type_of(&operands[0]),
             Coalesce | Greatest | Least | NullIf => self.common_type(operands),
-            Slice | Collate(_) => self.type_of(operands.first()?),
+            Slice | Collate(_) | Omitted => self.type_of(operands.first()?),
             Subscript => self.type_of(operands.first()?)?.element(),
             Record => Some(Type::Record),
             Service(_) => match declared_as(operation, operands)?.declaration().returns {

@@ -1,9 +1,12 @@
-//! A view's query: the text that its author wrote, with whatever has since come to mean something
-//! else written so that it means the same again.
+//! A view's query or a standard body: the text that its author wrote, with whatever has since come to
+//! mean something else written so that it means the same again.
+//!
+//! The binder sees to calls and operators, through the catalog's [`Speller`](catalog::Speller). Here
+//! relations, types and the literals that name objects are given their present names.
 
 use std::collections::BTreeMap;
 
-use catalog::{Oid, View, ViewLiteral, ViewSource};
+use catalog::{Object, Oid, Referents, Routine, View, ViewLiteral, ViewSource};
 use parser::ast::QualifiedName;
 use parser::{Mention, Source, Spelling};
 use types::Type;
@@ -16,10 +19,39 @@ use crate::class::Class;
 impl Mirror {
     pub(crate) fn view_definition(&self, view: Oid) -> Option<String> {
         let view = self.catalog().view(view)?;
+        let view = match (self.catalog().speller)(&self.namespace, &Object::View(view.clone())) {
+            Some(Object::View(explicit)) => explicit,
+            _ => view.clone(),
+        };
         let spelling = parser::spelling(&view.query).ok()?;
+        let mut query = self.with_present_names(&view.query, &spelling, view.referents())?;
+        if view.columns.iter().any(|it| it.name != it.name_in_query) {
+            query = with_columns_named(&view, &query);
+        }
+        Some(format!(" {query};"))
+    }
+
+    /// One that can no longer be bound, and so cannot be run either, is given as it was written.
+    pub fn standard_body(&self, routine: &Routine) -> Option<String> {
+        let written = routine.standard_text()?;
+        let explicit = (self.catalog().speller)(&self.namespace, &routine.clone().into());
+        let Some(Object::Routine(routine)) = explicit else {
+            return Some(written.to_owned());
+        };
+        let (text, bindings) = (routine.standard_text()?, routine.bindings()?);
+        let spelling = parser::spelling_of_body(text).ok()?;
+        self.with_present_names(text, &spelling, bindings.referents())
+    }
+
+    fn with_present_names(
+        &self,
+        query: &str,
+        spelling: &Spelling,
+        bound: Referents<'_>,
+    ) -> Option<String> {
         let mut edits = BTreeMap::new();
-        for (span, text) in parser::quoted_literals(&view.query).ok()? {
-            let mut sole = view.literals.iter().filter(|it| it.is_sole);
+        for (span, text) in parser::quoted_literals(query).ok()? {
+            let mut sole = bound.literals.iter().filter(|it| it.is_sole);
             if let Some(text) = sole
                 .find(|it| it.text == text)
                 .and_then(|it| self.requote(it))
@@ -28,86 +60,50 @@ impl Mirror {
             }
         }
         for (number, (span, mention)) in spelling.mentions.iter().enumerate() {
-            if let Some(text) = self.respell(view, &spelling, mention, number) {
+            if let Some(text) = self.respell(bound, spelling, mention, number) {
                 edits.insert(span.start, (span.end, text));
             }
         }
-        let mut query = view.query.clone();
+        let mut query = query.to_owned();
         for (start, (end, text)) in edits.into_iter().rev() {
             query.replace_range(start..end, &text);
         }
-        if view.columns.iter().any(|it| it.name != it.name_in_query) {
-            query = with_columns_named(view, &query);
-        }
-        Some(format!(" {query};"))
+        Some(query)
     }
 
     /// `None` if it can stay as it is. `number` tells it from the query's other mentions.
     fn respell(
         &self,
-        view: &View,
+        bound: Referents<'_>,
         spelling: &Spelling,
         mention: &Mention,
         number: usize,
     ) -> Option<String> {
         match mention {
             Mention::Relation(written) if written.is_table_statement => {
-                let source = source_spelled(view, &written.name)?;
+                let source = source_spelled(bound, &written.name)?;
                 let columns = source.columns.iter().flatten().map(|it| quote(it));
-                let from = self.source_as_then(view, spelling, written, number)?;
+                let from = self.source_as_then(bound, spelling, written, number)?;
                 Some(format!("SELECT {} FROM {from}", list(columns)))
             }
-            Mention::Relation(written) => self.source_as_then(view, spelling, written, number),
+            Mention::Relation(written) => self.source_as_then(bound, spelling, written, number),
             Mention::Qualifier(written)
-                if let Some(alias) = alias_apart(view, spelling, written) =>
+                if let Some(alias) = alias_apart(bound, spelling, written) =>
             {
                 Some(quote(&alias).into())
             }
             Mention::Qualifier(QualifiedName { schema, name }) => {
-                let mut sources = view.sources.iter();
+                let mut sources = bound.sources.iter();
                 let has_namesake = sources
                     .any(|it| it.name == *name && it.schema.is_some() && it.schema != *schema);
                 (!has_namesake).then(|| quote(name).into())
             }
-            Mention::Function(QualifiedName { schema: None, name })
-                if let Some(schema) = self.extension_schema_in(view, name) =>
-            {
-                Some(format!("{schema}.{name}"))
-            }
-            // A cast may be written as a call.
-            Mention::Function(name)
-                if let Some((ty, domain)) =
-                    view.type_spelled(name.schema.as_deref(), &name.name) =>
-            {
-                Some(self.type_name(ty, domain))
-            }
-            Mention::Function(QualifiedName { schema, name }) => {
-                // Where the library has the name too, a call may be of either.
-                let is_users = schema.is_none() && types::Function::named(name).is_empty();
-                let routine = self
-                    .catalog()
-                    .routines_named(name)
-                    .find(|it| is_users && view.mentions.contains(&it.oid))?;
-                Some(self.bare_routine_name(routine))
-            }
             Mention::Type(name) => {
-                let (ty, domain) = view.type_spelled(name.schema.as_deref(), &name.name)?;
+                let (ty, domain) = bound.type_spelled(name.schema.as_deref(), &name.name)?;
                 Some(self.type_name(ty, domain))
             }
-            Mention::Literal(text) => self.requote(view.literal(text, Type::RegClass)?),
+            Mention::Literal(text) => self.requote(bound.literal(text, Type::RegClass)?),
         }
-    }
-
-    /// The schema that a view's call of an extension's function needs here, if any.
-    fn extension_schema_in(&self, view: &View, function: &str) -> Option<String> {
-        let has = |name: &str| !types::Function::named(name).is_empty();
-        let mut extensions = view
-            .mentions
-            .iter()
-            .filter_map(|it| self.catalog().extension(*it));
-        let own =
-            extensions.find(|it| !has(function) && has(&format!("{}.{function}", it.name)))?;
-        self.extension_qualifier(&own.name)
     }
 
     /// A literal that names what this one did, if it is a `regclass` or its like.
@@ -120,19 +116,27 @@ impl Mirror {
     /// An item of FROM that gives the query what this one gave it when the view was made.
     fn source_as_then(
         &self,
-        view: &View,
+        bound: Referents<'_>,
         spelling: &Spelling,
         written: &Source,
         number: usize,
     ) -> Option<String> {
-        let source = source_spelled(view, &written.name)?;
+        let source = source_spelled(bound, &written.name)?;
         let class = self.class(source.relation)?;
         let name = written.alias.as_ref().unwrap_or(&written.name.name);
-        let alias = (written.alias.clone()).or_else(|| alias_apart(view, spelling, &written.name));
+        let alias = (written.alias.clone()).or_else(|| alias_apart(bound, spelling, &written.name));
         let (relation, called) = (
             self.class_name(class),
             quote(alias.as_ref().unwrap_or(name)),
         );
+        if written.is_target {
+            let is_plain = alias.is_none() && class.name() == name;
+            return Some(if is_plain {
+                relation
+            } else {
+                format!("{relation} AS {called}")
+            });
+        }
         let mut columns = columns_now_and_then(class, source);
         let is_swept = spelling.sweeps(written);
         let is_noticed = |name: &String| {
@@ -192,21 +196,25 @@ fn with_columns_named(view: &View, query: &str) -> String {
 
 /// Two relations of one name may stand side by side, but only while neither has it as an alias. So
 /// each is given one of its own, unless the query also calls either by the name alone.
-fn alias_apart(view: &View, spelling: &Spelling, written: &QualifiedName) -> Option<String> {
+fn alias_apart(
+    bound: Referents<'_>,
+    spelling: &Spelling,
+    written: &QualifiedName,
+) -> Option<String> {
     let QualifiedName { name, .. } = written;
     let bare = QualifiedName {
         schema: None,
         name: name.clone(),
     };
-    let own = source_spelled(view, written).or_else(|| source_spelled(view, &bare))?;
-    let namesakes = || view.sources.iter().filter(|it| it.name == *name);
+    let own = source_spelled(bound, written).or_else(|| source_spelled(bound, &bare))?;
+    let namesakes = || bound.sources.iter().filter(|it| it.name == *name);
     let is_needed = namesakes().any(|it| it.relation != own.relation);
     let number = namesakes().position(|it| it.relation == own.relation)? + 1;
     (is_needed && !spelling.bare_qualifiers.contains(name)).then(|| format!("{number} {name}"))
 }
 
-fn source_spelled<'v>(view: &'v View, name: &QualifiedName) -> Option<&'v ViewSource> {
-    (view.sources.iter()).find(|it| it.schema == name.schema && it.name == name.name)
+fn source_spelled<'v>(bound: Referents<'v>, name: &QualifiedName) -> Option<&'v ViewSource> {
+    bound.source_spelled(name.schema.as_deref(), &name.name)
 }
 
 /// A select list of the columns that a view knows, by the names that it knows them by.

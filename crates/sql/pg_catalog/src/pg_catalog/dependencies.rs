@@ -235,8 +235,15 @@ impl<'a> Dependencies<'a> {
     fn add_routines_and_triggers(&mut self) {
         let (mirror, catalog) = (self.mirror, self.mirror.catalog());
         for routine in catalog.routines() {
+            let address = (super::PG_PROC, routine.oid, 0);
             for oid in catalog.used_by(routine).chain([routine.schema]) {
-                self.add_object((super::PG_PROC, routine.oid, 0), oid);
+                self.add_object(address, oid);
+            }
+            if let Some(bindings) = routine.bindings() {
+                self.add_referents(address, bindings.referents());
+                let on =
+                    |it: &catalog::BoundName| (address, (PG_CONSTRAINT, it.oid, 0), NEEDS_CASCADE);
+                self.found.extend(bindings.constraints.iter().map(on));
             }
         }
         for (table, trigger) in mirror.triggers() {
@@ -262,10 +269,11 @@ impl<'a> Dependencies<'a> {
         }
     }
 
-    fn add_rule(&mut self, view: &View) {
-        let address = (PG_REWRITE, rule_oid(view), 0);
-        self.found.push((address, (PG_CLASS, view.oid, 0), IS_PART));
-        for source in &view.sources {
+    fn add_referents(&mut self, address: Address, referents: catalog::Referents<'_>) {
+        for literal in referents.literals {
+            self.add_indexes(address, &Expr::Constant(literal.value.clone()));
+        }
+        for source in referents.sources {
             match self.mirror.catalog().table(source.relation) {
                 Some(table) => {
                     self.add_columns(address, table, &source.read, NEEDS_CASCADE);
@@ -278,6 +286,12 @@ impl<'a> Dependencies<'a> {
                 None => self.add_object(address, source.relation),
             }
         }
+    }
+
+    fn add_rule(&mut self, view: &View) {
+        let address = (PG_REWRITE, rule_oid(view), 0);
+        self.found.push((address, (PG_CLASS, view.oid, 0), IS_PART));
+        self.add_referents(address, view.referents());
         for row in view.rows.iter().flatten() {
             match self.mirror.catalog().table(row.owner) {
                 _ if row.read.is_empty() => {}
@@ -291,9 +305,6 @@ impl<'a> Dependencies<'a> {
             }
         }
         (view.mentions.iter()).for_each(|oid| self.add_object(address, *oid));
-        for literal in &view.literals {
-            self.add_indexes(address, &Expr::Constant(literal.value.clone()));
-        }
     }
 
     /// On the table as a whole, if there are no columns.

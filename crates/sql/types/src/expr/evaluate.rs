@@ -79,7 +79,9 @@ impl<R: Columns + ?Sized> Scope<'_, R> {
         match (operation, operands) {
             (Operation::And, _) => settle(false, truths()),
             (Operation::Or, _) => settle(true, truths()),
-            (Operation::Written(_) | Operation::Collate(_), [operand]) => self.value(operand),
+            (Operation::Written(_) | Operation::Collate(_) | Operation::Omitted, [operand]) => {
+                self.value(operand)
+            }
             (Operation::Case, _) => self.case(operands),
             (Operation::Switch, [subject, arms @ ..]) => self.switch(subject, arms),
             (Operation::Coalesce, _) => self.present(operands).next().unwrap_or(Ok(Value::Null)),

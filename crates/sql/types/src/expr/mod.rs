@@ -118,6 +118,9 @@ pub enum Operation {
     SortedIn,
     /// Likewise, for [`Switch`](Self::Switch).
     SortedSwitch,
+    /// Gives its operand. In a definition it marks an argument that a call left out, and that is a copy
+    /// of its parameter's default. It is stored only from cluster version 7.
+    Omitted,
 }
 
 /// An operator that gives a boolean.
@@ -283,11 +286,10 @@ impl Expr {
     /// The same without its marks of [written](Operation::Written) casts and collations, as a query would have it.
     pub fn unmarked(&self) -> Self {
         match self {
-            Self::Apply(Operation::Written(_) | Operation::Collate(_), operands)
-                if let [only] = &operands[..] =>
-            {
-                only.unmarked()
-            }
+            Self::Apply(
+                Operation::Written(_) | Operation::Collate(_) | Operation::Omitted,
+                operands,
+            ) if let [only] = &operands[..] => only.unmarked(),
             Self::Apply(operation, operands) => {
                 Self::Apply(*operation, operands.iter().map(Self::unmarked).collect())
             }

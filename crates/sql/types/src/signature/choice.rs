@@ -10,6 +10,8 @@ use crate::{Category, Function, Type};
 pub(super) struct Candidate<F = Function> {
     pub function: F,
     pub patterns: Vec<Pattern>,
+    /// The places at which it wants a domain over the pattern's type. No domain is a preferred type.
+    pub domains: Vec<usize>,
 }
 
 #[derive(Clone, Copy)]
@@ -29,7 +31,11 @@ impl Candidate {
         }
         let pattern = |index: usize| parameters[index.min(parameters.len() - 1)].pattern;
         let patterns = (0..count).map(pattern).collect();
-        Some(Self { function, patterns })
+        Some(Self {
+            function,
+            patterns,
+            domains: Vec::new(),
+        })
     }
 }
 
@@ -45,11 +51,11 @@ impl<F> Candidate<F> {
 
     /// At how many of the known arguments it wants a type that passes `test`.
     fn score(&self, arguments: &[Option<Type>], test: fn(Type, Type) -> bool) -> usize {
-        let passes = |(pattern, argument): &(&Pattern, &Option<Type>)| match (pattern, argument) {
-            (Pattern::Exactly(to), Some(from)) => test(*from, *to),
+        let passes = |index: &usize| match (self.patterns[*index], arguments[*index]) {
+            (Pattern::Exactly(to), Some(from)) => !self.domains.contains(index) && test(from, to),
             _ => false,
         };
-        self.patterns.iter().zip(arguments).filter(passes).count()
+        (0..arguments.len()).filter(passes).count()
     }
 }
 
@@ -98,7 +104,10 @@ pub(super) fn choose_best<F: Clone>(
 /// An unknown is a string if any candidate would have it so, or else what they all would.
 fn guess_categories<F: Clone>(candidates: &mut Vec<Candidate<F>>, arguments: &[Option<Type>]) {
     let kind = |candidate: &Candidate<F>, index: usize| match candidate.patterns[index] {
-        Pattern::Exactly(ty) => (ty.category(), ty.is_preferred()),
+        Pattern::Exactly(ty) => (
+            ty.category(),
+            ty.is_preferred() && !candidate.domains.contains(&index),
+        ),
         _ => (Category::Pseudo, false),
     };
     let mut kept = candidates.clone();

@@ -15,7 +15,7 @@ use self::choice::{Candidate, Failure, choose};
 pub use self::missing::is_missing_type;
 use self::polymorphism::Ties;
 pub use self::polymorphism::array_of;
-pub use self::routines::{choose_routine, instantiate};
+pub use self::routines::{Overload, choose_routine, instantiate};
 pub use crate::library::declaration::{Declaration, Parameter, Pattern};
 use crate::{
     AggregateFunction, Array, Expr, Field, Function, Operation, SqlError, SqlState, Type, wire,
@@ -95,6 +95,11 @@ pub fn is_aggregate(name: &str) -> bool {
         .any(|it| it.aggregate(Type::Void).is_some())
 }
 
+/// Whether `pg_catalog` has a function of this name, here or in PostgreSQL.
+pub fn is_built_in(name: &str) -> bool {
+    !Function::named(name).is_empty() || missing::is_function(name)
+}
+
 pub fn returns_set(name: &str) -> bool {
     Function::named(name).iter().any(|it| it.returns_set())
 }
@@ -124,7 +129,9 @@ fn choose_function(name: &str, arguments: &[Option<Type>]) -> Result<Candidate, 
 }
 
 fn complete<Callee>(
-    Candidate { function, patterns }: &Candidate,
+    Candidate {
+        function, patterns, ..
+    }: &Candidate,
     arguments: &[Option<Type>],
     callee: fn(Function, Type) -> Option<Callee>,
 ) -> Result<Signature<Callee>, SqlError> {

@@ -10,14 +10,21 @@ use crate::{SqlError, Type};
 pub fn choose_routine(
     name: &str,
     with_library: bool,
-    overloads: &[Vec<Pattern>],
+    overloads: &[Overload],
     arguments: &[Option<Type>],
 ) -> Result<Option<usize>, SqlError> {
-    let candidate = |function, patterns| Candidate { function, patterns };
+    let candidate = |function, Overload { patterns, domains }| Candidate {
+        function,
+        patterns,
+        domains,
+    };
     let library = candidates(name, arguments)
         .into_iter()
         .filter(|_| with_library);
-    let library = Vec::from_iter(library.map(|it| it.patterns));
+    let library = Vec::from_iter(library.map(|it| Overload {
+        patterns: it.patterns,
+        domains: it.domains,
+    }));
     let own = overloads
         .iter()
         .enumerate()
@@ -39,4 +46,12 @@ pub fn instantiate(
         SqlError::new(crate::SqlState::DATATYPE_MISMATCH, message)
     })?;
     ties.resolve(wanted, None)
+}
+
+/// What a user's routine wants of a call's arguments.
+#[derive(Clone, PartialEq)]
+pub struct Overload {
+    pub patterns: Vec<Pattern>,
+    /// The places at which it wants a domain over the pattern's type.
+    pub domains: Vec<usize>,
 }

@@ -84,10 +84,16 @@ impl Editor<'_> {
                 && !it.returns_set
                 && it.inputs().count() == inputs.len()
         });
-        let overloads = Vec::from_iter(
-            own.iter()
-                .map(|it| it.inputs().map(|it| it.ty.pattern()).collect()),
-        );
+        let overloads = Vec::from_iter(own.iter().map(|it| {
+            let wanted = it.signature();
+            let is_another = |at: &usize| wanted[*at].modifier() != inputs[*at].modifier();
+            signature::Overload {
+                patterns: wanted.iter().map(|it| it.pattern()).collect(),
+                domains: (0..wanted.len())
+                    .filter(|it| wanted[*it].modifier().is_some() && is_another(it))
+                    .collect(),
+            }
+        }));
         let types = Vec::from_iter(inputs.iter().map(|it| Some(specimen(*it))));
         let is_polymorphic = inputs
             .iter()
@@ -100,7 +106,7 @@ impl Editor<'_> {
                     (
                         Support::Routine(own[place].oid),
                         declared,
-                        signature::instantiate(declared, &overloads[place], &types)?,
+                        signature::instantiate(declared, &overloads[place].patterns, &types)?,
                     )
                 }
                 None => {

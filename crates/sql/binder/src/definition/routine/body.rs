@@ -1,56 +1,52 @@
 //! What is checked of a body when its routine is made: the syntax of PL/pgSQL, and the meaning of SQL.
 
-use std::collections::BTreeSet;
-
-use catalog::{Body, Oid, Routine, RoutineType};
+use catalog::{Body, Routine, RoutineType};
 use parser::ast::plpgsql::Heading;
 use pg_catalog::Mirror;
 use types::signature::{self, Coercion, Pattern};
 use types::{SqlError, SqlState, Type};
 
 use super::invalid;
+use super::unbound::without_bindings;
 use crate::definition::editor::Editor;
-use crate::{Bound, Environment, ResultColumn, ValueType, Work, bind_in, fields_of};
+use crate::routine::{bind_body, inputs_of};
+use crate::{Bound, ResultColumn, bind_statement, fields_of};
 
 impl Editor<'_> {
-    /// Returns the objects that it has found the body to name.
-    pub(super) fn check_body(&self, routine: &Routine) -> Bound<BTreeSet<Oid>> {
-        let (statements, is_standard) = match &routine.body {
-            Body::PlPgSql(text) => {
-                return self.check_plpgsql(text, routine).map(|()| BTreeSet::new());
-            }
-            Body::Sql(text) => (parser::parse_stored(text)?, false),
-            Body::Standard { text, .. } => (parser::parse_standard_body(text)?, true),
-            Body::Aggregate(_) => unreachable!("an aggregate has no text"),
+    pub(super) fn check_quoted_body(&self, routine: &Routine) -> Bound<()> {
+        let statements = match &routine.body {
+            Body::PlPgSql(text) => return self.check_plpgsql(text, routine),
+            Body::Sql(text) => parser::parse_stored(text)?,
+            Body::Standard { .. } | Body::Aggregate(_) => unreachable!("it is not quoted"),
         };
-        let (mut found, mut columns) = (BTreeSet::new(), None);
-        match (routine.is_polymorphic(), is_standard) {
-            (true, true) => {
-                return invalid(
-                    "SQL function with unquoted function body cannot have polymorphic arguments",
-                );
-            }
-            (true, false) => return Ok(found),
-            (false, _) => {}
+        if routine.is_polymorphic() {
+            return Ok(());
         }
+        let mut columns = None;
         for statement in &statements {
-            let types = routine
-                .inputs()
-                .map(|it| ValueType::new(plain(it.ty), it.ty.modifier()));
-            let bound = bind_in(
-                statement,
-                &self.names,
-                Environment::of_inputs(routine, types.collect()),
-            )?;
-            if is_standard && matches!(bound.work, Work::Utility) {
-                return Err(SqlError::unsupported(
-                    "a utility statement in an unquoted function body",
-                ));
-            }
-            found.extend(bound.permit.needs().resolved.keys());
+            let bound = bind_statement(statement, &self.names, inputs_of(routine), &|_| {})?;
             columns = bound.description.columns;
         }
-        self.check_result(routine, columns).map(|()| found)
+        self.check_result(routine, columns)
+    }
+
+    /// A routine that has a standard body, as it is to be stored.
+    pub(super) fn with_bound_body(&self, routine: &Routine) -> Bound<Routine> {
+        if routine.is_polymorphic() {
+            return invalid(
+                "SQL function with unquoted function body cannot have polymorphic arguments",
+            );
+        }
+        let mut body = bind_body(routine, &self.names, None)?;
+        self.require_schemas(&body.needs)?;
+        self.check_result(routine, body.columns)?;
+        if let Body::Standard { text, .. } = &mut body.routine.body {
+            *text = body.wording.settle_literals(text, &self.names.zone)?;
+        }
+        Ok(match self.stores_bindings() {
+            true => body.routine,
+            false => without_bindings(body.routine),
+        })
     }
 
     fn check_plpgsql(&self, text: &str, routine: &Routine) -> Bound<()> {

@@ -25,6 +25,7 @@ impl Editor<'_> {
                 text: text.clone(),
                 search_path: self.names.schemas().map(|it| it.oid).collect(),
                 mentions: Vec::new(),
+                bindings: None,
             },
         };
         let mut routine = self.new_routine(create.kind, &create.name, &create.parameters, body)?;
@@ -37,16 +38,15 @@ impl Editor<'_> {
             (self.result_type(&routine, declared)?, create.returns_set);
         check_pseudo_types(&routine)?;
         self.configure_routine(&mut routine, &create.options)?;
-        let mut routine = self.put_routine(routine, create.or_replace)?;
+        let routine = self.put_routine(routine, create.or_replace)?;
+        self.redefined.insert(routine.oid);
         // The body may call the routine itself.
-        if create.checks_body || matches!(routine.body, Body::Standard { .. }) {
-            let found = self.check_body(&routine)?;
-            if let Body::Standard { mentions, .. } = &mut routine.body {
-                *mentions = found.into_iter().filter(|it| *it != routine.oid).collect();
-                self.put(routine);
-            }
+        if routine.standard_text().is_some() {
+            self.put(self.with_bound_body(&routine)?);
+        } else if create.checks_body {
+            self.check_quoted_body(&routine)?;
         }
-        Ok(())
+        self.renew_omitted_arguments(&routine)
     }
 
     /// One that returns nothing so far.
@@ -232,6 +232,11 @@ fn check_successor(old: &Routine, new: &Routine) -> Bound<()> {
         }
         if was.default.is_some() && is.default.is_none() {
             return invalid("cannot remove parameter defaults from existing function");
+        }
+        if let (Some((_, was)), Some((_, is))) = (&was.default, &is.default)
+            && was != is
+        {
+            return invalid("cannot change data type of existing parameter default value");
         }
     }
     Ok(())

@@ -3,6 +3,8 @@
 mod aggregate;
 mod body;
 mod create;
+mod defaults;
+mod unbound;
 
 use std::rc::Rc;
 

@@ -1,7 +1,7 @@
 //! Bodies in SQL, and aggregates.
 
-use binder::{Environment, ValueType};
-use catalog::{Body, Namespace, Routine, Support};
+use binder::ValueType;
+use catalog::{Body, Namespace, Support};
 use parser::ast::Statement;
 use types::{Function, Record, SqlError, SqlState, Type, Value};
 
@@ -11,20 +11,6 @@ use super::convert::{Typed, fields};
 use super::nested::{Outcome, Source, numbered};
 use super::{Invocation, Nest, Rows, Variable, in_context};
 use crate::Failure;
-
-/// A standard body looks for its names where it did when it was made.
-fn names_for(routine: &Routine, names: &Namespace) -> Namespace {
-    let Body::Standard { search_path, .. } = &routine.body else {
-        return names.clone();
-    };
-    let schemas = search_path
-        .iter()
-        .filter_map(|it| names.catalog.schema(*it));
-    Namespace {
-        path: std::rc::Rc::from_iter(schemas.map(|it| it.name.clone())).into(),
-        ..names.clone()
-    }
-}
 
 impl Nest<'_> {
     pub(super) async fn run_sql_body(
@@ -47,11 +33,8 @@ impl Nest<'_> {
         let (is_void, mut last) = (invocation.returns.ty == Type::Void, None);
         for ((statement, site), number) in statements.iter().zip(sites).zip(1..) {
             let bind = |other: Option<&Statement>, names: &Namespace| {
-                binder::bind_in(
-                    other.unwrap_or(statement),
-                    &names_for(&routine, names),
-                    Environment::of_inputs(&routine, numbered(&variables).types),
-                )
+                let types = numbered(&variables).types;
+                binder::bind_in_body(other.unwrap_or(statement), &routine, types, names)
             };
             let wants_one = number == statements.len() && !routine.returns_set && !is_void;
             let source = Source {

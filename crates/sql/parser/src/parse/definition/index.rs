@@ -101,7 +101,7 @@ fn key(node: NodeEnum) -> Parsed<IndexKey> {
     Ok(IndexKey {
         value: match expr {
             Some(expr) => expression(node::open(*expr)?)?,
-            None => Expression::Column(ColumnName { table: None, name }),
+            None => Expression::Column(ColumnName::new(None, name)),
         },
         direction,
         nulls,

@@ -34,7 +34,7 @@ fn key(node: NodeEnum) -> Parsed<Expression> {
     )])?;
     match expr {
         Some(expr) => expression(node::open(*expr)?),
-        None => Ok(Expression::Column(ColumnName { table: None, name })),
+        None => Ok(Expression::Column(ColumnName::new(None, name))),
     }
 }
 

@@ -124,13 +124,16 @@ fn standard_body(statement: &str) -> Parsed<String> {
     Ok(statement[first[0].start as usize..last.end as usize].to_owned())
 }
 
-/// The statements of a [`RoutineBody::Standard`].
+/// The statements of a [`RoutineBody::Standard`], whose locations count from the start of `body`.
 pub fn parse_standard_body(body: &str) -> Parsed<Vec<Statement>> {
     match &spelling::tokens(body)?[..] {
         [first, ..] if first.token() == Token::Return => {
-            parse_stored(&format!("SELECT {}", &body[first.end as usize..]))
+            parse_stored(&format!("SELECT{}", &body[first.end as usize..]))
         }
-        [_, atomic, .., end] => parse_stored(&body[atomic.end as usize..end.start as usize]),
+        [_, atomic, .., end] => {
+            let start = atomic.end as usize;
+            parse_stored(&(" ".repeat(start) + &body[start..end.start as usize]))
+        }
         _ => node::present(None),
     }
 }

@@ -1,0 +1,129 @@
+//! Standard bodies that were stored below cluster version 7, and so have no bindings.
+//!
+//! Only a definition can change what such a body means. So each definition first binds them all, and
+//! runs as if they had been stored so. Afterwards:
+//!
+//! | | from version 7 | below it |
+//! |---|---|---|
+//! | its text would now mean something else | it keeps the bindings | its text is written anew, to mean the same |
+//! | else, if the role acts as its owner | it keeps the bindings | it stays as it was |
+//! | else | it stays as it was | it stays as it was |
+
+use std::rc::Rc;
+
+use catalog::{Actor, Body, Namespace, Role, Routine};
+use parser::ast::definition::Command;
+use pg_catalog::Mirror;
+use types::{SqlError, SqlState};
+
+use crate::Bound;
+use crate::definition::editor::Editor;
+use crate::routine::{bind_body, on_path, with_bindings};
+
+pub struct Unbound {
+    stored: Rc<Routine>,
+    bound: Routine,
+}
+
+impl Editor<'_> {
+    /// Runs `command` so that it changes the meaning of no standard body.
+    pub fn keeping_bodies(
+        &mut self,
+        command: &Command,
+        run: impl FnOnce(&mut Self) -> Bound<()>,
+    ) -> Bound<()> {
+        let is_unbound =
+            |it: &&Rc<Routine>| it.standard_text().is_some() && it.bindings().is_none();
+        let routines = may_change_meanings(command).then(|| self.before().routines());
+        let mut all = Vec::new();
+        for stored in routines.into_iter().flatten().filter(is_unbound).cloned() {
+            // One that cannot be bound fails when it is called, and has no meaning to keep.
+            if let Ok(bound) = with_bindings(&stored, self.given.names) {
+                Rc::make_mut(&mut self.names.catalog).put(bound.clone().into());
+                all.push(Unbound { stored, bound });
+            }
+        }
+        run(self)?;
+        all.iter().try_for_each(|it| self.keep_meaning(it))
+    }
+
+    fn keep_meaning(&mut self, Unbound { stored, bound }: &Unbound) -> Bound<()> {
+        let now = self.catalog().routine(stored.oid).cloned();
+        let Some(now) = now.filter(|it| !self.redefined.contains(&it.oid)) else {
+            return Ok(());
+        };
+        let unbound = Routine {
+            body: stored.body.clone(),
+            ..Routine::clone(&now)
+        };
+        let means_the_same = with_bindings(&unbound, &self.names).is_ok_and(|afresh| {
+            (afresh.body == bound.body && now.body == bound.body)
+                || self.spelled(&afresh) == self.spelled(&now)
+        });
+        if self.stores_bindings() && (!means_the_same || self.rights().acts_as(now.owner)) {
+            self.touched.insert(now.oid);
+        } else if means_the_same {
+            Rc::make_mut(&mut self.names.catalog).put(unbound.into());
+        } else {
+            let respelled = self.respelled(&now).ok_or_else(|| cannot_keep(&now))?;
+            self.put(respelled);
+        }
+        Ok(())
+    }
+
+    /// Whether every node can keep what a definition was bound to: a body's bindings, and omitted arguments.
+    pub fn stores_bindings(&self) -> bool {
+        self.names.cluster_version >= base::ClusterVersion::V7
+    }
+
+    fn names_of_body(&self, routine: &Routine) -> Namespace {
+        let Body::Standard { search_path, .. } = &routine.body else {
+            unreachable!("it has a standard body")
+        };
+        Namespace {
+            actor: Actor::new(Role::LEDGERLINE),
+            ..on_path(&self.names, search_path)
+        }
+    }
+
+    /// A text that means, on the body's own path, what its bindings say.
+    fn spelled(&self, routine: &Routine) -> Option<String> {
+        Mirror::new(self.names_of_body(routine)).standard_body(routine)
+    }
+
+    fn respelled(&self, routine: &Routine) -> Option<Routine> {
+        let (spelled, mut respelled) = (self.spelled(routine)?, routine.clone());
+        if let Body::Standard { text, bindings, .. } = &mut respelled.body {
+            (*text, *bindings) = (spelled, None);
+        }
+        let bound = bind_body(&respelled, &self.names_of_body(routine), None).ok()?;
+        Some(without_bindings(bound.routine))
+    }
+}
+
+pub(super) fn without_bindings(mut routine: Routine) -> Routine {
+    if let Body::Standard { bindings, .. } = &mut routine.body {
+        *bindings = None;
+    }
+    routine
+}
+
+/// Whether it may give a name to something that a body could mean, or take one away.
+fn may_change_meanings(command: &Command) -> bool {
+    use Command::*;
+    match command {
+        CreateSchema(..) | CreateExtension(..) | CreateTable(..) | CreateSequence(..) => true,
+        CreateView(..) | CreateEnum(..) | CreateComposite(..) | CreateDomain(..) => true,
+        Alter(..) | Drop(..) | DropOwned(..) | Routine(..) => true,
+        CreateDatabase(..) | Configure(..) | CreateIndex(..) | Comment(..) | Trigger(..) => false,
+        Publish(..) | Truncate(..) | Reindex(..) | Lock(..) | CreateRole(..) => false,
+        AlterRole(..) | GrantRole(..) | Grant(..) | ReassignOwned(..) => false,
+    }
+}
+
+fn cannot_keep(routine: &Routine) -> SqlError {
+    let (kind, name) = (routine.kind.word(), &routine.name);
+    let message = format!("this would change what the body of {kind} \"{name}\" means");
+    SqlError::new(SqlState::DEPENDENT_OBJECTS_STILL_EXIST, message)
+        .with_hint("Finalize the cluster's upgrade first.")
+}

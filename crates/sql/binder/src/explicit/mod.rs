@@ -1,0 +1,154 @@
+//! The text of a view or of a standard body, made to say what it was bound to.
+//!
+//! A dump is loaded with an empty search path, into a catalog that has every later overload and
+//! column. So the text is bound as it is when it runs, the binder's [`Choices`] are noted, and
+//! whatever would now be read otherwise is printed so that it cannot be:
+//!
+//! ```text
+//! round(cents)               public.round(CAST(cents AS bigint))
+//! email IN (a, b)            (email OPERATOR(public.=) a) OR (email OPERATOR(public.=) b)
+//! WHERE id = source          WHERE id = $1        once the table that it updates has such a column
+//! ```
+//!
+//! A text that needs none of this stays as it was written. The names of relations and types, and
+//! the literals that name objects, are left for `pg_catalog` to bring up to date in place.
+
+mod choices;
+mod comparisons;
+mod revision;
+
+use std::rc::Rc;
+
+use catalog::{Body, Namespace, Object, Routine, View, ViewType};
+use parser::Printer;
+use parser::ast::{Output, QueryBody, Statement};
+
+pub use choices::Choices;
+use comparisons::Unfolding;
+use revision::Revision;
+
+use crate::inputs::{Inference, Inputs};
+use crate::query::Views;
+use crate::routine::{inputs_of, with_bindings};
+use crate::scope::Scope;
+
+/// Each unfolding leaves simpler comparisons: a subquery's rows, then a row's, then its values'.
+const MAX_UNFOLDINGS: usize = 4;
+
+#[derive(Clone, Copy)]
+enum Owner<'a> {
+    View(&'a Rc<View>),
+    /// It has bindings.
+    Routine(&'a Routine),
+}
+
+/// The [`catalog::Speller`].
+pub fn explicit(names: &Namespace, object: &Object) -> Option<Object> {
+    match object {
+        Object::View(view) => {
+            let (query, types) = Owner::View(view).explicit(&view.query, names)?;
+            let mut view = View::clone(view);
+            view.query = query;
+            view.types.extend(types);
+            Some(view.into())
+        }
+        Object::Routine(routine) => {
+            let mut routine = match routine.bindings() {
+                Some(_) => Routine::clone(routine),
+                None => with_bindings(routine, names).ok()?,
+            };
+            let (new, types) =
+                Owner::Routine(&routine).explicit(routine.standard_text()?, names)?;
+            if let Body::Standard { text, bindings, .. } = &mut routine.body {
+                *text = new;
+                Rc::make_mut(bindings.as_mut()?).types.extend(types);
+            }
+            Some(routine.into())
+        }
+        _ => None,
+    }
+}
+
+impl Owner<'_> {
+    /// With the types that the new text spells besides.
+    fn explicit(self, text: &str, names: &Namespace) -> Option<(String, Vec<ViewType>)> {
+        let mut text = text.to_owned();
+        let mut bound = self.bind(&text, names)?;
+        for _ in 0..MAX_UNFOLDINGS {
+            let unfolded = self.print(&text, &bound.0, &Unfolding::new(&bound.1, names));
+            let Some((again, unfolded)) =
+                unfolded.and_then(|it| Some((self.bind(&it, names)?, it)))
+            else {
+                break;
+            };
+            (bound, text) = (again, unfolded);
+        }
+        let bindings = match self {
+            Self::View(_) => None,
+            Self::Routine(it) => it
+                .bindings()
+                .inspect(|own| bound.1.is_renamed = own.label != it.name),
+        };
+        let revision = Revision::new(&bound.1, bindings.map(Rc::as_ref), names);
+        let revised = self.print(&text, &bound.0, &revision);
+        Some((revised.unwrap_or(text), revision.into_types()))
+    }
+
+    fn bind(self, text: &str, names: &Namespace) -> Option<(Vec<Statement>, Choices)> {
+        let statements = match self {
+            Self::View(_) => parser::parse_stored(text),
+            Self::Routine(_) => parser::parse_standard_body(text),
+        };
+        let (statements, mut choices) = (statements.ok()?, Some(Box::default()));
+        for statement in &statements {
+            let (mut inputs, views) = match self {
+                Self::View(it) => (
+                    Inputs::new(&[], Inference::FirstUse),
+                    Views::Expanding(it.clone()),
+                ),
+                Self::Routine(it) => (inputs_of(it), Views::Running(it.bindings()?.clone())),
+            };
+            let mut scope = Scope::new(names, &mut inputs);
+            scope.resolver.enter_view();
+            (scope.views, scope.choices) = (views, choices);
+            crate::work(statement, &mut scope).ok()?;
+            choices = scope.choices;
+        }
+        Some((statements, *choices?))
+    }
+
+    /// `None` if `reviser` changes nothing in the statements of `text`.
+    fn print(
+        self,
+        text: &str,
+        statements: &[Statement],
+        reviser: &dyn parser::Reviser,
+    ) -> Option<String> {
+        let mut printer = Printer::new(reviser);
+        match (self, statements) {
+            (Self::View(_), _) => printer.statement(statements.first()?)?,
+            (_, [Statement::Select(query)])
+                if text.starts_with(['r', 'R'])
+                    && let QueryBody::Select(select) = &query.body
+                    && let [Output::Expression { expression, .. }] = &select.outputs[..] =>
+            {
+                printer.put("RETURN ").expression(expression)
+            }
+            _ => {
+                printer.put("BEGIN ATOMIC\n");
+                for statement in statements {
+                    printer.put(" ").statement(statement)?.put(";\n");
+                }
+                printer.put("END")
+            }
+        };
+        printer.if_revised()
+    }
+}
+
+/// The schema of an extension, if the search path does not lead to it.
+fn hidden_home<'n>(names: &'n Namespace, extension: &str) -> Option<&'n str> {
+    let home = names.catalog.extension_named(extension)?.schema?;
+    let is_hidden = names.schemas().all(|it| it.oid != home);
+    is_hidden.then_some(&names.catalog.schema(home)?.name)
+}

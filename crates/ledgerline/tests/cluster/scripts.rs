@@ -1,19 +1,23 @@
 //! Runs the scripts in `tests/sql`, whose README explains them.
 
 use std::collections::BTreeSet;
-use std::fs;
 use std::path::Path;
+use std::{env, fs};
 
 use sqllogictest::{AsyncDB, ColumnType, DBOutput, Runner, strict_column_validator};
 use tokio_postgres::types::Type;
 use tokio_postgres::{Client, SimpleQueryMessage};
 
 /// A script's connections go to each of `ports` in turn, and put `preamble` before each query.
+/// `SCRIPTS="a.slt b.slt"` runs only those.
 pub async fn run_scripts(folder: &str, ports: &[u16], preamble: &'static str) {
     let scripts = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../tests/sql");
     let scripts = fs::read_dir(scripts.join(folder)).unwrap();
     // They share a database, and each file system lists them in an order of its own.
     for script in BTreeSet::from_iter(scripts.map(|it| it.unwrap().path())) {
+        if env::var("SCRIPTS").is_ok_and(|it| !it.split(' ').any(|it| script.ends_with(it))) {
+            continue;
+        }
         let mut ports = ports.iter().copied().cycle();
         let mut runner = Runner::new(move || Connection::open(ports.next().unwrap(), preamble));
         runner.with_column_validator(strict_column_validator);

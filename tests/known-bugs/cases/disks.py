@@ -5,11 +5,9 @@ import ctypes
 import os
 import re
 import shutil
-import struct
 import subprocess
 import time
 from datetime import datetime
-from pathlib import Path
 
 from rig import case, expect
 
@@ -66,53 +64,6 @@ def fill(db):
     return s, rows
 
 
-def manifest_records(path):
-    """The offset of each record of a RocksDB MANIFEST, with the number of the family that it ends by naming."""
-    data, at, records = path.read_bytes(), 0, []
-    while at + 7 <= len(data):
-        end = at + 7 + struct.unpack_from("<H", data, at + 4)[0]
-        mark = data.rfind(b"\xc8\x01", at + 7, end)
-        records.append((at, data[mark + 2] if mark > 0 else 0))
-        at = end
-    return records
-
-
-def flip_a_bit_in_the_manifest(db, place):
-    """Raises 20,000 balances until data-1 has flushed rows and a segment of old versions together. Then kills it, flips one bit in the length of
-    the record of that flush's file at `place` among the families, and starts it. Returns sessions with open snapshots, each with its right sum."""
-    os.environ["LEDGERLINE_MEMORY"] = "512MiB"
-    db.restart("data-1")
-    s, readers = db.session(), []
-    s("CREATE TABLE accounts (id int PRIMARY KEY, balance bigint, pad text)", "INSERT INTO accounts SELECT n, 100, repeat('x', 300) FROM generate_series(1, 20000) n")
-    [manifest] = (db.folder / "data-1").rglob("MANIFEST-*")
-    for turn in range(40):
-        readers.append((db.session(), 20000 * (100 + turn)))
-        readers[-1][0]("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY", "SELECT balance FROM accounts WHERE id = 1")
-        s("UPDATE accounts SET balance = balance + 1")
-        time.sleep(0.5)
-        if [family for _, family in manifest_records(manifest) if family][-6:] == [1, 2, 3, 4, 5, 6]:
-            break
-    db.kill("data-1")
-    records = manifest_records(manifest)
-    starts = [at for (_, before), (at, family) in zip(records, records[1:], strict=False) if family == place != before]
-    if not starts:
-        raise RuntimeError(f"no such flush: {records}")
-    data = bytearray(manifest.read_bytes())
-    data[starts[-1] + 5] ^= 0x40
-    manifest.write_bytes(data)
-    db.start()
-    return [*readers, (s, 20000 * (101 + turn))]
-
-
-def expect_right_sums(db, readers):
-    end = time.time() + 20
-    while time.time() < end:
-        found = [(reader("SELECT count(*), sum(balance)::bigint FROM accounts")[0], (20000, right)) for reader, right in readers]
-        wrong = [f"{got} for {right}" for got, right in found if got != right]
-        expect(not wrong, f"{len(wrong)} of {len(found)} snapshots: {wrong[:4]}; 'damaged' in the log: {'damaged' in db.log('data-1')}; {db.command('status').stdout.splitlines()[0]}")
-        time.sleep(0.5)
-
-
 def consumer(db, slot, file=os.devnull):
     host, port = db.addresses[0].rsplit(":", 1)
     words = ["-h", host, "-p", port, "-d", os.environ["PGDATABASE"], "--slot", slot, "--start", "--no-loop", "--fsync-interval=0", "--file", file]
@@ -123,15 +74,6 @@ def stores(db):
     """In MiB."""
     sizes = (subprocess.run(["du", "-sm", db.folder / name / "store"], capture_output=True, text=True) for name in DATA)
     return [int(done.stdout.split()[0]) for done in sizes]
-
-
-@case("wrong", control=False)
-def one_flipped_bit_in_the_list_of_a_stores_files_changes_no_snapshot(db):
-    """Database::open (disk/src/store/database.rs) takes RocksDB to refuse a damaged MANIFEST. But a record in its last 32 KiB whose length runs
-    past the end passes for a torn tail, and it and all later ones are dropped in silence. A flush is one record for each family (take_in_ready
-    in intake.rs), so the store opens with part of a flush. Here it has the rows and the applied index, but not the old versions.
-    It fails in about half of its runs, and in none of 6 without the flip. So one pass proves little: if a compaction has followed the flush, a missing file gives the damage away."""
-    expect_right_sums(db, flip_a_bit_in_the_manifest(db, 5))
 
 
 @case("crash", control=False)
@@ -202,26 +144,6 @@ def a_large_delete_on_nearly_full_disks_stops_no_node(db):
         time.sleep(20)
         expect(not db.died(), f"with {before} MiB free, a DELETE among {rows} rows got {error}, and halted {db.died()} with {free(db)} MiB free")
         expect(error in (None, "53100"), error)
-
-
-@case("promise", control=False)
-def a_block_that_the_scrubber_cannot_read_is_reported_or_repaired(db):
-    """A disk answers a read of a rotten sector with EIO, and so do btrfs and ZFS where their own checksum fails. RocksDB calls that "IO error", and
-    is_corruption (disk/src/store/damage.rs) knows only "Corruption: ". So go_round in scrubber.rs throws the error away, and starts from the top."""
-    os.environ["LEDGERLINE_MEMORY"] = "512MiB"
-    db.restart("data-1")
-    s, pid = db.session(), db.pids.pop("data-1")
-    s("CREATE TABLE t (id int PRIMARY KEY, pad text)")
-    for low in range(0, 80000, 10000):
-        s(f"INSERT INTO t SELECT n, repeat('x', 1000) FROM generate_series({low}, {low} + 9999) n")
-    [thread] = [task.name for task in Path(f"/proc/{pid}/task").iterdir() if (task / "comm").read_text() == "scrubber\n"]
-    trace, before = db.folder.parent / "trace", len(db.log("data-1"))
-    subprocess.run(f"timeout 35 strace -q -o {trace} -e trace=pread64 -e inject=pread64:error=EIO -p {thread}".split())
-    failures = trace.read_text().count("INJECTED")
-    if not failures:
-        raise RuntimeError("no error was injected")
-    said = [line for line in db.log("data-1")[before:].splitlines() if any(word in line for word in ("Input/output", "damaged", ".sst"))]
-    expect(said, f"{failures} reads failed with EIO, the log says nothing of it, and {db.command('status').stdout.splitlines()[0]}")
 
 
 @case("promise", control=False, seconds=240)

@@ -14,6 +14,7 @@ use storage::Space;
 use super::backlog::Layers;
 use super::cursor::{Cursor, Source};
 use super::database::Database;
+use super::flush_count;
 use super::key::{ALL_KEYS, Family, Prefix, stamp_of};
 use super::merge::{self, Merge};
 use super::options::Tuning;
@@ -65,17 +66,23 @@ impl Draft<'_> {
             }
             file.finish_cached()?;
         }
+        self.write_manifest(groups)
+    }
+
+    fn write_manifest(&self, groups: &[Layers]) -> Outcome {
+        let options = self.tuning.fresh_file(Family::Manifest);
+        let mut file = self.file(Family::Manifest, 0, &options);
+        let count = flush_count::stored(self.database)? + 1;
+        file.writer()?
+            .put(flush_count::KEY, codec::encode(&count))?;
         if groups
             .iter()
             .any(|it| !it.runs[Space::History as usize].is_empty())
         {
-            let options = self.tuning.fresh_file(Family::Manifest);
-            let mut file = self.file(Family::Manifest, 0, &options);
             file.writer()?
-                .put(MANIFEST_KEY, codec::encode(self.manifest))?;
-            file.finish()?;
+                .put(MANIFEST_KEY, codec::encode(&*self.manifest))?;
         }
-        Ok(())
+        file.finish().map(drop)
     }
 
     /// Returns the group's segments as they will be.

@@ -14,6 +14,7 @@ use storage::DiskError;
 use super::backlog::Layers;
 use super::database::Database;
 use super::draft::{Draft, Outcome};
+use super::flush_count;
 use super::key::Family;
 use super::options::Tuning;
 use super::segments::{Manifest, Reaper};
@@ -34,6 +35,7 @@ pub struct Intake {
 impl Intake {
     /// Finishes or drops whatever a crash interrupted.
     pub fn open(folder: &Path, database: Arc<Database>, tuning: Tuning) -> Result<Self, DiskError> {
+        flush_count::check(&database)?;
         recover(folder, &database).map_err(|error| failure(folder, error))?;
         let manifest = Manifest::read(&database)?;
         Ok(Self {
@@ -97,5 +99,6 @@ fn take_in_ready(folder: &Path, database: &Database) -> Outcome {
             database.ingest(family, files)?;
         }
     }
+    flush_count::note(database, flush_count::stored(database)?)?;
     Ok(fs::remove_dir_all(folder.join(READY))?)
 }

@@ -17,6 +17,7 @@ mod cursor;
 pub mod damage;
 mod database;
 mod draft;
+mod flush_count;
 mod frozen;
 mod intake;
 mod key;

@@ -34,8 +34,12 @@ pub fn go_round(database: &Database, is_open_after: &dyn Fn(Duration) -> bool) {
     while is_open_after(pause) {
         let round = *began.get_or_insert_with(Instant::now);
         // The database notes any damage, and the node sees to it.
-        (place, pause) = match step(database, place) {
+        (place, pause) = match step(database, place.clone()) {
             Ok(Some(next)) => (next, STEP_PAUSE),
+            Err(error) if !super::damage::is_corruption(&error) => {
+                tracing::warn!(%error, "the scrubber cannot read, and will try again");
+                (place, MIN_REST)
+            }
             Ok(None) | Err(_) => {
                 began = None;
                 let _if_any = fs::remove_file(&file);

@@ -1,4 +1,3 @@
--- Each transaction here changes a row once, in the order of keys, so PostgreSQL gives its net changes too.
 CREATE TYPE mood AS ENUM ('glad', 'sad');
 CREATE DOMAIN cents AS bigint;
 CREATE TABLE notes (id int PRIMARY KEY, body varchar(20), mood mood, price cents, tags text[], due timestamptz,

@@ -51,6 +51,7 @@ fn bodies_of(method: Method) -> Bodies {
         Method::Timestamps => oracle::fuzz::TIMESTAMPS,
         Method::ChangeCatalog => oracle::fuzz::CHANGE_CATALOG,
         Method::LeapCatalog => oracle::fuzz::LEAP_CATALOG,
+        Method::LogSpacedDecisions => oracle::fuzz::LOG_SPACED_DECISIONS,
         Method::LogDecisions => oracle::fuzz::LOG_DECISIONS,
         Method::AwaitReceipt => oracle::fuzz::AWAIT_RECEIPT,
         Method::AskDecisions => oracle::fuzz::ASK_DECISIONS,

@@ -1,4 +1,5 @@
-# Debezium's embedded engine takes a snapshot and follows. It is killed within a transaction, and misses nothing.
+# Debezium's embedded engine takes a snapshot and follows. It is killed within a transaction, and within its snapshot
+# under load, and misses nothing.
 start() {
   PGPORT=$1 serve java -cp "target/classes:$(cat classpath)" Mirror >>"$SERVER.events"
 }
@@ -34,6 +35,36 @@ follow() {
   eventually sql -c "SELECT pg_drop_replication_slot('debezium')"
 }
 
+has_begun_snapshot() { grep --quiet '"op":"r"' "$SERVER.events"; }
+has_begun_stream() { grep --quiet '"op":"c"' "$SERVER.events"; }
+
+# Its slot exists the second time, so it imports no snapshot, and streams from pg_current_wal_lsn().
+restart_in_snapshot() {
+  rm -f offsets "$SERVER.events" stop
+  sql -c 'CREATE TABLE accounts (id bigserial PRIMARY KEY, balance bigint)' -c 'INSERT INTO accounts SELECT -generate_series(1, 60000), 1'
+  start "${PORTS[0]}"
+  eventually has_begun_snapshot
+  kill -KILL "${served:?}"
+  wait "$served" || echo >>"$SERVER.events"
+  # However far it had got, it now begins anew.
+  rm -f offsets
+  local end=$((SECONDS + 120))
+  until [[ -e stop ]] || ((SECONDS > end)); do
+    echo 'INSERT INTO accounts (balance) VALUES (1);'
+    sleep 0.003
+  done | sql --port "${PORTS[1]}" &
+  local payer=$!
+  start "${PORTS[0]}"
+  eventually has_begun_stream
+  touch stop
+  wait "$payer"
+  eventually agrees
+  trap - EXIT
+  kill "$served"
+  eventually sql -c "SELECT pg_drop_replication_slot('debezium')"
+}
+
 take_example
 mvn --batch-mode --quiet compile org.apache.maven.plugins:maven-dependency-plugin:3.8.1:build-classpath -Dmdep.outputFile=classpath
 alike_on_both follow
+CHECK=debezium-restart on_both restart_in_snapshot

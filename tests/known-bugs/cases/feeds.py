@@ -280,3 +280,27 @@ def a_later_change_to_a_row_has_a_later_lsn(db):
     lsns = sorted((int(data.rsplit(":", 1)[1]), int(lsn)) for lsn, data in changes)
     backwards = [(old, new) for old, new in zip(lsns, lsns[1:], strict=False) if new[1] <= old[1]]
     expect(not backwards, f"{len(backwards)} of {len(lsns)} balances have no higher LSN than the one before, such as {backwards[:1]}")
+
+
+@case("wrong")
+def a_database_takes_its_slots_with_it(db):
+    """They would keep old versions of every other database's tables."""
+    owner = db.session()
+    owner("CREATE DATABASE doomed", "SELECT pg_create_logical_replication_slot('kept', 'pgoutput')")
+    visitor = db.session(dbname="doomed")
+    visitor("SELECT pg_create_logical_replication_slot('gone', 'test_decoding')")
+    visitor.connection.close()
+    slots = owner("DROP DATABASE doomed WITH (FORCE)", "SELECT slot_name FROM pg_replication_slots")
+    expect(slots == [("kept",)], f"the slots are {slots}")
+
+
+@case("wrong")
+def a_copy_that_runs_the_same_rewrites_stays_equal(db):
+    """That is how a subscriber of PostgreSQL is migrated. Some new values are other rows' old ones."""
+    schema = "CREATE TABLE keyed (id int PRIMARY KEY); CREATE TABLE loose (n int); ALTER TABLE loose REPLICA IDENTITY FULL; CREATE TABLE bare (n int)"
+    rows = "INSERT INTO keyed VALUES (0), (1), (10); INSERT INTO loose VALUES (0), (1), (1), (10); INSERT INTO bare VALUES (5), (6), (7)"
+    with subscribed(db, schema, rows) as (source, copy):
+        for side in copy, source:
+            side("ALTER TABLE keyed ALTER id TYPE bigint USING id * 10", "ALTER TABLE loose ALTER n TYPE bigint USING n * 10")
+            side("ALTER TABLE bare ADD id bigserial PRIMARY KEY")
+        expect_alike(source, copy, "SELECT array(TABLE keyed ORDER BY 1), array(TABLE loose ORDER BY 1), array(SELECT bare::text FROM bare ORDER BY 1)")

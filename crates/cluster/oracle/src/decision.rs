@@ -43,6 +43,9 @@ pub struct Decision {
     /// The latest timestamp that the participants have seen. Only a primary that has been given up
     /// is not past it, and such a primary aborts the transaction.
     pub above: Timestamp,
+    /// How many timestamps just below its own are to be left unused, so that a change feed can number
+    /// its changes with them. It must be 0 before cluster version 7.
+    pub gap: u32,
     /// Present if the transaction is serializable.
     pub reads: Option<Reads>,
     /// The serializable transactions that have read what this one writes. If this one commits,

@@ -4,8 +4,8 @@ use rpc::fuzz::{Bodies, round_trip};
 
 use crate::format::Command;
 use crate::protocol::{
-    Ask, AwaitReceipt, ChangeCatalog, Decide, LatestDraw, LeapCatalog, Second, Summarize,
-    Timestamps, UnconfirmedTimestamps, WallClock,
+    Ask, AwaitReceipt, ChangeCatalog, Decide, DecideSpaced, LatestDraw, LeapCatalog, Second,
+    Summarize, Timestamps, UnconfirmedTimestamps, WallClock,
 };
 
 pub const TIMESTAMPS: Bodies = Bodies::request::<Timestamps>();
@@ -14,6 +14,7 @@ pub const CHANGE_CATALOG: Bodies = Bodies::request::<ChangeCatalog>();
 pub const UNCONFIRMED_TIMESTAMPS: Bodies = Bodies::request::<UnconfirmedTimestamps>();
 pub const WALL_CLOCK: Bodies = Bodies::request::<WallClock>();
 pub const SECOND: Bodies = Bodies::request::<Second>();
+pub const LOG_SPACED_DECISIONS: Bodies = Bodies::request::<DecideSpaced>();
 pub const LOG_DECISIONS: Bodies = Bodies::request::<Decide>();
 pub const AWAIT_RECEIPT: Bodies = Bodies::request::<AwaitReceipt>();
 pub const ASK_DECISIONS: Bodies = Bodies::request::<Ask>();

@@ -66,6 +66,13 @@ pub struct Decide {
     pub seen: Option<TermId>,
 }
 
+/// The same from cluster version 7, with a [gap](crate::Decision::gap) for each of the first proposals.
+#[derive(Serialize, Deserialize)]
+pub struct DecideSpaced {
+    pub decide: Decide,
+    pub gaps: Vec<u32>,
+}
+
 #[derive(Serialize, Deserialize)]
 pub struct Proposal {
     pub ticket: Ticket,
@@ -188,6 +195,14 @@ impl Message for WallClock {
 
 impl Request for WallClock {
     type Reply = Duration;
+}
+
+impl Message for DecideSpaced {
+    const METHOD: Method = Method::LogSpacedDecisions;
+}
+
+impl Request for DecideSpaced {
+    type Reply = Reply<Decided>;
 }
 
 impl Message for Decide {

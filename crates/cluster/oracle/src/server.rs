@@ -14,8 +14,8 @@ use crate::lineage::TermId;
 use crate::machine::{Applied, Machine};
 use crate::primary::Primary;
 use crate::protocol::{
-    Ask, AwaitReceipt, ChangeCatalog, Decide, LatestDraw, LeapCatalog, Refusal, Second, Summarize,
-    Timestamps, UnconfirmedTimestamps, WallClock,
+    Ask, AwaitReceipt, ChangeCatalog, Decide, DecideSpaced, LatestDraw, LeapCatalog, Refusal,
+    Second, Summarize, Timestamps, UnconfirmedTimestamps, WallClock,
 };
 use crate::receipts::Receipts;
 
@@ -51,10 +51,12 @@ pub fn serve(
     door.admit(server, async |_, it, LeapCatalog| {
         Ok(it.issuer.leap_catalog().await?)
     });
-    door.admit(server, async |door, it, request: Decide| {
-        door.check_lineage(&it, request.seen).await?;
-        let claim = || door.replicas.claim(GroupId::ORACLE);
-        Ok(it.decider.decide(request, claim).await?)
+    door.admit(server, async |door, it, decide: Decide| {
+        let gaps = Vec::new();
+        door.decide(it, DecideSpaced { decide, gaps }).await
+    });
+    door.admit(server, async |door, it, request| {
+        door.decide(it, request).await
     });
     door.admit(server, async |_, it, request: Ask| {
         Ok(it.decider.ask(request).await?)
@@ -107,6 +109,16 @@ impl Door {
                 }
             }
         });
+    }
+
+    async fn decide(
+        &self,
+        primary: Primary,
+        request: DecideSpaced,
+    ) -> Result<crate::protocol::Decided, Refusal> {
+        self.check_lineage(&primary, request.decide.seen).await?;
+        let claim = || self.replicas.claim(GroupId::ORACLE);
+        Ok(primary.decider.decide(request, claim).await?)
     }
 
     async fn check_lineage(&self, primary: &Primary, seen: Option<TermId>) -> Result<(), Refusal> {

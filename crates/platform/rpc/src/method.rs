@@ -96,6 +96,7 @@ pub enum Method {
     AskDecisions = 51,
     SummarizeDecisions = 52,
     AwaitReceipt = 53,
+    LogSpacedDecisions = 71,
 
     // What a forced recovery has decided: asked by nodes, and told by an operator.
     Incarnation = 54,
@@ -193,6 +194,7 @@ impl Method {
                 | Self::Write
                 | Self::Prepare
                 | Self::LogDecisions
+                | Self::LogSpacedDecisions
                 | Self::AwaitReceipt
                 | Self::UnconfirmedTimestamps
                 | Self::Second

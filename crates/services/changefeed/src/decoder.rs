@@ -91,9 +91,7 @@ impl<'a> Decoder<'a> {
                 TableId::MOVE_MARKERS => net
                     .moved_from
                     .extend(Key::from_bytes(change.key.primary_key()).map(|it| it.table())),
-                TableId::CHANGE_LOG => {
-                    log.add_piece(change.after.as_deref().unwrap_or_default())?
-                }
+                TableId::CHANGE_LOG => log.add_piece(&change)?,
                 _ => {}
             }
         }
@@ -130,7 +128,11 @@ impl<'a> Decoder<'a> {
         if let Some(redefinition) = &mut redefinition {
             edits += Box::pin(redefinition.end_survey(history)).await?;
         }
-        output.begin(commit, log.records + 2 * edits + 1);
+        output.begin(
+            commit,
+            crate::lsn::xid(commit, log.number),
+            log.records + 2 * edits + 1,
+        );
         if let Some(redefinition) = redefinition {
             Box::pin(redefinition.give(&self.source, history, output)).await?;
         }

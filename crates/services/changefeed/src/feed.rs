@@ -49,7 +49,7 @@ impl<'a> Feed<'a> {
         history: Rc<dyn History>,
     ) -> Result<Self, TxnError> {
         if options.plugin == crate::Plugin::TestDecoding {
-            // It may have been made before the cluster kept change logs.
+            // Whoever made it may have died before seeing to this.
             lease
                 .slots()
                 .settle_logging(lease.slots().client.database)

@@ -36,6 +36,7 @@ mod rewrite;
 mod slots;
 mod source;
 mod test_decoding;
+mod whole;
 
 pub use command::{Command, SnapshotAction, fuzz};
 pub use feed::{Feed, History, RowPages};
@@ -43,4 +44,5 @@ pub use format::{Part, Record, TruncateOptions};
 pub use lease::Lease;
 pub use options::{Given, Options, Plugin};
 pub use output::{Chunk, Message};
-pub use slots::{Client, Databases, Slot, Slots, Temporaries, User};
+pub use slots::{Client, Slot, Slots, Temporaries, User};
+pub use whole::{Databases, adopt_older_slots};

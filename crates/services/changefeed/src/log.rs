@@ -13,6 +13,7 @@ use crate::format::{RecordReader, damaged};
 
 #[derive(Default)]
 pub struct Log {
+    pub number: Option<u64>,
     pub records: u64,
     /// See [`Record::Complete`].
     pub is_complete: bool,
@@ -44,7 +45,9 @@ impl Log {
         }
     }
 
-    pub fn add_piece(&mut self, piece: &[u8]) -> Result<(), SqlError> {
+    pub fn add_piece(&mut self, change: &Change) -> Result<(), SqlError> {
+        let piece = change.after.as_deref().unwrap_or_default();
+        self.number = coordinator::change_log_number(&change.key);
         if !self.make_room(piece.len()) {
             self.kept = None;
         }

@@ -6,8 +6,9 @@
 //! ```
 //!
 //! Consumers such as Debezium find their place within a transaction by the LSN of its last change that
-//! they kept, so each change needs its own. Those may lie below earlier commits, as in PostgreSQL. They
-//! are even, so that none is taken for the end of a transaction.
+//! they kept, so each change needs its own. Others keep each row's version with the highest. So the
+//! oracle leaves a gap below the commit of a change log, and its changes follow every earlier commit.
+//! They are even, so that none is taken for the end of a transaction.
 
 use base::Timestamp;
 use types::Lsn;
@@ -31,9 +32,12 @@ pub fn passed_by(lsn: Lsn) -> Timestamp {
     Timestamp(lsn.0.saturating_sub(1) / 2)
 }
 
-/// A transaction's id. PostgreSQL reserves those below 3.
-pub fn xid(commit: Timestamp) -> u32 {
-    (commit.0 as u32).max(3)
+/// The id of a transaction, from the number of its change log if it has one. PostgreSQL reserves those
+/// below 3, and its own wrap around likewise.
+pub fn xid(commit: Timestamp, log: Option<u64>) -> u32 {
+    log.map_or((commit.0 as u32).max(3), |it| {
+        (it % u64::from(u32::MAX - 2)) as u32 + 3
+    })
 }
 
 #[cfg(test)]

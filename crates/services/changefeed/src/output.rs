@@ -26,8 +26,9 @@ pub struct Chunk {
 pub struct Message {
     /// 0/0 if it only describes a table or a type.
     pub lsn: Lsn,
-    /// That of its transaction.
+    /// These are its transaction's.
     pub commit: Timestamp,
+    pub xid: u32,
     /// In its chunk's bytes.
     pub place: Range<usize>,
 }
@@ -35,8 +36,9 @@ pub struct Message {
 /// What one message says.
 #[derive(Clone, Copy)]
 pub enum Event<'a> {
-    Begin(Timestamp),
-    Commit(Timestamp),
+    /// With the `xid`.
+    Begin(Timestamp, u32),
+    Commit(Timestamp, u32),
     Type(catalog::Oid, &'a (String, String)),
     Relation(&'a Relation),
     Edit(&'a Relation, &'a Edit),
@@ -50,6 +52,7 @@ pub struct Output {
     chunk: Chunk,
     /// The transaction that is being given, and how many more changes it may have.
     commit: Timestamp,
+    xid: u32,
     changes_left: u64,
 }
 
@@ -69,14 +72,15 @@ impl Output {
                 ..Chunk::default()
             },
             commit: start,
+            xid: 0,
             changes_left: 0,
         }
     }
 
     /// Nothing is said of the transaction unless it has a change.
-    pub fn begin(&mut self, commit: Timestamp, max_changes: u64) {
+    pub fn begin(&mut self, commit: Timestamp, xid: u32, max_changes: u64) {
         assert!(commit > self.chunk.resolved, "commits come in order");
-        (self.commit, self.changes_left) = (commit, max_changes);
+        (self.commit, self.xid, self.changes_left) = (commit, xid, max_changes);
     }
 
     pub fn truncate(&mut self, relations: &[Rc<Relation>], options: TruncateOptions) {
@@ -108,7 +112,10 @@ impl Output {
 
     pub fn commit(&mut self) {
         if mem::take(&mut self.chunk.ends_within_a_transaction) {
-            self.write(lsn::after(self.commit), Event::Commit(self.commit));
+            self.write(
+                lsn::after(self.commit),
+                Event::Commit(self.commit, self.xid),
+            );
             self.chunk.resolved = self.commit;
         }
     }
@@ -155,7 +162,7 @@ impl Output {
             .expect("its changes were counted");
         let lsn = lsn::of_change(self.commit, self.changes_left);
         if !mem::replace(&mut self.chunk.ends_within_a_transaction, true) {
-            self.write(lsn, Event::Begin(self.commit));
+            self.write(lsn, Event::Begin(self.commit, self.xid));
         }
         for relation in relations {
             if self.options.plugin == Plugin::PgOutput && relation.must_announce() {
@@ -177,7 +184,12 @@ impl Output {
             Plugin::TestDecoding => test_decoding::write(event, &self.options, &self.style, out),
         }
         let place = start..out.len();
-        self.chunk.messages.push(Message { lsn, commit, place });
+        self.chunk.messages.push(Message {
+            lsn,
+            commit,
+            xid: self.xid,
+            place,
+        });
     }
 }
 

@@ -17,13 +17,13 @@ const OLD_KEY: u8 = b'K';
 
 pub fn write(event: Event<'_>, options: &Options, style: &Style, out: &mut Vec<u8>) {
     match event {
-        Event::Begin(commit) => {
+        Event::Begin(commit, xid) => {
             out.push(b'B');
             out.put_u64(lsn::of_commit(commit).0);
             out.put_i64(time_of(commit).0);
-            out.put_u32(lsn::xid(commit));
+            out.put_u32(xid);
         }
-        Event::Commit(commit) => {
+        Event::Commit(commit, _) => {
             out.extend([b'C', NO_FLAGS]);
             out.put_u64(lsn::of_commit(commit).0);
             out.put_u64(lsn::after(commit).0);

@@ -4,15 +4,15 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use base::{Generation, Host, LocalFuture, Timestamp, codec};
+use base::{Generation, Host, Timestamp, codec};
 use catalog::Oid;
 use changes::{Hold, Holds};
-use coordinator::{Coordinator, Transaction, TxnError};
+use coordinator::{Coordinator, TxnError};
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 use types::{SqlError, SqlState};
 
-use crate::Plugin;
+use crate::{Databases, Plugin, whole};
 
 const MAX_NAME_BYTES: usize = 63;
 /// How long a temporary slot outlives a coordinator that has died. Longer than a failover takes.
@@ -26,17 +26,6 @@ pub struct Slots {
     pub coordinator: Coordinator,
     pub databases: Rc<dyn Databases>,
     pub client: Client,
-}
-
-/// What slots need of the SQL engine.
-pub trait Databases {
-    /// Has `txn` set [`catalog::Catalog::is_decoded_whole`], unless that is so already.
-    fn decode_whole<'a>(
-        &'a self,
-        database: Oid,
-        is_on: bool,
-        txn: &'a mut Transaction,
-    ) -> LocalFuture<'a, Result<(), SqlError>>;
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -128,29 +117,17 @@ impl Slots {
             all.borrow_mut().push((id, sender));
             self.host.spawn(self.clone().keep_temporary(id, ended));
         }
-        let Some(logged_since) = self.settle_logging(self.client.database).await? else {
+        if plugin != Plugin::TestDecoding {
             return Ok(created);
-        };
+        }
+        self.settle_logging(self.client.database).await?;
+        let logged_since = self.coordinator.now().await?;
         self.holds().advance(name, logged_since).await?;
         Ok(logged_since)
     }
 
-    /// Has all of a database's tables log their changes for just as long as a slot gives them all.
-    /// Returns when that changed, if it had to.
-    pub(crate) async fn settle_logging(
-        &self,
-        database: Oid,
-    ) -> Result<Option<Timestamp>, TxnError> {
-        let (mut txn, holds) = self.holds().lock().await?;
-        if txn.keeps_change_log() {
-            let mut slots = holds.iter().filter_map(|it| Slot::of(it, Timestamp::ZERO));
-            let is_on =
-                slots.any(|it| (it.database, it.plugin) == (database, Plugin::TestDecoding));
-            self.databases
-                .decode_whole(database, is_on, &mut txn)
-                .await?;
-        }
-        txn.commit().await
+    pub(crate) async fn settle_logging(&self, database: Oid) -> Result<(), TxnError> {
+        whole::settle(database, &self.holds(), &*self.databases).await
     }
 
     async fn keep_temporary(self, id: u64, mut ended: oneshot::Receiver<()>) {

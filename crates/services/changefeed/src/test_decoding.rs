@@ -6,9 +6,9 @@ use types::identifier::quote;
 use types::time::Style;
 use types::{Category, Type, Value};
 
+use crate::Options;
 use crate::output::{Event, time_of};
 use crate::relation::{Column, Edit, Relation};
-use crate::{Options, lsn};
 
 pub fn write(event: Event<'_>, options: &Options, style: &Style, out: &mut Vec<u8>) {
     line(event, options, style, out).expect("a vector takes any write");
@@ -16,10 +16,10 @@ pub fn write(event: Event<'_>, options: &Options, style: &Style, out: &mut Vec<u
 
 fn line(event: Event<'_>, options: &Options, style: &Style, out: &mut Vec<u8>) -> Result<()> {
     let name = |it: &Relation| format!("{}.{}", quote(&it.schema), quote(&it.name));
-    let xid = |commit| options.shows_xids.then(|| format!(" {}", lsn::xid(commit)));
+    let xid = |id| options.shows_xids.then(|| format!(" {id}"));
     match event {
-        Event::Begin(commit) => write!(out, "BEGIN{}", xid(commit).unwrap_or_default()),
-        Event::Commit(commit) => {
+        Event::Begin(_, id) => write!(out, "BEGIN{}", xid(id).unwrap_or_default()),
+        Event::Commit(commit, id) => {
             let time = Value::TimestampTz(time_of(commit));
             let time = options
                 .shows_times
@@ -27,7 +27,7 @@ fn line(event: Event<'_>, options: &Options, style: &Style, out: &mut Vec<u8>) -
             write!(
                 out,
                 "COMMIT{}{}",
-                xid(commit).unwrap_or_default(),
+                xid(id).unwrap_or_default(),
                 time.unwrap_or_default()
             )
         }

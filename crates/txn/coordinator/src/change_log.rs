@@ -5,7 +5,7 @@
 //! anyway. Shards drop them as they do old versions.
 //!
 //! ```text
-//! key: CHANGE_LOG ++ the log's id ++ the piece's number ++ slot
+//! key: CHANGE_LOG ++ the log's number ++ the piece's number ++ slot
 //! ```
 
 use std::mem;
@@ -14,7 +14,7 @@ use base::{Host, Key, Slot, TableId};
 use bytes::Bytes;
 use protocol::Change;
 
-use crate::{Transaction, TxnError};
+use crate::{Coordinator, Transaction, TxnError};
 
 /// A piece takes at most this part of a frame, which is 256 KiB.
 const PIECES_TO_A_FRAME: usize = 256;
@@ -26,8 +26,8 @@ pub(crate) struct ChangeLog {
     /// That of the latest write.
     pub slot: Slot,
     pub records: u64,
-    /// Keeps its keys apart from those of other open transactions.
-    id: Option<u64>,
+    /// See [`crate::log_numbers`]. It has one before its first piece is written.
+    pub number: Option<u64>,
     pieces: u64,
     unwritten: Vec<u8>,
 }
@@ -47,7 +47,7 @@ impl ChangeLog {
             is_kept: router.cluster_version() >= base::ClusterVersion::V7,
             slot: Slot(0),
             records: 0,
-            id: None,
+            number: None,
             pieces: 0,
             unwritten: Vec::new(),
         }
@@ -63,13 +63,21 @@ impl ChangeLog {
     pub fn take_pieces(&mut self, host: &Host) -> Vec<(Key, Change)> {
         let bytes = Bytes::from(mem::take(&mut self.unwritten));
         let put = |piece: &[u8]| {
-            let id = *self.id.get_or_insert_with(|| host.random());
+            let number = self.number.expect("it has been numbered");
             self.pieces += 1;
-            let name = [id, self.pieces].map(u64::to_be_bytes);
+            let name = [number, self.pieces].map(u64::to_be_bytes);
             let key = Key::new(TableId::CHANGE_LOG, name.as_flattened(), self.slot);
             (key, Change::Put(Some(bytes.slice_ref(piece))))
         };
         bytes.chunks(piece_bytes(host)).map(put).collect()
+    }
+
+    /// A feed needs a position for each record, and one for the beginning.
+    pub fn gap(&self) -> u32 {
+        match self.records {
+            0 => 0,
+            records => u32::try_from(records + 1).unwrap_or(u32::MAX),
+        }
     }
 
     pub fn position(&self) -> LogPosition {
@@ -97,6 +105,14 @@ impl ChangeLog {
         }
         self.unwritten.truncate(*unwritten_bytes);
     }
+}
+
+/// That of the log which has a piece at `key`.
+pub fn change_log_number(key: &Key) -> Option<u64> {
+    key.primary_key()
+        .first_chunk()
+        .copied()
+        .map(u64::from_be_bytes)
 }
 
 fn piece_bytes(host: &Host) -> usize {
@@ -127,6 +143,9 @@ impl Transaction {
     }
 
     pub(crate) async fn write_change_log(&mut self) -> Result<(), TxnError> {
+        if self.log.number.is_none() {
+            self.log.number = Some(Coordinator(self.shared.clone()).next_log_number().await);
+        }
         let (unwritten, mut longest) = (&self.log.unwritten, None);
         let recent = self.savepoints.log_positions().rev();
         for position in recent.take_while(|it| it.written_since.is_none()) {

@@ -157,6 +157,7 @@ impl Transaction {
         let decision = Decision {
             planned: (self.reach == Reach::Rows).then(|| self.first_epoch()),
             changes_catalog: self.reach == Reach::Catalog,
+            gap: self.log.gap(),
             ..Decision::new(ticket)
         };
         let watches = None;

@@ -92,7 +92,9 @@ impl Coordinator {
 
     /// Commits what a speculative transaction has gathered. Drop this, and the outcome is unknown.
     pub async fn commit_blind(&self, mut blind: Blind, timeouts: Timeouts) -> Outcome {
-        blind.close_change_log(&self.0.host);
+        if blind.has_logged_changes() {
+            blind.close_change_log(Box::pin(self.next_log_number()).await, &self.0.host);
+        }
         if self.0.jobs.borrow().is_none() {
             self.use_commit_queue(self.open_commit_queue());
         }

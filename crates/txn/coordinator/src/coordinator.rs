@@ -16,6 +16,7 @@ use crate::draw_queue::DrawQueue;
 use crate::epochs::Plans;
 use crate::gathering::Gathering;
 use crate::holds::Holds;
+use crate::log_numbers::LogNumbers;
 use crate::{Interruption, Transaction, TxnError};
 
 /// How long a transaction that holds locks waits for the oracle: time enough for a failover.
@@ -35,6 +36,7 @@ pub struct Shared {
     /// The blind transactions that are about to go to this thread's commit queue.
     pub jobs: SharedCell<Option<Rc<Gathering<Job>>>>,
     pub(crate) waves: Waves,
+    pub(crate) log_numbers: LogNumbers,
     pub(crate) draw_queue: SharedCell<Option<DrawQueue>>,
     /// The slots in which each running transaction may hold locks or watches.
     pub writers: SharedCell<HashMap<TxnId, Vec<SlotRange>>>,
@@ -52,6 +54,7 @@ impl Coordinator {
             plans: SharedCell::default(),
             jobs: SharedCell::default(),
             waves: Waves::default(),
+            log_numbers: LogNumbers::default(),
             draw_queue: SharedCell::default(),
             writers: SharedCell::default(),
             acks: SharedCell::default(),

@@ -37,6 +37,7 @@ mod in_doubt;
 mod in_order;
 mod inspect;
 mod local_locks;
+mod log_numbers;
 mod outwait;
 mod pieces;
 mod predecessor;
@@ -59,6 +60,7 @@ mod watches;
 
 pub use blind::{AddedRows, Blind, BlindCommit, BlindError, Group, Rank, Timeouts, Upserts};
 pub use cancel::CancelFlag;
+pub use change_log::change_log_number;
 pub use commit_queue::CommitQueue;
 pub use coordinator::Coordinator;
 pub use draw_queue::{Dating, Drawn, Share, Wants};

@@ -39,6 +39,7 @@ const NO_SUCH_SLOT: &str = "42704";
 
 struct Feed {
     wallets: u64,
+    is_reservable: bool,
     slots_made: Cell<u32>,
     consuming: Mutex<()>,
     /// What the consumer has kept. It outlives its connections.
@@ -76,6 +77,7 @@ impl Feed {
     fn draw(random: &Random) -> Box<dyn Sideshow> {
         Box::new(Self {
             wallets: random.pick(&[3, 8, 20]),
+            is_reservable: random.chance(0.5),
             slots_made: Cell::default(),
             consuming: Mutex::default(),
             copy: RefCell::default(),
@@ -107,6 +109,14 @@ impl Feed {
                 ),
                 [],
             )],
+            10..14 => vec![
+                Request::new(PAY, [low as i64, -amount]),
+                "SAVEPOINT s".into(),
+                "UPDATE wallets SET n = n + 1".into(),
+                "ROLLBACK TO s".into(),
+                Request::new(PAY, [high as i64, 2 * amount]),
+                Request::new(PAY, [low as i64, -amount]),
+            ],
             _ => vec![
                 Request::new(PAY, [low as i64, -amount]),
                 Request::new(PAY, [high as i64, amount]),
@@ -185,7 +195,7 @@ impl Feed {
         random: &Random,
     ) -> Result<(), Halt> {
         // One that leaves its place to the slot is given some commits again.
-        let mut last = random.pick(&[copy.position, 0]);
+        let (mut last, mut last_change) = (random.pick(&[copy.position, 0]), 0);
         let (mut feed, mut edits) = (
             connection
                 .into_feed(&copy.slot, last, "both_tables")
@@ -204,6 +214,12 @@ impl Feed {
                     end
                 }
                 edit => {
+                    if let Event::Change(change) = &edit {
+                        let earlier = std::mem::replace(&mut last_change, change.lsn);
+                        demand(change.lsn > earlier, || {
+                            format!("{change:?} came after {earlier}")
+                        })?;
+                    }
                     edits.push(edit);
                     continue;
                 }
@@ -311,6 +327,10 @@ impl Sideshow for Feed {
             &format!(
                 "INSERT INTO wallets SELECT generate_series(1, {}), 0",
                 self.wallets
+            ),
+            &format!(
+                "ALTER TABLE wallets ALTER n SET (reservable = {})",
+                self.is_reservable
             ),
             "CREATE TABLE badges (id bigint PRIMARY KEY, n bigint UNIQUE)",
             "INSERT INTO badges VALUES (1, 0), (2, 1), (3, 2)",

@@ -18,6 +18,7 @@ mod definitions;
 mod drivers;
 mod early;
 mod escrow;
+mod feeds;
 mod flat;
 mod fleet;
 mod grey;

@@ -10,6 +10,7 @@ use std::rc::Rc;
 
 use base::{GroupId, Timestamp};
 use futures_lite::future::or;
+use futures_util::future::Either;
 use multiraft::Position;
 use rpc::{CallError, Link};
 
@@ -17,8 +18,8 @@ use super::batches::{Batch, Gathered};
 use super::{CALL_TIMEOUT, Client, State};
 use crate::format::MAX_ITEM_BYTES;
 use crate::protocol::{
-    Ask, AwaitReceipt, Commit, Conflicts, Decide, Decided, Progress, Proposal, Refusal, Reply,
-    Summarize,
+    Ask, AwaitReceipt, Commit, Conflicts, Decide, DecideSpaced, Decided, Progress, Proposal,
+    Refusal, Reply, Summarize,
 };
 use crate::{Answer, Decision, NoTicket, Outcome, Recorded, Ticket, Unavailable, Verdict};
 
@@ -26,6 +27,8 @@ use crate::{Answer, Decision, NoTicket, Outcome, Recorded, Ticket, Unavailable, 
 #[derive(Default)]
 pub struct Appends {
     proposals: Vec<Proposal>,
+    /// Those of the proposals, as far as the last that has one.
+    gaps: Vec<u32>,
     /// How many rivals and watchers the proposals name.
     conflicts: usize,
     positions: BTreeMap<GroupId, Position>,
@@ -88,6 +91,7 @@ impl Client {
             planned,
             changes_catalog,
             above,
+            gap,
             reads,
             watchers,
             proxies,
@@ -113,6 +117,10 @@ impl Client {
         let place = batch.add(|it| {
             it.conflicts += named;
             it.report(&positions);
+            if gap > 0 {
+                it.gaps.resize(it.proposals.len(), 0);
+                it.gaps.push(gap);
+            }
             it.propose(ticket, Some(commit))
         });
         async move { batch.reply().await?.get(place).copied().ok_or(Unavailable) }
@@ -228,14 +236,16 @@ impl State {
     async fn append(&self, appends: Appends) -> Result<Vec<Verdict>, Unavailable> {
         let sent = Cell::new(self.host.now());
         let spares = self.spares.borrow().wanted(sent.get());
-        let request = RefCell::new(Decide {
+        let decide = Decide {
             proposals: appends.proposals,
             positions: Vec::from_iter(appends.positions),
             watermark: appends.watermark,
             spares,
             receipt: 0,
             seen: self.seen(),
-        });
+        };
+        let gaps = appends.gaps;
+        let request = RefCell::new(DecideSpaced { decide, gaps });
         let ask = async |primary: &Link| {
             sent.set(self.host.now());
             self.decide(primary, &request).await
@@ -259,11 +269,16 @@ impl State {
     async fn decide(
         &self,
         primary: &Link,
-        request: &RefCell<Decide>,
+        request: &RefCell<DecideSpaced>,
     ) -> Result<Reply<Decided>, CallError> {
         let (receipt, turn) = (self.host.random(), self.witness.get());
-        request.borrow_mut().receipt = receipt;
-        let decided = primary.call(&*request.borrow(), CALL_TIMEOUT);
+        request.borrow_mut().decide.receipt = receipt;
+        let decided = match &*request.borrow() {
+            plain if plain.gaps.is_empty() => {
+                Either::Left(primary.call(&plain.decide, CALL_TIMEOUT))
+            }
+            spaced => Either::Right(primary.call(spaced, CALL_TIMEOUT)),
+        };
         let progress_at = |oracle: &Link| oracle.call(&AwaitReceipt(receipt), CALL_TIMEOUT);
         let committed = progress_at(primary);
         let synced = self

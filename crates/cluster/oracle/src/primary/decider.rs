@@ -13,7 +13,9 @@ use super::tail::{Step, Tail};
 use crate::draws::{Draw, MAX_DRAW_BYTES};
 use crate::format::{Command, MAX_ITEM_BYTES, Record, Records};
 use crate::machine::Applied;
-use crate::protocol::{Answers, Ask, Decide, Decided, LatestDraw, Progress, Proposal};
+use crate::protocol::{
+    Answers, Ask, Decide, DecideSpaced, Decided, LatestDraw, Progress, Proposal,
+};
 use crate::receipts::Receipts;
 use crate::{Recorded, Stamp, Ticket, Verdict};
 
@@ -55,7 +57,7 @@ impl Decider {
     /// is every record that the reply speaks of, and this primary had no successor when it was asked.
     pub async fn decide(
         self: Rc<Self>,
-        request: Decide,
+        DecideSpaced { decide, gaps }: DecideSpaced,
         claim: impl FnOnce() -> Option<LeadershipClaim>,
     ) -> Result<Decided, Deposed> {
         let Decide {
@@ -65,18 +67,18 @@ impl Decider {
             spares,
             receipt,
             seen: _,
-        } = request;
+        } = decide;
         let changes_catalog =
             |it: &&Proposal| it.commit.as_ref().is_some_and(|it| it.changes_catalog);
         let epochs = proposals.iter().filter(changes_catalog).count() as u64;
         if epochs > 0 {
             self.issuer.log_epochs(epochs).await?;
         }
-        let count = proposals.len() as u64;
+        let count = steps(&gaps).take(proposals.len()).sum::<u64>();
         let first = self.issuer.issue(count + u64::from(spares)).await?;
 
         // Nothing may be awaited between taking the timestamps and appending their records.
-        let (verdicts, records) = self.stamp(&proposals, first);
+        let (verdicts, records) = self.stamp(&proposals, &gaps, first);
         let spares = Stamp::new(Timestamp(first.0 + count), self.issuer.catalog());
         let spares = self.applied.grant(spares);
         self.log(positions, &records, watermark.min(Ticket(first)));
@@ -123,6 +125,7 @@ impl Decider {
     fn stamp(
         &self,
         proposals: &[Proposal],
+        gaps: &[u32],
         first: Timestamp,
     ) -> (Vec<Verdict>, Vec<(Ticket, Record)>) {
         let mut step = Step {
@@ -131,7 +134,11 @@ impl Decider {
             catalog: self.issuer.catalog(),
             appended: Vec::with_capacity(proposals.len()),
         };
-        let stamped = proposals.iter().zip((first.0..).map(Timestamp));
+        let timestamps = steps(gaps).scan(first.0 - 1, |last, step| {
+            *last += step;
+            Some(Timestamp(*last))
+        });
+        let stamped = proposals.iter().zip(timestamps);
         let verdicts = stamped.map(|(it, timestamp)| step.decide(it, timestamp));
         let verdicts = verdicts.collect();
         self.issuer.publish(step.catalog);
@@ -225,4 +232,13 @@ impl Decider {
         self.leadership.ended().await;
         Err(Deposed)
     }
+}
+
+/// How far each proposal's timestamp is above the one before.
+fn steps(gaps: &[u32]) -> impl Iterator<Item = u64> {
+    let gaps = gaps
+        .iter()
+        .filter(|_| !base::planted!("leave-no-gap-for-changes"));
+    gaps.map(|it| u64::from(*it) + 1)
+        .chain(std::iter::repeat(1))
 }

@@ -81,6 +81,11 @@ impl Catalogs {
             plans: Rc::default(),
             is_shedding: Rc::default(),
         };
+        host.spawn(changefeed::adopt_older_slots(
+            host.clone(),
+            coordinator.clone(),
+            catalogs.clone(),
+        ));
         // The coordinator must not own what owns it.
         let consulted = Rc::new(catalogs.clone());
         coordinator.consult(Rc::<Self>::downgrade(&consulted));

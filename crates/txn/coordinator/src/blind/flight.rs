@@ -63,6 +63,7 @@ impl Flight {
         Self {
             decision: Decision {
                 planned: Some(queued.job.blind.catalog),
+                gap: queued.job.blind.log.gap(),
                 ..Decision::new(ticket)
             },
             queued,

@@ -68,7 +68,7 @@ impl Group {
 
     /// Returns false, and stays as it was, if `next` cannot go with the others.
     pub fn push(&mut self, next: Blind) -> bool {
-        if self.merged.log.records > 0 || next.log.records > 0 {
+        if self.merged.has_logged_changes() || next.has_logged_changes() {
             return false;
         }
         if self.uses.is_empty() {

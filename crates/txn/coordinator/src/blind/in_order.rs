@@ -50,6 +50,7 @@ impl Coordinator {
         let start = start.filter(|start| start.catalog == blind.catalog);
         let start = start.ok_or(BlindError::NeedsSnapshot)?;
         let mut transaction = Transaction::new(&self.0, start, WriteBasis::Blind);
+        transaction.log = blind.log.clone();
         let mut written = Vec::new();
         for (place, changes) in mem::take(&mut blind.rounds).into_iter().enumerate() {
             match transaction.write(changes).await {

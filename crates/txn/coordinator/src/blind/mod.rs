@@ -184,11 +184,13 @@ impl Blind {
         Ok(())
     }
 
+    pub(crate) fn has_logged_changes(&self) -> bool {
+        self.log.records > 0
+    }
+
     /// Has its last round write its change log too, beside a row that it changes.
-    pub(crate) fn close_change_log(&mut self, host: &base::Host) {
-        if self.log.records == 0 {
-            return;
-        }
+    pub(crate) fn close_change_log(&mut self, number: u64, host: &base::Host) {
+        self.log.number = Some(number);
         let changed = self.changes().filter(|it| !matches!(it.1, Change::Lock(_)));
         self.log.slot = changed.last().expect("it has logged a change").0.slot();
         let last = self.rounds.last_mut().expect("it has a change");

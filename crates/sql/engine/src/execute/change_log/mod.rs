@@ -68,7 +68,18 @@ impl Context<'_> {
         let (txn, table) = (self.txn().await, target.table.oid);
         let draft = &mut *self.session_state.draft.borrow_mut();
         if !target.is_logged || !txn.keeps_change_log() || draft.leaves_unlogged(table) {
-            draft.note_unlogged(table, KeyChanges::default(), &self.run.catalog);
+            let frees = batch
+                .changes()
+                .next()
+                .is_some_and(|it| it.1.mode() == coordinator::Mode::Update);
+            draft.note_unlogged(
+                table,
+                KeyChanges {
+                    takes: false,
+                    frees,
+                },
+                &self.run.catalog,
+            );
             return Vec::new();
         }
         if txn.is_speculative() {

@@ -188,7 +188,7 @@ impl Context<'_> {
                 };
                 rows.push(vec![
                     message.lsn.into(),
-                    i64::from(lsn::xid(message.commit)).into(),
+                    i64::from(message.xid).into(),
                     data,
                 ]);
                 if rows.len() >= max_rows && message.lsn == lsn::after(message.commit) {

@@ -1,0 +1,64 @@
+//! `test_decoding` goes by no publication. So all of a database's tables log their changes for as long
+//! as it has such a slot. Writers learn that from the catalog, which is kept in step with the slots here.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use base::{ClusterVersion, Host, LocalFuture, Timestamp};
+use catalog::Oid;
+use changes::{Hold, Holds};
+use coordinator::{Coordinator, Transaction, TxnError};
+use types::SqlError;
+
+use crate::{Plugin, Slot};
+
+const LOOK_EVERY: Duration = Duration::from_millis(250);
+
+/// What slots need of the SQL engine.
+pub trait Databases {
+    /// Has `txn` set [`catalog::Catalog::is_decoded_whole`], unless that is so already.
+    fn decode_whole<'a>(
+        &'a self,
+        database: Oid,
+        is_on: bool,
+        txn: &'a mut Transaction,
+    ) -> LocalFuture<'a, Result<(), SqlError>>;
+}
+
+pub(crate) async fn settle(
+    database: Oid,
+    holds: &Holds,
+    databases: &dyn Databases,
+) -> Result<(), TxnError> {
+    let (mut txn, holds) = holds.lock().await?;
+    if txn.keeps_change_log() {
+        let is_on = decoded_whole(&holds).contains(&database);
+        databases.decode_whole(database, is_on, &mut txn).await?;
+    }
+    txn.commit().await.map(drop)
+}
+
+/// If the cluster is too old for change logs, sees to its slots once it has been upgraded.
+pub async fn adopt_older_slots(host: Host, coordinator: Coordinator, databases: impl Databases) {
+    let is_too_old = || coordinator.router().cluster_version() < ClusterVersion::V7;
+    let holds = Holds::new(&coordinator);
+    let adopt = async || {
+        for database in decoded_whole(&holds.list().await?) {
+            settle(database, &holds, &databases).await?;
+        }
+        Ok::<_, TxnError>(())
+    };
+    if is_too_old() {
+        while is_too_old() || adopt().await.is_err() {
+            host.sleep(LOOK_EVERY).await;
+        }
+    }
+}
+
+fn decoded_whole(holds: &[Hold]) -> BTreeSet<Oid> {
+    let slots = holds.iter().filter_map(|it| Slot::of(it, Timestamp::ZERO));
+    slots
+        .filter(|it| it.plugin == Plugin::TestDecoding)
+        .map(|it| it.database)
+        .collect()
+}

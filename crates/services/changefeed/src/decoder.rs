@@ -57,26 +57,28 @@ impl<'a> Decoder<'a> {
         Ok(decoder)
     }
 
-    /// Whatever came before a failure is given first, so that its consumer can go on from just there.
     pub async fn run(mut self) -> Result<Infallible, TxnError> {
-        let Err(failure) = self.decode().await;
-        self.output.drain().await;
-        Err(failure)
-    }
-
-    async fn decode(&mut self) -> Result<Infallible, TxnError> {
         loop {
             match self.source.peek().map(|first| first.commit) {
-                Ok(commit) => {
-                    let survey = self.survey(commit).await?;
-                    self.give(commit, survey).await?;
-                }
+                Ok(commit) => self.decode(commit).await?,
                 Err(resolved) => {
                     self.output.flush_at(resolved).await;
                     self.source.fetch().await?;
                 }
             }
         }
+    }
+
+    /// If a table's changes cannot be sent, all earlier commits are, so that the consumer can pass over this one.
+    async fn decode(&mut self, commit: Timestamp) -> Result<(), TxnError> {
+        let outcome = match self.survey(commit).await {
+            Ok(survey) => self.give(commit, survey).await,
+            Err(error) => Err(error),
+        };
+        if matches!(&outcome, Err(TxnError::Sql(it)) if it.table.is_some()) {
+            self.output.end_at(Timestamp(commit.0 - 1)).await;
+        }
+        outcome
     }
 
     async fn survey(&mut self, commit: Timestamp) -> Result<Survey, TxnError> {

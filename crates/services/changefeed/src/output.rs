@@ -135,14 +135,11 @@ impl Output {
         }
     }
 
-    /// Returns once every whole transaction has been taken.
-    pub async fn drain(&mut self) {
-        let resolved = self.chunk.resolved;
+    /// Returns once all up to `resolved` has been taken, and drops what has gathered of later commits.
+    pub async fn end_at(&mut self, resolved: Timestamp) {
         self.chunk.messages.retain(|it| it.commit <= resolved);
-        if !self.chunk.messages.is_empty() {
-            self.chunk.ends_within_a_transaction = false;
-            self.flush().await;
-        }
+        self.chunk.ends_within_a_transaction &= self.chunk.messages.is_empty();
+        self.flush_at(resolved).await;
         let _both_end_together = self.sender.reserve().await;
     }
 

@@ -316,7 +316,8 @@ impl Relation {
             self.name
         );
         let hint = format!(
-            "Start again from a new slot's snapshot, or mend the copy and advance the slot to {}, which passes over this whole transaction.",
+            "Start again from a new slot's snapshot, or read up to {}, mend the copy, and advance the slot to {}, which passes over this whole transaction.",
+            crate::lsn::of_commit(commit),
             crate::lsn::after(commit)
         );
         SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message)

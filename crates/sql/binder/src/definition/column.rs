@@ -134,7 +134,7 @@ impl Editor<'_> {
 // A domain's constraints bind only if there are rows.
 || column.domain_default.as_ref().is_some_and(|it| it.operands().len() > 1);
         if is_volatile(&value) {
-            conversion.plain.insert(position, None);
+            conversion.plain.insert(position, super::Plain::Drawn);
         }
         conversion.values.insert(position, value);
     }

@@ -49,7 +49,7 @@ use types::{SqlError, SqlState};
 pub use access_change::AccessChange;
 pub use alteration::{Alteration, Claim, Hold, names_of};
 pub use dependency::depended_on;
-pub use work::Work;
+pub use work::{Plain, Work};
 
 use crate::Bound;
 use crate::type_name::name_types;

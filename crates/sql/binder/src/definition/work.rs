@@ -24,7 +24,7 @@ pub enum Work {
         table: Oid,
         values: Vec<Expr>,
         kept: Vec<usize>,
-        plain: BTreeMap<usize, Option<Expr>>,
+        plain: BTreeMap<usize, Plain>,
     },
     NotNull {
         table: Oid,
@@ -64,9 +64,19 @@ pub struct Conversion {
     pub values: BTreeMap<usize, Expr>,
     /// If not, the only such columns are new ones, each with one value for all rows.
     pub must_rewrite: bool,
-    /// The columns whose values do not follow from the new definition, with what a copy of the table
-    /// would make of them: a cast in place of `USING`, and nothing in place of a volatile default.
-    pub plain: BTreeMap<usize, Option<Expr>>,
+    /// The columns whose values do not follow from the new definition.
+    pub plain: BTreeMap<usize, Plain>,
+}
+
+/// What a copy of a table makes of a column, if it is altered without `USING` and without volatile defaults.
+#[derive(Clone, PartialEq)]
+pub enum Plain {
+    /// It reads the old row.
+    Cast(Expr),
+    /// The copy needs some `USING` too.
+    Uncastable,
+    /// The column is new, and the copy has nulls in it.
+    Drawn,
 }
 
 impl Editor<'_> {

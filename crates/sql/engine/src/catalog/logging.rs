@@ -50,12 +50,12 @@ impl Draft {
     /// Those that its log will lack after this alteration. It has none until they are first wanted.
     pub fn definitions_to_log(&mut self, settled: &Settled, is_wanted: bool) -> Vec<Oid> {
         let mut due = Vec::from_iter(settled.alteration.changed.iter().copied());
-        self.logging
-            .basis
-            .get_or_insert_with(|| settled.committed.clone());
         if due.is_empty() || !(is_wanted || self.logging.has_definitions) {
             return Vec::new();
         }
+        self.logging
+            .basis
+            .get_or_insert_with(|| settled.committed.clone());
         if !std::mem::replace(&mut self.logging.has_definitions, true) {
             due.extend(self.own.iter().flat_map(|own| own.objects.keys()));
         }
@@ -86,7 +86,9 @@ impl Draft {
         else {
             return Ok(());
         };
-        if committed.is_decoded_whole <= basis.is_decoded_whole
+        // Its own definitions may be why it left a table out, and would be so again.
+        if self.has_changes()
+            && committed.is_decoded_whole <= basis.is_decoded_whole
             && committed
                 .publications()
                 .all(|it| basis.publication(it.oid) == Some(it))

@@ -10,6 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::slice::from_ref;
 
+use binder::definition::Plain;
 use catalog::Table;
 use changefeed::{Part, Record};
 use coordinator::Reader;
@@ -22,8 +23,7 @@ use crate::execute::{Context, Row};
 pub struct RewriteLog<'a, 'c> {
     cx: &'a Context<'c>,
     table: Rc<Table>,
-    /// See [`binder::definition::Work::Rewrite`].
-    plain: BTreeMap<usize, Option<Expr>>,
+    plain: BTreeMap<usize, Plain>,
     /// Those of its columns that have differed in any row.
     changed: BTreeSet<usize>,
     /// A change to any of these keeps a copy from finding the row.
@@ -36,7 +36,7 @@ impl<'a, 'c> RewriteLog<'a, 'c> {
     pub async fn open(
         cx: &'a Context<'c>,
         table: &Rc<Table>,
-        plain: BTreeMap<usize, Option<Expr>>,
+        plain: BTreeMap<usize, Plain>,
     ) -> Option<Self> {
         (cx.logs(table).await && !plain.is_empty()).then(|| Self {
             cx,
@@ -50,14 +50,18 @@ impl<'a, 'c> RewriteLog<'a, 'c> {
 
     pub async fn add(&mut self, old: &[Row], new: &[Row]) -> Result<(), Failure> {
         for (old, new) in old.iter().zip(new) {
+            let is_unknown =
+                |at: &usize| !self.identifying.contains(at) && self.plain_value(*at, old).is_none();
+            let has_unknown = self.plain.keys().any(is_unknown);
             let old = self.plainly(old, new);
             let changed = self.differences(&old, new);
             self.changed.extend(&changed);
             let part = match changed.is_disjoint(&self.unique) {
+                true if has_unknown => Part::Whole,
                 true => Part::Conversion,
                 false => Part::Departure,
             };
-            if !changed.is_empty() && self.changed.is_disjoint(&self.identifying) {
+            if (has_unknown || !changed.is_empty()) && self.changed.is_disjoint(&self.identifying) {
                 self.cx
                     .log_row(self.table.oid, Some(&old), Some(new), part)
                     .await?;
@@ -113,7 +117,7 @@ impl<'a, 'c> RewriteLog<'a, 'c> {
         let drawn = Vec::from_iter(
             self.plain
                 .iter()
-                .filter(|it| it.1.is_none())
+                .filter(|it| *it.1 == Plain::Drawn)
                 .map(|it| *it.0),
         );
         let changed = self.changed.iter().copied().collect();
@@ -186,17 +190,18 @@ impl<'a, 'c> RewriteLog<'a, 'c> {
         Ok(row)
     }
 
-    /// `None` if a copy can only have the new value, as when a cast would have failed there.
+    /// `None` if no cast gives it. A copy is then taken to have the new value.
     fn plain_value(&self, at: usize, old: &Row) -> Option<Value> {
         match self.plain.get(&at)? {
-            Some(cast) => self.cx.services().evaluate_at_once(cast, old, &[]).ok(),
-            None => Some(Value::Null),
+            Plain::Cast(cast) => self.cx.services().evaluate_at_once(cast, old, &[]).ok(),
+            Plain::Uncastable => None,
+            Plain::Drawn => Some(Value::Null),
         }
     }
 }
 
 /// A row that has no key is found by all of its values. That works with nulls for those that are new.
-fn identifying_columns(table: &Table, plain: &BTreeMap<usize, Option<Expr>>) -> BTreeSet<usize> {
+fn identifying_columns(table: &Table, plain: &BTreeMap<usize, Plain>) -> BTreeSet<usize> {
     let indexes = table
         .identity_index()
         .into_iter()
@@ -205,7 +210,7 @@ fn identifying_columns(table: &Table, plain: &BTreeMap<usize, Option<Expr>>) -> 
     match keys.is_empty() {
         true => plain
             .iter()
-            .filter(|it| it.1.is_some())
+            .filter(|it| *it.1 != Plain::Drawn)
             .map(|it| *it.0)
             .collect(),
         false => keys,
@@ -213,7 +218,7 @@ fn identifying_columns(table: &Table, plain: &BTreeMap<usize, Option<Expr>>) -> 
 }
 
 /// A new column is not among them, since its nulls are in nobody's way.
-fn unique_columns(table: &Table, plain: &BTreeMap<usize, Option<Expr>>) -> BTreeSet<usize> {
+fn unique_columns(table: &Table, plain: &BTreeMap<usize, Plain>) -> BTreeSet<usize> {
     let mut columns = BTreeSet::new();
     for expr in table
         .indexes
@@ -223,6 +228,6 @@ fn unique_columns(table: &Table, plain: &BTreeMap<usize, Option<Expr>>) -> BTree
     {
         expr.each_column(&mut |at| _ = columns.insert(at));
     }
-    columns.retain(|at| plain.get(at).is_some_and(Option::is_some));
+    columns.retain(|at| plain.get(at).is_some_and(|it| *it != Plain::Drawn));
     columns
 }

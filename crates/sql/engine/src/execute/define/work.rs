@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use base::Key;
 use binder::Inference;
-use binder::definition::{Alteration, Work};
+use binder::definition::{Alteration, Plain, Work};
 use catalog::{Catalog, Index, Object, Oid, Relation, Sequence, Source, Table};
 use coordinator::{Change, Reader, Transaction, TxnError};
 use parser::ast::{Query, Statement};
@@ -160,7 +160,7 @@ impl Context<'_> {
         from: &Table,
         mut to: Table,
         values: &[Expr],
-        plain: BTreeMap<usize, Option<Expr>>,
+        plain: BTreeMap<usize, Plain>,
     ) -> Result<(), Failure> {
         // Old rows need not meet a rule that has never been validated.
         let unvalidated = |name: &str| to.constraint_named(name).is_some_and(|it| !it.is_validated);

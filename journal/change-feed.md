@@ -17,6 +17,8 @@ Any coordinator computes the same LSNs, so a slot stores only what was confirmed
 
 ## The order within a transaction
 
+This choice lost events, and [change logs](change-log.md) have replaced it.
+
 Keeping the statements' order would put a sequence number in every row of every commit, with or without a feed. So a feed sends net changes, and must find an order that a copy can apply one row at a time.
 A subscriber checks unique indexes but not foreign keys. Deletes therefore come first. Two rows that swap a unique value have no order that works, so such updates are sent as deletes and inserts.
 

@@ -2,17 +2,15 @@
 //! as it has such a slot. Writers learn that from the catalog, which is kept in step with the slots here.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
-use base::{ClusterVersion, Host, LocalFuture, Timestamp};
+use base::{Host, LocalFuture, Timestamp};
 use catalog::Oid;
 use changes::{Hold, Holds};
 use coordinator::{Coordinator, Transaction, TxnError};
 use types::SqlError;
 
+use crate::source::RETRY_PAUSE;
 use crate::{Plugin, Slot};
-
-const LOOK_EVERY: Duration = Duration::from_millis(250);
 
 /// What slots need of the SQL engine.
 pub trait Databases {
@@ -38,20 +36,17 @@ pub(crate) async fn settle(
     txn.commit().await.map(drop)
 }
 
-/// If the cluster is too old for change logs, sees to its slots once it has been upgraded.
-pub async fn adopt_older_slots(host: Host, coordinator: Coordinator, databases: impl Databases) {
-    let is_too_old = || coordinator.router().cluster_version() < ClusterVersion::V7;
-    let holds = Holds::new(&coordinator);
+/// For a cluster that has just begun to keep change logs.
+pub async fn adopt_older_slots(host: &Host, coordinator: &Coordinator, databases: &dyn Databases) {
+    let holds = Holds::new(coordinator);
     let adopt = async || {
         for database in decoded_whole(&holds.list().await?) {
-            settle(database, &holds, &databases).await?;
+            settle(database, &holds, databases).await?;
         }
         Ok::<_, TxnError>(())
     };
-    if is_too_old() {
-        while is_too_old() || adopt().await.is_err() {
-            host.sleep(LOOK_EVERY).await;
-        }
+    while adopt().await.is_err() {
+        host.sleep(RETRY_PAUSE).await;
     }
 }
 

@@ -81,11 +81,9 @@ impl Catalogs {
             plans: Rc::default(),
             is_shedding: Rc::default(),
         };
-        host.spawn(changefeed::adopt_older_slots(
-            host.clone(),
-            coordinator.clone(),
-            catalogs.clone(),
-        ));
+        if placement.map().cluster_version() < base::ClusterVersion::V7 {
+            host.spawn(catalogs.clone().adopt_older_slots());
+        }
         // The coordinator must not own what owns it.
         let consulted = Rc::new(catalogs.clone());
         coordinator.consult(Rc::<Self>::downgrade(&consulted));
@@ -94,6 +92,13 @@ impl Catalogs {
             drop(consulted);
         });
         catalogs
+    }
+
+    async fn adopt_older_slots(self) {
+        self.placement
+            .map_when(|it| it.cluster_version() >= base::ClusterVersion::V7)
+            .await;
+        changefeed::adopt_older_slots(&self.host, &self.coordinator, &self).await;
     }
 
     /// Has `plans`, which are about to get their first, forgotten along with their catalogs.

@@ -87,7 +87,7 @@ fn a_node_that_goes_back_during_finalizing_either_prevents_that_or_is_refused() 
             "admit-an-old-node-while-finalizing",
         ],
         |bug| {
-            for seed in 0..40 {
+            for (seed, is_aimed) in (0..40).map(|it| (it, false)).chain([(0, true)]) {
                 let sim = Sim::new(seed);
                 sim.run(async {
                     let cluster = &Cluster::start(&sim, &founded_by_the_last_release()).await;
@@ -98,7 +98,7 @@ fn a_node_that_goes_back_during_finalizing_either_prevents_that_or_is_refused() 
                     cluster.caught_up().await;
                     probe::plant(bug);
                     or(
-                        go_back_during_finalizing(&sim, cluster),
+                        go_back_during_finalizing(&sim, cluster, is_aimed),
                         watch(&sim, cluster),
                     )
                     .await;
@@ -108,15 +108,26 @@ fn a_node_that_goes_back_during_finalizing_either_prevents_that_or_is_refused() 
     );
 }
 
-async fn go_back_during_finalizing(sim: &Sim, cluster: &Cluster) {
+/// If it `is_aimed`, a coordinator goes back once it has answered the map's leader, which still waits for another node.
+async fn go_back_during_finalizing(sim: &Sim, cluster: &Cluster, is_aimed: bool) {
     let (random, admin) = (sim.random(), cluster.admin());
     let anyone = random.pick(&Vec::from_iter(cluster.members()));
     let victim = random.pick(&[anyone, &cluster.coordinators[0]]);
     // Others may then restart between their answers and this node's.
     let delay = random.pick(&[MILLISECOND, 100 * MILLISECOND]);
+    let (victim, delay) = match is_aimed {
+        true => (&cluster.coordinators[0], 100 * MILLISECOND),
+        false => (victim, delay),
+    };
     cluster.data_nodes[2].slow_network(delay);
     let go_back = async {
-        sim.sleep(random.span(MILLISECOND / 2..=5 * delay)).await;
+        if is_aimed {
+            sim.wait_for(|| formats(cluster).all(|it| it == NEW.newest).then_some(()))
+                .await;
+            sim.sleep(3 * delay / 2).await;
+        } else {
+            sim.sleep(random.span(MILLISECOND / 2..=5 * delay)).await;
+        }
         victim.install(OLD);
         victim.start();
     };

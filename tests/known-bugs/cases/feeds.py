@@ -304,3 +304,15 @@ def a_copy_that_runs_the_same_rewrites_stays_equal(db):
             side("ALTER TABLE keyed ALTER id TYPE bigint USING id * 10", "ALTER TABLE loose ALTER n TYPE bigint USING n * 10")
             side("ALTER TABLE bare ADD id bigserial PRIMARY KEY")
         expect_alike(source, copy, "SELECT array(TABLE keyed ORDER BY 1), array(TABLE loose ORDER BY 1), array(SELECT bare::text FROM bare ORDER BY 1)")
+
+
+@case("wrong")
+def a_long_pipeline_is_sent_as_its_transactions_in_their_order(db):
+    """Their keys are in the other order. Until there is a slot they commit in groups."""
+    session = db.session()
+    session("CREATE TABLE outbox (id int PRIMARY KEY)")
+    pipeline = "".join(f"BEGIN; INSERT INTO outbox VALUES ({-n}); COMMIT; BEGIN; DELETE FROM outbox WHERE id = {n}; COMMIT;" for n in range(1, 301))
+    for statement in "SELECT 1", "SELECT 1", "SELECT pg_create_logical_replication_slot('books', 'test_decoding')":
+        session("DELETE FROM outbox", "INSERT INTO outbox SELECT generate_series(1, 300)", statement, pipeline)
+    sent = session(f"SELECT split_part(data, ']:', 2)::int, xid::text FROM {CHANGES} WHERE data LIKE '%INSERT%'")
+    expect([id for id, _ in sent] == list(range(-1, -301, -1)) and len({xid for _, xid in sent}) == 300, f"the feed begins {sent[:9]}")

@@ -2,6 +2,7 @@
 
 use coordinator::Blind;
 use futures_util::FutureExt;
+use tokio::task::unconstrained;
 use types::{SqlError, Value};
 
 use crate::execute::Tally;
@@ -53,7 +54,8 @@ impl Engine {
             let draws = session_state.blind_draws.borrow().clone();
             let sequences = session_state.sequences.borrow().clone();
             earlier_numbers.charge_to(session_state);
-            let tag = self.execute(invocation, &mut txn, &mut rows).now_or_never();
+            // Or Tokio would have a long pipeline yield at a lock that is free.
+            let tag = unconstrained(self.execute(invocation, &mut txn, &mut rows)).now_or_never();
             session_state.blind_draws.replace(draws);
             session_state.sequences.replace(sequences);
             session_state.draft.replace(draft);

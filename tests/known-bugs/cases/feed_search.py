@@ -6,10 +6,12 @@ copy must end equal to its source.
 """
 
 import itertools
+import os
 import random
 import sys
+import time
 
-from rig import *
+from rig import case, expect, postgres
 
 FIRST, LAST = map(int, os.environ.get("FEED_SEEDS", "0-7").split("-"))
 TABLES = ["keyed", "coded", "loose", "parted"]
@@ -117,21 +119,34 @@ class Trial:
             [f"INSERT INTO coded SELECT {fresh}, code, 0 FROM coded WHERE {one} ON CONFLICT DO NOTHING"],
             [f"INSERT INTO coded SELECT id, code, 0 FROM coded WHERE {some} ON CONFLICT (code) DO UPDATE SET note = 'again'"],
             [f"WITH gone AS (DELETE FROM coded WHERE {one} RETURNING amount) INSERT INTO loose SELECT {fresh}, 0, 0, amount FROM gone"],
-            [f"MERGE INTO coded USING (SELECT max(id) FROM coded UNION SELECT {fresh}) AS given (n) ON id = n "
-             "WHEN MATCHED THEN UPDATE SET amount = 7 WHEN NOT MATCHED AND n IS NOT NULL THEN INSERT VALUES (n, n, 0)"],
+            [
+                f"MERGE INTO coded USING (SELECT max(id) FROM coded UNION SELECT {fresh}) AS given (n) ON id = n "
+                "WHEN MATCHED THEN UPDATE SET amount = 7 WHEN NOT MATCHED AND n IS NOT NULL THEN INSERT VALUES (n, n, 0)"
+            ],
             [f"DO $$ BEGIN {insert} {self.row()}; BEGIN DELETE FROM {table}; RAISE 'no'; EXCEPTION WHEN raise_exception THEN END; END $$"],
         ]
         if "update" in self.publish:
             other = next(self.numbers)
-            choices.append([f"{insert} {self.row(fresh, fresh)}", f"UPDATE {table} SET id = {other}, code = {other} WHERE id = {fresh}", f"{insert} {self.row(fresh, fresh)}"])
+            choices.append(
+                [
+                    f"{insert} {self.row(fresh, fresh)}",
+                    f"UPDATE {table} SET id = {other}, code = {other} WHERE id = {fresh}",
+                    f"{insert} {self.row(fresh, fresh)}",
+                ]
+            )
         if "delete" in self.publish:
             choices.append([f"{insert} {self.row(fresh)}", f"DELETE FROM {table} WHERE id = {fresh}", f"{insert} {self.row(fresh)}"])
         if not self.has_twin:
             column = pick(["id", "code"])
             last = pick([fresh, f"min({column}) OVER ()"])
-            following = f"SELECT {column} AS was, coalesce(lead({column}) OVER (ORDER BY {column}), {last}) AS now FROM {table} WHERE {some}"
+            following = (
+                f"SELECT {column} AS was, coalesce(lead({column}) OVER (ORDER BY {column}), {last}) AS now FROM {table} WHERE {some}"
+            )
             choices += [[f"UPDATE {table} SET {column} = now FROM ({following}) AS next WHERE {column} = was"]] * 3
         return pick(choices)
+
+    def writes(self, *counts):
+        return [statement for _ in range(self.pick(counts)) for statement in self.write()]
 
     def migration(self):
         """Its statements, what a copy runs before it, and whether writes may precede it in its transaction."""
@@ -164,7 +179,11 @@ class Trial:
             case "truncate":
                 return [f"TRUNCATE {pick([table, 'parted_0'] if self.has_twin else [table])} CASCADE"], [], True
             case "detach":
-                away = ["ALTER TABLE parted DETACH PARTITION parted_1", "INSERT INTO parted_1 (id, code, region) VALUES (0, 0, 1)", "DELETE FROM parted_1"]
+                away = [
+                    "ALTER TABLE parted DETACH PARTITION parted_1",
+                    "INSERT INTO parted_1 (id, code, region) VALUES (0, 0, 1)",
+                    "DELETE FROM parted_1",
+                ]
                 back = "ALTER TABLE parted ATTACH PARTITION parted_1 FOR VALUES IN (1)"
                 return ["DELETE FROM parted_1", *away[: 3 if "delete" in self.publish and not self.is_via_root else 1], back], [], True
             case "rename":
@@ -172,16 +191,23 @@ class Trial:
         return [retype], [retype], True
 
     def step(self):
-        pick, ours = self.pick, self.pairs[0]
+        pick, writes, ours = self.pick, self.writes, self.pairs[0]
         self.ids = {table: [id for (id,) in ours.source(f"SELECT id FROM {table} ORDER BY id")] for table in TABLES}
-        writes = lambda *counts: [statement for _ in range(pick(counts)) for statement in self.write()]
         match pick(["alone", "block", "block", "savepoint", "pipeline", "pipeline", "migration"]):
             case "alone":
                 statements = writes(1, 3)
             case "block":
                 statements = ["BEGIN", *writes(2, 6), pick(["COMMIT"] * 5 + ["ROLLBACK"])]
             case "savepoint":
-                statements = ["BEGIN", *writes(0, 2), "SAVEPOINT s", *writes(2), pick(["ROLLBACK TO s", "RELEASE s"]), *writes(0, 2), "COMMIT"]
+                statements = [
+                    "BEGIN",
+                    *writes(0, 2),
+                    "SAVEPOINT s",
+                    *writes(2),
+                    pick(["ROLLBACK TO s", "RELEASE s"]),
+                    *writes(0, 2),
+                    "COMMIT",
+                ]
             case "pipeline":
                 statements = [f"BEGIN; {statement}; COMMIT" for statement in writes(5)]
             case _:
@@ -205,8 +231,12 @@ class Trial:
             pair.catch_up()
         ours, twin = self.pairs[0], self.pairs[-1]
         for table in [*TABLES, "children"]:
-            found, right = (side(f"SELECT it::text FROM {table} AS it") for side in [ours.copy, twin.copy if self.has_twin else ours.source])
-            expect(sorted(found) == sorted(right), f"the copy of {table} has {set(found) - set(right)}, and lacks {set(right) - set(found)}")
+            found, right = (
+                side(f"SELECT it::text FROM {table} AS it") for side in [ours.copy, twin.copy if self.has_twin else ours.source]
+            )
+            expect(
+                sorted(found) == sorted(right), f"the copy of {table} has {set(found) - set(right)}, and lacks {set(right) - set(found)}"
+            )
         if ours.is_decoded:
             for found, right in itertools.zip_longest(ours.lines(), twin.lines(), fillvalue=[]):
                 expect(found == right, f"a transaction has {set(found) - set(right)}, and lacks {set(right) - set(found)}")

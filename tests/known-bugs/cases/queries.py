@@ -31,3 +31,43 @@ def a_cascade_from_two_parents_lets_one_childs_trigger_change_the_others_child(d
         session("INSERT INTO accounts VALUES (1), (2)", "INSERT INTO entries VALUES (1, 1, 2), (2, 2, 1)")
         error = session.error(deletion)
         expect(error is None, f"{deletion} gave {error}")
+
+
+@case("lost")
+def what_is_sent_for_a_domain_is_read_by_its_intervals_fields(db):
+    session = db.session()
+    session("CREATE DOMAIN days AS interval day", "CREATE DOMAIN length AS interval minute to second")
+    session("CREATE TABLE terms (due days, call length, steps days[])")
+    with session.connection.cursor().copy("COPY terms FROM STDIN CSV") as copy:
+        copy.write("30,1:30,{7}\n")
+    for values in "%s, %s, %s", "%s::days, %s::length, %s::days[]":
+        session.connection.execute(f"INSERT INTO terms VALUES ({values})", ["30", "1:30", "{7}"])
+    session(*["INSERT INTO terms VALUES ('30', '1:30', '{7}')", "INSERT INTO terms VALUES ('30 days', '90 s', '{7}')"] * 3)
+    session("PREPARE inferred AS INSERT INTO terms VALUES ($1, $2, $3)", "EXECUTE inferred('30', '1:30', '{7}')")
+    rows = session("SELECT DISTINCT due::text, call::text, steps[1]::text FROM terms")
+    expect(rows == [("30 days", "00:01:30", "7 days")], rows)
+
+
+@case("lost")
+def so_is_a_parameter_that_is_declared_as_such_a_domain(db):
+    session = db.session()
+    session("CREATE DOMAIN days AS interval day", "PREPARE declared(days) AS SELECT $1::text")
+    [(oid,)] = session("SELECT 'days'::regtype::oid")
+    found = session.connection.pgconn.exec_params(b"SELECT $1::text", [b"30"], [oid]).get_value(0, 0), session("EXECUTE declared('30')")
+    expect(found == (b"30 days", [("30 days",)]), f"30 was read as {found}")
+
+
+@case("lost")
+def a_parameter_that_is_too_long_for_its_domain_is_refused(db):
+    session = db.session()
+    session("CREATE DOMAIN code AS varchar(3)")
+    for value, sent in (b"$1::code", [b"USDT"]), (b"$1::code[]", [b"{USDT}"]), (b"'{USDT}'::code[]", []):
+        result = session.connection.pgconn.exec_params(b"SELECT " + value, sent)
+        expect(result.error_field(ord("C")) == b"22001", value)
+    expect(session("SELECT 'USDT'::code") == [("USD",)], "a cast of a constant must cut it")
+
+
+@case("wrong")
+def a_binary_xid8_is_kept_or_refused(db):
+    result = db.session().connection.pgconn.exec_params(b"SELECT $1::xid8", [b"\xff" * 8], param_formats=[1])
+    expect(result.error_field(ord("C")) == b"22P03" or result.get_value(0, 0) == b"18446744073709551615", "it was changed")

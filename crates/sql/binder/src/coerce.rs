@@ -238,7 +238,12 @@ impl Scope<'_> {
         if to == Type::Record && typed.ty.is_some_and(Type::is_row) {
             return Ok(typed);
         }
-        let is_read = self.is_read_by_domain(&typed, (to, modifier));
+        if self.is_read_by_domain(&typed, (to, modifier)) {
+            let collation = typed.collation;
+            return Ok(self
+                .read_as_domain(typed, (to, modifier))?
+                .deriving(collation));
+        }
         let fields = typed.modifier.filter(|_| to.scalar() == Type::Record);
         let (collation, base) = (typed.collation, self.resolver.base_modifier(to, modifier));
         let mut expr = match (typed.ty, to, base) {
@@ -253,9 +258,6 @@ impl Scope<'_> {
             expr = Expr::Apply(Operation::Cut(to, base), vec![expr]);
         }
         expr = self.resolver.constrain(expr, to, modifier);
-        if is_read {
-            expr = self.check_input(expr)?;
-        }
         Ok(Typed {
             modifier: modifier.or(fields),
             ..Typed::new(expr, to).deriving(collation)
@@ -328,7 +330,9 @@ impl Scope<'_> {
             name, ty, modifier, ..
         } = column;
         let base = self.resolver.base_modifier(*ty, *modifier);
-        let is_read = self.is_read_by_domain(&typed, (*ty, *modifier));
+        if self.is_read_by_domain(&typed, (*ty, *modifier)) {
+            return Ok(self.read_as_domain(typed, (*ty, *modifier))?.expr);
+        }
         let typed = read_by_fields(typed, *ty, base)?;
         let expr = self.convert_for_storage(typed, *ty, |from| {
             mismatch(format!(
@@ -336,10 +340,6 @@ impl Scope<'_> {
             ))
             .with_hint("You will need to rewrite or cast the expression.")
         })?;
-        let expr = (self.resolver).constrain(fit(expr, *ty, base), *ty, *modifier);
-        match is_read {
-            true => self.check_input(expr),
-            false => Ok(expr),
-        }
+        Ok((self.resolver).constrain(fit(expr, *ty, base), *ty, *modifier))
     }
 }

@@ -1,10 +1,12 @@
 //! What a client is told of a statement before it runs.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use catalog::Oid;
 use types::time::{self, Timestamp};
-use types::{Expr, Field, Modifier, Type};
+use types::wire::{self, Format};
+use types::{Expr, Field, Modifier, SqlError, Type, Value};
 
 use crate::collation::Derivation;
 use crate::scope::Typed;
@@ -13,6 +15,8 @@ use crate::scope::Typed;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Description {
     pub parameters: Vec<Type>,
+    /// The base type of each parameter that a domain of intervals reads. Its fields say what a bare number counts.
+    pub interval_fields: BTreeMap<usize, (Type, Modifier)>,
     /// `None` if the statement returns no rows.
     pub columns: Option<Vec<ResultColumn>>,
     pub time_literals: TimeLiterals,
@@ -53,6 +57,26 @@ impl TimeLiterals {
 }
 
 impl Description {
+    /// Reads what was sent for a parameter. It may [pause](base::effort::pause).
+    pub fn read_parameter(
+        &self,
+        index: usize,
+        format: Format,
+        bytes: &[u8],
+        style: &time::Style,
+    ) -> Result<Value, SqlError> {
+        let sent = self.parameters[index];
+        let Some(&(ty, fields)) = self.interval_fields.get(&index) else {
+            return wire::read(sent, format, bytes, style);
+        };
+        let value = wire::read_for(ty, Some(fields), format, bytes, style)?;
+        match ty == sent {
+            true => Ok(value),
+            // One that is declared as a domain is passed as text.
+            false => wire::parse(sent, &value.to_string()),
+        }
+    }
+
     /// Whether a plan that is described as `shared`, for sessions in `style`, does what this says.
     pub fn is_met_by(&self, shared: &Self, style: impl FnOnce() -> Arc<str>) -> bool {
         let reads_alike = |it: &Preparation| {

@@ -8,7 +8,7 @@
 //! | any other constant | nothing |
 
 use catalog::FullType;
-use types::{Expr, Value};
+use types::{Expr, Type, Value, wire};
 
 use crate::Bound;
 use crate::coerce::fit;
@@ -30,7 +30,24 @@ impl Scope<'_> {
     /// Unlike a cast, this cuts nothing short.
     pub fn read_as_domain(&mut self, sent: Typed, (ty, modifier): FullType) -> Bound<Typed> {
         let base = self.resolver.base_modifier(ty, modifier);
-        let value = fit(self.convert_explicitly(sent, ty)?, ty, base);
+        let value = match (&sent.expr, base.filter(|_| ty.scalar() == Type::Interval)) {
+            (Expr::Constant(Value::Text(text)), Some(_)) => {
+                let style = self.resolver.style();
+                Expr::Constant(wire::read_for(
+                    ty,
+                    base,
+                    wire::Format::Text,
+                    text.as_bytes(),
+                    &style,
+                )?)
+            }
+            (&Expr::Parameter(index), Some(fields)) => {
+                self.inputs.interval_fields.insert(index, (ty, fields));
+                self.convert_explicitly(sent, ty)?
+            }
+            _ => self.convert_explicitly(sent, ty)?,
+        };
+        let value = fit(value, ty, base);
         let value = self.check_input(self.resolver.constrain(value, ty, modifier))?;
         Ok(Typed {
             modifier,

@@ -36,6 +36,8 @@ pub struct Inputs {
     pub variables: Vec<usize>,
     /// See [`crate::BoundStatement::input_checks`].
     pub checks: Vec<Expr>,
+    /// See [`crate::Description::interval_fields`].
+    pub interval_fields: std::collections::BTreeMap<usize, (Type, types::Modifier)>,
 }
 
 impl Inputs {
@@ -52,6 +54,7 @@ impl Inputs {
             environment: None,
             variables: Vec::new(),
             checks: Vec::new(),
+            interval_fields: Default::default(),
         }
     }
 

@@ -141,6 +141,7 @@ fn bind_with(
     let again = inputs.for_another_try();
     let variables = std::mem::take(&mut inputs.variables);
     let input_checks = std::mem::take(&mut inputs.checks);
+    let interval_fields = std::mem::take(&mut inputs.interval_fields);
     let parameters = inputs.finish()?;
     if let Some(inputs) = again {
         return bind_with(names, inputs, bind);
@@ -148,6 +149,7 @@ fn bind_with(
     Ok(BoundStatement {
         description: Description {
             parameters,
+            interval_fields,
             columns,
             time_literals,
             preparation: None,
@@ -164,8 +166,12 @@ fn bind_with(
 }
 
 /// The arguments of EXECUTE, converted to the types of the statement's parameters.
-pub fn arguments(execute: &Execute, types: &[Type], names: &Namespace) -> Bound<Vec<Expr>> {
-    let Execute { name, arguments } = execute;
+pub fn arguments(
+    execute: &Execute,
+    description: &Description,
+    names: &Namespace,
+) -> Bound<Vec<Expr>> {
+    let (Execute { name, arguments }, types) = (execute, &description.parameters);
     if arguments.len() != types.len() {
         let message = format!("wrong number of parameters for prepared statement \"{name}\"");
         return Err(SqlError::new(SqlState::SYNTAX_ERROR, message));
@@ -173,15 +179,22 @@ pub fn arguments(execute: &Execute, types: &[Type], names: &Namespace) -> Bound<
     let mut inputs = Inputs::new(&[], Inference::FirstUse);
     let mut scope = Scope::new(names, &mut inputs);
     let scope = scope.enter(Clause::Plain("EXECUTE parameter"));
-    let pairs = arguments.iter().zip(types);
-    let bound = pairs.map(
-        |(argument, &ty)| match scope.resolver.domain_declared_as(ty) {
-            Some((sent, (base, _))) => {
+    let pairs = arguments.iter().zip(types).enumerate();
+    let bound = pairs.map(|(index, (argument, &ty))| {
+        match (argument, scope.resolver.domain_declared_as(ty)) {
+            (parser::ast::Expression::Literal(parser::ast::Literal::String(text)), _)
+                if description.interval_fields.contains_key(&index) =>
+            {
+                let (format, style) = (types::wire::Format::Text, scope.resolver.style());
+                (description.read_parameter(index, format, text.as_bytes(), &style))
+                    .map(Expr::Constant)
+            }
+            (_, Some((sent, (base, _)))) => {
                 Ok(scope.argument("EXECUTE", argument, base)?.cast(base, sent))
             }
-            None => scope.argument("EXECUTE", argument, ty),
-        },
-    );
+            (_, None) => scope.argument("EXECUTE", argument, ty),
+        }
+    });
     let bound = bound.collect::<Bound<_>>()?;
     if inputs.has_parameters() {
         return Err(SqlError::unsupported(

@@ -610,7 +610,7 @@ pub(crate) fn parameters_for(plan: &Plan, invocation: Invocation<'_>) -> Option<
                 {
                     // Only the binder knows what the `3` of `'3'::interval day` counts.
                     let is_bare = || text.contains(':') || !text.ends_with(char::is_alphabetic);
-                    if ty == Type::Interval && is_bare() {
+                    if ty.scalar() == Type::Interval && is_bare() {
                         return None;
                     }
                     let value = wire::read(ty, Format::Text, text.as_bytes(), &style).ok()?;

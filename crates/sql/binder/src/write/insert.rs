@@ -217,7 +217,7 @@ impl Scope<'_> {
             let value = self.finish_input(Expr::Column(sent.len()), column.ty)?;
             filled.push((target, self.assign(Typed::new(value, column.ty), column)?));
             sent.push(ResultColumn {
-                modifier: column.modifier,
+                modifier: self.resolver.base_modifier(column.ty, column.modifier),
                 ..ResultColumn::new(&column.name, column.ty)
             });
         }

@@ -208,7 +208,7 @@ impl Session {
         self.note_statement_time();
         let names = self.names().await?;
         self.session_state.clearance.get_mut().forget_judge();
-        let arguments = binder::arguments(execute, &statement.description.parameters, &names)?;
+        let arguments = binder::arguments(execute, &statement.description, &names)?;
         let is_clock = |it| {
             matches!(
                 it,
@@ -379,6 +379,7 @@ fn describe_unbound(
     let parameters = declared.iter().map(|ty| ty.unwrap_or(Type::Text)).collect();
     Rc::new(Description {
         parameters,
+        interval_fields: Default::default(),
         columns,
         time_literals: TimeLiterals::Absolute,
         preparation: None,

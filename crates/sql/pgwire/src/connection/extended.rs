@@ -9,7 +9,7 @@ use catalog::Oid;
 use engine::ast::Statement;
 use engine::{Charge, CommandTag, Described, Origin, Prepared, ResultColumn};
 use types::time::Style;
-use types::{SqlError, SqlState, Type, Value, wire};
+use types::{SqlError, SqlState, Type, Value};
 
 use super::Connection;
 use super::answer::Rows;
@@ -54,7 +54,7 @@ impl Connection<'_> {
             Box::pin(room.await_room(&self.service.host, bytes)).await?;
         }
         let conversion = Conversion::From(self.output.replies.encoding);
-        let reading = async { read_parameters(&bind, types, &style, conversion) };
+        let reading = async { read_parameters(&bind, &statement.description, &style, conversion) };
         let parameters = contained(&self.service.host, reading).await?;
         let formats = bind.result_formats;
         if let Some(columns) = self.progress.portals.columns_of(&statement) {
@@ -220,10 +220,11 @@ fn reading_bytes(bind: &Bind<'_>, types: &[Type]) -> usize {
 
 pub(super) fn read_parameters(
     bind: &Bind<'_>,
-    types: &[Type],
+    description: &engine::Description,
     style: &Style,
     conversion: Conversion,
 ) -> Result<Arc<[Value]>, SqlError> {
+    let types = &description.parameters;
     let (given, needed) = (bind.parameters.len(), types.len());
     bind.parameter_formats.check_count(given, "parameters")?;
     if given != needed {
@@ -241,7 +242,7 @@ pub(super) fn read_parameters(
         if let Some(bytes) = bind.parameters[index] {
             let (ty, format) = (types[index], bind.parameter_formats.of(index));
             *value = (conversion.value(ty, format, bytes))
-                .and_then(|bytes| wire::read(ty, format, &bytes, style))
+                .and_then(|bytes| description.read_parameter(index, format, &bytes, style))
                 .map_err(|error| error.with_context(format!("parameter ${}", index + 1)))?;
         }
     }

@@ -182,11 +182,10 @@ impl Connection<'_> {
         };
         let is_likely = (statement.prepared.as_deref()).is_some_and(Templated::may_have);
         Unexpected::unless(is_likely && bind.portal.is_empty())?;
-        let types = &statement.description.parameters;
         reading.portal = Some(Bound {
             parameters: read_parameters(
                 bind,
-                types,
+                &statement.description,
                 &reading.txn.style,
                 Conversion::From(Encoding::Utf8),
             )?,

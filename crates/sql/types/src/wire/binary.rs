@@ -41,7 +41,11 @@ pub(super) fn read(ty: Type, mut bytes: &[u8]) -> Result<Value, SqlError> {
         Type::Boolean => Value::Boolean(take(rest)? != [0]),
         Type::SmallInt => Value::Integer(i16::from_be_bytes(take(rest)?).into()),
         Type::Integer => Value::Integer(int4(rest)?.into()),
-        Type::BigInt | Type::Xid8 => Value::Integer(int8(rest)?),
+        Type::BigInt => Value::Integer(int8(rest)?),
+        Type::Xid8 => match int8(rest)? {
+            id @ 0.. => Value::Integer(id),
+            _ => return Err(invalid("an xid8 must be below 2^63")),
+        },
         Type::Oid
         | Type::RegClass
         | Type::RegType

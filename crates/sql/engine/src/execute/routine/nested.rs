@@ -48,6 +48,7 @@ impl Outcome {
     pub fn nothing() -> Self {
         let description = Description {
             parameters: Vec::new(),
+            interval_fields: Default::default(),
             columns: None,
             time_literals: binder::TimeLiterals::Absolute,
             preparation: None,

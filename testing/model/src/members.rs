@@ -5,7 +5,8 @@
 //! an acknowledgement is received at once, and may be acted on any time later. The replica that
 //! woke asks the witnesses of the configuration in the best log that it has heard of.
 //!
-//! In a second search A demotes C, and later promotes it again.
+//! In a second search A demotes C, and later promotes it again. In further ones any of the three may
+//! also stand with C reinstated, once a register outside the group says so, and D may take C's place.
 //!
 //! Entries hold no commands, since the first entry of each term is as easily lost as any other.
 
@@ -27,9 +28,13 @@ const LEAVER: usize = 2;
 
 #[derive(Clone, Copy)]
 pub struct Swap {
-    /// C is demoted and promoted, and there is no D.
-    pub is_demotion: bool,
+    pub first: Step,
+    /// With three, there is no D.
+    pub replicas: usize,
+    pub may_reinstate: bool,
     pub max_term: u8,
+    /// Each wakes only when the last has caught up.
+    pub old_disks: u8,
     pub without: Option<SwapRule>,
 }
 
@@ -41,11 +46,17 @@ pub enum SwapRule {
     FormerElectorsAreWitnesses,
     OnlyLearnersCopyWhileAsking,
     TheDemotedCountForNothing,
+    ReinstatementsAreRegistered,
+    TheReinstatedSetFloors,
+    OnlyACommitSettlesACandidacy,
+    AReinstatedSwapStaysJoint,
+    OnlyTheDemotedAreExcused,
+    TheReplacedAreWitnesses,
 }
 
 /// The configurations that a log can come to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-enum Step {
+pub enum Step {
     Learning,
     Announced,
     Withdrawn,
@@ -61,6 +72,10 @@ enum Step {
     PromotionWithdrawn,
     JointPromotion,
     Promoted,
+    /// D is to take the place of C, which is demoted.
+    NewcomerAnnounced,
+    NewcomerWithdrawn,
+    JointNewcomer,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -75,11 +90,14 @@ enum Role {
     Follower,
     Candidate {
         votes: Set,
+        reinstates: bool,
     },
     /// `holders` have acknowledged its whole log.
     Leader {
         holders: Set,
         has_committed: bool,
+        /// It counts the demoted, and has yet to log them as voters.
+        reinstates: bool,
     },
 }
 
@@ -92,6 +110,14 @@ struct Inquiry {
     /// The last position of the best log, whose configuration names the witnesses.
     best: (u8, u8),
     witnesses: Set,
+    /// What the register held after the replica woke.
+    registered: Option<u8>,
+    /// Whether C may have counted, for all that the best log shows.
+    may_be_reinstated: bool,
+    /// The end of C's log, if it has answered.
+    floor_of_demoted: (u8, u8),
+    /// A voter has answered that this replica is demoted.
+    is_demoted: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -107,7 +133,9 @@ struct Replica {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Group {
     replicas: [Replica; 4],
-    has_forgotten: bool,
+    old_disks: u8,
+    /// The highest number of a configuration under which a candidate has counted the demoted.
+    registered: Option<u8>,
     /// What no replica can see, for the checks.
     terms_led: u8,
     committed: Log,
@@ -117,6 +145,8 @@ pub struct Group {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Action {
     Stand(usize),
+    Reinstate(usize),
+    AnnounceNewcomer(usize),
     Vote { voter: usize, candidate: usize },
     Win(usize),
     Copy { leader: usize, follower: usize },
@@ -132,12 +162,14 @@ impl Step {
         match self {
             Self::Learning | Self::Announced | Self::Withdrawn => OLD_VOTERS,
             Self::Joint => EVERYONE,
-            Self::Left | Self::Settled => NEW_VOTERS,
+            Self::Left | Self::Settled | Self::JointNewcomer => NEW_VOTERS,
             Self::Three | Self::JointDemotion | Self::JointPromotion | Self::Promoted => OLD_VOTERS,
             Self::JustDemoted
             | Self::Demoted
             | Self::PromotionAnnounced
-            | Self::PromotionWithdrawn => PAIR,
+            | Self::PromotionWithdrawn
+            | Self::NewcomerAnnounced
+            | Self::NewcomerWithdrawn => PAIR,
         }
     }
 
@@ -145,8 +177,17 @@ impl Step {
         let is_majority = |voters: Set| (set & voters).count_ones() >= 2;
         match self {
             Self::Joint => is_majority(OLD_VOTERS) && is_majority(NEW_VOTERS),
-            Self::JointDemotion | Self::JointPromotion => is_majority(PAIR),
+            Self::JointDemotion | Self::JointPromotion | Self::JointNewcomer => is_majority(PAIR),
             _ => is_majority(self.voters()),
+        }
+    }
+}
+
+impl Role {
+    fn reinstates(&self) -> bool {
+        match *self {
+            Self::Follower => false,
+            Self::Candidate { reinstates, .. } | Self::Leader { reinstates, .. } => reinstates,
         }
     }
 }
@@ -158,6 +199,18 @@ impl Replica {
 
     fn position(&self) -> (u8, u8) {
         (self.last().term, self.log.len() as u8)
+    }
+
+    /// The number of its latest configuration.
+    fn number(&self) -> u8 {
+        self.log
+            .windows(2)
+            .filter(|it| it[0].step != it[1].step)
+            .count() as u8
+    }
+
+    fn is_recovered(&self) -> bool {
+        self.inquiry.is_none() && self.position() >= self.floor
     }
 
     fn hear_term(&mut self, term: u8) {
@@ -174,6 +227,7 @@ impl Replica {
         if let Role::Leader {
             holders,
             has_committed: true,
+            ..
         } = &mut self.role
         {
             *holders = 0;
@@ -181,12 +235,17 @@ impl Replica {
     }
 
     fn append(&mut self, me: usize, step: Step) {
+        self.lead(me, step, false);
+    }
+
+    fn lead(&mut self, me: usize, step: Step, reinstates: bool) {
         let term = self.term;
         self.log.push(Entry { term, step });
         let (holders, has_committed) = (1 << me, false);
         self.role = Role::Leader {
             holders,
             has_committed,
+            reinstates,
         };
     }
 }
@@ -203,6 +262,7 @@ impl Swap {
                 EVERYONE
             }
             Step::PromotionAnnounced => OLD_VOTERS,
+            Step::NewcomerAnnounced | Step::NewcomerWithdrawn => NEW_VOTERS,
             Step::JustDemoted | Step::PromotionWithdrawn
                 if self.keeps(SwapRule::FormerElectorsAreWitnesses) =>
             {
@@ -212,9 +272,36 @@ impl Swap {
         }
     }
 
+    /// The configuration that counts C as a voter, in place of one that does not.
+    fn reinstated(&self, step: Step) -> Option<Step> {
+        match step {
+            Step::NewcomerAnnounced => Some(Step::Announced),
+            Step::NewcomerWithdrawn => Some(Step::Withdrawn),
+            Step::JointNewcomer if self.keeps(SwapRule::AReinstatedSwapStaysJoint) => {
+                Some(Step::Joint)
+            }
+            Step::JointDemotion
+            | Step::JustDemoted
+            | Step::Demoted
+            | Step::PromotionAnnounced
+            | Step::PromotionWithdrawn
+            | Step::JointPromotion
+            | Step::JointNewcomer => Some(Step::Promoted),
+            _ => None,
+        }
+    }
+
+    /// Whether the log of `replica` is too early to show what came of the `registered` candidacy.
+    fn may_be_reinstated(&self, replica: &Replica, registered: Option<u8>) -> bool {
+        let rivals = u8::from(self.keeps(SwapRule::OnlyACommitSettlesACandidacy));
+        self.reinstated(replica.last().step).is_some()
+            && registered.is_some_and(|it| replica.number() <= it + rivals)
+    }
+
     /// The configuration whose quorums `replica` goes by.
     fn electorate(&self, replica: &Replica) -> Step {
         match replica.last().step {
+            step if replica.role.reinstates() => self.reinstated(step).expect("it has stood so"),
             Step::Demoted if !self.keeps(SwapRule::TheDemotedCountForNothing) => Step::Three,
             step => step,
         }
@@ -223,33 +310,18 @@ impl Swap {
     /// Returns nothing if `action` is not possible now.
     fn act(&self, group: &mut Group, action: Action) -> Option<()> {
         match action {
-            Action::Stand(me) => self.stand(&mut group.replicas[me], me),
+            Action::Stand(me) => self.stand(&mut group.replicas[me], me, false),
+            Action::Reinstate(me) => self.reinstate(group, me),
+            Action::AnnounceNewcomer(me) => {
+                let is_vacant = group.settled_step(me)? == Step::Demoted && self.replicas == 4;
+                is_vacant.then(|| group.replicas[me].append(me, Step::NewcomerAnnounced))
+            }
             Action::Vote { voter, candidate } => group.vote(voter, candidate),
             Action::Win(me) => group.win(me, self.electorate(&group.replicas[me])),
             Action::Copy { leader, follower } => self.copy(group, leader, follower),
             Action::Commit(me) => group.commit(me, self.electorate(&group.replicas[me])),
             Action::Advance(me) => {
-                let step = match group.settled_step(me)? {
-                    Step::Learning if self.keeps(SwapRule::SwapsAreAnnounced) => Step::Announced,
-                    Step::Learning | Step::Announced => Step::Joint,
-                    Step::Joint if me != LEAVER => Step::Left,
-                    Step::Left => Step::Settled,
-                    Step::Three if me != LEAVER => Step::JointDemotion,
-                    Step::JointDemotion if me != LEAVER => Step::JustDemoted,
-                    Step::JustDemoted => Step::Demoted,
-                    Step::Demoted if self.keeps(SwapRule::SwapsAreAnnounced) => {
-                        Step::PromotionAnnounced
-                    }
-                    Step::Demoted | Step::PromotionAnnounced => Step::JointPromotion,
-                    Step::JointPromotion => Step::Promoted,
-                    Step::Three
-                    | Step::JointDemotion
-                    | Step::PromotionWithdrawn
-                    | Step::Promoted
-                    | Step::Joint
-                    | Step::Withdrawn
-                    | Step::Settled => return None,
-                };
+                let step = self.next_step(group.settled_step(me)?, me)?;
                 group.replicas[me].append(me, step);
                 Some(())
             }
@@ -257,6 +329,7 @@ impl Swap {
                 let step = match group.settled_step(me)? {
                     Step::Announced => Step::Withdrawn,
                     Step::PromotionAnnounced => Step::PromotionWithdrawn,
+                    Step::NewcomerAnnounced => Step::NewcomerWithdrawn,
                     _ => return None,
                 };
                 group.replicas[me].append(me, step);
@@ -267,20 +340,67 @@ impl Swap {
         }
     }
 
-    fn stand(&self, replica: &mut Replica, me: usize) -> Option<()> {
-        let is_recovered = replica.inquiry.is_none() && replica.position() >= replica.floor;
-        let is_voter = replica.last().step.voters() & 1 << me != 0;
-        (is_recovered && is_voter && replica.term < self.max_term).then(|| {
-            (replica.term, replica.has_voted) = (replica.term + 1, true);
-            replica.role = Role::Candidate { votes: 1 << me };
+    fn next_step(&self, step: Step, leader: usize) -> Option<Step> {
+        Some(match step {
+            Step::Learning if self.keeps(SwapRule::SwapsAreAnnounced) => Step::Announced,
+            Step::Learning | Step::Announced => Step::Joint,
+            Step::Joint if leader != LEAVER => Step::Left,
+            Step::JointNewcomer if self.keeps(SwapRule::TheReplacedAreWitnesses) => Step::Left,
+            Step::Left | Step::JointNewcomer => Step::Settled,
+            Step::Three if leader != LEAVER => Step::JointDemotion,
+            Step::JointDemotion if leader != LEAVER => Step::JustDemoted,
+            Step::JustDemoted => Step::Demoted,
+            Step::Demoted if self.keeps(SwapRule::SwapsAreAnnounced) => Step::PromotionAnnounced,
+            Step::Demoted | Step::PromotionAnnounced => Step::JointPromotion,
+            Step::JointPromotion => Step::Promoted,
+            Step::NewcomerAnnounced => Step::JointNewcomer,
+            Step::NewcomerWithdrawn => Step::PromotionAnnounced,
+            Step::Three
+            | Step::JointDemotion
+            | Step::PromotionWithdrawn
+            | Step::Promoted
+            | Step::Joint
+            | Step::Withdrawn
+            | Step::Settled => return None,
         })
+    }
+
+    fn stand(&self, replica: &mut Replica, me: usize, reinstates: bool) -> Option<()> {
+        let step = replica.last().step;
+        let step = if reinstates {
+            self.reinstated(step)?
+        } else {
+            step
+        };
+        let is_voter = step.voters() & 1 << me != 0;
+        (replica.is_recovered() && is_voter && replica.term < self.max_term).then(|| {
+            (replica.term, replica.has_voted) = (replica.term + 1, true);
+            let votes = 1 << me;
+            replica.role = Role::Candidate { votes, reinstates };
+        })
+    }
+
+    /// Stands with C reinstated, or having won so, logs that. It registers at the last moment, which
+    /// tells the fewest replicas.
+    fn reinstate(&self, group: &mut Group, me: usize) -> Option<()> {
+        let replica = &mut group.replicas[me];
+        if let Role::Leader { reinstates, .. } = replica.role {
+            return reinstates.then(|| replica.append(me, self.electorate(replica)));
+        }
+        self.stand(replica, me, true)
+            .filter(|()| self.may_reinstate)?;
+        if self.keeps(SwapRule::ReinstatementsAreRegistered) {
+            group.registered = group.registered.max(Some(replica.number()));
+        }
+        Some(())
     }
 
     fn copy(&self, group: &mut Group, leader: usize, follower: usize) -> Option<()> {
         let [from, to] = group.replicas.get_disjoint_mut([leader, follower]).ok()?;
-        let is_voter = from.last().step.voters() & 1 << follower != 0;
+        let is_voter = self.electorate(from).voters() & 1 << follower != 0;
         let is_barred = is_voter && self.keeps(SwapRule::OnlyLearnersCopyWhileAsking);
-        let has_left = follower == LEAVER && !is_voter && !self.is_demotion;
+        let has_left =
+            follower == LEAVER && !is_voter && self.reinstated(from.last().step).is_none();
         let Role::Leader { holders, .. } = &mut from.role else {
             return None;
         };
@@ -294,11 +414,12 @@ impl Swap {
     }
 
     fn forget(&self, group: &mut Group, me: usize, kept: usize) -> Option<()> {
+        let are_recovered = group.replicas.iter().all(Replica::is_recovered);
         let replica = &mut group.replicas[me];
-        if group.has_forgotten || kept > replica.log.len() {
+        if group.old_disks == self.old_disks || !are_recovered || kept > replica.log.len() {
             return None;
         }
-        group.has_forgotten = true;
+        group.old_disks += 1;
         replica.log.truncate(kept);
         let last = replica.last();
         (replica.term, replica.has_voted, replica.role) = (last.term, true, Role::Follower);
@@ -308,6 +429,10 @@ impl Swap {
             floor: (0, 0),
             best: replica.position(),
             witnesses: self.witnesses(last.step),
+            registered: group.registered,
+            may_be_reinstated: self.may_be_reinstated(replica, group.registered),
+            floor_of_demoted: (0, 0),
+            is_demoted: false,
         });
         Some(())
     }
@@ -324,12 +449,34 @@ impl Swap {
         if last.step.voters() & 1 << answerer != 0 {
             inquiry.floor = inquiry.floor.max(other.position());
         }
+        if answerer == LEAVER
+            && inquiry.registered.is_some()
+            && self.keeps(SwapRule::TheReinstatedSetFloors)
+        {
+            inquiry.floor_of_demoted = other.position();
+        }
+        let has_no_vote =
+            last.step.voters() & 1 << me == 0 || !self.keeps(SwapRule::OnlyTheDemotedAreExcused);
+        inquiry.is_demoted |= me == LEAVER
+            && has_no_vote
+            && !self.may_be_reinstated(other, inquiry.registered)
+            && self.reinstated(last.step).is_some()
+            && PAIR & 1 << answerer != 0;
         if other.position() > inquiry.best && self.keeps(SwapRule::AnswersNameWitnesses) {
             (inquiry.best, inquiry.witnesses) = (other.position(), self.witnesses(last.step));
+            inquiry.may_be_reinstated = self.may_be_reinstated(other, inquiry.registered);
         }
-        if let Some(ended) = asker.inquiry.take_if(|it| it.witnesses & !it.answered == 0) {
+        let (witnesses, floor) = match (inquiry.may_be_reinstated, inquiry.is_demoted) {
+            (true, _) => (
+                inquiry.witnesses | 1 << LEAVER,
+                inquiry.floor.max(inquiry.floor_of_demoted),
+            ),
+            (false, true) => (0, inquiry.floor),
+            (false, false) => (inquiry.witnesses, inquiry.floor),
+        };
+        if let Some(ended) = asker.inquiry.take_if(|it| witnesses & !it.answered == 0) {
             asker.hear_term(ended.term);
-            (asker.has_voted, asker.floor) = (true, ended.floor);
+            (asker.has_voted, asker.floor) = (true, floor);
         }
         Some(())
     }
@@ -339,7 +486,7 @@ impl Group {
     fn vote(&mut self, voter: usize, candidate: usize) -> Option<()> {
         let [from, to] = self.replicas.get_disjoint_mut([voter, candidate]).ok()?;
         let is_good_enough = to.position() >= from.position().max(from.floor);
-        let Role::Candidate { votes } = &mut to.role else {
+        let Role::Candidate { votes, .. } = &mut to.role else {
             return None;
         };
         from.hear_term(to.term);
@@ -352,12 +499,15 @@ impl Group {
 
     fn win(&mut self, me: usize, step: Step) -> Option<()> {
         let replica = &mut self.replicas[me];
-        matches!(replica.role, Role::Candidate { votes } if step.is_quorum(votes)).then(|| {
+        matches!(replica.role, Role::Candidate { votes, .. } if step.is_quorum(votes)).then(|| {
             if self.terms_led & 1 << replica.term != 0 {
                 self.broken = Some(ONE_LEADER);
             }
             self.terms_led |= 1 << replica.term;
-            replica.append(me, step);
+            match replica.role.reinstates() {
+                true => replica.lead(me, replica.last().step, true),
+                false => replica.append(me, step),
+            }
         })
     }
 
@@ -366,6 +516,7 @@ impl Group {
         let Role::Leader {
             holders,
             has_committed,
+            ..
         } = &mut leader.role
         else {
             return None;
@@ -384,7 +535,7 @@ impl Group {
         let replica = &self.replicas[me];
         let is_settled =
             matches!(replica.role, Role::Leader { has_committed, .. } if has_committed);
-        is_settled.then_some(replica.last().step)
+        (is_settled && !replica.role.reinstates()).then_some(replica.last().step)
     }
 }
 
@@ -393,10 +544,7 @@ impl Model for Swap {
     type Action = Action;
 
     fn init_states(&self) -> Vec<Group> {
-        let (term, step) = match self.is_demotion {
-            true => (1, Step::Three),
-            false => (1, Step::Learning),
-        };
+        let (term, step) = (1, self.first);
         let log = Log::from_slice(&[Entry { term, step }]);
         let mut replicas = [(); 4].map(|()| Replica {
             term,
@@ -408,11 +556,13 @@ impl Model for Swap {
         });
         replicas[0].role = Role::Leader {
             holders: EVERYONE,
+            reinstates: false,
             has_committed: true,
         };
         vec![Group {
             replicas,
-            has_forgotten: false,
+            old_disks: 0,
+            registered: None,
             terms_led: 1 << term,
             committed: log,
             broken: None,
@@ -421,9 +571,20 @@ impl Model for Swap {
 
     fn actions(&self, group: &Group, actions: &mut Vec<Action>) {
         use Action::*;
-        let count = if self.is_demotion { 3 } else { 4 };
+        let count = self.replicas;
         for (me, replica) in group.replicas[..count].iter().enumerate() {
-            actions.extend([Stand, Win, Commit, Advance, Withdraw].map(|action| action(me)));
+            actions.extend(
+                [
+                    Stand,
+                    Reinstate,
+                    Win,
+                    Commit,
+                    Advance,
+                    AnnounceNewcomer,
+                    Withdraw,
+                ]
+                .map(|action| action(me)),
+            );
             actions.extend((1..=replica.log.len()).map(|kept| Forget { replica: me, kept }));
             actions.extend((0..count).filter_map(|other| match replica.role {
                 Role::Leader { .. } => Some(Copy {
@@ -454,7 +615,7 @@ impl Model for Swap {
             Property::<Self>::always(ONE_LEADER, |_, group| group.broken != Some(ONE_LEADER)),
             Property::<Self>::always(KEPT, |_, group| group.broken != Some(KEPT)),
             Property::<Self>::sometimes("the swap ends", |_, group| {
-                group.has_forgotten
+                group.old_disks > 0
                     && group
                         .committed
                         .iter()

@@ -1,16 +1,31 @@
 use stateright::{Checker, HasDiscoveries, Model};
 
-use crate::members::{KEPT, ONE_LEADER, Swap, SwapRule};
+use crate::members::{KEPT, ONE_LEADER, Step, Swap, SwapRule};
 
 const REPLACEMENT: Swap = Swap {
-    is_demotion: false,
+    first: Step::Learning,
+    replicas: 4,
+    may_reinstate: false,
     max_term: 2,
+    old_disks: 1,
     without: None,
 };
 const DEMOTION: Swap = Swap {
-    is_demotion: true,
+    first: Step::Three,
+    replicas: 3,
     max_term: 3,
-    without: None,
+    ..REPLACEMENT
+};
+const REINSTATEMENT: Swap = Swap {
+    first: Step::Demoted,
+    may_reinstate: true,
+    ..DEMOTION
+};
+const REINSTATEMENT_BESIDE_A_NEWCOMER: Swap = Swap {
+    first: Step::JointNewcomer,
+    replicas: 4,
+    max_term: 2,
+    ..REINSTATEMENT
 };
 
 fn assert_safe(swap: Swap) {
@@ -55,4 +70,42 @@ fn a_demotion_and_a_promotion_survive_an_old_disk_and_two_elections() {
 #[test]
 fn a_demoted_member_may_not_count_without_an_operator() {
     assert_needs(DEMOTION, SwapRule::TheDemotedCountForNothing);
+}
+
+#[test]
+fn a_reinstatement_survives_an_old_disk_and_two_elections() {
+    assert_safe(REINSTATEMENT);
+}
+
+#[test]
+fn a_reinstatement_at_any_step_of_a_demotion_survives_two_old_disks_in_turn() {
+    assert_safe(Swap {
+        first: Step::Three,
+        max_term: 2,
+        old_disks: 2,
+        ..REINSTATEMENT
+    });
+}
+
+#[test]
+fn a_reinstatement_is_safe_as_a_newcomer_is_promoted() {
+    assert_safe(REINSTATEMENT_BESIDE_A_NEWCOMER);
+}
+
+#[test]
+fn without_any_one_rule_a_reinstatement_is_unsafe() {
+    for rule in [
+        SwapRule::ReinstatementsAreRegistered,
+        SwapRule::TheReinstatedSetFloors,
+        SwapRule::OnlyACommitSettlesACandidacy,
+        SwapRule::OnlyTheDemotedAreExcused,
+    ] {
+        assert_needs(REINSTATEMENT, rule);
+    }
+    for rule in [
+        SwapRule::AReinstatedSwapStaysJoint,
+        SwapRule::TheReplacedAreWitnesses,
+    ] {
+        assert_needs(REINSTATEMENT_BESIDE_A_NEWCOMER, rule);
+    }
 }

@@ -33,6 +33,8 @@ const REST_PER_STEP: u32 = 4;
 const MAX_REST: Duration = Duration::from_secs(1);
 /// The pause before the oracles are asked again which of them leads.
 const LEADER_PAUSE: Duration = Duration::from_millis(100);
+/// How long the map or a shard may be without a leader: time enough for a failover.
+const LEADER_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Clone)]
 pub struct Admin {
@@ -109,6 +111,18 @@ impl Admin {
     async fn rest(&self, began: Instant, least: Duration) {
         let rest = (self.host.now() - began) * REST_PER_STEP;
         self.host.sleep(rest.clamp(least, MAX_REST)).await;
+    }
+
+    /// Waits a while for a survey that [is conclusive](Survey::is_conclusive).
+    async fn survey_after_any_failover(&self) -> Result<Survey, Unavailable> {
+        let deadline = self.host.now() + LEADER_TIMEOUT;
+        loop {
+            let (began, survey) = (self.host.now(), self.survey().await?);
+            if survey.is_conclusive() || self.host.now() >= deadline {
+                return Ok(survey);
+            }
+            self.rest(began, LEADER_PAUSE).await;
+        }
     }
 
     async fn survey(&self) -> Result<Survey, Unavailable> {

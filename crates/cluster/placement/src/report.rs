@@ -69,6 +69,12 @@ impl Report {
         self.replicas.iter().find(|replica| replica.group == group)
     }
 
+    /// Whether either of the two fails to reach the other directly.
+    pub fn is_cut_from(&self, other: &Self) -> bool {
+        self.unreachable.contains(&other.profile.address)
+            || other.unreachable.contains(&self.profile.address)
+    }
+
     /// Whether it leads `shard`, and has its rows.
     pub fn serves(&self, shard: ShardId) -> bool {
         (self.replica(shard.into())).is_some_and(|it| it.role == multiraft::Role::Leader)
@@ -193,6 +199,10 @@ impl Reporter {
     /// Each report will say how the node's disk is.
     pub fn watch(&self, medium: Rc<dyn storage::Medium>) {
         assert!(self.0.medium.set(medium).is_ok(), "a node has one disk");
+    }
+
+    pub fn cluster(&self) -> Option<ClusterId> {
+        self.0.cluster.get()
     }
 
     pub fn note_cluster(&self, cluster: ClusterId) {

@@ -12,8 +12,8 @@ use base::{Address, GroupId};
 use futures_util::future::join_all;
 use rpc::{Links, Request};
 
-use crate::messages::{AskMap, AskReport, AskView, TIMEOUT};
-use crate::{ClusterMap, NodeInfo, Profile, Report};
+use crate::messages::{AskMap, AskReport, AskView, Setback, TIMEOUT};
+use crate::{ClusterMap, NodeInfo, Profile, Report, Role};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("no oracle answers; check that one is running, and its address")]
@@ -86,13 +86,28 @@ impl Survey {
         best.filter(|it| it.map_version > map.version())
     }
 
-    async fn fetch_later_map(&self, links: &Links) -> Option<Rc<ClusterMap>> {
+    /// Whether what this survey does not show can be taken not to exist. Until the map has a leader, an
+    /// oracle that has restarted shows it as it was last flushed, or at first shows none.
+    pub fn is_conclusive(&self) -> bool {
+        let not_founded = Some(Setback::NotFounded.to_string());
+        self.is_map_led()
+            || self.map.is_none()
+                && self
+                    .reports
+                    .values()
+                    .any(|it| it.profile.role == Role::Oracle && it.starting == not_founded)
+    }
+
+    fn is_map_led(&self) -> bool {
         let mut replicas = self
             .reports
             .values()
             .filter_map(|it| it.replica(GroupId::MAP));
-        let is_led = replicas.any(|it| it.role == multiraft::Role::Leader);
-        let holder = self.best_informed().filter(|_| !is_led)?;
+        replicas.any(|it| it.role == multiraft::Role::Leader)
+    }
+
+    async fn fetch_later_map(&self, links: &Links) -> Option<Rc<ClusterMap>> {
+        let holder = self.best_informed().filter(|_| !self.is_map_led())?;
         let (map, link) = (self.map.as_ref()?, links.to(&holder.profile.address));
         let above = map.version();
         let later = link.call(&AskMap { above }, TIMEOUT).await.ok()?;

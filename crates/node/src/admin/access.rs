@@ -29,6 +29,8 @@ pub enum AccessError {
     Unavailable(#[from] Unavailable),
     #[error("the cluster is not founded yet\nhint: run `ledgerline init`")]
     NotFounded,
+    #[error("the cluster map has no leader\nhint: `ledgerline status` says what it waits for")]
+    NoLeader,
     #[error("only an operator's credentials allow this")]
     Forbidden,
 }
@@ -61,6 +63,9 @@ impl Admin {
     pub async fn access(&self) -> Result<Access, AccessError> {
         let (survey, host) = (self.survey().await?, self.host.clone());
         let map = survey.map.clone().filter(|it| it.is_established());
+        if map.is_none() && !survey.is_conclusive() {
+            return Err(AccessError::NoLeader);
+        }
         let links = Links::new(&host);
         let (placement, refreshing) =
             placement::Client::observe(&host, &links, map.ok_or(AccessError::NotFounded)?);

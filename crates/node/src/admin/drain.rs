@@ -13,11 +13,9 @@ use placement::{ClusterMap, NodeInfo, Role, Standing, Survey};
 use super::objection::{
     check_dismissal, check_drain, check_newcomer, check_old_copies, check_replacement,
 };
-use super::{Admin, Objection, Spread};
+use super::{Admin, LEADER_TIMEOUT, Objection, Spread};
 
 const PAUSE: Duration = Duration::from_millis(250);
-/// How long the map or a shard may be without a leader: time enough for a failover.
-const LEADER_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A node that is being emptied, whether or not this is kept.
 pub struct Drain {
@@ -100,11 +98,23 @@ impl Admin {
         self.stand(&survey, &node, Standing::Removed).await
     }
 
+    /// Nothing is judged by a map that may be old. A drain that it shows under way needs no judging.
     async fn find(&self, name: &str) -> Result<(Survey, Rc<ClusterMap>, NodeInfo), Objection> {
-        let survey = self.survey().await?;
+        let survey = self.survey_after_any_failover().await?;
         let map = survey.map.clone().filter(|_| survey.established);
+        let node = map
+            .iter()
+            .flat_map(|it| it.members())
+            .find(|it| it.name == name)
+            .cloned();
+        if !survey.is_conclusive()
+            && node
+                .as_ref()
+                .is_none_or(|it| it.standing != Standing::Draining)
+        {
+            return Err(Objection::NoLeader);
+        }
         let map = map.ok_or(Objection::NotFounded)?;
-        let node = map.members().find(|node| node.name == name).cloned();
         let node = node.ok_or_else(|| Objection::NoSuchNode(name.into()))?;
         if node.standing == Standing::Evicted {
             return Err(Objection::Evicted(node.name));

@@ -4,9 +4,9 @@
 
 use std::time::Duration;
 
-use base::GroupId;
+use base::{GroupId, NodeId};
 use futures_util::future::join_all;
-use multiraft::{ReplicaStatus, Sickness};
+use multiraft::{Role, Sickness};
 use placement::{ClusterStatus, GroupStatus, Report, Unavailable};
 
 use super::Admin;
@@ -44,7 +44,12 @@ impl Admin {
     }
 
     async fn check_spare(&self, name: &str) -> Result<(), SpareError> {
-        let status = self.status().await?;
+        let survey = self.survey().await?;
+        if !survey.is_conclusive() {
+            let (name, reason) = (name.into(), "the cluster map has no leader".into());
+            return Err(SpareError::Needed { name, reason });
+        }
+        let status = survey.status();
         if status.nodes.iter().all(|node| node.name != name) {
             return Err(SpareError::NoSuchNode(name.into()));
         }
@@ -61,16 +66,18 @@ impl Admin {
         let after = ask_all().await;
 
         for (id, group) in &held {
-            let earlier = before.iter().filter_map(|report| replica(report, *id));
+            let earlier = before.iter().filter_map(|report| report.replica(*id));
             let goal = earlier.map(|it| it.applied).max().unwrap_or_default();
             for other in group.replicas.iter().filter(|other| *other != name) {
                 let report = after.iter().find(|it| it.profile.name == *other);
-                let has_vote = !group.demoted.contains(other);
-                let vote = has_vote
-                    .then_some(())
-                    .ok_or("has no vote until it has caught up".into());
-                check_ready(report, *id, goal)
-                    .and(vote)
+                let node = holders.clone().find(|it| it.name == *other);
+                let node = node.and_then(|it| it.id);
+                (report.ok_or("does not answer".into()))
+                    .and_then(|report| {
+                        check_ready(report, *id, goal)?;
+                        check_vote(node, *id, &after)?;
+                        check_links(report, *id, &after, name)
+                    })
                     .map_err(|why| SpareError::Needed {
                         name: name.into(),
                         reason: format!("{other} {why}"),
@@ -89,18 +96,53 @@ fn groups(status: &ClusterStatus) -> impl Iterator<Item = (GroupId, &GroupStatus
     ])
 }
 
-fn replica(report: &Report, group: GroupId) -> Option<&ReplicaStatus> {
-    report.replicas.iter().find(|it| it.group == group)
+/// The leader is the first to know of a demotion, and the member itself may be the last.
+fn check_vote(node: Option<NodeId>, group: GroupId, reports: &[Report]) -> Result<(), String> {
+    let replicas = reports.iter().filter_map(|it| it.replica(group));
+    let mut leaders = replicas.filter(|it| it.role == Role::Leader).peekable();
+    leaders
+        .peek()
+        .ok_or("follows a leader that does not answer")?;
+    match leaders
+        .flat_map(|it| &it.demoted)
+        .any(|it| Some(*it) == node)
+    {
+        true => Err("has no vote yet".into()),
+        false => Ok(()),
+    }
 }
 
-fn check_ready(report: Option<&Report>, group: GroupId, applied: u64) -> Result<(), String> {
-    let report = report.ok_or("does not answer")?;
-    let replica = replica(report, group).ok_or("has yet to open its replicas")?;
+/// A member needs its links to those that stay. Without that to the leader, it is about to be demoted.
+fn check_links(
+    own: &Report,
+    group: GroupId,
+    reports: &[Report],
+    leaver: &str,
+) -> Result<(), String> {
+    let is_needed = |it: &&Report| {
+        (it.replica(group))
+            .is_some_and(|copy| copy.role == Role::Leader || it.profile.name != leaver)
+    };
+    match reports
+        .iter()
+        .filter(is_needed)
+        .find(|it| it.is_cut_from(own))
+    {
+        Some(peer) => Err(format!("is cut off from {}", peer.profile.name)),
+        None => Ok(()),
+    }
+}
+
+fn check_ready(report: &Report, group: GroupId, applied: u64) -> Result<(), String> {
+    let replica = report
+        .replica(group)
+        .ok_or("has yet to open its replicas")?;
     let is_stalled =
         matches!(report.sickness, Some(Sickness::Slow(it, _)) if it.sync >= STALLED_SYNC);
     match &replica.waiting {
         Some(wait) => Err(wait.to_string()),
         None if replica.leader.is_none() => Err("knows no leader".into()),
+        None if report.sickness == Some(Sickness::Damaged) => Err("has a damaged store".into()),
         None if replica.applied < applied => Err("is catching up with the others".into()),
         None if replica.synced < applied || is_stalled => Err("waits for its disk to sync".into()),
         None => Ok(()),

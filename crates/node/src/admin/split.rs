@@ -43,7 +43,10 @@ pub enum SplitError {
 impl Admin {
     /// Begins a split, and returns the child.
     pub async fn split(&self, order: &SplitOrder) -> Result<ShardId, SplitError> {
-        let survey = self.survey().await?;
+        let survey = self.survey_after_any_failover().await?;
+        if !survey.is_conclusive() {
+            return Err(SplitError::NoLeader);
+        }
         let map = survey.map.ok_or(SplitError::NoSuchShard(order.shard))?;
         let request = resolve(order, &map)?;
         let answer = self.ask_leader(&survey.oracles, &request, Duration::ZERO);

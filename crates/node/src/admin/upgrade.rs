@@ -27,6 +27,8 @@ pub enum UpgradeError {
     Unavailable(#[from] Unavailable),
     #[error("the cluster is not founded yet\nhint: run `ledgerline init`")]
     NotFounded,
+    #[error("the cluster map has no leader\nhint: `ledgerline status` says what it waits for")]
+    NoLeader,
     #[error(
         "the upgrade to cluster version {0} waits for {1}\n\
          hint: start each with the new release, or remove it with `ledgerline node remove`"
@@ -42,7 +44,11 @@ pub enum UpgradeError {
 impl Admin {
     /// Changes nothing unless every node is up and supports the next version. It may be interrupted, and run again.
     pub async fn finalize(&self) -> Result<Finalized, UpgradeError> {
-        self.finalize_from(&self.status().await?).await
+        let survey = self.survey_after_any_failover().await?;
+        if !survey.is_conclusive() {
+            return Err(UpgradeError::NoLeader);
+        }
+        self.finalize_from(&survey.status()).await
     }
 
     pub(super) async fn finalize_from(

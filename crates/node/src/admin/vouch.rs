@@ -23,6 +23,10 @@ pub enum VouchError {
     Unavailable(#[from] Unavailable),
     #[error("the cluster has no node named {0}")]
     NoSuchNode(String),
+    #[error(
+        "no oracle has yet heard of {0}, and the cluster map has no leader\nhint: `ledgerline status` says what it waits for"
+    )]
+    Unheard(String),
     #[error("{0} does not answer")]
     Unreachable(String),
     #[error("{0} has yet to start: {1}")]
@@ -67,9 +71,13 @@ impl Admin {
     ///
     /// If it is false, acknowledged transactions may be lost.
     pub async fn vouch(&self, name: &str) -> Result<usize, VouchError> {
-        let nodes = self.status().await?.nodes;
+        let survey = self.survey().await?;
+        let nodes = survey.status().nodes;
         let node = nodes.iter().find(|node| node.name == name);
-        let node = node.ok_or_else(|| VouchError::NoSuchNode(name.into()))?;
+        let node = node.ok_or_else(|| match survey.is_conclusive() {
+            true => VouchError::NoSuchNode(name.into()),
+            false => VouchError::Unheard(name.into()),
+        })?;
         let report = self.report(&node.address).await;
         let report = report.filter(|report| report.profile.name == name);
         let report = report.ok_or_else(|| VouchError::Unreachable(name.into()))?;

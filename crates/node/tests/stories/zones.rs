@@ -65,6 +65,39 @@ fn no_other_node_may_stop_until_one_that_has_returned_is_promoted() {
 }
 
 #[test]
+fn no_node_may_stop_while_another_is_about_to_lose_its_vote() {
+    tell(async |cluster| {
+        fill(cluster).await;
+        let [one, other] = ["data-1", "data-3"].map(|it| cluster.machine(it));
+        cluster.sim.network().cut(&one, &other);
+        cluster.sim.sleep(std::time::Duration::from_secs(3)).await;
+        let admin = cluster.admin();
+        assert!(admin.may_stop("data-2", A_WHILE).await.is_err());
+        cluster.sim.network().heal();
+        admin.may_stop("data-2", A_WHILE).await.unwrap();
+        cluster.crash(&["data-2"]);
+        add_to_every_row(cluster).await;
+    });
+}
+
+/// Its seeds go through the moments around the demotion.
+#[test]
+fn a_node_may_stop_as_soon_as_it_is_told_so_whenever_another_returned() {
+    tell(async |cluster| {
+        fill(cluster).await;
+        let others = Vec::from_iter(everyone().into_iter().map(|it| cluster.machine(it)));
+        let network = cluster.sim.network();
+        network.isolate(&cluster.machine("data-1"), &others);
+        let away = std::time::Duration::from_millis(4000 + 150 * cluster.sim.seed());
+        cluster.sim.sleep(away).await;
+        network.heal();
+        cluster.admin().may_stop("data-2", A_WHILE).await.unwrap();
+        cluster.crash(&["data-2"]);
+        add_to_every_row(cluster).await;
+    });
+}
+
+#[test]
 fn if_a_second_zone_dies_before_the_first_is_back_one_command_goes_on() {
     tell(async |cluster| {
         lose_the_zone(cluster).await;

@@ -16,6 +16,8 @@ and one of an oracle stopped everything, until an operator vouched.
 The price is that a member which was away for over 5 s is of no help until it has caught up. If a second dies in that time, the group waits for it or for `vouch`, where it used to elect a leader.
 One existing story met just that, and now sets a longer delay. Five seconds is a guess: longer than a restart, so that a rolling one demotes nobody. No other value was raced.
 
+That price broke the promise that the rest serve with any one node down. [Reinstatement](reinstatement.md) has since removed it.
+
 ## Decisions
 
 - **The quorum never shrinks.** Two voters need both anyway. But three voters of five would commit on two disks. `raft` knows only majorities, so it is given a fourth voter that never answers.

@@ -19,6 +19,7 @@ use crate::incarnation::SavedIncarnation;
 use crate::old_copies::OldCopies;
 use crate::oracle_membership::Word;
 use crate::positions::{SavedPositions, Witnessed, report_reliance};
+use crate::register::{Keepers, Register};
 use crate::repair::Repairer;
 use crate::{Config, Front, StartError, cutoff, oracle_membership, stop};
 
@@ -183,6 +184,7 @@ impl Assembly {
         } = &self;
         let marker = Marker::serve(host, &self.server, reporter, disk.format.clone())?;
         let incarnation = self.incarnation(&disk)?;
+        let register = self.register(&disk)?;
         let known = identity.as_ref().map(|it| it.membership.node);
         let stance = Stance {
             profile: config.profile(),
@@ -210,6 +212,10 @@ impl Assembly {
         let may_be_wiped = !has_history(GroupId::ORACLE)? && !has_history(GroupId::MAP)?;
         let store = disk.store.clone();
         let replicas = self.replicas(id, disk);
+        host.spawn(register.run(
+            replicas.commons().clone(),
+            Keepers::DataNodes(notary.clone()),
+        ));
         let node = Node {
             notary: Some(notary.clone()),
             replicas: Some(replicas.clone()),
@@ -289,6 +295,7 @@ impl Assembly {
         } = &self;
         let marker = Marker::serve(host, &self.server, reporter, disk.format.clone())?;
         let incarnation = self.incarnation(&disk)?;
+        let register = self.register(&disk)?;
         let reliance = report_reliance(&disk, reporter)?;
         let saved_positions = SavedPositions::load(disk.log.clone(), reporter)?;
         let (placement, saved) = self.join_with(&disk, identity, &incarnation).await?;
@@ -304,6 +311,7 @@ impl Assembly {
         let on_disk = multiraft::groups_on_disk(&disk)?.into_iter();
         let on_disk = Vec::from_iter(on_disk.filter_map(GroupId::shard));
         let cores = self.cores(disk, placement.clone());
+        host.spawn(register.run(cores.commons().clone(), Keepers::Oracles(placement.clone())));
         host.spawn(cutoff::watch(host.clone(), oracle, cores.clone()));
         let old_copies = OldCopies::find(&on_disk, &saved.get(), id);
         Follower::start(
@@ -421,6 +429,11 @@ impl Assembly {
     fn incarnation(&self, disk: &Disk) -> Result<Rc<SavedIncarnation>, DiskError> {
         let (log, bulletin) = (disk.log.clone(), self.reporter.bulletin());
         SavedIncarnation::load(&self.host, &self.links, &self.server, log, bulletin)
+    }
+
+    fn register(&self, disk: &Disk) -> Result<Rc<Register>, DiskError> {
+        let log = disk.log.clone();
+        Register::serve(&self.host, &self.links, &self.server, &self.reporter, log)
     }
 
     async fn await_map(&self, placement: &placement::Client, is_ready: fn(&ClusterMap) -> bool) {

@@ -97,6 +97,7 @@ fn bodies_of(method: Method) -> Bodies {
         Method::Relay => Bodies::RELAY,
         Method::Probe => Bodies::PROBE,
         Method::Pulse => multiraft::fuzz::PULSE,
+        Method::Reinstatements => Bodies::request::<crate::register::Merge>(),
         Method::Recover => Bodies::request::<map::Recover>(),
         Method::Map => Bodies::request::<map::AskMap>(),
         Method::LatestDraw => oracle::fuzz::LATEST_DRAW,

@@ -30,6 +30,7 @@ mod mailbox;
 mod old_copies;
 mod oracle_membership;
 mod positions;
+mod register;
 mod repair;
 mod stop;
 

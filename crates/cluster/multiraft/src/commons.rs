@@ -12,6 +12,7 @@ use storage::Log;
 
 use crate::health::Health;
 use crate::permits::Permits;
+use crate::register::Errands;
 use crate::throttle::Throttle;
 use crate::{Member, ReplicaStatus, Settings, Sickness};
 
@@ -24,6 +25,7 @@ pub struct Commons {
     pub(crate) has_logged: Flag,
     /// Whether this node has led the oracle since then. That is work, but logs little.
     pub(crate) has_led_oracle: Flag,
+    errands: Errands,
     is_cut_off: AtomicBool,
     is_damaged: AtomicBool,
     is_slow: AtomicBool,
@@ -70,6 +72,7 @@ impl Commons {
             receiving: Permits::default(),
             has_logged: Flag::default(),
             has_led_oracle: Flag::default(),
+            errands: Errands::default(),
             is_cut_off: AtomicBool::default(),
             is_damaged: AtomicBool::default(),
             is_slow: AtomicBool::default(),
@@ -78,6 +81,11 @@ impl Commons {
         });
         host.spawn(Health::serve(host, links, server, log, commons.clone()).watch());
         commons
+    }
+
+    /// What the groups want of the register of reinstatements. The node must see to these.
+    pub fn errands(&self) -> &Errands {
+        &self.errands
     }
 
     /// Says whether this node lacks a direct link to the oracles, which its leaders depend on.

@@ -11,7 +11,7 @@
 //! 5. it is dropped. Any log with this entry proves that the last one was committed.
 //!
 //! A voter that stays silent is *demoted* to a learner by the same steps, so that a replica which restarts
-//! need not wait for its answer. It is promoted again once it keeps up. Demotion never makes a quorum
+//! need not wait for its answer. It is promoted as soon as it answers. Demotion never makes a quorum
 //! smaller: a group of three keeps two voters and needs both, and one of five keeps three and needs all.
 //! So a majority of the voters and the demoted together always holds a voter that has every commit.
 
@@ -34,7 +34,7 @@ pub struct Configuration {
     pub voters: Vec<Member>,
     pub learners: Vec<Member>,
     pub swap: Option<(Swap, Stage)>,
-    /// Those who were electors in the last configuration, and are not in this one.
+    /// Those who could stand or vote under the last configuration, and cannot under this one.
     former: Vec<Member>,
 }
 
@@ -56,11 +56,13 @@ pub enum Stage {
 pub struct Health {
     /// It holds the data, and keeps up with the log.
     pub has_copy: bool,
+    /// It has answered lately, however little it holds.
+    pub is_prompt: bool,
     /// As a voter, it would help to commit.
     pub can_vote: bool,
     /// It is a voter that has yet to sync the latest configuration, since its disk is slow or has hung.
     pub is_behind: bool,
-    /// It has said nothing for long enough to be demoted.
+    /// It has said nothing for long enough to be demoted, and no other node reaches it either.
     pub is_absent: bool,
 }
 
@@ -164,27 +166,47 @@ impl Configuration {
         self.learners.iter().take(self.vacancies())
     }
 
+    pub fn is_demoted(&self, node: NodeId) -> bool {
+        self.demoted().any(|it| it.node == node)
+    }
+
+    /// The demoted, if they need no copy to become voters, because the quorum would not grow.
+    pub fn promotable(&self) -> impl Iterator<Item = NodeId> {
+        let demoted = self.demoted().map(|it| it.node);
+        demoted.filter(|_| {
+            self.voters.len() >= self.fewest_voters() && !base::planted!("promote-once-caught-up")
+        })
+    }
+
     /// This configuration with the demoted as voters, if each of its quorums meets each of this one's.
+    ///
+    /// A newcomer that is being promoted takes the place of the last of the demoted, and another log may
+    /// show that as done. So its promotion becomes a swap of those two, at the same stage.
     pub fn reinstated(&self) -> Option<Self> {
         let voters = Vec::from_iter(self.voters.iter().chain(self.demoted()).cloned());
         let is_demoting = self.joint_swap().is_some_and(|it| it.incoming.is_none());
+        let newcomer = self
+            .swap
+            .filter(|(swap, _)| swap.incoming.is_some_and(|it| !names(&voters, it)));
         let is_sound = (self.voters.len() < voters.len() || is_demoting)
             && self.voters.len() >= self.fewest_voters()
             && voters.len() <= self.goal.members.len()
-            && self.electors().all(|it| voters.contains(it));
+            && self
+                .swap
+                .is_none_or(|(it, _)| it.incoming.and(it.outgoing).is_none());
+        let outgoing = voters.last().map(|it| it.node);
         is_sound.then(|| Self {
             learners: self.learners[voters.len() - self.voters.len()..].to_vec(),
             voters,
-            swap: None,
+            swap: newcomer
+                .filter(|_| !base::planted!("reinstate-past-a-newcomer"))
+                .map(|(swap, stage)| (Swap { outgoing, ..swap }, stage)),
             ..self.clone()
         })
     }
 
-    /// The sets of voters of which an election needs a majority, once an operator has vouched.
+    /// The sets of voters of which an election needs a majority.
     pub fn electorates(&self) -> Vec<Vec<NodeId>> {
-        if let Some(reinstated) = self.reinstated() {
-            return reinstated.electorates();
-        }
         let old = self.voters.iter().map(|it| it.node).collect();
         let new = |swap| self.voters_after(swap).map(|it| it.node).collect();
         [old]
@@ -199,7 +221,15 @@ impl Configuration {
         self.electors().chain(&self.former)
     }
 
-    /// How many voters are preferred to `node` as leader.
+    /// Whether this, as the latest in the log of `voter`, shows that nothing counts on `node`.
+    pub fn excuses(&self, node: NodeId, voter: NodeId) -> bool {
+        (self.goal.members.len(), self.voters.len()) == (3, 2)
+            && names(&self.voters, voter)
+            && self.is_demoted(node)
+            && self.joint_swap().is_none()
+    }
+
+    /// How many voters are preferred to `node` as leader. All are, if it has no vote.
     pub fn rank(&self, node: NodeId) -> usize {
         let preference = |node| {
             let place = self.goal.members.iter().position(|it| it.node == node);
@@ -207,7 +237,7 @@ impl Configuration {
         };
         let voters = self.members().filter(|it| self.is_voter(it.node));
         voters
-            .filter(|it| preference(it.node) < preference(node))
+            .filter(|it| preference(it.node) < preference(node) || !self.is_voter(node))
             .count()
     }
 
@@ -225,7 +255,16 @@ impl Configuration {
             }
             next.advance(leader, health)?;
             let has_left = |it: &&Member| !next.electors().any(|elector| elector == *it);
-            next.former = self.electors().filter(has_left).cloned().collect();
+            // A demoted member that is replaced may have been reinstated in a rival log, and stood.
+            let replaced = self
+                .demoted()
+                .filter(|it| self.reinstated().is_some() && !next.is_demoted(it.node));
+            next.former = self
+                .electors()
+                .chain(replaced)
+                .filter(has_left)
+                .cloned()
+                .collect();
             if next.is_at_goal() {
                 next.reached = next.goal.version;
             }
@@ -285,7 +324,8 @@ impl Configuration {
         let is_ready = |&node: &NodeId| names(&self.learners, node) && health(node).has_copy;
         if self.vacancies() > 0 {
             let mut candidates = missing.chain(self.demoted().map(|it| it.node));
-            let (incoming, outgoing) = (Some(candidates.find(is_ready)?), None);
+            let returned = || self.promotable().find(|&it| health(it).is_prompt);
+            let (incoming, outgoing) = (Some(candidates.find(is_ready).or_else(returned)?), None);
             return Some(Swap { incoming, outgoing });
         }
         let incoming = match missing.peek() {
@@ -383,6 +423,7 @@ mod tests {
         let next = |from: &Configuration, is_behind: bool| {
             from.next(&aim, NodeId(1), |node| Health {
                 has_copy: true,
+                is_prompt: true,
                 can_vote: node != NodeId(4),
                 is_behind: is_behind && node == NodeId(2),
                 is_absent: false,

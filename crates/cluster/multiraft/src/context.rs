@@ -21,7 +21,7 @@ const MAX_FULL_CACHES: usize = 16;
 #[derive(Clone, Debug)]
 pub struct Settings {
     /// A voter that has said nothing for this long is demoted, so that the others can restart without it.
-    /// Longer than a restart takes, since a member that returns is of no help until it is promoted.
+    /// Longer than a restart takes, so that a rolling one changes no voters.
     pub demote_after: Duration,
     /// Commands share an entry, and entries a message, up to this size. One command may exceed it.
     pub max_entry_bytes: usize,

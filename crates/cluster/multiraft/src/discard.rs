@@ -25,6 +25,7 @@ pub fn groups_on_disk(disk: &Disk) -> Result<Vec<GroupId>, DiskError> {
         GroupId::COMMITS,
         GroupId::INCARNATION,
         GroupId::POSITIONS,
+        GroupId::REINSTATEMENTS,
     ];
     groups.retain(|group| !corners.contains(group));
     (disk.store).scan(GroupId::NODE, Space::Local, &[], None, &mut |key, _| {

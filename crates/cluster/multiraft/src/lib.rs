@@ -13,7 +13,8 @@
 //!   then votes as if it had all that.
 //! - A group moves to a later [`ReplicaSet`] one voter at a time, and a voter leaves only for a
 //!   learner that holds the data. A leader never removes itself. A silent voter is demoted, which
-//!   never lets fewer disks commit.
+//!   never lets fewer disks commit. With no leader, it counts again only once that is registered outside
+//!   the group, or on an operator's word.
 //! - Once a replica has heard of a peer's new boot, nothing from an earlier one counts.
 //! - The store holds a prefix of the committed commands and says which, or says that it is half
 //!   installed. It may also show later commands, which are applied again. The log is cut only up to
@@ -39,6 +40,7 @@ mod log;
 mod message;
 mod peer;
 mod permits;
+mod register;
 mod replicas;
 mod spec;
 mod status;
@@ -54,6 +56,7 @@ pub use group::{
 };
 pub use leadership::{Appended, Deposed, Leadership};
 pub use message::Position;
+pub use register::{Candidacy, Errand, Errands};
 pub use replicas::Replicas;
 pub use spec::{Founding, GroupSpec, Member, ReplicaSet, StateMachine};
 pub use status::{Delays, ReplicaStatus, Role, Sickness, VouchError, Wait};

@@ -135,6 +135,11 @@ impl GroupLog {
         &found.unwrap_or(&self.configurations[0]).1
     }
 
+    /// An index at which the last configuration but one holds, or the base if there is no such.
+    pub fn index_of_previous_configuration(&self) -> u64 {
+        self.configurations[self.configurations.len().saturating_sub(2)].0
+    }
+
     /// The size of the entries after `index`.
     pub fn bytes_after(&self, index: u64) -> usize {
         let place = index.saturating_sub(self.base().index) as usize;

@@ -64,6 +64,16 @@ impl Peer {
         is_new
     }
 
+    /// Has other nodes try the peer, if it does not answer this one.
+    pub fn seek_detour(&self, context: &Context) {
+        context.links.to(&self.address).probe();
+    }
+
+    /// Whether the peer answers another node, so that the fault may as well be this one's.
+    pub fn is_reached_by_others(&self, context: &Context) -> bool {
+        context.links.to(&self.address).is_detoured() && !base::planted!("demote-across-a-cut-link")
+    }
+
     pub fn lose_ticket(&mut self, host: &Host) {
         self.held = None;
         self.raise_question(host);

@@ -100,7 +100,7 @@ pub struct GroupStatus {
     pub term: Option<Term>,
     /// Why it has no leader, or no rows, and what an operator can do, in plain words.
     pub waiting: Option<String>,
-    /// The replicas that have no vote until they have caught up. Till then the group needs all its others.
+    /// The replicas that have lost their votes by staying silent, and have yet to regain them.
     pub demoted: Vec<String>,
 }
 

@@ -20,6 +20,7 @@ mod last_of_a_split;
 mod leaving;
 mod lost_definitions;
 mod oracles;
+mod reinstatements;
 mod rot;
 mod scale;
 mod serving;

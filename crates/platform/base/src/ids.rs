@@ -92,6 +92,8 @@ impl GroupId {
     pub const INCARNATION: Self = Self(4);
     /// Not a Raft group: the corner of the log where a data node notes how far the oracles had got.
     pub const POSITIONS: Self = Self(5);
+    /// Not a Raft group: the corner of the log where a node notes whose demoted members may have voted.
+    pub const REINSTATEMENTS: Self = Self(6);
     const FIRST_SHARD: u32 = 16;
 
     /// What `ledgerline status` calls it.

@@ -56,6 +56,9 @@ pub enum Method {
     // Between nodes that share a group.
     Pulse = 36,
 
+    // Between oracles and data nodes.
+    Reinstatements = 90,
+
     // From an operator, once a group has lost its majority.
     Recover = 37,
     Map = 38,
@@ -220,6 +223,7 @@ impl Method {
                 | Self::LeapCatalog
                 | Self::Map
                 | Self::Incarnation
+                | Self::Reinstatements
                 | Self::Reincarnate
         )
     }

@@ -76,18 +76,26 @@ pub struct Chase {
     finish: Option<u64>,
     ticks: u32,
     was_last_lap_quick: bool,
+    /// It has been sent throttled appends, and has run no quick lap since.
+    is_from_afar: bool,
 }
 
 impl Chase {
     pub fn tick(&mut self, matched: u64, last_index: u64) {
         self.ticks = self.ticks.saturating_add(1);
         if self.finish.is_none_or(|finish| matched >= finish) {
+            let is_quick = self.finish.is_some() && self.ticks <= LAP_TICKS;
             *self = Self {
                 finish: Some(last_index),
                 ticks: 0,
-                was_last_lap_quick: self.finish.is_some() && self.ticks <= LAP_TICKS,
+                was_last_lap_quick: is_quick,
+                is_from_afar: self.is_from_afar && !is_quick,
             };
         }
+    }
+
+    pub fn is_from_afar(&self) -> bool {
+        self.is_from_afar
     }
 
     pub fn is_keeping_up(&self) -> bool {
@@ -98,10 +106,12 @@ impl Chase {
 impl Group {
     pub(super) fn send_append(&mut self, learner: NodeId, after: u64, bytes: usize, body: Body) {
         let envelope = self.envelope(body);
-        let Some(follower) = (self.leader_state.as_ref()).and_then(|it| it.followers.get(&learner))
+        let Some(follower) =
+            (self.leader_state.as_mut()).and_then(|it| it.followers.get_mut(&learner))
         else {
             return;
         };
+        follower.chase.is_from_afar = !follower.chase.is_keeping_up();
         let mut queue = follower.catch_up_queue.0.borrow_mut();
         queue.add(CatchUpAppend {
             after,

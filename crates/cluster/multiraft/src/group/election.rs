@@ -35,6 +35,13 @@ pub struct Ambition {
     candidacies: usize,
     /// It stood as soon as it gave up its leader, when the others may still have been loyal.
     has_stood_early: bool,
+    leaderless_ticks: u32,
+}
+
+impl Ambition {
+    pub fn leaderless_ticks(&self) -> u32 {
+        self.leaderless_ticks
+    }
 }
 
 impl Group {
@@ -47,7 +54,14 @@ impl Group {
             return;
         }
         self.raft.election_elapsed += 1;
+        self.ambition.leaderless_ticks = self.ambition.leaderless_ticks.saturating_add(1);
         self.tick_suspicion();
+        if self.reinstatement.is_registered() {
+            base::rare!("replica: a candidate counts a demoted member");
+            self.reinstate();
+            self.hurry();
+            self.stand(CAMPAIGN_PRE_ELECTION);
+        }
         let elapsed = self.raft.election_elapsed;
         if elapsed >= LOYAL_TICKS {
             self.raft.leader_id = INVALID_ID;
@@ -55,7 +69,7 @@ impl Group {
         let timeout = self.timeout();
         let is_time =
             elapsed > timeout || elapsed == timeout && self.context.host.random().is_multiple_of(2);
-        if is_time && self.recovery.is_over() && self.is_voter() {
+        if is_time && self.recovery.is_over() && self.has_place() {
             if self.raft.state == StateRole::Candidate {
                 base::rare!("replica: an election came to nothing");
                 self.ambition.candidacies += 1;
@@ -93,6 +107,12 @@ impl Group {
             self.stand(CAMPAIGN_PRE_ELECTION);
         }
         is_outbid
+    }
+
+    fn has_place(&self) -> bool {
+        self.is_voter()
+            || self.configuration.is_demoted(self.context.node)
+                && !base::planted!("elect-only-a-voter")
     }
 
     fn is_able_to_lead(&self) -> bool {
@@ -141,7 +161,12 @@ impl Group {
     }
 
     fn stand(&mut self, campaign: &'static [u8]) {
-        self.raft.campaign(campaign);
+        self.canvass_the_demoted();
+        if self.is_voter() || self.reinstatement.is_allowed() {
+            self.raft.campaign(campaign);
+        } else {
+            self.raft.become_follower(self.raft.term, INVALID_ID);
+        }
         self.follow_raft();
     }
 }

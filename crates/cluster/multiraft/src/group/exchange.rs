@@ -33,6 +33,10 @@ impl Group {
             Message::TakeOver if self.context.is_leaving.get() => return,
             Message::TakeOver => return self.take_over(term),
             Message::Canvass(Ballot::PreVote, last) if self.outbid(peer, term, last) => return,
+            Message::Vote {
+                ballot: Ballot::PreVote,
+                granted: true,
+            } => self.count_pre_vote(peer, term),
             Message::Resigned => return self.take_resignation(term),
             Message::Heartbeat { held_by_all, .. } => self.retention.held_by_all = held_by_all,
             _ => {}
@@ -75,14 +79,13 @@ impl Group {
         let is_learner = self.leader_state.is_some() && !self.configuration.is_voter(peer);
         let is_copying = (self.leader_state.as_ref()).is_some_and(|it| it.leadership.is_copying());
         match &message {
-            Message::Append { after, entries, .. } if is_learner => {
+            Message::Append { after, entries, .. } if self.is_throttled(peer) => {
                 let (after, bytes) = (after.index, entries.iter().map(log::size).sum());
-                self.send_append(
-                    peer,
-                    after,
-                    bytes,
-                    Body::CatchUpAppend(ticket, term, message),
-                );
+                let body = match is_learner {
+                    true => Body::CatchUpAppend(ticket, term, message),
+                    false => Body::Ticketed(ticket, term, message),
+                };
+                self.send_append(peer, after, bytes, body);
             }
             Message::Heartbeat { .. } if is_learner => {
                 self.send(peer, Body::CatchUpAppend(ticket, term, message));

@@ -29,7 +29,8 @@ const ENTRIES_LEAPT: u64 = 1_000_000_000_000;
 pub struct Remnant {
     /// The term and index of its last entry. Of two remnants, the greater has lost less.
     pub last: (Term, u64),
-    /// The sets of voters of which an election needs a majority: one, or during a swap two.
+    /// The sets of voters of which an election needs a majority, once an operator has vouched: one, or
+    /// during a swap two.
     pub electorates: Vec<Vec<NodeId>>,
 }
 
@@ -51,7 +52,11 @@ impl Group {
         let last = self.last_position();
         (self.could_go_on_alone() && self.configuration.number > 0).then(|| Remnant {
             last: (last.term, last.index),
-            electorates: self.configuration.electorates(),
+            electorates: self
+                .reinstated()
+                .as_ref()
+                .unwrap_or(&self.configuration)
+                .electorates(),
         })
     }
 

@@ -120,8 +120,8 @@ impl Group {
             self.match_followers_to_members();
             if self.configuration.number == 0 {
                 self.log_next_configuration();
-            } else if let Some(reinstated) = self.reinstatement.take() {
-                self.log_configuration(&reinstated);
+            } else {
+                self.log_reinstatement();
             }
         } else if let Some(leader_state) = self.leader_state.take_if(|_| !leads) {
             let term = leader_state.leadership.term();
@@ -159,6 +159,9 @@ impl Group {
             // It may have restarted with no idea who we are, and so cannot void our ticket.
             if let Some(peer) = self.peers.get_mut(&node).filter(|_| follower.is_silent()) {
                 peer.raise_question(&self.context.host);
+                if self.configuration.is_voter(node) {
+                    peer.seek_detour(&self.context);
+                }
             }
         }
         let is_heard = |node| {

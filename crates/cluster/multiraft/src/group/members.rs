@@ -9,6 +9,7 @@ use raft::eraftpb::ConfChangeType::{AddLearnerNode, AddNode, RemoveNode};
 use raft::eraftpb::{self, ConfChangeSingle};
 use raft::{Changer, ProgressTracker};
 
+use super::reinstate::Reinstatement;
 use super::{Group, MAX_APPENDS_IN_FLIGHT, raft_id};
 use crate::configuration::{Configuration, Health};
 use crate::context::TICK;
@@ -107,6 +108,10 @@ impl Group {
             peer.quiet_ticks = peer.quiet_ticks.saturating_add(1);
             needs_reports || peer.quiet_ticks < STRANGER_TICKS || configuration.has_member(node)
         });
+        self.advance_configuration();
+    }
+
+    pub(super) fn advance_configuration(&mut self) {
         let Some(leader_state) = &self.leader_state else {
             return;
         };
@@ -149,7 +154,7 @@ impl Group {
     pub(super) fn adopt_configuration(&mut self) {
         let configuration = self.configuration.clone();
         (configuration.members()).for_each(|member| self.add_peer(member));
-        self.reinstatement = None;
+        self.reinstatement = Reinstatement::None;
         self.count_votes_of(&configuration);
         self.match_followers_to_members();
     }
@@ -183,6 +188,7 @@ impl Group {
             let is_leader = node == self.context.node;
             return Health {
                 has_copy: is_leader,
+                is_prompt: is_leader,
                 can_vote: is_leader,
                 is_behind: is_leader && !self.has_synced_configuration(node),
                 is_absent: false,
@@ -198,9 +204,11 @@ impl Group {
         Health {
             has_copy: takes_entries && follower.chase.is_keeping_up()
                 || base::planted!("swap-for-a-learner-with-no-copy"),
+            is_prompt: follower.is_prompt(),
             can_vote: takes_entries && takes_part,
             is_behind: is_voter && !self.has_synced_configuration(node),
             is_absent: TICK * quiet_ticks >= self.context.settings.demote_after
+                && !self.peers[&node].is_reached_by_others(&self.context)
                 && !base::planted!("never-demote"),
         }
     }

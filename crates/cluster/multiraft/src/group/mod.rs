@@ -14,6 +14,7 @@ mod install;
 mod leader_state;
 mod members;
 mod persist;
+mod promote;
 mod reinstate;
 mod restart;
 mod ship;
@@ -37,6 +38,7 @@ use self::install::Installer;
 pub use self::install::clear_contents;
 use self::leader_state::LeaderState;
 use self::persist::Syncs;
+use self::reinstate::Reinstatement;
 use self::restart::Recovery;
 pub use self::suspicion::Stalls;
 use self::suspicion::Suspicion;
@@ -63,10 +65,9 @@ pub struct Group {
     aim: ReplicaSet,
     raft: Raft<GroupLog>,
     machine: Box<dyn StateMachine>,
-    /// The latest in the log, which is the one that `raft` goes by.
+    /// The latest in the log, which is the one that `raft` goes by but for a reinstatement.
     configuration: Rc<Configuration>,
-    /// The voters that `raft` goes by instead, from an operator's word until the next election.
-    reinstatement: Option<Configuration>,
+    reinstatement: Reinstatement,
     /// The other members, and any other replica that this one is talking to.
     peers: BTreeMap<NodeId, Peer>,
     recovery: Recovery,
@@ -121,7 +122,7 @@ impl Group {
             configuration: raft.store().configuration().clone(),
             raft,
             machine,
-            reinstatement: None,
+            reinstatement: Reinstatement::None,
             peers: BTreeMap::new(),
             recovery,
             contents,

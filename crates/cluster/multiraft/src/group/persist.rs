@@ -57,6 +57,7 @@ impl Group {
     /// Takes in new requests, and adds all that has changed to the turn's log write.
     pub fn write_log(&mut self, writes: &mut Writes) {
         self.start_confirmation();
+        self.hasten_promotion();
         self.log_proposals();
         self.take_entries_from_raft();
         let term = self.term();

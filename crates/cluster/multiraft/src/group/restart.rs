@@ -20,6 +20,10 @@
 //! left, discarded its replica and came back has forgotten with no fault, so it says which replica set it
 //! knows to be reached, and no older configuration will do.
 //!
+//! A demoted member is no witness, unless the register shows that it may have been
+//! [reinstated](super::reinstate) beyond the end of the best log. If it has not, and is one of three, it
+//! needs only one voter's answer itself: nothing is decided without that one, which says that it has no vote.
+//!
 //! In a group of five, the one that knows may forget too: B acknowledges an entry, forgets, and asks D.
 //! Then D acknowledges, and the leader commits, forgets, and answers B. So there an answer counts only if
 //! it was asked for after every peer's present boot had answered, and so had dropped all that B once said.
@@ -39,6 +43,7 @@
 
 use std::mem;
 use std::rc::Rc;
+use std::sync::Arc;
 
 use base::{BootId, NodeId, Term};
 use raft::INVALID_ID;
@@ -46,6 +51,7 @@ use raft::INVALID_ID;
 use super::Group;
 use crate::configuration::Configuration;
 use crate::message::{Answer, Body, Nonce, Position, Report, Ticket};
+use crate::register::Errand;
 use crate::{Founding, GroupSpec, Member, VouchError, Wait};
 
 /// How long a replica goes without a leader before it asks again.
@@ -64,6 +70,10 @@ pub struct Recovery {
     committed: Option<Position>,
     /// How many heartbeats have come from leaders while no log that answered had that entry.
     heartbeats_ignored: u32,
+    /// The reading of the register, begun once a member is seen to be demoted.
+    reading: Option<Arc<Errand>>,
+    /// A configuration that a voter has reported to this boot, in which this replica has no vote.
+    excuse: Option<Rc<Configuration>>,
     disk: Trust,
     stage: Stage,
     stuck_ticks: u32,
@@ -94,6 +104,8 @@ impl Recovery {
             reached: (spec.founding == Founding::Over).then_some(spec.replica_set.version),
             committed: (spec.committed).map(|(term, index)| Position { term, index }),
             heartbeats_ignored: 0,
+            reading: None,
+            excuse: None,
             disk: match last_index {
                 0 => Trust::Empty,
                 _ => Trust::MaybeOld,
@@ -174,7 +186,8 @@ impl Group {
             peer.unanswered_ticks = peer.unanswered_ticks.saturating_add(1);
         }
         self.send_questions();
-        if self.recovery.disk == Trust::VouchedFor {
+        let awaits_register = self.recovery.is_asking() && self.recovery.reading.is_some();
+        if self.recovery.disk == Trust::VouchedFor || awaits_register {
             self.weigh_reports();
         }
     }
@@ -217,6 +230,10 @@ impl Group {
             return;
         }
         self.meet(peer, answer.boot);
+        self.note_answer(peer);
+        if answer.report.configuration.excuses(self.context.node, peer) {
+            self.recovery.excuse = Some(answer.report.configuration.clone());
+        }
         let peer = self.peer_mut(peer);
         (peer.question, peer.unanswered_ticks) = (None, 0);
         peer.held = Some(answer.ticket);
@@ -394,6 +411,39 @@ impl Group {
         latest.map(|it| it.configuration.clone()).collect()
     }
 
+    /// Whether the best log has members that could have been reinstated.
+    fn needs_register(&self) -> bool {
+        self.latest_configurations()
+            .iter()
+            .any(|it| it.reinstated().is_some())
+    }
+
+    /// Whether a candidate may have counted the demoted, with an outcome that the best log does not show.
+    fn may_be_reinstated(&self) -> bool {
+        self.needs_register()
+            && !self
+                .latest_configurations()
+                .iter()
+                .all(|it| self.is_past_the_register(it))
+    }
+
+    /// Whether the register has been read, and has no candidacy that `configuration` leaves open.
+    fn is_past_the_register(&self, configuration: &Configuration) -> bool {
+        let found = self.recovery.reading.as_ref().and_then(|it| it.found());
+        found.is_some_and(|greatest| {
+            greatest.is_none_or(|it| it.is_settled_by(configuration.number))
+        }) || base::planted!("restart-without-the-register")
+    }
+
+    /// The best log that could lead. That of a member which was reinstated may not say so itself.
+    fn floor_on_answers(&self) -> Position {
+        let may_be_reinstated = self.may_be_reinstated();
+        let demoted = self
+            .reports()
+            .filter(|(node, it)| may_be_reinstated && it.configuration.is_demoted(*node));
+        best_log(self.voters_reports().chain(demoted).map(|(_, it)| it))
+    }
+
     fn silent_witnesses(&self) -> Vec<Member> {
         let latest = match base::planted!("ask-only-the-members-on-disk") {
             true => vec![self.configuration.clone()],
@@ -402,7 +452,15 @@ impl Group {
         let has_answered = |node| {
             (self.peers.get(&node)).is_some_and(|it| it.report.is_some() && !it.is_report_early)
         };
-        let witnesses = latest.iter().flat_map(|it| it.witnesses());
+        let may_be_reinstated = self.may_be_reinstated();
+        if (self.recovery.excuse.as_ref()).is_some_and(|it| self.is_past_the_register(it)) {
+            return Vec::new();
+        }
+        let demoted = latest
+            .iter()
+            .flat_map(|it| it.demoted())
+            .filter(|_| may_be_reinstated);
+        let witnesses = latest.iter().flat_map(|it| it.witnesses()).chain(demoted);
         let silent = witnesses.filter(|it| it.node != self.context.node && !has_answered(it.node));
         let mut silent: Vec<_> = silent.cloned().collect();
         silent.sort_by_key(|member| member.node);
@@ -455,6 +513,9 @@ impl Group {
         if self.recovery.is_over() {
             return;
         }
+        if self.recovery.reading.is_none() && self.needs_register() {
+            self.recovery.reading = Some(self.context.commons.errands().add(self.id, None));
+        }
         let silent = self.silent_witnesses();
         for witness in &silent {
             if !self.peers.contains_key(&witness.node) {
@@ -475,7 +536,7 @@ impl Group {
         // This disk may be old, or just behind. Either way no leader may lack what was committed.
         let known = (self.recovery.committed).filter(|_| !base::planted!("vouch-the-note-away"));
         let on_a_word = (on_a_word.flatten()).map(|floor| known.map_or(floor, |it| it.max(floor)));
-        let on_answers = is_answered.then(|| best_log(self.voters_reports().map(|(_, it)| it)));
+        let on_answers = is_answered.then(|| self.floor_on_answers());
         if let Some(floor) = on_a_word.or(on_answers) {
             self.adopt_reported_term();
             tracing::debug!(group = %self.id, ?floor, term = self.raft.term, "has a floor");
@@ -537,6 +598,7 @@ impl Group {
     pub(super) fn finish_recovery(&mut self) {
         tracing::debug!(group = %self.id, "recovered");
         self.recovery.enter(Stage::Recovered);
+        self.recovery.reading = None;
         self.hurry();
     }
 }

@@ -140,7 +140,7 @@ fn draw_settings(random: &Random) -> Settings {
         copy_bytes_per_second: random.pick(&[200_000, large.copy_bytes_per_second]),
         demote_after: random.pick(&[
             Duration::from_millis(400),
-            Duration::from_secs(2),
+            small.demote_after,
             large.demote_after,
         ]),
     }

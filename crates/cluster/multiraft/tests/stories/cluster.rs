@@ -1,13 +1,14 @@
 //! Three nodes and two spares, and the verbs of a story.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
 use base::{GroupId, NodeId};
 use multiraft::{
-    Deposed, Founding, GroupSpec, Leadership, Member, ReplicaSet, ReplicaStatus, Replicas, Role,
-    Settings, Wait,
+    Candidacy, Deposed, Founding, GroupSpec, Leadership, Member, ReplicaSet, ReplicaStatus,
+    Replicas, Role, Settings, Wait,
 };
 use rpc::{Links, Server};
 use simhost::{DiskImage, Machine, Sim};
@@ -41,9 +42,18 @@ pub struct Cluster {
     pub founding: Cell<Founding>,
     /// An entry that restarted replicas are told was committed.
     pub committed: Cell<Option<(base::Term, u64)>>,
+    pub register: Rc<RefCell<Register>>,
+    /// Whether nodes that start from now on take detours.
+    pub has_relays: Cell<bool>,
     settings: Settings,
     boots: [RefCell<Option<Boot>>; 5],
     commands_made: Cell<u64>,
+}
+
+#[derive(Default)]
+pub struct Register {
+    pub entries: BTreeMap<GroupId, Option<Candidacy>>,
+    pub is_read_only: bool,
 }
 
 struct Boot {
@@ -54,7 +64,7 @@ struct Boot {
 /// Bounds so small that a few dozen commands reach them all.
 pub fn tiny() -> Settings {
     Settings {
-        demote_after: Settings::default().demote_after,
+        demote_after: Duration::from_secs(2),
         max_entry_bytes: 200,
         max_unapplied_bytes: 2000,
         apply_bytes_per_turn: 300,
@@ -77,6 +87,20 @@ pub fn tell(settings: &Settings, story: impl AsyncFn(&Cluster)) {
     }
 }
 
+async fn run_errands(host: base::Host, replicas: Replicas, register: Rc<RefCell<Register>>) {
+    loop {
+        for errand in replicas.commons().errands().unfinished().await {
+            let register = &mut *register.borrow_mut();
+            if errand.candidacy.is_none() || !register.is_read_only {
+                let entry = register.entries.entry(errand.group).or_default();
+                *entry = errand.candidacy.max(*entry);
+                errand.finish(*entry);
+            }
+        }
+        host.sleep(Duration::from_millis(20)).await;
+    }
+}
+
 pub fn id(node: usize) -> NodeId {
     NodeId(node as u32 + 1)
 }
@@ -91,6 +115,8 @@ impl Cluster {
             plans: [[A, B, C], [B, C, A]].map(|members| Plan::first(&members).into()),
             founding: Cell::new(Founding::Allowed),
             committed: Cell::default(),
+            register: Rc::default(),
+            has_relays: Cell::default(),
             settings,
             boots: Default::default(),
             commands_made: Cell::new(0),
@@ -120,6 +146,16 @@ impl Cluster {
         let links = Links::new(&host);
         let server = Server::listen(&links, &machine.address()).unwrap();
         let replicas = Replicas::start(&host, id(node), machine.disk(), &links, &server, settings);
+        if self.has_relays.get() {
+            let others = NODES.into_iter().filter(|it| *it != node);
+            let relays = Vec::from_iter(others.map(|it| self.machines[it].address()));
+            links.set_relays(move |_| relays.clone());
+        }
+        host.spawn(run_errands(
+            host.clone(),
+            replicas.clone(),
+            self.register.clone(),
+        ));
         let windows = Default::default();
         self.boots[node].replace(Some(Boot { replicas, windows }));
         for (place, plan) in self.plans.iter().enumerate() {

@@ -4,9 +4,37 @@ use std::panic::catch_unwind;
 
 use base::probe;
 
-use crate::{disks, five, moves, restarts, snapshots};
+use crate::{demotions, disks, five, moves, restarts, snapshots};
 
-const CATCHERS: [(&str, fn()); 23] = [
+const CATCHERS: [(&str, fn()); 30] = [
+    (
+        "promote-once-caught-up",
+        demotions::one_that_returns_has_its_vote_at_once_however_far_behind_it_is,
+    ),
+    (
+        "restart-without-the-register",
+        demotions::an_old_disk_does_not_go_on_with_a_voter_that_missed_a_reinstatement,
+    ),
+    (
+        "reinstate-off-the-register",
+        demotions::off_the_register_a_demoted_member_votes_only_on_an_operators_word,
+    ),
+    (
+        "elect-only-a-voter",
+        demotions::one_that_is_ahead_of_the_last_voter_is_elected,
+    ),
+    (
+        "reinstate-past-a-newcomer",
+        demotions::a_voter_that_missed_the_end_of_a_replacement_is_not_elected_by_the_replaced,
+    ),
+    (
+        "reinstate-by-the-last-flush",
+        demotions::a_word_helps_though_the_group_has_moved_since_the_last_flush,
+    ),
+    (
+        "demote-across-a-cut-link",
+        demotions::a_member_that_only_the_leader_cannot_reach_keeps_its_vote,
+    ),
     (
         "ask-five-copies-once",
         five::an_answer_from_before_a_forgotten_commit_does_not_count,

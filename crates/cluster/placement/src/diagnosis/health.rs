@@ -76,7 +76,7 @@ impl ClusterStatus {
         });
         let nodes = || self.nodes.iter();
         let demoted = (nodes().filter(|it| self.awaits_promotion(it)))
-            .map(|it| format!("{} has no vote until it has caught up", it.name));
+            .map(|it| format!("{} has no vote yet", it.name));
         [
             (refusal(self.room).into_iter())
                 .chain(nodes().flat_map(NodeStatus::troubles))

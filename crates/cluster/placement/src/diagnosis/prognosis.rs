@@ -148,7 +148,10 @@ impl Survey {
         };
         let doubted = replicas.iter();
         let doubted = doubted.filter(|(_, it)| {
-            it.is_doubted() && it.can_vote && it.leader.is_none() && !down.is_empty()
+            // A voter that was wiped is up, and may be of no help.
+            let lacks_a_member =
+                !down.is_empty() || has_lost_commits && matches!(it.waiting, Some(Wait::Voters(_)));
+            it.is_doubted() && it.can_vote && it.leader.is_none() && lacks_a_member
         });
         Finding {
             group,

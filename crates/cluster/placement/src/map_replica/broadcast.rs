@@ -51,9 +51,10 @@ impl State {
     pub(super) async fn seek_strays(self: Rc<Self>) {
         let map_replica = Rc::downgrade(&self);
         self.links.set_relays(move |peer| {
-            let relays = map_replica
-                .upgrade()
-                .and_then(|it| it.relays_to_stray(peer));
+            let relays = map_replica.upgrade().and_then(|it| {
+                it.relays_to_stray(peer)
+                    .or_else(|| it.relays_to_oracle(peer))
+            });
             relays.unwrap_or_default()
         });
         let mut found = BTreeSet::new();
@@ -82,6 +83,13 @@ impl State {
         let mut nodes = map.members().filter(|it| it.role != Role::Oracle);
         let stray = nodes.find(|it| it.address == *peer)?;
         Some(map.relays(stray.id, peer))
+    }
+
+    /// By these a leader learns that a silent oracle is only cut off from it, and so does not demote it.
+    fn relays_to_oracle(&self, peer: &Address) -> Option<Vec<Address>> {
+        let mut oracles = self.oracles.borrow().clone();
+        oracles.retain(|it| *it != self.reporter.profile().address);
+        oracles.contains(peer).then_some(oracles)
     }
 
     /// Returns the version that `node` then holds. Only one that answers is sent the map.

@@ -1,0 +1,197 @@
+//! Keeps the register of reinstatements: the oracles for the shards, and the data nodes for the oracles.
+//!
+//! A group needs the register when it has no leader, and the map may have none either. So it is no Raft
+//! group's state. A candidacy is written to *every* keeper, and read from *most*:
+//!
+//! - With one node down, which is a member of the group, all of its keepers are up, so it can write.
+//! - With a zone down, most keepers are up, so a replica that restarts can read.
+//! - A keeper's own disk may be old, which does no harm while another that is read has the entry.
+//!
+//! Entries only rise. A node that has any passes them on now and then, for keepers that are new or wiped.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use base::{Address, ClusterId, ClusterVersion, GroupId, Host, Signal, codec};
+use futures_util::future::join;
+use futures_util::stream::{FuturesUnordered, StreamExt};
+use multiraft::{Candidacy, Commons, Errand};
+use placement::messages::{AskReport, TIMEOUT};
+use placement::{ClusterMap, Reporter, Role, Standing, Survey};
+use rpc::{Links, Method, Server};
+use serde::{Deserialize, Serialize};
+use storage::{DiskError, Durability, Log, LogChange};
+
+use crate::founding::Notary;
+
+/// The pause before errands that are left are tried again.
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+const GOSSIP_PAUSE: Duration = Duration::from_secs(10);
+
+/// The greatest candidacy of each group that has had one.
+type Entries = BTreeMap<GroupId, Candidacy>;
+
+/// Has a keeper sync these entries. It replies with all that it has synced, if it is of that cluster.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Merge(ClusterId, Entries);
+
+impl rpc::Message for Merge {
+    const METHOD: Method = Method::Reinstatements;
+}
+
+impl rpc::Request for Merge {
+    type Reply = Option<Entries>;
+}
+
+/// Who keeps the register for this node's groups.
+pub(crate) enum Keepers {
+    Oracles(placement::Client),
+    /// Those of the newest map that a survey finds, since this oracle's own may be far behind.
+    DataNodes(Rc<Notary>),
+}
+
+pub(crate) struct Register {
+    host: Host,
+    links: Links,
+    log: Rc<dyn Log>,
+    known: RefCell<Entries>,
+    synced: RefCell<Entries>,
+    grown: Signal,
+}
+
+impl Register {
+    /// Answers from now on, since a data node cannot join until the oracles have read from it.
+    pub fn serve(
+        host: &Host,
+        links: &Links,
+        server: &Server,
+        reporter: &Reporter,
+        log: Rc<dyn Log>,
+    ) -> Result<Rc<Self>, DiskError> {
+        let damaged = |error| DiskError(format!("the register of reinstatements holds {error}"));
+        let entries: Entries = match log.recover(GroupId::REINSTATEMENTS)?.record {
+            Some(record) => codec::decode(&record).map_err(damaged)?,
+            None => Entries::new(),
+        };
+        let register = Rc::new(Self {
+            host: host.clone(),
+            links: links.clone(),
+            log,
+            known: entries.clone().into(),
+            synced: entries.into(),
+            grown: Signal::default(),
+        });
+        let (this, reporter) = (register.clone(), reporter.clone());
+        server.serve(move |Merge(cluster, entries)| {
+            let this = (reporter.cluster() == Some(cluster)).then(|| this.clone());
+            async move { Some(this?.merge(entries).await) }
+        });
+        Ok(register)
+    }
+
+    /// Runs the errands of this node's replicas, and passes on what it keeps for others.
+    pub async fn run(self: Rc<Self>, commons: Arc<Commons>, keepers: Keepers) {
+        let errands = async {
+            loop {
+                self.visit(&keepers, &commons.errands().unfinished().await)
+                    .await;
+                self.host.sleep(RETRY_PAUSE).await;
+            }
+        };
+        let gossip = async {
+            self.grown
+                .wait_until(|| !self.synced.borrow().is_empty())
+                .await;
+            while !base::planted!("tell-no-new-keeper") {
+                self.host.sleep(GOSSIP_PAUSE).await;
+                self.visit(&keepers, &[]).await;
+            }
+        };
+        join(errands, gossip).await.0
+    }
+
+    /// Exchanges entries with each keeper, and finishes the errands for which enough have answered.
+    async fn visit(&self, keepers: &Keepers, errands: &[Arc<Errand>]) -> Option<()> {
+        let (map, role) = match keepers {
+            Keepers::Oracles(placement) => (placement.map(), Role::Oracle),
+            Keepers::DataNodes(notary) => {
+                let survey = Survey::take(&self.links, &notary.oracles()).await.ok()?;
+                (survey.map.filter(|it| it.is_established())?, Role::Data)
+            }
+        };
+        let keepers = addresses(&map, role);
+        // Until then some replica may be of a release that reads no register.
+        let may_write = map.cluster_version() >= ClusterVersion::V7;
+        let mut found = self.known.borrow().clone();
+        let wanted = errands
+            .iter()
+            .filter_map(|it| Some((it.group, it.candidacy?)));
+        raise(&mut found, wanted.filter(|_| may_write));
+        let request = Merge(map.cluster(), found.clone());
+        let mut replies =
+            FuturesUnordered::from_iter(keepers.iter().map(|it| self.ask(it, &map, &request)));
+        let mut answers = 0;
+        while let Some(reply) = replies.next().await {
+            answers += usize::from(reply.is_some());
+            raise(&mut found, reply.into_iter().flatten());
+            let is_done = |it: &&Arc<Errand>| match it.candidacy {
+                Some(_) if !base::planted!("register-with-most-keepers") => {
+                    may_write && answers == keepers.len()
+                }
+                _ => 2 * answers > keepers.len(),
+            };
+            for errand in errands.iter().filter(is_done) {
+                errand.finish(found.get(&errand.group).copied());
+            }
+        }
+        if may_write {
+            self.merge(found).await;
+        }
+        Some(())
+    }
+
+    /// A map may be as old as the disk that it came from, so below version 7 the keeper's folder decides.
+    async fn ask(&self, keeper: &Address, map: &ClusterMap, request: &Merge) -> Option<Entries> {
+        let link = self.links.to(keeper);
+        if map.cluster_version() < ClusterVersion::V7
+            && link.call(&AskReport, TIMEOUT).await.ok()?.format? < ClusterVersion::V7
+        {
+            return Some(Entries::new());
+        }
+        link.call(request, TIMEOUT).await.ok()?
+    }
+
+    async fn merge(&self, entries: Entries) -> Entries {
+        raise(&mut self.known.borrow_mut(), entries);
+        let known = self.known.borrow().clone();
+        if known != *self.synced.borrow() {
+            let record = LogChange::SetRecord(codec::encode(&known).into());
+            let changes = vec![(GroupId::REINSTATEMENTS, record)];
+            self.host
+                .or_halt(self.log.write(changes, Durability::Synced).await);
+            raise(&mut self.synced.borrow_mut(), known.clone());
+            self.grown.notify();
+        }
+        known
+    }
+}
+
+/// A node that has been given up keeps nothing, and nor does a spare oracle.
+fn addresses(map: &ClusterMap, role: Role) -> Vec<Address> {
+    let oracles = map.oracle_membership();
+    let keepers = map.nodes_of(role).filter(|it| {
+        matches!(it.standing, Standing::Active | Standing::Draining)
+            && (role == Role::Data || oracles.is_holder(it.id))
+    });
+    keepers.map(|it| it.address.clone()).collect()
+}
+
+fn raise(entries: &mut Entries, others: impl IntoIterator<Item = (GroupId, Candidacy)>) {
+    for (group, other) in others {
+        let entry = entries.entry(group).or_insert(other);
+        *entry = other.max(*entry);
+    }
+}

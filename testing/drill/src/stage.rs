@@ -248,8 +248,7 @@ fn trouble(status: &ClusterStatus) -> Option<String> {
     let changing = status.shards.iter().find(|shard| is_changing(shard));
     let changing = changing.map(|shard| format!("shard {} is moving or splitting", shard.id));
     let waiting = groups(status).find_map(|group| group.waiting.clone());
-    let demoted = groups(status).find_map(|it| Some(format!("{} is demoted", it.demoted.first()?)));
-    unwell.or(waiting).or(changing).or(demoted)
+    unwell.or(waiting).or(changing)
 }
 
 #[cfg(test)]

@@ -296,9 +296,6 @@ impl<'a> Trial<'a> {
                 self.demand("catch up", cluster.caught_up()).await?;
             }
             if faults.lasting {
-                // A link can stay silent for this long after it is mended, and so cost a member its vote.
-                self.sim.sleep(Duration::from_secs(2)).await;
-                self.demand("catch up", cluster.caught_up()).await?;
                 saboteur.disable_minority().await;
                 self.demand_progress().await?;
             } else if faults.lasting_cut {

@@ -201,7 +201,11 @@ fn draw_settings(random: &Random) -> Settings {
     vary(random, &mut replica.max_entry_bytes, &[1, 300]);
     vary(random, &mut replica.max_unapplied_bytes, &[500, 4000]);
     vary(random, &mut replica.apply_bytes_per_turn, &[1, 500]);
-    vary(random, &mut replica.demote_after, &[ms(300), ms(1000)]);
+    vary(
+        random,
+        &mut replica.demote_after,
+        &[ms(300), ms(1000), ms(2000)],
+    );
     vary(random, &mut replica.cache_bytes, &[1, 1000]);
     vary(random, &mut replica.flush_every_bytes, &[1, 1000, 5000]);
     vary(random, &mut replica.log_tail_bytes, &[1, 500, 3000]);

@@ -167,12 +167,9 @@ impl Cluster {
         self
     }
 
-    /// Waits until every member is up and has caught up, and none is demoted.
+    /// Waits until every member is up and has caught up.
     pub async fn caught_up(&self) {
-        let is_ready = |it: &Member| {
-            it.has_caught_up() && it.replicas().iter().all(|it| it.demoted.is_empty())
-        };
-        while self.is_replacing_oracle.get() || !self.members().all(is_ready) {
+        while self.is_replacing_oracle.get() || !self.members().all(Member::has_caught_up) {
             self.host().sleep(CATCH_UP_POLL).await;
         }
     }

@@ -256,7 +256,22 @@ impl Saboteur {
         let data_nodes: Vec<_> = cluster.living_data_nodes().cloned().collect();
         let oracles: Vec<_> = cluster.living_oracles().cloned().collect();
         let roles = std::iter::repeat_n(&data_nodes, self.tolerance(node::Role::Data));
-        for role in roles.chain([&oracles]) {
+        // A group with a demoted member is promised service only while the other role is whole.
+        let has_demoted = |role: &[Member]| {
+            role.iter()
+                .flat_map(Member::replicas)
+                .any(|it| !it.demoted.is_empty())
+        };
+        let spared = match (has_demoted(&data_nodes), has_demoted(&oracles)) {
+            (false, false) => None,
+            (true, false) => Some(node::Role::Oracle),
+            (false, true) => Some(node::Role::Data),
+            (true, true) => Some(self.random.pick(&[node::Role::Oracle, node::Role::Data])),
+        };
+        for role in roles
+            .chain([&oracles])
+            .filter(|it| Some(it[0].role()) != spared)
+        {
             let (victim, others) = (self.random.pick(role), cluster.members());
             match self.random.below(5) {
                 0 => self.kill(&victim),

@@ -282,13 +282,16 @@ fn a_leader_among_the_pieces_of_a_row_sends_a_snapshot_to_the_one_follower_that_
     let mut settings = Settings::default();
     settings.replica.flush_every_bytes = 1;
     settings.replica.log_tail_bytes = 100;
-    // The follower that is left must keep its vote while it is away.
-    settings.replica.demote_after = 60 * SECOND;
     let bugs = ["ship-nothing-among-pieces", "save-among-pieces"];
     // Any one crash may by chance leave no piece to the snapshot.
     prove(&bugs, |bug| {
-        for crash_ms in (50..=250).rev().step_by(4) {
-            run_small(settings.clone(), bug, async |bank, teller| {
+        // A follower that has been demoted takes an election to return, and the new leader is among no pieces.
+        let delays = [60 * SECOND, settings.replica.demote_after];
+        let crashes = (50..=250).rev().step_by(4);
+        for (crash_ms, demote_after) in crashes.flat_map(|ms| delays.map(|it| (ms, it))) {
+            let mut settings = settings.clone();
+            settings.replica.demote_after = demote_after;
+            run_small(settings, bug, async |bank, teller| {
                 let (mut writer, leader) = (bank.teller().await, bank.leader(Bob));
                 let mut followers = bank.cluster.holders(bank.group(Bob));
                 followers.retain(|it| it.name() != leader.name());

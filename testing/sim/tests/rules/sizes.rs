@@ -156,16 +156,20 @@ fn what_cannot_be_split_is_refused_at_once() {
 
 #[test]
 fn additions_that_ripen_together_are_folded_in_many_rounds() {
-    tell_small(&[], async |bank, _| {
-        let undecided = bank.prepared_addition(0).await.unwrap();
-        let mut tellers = join_all((0..100).map(|_| bank.teller())).await;
-        let transfers = tellers.iter_mut().map(|it| it.transfer(&[(Bob, 1)]));
-        assert!(join_all(transfers).await.iter().all(Result::is_ok));
-        undecided.finish(protocol::Outcome::Aborted).await;
-        bank.settled().await;
-        assert_eq!(bank.history(Bob).last().unwrap().1, 200);
-        assert!(probe::take_rare_counts()["shard: folds fill a round"] > 0);
-    });
+    // A timestamp that is resolved meanwhile lets the first ones ripen early.
+    for delay_ms in [0, 80, 160] {
+        tell_small(&[], async |bank, _| {
+            bank.sim.sleep(delay_ms * MILLISECOND).await;
+            let undecided = bank.prepared_addition(0).await.unwrap();
+            let mut tellers = join_all((0..100).map(|_| bank.teller())).await;
+            let transfers = tellers.iter_mut().map(|it| it.transfer(&[(Bob, 1)]));
+            assert!(join_all(transfers).await.iter().all(Result::is_ok));
+            undecided.finish(protocol::Outcome::Aborted).await;
+            bank.settled().await;
+            assert_eq!(bank.history(Bob).last().unwrap().1, 200);
+        });
+    }
+    assert!(probe::take_rare_counts()["shard: folds fill a round"] > 0);
 }
 
 #[test]

@@ -146,8 +146,7 @@ impl Survey {
                 (prognosis, _) => prognosis,
             }
         };
-        let doubted = replicas.iter();
-        let doubted = doubted.filter(|(_, it)| {
+        let doubted = replicas.iter().filter(|(_, it)| {
             // A voter that was wiped is up, and may be of no help.
             let lacks_a_member =
                 !down.is_empty() || has_lost_commits && matches!(it.waiting, Some(Wait::Voters(_)));

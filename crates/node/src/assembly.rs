@@ -185,13 +185,7 @@ impl Assembly {
         let marker = Marker::serve(host, &self.server, reporter, disk.format.clone())?;
         let incarnation = self.incarnation(&disk)?;
         let register = self.register(&disk)?;
-        let known = identity.as_ref().map(|it| it.membership.node);
-        let stance = Stance {
-            profile: config.profile(),
-            oracles: config.oracles(),
-            bootstrap_record: identity.and_then(|identity| identity.bootstrap_record),
-        };
-        let notary = Notary::serve(host, server, disk.log.clone(), stance, known)?;
+        let notary = self.notary(&disk, identity)?;
         let map_replica = MapReplica::serve(host, links, server, reporter, config.oracles());
         let maps = map_replica.clone();
         marker.follow(async move |known| maps.map_when(|it| it.cluster_version() > known).await);
@@ -429,6 +423,17 @@ impl Assembly {
     fn incarnation(&self, disk: &Disk) -> Result<Rc<SavedIncarnation>, DiskError> {
         let (log, bulletin) = (disk.log.clone(), self.reporter.bulletin());
         SavedIncarnation::load(&self.host, &self.links, &self.server, log, bulletin)
+    }
+
+    fn notary(&self, disk: &Disk, identity: Option<Identity>) -> Result<Rc<Notary>, StartError> {
+        let known = identity.as_ref().map(|it| it.membership.node);
+        let stance = Stance {
+            profile: self.config.profile(),
+            oracles: self.config.oracles(),
+            bootstrap_record: identity.and_then(|identity| identity.bootstrap_record),
+        };
+        let log = disk.log.clone();
+        Ok(Notary::serve(&self.host, &self.server, log, stance, known)?)
     }
 
     fn register(&self, disk: &Disk) -> Result<Rc<Register>, DiskError> {

@@ -20,6 +20,8 @@ pub(crate) const HEARTBEAT: Duration = Duration::from_millis(500);
 /// The pause between tries while the node is kept waiting: to join, for founding to end, or for
 /// the next step of a move or split.
 const EAGER_PAUSE: Duration = Duration::from_millis(100);
+/// With no heartbeat answered for this long, the oracles may all have been replaced.
+const LOST_TOUCH: Duration = Duration::from_secs(3);
 /// More heartbeats than a leader answers between being deposed and finding out.
 const MAX_DENIALS: u32 = 4;
 
@@ -193,8 +195,8 @@ impl Client {
         }
     }
 
-    /// After a recovery, a node may know of no oracles but those that were given up. So it asks the data
-    /// nodes which are left.
+    /// A node may know of no oracles but those that a recovery gave up, or that were replaced while it was
+    /// away. So it asks the data nodes which are left.
     async fn fetch_restored_map(&self) {
         let map = self.map();
         let (ours, above) = (&map, map.version());
@@ -204,7 +206,8 @@ impl Client {
             Box::pin(async move {
                 let theirs = call.await.ok().flatten();
                 let theirs = theirs.filter(|it| it.cluster() == ours.cluster());
-                (theirs.filter(|it| it.recovered_at() > ours.recovered_at())).ok_or(())
+                let oracles = |it: &ClusterMap| (it.recovered_at(), it.oracle_membership_version());
+                (theirs.filter(|it| oracles(it) > oracles(ours))).ok_or(())
             })
         };
         let mut witnesses = Vec::from_iter(map.nodes_of(Role::Data));
@@ -223,7 +226,14 @@ impl Client {
         let (mut spacing, generation) = (Duration::ZERO, self.0.links.generation());
         // The last generation in which an oracle was found to be.
         let (mut confirmed, mut denials) = (generation.get(), 0);
+        let mut last_answer = self.0.host.now();
         for turn in 0.. {
+            if self.0.host.now() - last_answer > LOST_TOUCH
+                && !base::planted!("ask-only-the-known-oracles")
+            {
+                self.fetch_restored_map().await;
+                last_answer = self.0.host.now();
+            }
             let oracles = self.map().oracles();
             // The last is the likeliest to lead the map.
             let link = self
@@ -240,7 +250,7 @@ impl Client {
                     Err(CallError::Barred) => self.0.host.halt(Refusal::Removed),
                     _ => break,
                 };
-                spacing = reply.spacing;
+                (spacing, last_answer) = (reply.spacing, self.0.host.now());
                 reporter.note_oracle_commits(reply.commits);
                 if let Some(update) = reply.update {
                     self.absorb(update);

@@ -340,3 +340,34 @@ fn of_oracles_that_differ_in_their_longest_snapshot_the_longest_counts() {
         },
     );
 }
+
+#[test]
+fn a_coordinator_that_was_paused_while_every_oracle_was_replaced_serves_again() {
+    tell_catching(&["ask-only-the-known-oracles"], async |cluster| {
+        cluster.found().await;
+        let mut connection = cluster.connect().await;
+        cluster.sim.sleep(Duration::from_secs(2)).await;
+        cluster.machine("coordinator-1").pause();
+        let heirs = ["oracle-4", "oracle-5", "oracle-6"];
+        let join = Vec::from_iter(
+            ORACLES
+                .iter()
+                .chain(&heirs)
+                .map(|it| cluster.machine(it).address()),
+        );
+        let admin = cluster.admin().knowing(join);
+        for name in heirs {
+            cluster.launch(name, cluster.config(name)).await.unwrap();
+        }
+        for name in ORACLES {
+            admin.remove(name, Spread::Keep, |_| {}).await.unwrap();
+        }
+        cluster.sim.sleep(A_WHILE).await;
+        cluster.machine("coordinator-1").resume();
+        cluster.sim.sleep(A_WHILE).await;
+        connection
+            .query("CREATE TABLE late (id int PRIMARY KEY)")
+            .await
+            .unwrap();
+    });
+}

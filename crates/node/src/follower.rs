@@ -100,6 +100,16 @@ impl Follower {
 
     fn follow(&self, map: &ClusterMap) {
         self.cores.settle(map, self.id);
+        let nodes = map
+            .nodes_of(placement::Role::Data)
+            .filter(|_| !base::planted!("swap-across-zones"));
+        let sites = nodes.map(|it| {
+            (
+                it.id,
+                multiraft::Site::new(it.machine(), it.zone.as_deref()),
+            )
+        });
+        self.cores.commons().set_sites(sites.collect());
         self.discard_the_unwanted(map);
         for shard in map.shards().iter().filter(|it| it.is_held_by(self.id)) {
             self.old_copies.forget(shard.id);

@@ -6,7 +6,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use base::{GroupId, Host};
+use base::{GroupId, Host, NodeId};
 use rpc::{Links, Server};
 use storage::Log;
 
@@ -14,7 +14,7 @@ use crate::health::Health;
 use crate::permits::Permits;
 use crate::register::Errands;
 use crate::throttle::Throttle;
-use crate::{Member, ReplicaStatus, Settings, Sickness};
+use crate::{Member, ReplicaStatus, Settings, Sickness, Site};
 
 /// A node has one health and one rate of copying.
 pub struct Commons {
@@ -26,6 +26,7 @@ pub struct Commons {
     /// Whether this node has led the oracle since then. That is work, but logs little.
     pub(crate) has_led_oracle: Flag,
     errands: Errands,
+    sites: Mutex<BTreeMap<NodeId, Site>>,
     is_cut_off: AtomicBool,
     is_damaged: AtomicBool,
     is_slow: AtomicBool,
@@ -73,6 +74,7 @@ impl Commons {
             has_logged: Flag::default(),
             has_led_oracle: Flag::default(),
             errands: Errands::default(),
+            sites: Mutex::default(),
             is_cut_off: AtomicBool::default(),
             is_damaged: AtomicBool::default(),
             is_slow: AtomicBool::default(),
@@ -94,6 +96,15 @@ impl Commons {
             base::rare!("replica: a node finds itself cut off from the oracles");
             tracing::warn!("this node {}", Sickness::CutOff);
         }
+    }
+
+    /// Says which nodes may fail together, so that a move never puts more voters there than it will leave.
+    pub fn set_sites(&self, sites: BTreeMap<NodeId, Site>) {
+        *lock(&self.sites) = sites;
+    }
+
+    pub(crate) fn site(&self, node: NodeId) -> Site {
+        lock(&self.sites).get(&node).copied().unwrap_or_default()
     }
 
     /// Says whether its store has damage, which a leader's reads could meet.

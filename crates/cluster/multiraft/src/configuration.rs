@@ -17,6 +17,7 @@
 
 use base::{NodeId, codec};
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::message::MAX_COUNT;
 use crate::{Member, ReplicaSet};
@@ -51,6 +52,21 @@ pub enum Stage {
     Joint,
 }
 
+/// Hashes of the names of the machine and the zone with which a node may fail.
+#[derive(Clone, Copy, Default)]
+pub struct Site {
+    machine: u64,
+    /// That of its machine, if it has no zone.
+    zone: u64,
+}
+
+impl Site {
+    pub fn new(machine: &str, zone: Option<&str>) -> Self {
+        let [machine, zone] = [machine, zone.unwrap_or(machine)].map(|it| xxh3_64(it.as_bytes()));
+        Self { machine, zone }
+    }
+}
+
 /// What the leader makes of a member.
 #[derive(Clone, Copy)]
 pub struct Health {
@@ -64,6 +80,7 @@ pub struct Health {
     pub is_behind: bool,
     /// It has said nothing for long enough to be demoted, and no other node reaches it either.
     pub is_absent: bool,
+    pub site: Site,
 }
 
 impl Health {
@@ -317,12 +334,19 @@ impl Configuration {
     }
 
     /// A voter leaves only for a learner that has a copy, unless no more are wanted. The first to
-    /// go is one that is of no help, and the last is the leader.
+    /// go is one that is of no help, and the last is the leader. But a machine or a zone that has all the
+    /// voters that the goal gives it takes a newcomer only in exchange for one of its own.
     fn step_to_goal(&self, leader: NodeId, health: impl Fn(NodeId) -> Health) -> Option<Swap> {
         let wanted = self.goal.members.iter().map(|member| member.node);
         let mut missing = wanted.filter(|&node| !names(&self.voters, node)).peekable();
         let is_ready = |&node: &NodeId| names(&self.learners, node) && health(node).has_copy;
+        let is_full = |node, part: fn(Site) -> u64| {
+            let shares = |it: &&Member| part(health(it.node).site) == part(health(node).site);
+            self.voters.iter().filter(shares).count()
+                >= self.goal.members.iter().filter(shares).count()
+        };
         if self.vacancies() > 0 {
+            let missing = missing.filter(|&node| !is_full(node, |it| it.zone));
             let mut candidates = missing.chain(self.demoted().map(|it| it.node));
             let returned = || self.promotable().find(|&it| health(it).is_prompt);
             let (incoming, outgoing) = (Some(candidates.find(is_ready).or_else(returned)?), None);
@@ -334,7 +358,15 @@ impl Configuration {
         };
         let voters = self.voters.iter().map(|member| member.node);
         let unwanted = voters.filter(|&node| !names(&self.goal.members, node));
-        let outgoing = unwanted.min_by_key(|&node| (health(node).is_proven(), node == leader));
+        let crowds = |outgoing, part: fn(Site) -> u64| {
+            incoming.is_some_and(|it| {
+                is_full(it, part) && part(health(it).site) != part(health(outgoing).site)
+            })
+        };
+        let outgoing = unwanted.min_by_key(|&node| {
+            let crowding = (crowds(node, |it| it.machine), crowds(node, |it| it.zone));
+            (crowding, health(node).is_proven(), node == leader)
+        });
         incoming.or(outgoing).map(|_| Swap { incoming, outgoing })
     }
 
@@ -427,6 +459,7 @@ mod tests {
                 can_vote: node != NodeId(4),
                 is_behind: is_behind && node == NodeId(2),
                 is_absent: false,
+                site: Site::default(),
             })
         };
         let mut latest = Configuration::stand_in(&replica_set(&[1, 2, 3]));
@@ -438,6 +471,35 @@ mod tests {
             next(&latest, false).unwrap().swap,
             Some((_, Stage::Joint))
         ));
+    }
+
+    #[test]
+    fn no_step_of_a_move_gives_a_zone_two_voters_of_three() {
+        let aim = ReplicaSet {
+            version: 1,
+            ..replica_set(&[1, 5, 6])
+        };
+        for (slow, absent) in [(5, 0), (6, 0), (5, 2), (6, 3), (0, 2)] {
+            let health = |NodeId(node)| Health {
+                has_copy: node != slow && node != absent,
+                is_prompt: node != absent,
+                can_vote: node != absent,
+                is_behind: false,
+                is_absent: node == absent,
+                site: Site::new(&node.to_string(), Some(&(node % 3).to_string())),
+            };
+            let mut latest = Configuration::stand_in(&replica_set(&[1, 2, 3]));
+            for aim in [&replica_set(&[1, 2, 3]), &aim] {
+                while let Some(next) = latest.next(aim, NodeId(1), health) {
+                    let zones = std::collections::BTreeSet::from_iter(
+                        next.voters.iter().map(|it| it.node.0 % 3),
+                    );
+                    assert_eq!(zones.len(), next.voters.len(), "{next:?}");
+                    latest = next;
+                }
+            }
+            assert_eq!(latest.reached == 1, slow == 0);
+        }
     }
 
     #[test]

@@ -48,6 +48,7 @@ mod throttle;
 mod unopened;
 
 pub use commons::Commons;
+pub use configuration::Site;
 pub use context::Settings;
 pub use discard::groups_on_disk;
 pub use group::{

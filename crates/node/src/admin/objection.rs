@@ -91,7 +91,7 @@ pub enum Objection {
     #[error(
         "without {name}, a shard's {copies} copies would have to share {left} {place}, \
          and could fail together\n\
-         hint: first add a node in its place, or accept that with --force"
+         hint: first start a node in its place, or accept that with --force"
     )]
     Crowded {
         name: String,
@@ -181,7 +181,9 @@ pub(super) fn check_drain(
         }
     }
     match spread {
-        Spread::Keep => check_spread(node, &others, copies),
+        Spread::Keep => {
+            check_spread(node, &others, copies).and(check_spread(node, &running, copies))
+        }
         Spread::Forgo => Ok(()),
     }
 }

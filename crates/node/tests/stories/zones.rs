@@ -1,8 +1,9 @@
 //! A zone stays down, with an oracle and a data node in it.
 
+use node::{Objection, Spread};
 use placement::Health;
 
-use crate::cluster::{A_WHILE, Cluster, everyone, tell, tell_catching};
+use crate::cluster::{A_WHILE, Cluster, ORACLES, everyone, tell, tell_catching};
 use crate::last_copy::{add_to_every_row, count, fill};
 
 const ZONE: [&str; 2] = ["oracle-1", "data-1"];
@@ -111,5 +112,60 @@ fn if_a_second_zone_dies_before_the_first_is_back_one_command_goes_on() {
         );
         cluster.admin().vouch_for_all().await.unwrap();
         assert_eq!(count(cluster).await, [20, 40]);
+    });
+}
+
+/// Founds on a node in each of three zones, and then starts a second node in the last two.
+async fn found_with_two_heirs(cluster: &Cluster<'_>) {
+    let start = |(name, zone): (&str, &str)| {
+        let zone = Some(zone.into());
+        cluster.launch(
+            name,
+            node::Config {
+                zone,
+                ..cluster.config(name)
+            },
+        )
+    };
+    cluster.start(&ORACLES);
+    drop([("data-1", "a"), ("data-2", "b"), ("data-3", "c")].map(start));
+    cluster.init().await.unwrap();
+    let fill = "CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t SELECT id, 1 FROM generate_series(1, 20) id";
+    cluster.connect().await.query(fill).await.unwrap();
+    for heir in [("data-4", "b"), ("data-5", "c")].map(start) {
+        heir.await.unwrap();
+    }
+}
+
+#[test]
+fn a_zone_may_fail_while_nodes_of_two_zones_are_drained() {
+    tell_catching(&["swap-across-zones"], async |cluster| {
+        found_with_two_heirs(cluster).await;
+        cluster.sim.network().intercept(|frame| {
+            match frame.to == "data-4" && frame.from.starts_with("data") {
+                true => simhost::Fate::Lose,
+                false => simhost::Fate::Deliver,
+            }
+        });
+        for name in ["data-2", "data-3"] {
+            cluster.admin().drain(name, Spread::Keep).await.unwrap();
+        }
+        cluster.sim.sleep(A_WHILE).await;
+        cluster.crash(&["data-3", "data-5"]);
+        add_to_every_row(cluster).await;
+    });
+}
+
+#[test]
+fn a_drain_is_refused_while_the_only_heir_in_its_zone_is_down() {
+    tell(async |cluster| {
+        found_with_two_heirs(cluster).await;
+        cluster.crash(&["data-4"]);
+        cluster.sim.sleep(A_WHILE / 4).await;
+        let refusal = cluster.admin().drain("data-2", Spread::Keep).await.err();
+        assert!(
+            matches!(refusal, Some(Objection::Crowded { .. })),
+            "{refusal:?}"
+        );
     });
 }

@@ -183,6 +183,7 @@ impl Group {
     }
 
     fn health(&self, node: NodeId) -> Health {
+        let site = self.context.commons.site(node);
         let Some(follower) = (self.leader_state.as_ref()).and_then(|it| it.followers.get(&node))
         else {
             let is_leader = node == self.context.node;
@@ -192,6 +193,7 @@ impl Group {
                 can_vote: is_leader,
                 is_behind: is_leader && !self.has_synced_configuration(node),
                 is_absent: false,
+                site,
             };
         };
         let takes_entries = follower.is_prompt()
@@ -210,6 +212,7 @@ impl Group {
             is_absent: TICK * quiet_ticks >= self.context.settings.demote_after
                 && !self.peers[&node].is_reached_by_others(&self.context)
                 && !base::planted!("never-demote"),
+            site,
         }
     }
 

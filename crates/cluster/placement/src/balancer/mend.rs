@@ -50,9 +50,23 @@ fn vacate(draft: &Draft, piece: usize) -> Option<Seats> {
     order.sort_by_key(|&seat| Reverse(urgency(draft, before[seat])));
     let mut seats = before;
     for seat in order {
-        seats = refill(draft, piece, seats, seat, Margin::NONE).unwrap_or(seats);
+        let refilled = refill(draft, piece, seats, seat, Margin::NONE);
+        let can_wait = draft.nodes[seats[seat]].is_up;
+        seats = refilled
+            .filter(|it| !can_wait || !has_better_heir_down(draft, *it, seat))
+            .unwrap_or(seats);
     }
     (seats != before).then(|| choose_leader(draft, before, seats))
+}
+
+/// Whether `seat` would be further from the rest on a node that is down, and not yet given up.
+fn has_better_heir_down(draft: &Draft, seats: Seats, seat: usize) -> bool {
+    let is_down = |node: &usize| draft.nodes[*node].is_active() && !draft.nodes[*node].is_up;
+    (0..draft.nodes.len()).filter(is_down).any(|node| {
+        let mut other = seats;
+        other[seat] = node;
+        !seats.contains(&node) && draft.crowding(&other) < draft.crowding(&seats)
+    })
 }
 
 /// The piece's replica set with one copy further from the rest, if there is such a replica set.

@@ -157,6 +157,21 @@ fn repair_comes_before_drain() {
 }
 
 #[test]
+fn a_drain_waits_for_an_heir_that_is_down_rather_than_crowd_a_zone() {
+    let mut world = World::on(&[(0, 0), (1, 0), (2, 0)], 1);
+    [(0, 1), (1, 1)]
+        .into_iter()
+        .for_each(|it| world.join_at(it));
+    world.stand(NodeId(1), Standing::Draining);
+    world.down.insert(NodeId(4));
+    world.settle();
+    assert!(world.held_by(NodeId(1)).count() > 0);
+    world.down.clear();
+    world.settle();
+    assert_copies_are_safe(&world);
+}
+
+#[test]
 fn a_move_whose_target_is_lost_turns_back() {
     let mut world = World::on(&[(0, 0), (0, 0), (0, 1)], 1);
     let before = BTreeSet::from_iter(world.map.shards()[0].replicas.clone());

@@ -433,7 +433,7 @@ impl Assembly {
             bootstrap_record: identity.and_then(|identity| identity.bootstrap_record),
         };
         let log = disk.log.clone();
-        Ok(Notary::serve(&self.host, &self.server, log, stance, known)?)
+        Notary::serve(&self.host, &self.server, log, stance, known)
     }
 
     fn register(&self, disk: &Disk) -> Result<Rc<Register>, DiskError> {

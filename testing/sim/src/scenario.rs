@@ -177,13 +177,14 @@ pub fn vary_row_cache(random: &Random, Settings { rows, .. }: &mut Settings) {
     rows.max_row_bytes = random.pick(&[rows.max_row_bytes, 60, 200, 2000]);
 }
 
+fn vary<T: Clone>(random: &Random, setting: &mut T, others: &[T]) {
+    if random.chance(0.7) {
+        *setting = random.pick(others);
+    }
+}
+
 /// Each setting is production's, or small enough for a short run to reach.
 fn draw_settings(random: &Random) -> Settings {
-    fn vary<T: Clone>(random: &Random, setting: &mut T, others: &[T]) {
-        if random.chance(0.7) {
-            *setting = random.pick(others);
-        }
-    }
     let ms = Duration::from_millis;
     let mut settings = Settings::default();
     let Settings {
@@ -204,7 +205,7 @@ fn draw_settings(random: &Random) -> Settings {
     vary(
         random,
         &mut replica.demote_after,
-        &[ms(300), ms(1000), ms(2000)],
+        &[300, 1000, 2000].map(ms),
     );
     vary(random, &mut replica.cache_bytes, &[1, 1000]);
     vary(random, &mut replica.flush_every_bytes, &[1, 1000, 5000]);

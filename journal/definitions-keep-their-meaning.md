@@ -43,3 +43,15 @@ Nothing can tell whether a column that 0.4.0 added has already taken a parameter
 Its first 100 seeds compared about 2,000 views and routines, and 32 seeds failed. Nearly all were one old bug, [in choosing among overloads for domains](bugs/jx-overloads-for-domains.md).
 
 A wrong guess: that the search compared the tables after each procedure. That query was in error on both servers alike, so they agreed. It now fails if that query does.
+
+Forty definitions that were written to be awkward then found what it did not draw: an extension's function beside a user's of its name, a join with an alias, and a variadic call beside a later overload. It now draws those.
+Running its histories on folders that 0.4.0 had begun found two more: an old body led a caller past a closed schema to a namesake, and its dump did not wait for the key that it needed.
+
+## What has no spelling
+
+Two calls cannot be printed so that they mean the same, once a later overload is in the same schema:
+
+- A polymorphic function's, if the new one takes just the argument's type. The loaded call is then of the new one.
+- One that leaves out an argument, in a view or a body, if the new one takes just the others. The load fails with `42725`.
+
+A comparison of rows with a subquery cannot be unfolded if its left side has both a `citext` and `count(*)`. That load fails too.

@@ -8,8 +8,8 @@ from collections.abc import Callable
 
 SCHEMAS = ["public", "archive", '"Back Office"']
 TABLES = ["items", "entries"]
-# `round`, `upper` and `md5` are built in too, `similarity` is pg_trgm's, and `amount` is a domain's name.
-FUNCTIONS = ["fee", "fee", "round", "upper", "md5", "similarity", "amount"]
+# `round`, `upper` and `md5` are built in too, `similarity` and `max` are extensions' too, and `amount` is a domain's name.
+FUNCTIONS = ["fee", "fee", "round", "upper", "md5", "similarity", "max", "amount"]
 COLUMNS = ["id", "n", "big", "t", "v", "e", "mood"]
 # Those of every routine that is probed. Columns come to have these names too.
 PARAMETERS = ["source", "note", "who"]
@@ -83,7 +83,9 @@ class History:
 
     def overload(self) -> str:
         kind = self.pick("int", "bigint", "numeric", "text", "varchar", f"{self.home}.citext", f"{self.pick(*SCHEMAS)}.cents")
-        return f"CREATE FUNCTION {self.pick(*SCHEMAS)}.{self.pick(*FUNCTIONS)}({kind}) RETURNS text IMMUTABLE LANGUAGE sql AS $$ SELECT 'f{self.number()}' $$"
+        name = self.pick(*FUNCTIONS, "spread", "rate")
+        kind = {"max": "bytea, bytea", "spread": "int, int", "rate": "text"}.get(name, kind)
+        return f"CREATE FUNCTION {self.pick(*SCHEMAS)}.{name}({kind}) RETURNS text IMMUTABLE LANGUAGE sql AS $$ SELECT 'f{self.number()}' $$"
 
     def change(self) -> str:
         schema, other = self.pick(*SCHEMAS), self.pick(*SCHEMAS)
@@ -123,6 +125,7 @@ class History:
             lambda: f"CREATE FUNCTION {heading} RETURNS SETOF text BEGIN ATOMIC {body.query()}; END",
             *[lambda: f"CREATE PROCEDURE {heading} BEGIN ATOMIC {body.write()}; {body.write()}; END"] * 3,
             lambda: f"CREATE FUNCTION {name}(r {table}) RETURNS text RETURN {Words(self, ['r.', '(r).', '($1).']).text()}",
+            lambda: f"CREATE FUNCTION {name}(r {table}) RETURNS text RETURN ROW({self.pick('r', '(r)')}.*)::text",
             lambda: f"ALTER TABLE {table} ADD CHECK (id < 50 OR {row.test()})",
             lambda: f"ALTER TABLE {table} ADD made{number} text DEFAULT {Words(self, []).text()}",
             lambda: f"ALTER TABLE {table} ADD made{number} bool GENERATED ALWAYS AS ({Columns(self, ['']).test(0)}) STORED",
@@ -162,7 +165,7 @@ class Words:
         argument = self.draw(self.integer, self.string, self.caseless, lambda: f"{self.integer()}::{self.named('cents')}")
         choices = [
             lambda: f"{self.named('fee')}({argument})",
-            lambda: f"{self.named(*FUNCTIONS[:-1])}({argument})::text",
+            lambda: f"{self.named(*FUNCTIONS[:-2])}({argument})::text",
             lambda: f"{self.named('amount', 'fee')}({self.integer()})::text",
             lambda: f"upper({self.string()}) || round({self.integer()})",
             lambda: f"{self.named('rate')}({self.pick('', '1', 'high => 2', '1, 2')})::text",
@@ -170,6 +173,7 @@ class Words:
             lambda: f"{self.named('cents')}({self.integer()}::int)::text",
             lambda: f"NULLIF({self.caseless()}, {self.pick(self.caseless(), *WORDS)})::text",
             lambda: f"CASE {self.caseless()} WHEN {self.pick(*WORDS)} THEN 'one' WHEN {self.caseless()} THEN 'other' END",
+            lambda: f"{self.of_extension('similarity')}({self.string()}, 'ann')::text",
             lambda: f"{self.of_extension('replace')}({self.caseless()}, 'B', '-')",
         ]
         if depth:
@@ -215,9 +219,11 @@ class Words:
             lambda: f"SELECT id::text FROM {table} WHERE {self.test()}",
             lambda: f"SELECT l.id || {both.text(1)} AS x FROM {table} l JOIN {other} r ON {both.test()}",
             lambda: f"SELECT concat(e, l.id, r.id) FROM {table} l {kind} JOIN {other} r USING ({self.pick('e', 'e, id')})",
+            lambda: f"SELECT j::text FROM ({table} {kind} JOIN (SELECT e, id::numeric FROM {other}) r USING (e, id)) j",
+            lambda: f"SELECT concat(j.e, l.id) FROM {table} l {kind} JOIN {other} r USING (e) AS j",
             lambda: f"SELECT concat(e, id, x) FROM {table} NATURAL {kind} JOIN (SELECT e, id AS x FROM {other}) r",
             lambda: f"SELECT concat({one}.items.n, {two}.items.t) FROM {one}.items, {two}.items WHERE {one}.items.e = {two}.items.e",
-            lambda: f"SELECT {self.of_extension('max')}(e)::text FROM {table} WHERE e::text NOT IN ('bob', 'Ann')",
+            lambda: f"SELECT {self.of_extension('max')}(e){self.pick('', ' OVER ()')}::text FROM {table} WHERE e::text NOT IN ('bob', 'Ann')",
             lambda: f"SELECT {self.named('total')}({self.pick('', 'DISTINCT ')}id / 2)::text FROM {table}",
             lambda: f"WITH items AS (SELECT * FROM {table}) SELECT items::text FROM items WHERE {self.test()}",
             lambda: f"SELECT t || count(*) AS x FROM {table} GROUP BY id",

@@ -155,3 +155,24 @@ def a_dump_loads_though_the_function_of_a_generated_column_needs_a_grant(db):
 def the_documented_restore_of_a_dump_works_though_the_superusers_password_was_changed(db):
     """The manual's command leaves out the dumped password of `ledgerline`, so the load can go on logging in."""
     load_as_documented(db, changes_the_password=True)
+
+
+@case("wrong", coordinators=1, control=False)
+def a_body_whose_names_were_all_taken_over_means_the_same_once_its_dump_is_loaded(db):
+    """These are the rarer ways to name a column, a row or a type, which the search of random schemas does not draw."""
+    sessions = dumped_and_loaded(
+        db,
+        "CREATE SCHEMA old; CREATE TYPE shade AS ENUM ('red')",
+        "CREATE TABLE t AS SELECT 1 AS id, 5 AS n, '' AS log; CREATE TABLE old.t AS TABLE t; CREATE TABLE u AS SELECT 7 AS k",
+        "CREATE FUNCTION everything() RETURNS SETOF t LANGUAGE sql AS 'TABLE public.t'",
+        """CREATE FUNCTION note(given t) RETURNS text BEGIN ATOMIC
+               INSERT INTO old.t VALUES ((given).*);
+               UPDATE t SET n = old.t.n + 1 FROM old.t WHERE old.t.id = public.t.id;
+               UPDATE t SET log = concat(u, (t).n, (SELECT max(k + n) FROM u t)) FROM u;
+               SELECT concat(log, n, shade, 'today', 'today'::date > '2000-01-01') FROM everything(), (SELECT 'red'::shade) it;
+           END""",
+        "ALTER TABLE t ADD u int, ADD shade int; ALTER TABLE t RENAME n TO m",
+        "ALTER TABLE old.t RENAME TO former; ALTER TYPE shade RENAME TO tint",
+    )
+    found = [session("SELECT note(t) FROM t") for session in sessions]
+    expect(found == [[("(7)6136redtodayt",)]] * 2, f"the original and the copy give {found}")

@@ -286,10 +286,12 @@ impl Scope<'_> {
         if let (Some([]), Some(ty @ Type::Composite(_))) = (fields.as_deref(), record.ty) {
             fields = self.fields_named(&Typed::new(record.expr.clone(), ty), name)?;
         }
-        if let (Some(name), Some(ty), Some([(field, _), ..])) = (name, record.ty, fields.as_deref())
-        {
-            self.note_field(written, name, ty, &field.expr);
-        }
+        self.note_taken_apart(
+            written,
+            name,
+            record.ty,
+            fields.as_deref().unwrap_or_default(),
+        );
         fields.ok_or_else(|| match record.ty {
             Some(Type::Record) => {
                 SqlError::unsupported("taking apart a record whose fields are not known")

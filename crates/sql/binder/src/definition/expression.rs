@@ -29,9 +29,18 @@ impl Editor<'_> {
 
     /// Requires USAGE on each schema in which a definition's text has looked up a name.
     pub fn require_schemas(&self, needs: &catalog::Needs) -> Bound<()> {
+        self.require_schemas_of(self.user(), needs)
+    }
+
+    pub fn require_schemas_of(&self, role: Oid, needs: &catalog::Needs) -> Bound<()> {
+        let rights = self.before().rights(role);
         for need in &needs.uses {
             if let Use::Object(schema, Privileges::USAGE, _) = need.what {
-                self.require(Privileges::USAGE, schema)?;
+                rights.require(
+                    Privileges::USAGE,
+                    &self.object(schema),
+                    catalog::Extent::Whole,
+                )?;
             }
         }
         Ok(())

@@ -6,11 +6,13 @@ use std::fmt::Debug;
 use std::hash::{DefaultHasher, Hasher};
 
 use catalog::{FullType, Oid};
-use parser::ast::{Call, ColumnName, Expression, FromFunction, Join, JoinCondition, QualifiedName};
+use parser::ast::{
+    Call, ColumnName, Expression, FromFunction, Join, Location, Output, QualifiedName, TypeName,
+};
 use types::{Expr, Function, Operation, Type};
 
-use crate::Bound;
 use crate::scope::{Item, ItemColumn, Scope, Typed};
+use crate::{Bound, ResultColumn};
 
 const EFFORT_FOR_A_BYTE: usize = 8;
 
@@ -44,8 +46,10 @@ pub struct Choices {
     pub(super) columns: BTreeMap<usize, Reference>,
     /// The present name of each field that has had another.
     pub(super) fields: BTreeMap<Site, String>,
-    /// For each join by USING or NATURAL, the values that it equates.
-    pub(super) joins: BTreeMap<Site, Vec<[Expression; 2]>>,
+    /// By their records, the present names of what each `(record).*` gives, unless that is all its fields.
+    pub(super) spreads: BTreeMap<Site, Vec<String>>,
+    /// Each join by USING or NATURAL, and each that has an alias.
+    pub(super) joins: BTreeMap<Site, Joining>,
     /// Whether the columns of some such join cannot be named through its sides.
     pub(super) needs_merged_columns: bool,
     /// The row type of each function in FROM that gives one, by its owner.
@@ -58,10 +62,19 @@ pub struct Choices {
 
 #[derive(Clone, Copy)]
 pub(super) enum Callee {
-    Routine(Oid),
+    /// With the place from which its arguments are gathered into an array, if they are.
+    Routine(Oid, Option<usize>),
     Extension(&'static str),
     /// It is a cast to the type of its name.
     Type,
+}
+
+#[derive(Default)]
+pub(super) struct Joining {
+    /// By their names, the columns that it merges.
+    pub merged: Vec<(String, [Expression; 2])>,
+    /// Its columns, if it has an alias.
+    pub outputs: Vec<Output>,
 }
 
 /// A name that leads to a column or a parameter.
@@ -123,10 +136,15 @@ impl Scope<'_> {
         &mut self,
         call: &Call,
         routine: Oid,
+        gathered: Option<usize>,
         conversions: impl Iterator<Item = Option<FullType>>,
     ) {
         if let Some(choices) = &mut self.choices {
-            choices.note_call(call, Callee::Routine(routine), conversions.collect());
+            choices.note_call(
+                call,
+                Callee::Routine(routine, gathered),
+                conversions.collect(),
+            );
         }
     }
 
@@ -152,8 +170,13 @@ impl Scope<'_> {
     /// Notes that `name` leads to `column`, of the level at `depth`.
     pub(crate) fn note_column(&mut self, name: &ColumnName, depth: usize, column: &ItemColumn) {
         if self.choices.is_some()
-            && let Some(reference) = self.reference_to(depth, &name.name, &column.value)
+            && let Some(mut reference) = self.reference_to(depth, column)
         {
+            // An inner query may have an item of the same name.
+            if let Expression::Column(ColumnName { table, .. }) = &mut reference.explicit {
+                let mut inner = self.levels[depth + 1..].iter().flat_map(|it| it.visible());
+                table.take_if(|table| inner.any(|it| it.answers_to(table)));
+            }
             self.note_reference(name, reference);
         }
     }
@@ -180,13 +203,64 @@ impl Scope<'_> {
         }
     }
 
-    /// Notes that `(record).name` is `value`, a field of a row of type `ty`.
-    pub(crate) fn note_field(&mut self, record: &Expression, name: &str, ty: Type, value: &Expr) {
+    /// Notes that `name` is the whole row of the item that has that name.
+    pub(crate) fn note_row_name(&mut self, name: &ColumnName, item: QualifiedName) {
+        // As an output, a bare `item.*` would be spread into columns.
+        let row = Expression::WholeRow(item, Location::default());
+        let reference = Reference {
+            explicit: Expression::Coalesce(vec![row]),
+            is_outdated: false,
+        };
+        self.note_reference(name, reference);
+    }
+
+    /// Notes the fields that `(record).name` gives, or else `(record).*`, of a row of type `ty`.
+    pub(crate) fn note_taken_apart(
+        &mut self,
+        record: &Expression,
+        name: Option<&str>,
+        ty: Option<Type>,
+        fields: &[(Typed, ResultColumn)],
+    ) {
+        let Some(ty) = ty.filter(|_| self.choices.is_some()) else {
+            return;
+        };
+        let now = Vec::from_iter(
+            fields
+                .iter()
+                .filter_map(|it| self.name_of_field(ty, &it.0.expr)),
+        );
+        let width = self.resolver.row_columns(ty).map_or(0, |it| it.len());
+        match (&mut self.choices, name, &now[..]) {
+            (Some(choices), Some(name), [now]) if now != name => {
+                choices
+                    .fields
+                    .insert(Site::of(&(record, name)), now.clone());
+            }
+            (Some(choices), None, [_, ..]) if now.len() < width => {
+                choices.spreads.insert(Site::of(record), now);
+            }
+            _ => {}
+        }
+    }
+
+    /// Notes that `(record).name` is this column, of an item of the level at `depth`.
+    pub(crate) fn note_column_in_row(
+        &mut self,
+        record: &Expression,
+        depth: usize,
+        column: &ItemColumn,
+    ) {
         if self.choices.is_some()
-            && let Some(now) = self.name_of_field(ty, value).filter(|it| it != name)
+            && let Some(Reference {
+                explicit: Expression::Column(now),
+                is_outdated: true,
+            }) = self.reference_to(depth, column)
             && let Some(choices) = &mut self.choices
         {
-            choices.fields.insert(Site::of(&(record, name)), now);
+            choices
+                .fields
+                .insert(Site::of(&(record, &column.description.name)), now.name);
         }
     }
 
@@ -210,57 +284,85 @@ impl Scope<'_> {
         let Some(outer) = self.choices.as_ref().map(|it| it.extension.take()) else {
             return;
         };
-        let explicit = |it: &ItemColumn| {
-            let found = self.reference_to(self.levels.len() - 1, &it.description.name, &it.value);
-            Some(found?.explicit)
-        };
         for pair in pairs {
             _ = self.operator("=", &pair.each_ref().map(|it| Some(it.description.ty)));
         }
-        let sides = pairs
-            .iter()
-            .map(|[a, b]| Some([explicit(a)?, explicit(b)?]));
-        let is_named = join.alias.is_some()
-            || matches!(join.condition, JoinCondition::Using { alias: Some(_), .. });
-        let sides = sides.collect::<Option<Vec<_>>>().filter(|_| !is_named);
+        let merged = |[a, b]: &[ItemColumn; 2]| {
+            Some((
+                a.description.name.clone(),
+                [self.spelled_out(a)?, self.spelled_out(b)?],
+            ))
+        };
+        let merged: Option<Vec<_>> = pairs.iter().map(merged).collect();
         if let Some(choices) = &mut self.choices {
             let (site, extension) = (Site::of(join), choices.extension.replace(outer));
-            choices.needs_merged_columns |= sides.is_none();
-            choices.joins.insert(site, sides.unwrap_or_default());
+            choices.needs_merged_columns |= merged.is_none();
+            choices.joins.entry(site).or_default().merged = merged.unwrap_or_default();
             choices.operators.extend(extension.map(|it| (site, it)));
         }
     }
 
-    /// How to name, through its own item of FROM, the column that is called `name` and has `value`.
-    fn reference_to(&self, depth: usize, name: &str, value: &Expr) -> Option<Reference> {
-        let items = &self.levels[depth].items;
-        let in_item = |item: &Item| {
-            let called = item.name.clone()?;
-            item.columns_named(name).find(|it| it.value == *value)?;
-            let has_namesake = items.iter().filter(|it| it.name == item.name).count() > 1;
-            let table = QualifiedName {
-                schema: item.schema.clone().filter(|_| has_namesake),
-                name: called,
-            };
-            // An item of FROM is printed with aliases that keep its columns' names. A target can have none.
-            let own = item.own_columns.iter().flatten().filter(|_| item.is_target);
-            let mut present = own.filter(|it| it.value == *value);
-            let now = present.next().map_or(name, |it| &it.description.name);
-            Some(Reference {
-                explicit: Expression::Column(ColumnName::new(Some(table), now.to_owned())),
-                is_outdated: now != name,
-            })
+    /// Notes the columns of a join that has an alias, before that hides its sides.
+    pub(crate) fn note_named_join(&mut self, join: &Join, columns: &[ItemColumn]) {
+        if self.choices.is_none() {
+            return;
+        }
+        let output = |it: &ItemColumn| {
+            let (expression, alias) = (self.spelled_out(it)?, Some(it.description.name.clone()));
+            Some(Output::Expression { expression, alias })
         };
-        items.iter().find_map(in_item).or_else(|| {
-            let Expr::Apply(Operation::Coalesce, sides) = value else {
-                return None;
-            };
-            let sides = sides.iter();
-            let sides = sides.map(|it| Some(self.reference_to(depth, name, it)?.explicit));
+        let outputs: Option<Vec<_>> = columns.iter().map(output).collect();
+        if let Some(choices) = &mut self.choices {
+            choices.needs_merged_columns |= outputs.is_none();
+            choices.joins.entry(Site::of(join)).or_default().outputs = outputs.unwrap_or_default();
+        }
+    }
+
+    fn spelled_out(&self, column: &ItemColumn) -> Option<Expression> {
+        Some(self.reference_to(self.levels.len() - 1, column)?.explicit)
+    }
+
+    /// How to name a column through the items of FROM that it comes from, and through no join.
+    fn reference_to(&self, depth: usize, column: &ItemColumn) -> Option<Reference> {
+        let ResultColumn { name, ty, .. } = &column.description;
+        reference_among(&self.levels[depth].items, name, &column.value, *ty)
+    }
+}
+
+fn reference_among(items: &[Item], name: &str, value: &Expr, ty: Type) -> Option<Reference> {
+    let in_item = |item: &Item| {
+        let called = item.name.clone().filter(|_| !item.is_of_using)?;
+        let column = item.columns_named(name).find(|it| it.value == *value)?;
+        let has_namesake = items.iter().filter(|it| it.name == item.name).count() > 1;
+        let table = QualifiedName {
+            schema: item.schema.clone().filter(|_| has_namesake),
+            name: called,
+        };
+        // An item of FROM is printed with aliases that keep its columns' names. A target can have none.
+        let mut own = item.own_columns.iter().flatten().filter(|_| item.is_target);
+        let now = own
+            .find(|it| it.value == *value)
+            .map_or(name, |it| &it.description.name);
+        let mut explicit = Expression::Column(ColumnName::new(Some(table), now.to_owned()));
+        // A join has merged it with a column of a wider type.
+        if column.description.ty != ty {
+            explicit = Expression::Cast(explicit.into(), TypeName::built_in(ty)?.into());
+        }
+        Some(Reference {
+            explicit,
+            is_outdated: now != name,
+        })
+    };
+    let inner = |value| reference_among(items, name, value, ty);
+    items.iter().find_map(in_item).or_else(|| match value {
+        Expr::Apply(Operation::Cast(_), operands) => inner(&operands[0]),
+        Expr::Apply(Operation::Coalesce, sides) => {
+            let sides = sides.iter().map(|it| Some(inner(it)?.explicit));
             Some(Reference {
                 explicit: Expression::Coalesce(sides.collect::<Option<_>>()?),
                 is_outdated: false,
             })
-        })
-    }
+        }
+        _ => None,
+    })
 }

@@ -37,12 +37,10 @@ impl<'a> Unfolding<'a> {
         extension.is_some_and(|it| hidden_home(self.names, it).is_some())
     }
 
-    /// What a name alone stands for, if some join merges columns of that name.
+    /// What a name stands for, if some join merges columns of that name.
     fn unmerged(&self, column: &ColumnName) -> Option<Expression> {
-        let mut merged = self.choices.joins.values().flatten();
-        let is_merged = self.unfolds_joins
-            && column.table.is_none()
-            && merged.any(|it| name_of(&it[0]) == Some(&column.name));
+        let mut merged = self.choices.joins.values().flat_map(|it| &it.merged);
+        let is_merged = self.unfolds_joins && merged.any(|it| it.0 == column.name);
         let reference = self.choices.columns.get(&column.location.0);
         Some(
             reference
@@ -67,22 +65,32 @@ impl Reviser for Unfolding<'_> {
         name_to_keep(written)
     }
 
-    fn join_condition(&self, join: &Join) -> Option<JoinCondition> {
-        let site = self.unfolds_joins.then(|| Site::of(join))?;
-        let pairs = self.choices.joins.get(&site)?;
-        let tests = Vec::from_iter(pairs.iter().map(|[a, b]| compare("=", a, b)));
-        Some(JoinCondition::On(match tests.is_empty() {
-            true => Expression::Literal(Literal::Boolean(true)),
-            false => Expression::And(tests),
-        }))
-    }
-}
-
-fn name_of(merged: &Expression) -> Option<&String> {
-    match merged {
-        Expression::Column(column) => Some(&column.name),
-        Expression::Coalesce(sides) => name_of(sides.first()?),
-        _ => None,
+    fn join(&self, written: &Join) -> Option<FromItem> {
+        let site = self.unfolds_joins.then(|| Site::of(written))?;
+        let (joining, mut join) = (self.choices.joins.get(&site)?, written.clone());
+        let tests = Vec::from_iter(joining.merged.iter().map(|(_, [a, b])| compare("=", a, b)));
+        if let JoinCondition::Using { .. } | JoinCondition::Natural = join.condition {
+            join.condition = JoinCondition::On(match tests.is_empty() {
+                true => Expression::Literal(Literal::Boolean(true)),
+                false => Expression::And(tests),
+            });
+        }
+        let (alias, item) = (join.alias.take(), FromItem::Join(join.into()));
+        if alias.is_none() {
+            return Some(item);
+        }
+        // Its alias would now show each merged column twice.
+        let select = Select {
+            outputs: joining.outputs.clone(),
+            from: vec![item],
+            ..Select::default()
+        };
+        let query = Query::of(QueryBody::Select(select.into())).into();
+        Some(FromItem::Subquery {
+            query,
+            alias,
+            lateral: true,
+        })
     }
 }
 

@@ -55,7 +55,7 @@ pub fn explicit(names: &Namespace, object: &Object) -> Option<Object> {
         Object::Routine(routine) => {
             let mut routine = match routine.bindings() {
                 Some(_) => Routine::clone(routine),
-                None => with_bindings(routine, names).ok()?,
+                None => with_bindings(routine, names).ok()?.routine,
             };
             let (new, types) =
                 Owner::Routine(&routine).explicit(routine.standard_text()?, names)?;

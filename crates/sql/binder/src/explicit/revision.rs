@@ -91,7 +91,7 @@ impl<'a> Revision<'a> {
                 let value = crate::user_type::plain_arguments(written)?.first()?.clone();
                 return Some(Expression::Cast(value.into(), type_name(&written.function)));
             }
-            Some(Callee::Routine(oid)) => self.routine(oid, schema.is_some())?,
+            Some(Callee::Routine(oid, _)) => self.routine(oid, schema.is_some())?,
             Some(Callee::Extension(extension)) => self.extension_function(extension, written)?,
             None => (self.library_function(&written.function)?, false),
         };
@@ -99,30 +99,53 @@ impl<'a> Revision<'a> {
         let is_positional = written.names.is_empty() && !written.is_variadic;
         let has_casts = has_rivals
             && conversions.iter().any(Option::is_some)
-            && (is_positional || matches!(chosen, Some((Callee::Routine(_), _))));
-        if function == written.function && !has_casts {
+            && (is_positional || matches!(chosen, Some((Callee::Routine(..), _))));
+        let gathered = match chosen {
+            Some((Callee::Routine(_, first), _)) if has_rivals => *first,
+            _ => None,
+        };
+        if function == written.function && !has_casts && gathered.is_none() {
             return None;
         }
         let mut call = Call {
             function,
             ..written.clone()
         };
-        if let (true, CallArguments::All(all) | CallArguments::Distinct(all)) =
-            (has_casts, &mut call.arguments)
-        {
-            for (argument, ty) in all.iter_mut().zip(conversions) {
-                let Some(cast) = ty.map(|ty| self.cast(argument.clone(), ty)) else {
-                    continue;
-                };
-                // With DISTINCT, each key of an aggregate's order must repeat an argument.
-                let is_distinct = matches!(written.arguments, CallArguments::Distinct(_));
-                let keys = call.order.iter_mut().map(|it| &mut it.expression);
-                (keys.filter(|it| is_distinct && *it == argument))
-                    .for_each(|it| *it = cast.clone());
+        if has_casts {
+            self.cast_arguments(&mut call, conversions);
+        }
+        if let (Some(first), CallArguments::All(all)) = (gathered, &mut call.arguments) {
+            let elements = all.split_off(first);
+            all.push(Expression::Array(elements));
+            call.is_variadic = true;
+        }
+        Some(Expression::Call(call.into()))
+    }
+
+    fn cast_arguments(&self, call: &mut Call, conversions: &[Option<FullType>]) {
+        let (arguments, keys) = match &mut call.arguments {
+            CallArguments::Star => return,
+            CallArguments::All(all) => (all, &mut [][..]),
+            // With DISTINCT, each key of an aggregate's order must repeat an argument.
+            CallArguments::Distinct(all) => (all, &mut call.order[..]),
+        };
+        for (argument, ty) in arguments.iter_mut().zip(conversions) {
+            if let Some(cast) = ty.map(|ty| self.cast(argument.clone(), ty)) {
+                let repeats = keys.iter_mut().filter(|it| it.expression == *argument);
+                repeats.for_each(|it| it.expression = cast.clone());
                 *argument = cast;
             }
         }
-        Some(Expression::Call(call.into()))
+    }
+
+    /// Whether a type has had another name since the text was bound.
+    fn is_renamed(&self, TypeName { schema, name, .. }: &TypeName) -> bool {
+        let catalog = &self.names.catalog;
+        let then = self
+            .bindings
+            .and_then(|it| it.referents().type_spelled(schema.as_deref(), name));
+        let owner = then.and_then(|(ty, domain)| catalog.object(catalog.type_owner(ty, domain)?));
+        owner.is_some_and(|it| it.name() != name)
     }
 
     /// A name that leads to a routine, and whether it leads to any other.
@@ -216,7 +239,10 @@ impl<'a> Revision<'a> {
                 let rest =
                     Call::plain(built_in("array_remove"), vec![array(&pair[..1])?, unwanted]);
                 let first = Subscript::One(Expression::Literal(Literal::Integer(1)));
-                Expression::Subscript(Expression::Call(rest.into()).into(), vec![first])
+                let value =
+                    Expression::Subscript(Expression::Call(rest.into()).into(), vec![first]);
+                // Like NULLIF, this may stand in FROM.
+                Expression::Coalesce(vec![value])
             }
             _ => return None,
         })
@@ -252,6 +278,8 @@ impl Reviser for Revision<'_> {
                 let now = self.choices.fields.get(&Site::of(&(record, name)))?;
                 Some(Expression::Field(record.clone(), Some(now.clone())))
             }
+            // It stays, but an output that is named after its type needs an alias.
+            Expression::Cast(_, to) if self.is_renamed(to) => Some(written.clone()),
             _ if self.choices.operators.is_empty() => None,
             _ => self.comparison(written),
         }
@@ -259,6 +287,15 @@ impl Reviser for Revision<'_> {
 
     fn output_name(&self, written: &Expression) -> Option<String> {
         name_to_keep(written)
+    }
+
+    fn fields(&self, record: &Expression) -> Option<Vec<Expression>> {
+        let names = self.choices.spreads.get(&Site::of(record))?.iter();
+        Some(
+            names
+                .map(|it| Expression::Field(record.clone().into(), Some(it.clone())))
+                .collect(),
+        )
     }
 
     fn alias_of_functions(&self, all: &[FromFunction], alias: Option<&Alias>) -> Option<Alias> {
@@ -269,7 +306,7 @@ impl Reviser for Revision<'_> {
         let columns = self.columns_as_then(first, given);
         let is_renamed = || match self.expression(&first.call) {
             Some(Expression::Call(call)) => alias.is_none() && call.function.name != name,
-            _ => false,
+            other => alias.is_none() && other.is_some(),
         };
         (columns.is_some() || is_renamed()).then(|| Alias {
             name: name.clone(),

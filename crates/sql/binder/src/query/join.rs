@@ -84,6 +84,7 @@ impl Scope<'_> {
                 name: Some(alias.clone()),
                 columns: merged.clone(),
                 needs_qualifier: true,
+                is_of_using: true,
                 ..Item::default()
             });
             self.check_names(start, before)?;
@@ -95,6 +96,7 @@ impl Scope<'_> {
         self.inputs.count_expressions(whole.columns.len())?;
         if let Some(alias) = &join.alias {
             self.forbid_named_lock(&alias.name, "a join")?;
+            self.note_named_join(join, &whole.columns);
             whole.rename(alias)?;
             self.views.note_aliases(&whole, alias.columns.len());
             self.level_mut().items.truncate(start);

@@ -122,7 +122,8 @@ impl Scope<'_> {
     fn window_function(&mut self, call: &Call) -> Bound<(WindowFunction, Type, Derivation)> {
         let name: &str = &match call.function.schema.as_deref() {
             None | Some("pg_catalog") => call.function.name.clone(),
-            Some(_) => call.function.to_string(),
+            Some(_) => (self.extension_function(&call.function))
+                .unwrap_or_else(|| call.function.to_string()),
         };
         if signature::is_aggregate(name) {
             let (aggregate, ty, collation) = self.aggregate_call(call)?;

@@ -236,6 +236,16 @@ impl Wording {
         Ok(settled)
     }
 
+    /// Whether a quoted text is read in several ways, which no one lasting spelling would serve.
+    pub fn is_torn(&self, text: &str, zone: &Zone) -> bool {
+        (self.literals.get(text)).is_some_and(|it| it.lasting_spelling(text, zone).is_none())
+    }
+
+    /// Whether what a quoted text is read as depends on the time or on the zone.
+    pub fn is_fleeting(&self, text: &str) -> bool {
+        (self.literals.get(text)).is_some_and(|it| !it.spellings.contains(text))
+    }
+
     /// `query` with its stars spelled out, if it has any that can be. Of `(record).*` with a star
     /// inside it, only that inner one is.
     pub fn settle_stars(&self, query: &str) -> Bound<Option<String>> {

@@ -45,7 +45,8 @@ impl Scope<'_> {
             && call.order.is_empty()
             && call.over.is_none();
         let mut arguments = self.bind_all_but_rows(written)?;
-        let reading = choose(call, routines, &arguments)?;
+        let extension = self.extension_function(name);
+        let reading = choose(call, routines, &arguments, extension.as_deref())?;
         if let Some(reading) = &reading {
             self.note_reading(call, reading, &arguments);
         }
@@ -54,7 +55,7 @@ impl Scope<'_> {
             if !is_plain || call.is_variadic || signature::is_aggregate(&name.name) {
                 return Ok(None);
             }
-            let name = self.extension_function(name).unwrap_or(name.name.clone());
+            let name = extension.unwrap_or(name.name.clone());
             return self.plain_call(&name, arguments, &call.names).map(Some);
         };
         let routine = reading.routine.clone();
@@ -115,14 +116,8 @@ impl Scope<'_> {
         // Inputs are told apart as values of their parameters' types.
         for (input, pattern) in inputs.iter_mut().zip(&reading.patterns) {
             if let (true, &Pattern::Exactly(ty)) = (is_distinct, pattern)
-                && Type::built_in(ty.catalog_name()) == Some(ty)
+                && let Some(to) = TypeName::built_in(ty)
             {
-                let to = TypeName {
-                    schema: schema(),
-                    name: ty.catalog_name().to_owned(),
-                    modifiers: Vec::new(),
-                    is_array: false,
-                };
                 let cast = Expression::Cast(input.clone().into(), to.into());
                 let keys = call.order.iter_mut().map(|it| &mut it.expression);
                 (keys.filter(|it| *it == input)).for_each(|it| *it = cast.clone());
@@ -363,7 +358,7 @@ fn choose_procedure(
     arguments: &[Typed],
 ) -> Bound<Reading> {
     let name = &call.function;
-    let reading = choose(call, routines, arguments).and_then(|it| match it {
+    let reading = choose(call, routines, arguments, None).and_then(|it| match it {
         None if !signature::is_aggregate(&name.name) => {
             signature::function(&name.to_string(), &types_of(arguments)).map(|_| None)
         }

@@ -8,5 +8,5 @@ mod variables;
 
 pub use self::types::{ValueType, conversion, declared_type, fields_of, row_type_of};
 pub use call::support_call;
-pub use standard::{bind_body, bind_in_body, inputs_of, on_path, with_bindings};
+pub use standard::{BoundBody, bind_body, bind_in_body, inputs_of, on_path, with_bindings};
 pub use variables::{Environment, VariableName};

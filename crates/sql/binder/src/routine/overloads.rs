@@ -158,15 +158,23 @@ impl Scope<'_> {
             (ty != types::Type::Record && (given.ty, own) != (Some(ty), domain))
                 .then_some((ty, domain))
         };
-        self.note_callee(call, oid, arguments.iter().enumerate().map(conversion));
+        let gathered = reading.gathers.then(|| passed(&reading.routine).len() - 1);
+        self.note_callee(
+            call,
+            oid,
+            gathered,
+            arguments.iter().enumerate().map(conversion),
+        );
     }
 }
 
 /// `None` if it means one of the library's functions. `routines` are in the order of the search path.
+/// `extension` is what the library calls an extension's function that the name leads to as well.
 pub(super) fn choose(
     call: &Call,
     routines: Vec<Rc<Routine>>,
     arguments: &[Typed],
+    extension: Option<&str>,
 ) -> Bound<Option<Reading>> {
     let mut readings: Vec<Reading> = Vec::new();
     for reading in routines
@@ -185,7 +193,19 @@ pub(super) fn choose(
             readings.push(reading);
         }
     }
-    let with_library = call.function.schema.is_none();
+    // A user's function that takes the same types as an extension's is there to stand in for it.
+    let is_replaced = |function: &types::Function| {
+        let patterns = Vec::from_iter(
+            function
+                .declaration()
+                .parameters
+                .iter()
+                .map(|it| it.pattern),
+        );
+        readings.iter().any(|it| it.patterns == patterns)
+    };
+    let extension = extension.filter(|it| !types::Function::named(it).iter().any(is_replaced));
+    let with_library = call.function.schema.is_none() || extension.is_some();
     if readings.is_empty() && with_library {
         return Ok(None);
     }
@@ -193,11 +213,12 @@ pub(super) fn choose(
     readings.retain(|it| !is_exact || it.matches_domains(arguments));
     let overloads = Vec::from_iter(readings.iter().map(Reading::overload));
     let with_library = with_library && call.names.is_empty() && !is_exact;
-    let chosen = signature::choose_routine(
-        &call.function.to_string(),
-        with_library,
-        &overloads,
-        &types_of(arguments),
-    )?;
+    let written = call.function.to_string();
+    let name = extension.unwrap_or(&written);
+    let chosen = signature::choose_routine(name, with_library, &overloads, &types_of(arguments));
+    let chosen = chosen.map_err(|mut error| {
+        error.message = error.message.replacen(name, &written, 1);
+        error
+    })?;
     Ok(chosen.map(|place| readings.swap_remove(place)))
 }

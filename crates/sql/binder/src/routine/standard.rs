@@ -48,6 +48,8 @@ pub fn bind_in_body(
             scope.views = Views::Running(bindings.clone());
         }),
         None => crate::bind_statement(statement, &on_path(names, search_path), inputs, &|scope| {
+            // A caller that may not use a schema is refused, and is not led to a namesake in the next.
+            scope.resolver.enter_view();
             scope.made_with = Some([&mentions[..], &[routine.oid]].concat());
         }),
     }
@@ -63,7 +65,7 @@ pub fn on_path(names: &Namespace, schemas: &[Oid]) -> Namespace {
 }
 
 /// A routine that was stored with no bindings, with those that its body has under `names`.
-pub fn with_bindings(routine: &Routine, names: &Namespace) -> Bound<Routine> {
+pub fn with_bindings(routine: &Routine, names: &Namespace) -> Bound<BoundBody> {
     let Body::Standard {
         search_path,
         mentions,
@@ -77,7 +79,7 @@ pub fn with_bindings(routine: &Routine, names: &Namespace) -> Bound<Routine> {
         ..on_path(names, search_path)
     };
     let made_with = [&mentions[..], &[routine.oid]].concat();
-    Ok(bind_body(routine, &names, Some(&made_with))?.routine)
+    bind_body(routine, &names, Some(&made_with))
 }
 
 /// Binds a standard body afresh, with each `*` spelled out if it can be. See [`Scope::made_with`].

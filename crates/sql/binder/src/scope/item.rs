@@ -33,6 +33,8 @@ pub struct Item {
     pub is_scalar: bool,
     /// Whether it is what a statement writes, or the `excluded` row of that.
     pub is_target: bool,
+    /// Whether it is the alias that `USING` gives to the columns that it merges.
+    pub is_of_using: bool,
 }
 
 #[derive(Clone)]

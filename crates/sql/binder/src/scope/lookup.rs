@@ -43,6 +43,7 @@ impl Scope<'_> {
         };
         if self.find_item(&table)?.is_some() {
             let row = self.whole_row(&table)?;
+            self.note_row_name(written, table);
             let description = ResultColumn::of(name, &row);
             return Ok((row, description));
         }
@@ -71,7 +72,7 @@ impl Scope<'_> {
     }
 
     /// `(t).c` is `t.c`, if `t` is an item of FROM that has such a column.
-    pub fn column_in_row(&self, record: &Expression, field: &str) -> Option<ColumnName> {
+    pub fn column_in_row(&mut self, record: &Expression, field: &str) -> Option<ColumnName> {
         let is_column = |name| {
             (0..self.levels.len()).any(|depth| !matches!(self.unqualified(depth, name), Ok(None)))
         };
@@ -85,9 +86,10 @@ impl Scope<'_> {
             }
             _ => return None,
         };
-        let (_, item) = self.find_item(&table).ok()??;
-        let is_there = !item.is_scalar && item.columns_named(field).next().is_some();
-        is_there.then(|| ColumnName::new(Some(table), field.to_owned()))
+        let (depth, item) = self.find_item(&table).ok()??;
+        let column = item.columns_named(field).find(|_| !item.is_scalar)?.clone();
+        self.note_column_in_row(record, depth, &column);
+        Some(ColumnName::new(Some(table), field.to_owned()))
     }
 
     /// What `*` or `table.*` stands for.

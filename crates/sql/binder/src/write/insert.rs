@@ -111,7 +111,14 @@ impl Scope<'_> {
                 };
                 let bound = self.bind(record)?;
                 let field = |name| Expression::Field(record.clone().into(), Some(name));
-                match self.fields(&bound)? {
+                let fields = self.fields(&bound)?;
+                self.note_taken_apart(
+                    record,
+                    None,
+                    bound.ty,
+                    fields.as_deref().unwrap_or_default(),
+                );
+                match fields {
                     Some(fields) => values.extend(fields.into_iter().map(|it| field(it.1.name))),
                     None => values.push(value.clone()),
                 }

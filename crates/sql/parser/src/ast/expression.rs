@@ -149,3 +149,15 @@ pub struct TypeName {
     pub modifiers: Vec<i32>,
     pub is_array: bool,
 }
+
+impl TypeName {
+    /// `None` unless `pg_catalog` has the type under a name of its own.
+    pub fn built_in(ty: types::Type) -> Option<Self> {
+        (types::Type::built_in(ty.catalog_name()) == Some(ty)).then(|| Self {
+            schema: Some("pg_catalog".to_owned()),
+            name: ty.catalog_name().to_owned(),
+            modifiers: Vec::new(),
+            is_array: false,
+        })
+    }
+}

@@ -79,14 +79,21 @@ pub fn spelling(query: &str) -> Parsed<Spelling> {
     super::elsewhere_if_long(query, read_spelling)
 }
 
-/// Likewise, for a `BEGIN ATOMIC` or `RETURN` body.
-pub fn spelling_of_body(body: &str) -> Parsed<Spelling> {
-    const HEADING: &str = "CREATE FUNCTION f() ";
-    let mut spelling = spelling(&format!("{HEADING}{body}"))?;
-    for (span, _) in &mut spelling.mentions {
-        *span = span.start - HEADING.len()..span.end - HEADING.len();
-    }
-    Ok(spelling)
+/// Likewise, for each statement of a `BEGIN ATOMIC` or `RETURN` body.
+pub fn spelling_of_body(body: &str) -> Parsed<Vec<Spelling>> {
+    super::elsewhere_if_long(body, |body| {
+        const HEADING: &str = "CREATE FUNCTION f() ";
+        let text = format!("{HEADING}{body}");
+        let (tree, tokens) = (tree_of(&text)?, tokens(&text)?);
+        let whole = &tree["stmts"][0]["stmt"]["node"]["CreateFunctionStmt"]["sql_body"];
+        let list = whole["node"]["List"]["items"][0]["node"]["List"]["items"].as_array();
+        let statements = list.map_or(std::slice::from_ref(whole), |it| it);
+        let mut all = Vec::from_iter(statements.iter().map(|it| spelling_in(it, &tokens)));
+        for (span, _) in all.iter_mut().flat_map(|it| &mut it.mentions) {
+            *span = span.start - HEADING.len()..span.end - HEADING.len();
+        }
+        Ok(all)
+    })
 }
 
 fn tree_of(query: &str) -> Parsed<Json> {
@@ -94,18 +101,21 @@ fn tree_of(query: &str) -> Parsed<Json> {
 }
 
 fn read_spelling(query: &str) -> Parsed<Spelling> {
-    let tree = tree_of(query)?;
+    Ok(spelling_in(&tree_of(query)?, &tokens(query)?))
+}
+
+fn spelling_in(tree: &Json, tokens: &[ScanToken]) -> Spelling {
     let mut reader = Reader {
-        tokens: tokens(query)?,
+        tokens,
         common_tables: Vec::new(),
         enclosure: Enclosure::default(),
         spelling: Spelling::default(),
     };
-    reader.read(&tree);
+    reader.read(tree);
     let mut spelling = reader.spelling;
     spelling.mentions.sort_by_key(|(span, _)| span.start);
     spelling.mentions.dedup();
-    Ok(spelling)
+    spelling
 }
 
 /// Where each quoted literal of `query` stands, and the text that it quotes.
@@ -257,15 +267,15 @@ pub(super) fn tokens(text: &str) -> Parsed<Vec<ScanToken>> {
 }
 
 /// Walks the grammar's tree without knowing most of its nodes.
-struct Reader {
-    tokens: Vec<ScanToken>,
+struct Reader<'t> {
+    tokens: &'t [ScanToken],
     /// Those in scope, which hide relations.
     common_tables: Vec<String>,
     enclosure: Enclosure,
     spelling: Spelling,
 }
 
-impl Reader {
+impl Reader<'_> {
     fn read(&mut self, node: &Json) {
         let (outer, around) = (self.common_tables.len(), self.enclose(node));
         self.read_with(&node["with_clause"]);
@@ -428,7 +438,7 @@ impl Reader {
 
     /// The tokens of a name that begins at `node`: so many parts, with dots between them.
     fn name_at(&self, node: &Json, parts: usize) -> Option<Range<usize>> {
-        token_at(&self.tokens, node).map(|first| first..first + (2 * parts).saturating_sub(1))
+        token_at(self.tokens, node).map(|first| first..first + (2 * parts).saturating_sub(1))
     }
 
     fn note(&mut self, tokens: Option<Range<usize>>, mention: Mention) {

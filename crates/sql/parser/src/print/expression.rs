@@ -85,7 +85,7 @@ impl Printer<'_> {
             Row(all) => self.enclosed("ROW", all),
             Subscript(whole, all) => self.put("(").expression(whole).put(")").subscripts(all),
             Field(record, Some(name)) => self.put("(").expression(record).put(").").name(name),
-            Field(record, None) => self.put("(").expression(record).put(").*"),
+            Field(record, None) => self.all_fields(record),
             And(all) => self.joined(" AND ", all, Self::operand),
             Or(all) => self.joined(" OR ", all, Self::operand),
             Not(it) => self.put("NOT ").operand(it),
@@ -103,6 +103,13 @@ impl Printer<'_> {
             NullIf(pair) => self.enclosed("NULLIF", &pair[..]),
             Greatest(all) => self.enclosed("GREATEST", all),
             Least(all) => self.enclosed("LEAST", all),
+        }
+    }
+
+    fn all_fields(&mut self, record: &Expression) -> &mut Self {
+        match self.revised(self.reviser.fields(record)) {
+            Some(fields) => self.expressions(&fields),
+            None => self.put("(").expression(record).put(").*"),
         }
     }
 

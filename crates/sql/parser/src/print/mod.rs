@@ -9,7 +9,7 @@ mod write;
 
 use types::identifier::quote;
 
-use crate::ast::{Alias, Expression, FromFunction, Join, JoinCondition, QualifiedName, Statement};
+use crate::ast::{Alias, Expression, FromFunction, FromItem, Join, QualifiedName, Statement};
 
 /// What to print in place of parts of a tree. Each method gives `None` for a part that stays.
 pub trait Reviser {
@@ -23,7 +23,13 @@ pub trait Reviser {
         None
     }
 
-    fn join_condition(&self, _: &Join) -> Option<JoinCondition> {
+    /// The values to list in place of `(record).*`.
+    fn fields(&self, _record: &Expression) -> Option<Vec<Expression>> {
+        None
+    }
+
+    /// The replacement is offered in its turn.
+    fn join(&self, _: &Join) -> Option<FromItem> {
         None
     }
 

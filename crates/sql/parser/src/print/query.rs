@@ -182,7 +182,10 @@ impl Printer<'_> {
                 self.put_if(*ordinality, " WITH ORDINALITY");
                 self.alias(revised.as_ref().or(alias.as_ref()))
             }
-            FromItem::Join(join) => self.join(join),
+            FromItem::Join(join) => match self.revised(self.reviser.join(join)) {
+                Some(other) => self.item(&other),
+                None => self.join(join),
+            },
         }
     }
 
@@ -200,8 +203,7 @@ impl Printer<'_> {
     }
 
     fn join(&mut self, join: &Join) -> &mut Self {
-        let revised = self.revised(self.reviser.join_condition(join));
-        let condition = revised.as_ref().unwrap_or(&join.condition);
+        let condition = &join.condition;
         self.put("(").item(&join.left);
         self.put_if(*condition == JoinCondition::Natural, " NATURAL");
         self.put(match join.kind {

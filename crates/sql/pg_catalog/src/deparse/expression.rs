@@ -122,6 +122,7 @@ impl Printer<'_> {
             }
             Expr::Parameter(index) => Printed(format!("${}", index + 1), Shape::Closed),
             Expr::Constant(value) => Printed(self.mirror.constant(value, ty), Shape::Closed),
+            Expr::Apply(Operation::Omitted, operands) => self.print(&operands[0], ty),
             Expr::Apply(operation, operands) => self.operation(*operation, operands, ty),
         };
         match (own, wanted) {

@@ -24,7 +24,7 @@ impl Mirror {
             _ => view.clone(),
         };
         let spelling = parser::spelling(&view.query).ok()?;
-        let mut query = self.with_present_names(&view.query, &spelling, view.referents())?;
+        let mut query = self.with_present_names(&view.query, &[spelling], view.referents())?;
         if view.columns.iter().any(|it| it.name != it.name_in_query) {
             query = with_columns_named(&view, &query);
         }
@@ -34,8 +34,7 @@ impl Mirror {
     /// One that can no longer be bound, and so cannot be run either, is given as it was written.
     pub fn standard_body(&self, routine: &Routine) -> Option<String> {
         let written = routine.standard_text()?;
-        let explicit = (self.catalog().speller)(&self.namespace, &routine.clone().into());
-        let Some(Object::Routine(routine)) = explicit else {
+        let Some(routine) = self.with_explicit_body(routine) else {
             return Some(written.to_owned());
         };
         let (text, bindings) = (routine.standard_text()?, routine.bindings()?);
@@ -43,10 +42,18 @@ impl Mirror {
         self.with_present_names(text, &spelling, bindings.referents())
     }
 
+    /// It has bindings, even if it was stored with none.
+    pub(crate) fn with_explicit_body(&self, routine: &Routine) -> Option<std::rc::Rc<Routine>> {
+        match (self.catalog().speller)(&self.namespace, &routine.clone().into())? {
+            Object::Routine(explicit) => Some(explicit),
+            _ => None,
+        }
+    }
+
     fn with_present_names(
         &self,
         query: &str,
-        spelling: &Spelling,
+        statements: &[Spelling],
         bound: Referents<'_>,
     ) -> Option<String> {
         let mut edits = BTreeMap::new();
@@ -59,9 +66,11 @@ impl Mirror {
                 edits.insert(span.start, (span.end, text));
             }
         }
-        for (number, (span, mention)) in spelling.mentions.iter().enumerate() {
-            if let Some(text) = self.respell(bound, spelling, mention, number) {
-                edits.insert(span.start, (span.end, text));
+        for spelling in statements {
+            for (number, (span, mention)) in spelling.mentions.iter().enumerate() {
+                if let Some(text) = self.respell(bound, spelling, mention, number) {
+                    edits.insert(span.start, (span.end, text));
+                }
             }
         }
         let mut query = query.to_owned();

@@ -236,6 +236,12 @@ impl<'a> Dependencies<'a> {
         let (mirror, catalog) = (self.mirror, self.mirror.catalog());
         for routine in catalog.routines() {
             let address = (super::PG_PROC, routine.oid, 0);
+            // A body that was stored with no bindings is printed from those that it has now.
+            let is_unbound = routine.standard_text().is_some() && routine.bindings().is_none();
+            let bound = is_unbound
+                .then(|| mirror.with_explicit_body(routine))
+                .flatten();
+            let routine = bound.as_ref().unwrap_or(routine);
             for oid in catalog.used_by(routine).chain([routine.schema]) {
                 self.add_object(address, oid);
             }

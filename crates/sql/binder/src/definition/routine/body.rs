@@ -9,7 +9,8 @@ use types::{SqlError, SqlState, Type};
 use super::invalid;
 use super::unbound::without_bindings;
 use crate::definition::editor::Editor;
-use crate::routine::{bind_body, inputs_of};
+use crate::definition::expression::quote_literal;
+use crate::routine::{BoundBody, bind_body, inputs_of};
 use crate::{Bound, ResultColumn, bind_statement, fields_of};
 
 impl Editor<'_> {
@@ -37,7 +38,7 @@ impl Editor<'_> {
                 "SQL function with unquoted function body cannot have polymorphic arguments",
             );
         }
-        let mut body = bind_body(routine, &self.names, None)?;
+        let mut body = self.with_times_apart(bind_body(routine, &self.names, None)?)?;
         self.require_schemas(&body.needs)?;
         self.check_result(routine, body.columns)?;
         if let Body::Standard { text, .. } = &mut body.routine.body {
@@ -47,6 +48,26 @@ impl Editor<'_> {
             true => body.routine,
             false => without_bindings(body.routine),
         })
+    }
+
+    /// Puts a blank after each literal that is read as a time, if its text is also read as something else.
+    /// Which those are shows only when the body is bound with that blank.
+    fn with_times_apart(&self, mut body: BoundBody) -> Bound<BoundBody> {
+        let literals = parser::quoted_literals(body.routine.standard_text().unwrap_or_default())?;
+        for (span, quoted) in literals.into_iter().rev() {
+            if !body.wording.is_torn(&quoted, &self.names.zone) {
+                continue;
+            }
+            let (mut trial, apart) = (body.routine.clone(), quoted + " ");
+            if let Body::Standard { text, .. } = &mut trial.body {
+                text.replace_range(span, &quote_literal(&apart));
+            }
+            let trial = bind_body(&trial, &self.names, None).ok();
+            body = trial
+                .filter(|it| it.wording.is_fleeting(&apart))
+                .unwrap_or(body);
+        }
+        Ok(body)
     }
 
     fn check_plpgsql(&self, text: &str, routine: &Routine) -> Bound<()> {

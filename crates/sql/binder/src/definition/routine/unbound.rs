@@ -23,6 +23,9 @@ use crate::routine::{bind_body, on_path, with_bindings};
 pub struct Unbound {
     stored: Rc<Routine>,
     bound: Routine,
+    /// Whether its owner may look in each schema that it names. Earlier releases asked that of each
+    /// caller instead, and a body that has bindings asks it of none.
+    may_have_bindings: bool,
 }
 
 impl Editor<'_> {
@@ -38,16 +41,27 @@ impl Editor<'_> {
         let mut all = Vec::new();
         for stored in routines.into_iter().flatten().filter(is_unbound).cloned() {
             // One that cannot be bound fails when it is called, and has no meaning to keep.
-            if let Ok(bound) = with_bindings(&stored, self.given.names) {
+            if let Ok(body) = with_bindings(&stored, self.given.names) {
+                let may_have_bindings = self.require_schemas_of(stored.owner, &body.needs).is_ok();
+                let bound = body.routine;
                 Rc::make_mut(&mut self.names.catalog).put(bound.clone().into());
-                all.push(Unbound { stored, bound });
+                all.push(Unbound {
+                    stored,
+                    bound,
+                    may_have_bindings,
+                });
             }
         }
         run(self)?;
         all.iter().try_for_each(|it| self.keep_meaning(it))
     }
 
-    fn keep_meaning(&mut self, Unbound { stored, bound }: &Unbound) -> Bound<()> {
+    fn keep_meaning(&mut self, unbound: &Unbound) -> Bound<()> {
+        let Unbound {
+            stored,
+            bound,
+            may_have_bindings,
+        } = unbound;
         let now = self.catalog().routine(stored.oid).cloned();
         let Some(now) = now.filter(|it| !self.redefined.contains(&it.oid)) else {
             return Ok(());
@@ -56,11 +70,15 @@ impl Editor<'_> {
             body: stored.body.clone(),
             ..Routine::clone(&now)
         };
-        let means_the_same = with_bindings(&unbound, &self.names).is_ok_and(|afresh| {
+        let means_the_same = with_bindings(&unbound, &self.names).is_ok_and(|body| {
+            let afresh = body.routine;
             (afresh.body == bound.body && now.body == bound.body)
                 || self.spelled(&afresh) == self.spelled(&now)
         });
-        if self.stores_bindings() && (!means_the_same || self.rights().acts_as(now.owner)) {
+        if self.stores_bindings()
+            && *may_have_bindings
+            && (!means_the_same || self.rights().acts_as(now.owner))
+        {
             self.touched.insert(now.oid);
         } else if means_the_same {
             Rc::make_mut(&mut self.names.catalog).put(unbound.into());
@@ -125,5 +143,5 @@ fn cannot_keep(routine: &Routine) -> SqlError {
     let (kind, name) = (routine.kind.word(), &routine.name);
     let message = format!("this would change what the body of {kind} \"{name}\" means");
     SqlError::new(SqlState::DEPENDENT_OBJECTS_STILL_EXIST, message)
-        .with_hint("Finalize the cluster's upgrade first.")
+        .with_hint("Finalize the cluster's upgrade, and create the routine again.")
 }

@@ -21,6 +21,6 @@ So a demoted member that is replaced stays a witness for one more entry, as a vo
 
 **Cost.** That one entry.
 
-**Test.** In `demotions`: `one_that_is_ahead_of_the_last_voter_is_elected`, `a_word_helps_though_the_group_has_moved_since_the_last_flush`, `the_rest_serve_at_whatever_step_of_a_replacement_a_voter_dies`
+**Test.** In `demotions`: `a_word_is_asked_for_though_the_voter_that_is_of_no_help_still_answers`, `one_that_is_ahead_of_the_last_voter_is_elected`, `a_word_helps_though_the_group_has_moved_since_the_last_flush`, `the_rest_serve_at_whatever_step_of_a_replacement_a_voter_dies`
 and `a_voter_that_missed_the_end_of_a_replacement_is_not_elected_by_the_replaced`. The planted bugs are `elect-only-a-voter`, `reinstate-by-the-last-flush` and `reinstate-past-a-newcomer`.
 The four cases on real processes pass too. They depend on timing, so the stories take their place in the gate.

@@ -42,6 +42,8 @@ pub struct Cluster {
     pub founding: Cell<Founding>,
     /// An entry that restarted replicas are told was committed.
     pub committed: Cell<Option<(base::Term, u64)>>,
+    /// Whether restarted replicas wait for such word, which never comes.
+    pub awaits_word: Cell<bool>,
     pub register: Rc<RefCell<Register>>,
     /// Whether nodes that start from now on take detours.
     pub has_relays: Cell<bool>,
@@ -115,6 +117,7 @@ impl Cluster {
             plans: [[A, B, C], [B, C, A]].map(|members| Plan::first(&members).into()),
             founding: Cell::new(Founding::Allowed),
             committed: Cell::default(),
+            awaits_word: Cell::default(),
             register: Rc::default(),
             has_relays: Cell::default(),
             settings,
@@ -177,7 +180,7 @@ impl Cluster {
             replica_set: self.replica_set(plan.reached, &plan.holders),
             founding: self.founding.get(),
             committed: self.committed.get(),
-            awaits_word: false,
+            awaits_word: self.awaits_word.get(),
         };
         let toy = Toy {
             group,

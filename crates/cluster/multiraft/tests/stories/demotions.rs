@@ -178,6 +178,21 @@ pub fn off_the_register_a_demoted_member_votes_only_on_an_operators_word() {
     });
 }
 
+#[test]
+fn a_word_is_asked_for_though_the_voter_that_is_of_no_help_still_answers() {
+    tell(&Settings::default(), async |cluster| {
+        cluster.register.borrow_mut().is_read_only = true;
+        freeze_c(cluster).await;
+        cluster.awaits_word.set(true);
+        cluster.restart_empty(A);
+        cluster.machines[C].resume();
+        cluster.assert_no_leader_among(&NODES).await;
+        assert!(cluster.status(B).is_doubted());
+        cluster.replicas(B).vouch(GROUP).unwrap();
+        cluster.commit(5).await;
+    });
+}
+
 /// After `mishap` the group must serve: by itself, or with no register on an operator's word.
 fn tell_both_ways(settings: &Settings, mishap: impl AsyncFn(&Cluster)) {
     for is_read_only in [false, true] {

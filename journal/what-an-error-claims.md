@@ -36,3 +36,4 @@ block: a commit counts until the client has had a tag for it.
 
 `testing/sim/tests/waits/disturbed_calls` draws a routine, runs it undisturbed, and then with a conflict, a cancel, a termination, lost oracles or lost locks
 at each step and at moments in between. The undisturbed run is its model, so it needs no interpreter of its own.
+Its first long run found [one more bug](bugs/gx-handler-swallows-an-outage.md). After that fix, 2,397 seeds passed, with 12 disturbed calls each.

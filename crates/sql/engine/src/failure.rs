@@ -213,6 +213,16 @@ impl Failure {
         TxnError::Interrupted(Interruption::NeedsSnapshot).into()
     }
 
+    /// Whether it may have come of the values that the statement met. The classes are those of
+    /// cardinality, data, constraints, views' check options and PL/pgSQL.
+    pub fn is_of_data(&self) -> bool {
+        self.cause == Cause::Refused
+            && matches!(
+                &self.error.state.code()[..2],
+                "21" | "22" | "23" | "44" | "P0"
+            )
+    }
+
     pub(crate) fn is_of_an_outage(&self) -> bool {
         matches!(self.cause, Cause::Interrupted | Cause::Unavailable)
             && self.error != Self::needs_snapshot().error
@@ -276,6 +286,21 @@ impl Failure {
         match error {
             TxnError::OutcomeUnknown => TxnError::Interrupted(Interruption::LocksLost).into(),
             error => error.into(),
+        }
+    }
+
+    /// A feed's errors are made for a replication connection, and have lost their causes. In a
+    /// statement an outage must be known for one, or a routine's handler would swallow it.
+    pub(crate) fn of_a_feed(failure: impl Into<Self>) -> Self {
+        let failure = failure.into();
+        match (failure.cause, failure.error.state) {
+            (Cause::Refused, SqlState::CANNOT_CONNECT_NOW | SqlState::SERIALIZATION_FAILURE) => {
+                Self {
+                    error: SqlError::new(SqlState::SERIALIZATION_FAILURE, &failure.error.message),
+                    cause: Cause::Interrupted,
+                }
+            }
+            _ => failure,
         }
     }
 

@@ -54,6 +54,10 @@ pub(crate) struct Job {
 pub struct DrawQueue(mpsc::UnboundedSender<Job>);
 
 impl Job {
+    pub fn is_abandoned(&self) -> bool {
+        self.answer.is_closed()
+    }
+
     fn may_merge_with(&self, other: &Self) -> bool {
         let (own, others) = (self.wants.iter(), other.wants.iter());
         self.dating == other.dating && own.map(|it| &it.0).eq(others.map(|it| &it.0))

@@ -65,6 +65,8 @@ pub struct Sights {
     progress: ShardProgress,
     /// Rows that it will hold to its end, and that its snapshot therefore shows as they are.
     held: HashSet<Key>,
+    /// See [`Reader::ignore_found_rows_of`].
+    ignores_found_rows: HashSet<base::TableId>,
     /// Where the snapshot is being moved to, or last was.
     destination: Timestamp,
 }
@@ -119,7 +121,19 @@ impl Sights {
     }
 }
 
+impl Reader {
+    /// Promises that the transaction uses no column of a row of `table` that [`Change::InsertOrFind`]
+    /// finds and does not lock.
+    pub fn ignore_found_rows_of(&self, table: base::TableId) {
+        (self.snapshot).with_sights(|it| it.ignores_found_rows.insert(table));
+    }
+}
+
 impl Snapshot {
+    pub fn ignores_found_rows_of(&self, table: base::TableId) -> bool {
+        self.with_sights(|it| it.ignores_found_rows.contains(&table)) == Some(true)
+    }
+
     /// Its fence with that one's time, unless the snapshot is past it already.
     async fn fence_ahead(&self, shared: &Shared) -> Result<Option<(&Fence, Stamp)>, TxnError> {
         let Some(fence) = self.fence.as_deref() else {

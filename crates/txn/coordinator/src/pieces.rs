@@ -12,6 +12,7 @@ use std::collections::VecDeque;
 use base::{Key, Timestamp};
 use protocol::{Aim, Change, Lock, Written, too_large};
 
+use crate::transaction::RowRead;
 use crate::{Transaction, TxnError};
 
 /// The rows that one list of changes brings back may take as much as this many of the widest.
@@ -65,7 +66,7 @@ impl Transaction {
         &mut self,
         mut snapshot: Timestamp,
         changes: Vec<(Key, Change)>,
-        read: &[Option<(Key, Aim)>],
+        read: &[Option<RowRead>],
     ) -> Result<Vec<Written>, TxnError> {
         let limits = self.shared.host.limits();
         let (mut echoed_bytes, max_echoed_bytes) = (0, MAX_ECHOED_ROWS * limits.row_bytes());

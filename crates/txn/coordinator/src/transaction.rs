@@ -68,6 +68,8 @@ pub struct Transaction {
     pub(crate) statement: Weak<Statement>,
     pub(crate) terms: Terms,
     pub(crate) progress: ShardProgress,
+    /// The slots of the shard that last refused one of its writes.
+    pub(crate) refused_at: Option<SlotRange>,
     /// While it is speculative, its changes are only gathered here.
     pub(crate) gathered: Option<Blind>,
     pub(crate) log: ChangeLog,
@@ -108,6 +110,7 @@ impl Transaction {
             statement: Weak::new(),
             terms: Terms::default(),
             progress: ShardProgress::default(),
+            refused_at: None,
             gathered: None,
             log: ChangeLog::new(&shared.router),
             meter: Meter::default(),
@@ -276,7 +279,8 @@ impl Transaction {
             self.note_table(key.table())?;
             self.log.slot = key.slot();
         }
-        let read = (self.snapshot.read_tracker.as_ref()).map(|_| keys_read_by(&changes));
+        let read =
+            (self.snapshot.read_tracker.as_ref()).map(|_| keys_read_by(&changes, &self.snapshot));
         let read = read.unwrap_or_default();
         if !self.set_aside.is_empty() {
             self.snapshot.note_keys(changes.iter().map(|(key, _)| key));
@@ -332,15 +336,15 @@ impl Transaction {
     }
 
     /// A row that a change has looked at and not kept locked has been read like any other.
-    pub(crate) fn note_write(&mut self, read: &[Option<(Key, Aim)>], answers: &[Option<Written>]) {
+    pub(crate) fn note_write(&mut self, read: &[Option<RowRead>], answers: &[Option<Written>]) {
         for (read, answer) in read.iter().zip(answers) {
-            let (Some((key, aim)), Some(written)) = (read, answer) else {
+            let (Some((key, aim, columns)), Some(written)) = (read, answer) else {
                 continue;
             };
             let is_kept = written.has_changed_row() || matches!(written, Written::Locked(Some(_)));
             if *aim == Aim::Row && !is_kept && !base::planted!("leave-a-passed-row-unnoted") {
                 // At the default level, the columns of a filter that it failed have been noted.
-                let columns = written.row().map_or(ColumnSet::NONE, |_| ColumnSet::ALL);
+                let columns = written.row().map_or(ColumnSet::NONE, |_| *columns);
                 (self.snapshot).note_columns(columns, |read_set| read_set.add_key(key));
             } else if *aim == Aim::NewestRow && self.has_fences() {
                 // The key of a parent tells it nothing of the snapshot.
@@ -353,7 +357,7 @@ impl Transaction {
     }
 
     /// The error of a write may tell of any of its rows. Returns what the client is to be told.
-    async fn note_failure(&mut self, read: &[Option<(Key, Aim)>], error: TxnError) -> TxnError {
+    async fn note_failure(&mut self, read: &[Option<RowRead>], error: TxnError) -> TxnError {
         let stale = match &error {
             TxnError::Duplicate(key) if self.has_fences() => {
                 return self.collide_with(key).await;
@@ -362,7 +366,7 @@ impl Transaction {
             _ => None,
         };
         self.snapshot
-            .note_keys(read.iter().flatten().map(|(key, _)| key));
+            .note_keys(read.iter().flatten().map(|(key, ..)| key));
         if let Some(read_tracker) = &self.snapshot.read_tracker {
             read_tracker.borrow_mut().read_set.has_seen_past_snapshot = true;
         }
@@ -428,14 +432,21 @@ impl Transaction {
         let (_trip, sent) = (self.meter.leave_for(shards), self.shared.host.now());
         let this = &*self;
         let sends = writes.iter_mut().map(|(write, answer)| async move {
-            let wrote = answer.insert(this.send(write).await?);
+            let wrote = answer.insert(
+                this.send(write)
+                    .await
+                    .map_err(|it| (write.route.slots, it))?,
+            );
             (this.shared.acks.borrow_mut()).note(this.id, write.route.slots, wrote);
             Ok(())
         });
         let waited = match try_join_all(sends).await {
             Ok(_) => Duration::ZERO,
-            Err(Refusal::SplitOff(_)) => self.shared.host.now() - sent,
-            Err(refusal) => return Err(refusal),
+            Err((_, Refusal::SplitOff(_))) => self.shared.host.now() - sent,
+            Err((slots, refusal)) => {
+                self.refused_at = Some(slots);
+                return Err(refusal);
+            }
         };
         for (write, answer) in &writes {
             if let Some(wrote) = answer {
@@ -529,13 +540,18 @@ impl Transaction {
     }
 }
 
-/// The key of each change whose answer depends on its row, and on which version of that.
-fn keys_read_by(changes: &[(Key, Change)]) -> Vec<Option<(Key, Aim)>> {
+/// The key of a change whose answer depends on its row, on which version of that, and on which columns.
+pub(crate) type RowRead = (Key, Aim, ColumnSet);
+
+fn keys_read_by(changes: &[(Key, Change)], snapshot: &Snapshot) -> Vec<Option<RowRead>> {
     let key_read = |(key, change): &(Key, Change)| match change {
         Change::Put(_) | Change::Remove(_) => None,
         Change::Lock(lock) if lock.aim == Aim::Key => None,
-        Change::Lock(lock) => Some((key.clone(), lock.aim)),
-        _ => Some((key.clone(), Aim::Row)),
+        Change::Lock(lock) => Some((key.clone(), lock.aim, ColumnSet::ALL)),
+        Change::InsertOrFind(_, None) if snapshot.ignores_found_rows_of(key.table()) => {
+            Some((key.clone(), Aim::Row, ColumnSet::NONE))
+        }
+        _ => Some((key.clone(), Aim::Row, ColumnSet::ALL)),
     };
     changes.iter().map(key_read).collect()
 }

@@ -31,6 +31,7 @@ mod leases;
 mod lock_order;
 mod locked_rows;
 mod locks;
+mod lost_locks;
 mod no_majority;
 mod oracle_log;
 mod privileges;

@@ -37,7 +37,9 @@ fn one_that_has_read_a_changed_row_in_any_way_fails() {
         "SELECT * FROM accounts WHERE id = alice",
         "SELECT count(*) FROM accounts WHERE id <= alice AND id <> bob AND balance > 100",
         "UPDATE accounts SET balance = 0 WHERE id = alice AND balance > 100",
-        "INSERT INTO accounts VALUES (alice, 0) ON CONFLICT DO NOTHING",
+        "INSERT INTO accounts VALUES (alice, 0) ON CONFLICT DO NOTHING; SELECT balance FROM accounts WHERE id = alice",
+        "SAVEPOINT s; INSERT INTO accounts VALUES (alice, 0) ON CONFLICT (id) DO UPDATE SET balance = 0 \
+         WHERE accounts.balance > 100; ROLLBACK TO s",
         "SAVEPOINT s; SELECT FROM accounts WHERE id = alice FOR UPDATE; ROLLBACK TO s",
     ] {
         tell(async |bank| {
@@ -45,6 +47,20 @@ fn one_that_has_read_a_changed_row_in_any_way_fails() {
             assert_eq!(state(teller.add(Bob, 1).await), "40001", "{look}");
         });
     }
+}
+
+/// Only the default level goes by columns, of which DO NOTHING reads none.
+#[test]
+fn so_does_one_at_repeatable_read_that_has_only_collided_with_it() {
+    tell(async |bank| {
+        let mut teller = bank.repeatable_reader().await;
+        let look = "INSERT INTO accounts VALUES (alice, 0) ON CONFLICT DO NOTHING";
+        teller.run(look).await.unwrap();
+        for account in [Alice, Bob] {
+            bank.teller().await.add(account, 5).await.unwrap();
+        }
+        assert_eq!(state(teller.add(Bob, 1).await), "40001");
+    });
 }
 
 #[test]

@@ -229,7 +229,7 @@ fn a_commit_fails_if_its_rollback_to_a_savepoint_has_failed() {
             let twice = format!("{ADD_TO_ALL}; SAVEPOINT s; {ADD_TO_ALL}");
             let mut writer = bank.holder(&twice).await;
             bank.kill_leader(Alice).await;
-            assert_eq!(state(writer.run("SELECT 1 / 0").await), "22012");
+            assert_eq!(state(writer.run("SELECT (").await), "42601");
             assert_eq!(state(writer.run("ROLLBACK TO s").await), "40001");
             match ending {
                 "ROLLBACK" => drop(writer.run(ending).await.unwrap()),

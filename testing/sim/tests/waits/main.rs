@@ -1,5 +1,6 @@
 //! What a statement sees and leaves when it has waited for another transaction's locks.
 
+mod busy_rows;
 mod change_order;
 mod cursors;
 mod databases;

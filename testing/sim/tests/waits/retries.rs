@@ -224,6 +224,28 @@ fn a_transaction_is_given_no_change_twice_and_its_own_rollback_brings_none_back(
 }
 
 #[test]
+fn no_handler_swallows_an_outage_that_a_slots_function_meets() {
+    tell(SCHEMA, async |pair| {
+        make_three_payments(pair).await;
+        let (cluster, host) = (pair.cluster, pair.cluster.host());
+        let mut client = cluster.connect(0).await.unwrap();
+        let level = "SET default_transaction_isolation = 'repeatable read'";
+        client.execute(level).await.unwrap();
+        let poll = block(&format!(
+            "PERFORM pg_sleep(1); UPDATE t SET n = {FRESH} WHERE id = 1; EXCEPTION WHEN OTHERS THEN NULL"
+        ));
+        let outage = async {
+            host.sleep(9 * MOMENT).await;
+            cluster.oracles.iter().for_each(|it| it.pause());
+            host.sleep(150 * MOMENT).await;
+            cluster.heal();
+        };
+        assert_eq!(zip(run(&mut client, &poll), outage).await.0, "DO");
+        assert_eq!(pair.first(SHOW).await, "3 0");
+    });
+}
+
+#[test]
 fn an_error_at_a_sync_arrives_whole_behind_a_deferred_triggers_notice() {
     let trigger = "CREATE FUNCTION refuse() RETURNS trigger LANGUAGE plpgsql AS
             $$ BEGIN RAISE NOTICE 'checking'; RAISE EXCEPTION 'no'; END $$;

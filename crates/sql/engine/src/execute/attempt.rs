@@ -124,19 +124,8 @@ pub fn may_meet_stale_rows(plan: &Plan) -> bool {
 /// The outcome of a run, or a conflict if it may have come of the rows of two moments.
 pub fn unless_mixed<T>(outcome: Result<T, Failure>, statement: &Statement) -> Result<T, Failure> {
     match outcome {
-        Err(failure) if failure.cause != crate::Cause::Refused || !is_of_data(&failure) => {
-            Err(failure)
-        }
+        Err(failure) if !failure.is_of_data() => Err(failure),
         _ if statement.is_mixed() => Err(Failure::mixed_keys()),
         outcome => outcome,
     }
-}
-
-/// Whether it may have come of the values that the statement met. The classes are those of
-/// cardinality, data, constraints, views' check options and PL/pgSQL.
-fn is_of_data(failure: &Failure) -> bool {
-    matches!(
-        &failure.error.state.code()[..2],
-        "21" | "22" | "23" | "44" | "P0"
-    )
 }

@@ -256,6 +256,14 @@ impl Session {
         !is_hopeless && self.session_state.effects.allow_transaction_retry(cause)
     }
 
+    /// Fails if an error [of data](Failure::is_of_data) may have come only of a lost lock.
+    pub async fn confirm_an_error(&self) -> Result<(), Failure> {
+        match &self.transaction {
+            Some(transaction) => Ok(transaction.confirm_locks_after_an_error().await?),
+            None => Ok(()),
+        }
+    }
+
     /// Whether part of its block is durable, though its client has been told of no commit.
     pub fn has_committed_in_part(&self) -> bool {
         self.session_state.effects.has_committed()

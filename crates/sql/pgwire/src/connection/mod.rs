@@ -221,6 +221,7 @@ impl<'a> Connection<'a> {
                 }
                 Ok(()) => {}
                 Err(Error::Statement(failure)) => {
+                    let failure = Box::pin(self.confirmed(failure)).await?;
                     if !self.retry(&mut attempt, failure.cause).await {
                         self.fail(failure.error);
                     }

@@ -14,6 +14,7 @@ use base::Instant;
 use engine::{Cause, Failure};
 use types::SqlState;
 
+use super::statement::{interruptible, interruption};
 use super::{Connection, Progress};
 use crate::error::Error;
 use crate::socket::Mark;
@@ -73,6 +74,26 @@ impl Connection<'_> {
     pub(super) fn time_left(&self) -> Option<Duration> {
         let timeout = self.session.statement_timeout()?;
         Some(timeout.saturating_sub(self.time_spent))
+    }
+
+    /// `failure`, or the loss of a lock that may have caused it. A commit would find that loss, but an
+    /// error ends the transaction without one.
+    pub(super) async fn confirmed(&mut self, failure: Failure) -> Result<Failure, Error> {
+        if !failure.is_of_data() {
+            return Ok(failure);
+        }
+        let host = &self.service.host;
+        let stop = interruption(host, &self.seat, self.time_left());
+        // A cancel that is already due must not displace an error which needs no wait.
+        let stop = async {
+            futures_lite::future::yield_now().await;
+            stop.await
+        };
+        match interruptible(host, self.session.confirm_an_error(), stop, self.input).await {
+            Ok(()) => Ok(failure),
+            Err(Error::Statement(instead)) => Ok(instead),
+            Err(ending) => Err(ending),
+        }
     }
 
     /// Goes back to the start of the transaction that has just failed, if that is safe and may help.

@@ -18,9 +18,9 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use base::{HashMap, Instant, Key, SharedCell, Signal, SlotRange, TxnId};
-use futures_lite::future::zip;
+use futures_lite::future::{or, zip};
 use oracle::{Decision, Stamp, Ticket};
-use protocol::{Aim, Change, Mode, WriteBasis};
+use protocol::{Aim, Change, IfHeld, Lock, Mode, WriteBasis, Written};
 use smallvec::SmallVec;
 use types::Echo;
 
@@ -38,6 +38,8 @@ const MAX_MEMBERS: usize = 128;
 /// How long a proxy waits for its locks. It must outlast a queue of ordinary transactions, since its
 /// members would otherwise join that queue, and keep it long for ever.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(8);
+/// How often it looks meanwhile whether any member is left.
+const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// How long it then waits for its members.
 const MEMBER_TIMEOUT: Duration = Duration::from_millis(250);
 
@@ -209,9 +211,8 @@ impl Coordinator {
     async fn lead_waves(self, rows: AddedRows) {
         let (host, waves) = (&self.0.host, &self.0.waves);
         while !waves.waiting.borrow()[&rows].is_empty() {
-            let proxy = host
-                .timeout(LOCK_TIMEOUT, self.lock_for_a_wave(&rows))
-                .await;
+            let locking = or(self.lock_for_a_wave(&rows), self.deserted(&rows));
+            let proxy = host.timeout(LOCK_TIMEOUT, locking).await;
             let waiting = &mut *waves.waiting.borrow_mut();
             let waiting = waiting.get_mut(&rows).expect("only this task removes them");
             let members = Vec::from_iter(waiting.drain(..waiting.len().min(MAX_MEMBERS)));
@@ -233,14 +234,44 @@ impl Coordinator {
         waves.waiting.borrow_mut().remove(&rows);
     }
 
-    async fn lock_for_a_wave(&self, rows: &AddedRows) -> Option<Transaction> {
-        let start = Stamp::new(self.0.oracle.ticket().await.ok()?.0, self.likely_catalog());
-        let mut proxy = Transaction::new(&self.0, start, WriteBasis::Blind);
-        for row in rows {
-            let lock = Change::lock(Mode::NoKeyUpdate, Aim::Row);
-            proxy.write(vec![(row.clone(), lock)]).await.ok()?;
+    /// Resolves once all who waited for a wave at `rows` have gone.
+    async fn deserted(&self, rows: &AddedRows) -> Option<Transaction> {
+        loop {
+            self.0.host.sleep(LOOK_EVERY).await;
+            if self.0.waves.waiting.borrow()[rows]
+                .iter()
+                .all(Job::is_abandoned)
+            {
+                return None;
+            }
         }
-        Some(proxy)
+    }
+
+    /// A proxy is no session's, and its rows may be those of several transactions. So it waits for a
+    /// running transaction only while it holds nothing: it lets go, and begins again with that row.
+    async fn lock_for_a_wave(&self, rows: &AddedRows) -> Option<Transaction> {
+        let mut rows = rows.clone();
+        'afresh: loop {
+            let start = Stamp::new(self.0.oracle.ticket().await.ok()?.0, self.likely_catalog());
+            let mut proxy = Transaction::new(&self.0, start, WriteBasis::Blind);
+            for place in 0..rows.len() {
+                let if_held = if place == 0 {
+                    IfHeld::Wait
+                } else {
+                    IfHeld::Skip
+                };
+                let (mode, aim) = (Mode::NoKeyUpdate, Aim::Row);
+                let lock = (
+                    rows[place].clone(),
+                    Change::Lock(Lock { mode, aim, if_held }),
+                );
+                if proxy.write(vec![lock]).await.ok()? == [Written::Skipped] {
+                    rows[..=place].rotate_right(1);
+                    continue 'afresh;
+                }
+            }
+            return Some(proxy);
+        }
     }
 
     async fn run_wave(self, mut proxy: Transaction, jobs: Vec<Job>) {

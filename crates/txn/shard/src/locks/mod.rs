@@ -231,6 +231,7 @@ impl Locks {
 
     /// Takes the row from a transaction that has failed before it prepared, and gives its retry what
     /// it wants, ahead of the queue. If that queued afresh it could fail the same way for ever.
+    /// So it could if others got in while it had a weaker lock, and so it inherits the strongest.
     pub fn take_over(
         &mut self,
         key: &Key,
@@ -244,7 +245,12 @@ impl Locks {
             return self.try_take(retry, key, want, Temper::Patient);
         }
         self.amend(key.clone(), |Lock { holders, .. }| {
+            let Held { row_lock, write } = holders.held_by(earlier.txn);
             holders.lower(earlier, Held::default());
+            let is_inherited = |mode: &Mode| *mode > want.mode() && holders.admit(retry, *mode);
+            if let Some(mode) = row_lock.max(write).filter(is_inherited) {
+                holders.grant(key, retry, Want::RowLock(mode));
+            }
             (holders.admit(retry, want.mode())).then(|| holders.grant(key, retry, want))
         })
     }

@@ -4,11 +4,18 @@
 
 use std::rc::Rc;
 
-use protocol::{Attest, Refusal};
+use protocol::{Attest, Caller, Refusal};
 
 use crate::leader::Leader;
 
 pub async fn attest(leader: Rc<Leader>, Attest { txn, progress }: Attest) -> Result<(), Refusal> {
     leader.leadership.confirm().await?;
-    leader.resume(txn, progress)?.check_writing()
+    let caller = Caller {
+        txn,
+        snapshot: txn.start(),
+        progress: Some(progress),
+    };
+    // One whose next write was refused has given its locks up, and not lost them.
+    let why = |lost| leader.refusals.recall(caller, 1).unwrap_or(lost);
+    leader.resume(txn, progress).map_err(why)?.check_writing()
 }

@@ -76,7 +76,10 @@ impl Writer<'_> {
                 Box::pin(self.mark_replacement(key)).await?;
             }
         }
-        let row_lock_if_stale = names_a_row(&change).then(|| self.want(&change).mode());
+        let row_lock_if_stale = match change {
+            Change::InsertOrFind(_, mode) => mode,
+            _ => names_a_row(&change).then(|| self.want(&change).mode()),
+        };
         let kept_change = self.will_retry().then(|| change.clone());
         let outcome = match self.change_held_row(key, change, before, previewed, &[]) {
             Ok(written) => Ok(written),
@@ -136,6 +139,11 @@ impl Writer<'_> {
 
     fn may_refresh(&self) -> bool {
         self.if_locked == IfLocked::Wait(OnConflict::Refresh)
+    }
+
+    /// Whether it may move its snapshot, and has done so before.
+    fn has_refreshed(&self) -> bool {
+        self.may_refresh() && self.caller.snapshot > self.caller.txn.start()
     }
 
     /// Leaves the transaction with what it had of the row `before`, and with `row_lock`.
@@ -263,6 +271,8 @@ impl Writer<'_> {
             Change::Insert(_) | Change::InsertOrFind(_, None) if is_there && will_retry => {
                 !was_there()
             }
+            // It keeps no lock while its snapshot moves, so a busy row would be newer every time.
+            Change::InsertOrFind(_, None) if is_there && self.has_refreshed() => !was_there(),
             Change::Insert(_) => !is_there,
             Change::InsertOrFind(..) => true,
             Change::Lock(_) | Change::Mutate(..) | Change::Put(_) | Change::Remove(_) => false,
@@ -300,7 +310,7 @@ impl Writer<'_> {
             }
             (Change::InsertOrFind(_, mode), Some(row)) => {
                 let mark = mode.map_or(Mark::Nothing, Mark::RowLock);
-                (mark, Written::Existing(row.clone()))
+                (mark, Written::Existing(self.as_seen(target, row)))
             }
             (Change::Put(new), _) => (Mark::Row(new), Written::Mutated),
             (Change::Remove(old), row) if row == Some(&old) => (Mark::Row(None), Written::Mutated),
@@ -329,6 +339,12 @@ impl Writer<'_> {
                 }
             }
         })
+    }
+
+    /// The row that is in an insert's way, as its transaction may be shown it.
+    fn as_seen(&self, target: &Target, newest: &Bytes) -> Bytes {
+        let unseen = target.unseen.filter(|_| self.has_refreshed());
+        (unseen.and_then(|_| self.row_in_snapshot(target.key))).unwrap_or_else(|| newest.clone())
     }
 
     fn judge_mutation(

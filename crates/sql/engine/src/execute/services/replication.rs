@@ -132,7 +132,8 @@ impl Context<'_> {
             let message = "logical decoding output plugin \"pgoutput\" produces binary output, but this function expects textual data";
             return Err(SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, message).into());
         }
-        let (rows, reached) = self.read_changes(&lease, &operands[1..], is_binary).await?;
+        let changes = self.read_changes(&lease, &operands[1..], is_binary).await;
+        let (rows, reached) = changes.map_err(Failure::of_a_feed)?;
         let state = &self.session_state.replication;
         if consumes {
             state.take_up_to(lease, reached);
@@ -210,12 +211,13 @@ impl Context<'_> {
         Ok((rows, end))
     }
 
-    async fn permitted_slots(&self) -> Result<Slots, SqlError> {
+    async fn permitted_slots(&self) -> Result<Slots, Failure> {
         let role = self.services().current_role();
         (self
             .session_state
             .require_replication(self.executor, role, "use replication slots"))
-        .await?;
+        .await
+        .map_err(Failure::of_a_feed)?;
         Ok(self.session_state.slots(self.executor))
     }
 

@@ -189,6 +189,10 @@ impl<'a, S: RowSink> Writer<'a, '_, S> {
             else {
                 continue;
             };
+            if arbiter.is_none() {
+                // Only DO NOTHING leaves such a row unlocked. An index's entry leads to its row.
+                self.cx.run.reader.ignore_found_rows_of(key.table());
+            }
             // The shard knows nothing yet of the changes that are held back.
             match self.cx.held_change_to(&key) {
                 Some(HeldChange::Vacates) if retaken.insert(key.clone()) => {

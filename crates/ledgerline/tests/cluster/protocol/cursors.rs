@@ -117,6 +117,48 @@ fn a_cursor_does_not_show_the_writes_of_a_later_portal_that_is_read_in_parts() {
 }
 
 #[test]
+fn a_portal_shows_no_write_that_a_routine_made_after_its_bind() {
+    let server = Server::shared();
+    let mut client = server.with_accounts("emptied");
+    let empty = "UPDATE emptied SET balance = 0";
+    client.run(&format!(
+        "CREATE FUNCTION empty_it() RETURNS void LANGUAGE sql AS '{empty}';
+         CREATE PROCEDURE do_empty_it() LANGUAGE sql AS '{empty}'"
+    ));
+    client
+        .parse("sum", "SELECT sum(balance) FROM emptied")
+        .sync()
+        .replies();
+    for write in [
+        "SELECT empty_it()",
+        "CALL do_empty_it()",
+        &format!("DO 'BEGIN {empty}; END'"),
+        "FETCH emptier",
+    ] {
+        client.run("BEGIN; DECLARE emptier CURSOR FOR SELECT empty_it()");
+        client.bind("p", "sum", &[]).sync().replies();
+        client.run(write);
+        let replies = client.execute("p", 0).sync().replies();
+        assert_eq!(replies, "(300), SELECT 1, in block", "{write}");
+        client.run("ROLLBACK");
+    }
+}
+
+#[test]
+fn a_routines_cursor_is_a_portal() {
+    let server = Server::shared();
+    let mut client = server.with_accounts("reported");
+    client.run(
+        "BEGIN; DO $$ DECLARE c refcursor := 'c';
+         BEGIN OPEN c FOR SELECT id FROM reported ORDER BY id; END $$",
+    );
+    assert_eq!(
+        client.describe_portal("c").execute("c", 2).sync().replies(),
+        "[id], (1), (2), suspended, in block"
+    );
+}
+
+#[test]
 fn a_cursor_is_a_portal() {
     let server = Server::shared();
     let mut client = with_cursor(&server, "alike");

@@ -101,7 +101,7 @@ impl Run {
         }
     }
 
-    fn keep_view(&self, txn: &mut Transaction) -> Option<coordinator::ReadView> {
+    pub(super) fn keep_view(&self, txn: &mut Transaction) -> Option<coordinator::ReadView> {
         match self.plan_context.reentry.lends_snapshot {
             true => txn.keep_whole_view(&self.reader),
             false => txn.keep_view(&self.reader, &self.plan_context.read),

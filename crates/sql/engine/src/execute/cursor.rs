@@ -92,7 +92,7 @@ impl Executor {
             run.kept.watch = Some(session_state.watches.borrow_mut().start(tables));
         }
         let mut reading = Reading {
-            view: txn.keep_view(&run.reader, &plan.plan_context.read),
+            view: run.keep_view(txn),
             rows: Rows::new(query, &mut run),
             permit: plan.permit.clone(),
             run,

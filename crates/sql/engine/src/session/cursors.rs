@@ -10,7 +10,7 @@ use catalog::Catalog;
 use pg_catalog::OpenCursor;
 use types::{SqlError, SqlState, Value};
 
-use super::{Block, Session};
+use super::{Block, SavepointNumber, Session};
 use crate::catalog::Draft;
 use crate::effects::Effect;
 use crate::engine::Admitted;
@@ -235,9 +235,10 @@ impl Session {
         Ok(cursor)
     }
 
-    /// Takes over the cursor of this name, if a routine has left one open.
-    pub fn adopt_cursor(&mut self, name: &str) -> Option<Rc<Cursor>> {
-        let (columns, rows) = self.session_state.calls.hand_over(name)?;
+    /// Takes over the cursor of this name, if a routine has left one open. With it comes the last
+    /// savepoint that had been set when it was opened.
+    pub fn adopt_cursor(&mut self, name: &str) -> Option<(Rc<Cursor>, SavepointNumber)> {
+        let ((columns, rows), opened_after) = self.session_state.calls.hand_over(name)?;
         let (plan_context, rows) = match rows {
             Remainder::Read(held) => (None, Rows::Lent(held)),
             Remainder::Unread(it) => (Some(it.plan_context().clone()), Rows::Streaming(it)),
@@ -257,7 +258,11 @@ impl Session {
         });
         self.cursors.0.retain(|other| other.strong_count() > 0);
         self.cursors.0.push(Rc::downgrade(&cursor));
-        Some(cursor)
+        Some((cursor, opened_after))
+    }
+
+    pub fn close_cursors_of_routines(&self) {
+        self.session_state.calls.close_cursors();
     }
 
     fn list(&mut self, declare: &Declare) -> Rc<OpenCursor> {

@@ -33,17 +33,23 @@ impl Connection<'_> {
     /// Makes a portal of the cursor that `statement` names, if that is one which a routine has opened.
     pub(super) fn adopt_cursor(&mut self, statement: &Statement) -> Result<(), SqlError> {
         use CursorStatement::{Close, Fetch, Move};
-        if let Statement::Cursor(Fetch(name, _) | Move(name, _) | Close(name)) = statement
-            && let Some(cursor) = self.session.adopt_cursor(name)
-        {
-            let portal = Portal {
-                formats: Formats::default(),
-                stage: Stage::Open(cursor),
-                opened_after: self.session.last_savepoint(),
-            };
-            self.progress.portals.open(name, portal)?;
+        match statement {
+            Statement::Cursor(Fetch(name, _) | Move(name, _) | Close(name)) => self.adopt(name),
+            _ => Ok(()),
         }
-        Ok(())
+    }
+
+    /// The same, for a message that names a portal.
+    pub(super) fn adopt(&mut self, name: &str) -> Result<(), SqlError> {
+        let Some((cursor, opened_after)) = self.session.adopt_cursor(name) else {
+            return Ok(());
+        };
+        let portal = Portal {
+            formats: Formats::default(),
+            stage: Stage::Open(cursor),
+            opened_after,
+        };
+        self.progress.portals.open(name, portal)
     }
 
     pub(super) async fn use_cursor(
@@ -70,6 +76,7 @@ impl Connection<'_> {
             }
             CursorStatement::CloseAll => {
                 self.progress.portals.close_all();
+                self.session.close_cursors_of_routines();
                 CommandTag::Plain("CLOSE CURSOR ALL")
             }
         })
@@ -91,6 +98,7 @@ impl Connection<'_> {
             engine::Charge::default(),
         );
         self.session.refuse_if_failed()?;
+        self.start_other_queries(Some(name)).await?;
         let stage = self.progress.portals.cursor(name)?.stage.clone();
         let count = match unstarted_query(&stage) {
             Some(call) => {
@@ -113,16 +121,12 @@ impl Connection<'_> {
         Ok(())
     }
 
-    /// A portal must show no write that comes after its Bind. Binding takes no snapshot, so each
-    /// query that is waiting is started before `statement` writes, and is then shielded as a cursor.
-    pub(super) async fn start_queries_before(
-        &mut self,
-        statement: &Statement,
-    ) -> Result<(), Error> {
-        if statement.writes().is_some() {
-            for name in self.progress.portals.unstarted_queries() {
-                Box::pin(self.cursor(&name)).await?;
-            }
+    /// A portal must show no write that comes after its Bind. Binding takes no snapshot, so each query
+    /// that is waiting is started first, and is then shielded as a cursor. `running` is the portal of
+    /// what is about to run. Even a query or a fetch may write, by a function.
+    pub(super) async fn start_other_queries(&mut self, running: Option<&str>) -> Result<(), Error> {
+        for name in self.progress.portals.unstarted_queries_but(running) {
+            Box::pin(self.cursor(&name)).await?;
         }
         Ok(())
     }
@@ -135,7 +139,9 @@ impl Connection<'_> {
             return Ok(cursor);
         }
         if let Some(call) = unstarted_query(&stage) {
-            self.start_queries_before(call.prepared.statement()).await?;
+            if call.prepared.statement().writes().is_some() {
+                self.start_other_queries(Some(name)).await?;
+            }
             let cursor = self.open(call).await?;
             (self.progress.portals).advance(name, Stage::Open(cursor.clone()));
             return Ok(cursor);
@@ -160,7 +166,6 @@ impl Connection<'_> {
         wanted: u64,
         rows: &mut Rows<'_>,
     ) -> Result<(Rc<Cursor>, u64), Error> {
-        self.start_queries_before(call.prepared.statement()).await?;
         self.take_turn().await?;
         let timeout = self.time_left();
         let stop = interruption(&self.service.host, &self.seat, timeout);

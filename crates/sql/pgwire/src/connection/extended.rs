@@ -77,6 +77,9 @@ impl Connection<'_> {
     }
 
     pub(super) fn describe(&mut self, target: &Target<'_>) -> Result<(), SqlError> {
+        if let Target::Portal(name) = target {
+            self.adopt(name)?;
+        }
         let (replies, portals) = (&mut self.output.replies, &self.progress.portals);
         match target {
             Target::Statement(name) => {
@@ -93,6 +96,7 @@ impl Connection<'_> {
     }
 
     pub(super) async fn execute(&mut self, name: &str, row_limit: usize) -> Result<(), Error> {
+        self.adopt(name)?;
         let Portal { formats, stage, .. } = self.progress.portals.get(name)?.clone();
         let (statement, rows, tag, is_suspended) = match stage {
             Stage::Ready(statement, parameters) if !is_read_in_part(&statement, row_limit) => {
@@ -106,7 +110,7 @@ impl Connection<'_> {
                     parameters: &parameters,
                 };
                 let mut rows = self.rows_of_portal(&formats, row_limit);
-                let tag = self.run(call, &mut rows).await?;
+                let tag = self.run(Some(name), call, &mut rows).await?;
                 match rows.into_held() {
                     Some(held) => (statement, Bytes::from(held.bytes), tag, true),
                     None => (statement, Bytes::new(), tag, false),
@@ -181,7 +185,10 @@ impl Connection<'_> {
     pub(super) fn close(&mut self, target: &Target<'_>) {
         match target {
             Target::Statement(name) => self.session.close_statement(name),
-            Target::Portal(name) => self.progress.portals.close(name),
+            Target::Portal(name) => {
+                drop(self.session.adopt_cursor(name));
+                self.progress.portals.close(name);
+            }
         }
         self.output.replies.bare(Bare::CloseComplete);
     }

@@ -225,11 +225,15 @@ impl Calls {
         Ok(())
     }
 
-    /// Gives a cursor over to the client: its columns, and the rows that it has yet to come to.
-    pub fn hand_over(&self, name: &str) -> Option<(Vec<crate::ResultColumn>, Remainder)> {
+    /// Gives a cursor over to the client: its columns, the rows that it has yet to come to, and its age.
+    pub fn hand_over(
+        &self,
+        name: &str,
+    ) -> Option<((Vec<crate::ResultColumn>, Remainder), SavepointNumber)> {
         let cursor = self.cursors.borrow_mut().remove(name)?;
         let cursor = Rc::into_inner(cursor).expect("no statement is running");
-        cursor.into_inner().into_remainder()
+        let opened_after = cursor.borrow().opened_after;
+        Some((cursor.into_inner().into_remainder()?, opened_after))
     }
 
     pub fn close_cursors_since(&self, savepoint: SavepointNumber) {

@@ -214,9 +214,7 @@ impl<'a> Nest<'a> {
         }
         if self.session_state.calls.set_transaction_new(false)
             && self.txn.savepoints() == 0
-            && let Some(Statement::Session(SessionStatement::SetTransaction(modes))) =
-                source.statement
-            && let [parser::ast::TransactionMode::Isolation(level)] = modes[..]
+            && let Some(level) = source.statement.and_then(super::procedure::level_set_by)
         {
             return Box::pin(self.begin_at(level))
                 .await

@@ -5,7 +5,7 @@ use coordinator::{Isolation, Transaction};
 use futures_lite::FutureExt as _;
 use parser::ast::Statement;
 use parser::ast::plpgsql::Heading;
-use parser::ast::{IsolationLevel, SetScope};
+use parser::ast::{IsolationLevel, SessionStatement, SetScope, TransactionMode};
 use planner::Plan;
 use types::{SqlError, SqlState, Value};
 
@@ -18,6 +18,26 @@ use crate::execute::{Context, Executor, Parameters, Row, Run};
 use crate::session::Undo;
 use crate::variables::{ISOLATION, Moment};
 use crate::{CommandTag, Failure, RowSink, SessionState};
+
+/// The level that `statement` gives its transaction, if that is all that it does.
+pub(super) fn level_set_by(statement: &Statement) -> Option<IsolationLevel> {
+    match statement {
+        Statement::Session(SessionStatement::SetTransaction(modes))
+            if let [TransactionMode::Isolation(level)] = modes[..] =>
+        {
+            Some(level)
+        }
+        Statement::Session(SessionStatement::Set {
+            name,
+            values: Some(values),
+            ..
+        }) if name.eq_ignore_ascii_case(ISOLATION.name) => {
+            let text = crate::variables::join(name, values);
+            (IsolationLevel::ALL.into_iter()).find(|it| it.name().eq_ignore_ascii_case(&text))
+        }
+        _ => None,
+    }
+}
 
 impl Executor {
     fn nest<'a>(&'a self, session_state: &'a SessionState, txn: &'a mut Transaction) -> Nest<'a> {

@@ -1,0 +1,31 @@
+"""Cursors that routines fetch from."""
+
+from rig import case, expect, waiting
+
+STEP = "CREATE FUNCTION step(c refcursor) RETURNS int LANGUAGE plpgsql AS 'DECLARE n int; BEGIN FETCH c INTO n; RETURN n; END'"
+
+
+@case("promise")
+def a_routine_can_fetch_from_its_clients_cursor(db):
+    """A routine's cursors and its client's are kept apart, and Calls::hand_over (engine/src/execute/routine/calls.rs) goes only one way."""
+    error = db.session().error(STEP, "BEGIN", "DECLARE d CURSOR FOR SELECT 7", "SELECT step('d')")
+    expect(not error, f"the routine's FETCH got {error}")
+
+
+@case("promise")
+def a_statement_that_fetches_from_a_writing_cursor_outlasts_a_race(db):
+    """A retry would undo what the cursor's query wrote, and keep its rows. So Cursor::lasting_reads
+    (engine/src/execute/routine/open_cursor.rs) rules it out."""
+    session, other = db.session(), db.session()
+    session(
+        STEP,
+        "CREATE TABLE t (id int PRIMARY KEY, owner int UNIQUE, n int)",
+        "INSERT INTO t VALUES (1, 1, 0), (2, 2, 0)",
+        "CREATE FUNCTION charge() RETURNS int LANGUAGE sql AS 'UPDATE t SET n = n - 5 WHERE id = 1 RETURNING 5'",
+        "BEGIN ISOLATION LEVEL READ COMMITTED",
+        "DO $$ DECLARE c refcursor := 'c'; BEGIN OPEN c FOR SELECT charge(); END $$",
+    )
+    other("BEGIN", "UPDATE t SET n = n + 1 WHERE id = 2")
+    credit = waiting(session.error, "UPDATE t SET n = n + due FROM step('c') due WHERE owner = 2")
+    other("COMMIT")
+    expect(not credit.result(), f"a statement at READ COMMITTED got {credit.result()}")

@@ -123,6 +123,12 @@ impl Target {
         for (coordinator, address) in self.coordinators.iter().enumerate() {
             match self.connect(coordinator, &[]).await {
                 Ok(_) => return Ok(()),
+                // Something listens there, and is only slow.
+                Err(Error::Io(error))
+                    if error.kind() == io::ErrorKind::TimedOut && listens(address).await =>
+                {
+                    return Ok(());
+                }
                 Err(error) => failures.push(format!("{address}: {error}")),
             }
         }
@@ -131,4 +137,9 @@ impl Target {
             failures.join("; ")
         ))
     }
+}
+
+async fn listens(address: &str) -> bool {
+    let connected = tokio::time::timeout(CONNECT_TIMEOUT, TcpStream::connect(address));
+    matches!(connected.await, Ok(Ok(_)))
 }

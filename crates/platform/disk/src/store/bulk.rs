@@ -130,7 +130,9 @@ mod tests {
         flush(clearing(), 0..1);
         (0..4).for_each(|lot| flush(Batch::default(), (lot * 3000).max(1)..(lot + 1) * 3000));
         let files = store.shared.database.rocks.live_files().unwrap();
-        let at_the_bottom = files.iter().filter(|it| it.level == 6);
+        let at_the_bottom = files
+            .iter()
+            .filter(|it| it.level == 6 && it.column_family_name == Family::Space(SPACE).name());
         assert_eq!(at_the_bottom.map(|it| it.num_entries).sum::<u64>(), 24_002);
 
         flush(clearing(), 12_000..15_000);

@@ -117,7 +117,9 @@ mod tests {
         }
         scrub(&store).unwrap();
         let files = store.shared.database.rocks.live_files().unwrap();
-        let newest = files.iter().map(|it| &it.name[1..]).max().unwrap();
+        let of_rows = (files.iter())
+            .filter(|it| it.column_family_name == Family::Space(Space::Latest).name());
+        let newest = of_rows.map(|it| &it.name[1..]).max().unwrap();
         let path = folder.join("store").join(newest);
         let mut bytes = fs::read(&path).unwrap();
         bytes[2_000_000] ^= 1;

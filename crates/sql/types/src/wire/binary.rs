@@ -42,10 +42,7 @@ pub(super) fn read(ty: Type, mut bytes: &[u8]) -> Result<Value, SqlError> {
         Type::SmallInt => Value::Integer(i16::from_be_bytes(take(rest)?).into()),
         Type::Integer => Value::Integer(int4(rest)?.into()),
         Type::BigInt => Value::Integer(int8(rest)?),
-        Type::Xid8 => match int8(rest)? {
-            id @ 0.. => Value::Integer(id),
-            _ => return Err(invalid("an xid8 must be below 2^63")),
-        },
+        Type::Xid8 => Value::Integer(xid8(rest)?),
         Type::Oid
         | Type::RegClass
         | Type::RegType
@@ -66,15 +63,7 @@ pub(super) fn read(ty: Type, mut bytes: &[u8]) -> Result<Value, SqlError> {
         Type::Time => Time::new(int8(rest)?)?.into(),
         Type::Timestamp => Value::Timestamp(timestamp(rest)?),
         Type::TimestampTz => Value::TimestampTz(timestamp(rest)?),
-        Type::Interval => {
-            let (micros, days, months) = (int8(rest)?, int4(rest)?, int4(rest)?);
-            Interval {
-                months,
-                days,
-                micros,
-            }
-            .into()
-        }
+        Type::Interval => interval(rest)?.into(),
         Type::Record => return Err(anonymous_input()),
         Type::Array(_) | Type::Int2Vector | Type::OidVector => read_array(ty, rest)?.into(),
     };
@@ -90,6 +79,22 @@ fn int4(bytes: &mut &[u8]) -> Result<i32, SqlError> {
 
 fn int8(bytes: &mut &[u8]) -> Result<i64, SqlError> {
     take(bytes).map(i64::from_be_bytes)
+}
+
+fn xid8(bytes: &mut &[u8]) -> Result<i64, SqlError> {
+    match int8(bytes)? {
+        id @ 0.. => Ok(id),
+        _ => Err(invalid("an xid8 must be below 2^63")),
+    }
+}
+
+fn interval(bytes: &mut &[u8]) -> Result<Interval, SqlError> {
+    let (micros, days, months) = (int8(bytes)?, int4(bytes)?, int4(bytes)?);
+    Ok(Interval {
+        months,
+        days,
+        micros,
+    })
 }
 
 fn timestamp(bytes: &mut &[u8]) -> Result<Timestamp, SqlError> {

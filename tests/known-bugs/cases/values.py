@@ -30,9 +30,7 @@ def a_row_that_a_before_trigger_returns_is_held_to_its_columns_types(db):
 
 @case("wrong")
 def a_field_of_a_record_keeps_its_columns_scale_and_domain(db):
-    """`assign_row` (sql/engine/src/execute/routine/plpgsql/variables.rs) makes a record of `Field`s, which hold a bare type with no
-    modifier or domain (`fields`, routine/convert.rs). So `find_field` takes numeric(12, 2) for numeric, and an assignment to the field
-    neither rounds nor checks. A variable of the table's own row type is right."""
+    """An assignment to a field of a `record` rounds and checks, as with a variable of the table's own row type."""
     session = db.session()
     session(*WALLETS, "INSERT INTO wallets VALUES (1, 100, 100, 'USD')")
     for declared in ("wallets%ROWTYPE", "record"):
@@ -45,8 +43,7 @@ def a_field_of_a_record_keeps_its_columns_scale_and_domain(db):
 
 @case("wrong")
 def return_query_gives_no_value_that_its_functions_result_type_forbids(db):
-    """`return_query` (sql/engine/src/execute/routine/plpgsql/results.rs) compares bare types, by `check_structure`, and converts nothing,
-    though RETURN NEXT does. PostgreSQL refuses such a query with 42804. Converting its rows would do too."""
+    """RETURN QUERY converts its rows to its function's result type, or refuses them, as PostgreSQL does."""
     session = db.session()
     session(*WALLETS, "INSERT INTO wallets VALUES (1, 100, 100, 'USD')")
     query = "SELECT id, price / 3, balance - 300, currency FROM wallets"
@@ -58,8 +55,7 @@ def return_query_gives_no_value_that_its_functions_result_type_forbids(db):
 
 @case("wrong")
 def a_polymorphic_function_holds_its_result_to_the_domain_that_it_was_given(db):
-    """A domain is only a modifier of its base type, and `anyelement` is resolved to the bare type of its argument. So the result,
-    which in PostgreSQL is of the domain, is neither rounded nor checked."""
+    """`anyelement` stands for the domain of its argument, so the result is rounded and checked."""
     session = db.session()
     session(*WALLETS, "INSERT INTO wallets VALUES (1, 100, 100, 'USD')")
     for ty in ("cash", "anyelement"):

@@ -14,6 +14,8 @@ use crate::scope::Typed;
 /// What a statement takes and what it gives.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Description {
+    /// Those of its only column, if that is a `record` whose fields are known.
+    pub field_modifiers: Option<crate::FieldModifiers>,
     pub parameters: Vec<Type>,
     /// The base type of each parameter that a domain of intervals reads. Its fields say what a bare number counts.
     pub interval_fields: BTreeMap<usize, (Type, Modifier)>,

@@ -49,8 +49,8 @@ pub use inputs::Inference;
 pub use query::{ViewQuery, view_query};
 pub use relation::upkeep;
 pub use routine::{
-    Environment, ValueType, VariableName, bind_in_body, conversion, declared_type, fields_of,
-    row_type_of, support_call,
+    Environment, FieldModifiers, ValueType, VariableName, bind_in_body, conversion, declared_type,
+    fields_of, read_templates, row_type_of, support_call,
 };
 pub use type_name::{named_type, parameter_type};
 pub use write::{
@@ -135,6 +135,10 @@ fn bind_with(
 ) -> Bound<BoundStatement> {
     let mut scope = Scope::new(names, &mut inputs);
     let (mut work, columns) = bind(&mut scope).map_err(|it| type_name::name_types(names, it))?;
+    let field_modifiers = match columns.as_deref() {
+        Some([only]) => scope.field_modifiers(only),
+        _ => None,
+    };
     let needs = scope.take_needs();
     let nested = scope.finish(work.relation_mut());
     let (slots, time_literals) = (inputs.count(), inputs.time_literals);
@@ -148,6 +152,7 @@ fn bind_with(
     }
     Ok(BoundStatement {
         description: Description {
+            field_modifiers,
             parameters,
             interval_fields,
             columns,

@@ -48,6 +48,14 @@ impl Scope<'_> {
         Modifier::from_number(index.try_into().ok()?)
     }
 
+    /// Those of a column's fields, if it is a `record` whose fields are all known.
+    pub fn field_modifiers(&self, column: &ResultColumn) -> Option<crate::FieldModifiers> {
+        let index = column.modifier.filter(|_| column.ty == Type::Record)?;
+        let kind = self.records.get(usize::try_from(index.number()).ok()?)?;
+        let whole = crate::ValueType::of_rows(kind.fields.iter().map(|it| &it.column));
+        whole.field_modifiers.filter(|it| it.len() == kind.width)
+    }
+
     /// Each field of `value`, if it is a record whose fields are known.
     pub fn fields(&mut self, value: &Typed) -> Bound<Option<Vec<(Typed, ResultColumn)>>> {
         self.fields_named(value, None)

@@ -269,6 +269,10 @@ impl Resolver {
         (!ty.is_row() || domain.is_some()).then(|| found.oid())
     }
 
+    pub fn cluster_version(&self) -> base::ClusterVersion {
+        self.names.cluster_version
+    }
+
     pub fn is_superuser(&self) -> bool {
         (self.names.catalog.rights(self.names.actor.current)).is_superuser()
     }

@@ -30,6 +30,7 @@ mod partition;
 mod permit;
 mod protection;
 mod publication;
+mod reshape;
 mod rights;
 mod role;
 mod router;

@@ -82,6 +82,9 @@ impl Editor<'_> {
             );
             return Err(SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, message).with_hint(hint));
         }
+        if name == to {
+            return Ok(());
+        }
         check_name(table, to)?;
         (self.catalog().copies_of(table, *oid).iter()).try_for_each(|it| check_name(it.0, to))?;
         self.change_with_copies(table, *oid, |all, place| all[place].name = to.to_owned());

@@ -3,11 +3,10 @@
 use catalog::{Column, Extent, Parameter, Privileges, Routine, RoutineKind, RoutineType};
 use parser::ast::{Call, CallArguments, Expression, QualifiedName, TypeName};
 use types::signature::{self, Pattern};
-use types::{
-    Expr, Field, Operation, Record, RoutineCall, Service, SqlError, SqlState, Type, Value,
-};
+use types::{Expr, Modifier, Operation, RoutineCall, Service, SqlError, SqlState, Type, Value};
 
 use super::overloads::{Reading, choose, passed};
+use super::template::template;
 use crate::algebra::Relation;
 use crate::call::wrong_kind;
 use crate::coerce::types_of;
@@ -19,14 +18,8 @@ struct Applied {
     /// As a [`RoutineCall`] has them.
     operands: Vec<Expr>,
     returns: Type,
+    modifier: Option<Modifier>,
     outputs: Vec<ResultColumn>,
-}
-
-/// A record of nulls, which carries its fields' types to whoever runs the call.
-fn template(fields: impl Iterator<Item = Field>) -> Bound<Expr> {
-    let fields = Vec::from_iter(fields);
-    let nulls = vec![Value::Null; fields.len()];
-    Ok(Expr::Constant(Record::new(fields.into(), nulls)?.into()))
 }
 
 impl Scope<'_> {
@@ -154,7 +147,7 @@ impl Scope<'_> {
         let modifier = if routine.returns_outputs() {
             self.record_modifier(applied.outputs)
         } else {
-            routine.returns.modifier()
+            applied.modifier
         };
         Ok(Typed {
             modifier,
@@ -166,6 +159,8 @@ impl Scope<'_> {
         let (routine, parameters) = (&*reading.routine, passed(&reading.routine));
         self.need_to_call(routine);
         let (mut patterns, mut types) = (reading.patterns.clone(), types_of(&arguments));
+        let domains = self.domains_given(&patterns, &arguments);
+        let modifier_of = |ty: RoutineType| ty.modifier().or(domain_for(ty.pattern(), &domains));
         let mut given = vec![Vec::new(); parameters.len()];
         (reading.places.iter().zip(arguments)).for_each(|(place, it)| given[*place].push(it));
         for (parameter, _) in parameters.iter().zip(&given).filter(|it| it.1.is_empty()) {
@@ -181,24 +176,34 @@ impl Scope<'_> {
             .filter(|it| it.1.0.mode.is_input())
         {
             let ty = settle(parameter.ty.pattern())?;
-            fields.push(Field::unnamed(place, ty));
-            operands.push(match reading.gathers && place + 1 == parameters.len() {
+            let domain = domain_for(parameter.ty.pattern(), &domains);
+            fields.push(ResultColumn {
+                modifier: domain,
+                ..ResultColumn::new(&types::Field::unnamed(place, ty).name, ty)
+            });
+            let is_fitted = given.iter().all(|it| it.ty.is_some())
+                && (!given.is_empty() || self.marks_omissions);
+            let operand = match reading.gathers && place + 1 == parameters.len() {
                 true => {
                     let elements = given.into_iter().map(|it| self.convert(it, ty.scalar()));
                     Expr::Apply(Operation::Array(ty), elements.collect::<Bound<_>>()?)
                 }
                 false => self.argument_bound(parameter, ty, given)?,
+            };
+            operands.push(match domain.is_none() || is_fitted {
+                true => operand,
+                false => self.fit_argument(Typed::new(operand, ty), parameter, (ty, domain))?,
             });
         }
         if routine.is_polymorphic() {
-            operands.push(template(fields.into_iter())?);
+            operands.extend(template(&fields)?);
         }
         let outputs = routine
             .outputs()
             .zip(routine.output_names())
             .map(|(it, name)| {
                 Ok(ResultColumn {
-                    modifier: it.ty.modifier(),
+                    modifier: modifier_of(it.ty),
                     ..ResultColumn::new(&name, settle(it.ty.pattern())?)
                 })
             });
@@ -206,7 +211,45 @@ impl Scope<'_> {
             operands,
             outputs: outputs.collect::<Bound<_>>()?,
             returns: settle(routine.returns.pattern())?,
+            modifier: modifier_of(routine.returns),
         })
+    }
+
+    /// For each argument whose type is known, its pattern and its domain. To `anyarray` that is the
+    /// domain of its elements, and a domain over an array is just that array.
+    fn domains_given(
+        &self,
+        patterns: &[Pattern],
+        arguments: &[Typed],
+    ) -> Vec<(Pattern, Option<Modifier>)> {
+        let domain = |(&pattern, argument): (&Pattern, &Typed)| {
+            let ty = argument.ty?;
+            let base = self.resolver.domain_base(ty, argument.modifier);
+            let counts = match pattern {
+                Pattern::AnyArray | Pattern::AnyCompatibleArray => base == Some(ty.scalar()),
+                _ => base.is_some(),
+            };
+            Some((
+                pattern,
+                argument
+                    .modifier
+                    .filter(|_| counts && self.may_carry_modifiers()),
+            ))
+        };
+        patterns.iter().zip(arguments).filter_map(domain).collect()
+    }
+
+    fn fit_argument(
+        &mut self,
+        value: Typed,
+        parameter: &Parameter,
+        (ty, modifier): (Type, Option<Modifier>),
+    ) -> Bound<Expr> {
+        let column = Column {
+            modifier,
+            ..Column::new(&parameter.name, ty)
+        };
+        self.assign(value, &column)
     }
 
     fn argument_bound(
@@ -217,13 +260,7 @@ impl Scope<'_> {
     ) -> Bound<Expr> {
         match given.pop() {
             Some(row) if ty == Type::Record && row.ty.is_some() => Ok(row.expr),
-            Some(value) => self.assign(
-                value,
-                &Column {
-                    modifier: parameter.ty.modifier(),
-                    ..Column::new(&parameter.name, ty)
-                },
-            ),
+            Some(value) => self.fit_argument(value, parameter, (ty, parameter.ty.modifier())),
             None => self.omitted_argument(parameter, ty),
         }
     }
@@ -282,7 +319,7 @@ impl Scope<'_> {
                 ..ResultColumn::new(name, ty)
             });
         }
-        operands.push(template(columns.iter().map(ResultColumn::field))?);
+        operands.extend(template(&columns)?);
         Ok(Some(Typed {
             modifier: self.record_modifier(columns),
             ..Typed::new(Expr::Apply(operation, operands), Type::Record)
@@ -327,6 +364,7 @@ impl Scope<'_> {
             operands,
             outputs,
             returns: _,
+            modifier: _,
         } = self.apply_routine(&reading, arguments)?;
         row.extend(operands);
         Ok((
@@ -334,6 +372,13 @@ impl Scope<'_> {
             Some(outputs).filter(|it| !it.is_empty()),
         ))
     }
+}
+
+/// The domain that a polymorphic type stands for, if all the arguments that are tied to it have that one.
+fn domain_for(wanted: Pattern, given: &[(Pattern, Option<Modifier>)]) -> Option<Modifier> {
+    let mut tied = given.iter().filter(|it| it.0.is_tied_to(wanted));
+    let first = tied.next()?.1;
+    first.filter(|_| tied.all(|it| it.1 == first))
 }
 
 fn check_kind(routine: &Routine, name: &QualifiedName, is_plain: bool) -> Bound<()> {

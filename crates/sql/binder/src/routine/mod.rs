@@ -3,10 +3,14 @@
 mod call;
 mod overloads;
 mod standard;
+mod template;
 mod types;
 mod variables;
 
-pub use self::types::{ValueType, conversion, declared_type, fields_of, row_type_of};
+pub use self::types::{
+    FieldModifiers, ValueType, conversion, declared_type, fields_of, row_type_of,
+};
 pub use call::support_call;
 pub use standard::{BoundBody, bind_body, bind_in_body, inputs_of, on_path, with_bindings};
+pub use template::read_templates;
 pub use variables::{Environment, VariableName};

@@ -21,7 +21,11 @@ pub struct ValueType {
     pub modifier: Option<Modifier>,
     /// Those of a `record`, once they are known.
     pub fields: Option<Arc<[Field]>>,
+    /// One for each of those, if it is known where its value came from.
+    pub field_modifiers: Option<FieldModifiers>,
 }
+
+pub type FieldModifiers = Arc<[Option<Modifier>]>;
 
 impl From<Type> for ValueType {
     fn from(ty: Type) -> Self {
@@ -37,7 +41,30 @@ impl ValueType {
             ty,
             modifier,
             fields: None,
+            field_modifiers: None,
         }
+    }
+
+    /// That of the record which each row with these columns makes.
+    pub fn of_rows<'c>(columns: impl IntoIterator<Item = &'c ResultColumn>) -> Self {
+        let describe = |it: &ResultColumn| (it.field(), Self::new(it.ty, it.modifier).modifier);
+        let (fields, modifiers): (Vec<_>, Vec<_>) = columns.into_iter().map(describe).unzip();
+        Self {
+            fields: Some(fields.into()),
+            field_modifiers: Some(modifiers.into()),
+            ..Type::Record.into()
+        }
+    }
+
+    /// The names and the types of a `record`'s fields, once they are known.
+    pub fn typed_fields(&self) -> Option<Vec<(String, Self)>> {
+        let modifier = |place: usize| *self.field_modifiers.as_ref()?.get(place)?;
+        let fields = self.fields.as_ref()?.iter().enumerate();
+        Some(
+            fields
+                .map(|(place, it)| (it.name.clone(), Self::new(it.ty, modifier(place))))
+                .collect(),
+        )
     }
 
     pub fn is_row(&self) -> bool {

@@ -84,16 +84,13 @@ impl Scope<'_> {
     }
 
     fn variable(&mut self, slot: Slot) -> Typed {
-        let ValueType {
-            ty,
-            modifier,
-            fields,
-        } = self.environment().expect("it was found there").types[slot].clone();
-        let columns = fields.map(|all| {
-            all.iter()
-                .map(|it| ResultColumn::new(&it.name, it.ty))
-                .collect()
-        });
+        let whole = &self.environment().expect("it was found there").types[slot];
+        let (ty, modifier) = (whole.ty, whole.modifier);
+        let column = |(name, it): (String, ValueType)| ResultColumn {
+            modifier: it.modifier,
+            ..ResultColumn::new(&name, it.ty)
+        };
+        let columns = (whole.typed_fields()).map(|all| all.into_iter().map(column).collect());
         Typed {
             modifier: columns.map_or(modifier, |it| self.record_modifier(it)),
             ..Typed::new(Expr::Parameter(self.inputs.parameter_for(slot, ty)), ty)

@@ -384,5 +384,6 @@ fn describe_unbound(
         time_literals: TimeLiterals::Absolute,
         preparation: None,
         is_beside_a_migration: false,
+        field_modifiers: None,
     })
 }

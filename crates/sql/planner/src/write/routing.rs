@@ -8,7 +8,7 @@ use std::rc::Rc;
 
 use base::Key;
 use catalog::{Catalog, Index, IndexState, Leaf, Oid, Router, Table, TriggerEvent};
-use types::{SqlError, Value};
+use types::{SqlError, SqlState, Value};
 
 use super::{Method, Rewrite, Target, Upsert, Write};
 use crate::{Firings, Reentry};
@@ -87,6 +87,21 @@ impl Write {
             place,
             leaf: Some(&routing.router.leaves[place]),
         })
+    }
+
+    /// The same for a new row. If the named table is a partition too, that must take it.
+    pub fn home_for_new(&self, row: &[Value]) -> Result<Home<'_>, SqlError> {
+        let table = &self.target.table;
+        if let (Some(_), Some(partition)) = (&self.routing, &table.partition)
+            && !partition.takes(row)?
+        {
+            let message = format!(
+                "new row for relation \"{}\" violates partition constraint",
+                table.name
+            );
+            return Err(SqlError::new(SqlState::CHECK_VIOLATION, message).with_table(&table.name));
+        }
+        self.home_of(row)
     }
 
     /// The key under which a row of the named table is stored.

@@ -66,6 +66,18 @@ impl Ties {
     }
 }
 
+impl Pattern {
+    /// Whether both are polymorphic, and stand for one type or for an array of it.
+    pub fn is_tied_to(self, other: Self) -> bool {
+        let is_compatible = |it| match it {
+            Self::Exactly(_) | Self::Any | Self::Printed => None,
+            Self::AnyElement | Self::AnyNonArray | Self::AnyEnum | Self::AnyArray => Some(false),
+            Self::AnyCompatible | Self::AnyCompatibleArray => Some(true),
+        };
+        is_compatible(self).is_some() && is_compatible(self) == is_compatible(other)
+    }
+}
+
 pub fn array_of(element: Type) -> Result<Type, SqlError> {
     element
         .array()

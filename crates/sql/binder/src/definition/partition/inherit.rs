@@ -202,21 +202,33 @@ impl Editor<'_> {
 
     /// Gives a table's descendants one of its indexes, constraints or triggers.
     pub fn hand_down(&mut self, table: Oid, part: Oid) -> Bound<()> {
-        let parent = self.table(table);
-        let partitions = Vec::from_iter(self.catalog().partitions_of(&parent).map(|it| it.oid));
-        (partitions.into_iter()).try_for_each(|it| self.inherit(&parent, part, it))
+        self.hand_down_as(table, part, None)
     }
 
-    /// Gives it to one partition, and to those of that.
-    pub(super) fn inherit(&mut self, parent: &Table, part: Oid, child: Oid) -> Bound<()> {
+    fn hand_down_as(&mut self, table: Oid, part: Oid, name: Option<&str>) -> Bound<()> {
+        let parent = self.table(table);
+        let partitions = Vec::from_iter(self.catalog().partitions_of(&parent).map(|it| it.oid));
+        (partitions.into_iter()).try_for_each(|it| self.inherit(&parent, (part, name), it))
+    }
+
+    /// Gives it to one partition, and to those of that. A constraint comes with the name that it had
+    /// at the top, since a level in between may have had to give it another.
+    pub(super) fn inherit(
+        &mut self,
+        parent: &Table,
+        (part, name): (Oid, Option<&str>),
+        child: Oid,
+    ) -> Bound<()> {
         let translation = Translation(parent.positions_in(&self.table(child)));
         // The constraint of a key comes with its index.
         let constraint =
             (parent.constraints.iter()).find(|it| it.oid == part && it.index().is_none());
+        let name = name.or(constraint.map(|it| &*it.name));
         let copy = if let Some(index) = parent.index(part) {
             self.inherit_index(parent, translation.index(index), child)?
         } else if let Some(constraint) = constraint {
             let copy = Constraint {
+                name: name.unwrap_or_default().to_owned(),
                 rule: translation.rule(&constraint.rule),
                 comment: None,
                 ..constraint.clone()
@@ -231,7 +243,7 @@ impl Editor<'_> {
         } else {
             return Ok(());
         };
-        self.hand_down(child, copy)
+        self.hand_down_as(child, copy, name)
     }
 
     /// `copy` still has the OID of the parent's. It takes the place of any earlier copy, and of one by
@@ -274,6 +286,20 @@ impl Editor<'_> {
         let oid = match place {
             Some(place) => {
                 let own = &mut child.constraints[place];
+                if own.condition().is_some()
+                    && (own.is_no_inherit || copy.is_validated && !own.is_validated)
+                {
+                    let kind = if own.is_no_inherit {
+                        "non-inherited"
+                    } else {
+                        "NOT VALID"
+                    };
+                    let message = format!(
+                        "constraint \"{}\" conflicts with {kind} constraint on relation \"{}\"",
+                        own.name, child.name
+                    );
+                    return refuse(SqlState::INVALID_OBJECT_DEFINITION, message);
+                }
                 own.is_validated |= copy.is_validated;
                 own.oid
             }

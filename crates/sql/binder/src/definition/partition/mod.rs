@@ -96,7 +96,8 @@ impl Editor<'_> {
         };
         self.change_table(child, |_, it| it.partition = Some(partition));
         super::trigger::check_no_transition_tables(&above)?;
-        (inherit::parts(&above).into_iter()).try_for_each(|it| self.inherit(&above, it, child))
+        (inherit::parts(&above).into_iter())
+            .try_for_each(|it| self.inherit(&above, (it, None), child))
     }
 
     fn check_attachable(&self, parent: &Table, child: &Table) -> Bound<()> {

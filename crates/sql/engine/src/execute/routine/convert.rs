@@ -50,6 +50,19 @@ pub(super) fn check_structure(
 }
 
 impl Nest<'_> {
+    /// A result that has just been worked out, with its rows as the calling statement knows their types.
+    pub(super) async fn for_caller(
+        &self,
+        (value, ty): Typed,
+        invocation: &super::Invocation,
+    ) -> Result<Typed, Failure> {
+        if !ty.scalar().is_row() {
+            return Ok((value, ty));
+        }
+        let now = Box::pin(self.catalog()).await?;
+        Ok((invocation.catalog.reshape(&value, ty, &now)?, ty))
+    }
+
     pub(super) async fn convert(
         &mut self,
         (value, from): Typed,
@@ -94,6 +107,7 @@ impl Nest<'_> {
             variables: &[Variable {
                 value,
                 late: None,
+                catalog: None,
                 ty: from.into(),
             }],
             bind: &|_, names| binder::conversion(names, from, to),

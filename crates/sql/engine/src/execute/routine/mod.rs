@@ -64,6 +64,8 @@ struct Variable {
     /// If present, this stands in for the value until a blind commit.
     late: Option<Box<crate::execute::write::Field>>,
     ty: ValueType,
+    /// That in which it was given its value, if that may hold rows. A row has its fields by place.
+    catalog: Option<Rc<Catalog>>,
 }
 
 /// One call of a routine, with every polymorphic type settled.
@@ -93,11 +95,31 @@ impl Variable {
             value,
             late: None,
             ty,
+            catalog: None,
+        }
+    }
+
+    fn may_hold_rows(&self) -> bool {
+        self.ty.ty.scalar().is_row() && !self.value.is_null()
+    }
+
+    /// Its value, for a statement that was planned in `catalog`.
+    fn value_in(&self, catalog: &Rc<Catalog>) -> Result<Value, SqlError> {
+        match &self.catalog {
+            Some(then) => catalog.reshape(&self.value, self.ty.ty, then),
+            None => Ok(self.value.clone()),
         }
     }
 }
 
 impl Invocation {
+    /// For the variables that hold what its caller has given it.
+    fn note_catalog(&self, variables: &mut [Variable]) {
+        for variable in variables.iter_mut().filter(|it| it.may_hold_rows()) {
+            variable.catalog = Some(self.catalog.clone());
+        }
+    }
+
     fn may_return_late_as(&self, ty: Type) -> bool {
         self.may_return_late && self.returns == ty.into() && !self.returns.is_row()
     }
@@ -113,25 +135,27 @@ impl Invocation {
             RoutineKind::Aggregate => 1,
             _ => routine.inputs().count(),
         };
-        let mut templates = operands
-            .split_off(count)
-            .into_iter()
-            .filter_map(|it| match it {
-                Value::Record(it) => Some(it.fields().clone()),
-                _ => None,
-            });
+        let templates = operands.split_off(count);
+        let mut templates = binder::read_templates(&templates);
         let given = routine.is_polymorphic().then(|| templates.next()).flatten();
-        let settle = |ty: RoutineType| {
-            let settled = match (ty.pattern(), &given) {
-                (signature::Pattern::Exactly(ty), _) => ty,
-                (wanted, given) => {
-                    let patterns = Vec::from_iter(routine.inputs().map(|it| it.ty.pattern()));
-                    let given =
-                        Vec::from_iter(given.iter().flat_map(|it| it.iter()).map(|it| Some(it.ty)));
-                    signature::instantiate(wanted, &patterns, &given)?
-                }
-            };
-            Ok::<_, SqlError>(ValueType::new(settled, ty.modifier()))
+        let settle = |ty: RoutineType| match ty.pattern() {
+            signature::Pattern::Exactly(exact) => {
+                Ok::<_, SqlError>(ValueType::new(exact, ty.modifier()))
+            }
+            wanted => {
+                let patterns = Vec::from_iter(routine.inputs().map(|it| it.ty.pattern()));
+                let given = || given.iter().flatten().map(|it| &it.1);
+                let types = Vec::from_iter(given().map(|it| Some(it.ty)));
+                let mut tied = patterns
+                    .iter()
+                    .zip(given())
+                    .filter(|it| it.0.is_tied_to(wanted));
+                let domain = tied.find_map(|it| it.1.modifier);
+                Ok(ValueType::new(
+                    signature::instantiate(wanted, &patterns, &types)?,
+                    domain,
+                ))
+            }
         };
         let types = routine
             .parameters
@@ -141,12 +165,7 @@ impl Invocation {
         let returns = settle(routine.returns)?;
         let outputs = (routine.parameters.iter().zip(&types)).filter(|it| it.0.mode.is_output());
         let fields = match templates.next() {
-            Some(defined) => Some(
-                defined
-                    .iter()
-                    .map(|it| (it.name.clone(), it.ty.into()))
-                    .collect(),
-            ),
+            Some(defined) => Some(defined),
             None if routine.returns_outputs() => Some(
                 routine
                     .output_names()

@@ -8,7 +8,7 @@ use catalog::{Catalog, Namespace};
 use coordinator::{Isolation, Transaction};
 use parser::ast::{SessionStatement, SetScope, Statement};
 use planner::{Node, Plan, Root};
-use types::{Expr, SqlError, SqlState, Type, Value};
+use types::{Expr, SqlError, SqlState, Type};
 
 use super::blind::Needed;
 use super::cache::{Planned, Site};
@@ -53,6 +53,7 @@ impl Outcome {
             time_literals: binder::TimeLiterals::Absolute,
             preparation: None,
             is_beside_a_migration: false,
+            field_modifiers: None,
         };
         Self {
             description: description.into(),
@@ -185,7 +186,7 @@ impl<'a> Nest<'a> {
             Expr::evaluate_each(
                 outputs,
                 &Row::new(),
-                &parameters(&planned, source),
+                &parameters(&planned, source)?,
                 &mut row,
             )?;
             return Ok(Outcome {
@@ -228,7 +229,8 @@ impl<'a> Nest<'a> {
             return Ok(outcome);
         }
         if self.txn.is_speculative()
-            && let Some(outcome) = self.lock_unseen(&planned.plan, &parameters(&planned, source))?
+            && let Some(outcome) =
+                self.lock_unseen(&planned.plan, &parameters(&planned, source)?)?
         {
             return Ok(outcome);
         }
@@ -349,7 +351,7 @@ impl<'a> Nest<'a> {
         source: Source<'_>,
     ) -> Result<Outcome, Failure> {
         let (executor, session_state, plan) = (self.executor, self.session_state, &planned.plan);
-        let (mut sink, parameters) = (self.collector(), parameters(planned, source));
+        let (mut sink, parameters) = (self.collector(), parameters(planned, source)?);
         let tailored = match plan.tailor.is_some() && !self.txn.is_speculative() {
             true => Box::pin(executor.tailored(plan, &parameters, session_state)).await?,
             false => None,
@@ -521,9 +523,9 @@ fn pass_on_late(planned: &Planned, source: Source<'_>) -> Option<Outcome> {
     })
 }
 
-fn parameters(planned: &Planned, source: Source<'_>) -> Parameters {
+fn parameters(planned: &Planned, source: Source<'_>) -> Result<Parameters, SqlError> {
     (planned.variables.iter())
-        .map(|(slot, _)| Value::clone(&source.variables[*slot].value))
+        .map(|(slot, _)| source.variables[*slot].value_in(&planned.plan.plan_context.catalog))
         .collect()
 }
 

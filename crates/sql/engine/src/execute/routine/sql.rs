@@ -23,13 +23,14 @@ impl Nest<'_> {
         self.may_commit = false;
         let types =
             (routine.parameters.iter().zip(&invocation.types)).filter(|it| it.0.mode.is_input());
-        let variables = Vec::from_iter(
+        let mut variables = Vec::from_iter(
             invocation
                 .arguments
                 .drain(..)
                 .zip(types)
                 .map(|(value, it)| Variable::new(value, it.1.clone())),
         );
+        invocation.note_catalog(&mut variables);
         let (is_void, mut last) = (invocation.returns.ty == Type::Void, None);
         for ((statement, site), number) in statements.iter().zip(sites).zip(1..) {
             let bind = |other: Option<&Statement>, names: &Namespace| {
@@ -92,8 +93,10 @@ impl Nest<'_> {
         for mut row in last.rows {
             let value = match (&given[..], &invocation.fields) {
                 ([only], _) if is_whole(only.ty) => {
-                    self.as_result((row.swap_remove(0), only.ty), invocation)
-                        .await?
+                    let value = self
+                        .for_caller((row.swap_remove(0), only.ty), invocation)
+                        .await?;
+                    self.as_result(value, invocation).await?
                 }
                 (_, Some(wanted)) if wanted.len() == given.len() => {
                     self.convert_row(&given, row, wanted).await?

@@ -211,7 +211,7 @@ impl Shared<'_> {
 
     fn add(&self, values: Row, line: u64, batch: &mut Batch) -> Result<(), SqlError> {
         let write = &self.load.write;
-        let added = write.home_of(&values).and_then(|home| {
+        let added = write.home_for_new(&values).and_then(|home| {
             let row =
                 (self.services()).admit(home.target, home.stored(values).into_owned(), &[])?;
             home.target.insert(row, &[], batch)

@@ -34,7 +34,7 @@ impl<'a, S: RowSink> Writer<'a, '_, S> {
         &self,
         values: Row,
     ) -> Result<Option<(Home<'a>, NewRow)>, Failure> {
-        let home = self.write.home_of(&values)?;
+        let home = self.write.home_for_new(&values)?;
         let mut new = home.stored(values).into_owned();
         if self.is_reentrant()
             && !Box::pin(self.fire_before(home, None, Some(&mut new), &[])).await?

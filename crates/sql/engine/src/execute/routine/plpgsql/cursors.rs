@@ -5,7 +5,6 @@ use types::{SqlError, SqlState, Type};
 
 use super::{Interpreter, null_not_allowed};
 use crate::execute::routine::blind::Needed;
-use crate::execute::routine::convert::fields;
 use crate::execute::routine::nested::Outcome;
 use crate::execute::routine::open_cursor::Cursor;
 use crate::{Failure, ResultColumn};
@@ -127,7 +126,11 @@ impl Interpreter<'_, '_> {
                     .saturating_sub(row.is_none().into()),
                 _ => row.is_some().into(),
             };
-            (fields(it.outcome.columns().unwrap_or_default()), row, count)
+            (
+                binder::ValueType::of_rows(it.outcome.columns().unwrap_or_default()),
+                row,
+                count,
+            )
         })?;
         self.row_count = count;
         self.set_found(count > 0);

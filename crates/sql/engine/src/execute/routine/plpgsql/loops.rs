@@ -2,13 +2,14 @@
 
 use std::ops::ControlFlow::{self, Break, Continue};
 
+use binder::ValueType;
 use parser::ast::plpgsql::{Loop, Over, Range, Sql, Target};
 use types::{Array, SqlError, SqlState, Type, Value};
 
 use super::{Flow, Interpreter, null_not_allowed};
 use crate::Failure;
 use crate::execute::routine::blind::Needed;
-use crate::execute::routine::convert::{Typed, fields, mismatch};
+use crate::execute::routine::convert::{Typed, mismatch};
 use crate::execute::routine::nested::Outcome;
 
 /// How a FOR has ended, and whether it ran its body at all.
@@ -113,7 +114,7 @@ impl<'i> Interpreter<'i, '_> {
         outcome: Outcome,
     ) -> Ending<'i> {
         let (fields, has_rows) = (
-            fields(super::cursors::columns_of(&outcome)?),
+            ValueType::of_rows(super::cursors::columns_of(&outcome)?),
             !outcome.rows.as_slice().is_empty(),
         );
         if !has_rows {
@@ -152,10 +153,14 @@ impl<'i> Interpreter<'i, '_> {
             match (targets, &element.0) {
                 ([only], _) => self.assign(only, element).await?,
                 (_, Value::Record(it)) => {
-                    self.assign_row(targets, it.fields(), Some(it.values().to_vec()))
+                    let ty = ValueType {
+                        fields: Some(it.fields().clone()),
+                        ..Type::Record.into()
+                    };
+                    self.assign_row(targets, &ty, Some(it.values().to_vec()))
                         .await?
                 }
-                (_, Value::Null) => self.assign_row(targets, &Default::default(), None).await?,
+                (_, Value::Null) => self.assign_row(targets, &Type::Record.into(), None).await?,
                 _ => {
                     return Err(
                         mismatch("cannot assign non-composite value to a row variable").into(),

@@ -126,10 +126,7 @@ impl<'i> Interpreter<'i, '_> {
             Action::Return(value) => {
                 return self.leave(value.as_ref()).await.map(|()| Flow::Return);
             }
-            Action::Assign(target, value) => {
-                let value = self.evaluate(value).await?;
-                self.assign(target, value).await?;
-            }
+            Action::Assign(target, value) => self.assign_expression(target, value).await?,
             Action::Perform(query) => self.perform(query).await?,
             Action::Run(command, into) => self.run_command(command, into.as_ref()).await?,
             Action::ReturnNext(value) => Box::pin(self.add_result(value.as_ref())).await?,

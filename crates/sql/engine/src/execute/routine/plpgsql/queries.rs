@@ -1,6 +1,6 @@
 //! Expressions, statements of SQL, and EXECUTE.
 
-use binder::{Environment, VariableName};
+use binder::{Environment, ValueType, VariableName};
 use catalog::Namespace;
 use parser::ast::Statement;
 use parser::ast::plpgsql::{Command, Into, Name, Sql};
@@ -211,7 +211,7 @@ impl Interpreter<'_, '_> {
             self.set_found(self.row_count > 0);
         }
         let (into, columns) = match (into, outcome.columns()) {
-            (Some(into), Some(columns)) => (into, fields(columns)),
+            (Some(into), Some(columns)) => (into, ValueType::of_rows(columns)),
             (Some(_), None) => {
                 return Err(syntax_error(
                     "INTO used with a command that cannot return data",
@@ -237,11 +237,17 @@ impl Interpreter<'_, '_> {
     async fn store_outcome(
         &mut self,
         outcome: Outcome,
-        (into, columns): (&Into, &std::sync::Arc<[types::Field]>),
+        (into, columns): (&Into, &ValueType),
         is_static: bool,
     ) -> Result<(), Failure> {
         if let Some(late) = outcome.rows.late {
-            return self.assign_late(&into.targets, columns, late).await;
+            return self
+                .assign_late(
+                    &into.targets,
+                    columns.fields.as_deref().unwrap_or_default(),
+                    late,
+                )
+                .await;
         }
         let is_write =
             is_static && !matches!(outcome.tag, CommandTag::Select(_) | CommandTag::Plain(_));

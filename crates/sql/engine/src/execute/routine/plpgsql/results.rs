@@ -80,6 +80,7 @@ impl Interpreter<'_, '_> {
 
     async fn add_value(&mut self, value: Typed) -> Result<(), Failure> {
         let invocation = self.invocation.expect("a DO returns nothing");
+        let value = self.nest.for_caller(value, invocation).await?;
         match (&value.0, &invocation.fields) {
             (Value::Record(it), Some(wanted)) => check_structure(
                 it.fields(),
@@ -113,11 +114,15 @@ impl Interpreter<'_, '_> {
     }
 
     fn outputs(&self, invocation: &Invocation) -> Result<Value, SqlError> {
-        let mut outputs = self.output_variables(invocation).map(|it| it.value.clone());
+        let mut outputs = self
+            .output_variables(invocation)
+            .map(|it| it.value_in(&invocation.catalog));
         match &invocation.fields {
-            Some(_) if invocation.routine.returns_outputs() => {
-                Ok(Record::new(result_fields(invocation), outputs.collect())?.into())
-            }
+            Some(_) if invocation.routine.returns_outputs() => Ok(Record::new(
+                result_fields(invocation),
+                outputs.collect::<Result<_, _>>()?,
+            )?
+            .into()),
             _ if invocation.returns.ty == Type::Void => Ok("".into()),
             _ => outputs.next().ok_or_else(|| {
                 let kind = if self.nest.firing.is_some() {
@@ -129,7 +134,7 @@ impl Interpreter<'_, '_> {
                     SqlState::FUNCTION_EXECUTED_NO_RETURN_STATEMENT,
                     format!("control reached end of {kind} without RETURN"),
                 )
-            }),
+            })?,
         }
     }
 
@@ -140,11 +145,23 @@ impl Interpreter<'_, '_> {
             fields(super::cursors::columns_of(&outcome)?),
             [(String::new(), invocation.returns.clone())],
         );
+        let wanted = invocation.fields.as_deref().unwrap_or(&alone);
         check_structure(
             &given,
-            invocation.fields.as_deref().unwrap_or(&alone),
+            wanted,
             "structure of query does not match function result type",
         )?;
+        // The bare types are the same, but a column may lack its result's modifier or domain.
+        let columns = outcome
+            .columns()
+            .into_iter()
+            .flatten()
+            .zip(wanted)
+            .enumerate();
+        let unfitted = Vec::from_iter(columns.filter_map(|(place, (given, (_, wanted)))| {
+            (wanted.modifier.is_some() && wanted.modifier != given.modifier)
+                .then_some((place, wanted))
+        }));
         self.row_count = outcome.rows.as_slice().len() as u64;
         self.set_found(self.row_count > 0);
         let fields = invocation
@@ -152,6 +169,12 @@ impl Interpreter<'_, '_> {
             .as_ref()
             .map(|_| result_fields(invocation));
         for mut row in outcome.rows {
+            for &(place, wanted) in &unfitted {
+                row[place] = self
+                    .nest
+                    .convert((row[place].clone(), wanted.ty), wanted)
+                    .await?;
+            }
             if let Some(fields) = &fields {
                 row = vec![Record::new(fields.clone(), row)?.into()];
             }

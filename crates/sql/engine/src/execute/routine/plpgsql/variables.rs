@@ -1,12 +1,11 @@
 //! Declaring variables, and assigning to them or to their parts.
 
-use std::sync::Arc;
-
-use binder::ValueType;
+use binder::{FieldModifiers, ValueType};
 use catalog::RoutineType;
-use parser::ast::plpgsql::{DeclaredType, Part, Slot, Target};
+use parser::ast::plpgsql::{DeclaredType, Part, Slot, Sql, Target};
 use types::{Expr, Field, Operation, Record, SqlError, Type, Value};
 
+use super::queries::only_value;
 use super::{Interpreter, null_not_allowed};
 use crate::Failure;
 use crate::execute::Row;
@@ -34,6 +33,9 @@ impl Interpreter<'_, '_> {
                     .variables(&invocation.catalog)?
                     .map(|(value, ty)| Variable::new(value, ty)),
             );
+        }
+        if let Some(invocation) = self.invocation {
+            invocation.note_catalog(&mut self.variables);
         }
         self.variables.resize(
             self.program.variables.len(),
@@ -84,11 +86,44 @@ impl Interpreter<'_, '_> {
             DeclaredType::Given => unreachable!("no block declares one of these"),
         };
         self.give(slot, Value::Null, ty);
-        let value = match &variable.default {
-            Some(default) => self.evaluate(default).await?,
-            None => (Value::Null, self.declared[slot].ty),
-        };
-        self.store(slot, value).await
+        match &variable.default {
+            Some(default) => {
+                self.assign_expression(
+                    &Target {
+                        slot,
+                        path: Vec::new(),
+                    },
+                    default,
+                )
+                .await
+            }
+            None => {
+                self.store(slot, (Value::Null, self.declared[slot].ty))
+                    .await
+            }
+        }
+    }
+
+    pub(super) async fn assign_expression(
+        &mut self,
+        target: &Target,
+        value: &Sql,
+    ) -> Result<(), Failure> {
+        let outcome = self.run_sql(value, 2).await?;
+        let modifiers = outcome.description.field_modifiers.clone();
+        self.assign(target, only_value(outcome)?).await?;
+        if target.path.is_empty() {
+            self.keep_modifiers(target.slot, modifiers);
+        }
+        Ok(())
+    }
+
+    /// The fields of a `record` keep the modifiers and domains of what it has just been given.
+    fn keep_modifiers(&mut self, slot: Slot, modifiers: Option<FieldModifiers>) {
+        let Variable { ty, value, .. } = &mut self.variables[slot];
+        if ty.fields.is_some() && !value.is_null() {
+            ty.field_modifiers = modifiers;
+        }
     }
 
     pub(super) async fn store(&mut self, slot: Slot, (value, from): Typed) -> Result<(), Failure> {
@@ -109,6 +144,9 @@ impl Interpreter<'_, '_> {
             }
             _ => (self.variables[slot].value, self.variables[slot].late) = (value, None),
         }
+        if self.variables[slot].may_hold_rows() {
+            self.variables[slot].catalog = Some(Box::pin(self.nest.catalog()).await?);
+        }
         Ok(())
     }
 
@@ -120,13 +158,18 @@ impl Interpreter<'_, '_> {
         if path.is_empty() {
             return self.store(*slot, value).await;
         }
-        let whole = self.variables[*slot].clone();
+        let mut whole = self.variables[*slot].clone();
         if whole.late.is_some() {
             return Err(Failure::needs_snapshot());
         }
-        let ty = whole.ty.ty;
+        if whole.catalog.is_some() {
+            whole.value = whole.value_in(&Box::pin(self.nest.catalog()).await?)?;
+        }
+        let (ty, modifiers) = (whole.ty.ty, whole.ty.field_modifiers.clone());
         let changed = Box::pin(self.with_part(*slot, whole, path, value)).await?;
-        self.store(*slot, (changed, ty)).await
+        self.store(*slot, (changed, ty)).await?;
+        self.keep_modifiers(*slot, modifiers);
+        Ok(())
     }
 
     /// `whole`, with `value` at the end of `path`.
@@ -202,11 +245,8 @@ impl Interpreter<'_, '_> {
         name: &str,
     ) -> Result<(Vec<(String, ValueType)>, usize), Failure> {
         let record = &self.program.variables[slot].name;
-        let fields = match (&ty.fields, ty.ty) {
-            (Some(fields), _) => fields
-                .iter()
-                .map(|it| (it.name.clone(), it.ty.into()))
-                .collect(),
+        let fields = match (ty.typed_fields(), ty.ty) {
+            (Some(fields), _) => fields,
             (None, Type::Record) => return Err(ValueType::unassigned(record).into()),
             (None, ty) => binder::fields_of(&*self.nest.catalog().await?, ty).unwrap_or_default(),
         };
@@ -249,20 +289,19 @@ impl Interpreter<'_, '_> {
     pub(super) async fn assign_row(
         &mut self,
         targets: &[Target],
-        fields: &Arc<[Field]>,
+        ty: &ValueType,
         row: Option<Row>,
     ) -> Result<(), Failure> {
+        let fields = ty.fields.clone().unwrap_or_default();
         let row = row.unwrap_or_else(|| vec![Value::Null; fields.len()]);
         if let [Target { slot, path }] = targets
             && path.is_empty()
             && self.declared[*slot].is_row()
         {
-            return self
-                .store(
-                    *slot,
-                    (Record::new(fields.clone(), row)?.into(), Type::Record),
-                )
-                .await;
+            let record = Record::new(fields, row)?.into();
+            self.store(*slot, (record, Type::Record)).await?;
+            self.keep_modifiers(*slot, ty.field_modifiers.clone());
+            return Ok(());
         }
         let mut values = row.into_iter().zip(fields.iter().map(|it| it.ty));
         for target in targets {

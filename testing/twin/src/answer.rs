@@ -85,7 +85,7 @@ impl Answer {
 }
 
 impl Complaint {
-    fn of(error: Error) -> Result<Self, Error> {
+    pub fn of(error: Error) -> Result<Self, Error> {
         let said = error.as_db_error().map(|said| Self {
             state: said.code().code().to_owned(),
             message: said.message().to_owned(),

@@ -1,7 +1,8 @@
 //! Puts the same random queries to Ledgerline and to PostgreSQL, and compares what they answer:
 //! the columns' names, types and modifiers, the rows, and the SQLSTATE of any error.
 //!
-//! A [`Round`] is some tables and some queries over them, all drawn from one seed.
+//! A [`Round`] is some tables and some queries over them, all drawn from one seed. A [`History`] is
+//! one table, and some definitions and writes.
 //!
 //! Invariants:
 //! - A query has one right answer. Whatever depends on the order of rows is given a total order,
@@ -13,6 +14,8 @@
 mod answer;
 mod generate;
 mod trial;
+mod writes;
 
 pub use generate::{Question, Risk, Round};
 pub use trial::{Difference, Pair, Tally};
+pub use writes::History;

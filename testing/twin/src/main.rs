@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use clap::Parser;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
-use twin::{Pair, Round, Tally};
+use twin::{History, Pair, Round, Tally};
 
 /// Put random queries to Ledgerline and to PostgreSQL 15, and compare their answers
 ///
@@ -21,6 +21,9 @@ struct Args {
     /// Where PostgreSQL is
     #[arg(long)]
     postgres: String,
+    /// In place of queries, draw definitions and writes, for a plain table and a partitioned one
+    #[arg(long)]
+    writes: bool,
     /// Go on until at least this many queries have been judged
     #[arg(long, default_value_t = 2_000)]
     queries: usize,
@@ -46,7 +49,10 @@ async fn main() -> anyhow::Result<ExitCode> {
     let args = Args::parse();
     let first = args.seed.unwrap_or_else(|| fastrand::u64(..1 << 40));
     if args.print {
-        print!("{}", Round::draw(first));
+        match args.writes {
+            true => print!("{}", History::draw(first)),
+            false => print!("{}", Round::draw(first)),
+        }
         return Ok(ExitCode::SUCCESS);
     }
     let mut tally = compare(&args, first).await?;
@@ -69,7 +75,10 @@ async fn compare(args: &Args, first: u64) -> anyhow::Result<Tally> {
     let seeds = (first..).take_while(|_| tally.borrow().judged() < args.queries);
     let play = async |seed| {
         let pair = Pair::connect(&args.ledgerline, &args.postgres).await?;
-        let outcome = pair.play(&Round::draw(seed)).await?;
+        let outcome = match args.writes {
+            true => pair.play_history(&History::draw(seed)).await?,
+            false => pair.play(&Round::draw(seed)).await?,
+        };
         progress.inc(outcome.judged() as u64);
         tally.borrow_mut().add(outcome);
         anyhow::Ok(())

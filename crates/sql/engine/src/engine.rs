@@ -294,7 +294,15 @@ impl Engine {
         txn: &mut Transaction,
     ) -> Result<Admitted, Failure> {
         loop {
-            let (plan, parameters) = self.plan_for(invocation, txn).await?;
+            let (plan, parameters) = match self.plan_for(invocation, txn).await {
+                Ok(planned) => planned,
+                Err(failure) => {
+                    let catalogs = &self.executor.catalogs;
+                    Box::pin(catalogs.excuse_by_fence(failure, invocation.session_state, txn))
+                        .await?;
+                    continue;
+                }
+            };
             if self
                 .executor
                 .admit(&plan, invocation.session_state, txn)

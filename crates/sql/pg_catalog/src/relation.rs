@@ -183,6 +183,10 @@ impl Relation {
         (!self.is_view() || self.schema.name == "information_schema").then_some("C")
     }
 
+    pub fn lists_definitions(self) -> bool {
+        matches!(self.source(), Source::Catalog(_) | Source::Sequences(_))
+    }
+
     pub fn source(self) -> Source {
         self.definition.source
     }

@@ -109,6 +109,8 @@ fn plan_with(
     let uses = Uses::of(&mut statement.work, &mut statement.nested);
     let takes_explicit_locks =
         explicit_locks::are_taken(&mut statement.work, &mut statement.nested);
+    let reads_definitions =
+        explicit_locks::reads_definitions(&mut statement.work, &mut statement.nested);
     let mut reentry = Reentry::of_queries(&mut statement.work, &mut statement.nested, catalog);
     let slots = statement.description.parameters.len()..statement.slots;
     let (picks, lone_call) = match &statement.work {
@@ -129,6 +131,7 @@ fn plan_with(
     let facts = std::mem::take(&mut planner.facts);
     let mut plan_context = planner.finish()?;
     plan_context.takes_explicit_locks = takes_explicit_locks;
+    plan_context.reads_definitions = reads_definitions;
     plan_context.reentry.add(reentry);
     interplay::survey(&root, &mut plan_context);
     plan_context.basis = Basis::of(&root, &plan_context);

@@ -48,6 +48,8 @@ pub struct PlanContext {
     pub reentry: crate::Reentry,
     /// Whether it has a locking clause, or calls for an advisory lock.
     pub takes_explicit_locks: bool,
+    /// Whether it reads the system catalogs, and so may tell of any definition.
+    pub reads_definitions: bool,
 }
 
 /// As [in the algebra](algebra::Subquery).
@@ -352,6 +354,7 @@ impl PlanContext {
             may_restyle: false,
             reentry: crate::Reentry::default(),
             takes_explicit_locks: false,
+            reads_definitions: false,
         }
     }
 

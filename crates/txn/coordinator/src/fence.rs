@@ -311,6 +311,11 @@ impl Transaction {
         read_tracker.borrow_mut().sights = Some(Sights::default());
     }
 
+    /// Whether its present statement follows a sight.
+    pub fn is_behind_a_fence(&self) -> bool {
+        self.snapshot.fence.is_some()
+    }
+
     pub fn has_fences(&self) -> bool {
         self.snapshot.with_sights(|_| ()).is_some()
     }

@@ -23,6 +23,7 @@ mod cache;
 mod commit;
 mod draft;
 mod draws;
+mod fence;
 mod gate;
 mod image;
 mod listing;

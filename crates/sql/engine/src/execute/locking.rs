@@ -99,6 +99,26 @@ impl Context<'_> {
         Ok(())
     }
 
+    /// What it has read of the system catalogs must hold after its last lock too.
+    async fn check_definitions(&self) -> Result<(), Failure> {
+        let Some(later) = self
+            .fenced(&self.run.reader, Purpose::Read)
+            .in_epoch_of_fence()
+            .await?
+        else {
+            return Ok(());
+        };
+        let (catalogs, database) = (&self.executor.catalogs, self.session_state.database_oid);
+        let then = catalogs.committed(database, *self.txn().await).await?;
+        match then
+            .objects()
+            .eq(catalogs.committed(database, &later).await?.objects())
+        {
+            true => Ok(()),
+            false => Err(Failure::concurrent_definition(None)),
+        }
+    }
+
     async fn conclude_locking<T>(
         &self,
         locking: &Locking,
@@ -108,6 +128,12 @@ impl Context<'_> {
             && let Err(error) = locking.reads.check(&self.run.reader).await
         {
             outcome = Err(error.into());
+        }
+        if outcome.is_ok()
+            && self.run.plan_context.reads_definitions
+            && let Err(failure) = self.check_definitions().await
+        {
+            outcome = Err(failure);
         }
         let session_locks = locking.session_locks.take();
         // A conflict leaves no trace. Its client would take these again, and release them only once.

@@ -178,6 +178,12 @@ impl Executor {
         session_state: &SessionState,
         txn: &mut Transaction,
     ) -> Result<Admission, Failure> {
+        if session_state.must_hold_to_fence(plan, txn)
+            && Box::pin(self.catalogs.hold_to_fence(Some(plan), session_state, txn)).await?
+                == Admission::PlanAgain
+        {
+            return Ok(Admission::PlanAgain);
+        }
         session_state
             .authorize(&plan.permit, Planned::JustNow, &self.catalogs, txn)
             .await?;

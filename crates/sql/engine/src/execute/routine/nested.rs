@@ -145,6 +145,7 @@ impl<'a> Nest<'a> {
             let plan = planner::plan(bound, &catalog)?;
             let is_inert = simple.is_some()
                 && !plan.plan_context.reentry.happens
+                && !plan.plan_context.reads_definitions
                 && !plan.plan_context.takes_explicit_locks;
             let touches_data = !is_inert || matches!(source.statement, Some(Statement::Call(_)));
             Ok::<_, SqlError>(Rc::new(Planned {
@@ -163,8 +164,37 @@ impl<'a> Nest<'a> {
         Ok(planned)
     }
 
+    /// For a statement that could not be bound. It may name what the last holder of a lock has made.
+    async fn plan_past_locks(
+        &mut self,
+        failure: Failure,
+        source: Source<'_>,
+    ) -> Result<Rc<Planned>, Failure> {
+        if self.sight.is_some()
+            || self.txn.is_speculative()
+            || failure.cause != crate::Cause::Refused
+        {
+            return Err(failure);
+        }
+        let (executor, epoch) = (self.executor, self.txn.catalog_epoch());
+        self.catch_up().await?;
+        self.session_state
+            .advance_snapshot(executor, self.txn)
+            .await?;
+        if self.txn.catalog_epoch() == epoch {
+            (executor
+                .catalogs
+                .excuse_by_fence(failure, self.session_state, self.txn))
+            .await?;
+        }
+        self.plan(source).await
+    }
+
     pub(super) async fn run(&mut self, source: Source<'_>) -> Result<Outcome, Failure> {
-        let planned = self.plan(source).await?;
+        let planned = match self.plan(source).await {
+            Ok(planned) => planned,
+            Err(failure) => Box::pin(self.plan_past_locks(failure, source)).await?,
+        };
         if planned
             .variables
             .iter()

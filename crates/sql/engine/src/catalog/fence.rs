@@ -1,0 +1,81 @@
+//! At the default level, no definition that a statement goes by is older than a lock before it.
+//!
+//! Two instances of a program may each take a lock, look for a table, and migrate if it is missing.
+//! The second must find it, though its snapshot is older and its coordinator has heard of no change.
+//! The timestamp of the statement's fence tells of the epoch. If that is a later one, the snapshot
+//! moves there, or what the statement goes by is the same in both, or it is a conflict.
+
+use coordinator::Transaction;
+use planner::Plan;
+
+use super::premises::check_meaning;
+use super::{Admission, Catalogs};
+use crate::{Failure, SessionState};
+
+impl SessionState {
+    /// Whether `plan` must be [held to the fence](Catalogs::hold_to_fence). That takes a timestamp,
+    /// which a read would take anyway. So a mere lock is spared it, and so is a writer, since its
+    /// commit checks every definition that it has used.
+    pub(crate) fn must_hold_to_fence(&self, plan: &Plan, txn: &Transaction) -> bool {
+        let it = &plan.plan_context;
+        let only_locks = !it.locked.is_empty() && !it.reentry.happens;
+        let writes = || !plan.written.is_empty() || self.draft.borrow().premises.has_written_any();
+        txn.is_behind_a_fence()
+            && (it.reads_definitions || !(plan.used.is_empty() || only_locks || writes()))
+    }
+}
+
+impl Catalogs {
+    /// `plan` is `None` for a statement that could not be bound, which any definition might put right.
+    pub(crate) async fn hold_to_fence(
+        &self,
+        plan: Option<&Plan>,
+        session_state: &SessionState,
+        txn: &mut Transaction,
+    ) -> Result<Admission, Failure> {
+        let Some(later) = txn.reader().in_epoch_of_fence().await? else {
+            return Ok(Admission::Granted);
+        };
+        let (database, epoch) = (session_state.database_oid, txn.catalog_epoch());
+        let (then, now) = (
+            self.committed(database, txn).await?,
+            self.committed(database, &later).await?,
+        );
+        let verdict = match plan.filter(|it| !it.plan_context.reads_definitions) {
+            Some(_) if !(session_state.draft.borrow()).is_behind(later.catalog_epoch(), txn) => {
+                Ok(())
+            }
+            Some(plan) => {
+                let now = session_state.draft.borrow().over(&now);
+                let mut resolved = plan.permit.needs().resolved.iter();
+                resolved.try_for_each(|(oid, it)| check_meaning(*oid, Some(it), &now))
+            }
+            None if then.objects().eq(now.objects()) => Ok(()),
+            None => Err(Failure::concurrent_definition(None)),
+        };
+        let Err(conflict) = verdict else {
+            return Ok(Admission::Granted);
+        };
+        session_state.refresh_across_epochs(self, txn).await?;
+        match txn.catalog_epoch() == epoch {
+            true => Err(conflict),
+            false => Ok(Admission::PlanAgain),
+        }
+    }
+
+    /// For a statement that could not be bound. Gives back its `failure`, unless it should be bound again.
+    pub(crate) async fn excuse_by_fence(
+        &self,
+        failure: Failure,
+        session_state: &SessionState,
+        txn: &mut Transaction,
+    ) -> Result<(), Failure> {
+        if failure.cause != crate::Cause::Refused || !txn.is_behind_a_fence() {
+            return Err(failure);
+        }
+        match self.hold_to_fence(None, session_state, txn).await? {
+            Admission::Granted => Err(failure),
+            Admission::PlanAgain => Ok(()),
+        }
+    }
+}

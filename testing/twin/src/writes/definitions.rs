@@ -36,13 +36,15 @@ const STRATEGIES: [(&str, [&str; 3]); 3] = [
     ),
 ];
 
-/// `@` stands for the table.
+/// `@` stands for the table. No statement trigger replaces a row trigger, since PostgreSQL then leaves
+/// the copies of that firing.
 const COMMANDS: &[&str] = &[
     "CREATE {|OR REPLACE} TRIGGER g{4} {BEFORE|AFTER} {INSERT|UPDATE|DELETE|UPDATE OF amount, k|INSERT OR UPDATE OR DELETE} ON @ FOR EACH ROW EXECUTE FUNCTION note()",
     "CREATE {|OR REPLACE} TRIGGER g{4} BEFORE {INSERT|UPDATE|INSERT OR UPDATE OR DELETE} ON @ FOR EACH ROW EXECUTE FUNCTION {adjust|adjust_record|skip|steer}()",
-    "CREATE OR REPLACE TRIGGER g{4} {BEFORE|AFTER} {INSERT|UPDATE|DELETE} ON @ FOR EACH {ROW|ROW|STATEMENT} EXECUTE FUNCTION meddle()",
+    "CREATE OR REPLACE TRIGGER g{4} {BEFORE|AFTER} {INSERT|UPDATE|DELETE} ON @ FOR EACH ROW EXECUTE FUNCTION meddle()",
     "CREATE OR REPLACE TRIGGER g{4} {BEFORE|AFTER} UPDATE ON @ FOR EACH ROW WHEN (NEW.amount {>|<>} OLD.{amount|price}) EXECUTE FUNCTION note()",
     "CREATE OR REPLACE TRIGGER s{2} {BEFORE|AFTER} {UPDATE|DELETE|TRUNCATE|INSERT OR UPDATE OR DELETE OR TRUNCATE} ON @ EXECUTE FUNCTION note()",
+    "CREATE OR REPLACE TRIGGER s{2} {BEFORE|AFTER} {INSERT|UPDATE|DELETE} ON @ EXECUTE FUNCTION meddle()",
     "DROP TRIGGER {g{4}|g{4}|s{2}} ON @",
     "ALTER TRIGGER g{4} ON @ RENAME TO g{4}",
     "CREATE INDEX i{4} ON {|||ONLY} @ ({hits|amount|owner, code|(price * 2)}) {||WHERE id > 3}",

@@ -11,7 +11,9 @@ CREATE FUNCTION census() RETURNS int LANGUAGE plpgsql AS $$ BEGIN RETURN (SELECT
 CREATE FUNCTION third(whole anyelement) RETURNS anyelement IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN RETURN whole / 3 - 1; END $$;
 
 CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
-    INSERT INTO log VALUES (concat_ws(' ', TG_NAME, TG_TABLE_NAME, TG_WHEN, TG_OP, to_jsonb(OLD) - 'hits', to_jsonb(NEW) - 'hits'));
+    INSERT INTO log VALUES (concat_ws(' ', TG_NAME, TG_TABLE_NAME, TG_WHEN, TG_OP, to_jsonb(OLD) - 'hits',
+        -- A BEFORE trigger may not read a new row's generated column.
+        to_jsonb(NEW) - 'hits' - CASE TG_WHEN WHEN 'BEFORE' THEN 'y' ELSE '' END));
     RETURN coalesce(NEW, OLD);
 END $$;
 CREATE FUNCTION adjust() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN

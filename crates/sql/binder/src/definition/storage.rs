@@ -35,10 +35,10 @@ impl Editor<'_> {
             }
         }
         let catalog = self.before();
-        let named = named.iter().filter_map(|it| catalog.table(*it));
-        let emptied = catalog.emptied_by(named, truncate.behavior == Behavior::Cascade);
+        let found = named.iter().filter_map(|it| catalog.table(*it));
+        let emptied = catalog.emptied_by(found, truncate.behavior == Behavior::Cascade);
         let tables = BTreeSet::from_iter(emptied.iter().map(|it| it.table.oid));
-        for Emptied { table, reached } in emptied {
+        for &Emptied { table, reached } in &emptied {
             if reached != Reached::AsPartition {
                 self.require(Privileges::TRUNCATE, table.oid)?;
             }
@@ -50,7 +50,8 @@ impl Editor<'_> {
                 return Err(still_referenced(&table.name, &child.name));
             }
         }
-        for &table in &tables {
+        let others = emptied.iter().filter(|it| it.reached != Reached::ByName);
+        for table in named.into_iter().chain(others.map(|it| it.table.oid)) {
             self.change_table(table, |editor, table| {
                 editor.renew_storage(table);
                 table.emptied_into = Some(table.id);

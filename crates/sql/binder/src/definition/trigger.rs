@@ -219,6 +219,10 @@ impl Editor<'_> {
         create: &CreateTrigger,
     ) -> Bound<()> {
         let (oid, name) = (trigger.oid, &*trigger.name.clone());
+        // If it replaces a row trigger, nothing would take the place of that one's copies.
+        if trigger.level == TriggerLevel::Statement {
+            self.change_with_copies(table, oid, |all, place| drop(all.remove(place)));
+        }
         // It may replace a copy that has outlived its original.
         self.change_table(table.oid, |_, it| {
             (it.partition.iter_mut()).for_each(|it| it.inherited.retain(|it| it.0 != oid));

@@ -143,6 +143,15 @@ impl Calls {
         Ok(Frame(self))
     }
 
+    /// For a foreign key's action on `table`. In PostgreSQL that is a trigger, so it counts as one.
+    pub fn enter_action(&self, table: TableId) -> Frame<'_> {
+        self.stack.borrow_mut().push(Call {
+            caller: None,
+            table: Some(table),
+        });
+        Frame(self)
+    }
+
     pub fn trigger_depth(&self) -> usize {
         self.stack
             .borrow()

@@ -292,14 +292,17 @@ async fn lock_keys(
         *answer = Written::Skipped;
     }
     let is_overwritten = |(key, it): &(&Key, &mut Written)| {
-        **it != Written::Skipped && cx.has_overwritten(key) && !base::planted!("lock-own-changes")
+        **it != Written::Skipped
+            && (cx.has_overwritten(key) || cx.routine_has_changed(key))
+            && !base::planted!("lock-own-changes")
     };
     let (own_keys, own_answers): (Vec<_>, Vec<_>) = (keys.iter().zip(&mut written))
         .filter(is_overwritten)
         .map(|(key, answer)| (key.clone(), answer))
         .unzip();
     if !own_keys.is_empty() {
-        // They were not stale when it overwrote them, so its snapshot has what they replaced.
+        // They were not stale when it overwrote them, so its snapshot has what they replaced. A write
+        // thus comes to a row that its routine has moved or deleted, and is refused there.
         let reader = cx.run.reader.clone().detached();
         let earlier = Box::pin(reader.get(&own_keys)).await?;
         for (answer, row) in own_answers.into_iter().zip(earlier) {

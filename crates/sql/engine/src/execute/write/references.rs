@@ -117,6 +117,7 @@ impl Context<'_> {
         let mut txn = self.txn().await;
         let inner = Context::new(self.executor, self.session_state, &run, &mut txn);
         run.triggers.swap(&self.run.triggers);
+        let _frame = self.session_state.calls.enter_action(child.id);
         inner.write(&write, &run.parameters, &mut Nowhere).await?;
         run.triggers.swap(&self.run.triggers);
         let after_statement = run.after_statement.take();

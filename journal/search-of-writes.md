@@ -1,0 +1,20 @@
+# A search of definitions and writes
+
+Testers had found a dozen bugs where triggers, upserts, cascades and partitions meet. Each needed three or four things at once, which no list of examples covers.
+
+`./dev twin --writes` draws 60 steps from a seed, and plays them on a plain table and on a partitioned one, each beside PostgreSQL. After every step it compares
+the answer, the rows, what the triggers have logged and, after a definition, the catalogs. It also checks every index. The gate runs 1,000 steps from seed 1.
+
+| what to compare with | verdict |
+|---|---|
+| Our partitioned table with our plain one | They rightly differ: a row that moves fires DELETE and INSERT triggers, and `ONLY` means something. And both may be wrong alike. |
+| **Each with PostgreSQL's of the same layout** | Chosen. They then agree with each other wherever PostgreSQL's do. |
+
+Two differences are counted as unjudged, about 1% of all steps. A statement that both refuse may be refused for different reasons. And one whose rows come in no
+stated order may get `23505` or `27000` from only one side. That is rolled back on both, so the search cannot see a wrong `27000` from an `UPDATE` or a `DELETE`.
+It can from an upsert, whose rows are listed.
+
+It found [J1](bugs/j1-records-forget-scales-and-domains.md) again within 36 seeds, and then [the depth of a cascade](bugs/jx-trigger-depth-in-a-cascade.md) and [five corners](bugs/jx-corners-of-partitions.md).
+
+Three of its first reports were its own faults. A `MERGE` depended on the order of its join. A trigger returned a `record` that PostgreSQL refuses and that is converted here.
+And a BEFORE trigger logged a generated column, which has no defined value there.

@@ -296,7 +296,7 @@ impl Assembly {
         let maps = placement.clone();
         marker.follow(async move |known| maps.map_when(|it| it.cluster_version() > known).await);
         let oracle = oracle_membership::oracle_client(host, links, &placement);
-        let witnessed = Witnessed::ask(host, &oracle, reporter, &*disk.log, reliance).await;
+        let witnessed = Witnessed::ask(host, &oracle, reporter, &*disk.log, &reliance).await;
         host.spawn(saved_positions.keep_up(host.clone(), reporter.clone()));
 
         let id = placement.membership().node;

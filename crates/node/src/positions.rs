@@ -23,15 +23,19 @@ const REVIEW_PAUSE: Duration = Duration::from_millis(250);
 const TIMEOUT: Duration = Duration::from_secs(1);
 
 const ORACLES_ARE_BEHIND: &str = "its shards have commits that the oracles have lost, since two oracles \
-    went on from old folders while it was down; put back every folder from one backup";
+    went on from old folders while it was away; put back every folder from one backup";
 
 /// Reports how far the oracle's log must reach, to hold every decision that the shards on `disk` acted on.
-pub(crate) fn report_reliance(disk: &Disk, reporter: &Reporter) -> Result<Reliance, DiskError> {
+pub(crate) fn report_reliance(
+    disk: &Disk,
+    reporter: &Reporter,
+) -> Result<Vec<Reliance>, DiskError> {
     let reliance = match base::planted!("forget-how-far-the-oracles-had-got") {
-        true => Reliance::default(),
+        true => Vec::new(),
         false => shard::reliance_of(disk)?,
     };
-    let (oracle, map) = (reliance.position.map(|it| (it.term, it.index)), None);
+    let position = reliance.iter().filter_map(|it| it.position).max();
+    let (oracle, map) = (position.map(|it| (it.term, it.index)), None);
     reporter.note_oracle_commits(OracleCommits { oracle, map });
     Ok(reliance)
 }
@@ -52,7 +56,7 @@ impl Witnessed {
         oracle: &oracle::Client,
         reporter: &Reporter,
         log: &dyn Log,
-        reliance: Reliance,
+        reliance: &[Reliance],
     ) -> Self {
         while !base::planted!("start-without-the-oracles-record") {
             let incarnation = reporter.bulletin().incarnation();
@@ -61,15 +65,14 @@ impl Witnessed {
                 let is_empty = is_empty && !base::planted!("refill-with-no-witness");
                 return Self::Nothing { is_empty };
             }
-            match host.timeout(TIMEOUT, oracle.recorded()).await {
-                Ok(Ok(recorded))
-                    if recorded.has_lost(reliance)
-                        && !base::planted!("join-oracles-that-are-behind") =>
-                {
+            let reliance =
+                Some(reliance).filter(|_| !base::planted!("join-oracles-that-are-behind"));
+            match (host.timeout(TIMEOUT, oracle.continuation(reliance.unwrap_or_default()))).await {
+                Ok(Ok(None)) => {
                     reporter.waiting(ORACLES_ARE_BEHIND);
                     host.sleep(TIMEOUT).await;
                 }
-                Ok(Ok(recorded)) => return Self::UpTo(recorded.shards),
+                Ok(Ok(Some(it))) => return Self::UpTo(it.recorded.shards),
                 _ => {
                     reporter.waiting("the oracle has no primary, to say how far the shards had got")
                 }

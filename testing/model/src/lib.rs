@@ -14,6 +14,7 @@
 //! | [`members`] | the part of Raft that is ours |
 //! | [`five_copies`] | the restart rule with two old disks at once |
 //! | [`recovery`] | a forced recovery from a copy that is behind |
+//! | [`histories`] | a shard that outlives oracles which are put back from old disks |
 //! | [`upgrade`] | finalizing a rolling upgrade, while nodes go back |
 //!
 //! The tests search the small scenarios, and drop each rule in turn to see a promise break. The example
@@ -24,6 +25,7 @@ pub mod commit;
 #[cfg(test)]
 mod decision_tests;
 pub mod five_copies;
+pub mod histories;
 pub mod hot_row;
 pub mod members;
 pub mod merge;

@@ -141,8 +141,7 @@ def check_count_on_a_slow_disk(db, rows, row_bytes):
 @case("wrong", control=False, data_nodes=6, coordinators=1, seconds=70)
 def no_commit_is_torn_by_old_folders_while_the_nodes_that_know_better_are_silent(db):
     """Two oracles and two data nodes are put back from folders older than a commit, which the third of each had missed. The other data nodes are
-    frozen meanwhile. A data node compares the oracles' log with its own history (`Recorded::has_lost` in oracle/src/successions.rs) only as it starts,
-    so one that is thawed goes on with its part of the commit. A refusal to answer passes."""
+    frozen meanwhile. Once thawed, they must not show their part of the commit. A refusal to answer passes."""
     session, old, behind, silent = bank(db), ["oracle-1", "oracle-2", "data-1", "data-2"], ["oracle-3", "data-3"], ["data-4", "data-5", "data-6"]
     time.sleep(2)
     with launcher(db) as launch:

@@ -38,10 +38,10 @@ use std::time::Duration;
 use base::{Generation, Timestamp};
 use serde::{Deserialize, Serialize};
 
-pub use client::{Client, SPARE_LIFE, Unavailable};
+pub use client::{Client, Continuation, SPARE_LIFE, Unavailable};
 pub use decision::{Answer, Decision, NoTicket, Outcome, Reads, Recorded, Ticket, Verdict};
 pub use draws::Draw;
-pub use lineage::LatestTerm;
+pub use lineage::{LatestTerm, PrimaryId};
 pub use machine::forced_recovery_commands;
 pub use multiraft::Position;
 pub use server::serve;

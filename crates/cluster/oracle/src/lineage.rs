@@ -28,6 +28,21 @@ pub struct TermId {
     nonce: u64,
 }
 
+/// A primary that has issued timestamps. A forced recovery may lose those of earlier generations.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct PrimaryId {
+    pub(crate) generation: Generation,
+    pub(crate) term: TermId,
+}
+
+impl PrimaryId {
+    /// Whether a log that ends with this primary would still name `earlier`, if it had ever had it.
+    pub(crate) fn would_recall(self, earlier: Self) -> bool {
+        earlier.generation >= self.generation
+            && self.term.count.saturating_sub(earlier.term.count) < MAX_TERMS as u64
+    }
+}
+
 /// The latest terms in the committed log, oldest first.
 #[derive(Default)]
 pub struct Lineage {

@@ -2,7 +2,7 @@
 //!
 //! Oracles that restart ask the data nodes how far their log must reach, but cannot wait for every one.
 //! If two were put back from old disks, and all who know better are down, they go on without some
-//! decisions. A data node that starts later must find that out, though the log has grown again meanwhile.
+//! decisions. A shard that meets them later must find that out, though the log has grown again meanwhile.
 //!
 //! So each primary logs where its predecessors' entries end, and which timestamps it skips:
 //!
@@ -11,8 +11,9 @@
 //! kept:  term 1 ... 100 | term 2 ...       timestamps up to 50, and from 90
 //! ```
 //!
-//! A shard that rests on entry 150 of term 1 belongs to the lost history. So does one that has timestamp
-//! 70, which shows it even if both histories had a term 2.
+//! A shard that rests on entry 150 of term 1 belongs to the lost history. If both histories had a term 2,
+//! the [lineage](crate::lineage) tells them apart. A shard of format 6 has logged no primary's number,
+//! and there only a timestamp such as 70 can show it.
 
 use std::collections::VecDeque;
 use std::mem;
@@ -22,8 +23,8 @@ use multiraft::Position;
 use serde::{Deserialize, Serialize};
 use storage::{Batch, DiskError, Space, View};
 
-use crate::Recorded;
 use crate::format::SUCCESSIONS_KEY;
+use crate::{PrimaryId, Recorded};
 
 /// A loss is forgotten after this many elections.
 const MAX_SUCCESSIONS: usize = 1024;
@@ -35,6 +36,8 @@ pub struct Reliance {
     pub position: Option<Position>,
     /// The timestamp of their latest write.
     pub issued: Timestamp,
+    /// The latest that they have met. It led no earlier than the term of `position`.
+    pub primary: Option<PrimaryId>,
 }
 
 /// How one primary took over.
@@ -49,7 +52,12 @@ pub struct Succession {
     pub resumed: Timestamp,
 }
 
-fn is_ruled_out(successions: &[Succession], Reliance { position, issued }: Reliance) -> bool {
+fn is_ruled_out(
+    successions: &[Succession],
+    Reliance {
+        position, issued, ..
+    }: Reliance,
+) -> bool {
     // A primary that issued nothing binds no successor, whose clock may be behind its own.
     let mut resumed = Timestamp(u64::MAX);
     successions.iter().rev().any(|succession| {
@@ -60,7 +68,8 @@ fn is_ruled_out(successions: &[Succession], Reliance { position, issued }: Relia
 }
 
 impl Recorded {
-    /// Whether the oracles have lost something of `reliance`, which must be older than this summary.
+    /// Whether the oracles have lost the position or the timestamp of `reliance`, which must be older
+    /// than this summary.
     pub fn has_lost(&self, reliance: Reliance) -> bool {
         // The first may follow a forced recovery, which has dealt with all that came before.
         is_ruled_out(self.successions.get(1..).unwrap_or_default(), reliance)
@@ -128,8 +137,15 @@ mod tests {
             resumed: Timestamp(resumed),
         });
         let is_lost = |issued| {
-            let (position, issued) = (None, Timestamp(issued));
-            is_ruled_out(&successions, Reliance { position, issued })
+            let (position, issued, primary) = (None, Timestamp(issued), None);
+            is_ruled_out(
+                &successions,
+                Reliance {
+                    position,
+                    issued,
+                    primary,
+                },
+            )
         };
         assert_eq!([50, 55, 70].map(is_lost), [false, true, false]);
     }

@@ -184,11 +184,17 @@ impl<'a> Cluster<'a> {
     }
 
     async fn log_in(&self, name: &str, login: &Login) -> Connection<Stream> {
+        let stream = self.dial(name).await;
+        Connection::open(stream, login).await.unwrap()
+    }
+
+    /// Starts a coordinator afresh, and opens a stream to it.
+    pub async fn dial(&self, name: &str) -> Stream {
         let node = self.launch(name, self.config(name)).await.unwrap();
         let (client, server) = (self.machine("client"), self.machine(name));
         let (near, far) = self.sim.network().stream(&client, &server);
         node.sql().unwrap().serve(far);
-        Connection::open(near, login).await.unwrap()
+        near
     }
 
     pub fn crash(&self, names: &[&str]) {

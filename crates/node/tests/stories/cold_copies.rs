@@ -18,13 +18,18 @@ impl Copies {
     /// Stops `names`, copies their disks and starts them again.
     pub async fn take(cluster: &Cluster<'_>, names: &[&'static str]) -> Self {
         cluster.crash(names);
+        let copies = Self::of_running(cluster, names);
+        cluster.start(names);
+        cluster.healthy().await;
+        copies
+    }
+
+    pub fn of_running(cluster: &Cluster<'_>, names: &[&'static str]) -> Self {
         let copy = |name: &&'static str| (*name, cluster.machine(name).drive().copy());
         let copies = Self(names.iter().map(copy).collect());
         // A simulated drive goes on hiding what a compaction filter has once taken, even from a copy
         // that is put back.
         (names.iter()).for_each(|name| cluster.machine(name).drive().put_off_compaction());
-        cluster.start(names);
-        cluster.healthy().await;
         copies
     }
 

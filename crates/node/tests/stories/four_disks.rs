@@ -4,6 +4,9 @@
 use std::time::Duration;
 
 use node::Loss;
+use rpc::{Label, Method};
+use simhost::Fate;
+use workload::connection::{Connection, Login};
 
 use crate::cluster::{A_WHILE, Cluster, ORACLES, Recover, tell, tell_catching};
 use crate::cold_copies::Copies;
@@ -81,5 +84,103 @@ fn a_data_node_does_not_join_oracles_that_went_on_from_old_disks_while_it_was_do
         let why = cluster.settled().await.shards[1].group.waiting.clone();
         let why = why.expect("it waits");
         assert!(why.contains("commits that the oracles have lost"), "{why}");
+    });
+}
+
+/// Reads every row, which must fail or show the lost commit nowhere.
+async fn read_no_half(cluster: &Cluster<'_>) -> bool {
+    let sum = async {
+        let stream = cluster.dial("coordinator-2").await;
+        let mut connection = Connection::open(stream, &Login::default()).await?;
+        connection.query("SELECT sum(n) FROM t").await
+    };
+    let sum = sum.await.inspect_err(|error| println!("{error:?}"));
+    sum.map(|it| assert_eq!(it.integers().unwrap(), [20]))
+        .is_ok()
+}
+
+/// The oracles and `lost` go on from `copies`, while `whole` runs and is cut off.
+async fn put_back_behind(cluster: &Cluster<'_>, copies: &Copies, lost: &[&str], whole: &[&str]) {
+    let others = Vec::from_iter(ORACLES.iter().chain(lost).map(|name| cluster.machine(name)));
+    for name in whole {
+        (cluster.sim.network()).isolate(&cluster.machine(name), &others);
+    }
+    copies.put_back(cluster).await;
+    assert!(cluster.settled().await.oracle.leader.is_some());
+    cluster.sim.network().heal();
+}
+
+async fn assert_shut_out(cluster: &Cluster<'_>) {
+    assert!(!read_no_half(cluster).await);
+    let mut shards = cluster.settled().await.shards.into_iter();
+    let why = shards.find(|it| it.id.0 == 1).unwrap().group.waiting;
+    let why = why.expect("it waits");
+    assert!(why.contains("commits that the oracles have lost"), "{why}");
+}
+
+#[test]
+fn nor_does_it_serve_them_if_it_was_only_cut_off() {
+    tell_catching(&["serve-a-primary-unmet"], async |cluster| {
+        let [lost, whole] = fill_two_shards(cluster).await;
+        let copies = Copies::take(cluster, &[&ORACLES[..], &lost].concat()).await;
+        add_to_every_row(cluster).await;
+        cluster.sim.sleep(RESOLVING).await;
+        cluster.crash(&["coordinator-1"]);
+        put_back_behind(cluster, &copies, &lost, &whole).await;
+        assert_shut_out(cluster).await;
+    });
+}
+
+/// Both histories then have the same terms, positions and timestamps.
+#[test]
+fn nor_if_their_clocks_went_back_with_their_disks() {
+    tell_catching(&["forget-the-primarys-number"], async |cluster| {
+        let [lost, whole] = fill_two_shards(cluster).await;
+        let copied = cluster.sim.now();
+        let copies = Copies::take(cluster, &[&ORACLES[..], &lost].concat()).await;
+        miss_a_commit(cluster, &lost, &whole).await;
+        for name in ORACLES {
+            (cluster.machine(name)).set_wall_clock_back(cluster.sim.now() - copied + A_WHILE);
+        }
+        copies.put_back(cluster).await;
+        assert!(cluster.settled().await.oracle.leader.is_some());
+        cluster.start(&whole);
+        cluster.sim.sleep(A_WHILE * 3).await;
+        assert_shut_out(cluster).await;
+    });
+}
+
+#[test]
+fn a_finish_that_arrives_from_a_lost_history_is_not_heeded() {
+    tell_catching(&["finish-for-a-primary-unmet"], async |cluster| {
+        let [lost, whole] = fill_two_shards(cluster).await;
+        cluster.sim.sleep(RESOLVING).await;
+        let copies = Copies::of_running(cluster, &[&ORACLES[..], &lost].concat());
+        // The shard hears of the commit neither from its coordinator nor from the oracle.
+        let deaf = whole.clone();
+        cluster.sim.network().intercept(move |frame| {
+            let finishes = |label| matches!(label, Label::Message(Method::Finish));
+            let asks = |label| {
+                matches!(
+                    label,
+                    Label::Request(Method::LogDecisions | Method::AskDecisions, _)
+                )
+            };
+            if deaf.contains(&frame.to) && rpc::labels(frame.bytes).any(finishes) {
+                Fate::Hold
+            } else if deaf.contains(&frame.from) && rpc::labels(frame.bytes).any(asks) {
+                Fate::Lose
+            } else {
+                Fate::Deliver
+            }
+        });
+        add_to_every_row(cluster).await;
+        cluster.sim.sleep(Duration::from_millis(20)).await;
+        cluster.machine("coordinator-1").pause();
+        put_back_behind(cluster, &copies, &lost, &whole).await;
+        assert!(read_no_half(cluster).await);
+        assert!(cluster.sim.network().frames_held() > 0);
+        cluster.sim.network().release();
+        assert!(read_no_half(cluster).await);
     });
 }

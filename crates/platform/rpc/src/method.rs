@@ -93,6 +93,7 @@ pub enum Method {
     ReadChanges = 70,
     Survey = 85,
     ReadNewest = 100,
+    Meet = 148,
 
     // To the oracle nodes.
     LogDecisions = 50,
@@ -147,6 +148,7 @@ impl Method {
             | Self::Advance
             | Self::Holders
             | Self::Muster
+            | Self::Meet
             | Self::Precede
             | Self::TestLocks
             | Self::Allot

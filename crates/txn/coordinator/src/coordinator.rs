@@ -45,6 +45,7 @@ pub struct Shared {
 
 impl Coordinator {
     pub fn new(host: &Host, oracle: oracle::Client, router: Router) -> Self {
+        router.introduce_primaries_of(oracle.clone());
         let shared = Rc::new(Shared {
             host: host.clone(),
             oracle,

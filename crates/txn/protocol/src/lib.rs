@@ -34,7 +34,7 @@ pub use self::packed::PackedSelection;
 pub use self::precedence::{
     Allot, Availability, PRECEDENCE_LIFE, Precede, RowFilter, Search, TestLocks,
 };
-pub use self::router::Router;
+pub use self::router::{Meet, Router};
 pub use self::sequence::{Advance, Advanced, Motion, Receipt};
 pub use self::survey::{Survey, Surveyed};
 pub use self::write::{

@@ -38,6 +38,7 @@ impl Shards {
         self.serve(server, verbs::test_locks);
         self.serve(server, crate::leader::allotments::allot);
         self.serve(server, crate::leader::precedence::precede);
+        self.serve(server, crate::leader::continuity::meet);
         self.serve(server, verbs::rewind);
         self.serve(server, verbs::attest);
         server.on_costly_request(self.preparer(verbs::prepare, |(), prepared| prepared));
@@ -268,6 +269,7 @@ impl Leader {
     fn heed_finish(self: &Rc<Self>, finish: &ToShard<Finish>, waiters: &EntryWaiters<Finishing>) {
         self.pass_to_children(finish);
         if self.is_in_term()
+            && !self.refers_to_the_oracle(finish.verb)
             && let Some(finishing) = verbs::finish(self, finish.verb)
         {
             let conclude = async |leader: Rc<Self>, all: Vec<Finishing>| {

@@ -5,42 +5,45 @@
 use std::ops::ControlFlow;
 
 use base::{GroupId, Timestamp, codec};
-use oracle::Reliance;
+use oracle::{Position, Reliance};
 use protocol::Outcome;
 use serde::de::DeserializeOwned;
 use storage::{Disk, DiskError, Space};
 
-use crate::machine::Command;
-use crate::mvcc::prefixes::{LAST_COMMIT, ORACLE_POSITION};
+use crate::machine::{Command, Met};
+use crate::mvcc::prefixes::{LAST_COMMIT, MET, ORACLE_POSITION};
 
-/// An entry that its shard never commits counts too: what it says of the oracles was true.
-pub fn reliance_of(disk: &Disk) -> Result<Reliance, DiskError> {
-    let (mut position, mut issued) = (None, Timestamp::ZERO);
-    for group in disk
-        .log
-        .groups()
-        .into_iter()
-        .filter(|it| it.shard().is_some())
-    {
-        position = position.max(saved(disk, group, ORACLE_POSITION)?);
-        issued = issued.max(saved(disk, group, LAST_COMMIT)?);
-        multiraft::visit_unsaved_entries(disk, group, |commands| {
-            let mut next = ControlFlow::Continue(());
-            for mut command in commands.iter().copied() {
-                match codec::take(&mut command)? {
-                    Command::Heard(at) => {
-                        (position, next) = (position.max(Some(at)), ControlFlow::Break(()));
-                    }
-                    Command::Finish(_, Outcome::Committed(at)) => {
-                        issued = issued.max(at);
-                    }
-                    _ => {}
+/// One for each shard, since those of one disk may rest on different histories.
+pub fn reliance_of(disk: &Disk) -> Result<Vec<Reliance>, DiskError> {
+    let shards = (disk.log.groups().into_iter()).filter(|it| it.shard().is_some());
+    shards.map(|it| reliance_of_shard(disk, it)).collect()
+}
+
+/// An entry that the shard never commits counts too: what it says of the oracles was true.
+fn reliance_of_shard(disk: &Disk, group: GroupId) -> Result<Reliance, DiskError> {
+    let mut position: Option<Position> = saved(disk, group, ORACLE_POSITION)?;
+    let mut issued: Timestamp = saved(disk, group, LAST_COMMIT)?;
+    let mut met: Option<Met> = None;
+    multiraft::visit_unsaved_entries(disk, group, |commands| {
+        let mut next = ControlFlow::Continue(());
+        for mut command in commands.iter().rev().copied() {
+            match codec::take(&mut command)? {
+                Command::Heard(at) => {
+                    (position, next) = (position.max(Some(at)), ControlFlow::Break(()));
                 }
+                Command::Finish(_, Outcome::Committed(at)) => issued = issued.max(at),
+                Command::Met(earlier) => met = met.or(Some(earlier)),
+                _ => {}
             }
-            Ok(next)
-        })?;
-    }
-    Ok(Reliance { position, issued })
+        }
+        Ok(next)
+    })?;
+    let met = met.or(saved(disk, group, MET)?);
+    Ok(Reliance {
+        position,
+        issued,
+        primary: met.and_then(|it| it.relied_on(position)),
+    })
 }
 
 fn saved<T: DeserializeOwned + Default>(

@@ -5,6 +5,7 @@
 //! that is only good for a name, and [`Client::ticket`] one that is only good for a ticket.
 
 mod batches;
+mod continuity;
 mod decisions;
 mod spares;
 
@@ -18,10 +19,11 @@ use multiraft::Position;
 use rpc::{CallError, Link, Links};
 
 use self::batches::{Batches, Gathered};
+pub use self::continuity::Continuation;
 use self::decisions::Appends;
 pub use self::spares::SPARE_LIFE;
 use self::spares::Spares;
-use crate::lineage::{LatestTerm, TermId};
+use crate::lineage::{LatestTerm, PrimaryId, TermId};
 use crate::protocol::{
     Ask, ChangeCatalog, Grant, LeapCatalog, Refusal, Reply, Second, Timestamps,
     UnconfirmedTimestamps,
@@ -63,6 +65,8 @@ struct State {
     /// The highest committed position of the oracle's log that a reply has named.
     position: Cell<Position>,
     latest_term: OnceCell<LatestTerm>,
+    /// The primary that gave the last timestamps.
+    issuer: Cell<Option<PrimaryId>>,
 }
 
 /// How many timestamps a batch asks for. The reply is the first.
@@ -90,6 +94,7 @@ impl Client {
             spares: SharedCell::default(),
             position: Cell::default(),
             latest_term: OnceCell::new(),
+            issuer: Cell::default(),
         }))
     }
 
@@ -220,6 +225,10 @@ impl State {
     }
 
     fn note_term(&self, generation: Generation, grant: Grant) {
+        let issuer = grant.term.map(|term| PrimaryId { generation, term });
+        // Replies may cross. A client that shows its latest term sees only one history, whose terms rise.
+        let earlier = self.latest_term.get().and(self.issuer.get());
+        self.issuer.set(issuer.max(earlier));
         (self.latest_term.get()).inspect(|latest| latest.note(generation, grant.term));
     }
 

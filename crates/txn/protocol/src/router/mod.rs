@@ -3,6 +3,7 @@
 //! The map is only a first guess. A replica that does not lead says who does, and a shard that has
 //! split says who its children are.
 
+mod introductions;
 mod leaderless;
 mod route_cache;
 mod verify;
@@ -16,6 +17,8 @@ use rpc::{CallError, Link, Links, Replies, Tag};
 use serde::Serialize;
 use types::{SqlError, SqlState};
 
+use self::introductions::Introductions;
+pub use self::introductions::Meet;
 use self::leaderless::{Leaderless, Majority};
 use self::route_cache::RouteCache;
 use crate::{Child, Refusal, Route, ToShard, Verb, too_large};
@@ -38,6 +41,7 @@ struct State {
     /// The replica of each shard that is asked first.
     guesses: SharedCell<HashMap<ShardId, Link>>,
     leaderless: SharedCell<Leaderless>,
+    introductions: Introductions,
 }
 
 impl Router {
@@ -67,6 +71,7 @@ impl Router {
             route_cache: SharedCell::default(),
             guesses: SharedCell::default(),
             leaderless: SharedCell::default(),
+            introductions: Introductions::default(),
         }))
     }
 
@@ -124,6 +129,7 @@ impl Router {
     pub async fn call<V: Verb>(&self, request: &ToShard<V>) -> Result<V::Answer, Refusal> {
         let (host, route) = (&self.0.host, request.route);
         let (began, mut deadline, mut lost, mut revised) = (host.now(), None, None, None);
+        self.introduce_if_due::<V>(route).await?;
         let is_wide = request.verb.is_wide();
         while let Some(link) = self.guess(route.shard) {
             let apart = is_wide.then(|| self.link_beside(&link));
@@ -183,7 +189,7 @@ impl Router {
     }
 
     /// Makes the first attempt of a [call](Self::call), for a `verb` that is encoded as a `V` is, and is
-    /// neither bulky nor wide. Its reply is to be [heeded](Self::heed). `None` if no replica is known.
+    /// neither bulky nor wide. Its reply is to be [heeded](Self::heed). `None` if it takes a whole call.
     pub fn post<V: Verb>(
         &self,
         route: Route,
@@ -191,6 +197,7 @@ impl Router {
         replies: &Replies<ToShard<V>>,
         tag: Tag,
     ) -> Option<Link> {
+        self.stranger_to(route.shard).is_none().then_some(())?;
         let link = self.guess(route.shard)?;
         link.post(&ToShard { route, verb }, V::TIMEOUT, replies, tag);
         Some(link)

@@ -8,6 +8,7 @@
 
 pub mod allotments;
 mod bounds;
+pub mod continuity;
 mod ended;
 mod escrow_applier;
 mod handover;
@@ -35,11 +36,11 @@ use std::task::Poll;
 
 use base::{GroupId, HashMap, Key, ShardId, SlotRange, Term, Timestamp, TxnId};
 use multiraft::{Deposed, Leadership};
-use oracle::Position;
 use protocol::{Caller, Child, Progress, Refusal};
 use tokio::sync::Notify;
 
 use self::allotments::Allotments;
+use self::continuity::Continuity;
 use self::ended::Ended;
 use self::lease::Lease;
 use self::meter::Meter;
@@ -76,8 +77,7 @@ pub struct Leader {
     pub last_commit: Cell<Timestamp>,
     pub bounds: Cell<Bounds>,
     pub ticket_cutoff: TicketCutoff,
-    /// The last position of the oracle's log that it has proposed, or inherited.
-    oracle_position: Cell<Option<Position>>,
+    continuity: Continuity,
     pub locks: RefCell<Locks>,
     pub spills: Rc<RefCell<Spills>>,
     pub under_way: UnderWay,
@@ -120,7 +120,7 @@ impl Leader {
             last_commit: state.last_commit.into(),
             bounds: state.bounds.into(),
             ticket_cutoff: TicketCutoff::at(state.ticket_cutoff),
-            oracle_position: state.oracle_position.into(),
+            continuity: Continuity::of(&state),
             locks: Locks::new(node.host.random()).into(),
             spills: state.spills.clone(),
             under_way: UnderWay::default(),
@@ -275,16 +275,6 @@ impl Leader {
 
     pub fn latest_stored(&self, key: &Key) -> Option<Version> {
         self.node.host.or_halt(self.versions().latest(key))
-    }
-
-    /// Proposes that what is logged next rests on the oracle's log as far as `position`, if that is news.
-    pub fn log_oracle_position(&self, position: Position) {
-        if self.oracle_position.get() < Some(position)
-            && !base::planted!("finish-without-a-position")
-        {
-            self.oracle_position.set(Some(position));
-            drop(self.log(&Command::Heard(position)));
-        }
     }
 
     /// The participant that has made all of `progress`, if this leader still has it.

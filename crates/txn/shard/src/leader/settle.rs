@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use base::{Timestamp, TxnId};
 use futures_util::future::join_all;
-use oracle::{Answer, Ticket, Unavailable};
+use oracle::{Answer, Position, Ticket, Unavailable};
 use protocol::{Finish, Outcome};
 
 use super::Leader;
@@ -41,9 +41,28 @@ impl Leader {
         in_doubt.collect()
     }
 
+    /// If `finish` cannot be [trusted](Self::trusts_finish), begins to ask the oracle instead.
+    pub fn refers_to_the_oracle(self: &Rc<Self>, Finish { txn, recorded, .. }: Finish) -> bool {
+        let Some(recorded) = recorded.filter(|it| !self.trusts_finish(txn, *it)) else {
+            return false;
+        };
+        let ticket = move |it: &Self| it.locks.borrow().participant(txn)?.ticket_in_doubt();
+        let leader = self.clone();
+        let settle = async move {
+            leader.await_meeting(recorded.term).await;
+            if let Some(ticket) = ticket(&leader) {
+                leader.settle_abandoned(txn, ticket).await;
+            }
+        };
+        ticket(self).map(|_| self.spawn(settle)).is_some()
+    }
+
     /// Asks the oracle for an abort, which loses to a commit already there, and applies the answer.
     pub async fn settle_abandoned(self: Rc<Self>, txn: TxnId, ticket: Ticket) {
-        let outcome = match self.node.oracle.abort(ticket).await {
+        let question = async || self.node.oracle.abort(ticket).await;
+        let answer = self.ask_a_known_primary(question).await;
+        let recorded = answer.map_or(Position::ORIGIN, |(_, recorded)| recorded);
+        let outcome = match answer.map(|(outcome, _)| outcome) {
             _ if base::planted!("abort-without-the-oracle") => Outcome::Aborted,
             Ok(oracle::Outcome::Committed(at)) => Outcome::Committed(at),
             Ok(oracle::Outcome::Aborted | oracle::Outcome::Invalidated) => Outcome::Aborted,
@@ -61,7 +80,7 @@ impl Leader {
         } else {
             base::rare!("shard: an abandoned prepare turns out committed");
         }
-        self.finish_as_recorded(txn, outcome).await;
+        self.finish_as_recorded(txn, outcome, recorded).await;
     }
 
     /// Returns once every commit at or below `through`, which must have been issued, is proposed to
@@ -72,7 +91,9 @@ impl Leader {
         let in_doubt = self.in_doubt().into_iter();
         let (txns, tickets): (Vec<_>, Vec<_>) = in_doubt.filter(|(_, it)| it.0 < through).unzip();
         let mut finishes = Vec::new();
-        for (txn, answer) in txns.into_iter().zip(self.ask(&tickets, through).await?) {
+        let question = async || self.ask(&tickets, through).await;
+        let (answers, recorded) = self.ask_a_known_primary(question).await?;
+        for (txn, answer) in txns.into_iter().zip(answers) {
             let is_in_doubt = || self.in_doubt().iter().any(|(it, _)| *it == txn);
             let outcome = match answer {
                 Answer::Committed(at) => Outcome::Committed(at),
@@ -83,7 +104,7 @@ impl Leader {
                 Answer::Forgotten if is_in_doubt() => return Err(Unsettled::Forgotten),
                 Answer::Forgotten | Answer::NotBySnapshot => continue,
             };
-            finishes.push(self.finish_as_recorded(txn, outcome));
+            finishes.push(self.finish_as_recorded(txn, outcome, recorded));
         }
         join_all(finishes).await;
         self.fold_through(through).await;
@@ -98,7 +119,7 @@ impl Leader {
         }
     }
 
-    async fn finish_as_recorded(self: &Rc<Self>, txn: TxnId, outcome: Outcome) {
+    async fn finish_as_recorded(self: &Rc<Self>, txn: TxnId, outcome: Outcome, recorded: Position) {
         // Behind a fence the oracle may lack decisions, and what is prepared here is evidence of that.
         if self.node.bulletin.is_fenced() {
             return;
@@ -106,7 +127,7 @@ impl Leader {
         let finish = Finish {
             txn,
             outcome,
-            recorded: Some(self.node.oracle.position()),
+            recorded: Some(recorded),
         };
         verbs::finish_and_conclude(self, finish).await;
     }

@@ -17,13 +17,13 @@ mod split_state;
 pub mod tail;
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 use std::rc::Rc;
 
 use base::codec::{self, Malformed};
 use base::{GroupId, HashMap, Key, ShardId, TableId, Term, Timestamp, TxnId};
-use oracle::{Position, Ticket};
+use oracle::{Position, PrimaryId, Ticket};
 use protocol::Outcome;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -42,8 +42,8 @@ use crate::locks::{Lot, RowLocks, own_history, undo_log};
 use crate::mvcc::bounds::Bounds;
 use crate::mvcc::part::{Fold, PartId};
 use crate::mvcc::prefixes::{
-    BOUNDS, FORCED_RECOVERIES, HOLDING, LAST_COMMIT, LEASE, ORACLE_POSITION, PART, PIECE, PURGE,
-    RESOLVED, RETAINED_ROWS, TICKET_CUTOFF,
+    BOUNDS, FORCED_RECOVERIES, HOLDING, LAST_COMMIT, LEASE, MET, ORACLE_POSITION, PART, PIECE,
+    PURGE, RESOLVED, RETAINED_ROWS, TICKET_CUTOFF,
 };
 use crate::mvcc::spills::{Spills, Undo};
 use crate::mvcc::versions::RowWrite;
@@ -109,6 +109,28 @@ pub enum Command {
     RollBack(Rollback),
     /// The leader's changes are being read, so its followers should keep tails too.
     KeepTail,
+    Met(Met),
+}
+
+/// A primary oracle whose log had every decision on which the shard had acted.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Met {
+    pub primary: PrimaryId,
+    /// That in which it led the oracles.
+    pub term: Term,
+    /// The last earlier one on whose decisions the shard had acted.
+    pub earlier: Option<PrimaryId>,
+}
+
+impl Met {
+    /// The primary that the oracles must not lose, given the shard's position. One that has only
+    /// given snapshots may be lost with no harm.
+    pub fn relied_on(self, position: Option<Position>) -> Option<PrimaryId> {
+        match position?.term == self.term {
+            true => Some(self.primary),
+            false => self.earlier,
+        }
+    }
 }
 
 /// Some of a transaction's prepared changes, which are finished together.
@@ -145,6 +167,10 @@ pub struct Replicated {
     pub ticket_cutoff: Timestamp,
     /// How far the oracle's log must reach, to hold every decision on which this shard has acted.
     pub oracle_position: Option<Position>,
+    /// Says which history that position belongs to.
+    pub met: Option<Met>,
+    /// The transactions that may have prepared before it met that primary. It is never saved.
+    pub straddling: BTreeSet<TxnId>,
     /// How often its slots have gone on from a last copy, in which a sequence may have gone back.
     pub forced_recoveries: u32,
     /// The dropped tables of which this replica may still store rows. Each replica removes its own.
@@ -212,6 +238,8 @@ impl Replicated {
             bounds: Bounds::default(),
             ticket_cutoff: Timestamp::ZERO,
             oracle_position: None,
+            met: None,
+            straddling: BTreeSet::new(),
             forced_recoveries: 0,
             purging: BTreeMap::new(),
             last_purged: None,
@@ -263,6 +291,9 @@ impl Replicated {
             let is_saved = true;
             self.parts.insert(id?, KeptPart { bytes, is_saved });
         }
+        if let Some(met) = store.get(self.group, Space::State, &[MET])? {
+            self.meet(codec::decode(&met)?);
+        }
         for (table, dropped_by) in self.records(store, PURGE)? {
             self.purging.insert(table?, codec::decode(&dropped_by)?);
         }
@@ -313,6 +344,9 @@ impl Replicated {
         batch.put(group, Space::State, &[&[TICKET_CUTOFF]], &[&cutoff]);
         let position = codec::encode(&self.oracle_position);
         batch.put(group, Space::State, &[&[ORACLE_POSITION]], &[&position]);
+        if self.met.is_some() {
+            batch.put(group, Space::State, &[&[MET]], &[&codec::encode(&self.met)]);
+        }
         if self.forced_recoveries > 0 {
             let forced_recoveries = codec::encode(&self.forced_recoveries);
             batch.put(
@@ -380,6 +414,7 @@ impl Replicated {
             Command::Decide(txn, outcome) => store_decision(group, txn, outcome, batch),
             Command::CutOffTickets(below) => self.ticket_cutoff = self.ticket_cutoff.max(below),
             Command::Heard(at) => self.oracle_position = self.oracle_position.max(Some(at)),
+            Command::Met(met) => self.meet(Some(met)),
             Command::Finish(id, outcome) => {
                 let part = self.take_part(id)?;
                 if let Outcome::Committed(at) = outcome {
@@ -406,6 +441,11 @@ impl Replicated {
             Command::Split(step) => self.apply_step(step, batch)?,
         }
         Ok(())
+    }
+
+    fn meet(&mut self, met: Option<Met>) {
+        self.met = met;
+        self.straddling = self.parts.keys().map(|id| id.txn).collect();
     }
 
     fn resolve(&mut self, through: Timestamp) {
@@ -437,6 +477,7 @@ impl Replicated {
             Command::Advance(_)
                 | Command::CutOffTickets(_)
                 | Command::Heard(_)
+                | Command::Met(_)
                 | Command::Resolve(_)
                 | Command::KeepTail
         );

@@ -40,6 +40,8 @@ impl Replicated {
             bounds,
             ticket_cutoff,
             oracle_position,
+            met,
+            straddling: _,
             resolved,
             forced_recoveries,
             parts,
@@ -75,6 +77,7 @@ impl Replicated {
         }));
         list(&Item::Tickets(*ticket_cutoff, *oracle_position));
         list(&Item::Resolved(*resolved));
+        met.iter().for_each(|it| list(&Item::Met(*it)));
         for (id, part) in parts {
             if let Some(share) = share(&part.bytes, slots)?
                 && !base::planted!("split-without-prepared-rows")
@@ -177,6 +180,7 @@ impl Replicated {
                     self.spills.borrow_mut().forget(self.bounds.horizon);
                 }
                 Item::Part(id, part) => self.keep_part(id, part),
+                Item::Met(met) => self.met = Some(met),
                 Item::Resolved(through) => self.resolved = through,
                 Item::ForciblyRecovered(times) => self.forced_recoveries = times,
                 Item::Tickets(cutoff, position) => {

@@ -8,6 +8,7 @@ pub const HOLDING: u8 = b's';
 pub const KEPT_ITEM: u8 = b'i';
 pub const LAST_COMMIT: u8 = b'c';
 pub const LEASE: u8 = b'l';
+pub const MET: u8 = b'm';
 pub const UNDO_RECORDS: u8 = b'n';
 pub const ORACLE_POSITION: u8 = b'h';
 pub const PART: u8 = b'p';

@@ -66,7 +66,6 @@ impl Replica {
     }
 
     async fn resolve(&self, leader: &Rc<Leader>, now: Timestamp) -> Option<()> {
-        let oracle = &self.node.oracle;
         // No decision tells of what an earlier format committed, so a copy that lacks it must show.
         if self.state.borrow().resolved == Timestamp::ZERO {
             self.node
@@ -82,10 +81,14 @@ impl Replica {
             // time at which a successor had prepared something.
             leader.leadership.confirm().await.ok()?;
         }
+        let heard = match has_parts {
+            true => Some(leader.ask_a_known_primary(async || Ok(())).await.ok()?.1),
+            false => None,
+        };
         // The oracle may have gone on from a copy that lacks decisions.
         (!self.node.bulletin.is_fenced()).then_some(())?;
-        if has_parts {
-            leader.log_oracle_position(oracle.position());
+        if let Some(heard) = heard {
+            leader.log_oracle_position(heard);
         }
         leader.log(&Command::Resolve(now)).await.ok()?;
         self.readers.wake();

@@ -7,13 +7,15 @@
 use std::cell::Cell;
 use std::future::poll_fn;
 use std::pin::pin;
+use std::time::Duration;
 
-use futures_util::future::join_all;
+use futures_util::future::{join, join_all};
 use sim::{Client, Cluster, Layout, Protocol, Request};
 use simhost::Sim;
 
 const CLIENTS: i64 = 256;
 const ROUNDS: i64 = 8;
+const SPAN: Duration = Duration::from_millis(200);
 const ACCOUNTS: &str = "INSERT INTO accounts SELECT generate_series(0, 9999), 1000000";
 const RECORD: &str = "INSERT INTO transfers VALUES ($1, 1, 2, 5) ON CONFLICT (id) DO NOTHING";
 const DEBIT: &str =
@@ -79,7 +81,8 @@ fn totals(form: Form, rounds: i64) -> [f64; 3] {
             clients[0].execute(statement).await.unwrap();
         }
         run(&mut clients, form, 0..4).await;
-        run(&mut clients, form, 4..4 + rounds).await;
+        // Each run lasts as long, so that it has the same rounds of upkeep.
+        join(run(&mut clients, form, 4..4 + rounds), sim.sleep(SPAN)).await;
         let logged: usize = cluster.members().map(|it| it.drive().logged_bytes()).sum();
         counts.set((logged as u64, cluster.network.frames_sent()));
     };

@@ -21,6 +21,8 @@ use storage::{Batch, DiskError, Space, View};
 
 use super::visibility::Visibility;
 
+/// A page of a walk ends once it has passed this much, so that a slow disk reads it in good time.
+pub const MAX_PASSED_BYTES: usize = 16 << 20;
 const TIMESTAMP_BYTES: usize = size_of::<u64>();
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -224,7 +226,7 @@ impl Versions<'_> {
         stored.as_ref().map(Version::decode).transpose()
     }
 
-    fn first_replaced_after(
+    pub(super) fn first_replaced_after(
         self,
         key: &[u8],
         stamp: Timestamp,

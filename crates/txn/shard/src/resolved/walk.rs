@@ -118,15 +118,17 @@ impl Replica {
 impl Walk {
     fn page(&self, from: &Cursor) -> Result<Page, DiskError> {
         let (mut page, mut examined, mut outcome) = (Page::default(), 0, Ok(()));
+        let mut passed_bytes = 0;
         let mut visit = |key: &[u8], stored: &[u8]| {
             examined += 1;
-            if examined > self.max_rows {
+            if examined > self.max_rows || passed_bytes >= versions::MAX_PASSED_BYTES {
                 let (key, passed) = (key.to_vec(), None);
                 page.next = Some(Cursor { key, passed });
             } else if Key::slot_in(key).is_some_and(|slot| self.scope.slots.contains(slot)) {
                 let passed = from.passed.filter(|_| key == from.key);
                 outcome = self.add_row(key, stored, passed, &mut page);
             }
+            passed_bytes += key.len() + stored.len();
             match page.next.is_some() || outcome.is_err() {
                 true => ControlFlow::Break(()),
                 false => ControlFlow::Continue(()),

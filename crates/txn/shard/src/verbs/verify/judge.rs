@@ -110,12 +110,13 @@ impl Judge {
         most: usize,
         is_read: impl Fn(Slot) -> bool,
     ) -> Result<Finding, DiskError> {
-        let (mut finding, mut rows) = (None, 0);
+        let (mut finding, mut rows, mut bytes) = (None, 0, 0);
         let mut judge = |key: &[u8], stored: &[u8]| {
-            if rows == most {
+            if rows == most || bytes >= versions::MAX_PASSED_BYTES {
                 return Ok(Some(Finding::UnchangedBefore(key.to_vec())));
             }
             rows += 1;
+            bytes += key.len() + stored.len();
             let (stamp, _) = versions::split(stored)?;
             if Key::slot_in(key).is_some_and(&is_read) && self.has_changed(versions, key, stamp)? {
                 return Ok(Some(Finding::Changed(versions::key(key)?)));

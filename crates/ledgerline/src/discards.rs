@@ -1,7 +1,10 @@
 //! The file in which `ledgerline recover` keeps what it discards: one line of JSON for each change.
+//!
+//! It is written under another name while the operator is asked, and gets its own, and its last line,
+//! only once it is complete and agreed to.
 
-use std::fs::{File, OpenOptions};
-use std::io::{self, BufWriter, Seek, Write};
+use std::fs::{self, File, OpenOptions};
+use std::io::{self, BufRead, BufReader, BufWriter, Read, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
@@ -9,58 +12,127 @@ use base::Timestamp;
 use node::{Archive, Discard, Fate};
 use serde_json::{Value, json};
 
+/// Far more than the first line takes.
+const MAX_HEADER_BYTES: u64 = 4096;
+
 pub struct DiscardFile {
     path: PathBuf,
     /// Made only once there is a moment to go back to.
-    file: Option<BufWriter<File>>,
-    count: usize,
+    draft: Option<Draft>,
+    is_finished: bool,
+}
+
+struct Draft {
+    path: PathBuf,
+    file: BufWriter<File>,
+    whole_through: Timestamp,
+    changes: usize,
+    whole: usize,
 }
 
 impl DiscardFile {
     pub fn at(path: PathBuf) -> Self {
-        let (file, count) = (None, 0);
-        Self { path, file, count }
+        let (draft, is_finished) = (None, false);
+        Self {
+            path,
+            draft,
+            is_finished,
+        }
     }
 
-    pub fn count(&self) -> usize {
-        self.count
+    /// Another file may be the only copy of its rows, so this replaces none.
+    fn check_name(&self) -> io::Result<()> {
+        match fs::symlink_metadata(&self.path) {
+            Ok(_) => Err(self.explain(io::Error::other("File exists"))),
+            Err(_) => Ok(()),
+        }
     }
 
-    fn file(&mut self) -> &mut BufWriter<File> {
-        self.file.as_mut().expect("an archive is begun first")
+    fn explain(&self, error: io::Error) -> io::Error {
+        io::Error::other(format!("{}: {error}", self.path.display()))
     }
+}
 
-    /// It holds rows, so it is private. It may be the only copy of them, so it replaces no other.
-    fn create(&self) -> io::Result<File> {
-        let mut options = OpenOptions::new();
-        let file = (options.write(true).create_new(true).mode(0o600)).open(&self.path);
-        file.map_err(|error| io::Error::other(format!("{}: {error}", self.path.display())))
+impl Drop for Draft {
+    fn drop(&mut self) {
+        let _gone_if_it_was_finished = fs::remove_file(&self.path);
     }
 }
 
 impl Archive for DiscardFile {
-    fn begin(&mut self, cut: Timestamp) -> io::Result<()> {
-        if self.file.is_none() {
-            self.file = Some(BufWriter::new(self.create()?));
+    fn begin(&mut self, cut: Timestamp, whole_through: Timestamp) -> io::Result<()> {
+        self.draft = None;
+        if std::mem::take(&mut self.is_finished) {
+            fs::remove_file(&self.path)?;
         }
-        self.count = 0;
-        self.file().rewind()?;
-        self.file().get_ref().set_len(0)?;
-        let header = json!({ "discarded_after": time(cut), "timestamp": cut.to_string() });
-        writeln!(self.file(), "{header}")
+        self.check_name()?;
+        let mut path = self.path.clone().into_os_string();
+        path.push(format!(".{}.partial", std::process::id()));
+        // It holds rows, so it is private.
+        let file = (OpenOptions::new().write(true).create_new(true).mode(0o600)).open(&path);
+        let file = BufWriter::new(file.map_err(|error| self.explain(error))?);
+        let draft = self.draft.insert(Draft {
+            path: path.into(),
+            file,
+            whole_through,
+            changes: 0,
+            whole: 0,
+        });
+        writeln!(draft.file, "{}", header(cut))
     }
 
     fn write(&mut self, discards: Vec<Discard>) -> io::Result<()> {
-        self.count += discards.len();
-        (discards.iter()).try_for_each(|it| writeln!(self.file(), "{}", line(it)))
+        let draft = self.draft.as_mut().expect("an archive is begun first");
+        for discard in discards {
+            let is_whole = matches!(discard.fate, Fate::Committed(at) if at <= draft.whole_through);
+            let mut line = line(&discard);
+            line["whole"] = is_whole.into();
+            writeln!(draft.file, "{line}")?;
+            draft.changes += 1;
+            draft.whole += usize::from(is_whole);
+        }
+        Ok(())
     }
 
     fn finish(&mut self) -> io::Result<()> {
-        self.file().flush()?;
-        self.file().get_ref().sync_all()?;
-        let folder = self.path.parent().filter(|it| !it.as_os_str().is_empty());
-        File::open(folder.unwrap_or(Path::new(".")))?.sync_all()
+        let mut draft = self.draft.take().expect("an archive is begun first");
+        let end =
+            json!({ "end": true, "changes": draft.changes, "of_whole_transactions": draft.whole });
+        writeln!(draft.file, "{end}")?;
+        draft.file.flush()?;
+        draft.file.get_ref().sync_all()?;
+        self.check_name()?;
+        fs::rename(&draft.path, &self.path)?;
+        self.is_finished = true;
+        File::open(folder_of(&self.path))?.sync_all()
     }
+}
+
+fn folder_of(file: &Path) -> &Path {
+    let folder = file.parent().filter(|it| !it.as_os_str().is_empty());
+    folder.unwrap_or(Path::new("."))
+}
+
+fn header(cut: Timestamp) -> String {
+    json!({ "discarded_after": time(cut), "timestamp": cut.to_string() }).to_string()
+}
+
+/// The file of what was discarded after `cut`, if it is `path` or the newest such beside that.
+pub fn find(path: &Path, cut: Timestamp) -> Option<PathBuf> {
+    let is_of_cut = |path: &PathBuf| {
+        let file = File::open(path).map(|it| BufReader::new(it.take(MAX_HEADER_BYTES)));
+        file.is_ok_and(|it| it.lines().next().and_then(Result::ok) == Some(header(cut)))
+    };
+    let files = fs::read_dir(folder_of(path))
+        .ok()?
+        .flatten()
+        .map(|it| it.path());
+    let is_named = |it: &PathBuf| {
+        it.file_name() == path.file_name() || it.extension().is_some_and(|it| it == "jsonl")
+    };
+    files
+        .filter(|it| is_named(it) && it.is_file() && is_of_cut(it))
+        .max()
 }
 
 /// Timestamps are strings, since not every reader of JSON keeps 64 bits of a number.

@@ -3,17 +3,20 @@
 use std::io::{self, BufRead, IsTerminal};
 use std::path::{Path, PathBuf};
 
-use base::GroupId;
-use node::{LastCopy, Later, Loss, RecoveryPlan};
+use base::{GroupId, Timestamp};
+use node::{LastCopy, Later, Loss, RecoverError, RecoveryPlan};
 
 use crate::admin::Target;
-use crate::discards::{DiscardFile, time};
+use crate::discards::{self, DiscardFile, time};
 use crate::output::{counted, say};
 
 const STOPS: &str = "\
 The cluster will serve nobody until this has finished, and its oracles and data nodes will restart.
 If the last copies have kept up, no commit is lost. If not, this will say what is, and ask again.
 This also gives your word that no running node's disk is an old copy.";
+const UNKNOWN_RISK: &str = "\
+If a last copy lacks commits, every commit since it fell behind will be discarded, at every shard.
+Some shard cannot yet say when that was. It may be hours ago.";
 const RESUMES: &str =
     "An earlier recovery has stopped the cluster, and did not finish. This will finish it.";
 const IN_PART: &str = "\
@@ -53,19 +56,32 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let (mut file, shown) = (DiscardFile::at(path.clone()), path.clone());
     let confirm =
         move |plan: &RecoveryPlan| say(describe(plan, &shown)).is_ok() && (args.yes || ask());
-    let (done, count) = args.target.ask(async move |admin| {
+    let looked_for = path.clone();
+    let done = args.target.ask(async move |admin| {
         let later = match args.keep_later {
             true => Later::Keep,
             false => Later::Discard(&mut file),
         };
-        Ok((admin.recover(later, confirm).await?, file.count()))
+        let done = admin.recover(later, confirm).await;
+        // An earlier run may have been killed before it could say so.
+        if let Err(RecoverError::NothingLost | RecoverError::NotNeeded(_)) = done
+            && let Some((loss, ended)) = admin.last_loss().await
+        {
+            let loss = describe_past(loss, &looked_for);
+            say(format!("a recovery ended at {}: {loss}", time(ended)))?;
+        }
+        Ok(done?)
     })?;
     match done.loss {
+        Some(loss) if done.is_overtaken => say(format!(
+            "another run has ended this recovery: {}",
+            describe_past(loss, &path)
+        ))?,
         None => say("no last copy was behind, so no commit is lost")?,
         Some(Loss::After(cut)) => say(format!(
             "the cluster is as it was at {}; {} since then are in {}",
             time(cut),
-            counted(count, "change"),
+            counted(done.changes, "change"),
             path.display()
         ))?,
         Some(Loss::InPart) => say("transactions may be left in part")?,
@@ -80,6 +96,34 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     ))
 }
 
+fn describe_past(loss: Loss, path: &Path) -> String {
+    let Loss::After(cut) = loss else {
+        return "it kept later commits, so transactions may be left in part".into();
+    };
+    let file = discards::find(path, cut);
+    let file = file.map_or("the file that it named".into(), |it| {
+        it.display().to_string()
+    });
+    format!(
+        "it discarded every commit after {}, and wrote them to {file}",
+        time(cut)
+    )
+}
+
+/// What is at stake, for the question that comes before any node is shut out.
+fn describe_risk(cut: Option<Timestamp>) -> String {
+    let Some(cut) = cut else {
+        return UNKNOWN_RISK.into();
+    };
+    let age = (jiff::Timestamp::now().as_second()).saturating_sub_unsigned(cut.0 / 1_000_000_000);
+    format!(
+        "If a last copy lacks commits, every commit since about {} will be discarded, at every shard.\n\
+         That is the last {:#}.",
+        time(cut),
+        jiff::SignedDuration::from_secs(age.max(1))
+    )
+}
+
 fn describe(plan: &RecoveryPlan, file: &Path) -> String {
     match plan.loss {
         None => describe_groups(plan),
@@ -87,9 +131,10 @@ fn describe(plan: &RecoveryPlan, file: &Path) -> String {
         Some(Loss::After(cut)) => format!(
             "A last copy lacks commits. So that no transaction is left in part, the whole cluster will go \
              back to\n{}. Every later commit will be discarded, at every shard.\n\
-             What is left of them will first be written to {}.\n\
+             What is left of them, {}, will first be written to {}.\n\
              If you decline, the cluster stays stopped until this is run again, perhaps with --keep-later.\n",
             time(cut),
+            counted(plan.changes, "change"),
             file.display()
         ),
     }
@@ -119,6 +164,7 @@ fn describe_groups(plan: &RecoveryPlan) -> String {
              Make sure that they are switched off, and not merely out of reach."
         ));
     }
+    parts.push(describe_risk(plan.likely_cut));
     parts.push(format!("{STOPS}\n"));
     parts.join("\n\n").trim_start().to_owned()
 }

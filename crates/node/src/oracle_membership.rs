@@ -56,7 +56,14 @@ impl Word {
 
     /// Asks the other nodes, for an oracle that has lost its disk.
     pub async fn recall(host: &Host, links: &Links, bootstrap_record: &BootstrapRecord) -> Self {
-        recall(RECALL_TIMEOUT, host, links, bootstrap_record).await
+        recall(
+            Witnesses::All,
+            RECALL_TIMEOUT,
+            host,
+            links,
+            bootstrap_record,
+        )
+        .await
     }
 }
 
@@ -71,7 +78,14 @@ pub(crate) async fn tell_commits(
 ) {
     let mut commits = OracleCommits::default();
     loop {
-        let word = recall(RECALL_PAUSE * 2, &host, &links, &bootstrap_record).await;
+        let word = recall(
+            witnesses,
+            RECALL_PAUSE * 2,
+            &host,
+            &links,
+            &bootstrap_record,
+        )
+        .await;
         commits = commits.raised_to(word.commits);
         if word.lacks != Some(witnesses) {
             break;
@@ -86,6 +100,7 @@ pub(crate) async fn tell_commits(
 /// those save how far the oracles had got. Oracles that have a leader need no such word. It then waits
 /// for a map, which names the other data nodes, but no longer than `timeout`.
 async fn recall(
+    awaited: Witnesses,
     timeout: Duration,
     host: &Host,
     links: &Links,
@@ -112,7 +127,14 @@ async fn recall(
         let has_heard = is_led || !fresh.is_empty() || base::planted!("recall-in-haste");
         let has_log = |it: &&Report| it.replica(GroupId::ORACLE).is_some_and(|it| it.synced > 0);
         let has_most_logs = ours.clone().filter(has_log).count() >= 2;
+        // A coordinator may have outlived a cold copy of every folder, and only a primary can tell it so.
+        let is_heeded = |it: &&Report| {
+            it.profile.role != Role::Coordinator
+                || awaited == Witnesses::All
+                || base::planted!("heed-a-coordinator-over-a-cold-copy")
+        };
         let known = ours
+            .filter(is_heeded)
             .chain(&fresh)
             .filter(|it| it.cluster == Some(bootstrap_record.cluster));
         commits = known.fold(commits, |all, it| all.raised_to(it.oracle_commits));

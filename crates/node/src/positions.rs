@@ -37,6 +37,7 @@ pub(crate) fn report_reliance(
     let position = reliance.iter().filter_map(|it| it.position).max();
     let (oracle, map) = (position.map(|it| (it.term, it.index)), None);
     reporter.note_oracle_commits(OracleCommits { oracle, map });
+    reporter.note_resolved_in_logs(shard::resolved_in_logs(disk)?);
     Ok(reliance)
 }
 

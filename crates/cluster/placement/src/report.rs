@@ -1,12 +1,13 @@
 //! How a node speaks for itself, from the moment it listens and whatever it is waiting for.
 
 use std::cell::{Cell, OnceCell, RefCell};
+use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::rc::Rc;
 
 use base::{
     Address, BootId, ClusterId, ClusterVersion, Generation, GroupId, Host, ShardId, Term,
-    VersionRange,
+    Timestamp, VersionRange,
 };
 use multiraft::{Commons, ReplicaStatus, Sickness, VouchError};
 use rpc::{LatestGeneration, Links, Outages, Server};
@@ -115,6 +116,7 @@ struct State {
     bulletin: Bulletin,
     cluster: Cell<Option<ClusterId>>,
     oracle_commits: Cell<OracleCommits>,
+    resolved_in_logs: RefCell<BTreeMap<ShardId, Timestamp>>,
     map: RefCell<Option<MapSource>>,
     starting: RefCell<Option<String>>,
     vitals: RefCell<Vitals>,
@@ -142,6 +144,7 @@ impl Reporter {
             bulletin: Bulletin::default(),
             cluster: Cell::default(),
             oracle_commits: Cell::default(),
+            resolved_in_logs: RefCell::default(),
             map: RefCell::default(),
             starting: RefCell::new(Some("it is starting".into())),
             vitals: RefCell::default(),
@@ -211,6 +214,11 @@ impl Reporter {
 
     pub fn note_oracle_commits(&self, heard: OracleCommits) {
         self.0.oracle_commits.update(|it| it.raised_to(heard));
+    }
+
+    /// As the node starts. These count for as long as a replica has heard of no leader.
+    pub fn note_resolved_in_logs(&self, resolved: BTreeMap<ShardId, Timestamp>) {
+        self.0.resolved_in_logs.replace(resolved);
     }
 
     /// The latest entry that the map's group is known to have committed.
@@ -286,10 +294,19 @@ impl Reporter {
     }
 
     async fn inventory(&self) -> Inventory {
-        match self.0.holdings.get() {
-            Some(holdings) => holdings.inventory().await,
-            None => Inventory::default(),
+        let Some(holdings) = self.0.holdings.get() else {
+            return Inventory::default();
+        };
+        let mut inventory = holdings.inventory().await;
+        for replica in inventory.replicas.iter().filter(|it| it.remnant.is_some()) {
+            if let Some(shard) =
+                (inventory.shards.iter_mut()).find(|it| replica.group == it.shard.into())
+                && let Some(logged) = self.0.resolved_in_logs.borrow().get(&shard.shard)
+            {
+                shard.timeline.resolved = shard.timeline.resolved.max(*logged);
+            }
         }
+        inventory
     }
 
     async fn vouch(self, boot: BootId) -> Option<Vec<Result<(), VouchError>>> {

@@ -5,8 +5,8 @@
 //! 2. Every node is fenced, so that no client is served (`fence`).
 //! 3. Each shard's last copy goes on alone. The oracle's comes last, since only the shards know which
 //!    timestamps have been used.
-//! 4. If a last copy was behind, the operator is asked again, and the later commits are written to a
-//!    file (`moment`).
+//! 4. If a last copy was behind, the later commits are written to a file, and the operator is asked
+//!    again (`moment`).
 //! 5. The oracles and data nodes restart into a new incarnation, in which each shard discards those
 //!    commits before it serves.
 //!
@@ -23,8 +23,8 @@ use multiraft::{ForcedRecovery, Position, Remnant, TERMS_LEAPT};
 use oracle::Recorded;
 use placement::messages::{Recover, TIMEOUT};
 use placement::{
-    ClusterMap, Finding, NodeInfo, Prognosis, Role, ShardInfo, ShardReport, Standing, Survey,
-    offer_old_copies,
+    ClusterMap, Finding, Incarnation, NodeInfo, Prognosis, Role, ShardInfo, ShardReport, Standing,
+    Survey, offer_old_copies,
 };
 
 use self::fence::Fence;
@@ -46,6 +46,12 @@ pub struct RecoveryPlan {
     pub is_resumed: bool,
     /// Known only once every group has a leader, and present only if a last copy was behind.
     pub loss: Option<Loss>,
+    /// How many changes to rows that discards, of those that any copy has.
+    pub changes: usize,
+    /// About how far the cluster will go back if a last copy is behind. `None` while some shard cannot be seen.
+    pub likely_cut: Option<Timestamp>,
+    /// Another run ended the recovery, and `loss` is what that one chose.
+    pub is_overtaken: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -121,6 +127,8 @@ struct Recovery<'a, Confirm> {
     later: Later<'a>,
     word: Word,
     agreed: RecoveryPlan,
+    /// The latest in which nothing had been agreed yet.
+    began_in: Option<Incarnation>,
     /// The groups whose survivors have taken their orders.
     done: BTreeSet<GroupId>,
     /// Those that had leaders, when the cluster was last judged.
@@ -148,6 +156,7 @@ impl Admin {
             },
             word,
             agreed: RecoveryPlan::default(),
+            began_in: None,
             done: BTreeSet::new(),
             slots_seen: None,
             deadline: self.host.now() + RECOVERY_TIMEOUT,
@@ -178,6 +187,14 @@ impl Admin {
         }
     }
 
+    /// What the last recovery that lost anything gave up, and when it ended.
+    pub async fn last_loss(&self) -> Option<(Loss, Timestamp)> {
+        let survey = self.survey().await.ok()?;
+        let mut fence = Fence::new(&self.host, survey.map.as_ref()?);
+        fence.catch_up(&survey).await;
+        Loss::last_in(fence.incarnation())
+    }
+
     async fn order(
         &self,
         survey: &Survey,
@@ -200,6 +217,10 @@ impl<Confirm: FnMut(&RecoveryPlan) -> bool> Recovery<'_, Confirm> {
         fence: &mut Fence,
         is_late: bool,
     ) -> Result<bool, RecoverError> {
+        if self.is_overtaken(fence.incarnation()) {
+            self.admin.reopen(fence, &scene.lost_groups()).await?;
+            return Ok(true);
+        }
         scene.check_witnesses()?;
         if scene.awaits_old_copies(&self.done, is_late)? {
             return Ok(false);
@@ -207,6 +228,7 @@ impl<Confirm: FnMut(&RecoveryPlan) -> bool> Recovery<'_, Confirm> {
         let is_resumed = fence.is_up() && !self.agreed.is_under_way();
         let plan = RecoveryPlan {
             is_resumed,
+            likely_cut: scene.likely_cut(fence.incarnation()),
             ..scene.plan()
         };
         if self.agreed.add(plan, &mut self.confirm)? {
@@ -231,6 +253,22 @@ impl<Confirm: FnMut(&RecoveryPlan) -> bool> Recovery<'_, Confirm> {
             }
             None => Ok(false),
         }
+    }
+
+    /// Whether another run has lifted the fence since this one had leave to raise it. If so, notes what
+    /// that one gave up.
+    fn is_overtaken(&mut self, now: &Incarnation) -> bool {
+        if !self.agreed.is_under_way() {
+            self.began_in = Some(now.clone());
+        } else if let Some(before) = &self.began_in
+            && before.generation < now.generation
+            && !now.generation.is_fenced()
+            && !base::planted!("fence-again-when-overtaken")
+        {
+            (self.agreed.loss, self.agreed.changes) = (Loss::between(before, now), 0);
+            self.agreed.is_overtaken = true;
+        }
+        self.agreed.is_overtaken
     }
 
     async fn take_next_steps(&mut self, scene: &Scene<'_>, fence: &mut Fence) {
@@ -298,6 +336,9 @@ impl<Confirm: FnMut(&RecoveryPlan) -> bool> Recovery<'_, Confirm> {
         }
         // The operator and the export may have taken any time.
         self.renew_timeout();
+        if !scene.put_on_record(fence.incarnation(), &oracle).await {
+            return Ok(false);
+        }
         // Coordinators keep their clients, and so do not restart. This has them drop all that they
         // have concluded from the catalog, and the numbers that they have drawn ahead.
         let now = match base::planted!("recover-within-an-epoch") {
@@ -308,11 +349,7 @@ impl<Confirm: FnMut(&RecoveryPlan) -> bool> Recovery<'_, Confirm> {
             return Ok(false);
         };
         fence.lift(scene.survey, judgement, now.timestamp);
-        let lost = (scene.findings.iter()).filter(|it| it.prognosis == Prognosis::NoCopy);
-        (self
-            .admin
-            .reopen(fence, &Vec::from_iter(lost.map(|it| it.group))))
-        .await?;
+        self.admin.reopen(fence, &scene.lost_groups()).await?;
         Ok(true)
     }
 
@@ -348,7 +385,12 @@ impl RecoveryPlan {
         confirm: &mut impl FnMut(&Self) -> bool,
     ) -> Result<bool, RecoverError> {
         let news = plan.without(self);
-        if news == Self::default() {
+        let only_figures = Self {
+            changes: news.changes,
+            likely_cut: news.likely_cut,
+            ..Self::default()
+        };
+        if news == only_figures {
             return Ok(false);
         }
         confirm(&news).then_some(()).ok_or(RecoverError::Declined)?;
@@ -358,12 +400,18 @@ impl RecoveryPlan {
             unheard,
             is_resumed,
             loss,
+            changes,
+            likely_cut,
+            is_overtaken: _,
         } = news;
+        self.likely_cut = likely_cut.or(self.likely_cut);
+        if loss.is_some() {
+            (self.loss, self.changes) = (loss, changes);
+        }
         self.groups.extend(groups);
         self.evicted.extend(evicted);
         self.unheard.extend(unheard);
         self.is_resumed |= is_resumed;
-        self.loss = loss.or(self.loss);
         Ok(true)
     }
 
@@ -417,6 +465,11 @@ impl<'a> Scene<'a> {
 
     fn shards(&self) -> impl Iterator<Item = &Finding<'a>> {
         self.findings.iter().filter(|it| it.group.shard().is_some())
+    }
+
+    fn lost_groups(&self) -> Vec<GroupId> {
+        let lost = (self.findings.iter()).filter(|it| it.prognosis == Prognosis::NoCopy);
+        lost.map(|it| it.group).collect()
     }
 
     fn is_map_led(&self) -> bool {

@@ -33,6 +33,14 @@ impl Copies {
         copies
     }
 
+    /// A copy of every folder needs none, so of those only one oracle's serves.
+    async fn put_back_for_a_recovery(&self, cluster: &Cluster<'_>) {
+        self.put_back(cluster).await;
+        if self.0.iter().any(|(name, _)| ORACLES.contains(name)) {
+            cluster.crash(&ORACLES[..2]);
+        }
+    }
+
     pub async fn put_back(&self, cluster: &Cluster<'_>) {
         cluster.sim.sleep(A_WHILE / 10).await;
         let names = Vec::from_iter(self.0.iter().map(|(name, _)| *name));
@@ -57,7 +65,7 @@ fn a_coordinator_that_outlives_every_folder_gives_no_oid_twice() {
         let copies = Copies::take(cluster, &[ORACLES, DATA].concat()).await;
         let mut old = cluster.connect().await;
         run(&mut old, "CREATE TABLE lost (id int)").await;
-        copies.put_back(cluster).await;
+        copies.put_back_for_a_recovery(cluster).await;
         recover(cluster).await;
 
         let mut new = cluster.connect_through("coordinator-2").await;
@@ -79,7 +87,7 @@ fn nor_does_its_session_give_a_number_that_it_had_cached() {
         let copies = Copies::take(cluster, &[ORACLES, DATA].concat()).await;
         let mut old = cluster.connect().await;
         assert_eq!(integers(&mut old, DRAW).await, [1]);
-        copies.put_back(cluster).await;
+        copies.put_back_for_a_recovery(cluster).await;
         recover(cluster).await;
 
         let mut new = cluster.connect_through("coordinator-2").await;
@@ -149,7 +157,7 @@ fn copies_of_a_shard_that_has_since_left_them_all_are_kept_and_it_goes_on_from_t
             let (holders, _) = fill_one_shard(cluster).await;
             let copies = Copies::take(cluster, &restored.concat()).await;
             drain(cluster, &holders).await;
-            copies.put_back(cluster).await;
+            copies.put_back_for_a_recovery(cluster).await;
             if restored.contains(&ORACLES) {
                 cluster.settled().await;
                 assert!(cluster.admin().go_back(|_| true).await.is_err());
@@ -381,7 +389,7 @@ fn a_shard_that_has_split_since_the_copies_were_made_gives_each_child_its_rows_a
                     split(cluster, ShardId(0), DATA).await;
                     split(cluster, child, DATA).await;
                 }
-                copies.put_back(cluster).await;
+                copies.put_back_for_a_recovery(cluster).await;
                 recover(cluster).await;
                 add_to_every_row(cluster).await;
                 assert_eq!(count(cluster).await, [20, 40]);

@@ -2,9 +2,10 @@
 //!
 //! The evidence is the shards' own logs and stores, so it is as durable as the commits that it speaks of.
 
+use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
-use base::{GroupId, Timestamp, codec};
+use base::{GroupId, ShardId, Timestamp, codec};
 use oracle::{Position, Reliance};
 use protocol::Outcome;
 use serde::de::DeserializeOwned;
@@ -44,6 +45,24 @@ fn reliance_of_shard(disk: &Disk, group: GroupId) -> Result<Reliance, DiskError>
         issued,
         primary: met.and_then(|it| it.relied_on(position)),
     })
+}
+
+/// What each shard's log has resolved, if it is taken as committed. A replica that knows no leader applies
+/// none of its log, but a last copy will.
+pub fn resolved_in_logs(disk: &Disk) -> Result<BTreeMap<ShardId, Timestamp>, DiskError> {
+    let mut resolved = BTreeMap::new();
+    for shard in disk.log.groups().into_iter().filter_map(GroupId::shard) {
+        multiraft::visit_unsaved_entries(disk, shard.into(), |commands| {
+            for mut command in commands.iter().rev().copied() {
+                if let Command::Resolve(through) = codec::take(&mut command)? {
+                    resolved.insert(shard, through);
+                    return Ok(ControlFlow::Break(()));
+                }
+            }
+            Ok(ControlFlow::Continue(()))
+        })?;
+    }
+    Ok(resolved)
 }
 
 fn saved<T: DeserializeOwned + Default>(

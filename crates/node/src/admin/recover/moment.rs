@@ -11,13 +11,16 @@ use multiraft::Position;
 use oracle::{Recorded, Ticket};
 use placement::{Gap, Incarnation, Report, ShardReport, Survey};
 use protocol::Route;
+use rpc::CallError;
 use shard::{AskDiscards, Bookmark, Discard};
 
 use super::fence::Fence;
 use super::{RecoverError, RecoveryPlan, Scene};
 
-/// How long a leader may take over one page of what is discarded.
+/// How long a leader may take over one page of what is discarded. That doubles for one that is alive,
 const PAGE_TIMEOUT: Duration = Duration::from_secs(10);
+/// up to this.
+const MAX_PAGE_TIMEOUT: Duration = Duration::from_secs(640);
 
 /// What a recovery does with the commits that are later than what a last copy has.
 pub enum Later<'a> {
@@ -29,15 +32,16 @@ pub enum Later<'a> {
 
 /// Takes a copy of the changes that a recovery is about to discard.
 pub trait Archive {
-    /// Drops whatever an earlier attempt of the same command has written.
-    fn begin(&mut self, cut: Timestamp) -> io::Result<()>;
+    /// Drops whatever an earlier attempt of the same command has written. It will be given every change
+    /// of the commits up to `whole_through`, and perhaps only parts of later ones.
+    fn begin(&mut self, cut: Timestamp, whole_through: Timestamp) -> io::Result<()>;
     fn write(&mut self, discards: Vec<Discard>) -> io::Result<()>;
     /// Nothing is discarded until this has made the copy durable.
     fn finish(&mut self) -> io::Result<()>;
 }
 
 impl Archive for Vec<Discard> {
-    fn begin(&mut self, _: Timestamp) -> io::Result<()> {
+    fn begin(&mut self, _: Timestamp, _: Timestamp) -> io::Result<()> {
         self.clear();
         Ok(())
     }
@@ -59,6 +63,20 @@ pub enum Loss {
     After(Timestamp),
     /// Only what that copy lacks, which may be a part of a transaction.
     InPart,
+}
+
+impl Loss {
+    /// That of the last recovery which lost anything, and when it ended.
+    pub(super) fn last_in(incarnation: &Incarnation) -> Option<(Self, Timestamp)> {
+        let gaps = (incarnation.gaps.iter()).map(|it| (Self::After(it.cut), it.resumed));
+        let losses = gaps.chain([(Self::InPart, incarnation.written_off)]);
+        (losses.filter(|it| it.1 > Timestamp::ZERO)).max_by_key(|it| it.1)
+    }
+
+    pub(super) fn between(earlier: &Incarnation, later: &Incarnation) -> Option<Self> {
+        let last = Self::last_in(later).filter(|it| Some(*it) != Self::last_in(earlier));
+        last.map(|(loss, _)| loss)
+    }
 }
 
 /// How one attempt to judge a fenced cluster has ended.
@@ -101,37 +119,89 @@ impl Scene<'_> {
         let (true, Ok(recorded)) = (shards.iter().all(is_fenced), oracle.recorded().await) else {
             return Ok(Judgement::Pending);
         };
-        let mut ask = |loss| {
+        let mut ask = |loss, changes| {
             let loss = Some(loss);
             confirm(RecoveryPlan {
                 loss,
+                changes,
                 ..RecoveryPlan::default()
             })
         };
         let reports = Vec::from_iter(shards.iter().map(|(_, it)| *it));
-        let is_behind = is_any_behind(incarnation, &recorded, &reports)
-            || (incarnation.last_copies.iter())
-                .any(|(group, end)| self.is_unrecorded_parent(*group, *end, &recorded));
+        let mut behind = incarnation.last_copies.clone();
+        behind.retain(|group, end| {
+            is_behind(group, end, &recorded, &reports)
+                || self.is_unrecorded_parent(*group, *end, &recorded)
+        });
         let archive = match later {
-            _ if !is_behind => return Ok(Judgement::Whole),
-            Later::Keep => return ask(Loss::InPart).map(|()| Judgement::KeepLater),
+            _ if behind.is_empty() => return Ok(Judgement::Whole),
+            Later::Keep => return ask(Loss::InPart, 0).map(|()| Judgement::KeepLater),
             Later::Discard(archive) => archive,
         };
         let cut = match common_moment(incarnation, &reports) {
             Err(_) if is_a_child_about_to_inherit(self.survey) => return Ok(Judgement::Pending),
             cut => cut?,
         };
-        ask(Loss::After(cut))?;
+        // Only an oracle that has lost nothing can show that a last copy has all of its commits.
+        let doubted = match incarnation.last_copies.contains_key(&GroupId::ORACLE) {
+            true => &incarnation.last_copies,
+            false => &behind,
+        };
+        let is_partial = |it: &&&ShardReport| {
+            doubted.contains_key(&it.shard.into()) || it.oldest_ticket.is_some()
+        };
+        let whole_through = (reports.iter().filter(is_partial)).map(|it| whole_at(incarnation, it));
         let unwritten = |error: io::Error| RecoverError::Unwritten(error.to_string());
-        if (export(fence, &shards, cut, *archive).await).map_err(unwritten)?
-            && let Ok(now) = oracle.now().await
-            // A coordinator may still be asking for a decision whose rows are about to be dropped.
-            && oracle.forget(Ticket(now.timestamp)).await.is_ok()
-        {
-            let resumed = now.timestamp;
-            return Ok(Judgement::GoBack(Gap { cut, resumed }));
-        }
-        Ok(Judgement::Pending)
+        (archive.begin(cut, whole_through.min().unwrap_or(Timestamp(u64::MAX))))
+            .map_err(unwritten)?;
+        let Some(changes) = (export(fence, &shards, cut, *archive).await).map_err(unwritten)?
+        else {
+            return Ok(Judgement::Pending);
+        };
+        ask(Loss::After(cut), changes)?;
+        let Ok(resumed) = oracle.now().await.map(|it| it.timestamp) else {
+            return Ok(Judgement::Pending);
+        };
+        archive.finish().map_err(unwritten)?;
+        // A coordinator may still be asking for a decision whose rows are about to be dropped.
+        Ok(match oracle.forget(Ticket(resumed)).await {
+            Ok(()) => Judgement::GoBack(Gap { cut, resumed }),
+            Err(_) => Judgement::Pending,
+        })
+    }
+
+    /// The moment at which the best copy of every shard is whole.
+    pub(super) fn likely_cut(&self, incarnation: &Incarnation) -> Option<Timestamp> {
+        let best = |shard| {
+            let copies = self.reports().filter(move |it| it.shard == shard);
+            copies.map(|it| whole_at(incarnation, it)).max()
+        };
+        let cut = self.map.shards().iter().map(|it| best(it.id)).min()?;
+        cut.filter(|it| *it > Timestamp::ZERO)
+    }
+
+    /// An oracle that has gone on from its last copy may have lost its record of how far the shards had
+    /// got, and an idle shard would never tell it again. Returns whether it has that record now.
+    pub(super) async fn put_on_record(
+        &self,
+        incarnation: &Incarnation,
+        oracle: &oracle::Client,
+    ) -> bool {
+        let ends = &incarnation.last_copies;
+        let reached = |(node, shard): (&Report, &ShardReport)| {
+            let replica = node.replica(shard.shard.into())?;
+            let (group, term, index) = (replica.group, replica.term, replica.applied);
+            // If this run is interrupted, the next must not take a last copy's own leap for a loss.
+            let position = ends
+                .get(&group)
+                .copied()
+                .unwrap_or(Position { term, index });
+            (shard.slots.is_some() && position != Position::ORIGIN).then_some((group, position))
+        };
+        let positions = Vec::from_iter(leaders(self.survey).filter_map(reached));
+        !ends.contains_key(&GroupId::ORACLE)
+            || base::planted!("leave-idle-shards-off-the-record")
+            || oracle.report(&positions).await.is_ok()
     }
 
     /// A parent is put on record before its child inherits. If the oracle has lost that, nothing shows
@@ -159,21 +229,33 @@ fn is_a_child_about_to_inherit(survey: &Survey) -> bool {
     leaders(survey).any(|(_, it)| it.slots.is_none() && !it.is_stranded && has_parent(it.shard))
 }
 
-fn is_any_behind(incarnation: &Incarnation, recorded: &Recorded, shards: &[&ShardReport]) -> bool {
-    incarnation.last_copies.iter().any(|(group, end)| {
-        if *group == GroupId::ORACLE {
-            return shards.iter().any(|it| it.oracle_position > Some(*end))
-                && !base::planted!("trust-the-last-oracle");
-        }
-        let lacks_a_commit = recorded.shards.get(group).is_some_and(|it| it > end);
-        let is_unsettled = |it: &&ShardReport| {
-            // It would abort a transaction that may have committed, and been finished by the others.
-            let is_forgotten = it.oldest_ticket.is_some_and(|it| it < recorded.watermark.0);
-            let is_forgotten = is_forgotten && !base::planted!("abort-what-a-last-copy-missed");
-            *group == it.shard.into() && (is_forgotten || it.timeline.resolved == Timestamp::ZERO)
-        };
-        lacks_a_commit && !base::planted!("trust-a-last-copy") || shards.iter().any(is_unsettled)
-    })
+/// Whether the last copy of `group`, whose log had this `end`, lacks anything.
+fn is_behind(
+    group: &GroupId,
+    end: &Position,
+    recorded: &Recorded,
+    shards: &[&ShardReport],
+) -> bool {
+    if *group == GroupId::ORACLE {
+        return shards.iter().any(|it| it.oracle_position > Some(*end))
+            && !base::planted!("trust-the-last-oracle");
+    }
+    let lacks_a_commit = recorded.shards.get(group).is_some_and(|it| it > end);
+    let is_unsettled = |it: &&ShardReport| {
+        // It would abort a transaction that may have committed, and been finished by the others.
+        let is_forgotten = it.oldest_ticket.is_some_and(|it| it < recorded.watermark.0);
+        let is_forgotten = is_forgotten && !base::planted!("abort-what-a-last-copy-missed");
+        *group == it.shard.into() && (is_forgotten || it.timeline.resolved == Timestamp::ZERO)
+    };
+    lacks_a_commit && !base::planted!("trust-a-last-copy") || shards.iter().any(is_unsettled)
+}
+
+/// The latest moment of which a copy has every commit. What it has of an earlier gap is gone from the others.
+fn whole_at(incarnation: &Incarnation, copy: &ShardReport) -> Timestamp {
+    let resolved = copy.timeline.resolved;
+    let gap = incarnation.gap_ahead_of(resolved);
+    let gap = gap.filter(|_| !base::planted!("go-back-into-a-gap"));
+    gap.map_or(resolved, |gap| gap.cut.min(resolved))
 }
 
 /// The latest moment at which every slot is whole.
@@ -181,16 +263,7 @@ fn common_moment(
     incarnation: &Incarnation,
     shards: &[&ShardReport],
 ) -> Result<Timestamp, RecoverError> {
-    let resolved = shards.iter().map(|it| {
-        // What a copy has of an earlier gap is gone from the others.
-        let (resolved, gap) = (
-            it.timeline.resolved,
-            incarnation.gap_ahead_of(it.timeline.resolved),
-        );
-        let gap = gap.filter(|_| !base::planted!("go-back-into-a-gap"));
-        gap.map_or(resolved, |gap| gap.cut.min(resolved))
-    });
-    let cut = resolved.min().unwrap_or_default();
+    let cut = (shards.iter().map(|it| whole_at(incarnation, it)).min()).unwrap_or_default();
     let width = |it: SlotRange| u64::from(it.last.0 - it.first.0) + 1;
     let held: u64 = shards.iter().filter_map(|it| it.slots).map(width).sum();
     if held != width(SlotRange::ALL) {
@@ -205,14 +278,14 @@ fn common_moment(
     Ok(cut)
 }
 
-/// Returns whether every leader has answered.
+/// Returns how many changes there are, if every leader has answered.
 async fn export(
     fence: &Fence,
     shards: &[(&Report, &ShardReport)],
     cut: Timestamp,
     archive: &mut dyn Archive,
-) -> io::Result<bool> {
-    archive.begin(cut)?;
+) -> io::Result<Option<usize>> {
+    let (mut count, mut timeout) = (0, PAGE_TIMEOUT);
     for (node, report) in shards {
         let (shard, slots) = (report.shard, report.slots.expect("it serves"));
         let (route, link) = (
@@ -222,12 +295,17 @@ async fn export(
         let mut next = Some(Bookmark::default());
         while let Some(from) = next {
             let request = AskDiscards { route, cut, from };
-            let Ok(Some(page)) = link.call(&request, PAGE_TIMEOUT).await else {
-                return Ok(false);
+            let page = loop {
+                match link.call(&request, timeout).await {
+                    Ok(Some(page)) => break page,
+                    Err(CallError::TimedOut) if timeout < MAX_PAGE_TIMEOUT => timeout *= 2,
+                    _ => return Ok(None),
+                }
             };
+            count += page.discards.len();
             archive.write(page.discards)?;
             next = page.next;
         }
     }
-    archive.finish().map(|()| true)
+    Ok(Some(count))
 }

@@ -105,6 +105,8 @@ struct SafePointService {
     /// The highest of the data nodes' presents, and of their goals.
     now: Stamp,
     goal: Timestamp,
+    /// The first goal after the last spell in which every voter had resolved all that had changed.
+    busy_since: Timestamp,
     leaps: Leaps,
     watermark: Watermark,
     ticket_watermark: Watermark,
@@ -147,6 +149,10 @@ impl SafePointService {
         };
         self.now = cmp::max_by_key(self.now, now, |stamp| stamp.timestamp);
         (self.leaps).note(now.timestamp, at, wall, self.settings.round() / 2);
+        let was_quiet = Timestamp::ZERO < self.goal && self.goal <= self.resolved.reached;
+        if was_quiet && !base::planted!("count-a-quiet-spell-against-a-voter") {
+            self.busy_since = self.busy_since.max(goal);
+        }
         self.goal = self.goal.max(goal);
         for (slots, below) in settled {
             self.watermark.note(slots, below);
@@ -196,7 +202,12 @@ impl SafePointService {
             self.goal.min(oldest - span).min(self.ago(span, at))
         };
         // Any voter may become a last copy, and the cluster then goes back to what that has resolved.
-        let needed = (self.resolved.reached).max(self.ago(self.settings.longest_snapshot, at));
+        // It is given up once it has been behind for too long, and a quiet spell leaves none behind.
+        let expired = self.ago(self.settings.longest_snapshot, at);
+        let needed = match self.busy_since > expired {
+            true => self.resolved.reached,
+            false => self.resolved.reached.max(expired),
+        };
         Bounds {
             horizon: trailing_by(self.settings.retention).min(needed),
             cutoff: trailing_by(self.settings.writers_grace()),

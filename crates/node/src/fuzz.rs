@@ -83,6 +83,7 @@ fn bodies_of(method: Method) -> Bodies {
         Method::ReadChanges => Bodies::request::<ToShard<verb::changes::ReadChanges>>(),
         Method::ReadNewest => Bodies::request::<ToShard<verb::ReadNewest>>(),
         Method::Meet => Bodies::request::<ToShard<verb::Meet>>(),
+        Method::Retrace => Bodies::request::<ToShard<verb::Retrace>>(),
         Method::Finish => Bodies::request::<ToShard<verb::Finish>>(),
         Method::KeepAlive => Bodies::request::<ToShard<verb::KeepAlive>>(),
         Method::Fused => Bodies::request::<ToShard<verb::Fused>>(),

@@ -193,11 +193,7 @@ def a_follower_goes_on_once_the_authority_has_been_replaced(db):
 
 @case("wrong", control=False, coordinators=1)
 def a_restored_sequence_is_past_its_rows_though_the_follower_was_down_at_that_moment(db):
-    """The sequence is set back six seconds after the restored moment, and the manual excuses only the next second.
-
-    `Sequences::look` (crates/services/backup/src/sequences.rs) notes where a sequence stands now, but a follower's first round spans its whole
-    outage. `Reading::finish` (check.rs) chooses between the positions before and after that round, and both are behind the rows.
-    """
+    """The sequence is set back six seconds after the restored moment, and the follower's first round spans both."""
     sequence_set_back_later(db, follower_is_down=True)
 
 

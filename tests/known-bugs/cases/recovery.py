@@ -1,6 +1,7 @@
 """Old folders, slow disks and forced recoveries."""
 
 import contextlib
+import json
 import os
 import subprocess
 import time
@@ -165,22 +166,13 @@ def no_commit_is_torn_by_old_folders_while_the_nodes_that_know_better_are_silent
 
 @case("wrong", control=False, data_nodes=5, coordinators=1)
 def a_sequence_that_was_altered_in_the_discarded_span_repeats_no_number(db):
-    """Clients are given 4, 5 and 6 before `recover`, and others are given 4, 5 and 6 after it. ALTER SEQUENCE ... CACHE does the same.
-
-    `settle_sequence` (crates/sql/binder/src/definition/work.rs) gives an altered sequence a new counter. The rollback spares both counters
-    (`Walk::add_row`, crates/txn/shard/src/resolved/walk.rs), but takes the definition back to the old one, which stands where the ALTER left it.
-    Only a counter whose own shard was behind leaps.
-    """
+    """Clients are given 4, 5 and 6 by a counter that `recover` discards. The one that comes back goes on past them."""
     check_numbers_around(db, "ALTER TABLE {} ALTER number TYPE bigint")
 
 
 @case("wrong", control=False, data_nodes=5, coordinators=1)
 def a_sequence_that_was_set_back_in_the_discarded_span_is_not_behind_the_rows_that_return(db):
-    """A transaction empties a table and sets its sequence back. `recover` brings the rows back, and their numbers are then given again.
-
-    `spare` (crates/txn/shard/src/machine/rollback.rs) keeps every `setval` from the rollback, even one that lowered the sequence.
-    The position that it replaced is stored nowhere (`State::overwrite`, crates/txn/shard/src/verbs/advance.rs).
-    """
+    """A transaction empties a table and sets its sequence back. `recover` brings the rows back, and none of their numbers is given again."""
     check_numbers_after_emptying(db, "BEGIN", "DELETE FROM {}", "SELECT setval('{}_number_seq', 1, false)", "COMMIT")
 
 
@@ -196,9 +188,23 @@ def a_table_of_wide_rows_can_be_counted_on_a_slow_disk(db):
 
 @case("hang", control=False, coordinators=1, seconds=300)
 def recover_finishes_though_a_shard_of_wide_rows_takes_over_ten_seconds_to_read(db):
-    """`recover` evicts the lost nodes, stops the cluster, and then gives up, however often it is run. The same bytes in rows of 1 kB recover.
-
-    `Walk::page` (crates/txn/shard/src/resolved/walk.rs) ends a page after 262,144 rows, or a megabyte of late versions. The bytes that it only
-    passes do not count. `export` (crates/node/src/admin/recover/moment.rs) allows a page 10 s, and then begins again from the first shard.
-    """
+    """A page of what is discarded is bounded by the bytes that it passes, so each comes in time."""
     check_recovery_on_a_slow_disk(db, 35_000, 20_000)
+
+
+@case("promise", control=False, data_nodes=5, coordinators=1)
+def recover_says_what_it_discards_before_and_after(db):
+    """It gives the time before it shuts any node out, ends its file with a mark, and names that file when it is run again."""
+    insist(db, "CREATE TABLE notes (id int PRIMARY KEY)")
+    with missed_by(db, "data-3", lost=["data-4", "data-5"]):
+        insist(db, "INSERT INTO notes SELECT generate_series(1, 100) ON CONFLICT DO NOTHING")
+    done = db.command("recover", "--yes")
+    expect(done.returncode == 0, done.stdout + done.stderr)
+    first_question = done.stdout.split("A last copy lacks commits")[0]
+    expect("every commit since about" in first_question, done.stdout)
+    [file] = db.folder.glob("discarded-*")
+    header, *changes, end = map(json.loads, file.read_text().splitlines())
+    expect(changes and end == {"end": True, "changes": len(changes), "of_whole_transactions": 0}, end)
+    expect(not any(change["whole"] for change in changes), "part of a commit is called whole")
+    said = db.command("recover", "--yes").stdout
+    expect(header["discarded_after"] in said and str(file) in said, said)

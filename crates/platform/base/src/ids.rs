@@ -79,6 +79,7 @@ impl TableId {
     pub const HISTORY_HOLDS: Self = Self(21);
     pub const CHANGE_LOG: Self = Self(22);
     pub const RESTORE: Self = Self(30);
+    pub const COUNTER_EXTENTS: Self = Self(31);
 }
 
 impl GroupId {

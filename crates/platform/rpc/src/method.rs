@@ -94,6 +94,7 @@ pub enum Method {
     Survey = 85,
     ReadNewest = 100,
     Meet = 148,
+    Retrace = 149,
 
     // To the oracle nodes.
     LogDecisions = 50,
@@ -149,6 +150,7 @@ impl Method {
             | Self::Holders
             | Self::Muster
             | Self::Meet
+            | Self::Retrace
             | Self::Precede
             | Self::TestLocks
             | Self::Allot

@@ -12,6 +12,7 @@ use types::sequence::Position;
 
 use crate::format::{Chunk, Entry, Run, Seal};
 use crate::repository::read_chunks;
+use crate::sequences::position_within;
 use crate::{Damage, Error, Manifest, Progress, Repository, read_manifest};
 
 /// What a backup holds as of one moment.
@@ -159,13 +160,11 @@ impl Reading {
             changes,
         } = self;
         for (key, row) in image.rows() {
-            // A `setval` that took it back may have come after the moment.
             if let Some(counter) = Image::counter_in(key, row)?
-                && !counter.progression.cycles
-                && let Some(earlier) = positions.get(&counter.key)
-                && let Some(later) = later_positions.get_mut(&counter.key)
+                && let earlier = positions.get(&counter.key).copied()
+                && let Some(position) = position_within(&later_positions, &counter, earlier, moment)
             {
-                *later = counter.progression.further(*earlier, *later);
+                later_positions.insert(counter.key, position);
             }
         }
         positions.extend(later_positions);

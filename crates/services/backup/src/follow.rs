@@ -139,7 +139,7 @@ impl Follower<'_> {
     async fn make_a_round(&mut self) -> Result<(), Error> {
         let (after, before) = (self.manifest.through, self.writer.run());
         let (draft, through) = self.gather().await?;
-        let positions = self.sequences.look(&self.job, through).await?;
+        let positions = self.sequences.look(&self.job, [after, through]).await?;
         if draft.size_bytes() > 0 || !positions.is_empty() || self.writer.run() != before {
             self.end_quiet_spell().await?;
             self.writer

@@ -40,7 +40,9 @@ impl Job<'_> {
             copied_bytes: &copied,
         };
         let (image, mut catalog) = (self.export_catalog(&reader).await?, open());
-        let positions = Sequences::of(&image)?.look(self, reader.snapshot()).await?;
+        let positions = Sequences::of(&image)?
+            .look(self, [reader.snapshot(); 2])
+            .await?;
         for (key, row) in image.rows() {
             catalog.push(key.clone(), row);
             catalog.end_page().await?;

@@ -80,11 +80,22 @@ impl Progression {
 
     /// Whichever of two positions is further on.
     pub fn further(self, one: Position, other: Position) -> Position {
-        let sign = i128::from(self.increment.signum());
-        std::cmp::max_by_key(one, other, |position| match *position {
-            Position::Before(next) => (sign * i128::from(next), false),
-            Position::After(last) => (sign * i128::from(last), true),
-        })
+        one.further(other, self.increment)
+    }
+
+    /// The position from which nothing is given again that another definition had `reached`.
+    pub fn catch_up(self, position: Position, reached: Position) -> Position {
+        let further = self.further(position, reached);
+        let (Position::Before(number) | Position::After(number)) = further;
+        if further == position || (self.min..=self.max).contains(&number) {
+            return further;
+        }
+        match further {
+            Position::After(_) if !self.cycles => {
+                Position::After(number.min(self.max).max(self.min))
+            }
+            _ => position,
+        }
     }
 
     /// The position past the numbers that may have been given from `position`, unknown to this copy.
@@ -126,6 +137,16 @@ impl Run {
 }
 
 impl Position {
+    /// Whichever is further on, for a sequence with this `increment`.
+    #[must_use]
+    pub fn further(self, other: Self, increment: i64) -> Self {
+        let sign = i128::from(increment.signum());
+        std::cmp::max_by_key(self, other, |position| match *position {
+            Self::Before(next) => (sign * i128::from(next), false),
+            Self::After(last) => (sign * i128::from(last), true),
+        })
+    }
+
     /// PostgreSQL's `last_value` and `is_called`.
     pub fn values(self) -> [Value; 2] {
         match self {

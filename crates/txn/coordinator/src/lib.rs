@@ -72,6 +72,7 @@ pub use found::Found;
 pub use local_locks::{Attend, Attendance, Inquiry, LocalLocks, Users, serve_lock_directory};
 pub use oracle::CatalogEpoch;
 pub use predecessor::Predecessor;
+pub use protocol::Jump;
 pub use protocol::gc::table_tombstone;
 pub use protocol::{
     Aim, Availability, Change, IfHeld, Lock, Mode, Receipt, RowFilter, Search, WriteBasis, Written,

@@ -1,8 +1,8 @@
 //! Moves sequences, which no transaction holds up or takes back.
 
-use base::{Key, Timestamp};
+use base::{ClusterVersion, Key, Timestamp};
 use oracle::Stamp;
-use protocol::{Advance, Advanced, Motion, Receipt};
+use protocol::{Advance, Advanced, Jump, Motion, Receipt, Retrace};
 use types::sequence::{Position, Progression};
 
 use crate::{Coordinator, TxnError};
@@ -20,6 +20,38 @@ impl Coordinator {
             .advance(&counter, Motion::LockIncarnation, None)
             .await?
             .position)
+    }
+
+    /// Shows `visit` its jumps between two moments. Returns a position that it reached from the second
+    /// by draws alone. Before cluster version 7 no jump is known, and that is simply where it stands.
+    pub async fn retrace(
+        &self,
+        counter: &Counter,
+        [mut after, through]: [Timestamp; 2],
+        mut visit: impl FnMut(Jump),
+    ) -> Result<Position, TxnError> {
+        if self.0.router.cluster_version() < ClusterVersion::V7 {
+            return self.position_of(counter.clone()).await;
+        }
+        loop {
+            let Counter { key, progression } = counter.clone();
+            let verb = Retrace {
+                key,
+                progression,
+                after,
+            };
+            let page = self.0.router.call_at(counter.key.slot(), verb).await?;
+            for jump in page.jumps {
+                if jump.at > through {
+                    return Ok(jump.from);
+                }
+                after = jump.at;
+                visit(jump);
+            }
+            if let Some(position) = page.position {
+                return Ok(position);
+            }
+        }
     }
 
     pub async fn set_position(&self, counter: Counter, to: Position) -> Result<(), TxnError> {

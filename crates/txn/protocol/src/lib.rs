@@ -35,7 +35,7 @@ pub use self::precedence::{
     Allot, Availability, PRECEDENCE_LIFE, Precede, RowFilter, Search, TestLocks,
 };
 pub use self::router::{Meet, Router};
-pub use self::sequence::{Advance, Advanced, Motion, Receipt};
+pub use self::sequence::{Advance, Advanced, Jump, Motion, Receipt, Retrace, Retraced};
 pub use self::survey::{Survey, Surveyed};
 pub use self::write::{
     Aim, Attest, Change, IfHeld, Lock, Mode, OnConflict, Principals, ReadViews, Rewind, Savepoint,

@@ -71,3 +71,32 @@ impl Verb for Advance {
     /// A request that waits for a new leader may be sent again, and only the last copy should draw.
     const IS_CANCELLABLE: bool = true;
 }
+
+/// One [`Motion::Jump`] that a counter has made.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Jump {
+    pub at: Timestamp,
+    /// Where it stood until then.
+    pub from: Position,
+}
+
+/// Asks for the next jumps that the counter at `key` made `after` some time. They are kept as long as
+/// old versions are.
+#[derive(Serialize, Deserialize)]
+pub struct Retrace {
+    pub key: Key,
+    pub progression: Progression,
+    pub after: Timestamp,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Retraced {
+    pub jumps: Vec<Jump>,
+    /// Where it stood as the request came, unless there may be more jumps.
+    pub position: Option<Position>,
+}
+
+impl Verb for Retrace {
+    type Answer = Retraced;
+    const METHOD: Method = Method::Retrace;
+}

@@ -52,6 +52,7 @@ impl Shards {
         self.serve(server, verbs::keep_alive);
         self.serve(server, verbs::holders);
         self.serve(server, verbs::advance);
+        self.serve(server, verbs::retrace);
         self.serve_children(server, split::receive);
         self.serve_children(server, split::inherit);
         self.serve_children(server, split::muster);

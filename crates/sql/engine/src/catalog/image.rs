@@ -38,6 +38,7 @@ impl Image {
         TableId::HISTORY_HOLDS,
         TableId::CHANGE_LOG,
         TableId::RESTORE,
+        TableId::COUNTER_EXTENTS,
     ];
 
     pub fn includes(table: TableId) -> bool {

@@ -40,6 +40,7 @@ pub use self::split_state::SplitState;
 use self::tail::Tail;
 use crate::locks::{Lot, RowLocks, own_history, undo_log};
 use crate::mvcc::bounds::Bounds;
+use crate::mvcc::jumps::CounterMove;
 use crate::mvcc::part::{Fold, PartId};
 use crate::mvcc::prefixes::{
     BOUNDS, FORCED_RECOVERIES, HOLDING, LAST_COMMIT, LEASE, MET, ORACLE_POSITION, PART, PIECE,
@@ -110,6 +111,8 @@ pub enum Command {
     /// The leader's changes are being read, so its followers should keep tails too.
     KeepTail,
     Met(Met),
+    /// Takes the place of `Overwrite` for a sequence, from cluster version 7.
+    MoveCounter(Box<CounterMove>),
 }
 
 /// A primary oracle whose log had every decision on which the shard had acted.
@@ -421,12 +424,9 @@ impl Replicated {
                     self.commit_part(id.txn, codec::decode(&part)?, at, batch);
                 }
             }
-            Command::Fold => {
-                let fold: Fold<&[u8]> = codec::decode(command)?;
-                self.take_part(fold.part)?;
-                self.commit(&fold.key, &fold.write, fold.at, batch);
-            }
+            Command::Fold => self.fold(&codec::decode(command)?, batch)?,
             Command::Overwrite(overwrite) => self.overwrite(*overwrite, batch),
+            Command::MoveCounter(it) => self.move_counter(&it, batch),
             Command::Spill(txn) => self.spill(txn, &codec::decode::<Vec<_>>(command)?, batch),
             Command::Fingerprints => codec::decode::<Lot>(command)?.apply(group, batch),
             Command::Notes(txn, name) => {
@@ -507,6 +507,17 @@ impl Replicated {
         if write.row.is_some() {
             rollback::spare(self.group, &key, at, batch);
         }
+    }
+
+    fn move_counter(&mut self, it: &CounterMove, batch: &mut Batch) {
+        (self.holding.sizes).grow(it.key.table(), it.write.growth_bytes(&it.key));
+        it.store(self.group, batch);
+    }
+
+    fn fold(&mut self, fold: &Fold<&[u8]>, batch: &mut Batch) -> Result<(), Misfit> {
+        self.take_part(fold.part)?;
+        self.commit(&fold.key, &fold.write, fold.at, batch);
+        Ok(())
     }
 
     fn spill(&mut self, txn: TxnId, rows: &[LoggedWrite], batch: &mut Batch) {

@@ -4,6 +4,7 @@
 //! It knows only the protocol's messages and the store. It must not know locks, the log or the leader.
 
 pub mod bounds;
+pub mod jumps;
 pub mod part;
 pub mod prefixes;
 pub mod spills;

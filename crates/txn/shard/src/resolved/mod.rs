@@ -13,6 +13,7 @@
 //! for the operator (`export`). No history is dropped that the worst voter would need for that.
 
 mod export;
+pub(crate) mod extents;
 mod outcomes;
 mod publish;
 mod rollback;

@@ -6,15 +6,18 @@
 
 use std::rc::Rc;
 
-use base::SlotRange;
+use base::{ClusterVersion, SlotRange};
 use multiraft::Deposed;
 use placement::Gap;
 
+use super::extents;
 use super::walk::{Cursor, Late};
 use crate::machine::Command;
 use crate::machine::rollback::{Retraction, Rollback};
-use crate::mvcc::versions::RowWrite;
+use crate::mvcc::versions::{RowWrite, Versions};
 use crate::replica::{LeaderTerm, Replica};
+
+const EXTENTS_AT_ONCE: usize = 1024;
 
 impl From<Late> for Retraction {
     fn from(late: Late) -> Self {
@@ -50,6 +53,32 @@ impl Replica {
         }
     }
 
+    async fn log_extents(
+        &self,
+        leader_term: &LeaderTerm,
+        scope: (SlotRange, Gap),
+    ) -> Result<(), Deposed> {
+        let (node, group, mut from) = (&self.node, self.shard.into(), Vec::new());
+        loop {
+            let frozen = node.store.freeze(group);
+            let read = move || {
+                let store = &*frozen;
+                let next =
+                    || extents::note_next(Versions { store, group }, scope, &mut from).transpose();
+                let page: Result<Vec<_>, _> =
+                    std::iter::from_fn(next).take(EXTENTS_AT_ONCE).collect();
+                page.map(|page| (page, from))
+            };
+            let (page, rest) = node.host.or_halt(node.host.offload(read).await);
+            let mut entries = Vec::from_iter(page.iter().map(|it| leader_term.log(it)));
+            match entries.pop() {
+                Some(last) => last.await?,
+                None => return Ok(()),
+            }
+            from = rest;
+        }
+    }
+
     async fn log_rollback(
         &self,
         leader_term: &LeaderTerm,
@@ -66,6 +95,11 @@ impl Replica {
                 let retractions = Vec::from_iter(page.versions.into_iter().map(Retraction::from));
                 (leader_term.log(&Command::RollBack(Rollback::Versions(retractions)))).await?;
             }
+        }
+        if self.node.router.cluster_version() >= ClusterVersion::V7
+            && !base::planted!("roll-back-to-an-earlier-counter")
+        {
+            self.log_extents(leader_term, (slots, gap)).await?;
         }
         leader_term
             .log(&Command::RollBack(Rollback::End(gap)))

@@ -19,16 +19,18 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use base::{Key, Signal, Timestamp, codec};
+use base::{ClusterVersion, Key, Signal, Timestamp, codec};
 use futures_lite::future::zip;
 use oracle::Draw;
-use protocol::{Advance, Advanced, Motion, Receipt, Refusal};
+use protocol::{Advance, Advanced, Motion, Receipt, Refusal, Retrace, Retraced};
 use types::SqlError;
 use types::sequence::{Position, Progression, Run};
 
 use crate::leader::Leader;
 use crate::machine::Command;
+use crate::mvcc::jumps::{CounterMove, next_jump};
 use crate::mvcc::versions::{RowWrite, Version};
+use crate::resolved::extents::pass_extents;
 
 /// A sequence's first reserve, which is as large as PostgreSQL's.
 const MIN_RESERVE: u64 = 32;
@@ -36,6 +38,8 @@ const MIN_RESERVE: u64 = 32;
 const MAX_RESERVE: u64 = 1024;
 /// A sequence that has not moved for this long gives back its reserve, and leaves memory.
 const IDLE_TIME: Duration = Duration::from_secs(1);
+
+const JUMPS_IN_A_PAGE: usize = 256;
 
 /// A sequence that this leader has moved lately.
 pub struct OpenSequence {
@@ -52,6 +56,8 @@ struct State {
     progression: Progression,
     /// The timestamp of the last [`Motion::Jump`], which the row bears.
     jumped: Timestamp,
+    /// The position that it left by that jump, until that is proposed.
+    left: Option<Position>,
     /// The row as it will be once all proposals are applied.
     proposed_row: Option<Version>,
     /// How many losses the position has leapt past.
@@ -83,7 +89,7 @@ pub async fn advance(leader: Rc<Leader>, request: Advance) -> Result<Advanced, R
                 || base::planted!("give-back-numbers-behind-anothers")
             {
                 sequence.state.borrow_mut().position = earlier.before;
-                sequence.propose(&leader, &sequence.give_back_reserve());
+                sequence.propose(&leader, &sequence.give_back_reserve(&leader));
             }
             None
         }
@@ -99,12 +105,32 @@ pub async fn advance(leader: Rc<Leader>, request: Advance) -> Result<Advanced, R
     })
 }
 
+pub async fn retrace(leader: Rc<Leader>, request: Retrace) -> Result<Retraced, Refusal> {
+    let question = Advance {
+        key: request.key.clone(),
+        progression: request.progression,
+        motion: Motion::LockIncarnation,
+        recent: None,
+    };
+    // First, so that every jump which led to this position is stored.
+    let position = advance(leader.clone(), question).await?.position;
+    let (mut jumps, mut after, host) = (Vec::new(), request.after, &leader.node.host);
+    while jumps.len() < JUMPS_IN_A_PAGE
+        && let Some(jump) = host.or_halt(next_jump(leader.versions(), &request.key, after))
+    {
+        after = jump.at;
+        jumps.push(jump);
+    }
+    let position = (jumps.len() < JUMPS_IN_A_PAGE).then_some(position);
+    Ok(Retraced { jumps, position })
+}
+
 impl Leader {
     /// Logs the true position of every sequence. The leader must stop before it draws again.
     pub fn give_back_reserves(&self) {
         for sequence in self.sequences.borrow().values() {
             if sequence.has_reserve() && !base::planted!("leave-with-a-reserve") {
-                drop(self.log(&sequence.give_back_reserve()));
+                drop(self.log(&sequence.give_back_reserve(self)));
             }
         }
     }
@@ -158,26 +184,30 @@ impl Leader {
         }
         let stored = self.latest_stored(key);
         let row = stored.as_ref().and_then(|version| version.row.as_deref());
-        let (position, leaps) = row.map_or(Ok((progression.origin, 0)), Position::decode)?;
+        let (mut position, leaps) = row.map_or(Ok((progression.origin, 0)), Position::decode)?;
         let mut jumped = stored.as_ref().map_or(Timestamp::ZERO, |it| it.committed);
-        let mut position =
-            (leaps..self.forced_recoveries).fold(position, |it, _| progression.leap(it));
+        let before = (position, jumped);
+        let rolled_back = self.pass_rollbacks((key, progression), jumped, &mut position);
+        position = (leaps..self.forced_recoveries).fold(position, |it, _| progression.leap(it));
         if let Some(draw) =
             recorded.filter(|it| leaps < self.forced_recoveries && it.jumped >= jumped)
         {
             base::rare!("shard: a sequence goes on from what the oracle has");
             let theirs = progression.leap(Position::decode(&draw.row)?.0);
-            position = match draw.jumped > jumped {
+            position = match draw.jumped > jumped && !self.node.bulletin.is_discarded(draw.jumped) {
                 true => theirs,
                 false => progression.further(position, theirs),
             };
             jumped = draw.jumped;
         }
+        let jumped = jumped.max(rolled_back.unwrap_or_default());
+        let left = (jumped > before.1).then_some(before.0);
         let state = State {
             position,
             leaps: self.forced_recoveries,
             progression,
             jumped,
+            left,
             proposed_row: stored,
             last_request: self.node.host.random(),
             reserve: MIN_RESERVE,
@@ -191,11 +221,22 @@ impl Leader {
             became_logged: Signal::default(),
         });
         (self.sequences.borrow_mut()).insert(key.clone(), sequence.clone());
-        if leaps < self.forced_recoveries {
-            sequence.propose(self, &sequence.give_back_reserve());
+        if leaps < self.forced_recoveries || left.is_some() {
+            sequence.propose(self, &sequence.give_back_reserve(self));
         }
         self.spawn(self.clone().close_when_idle(sequence.clone()));
         Ok(sequence)
+    }
+
+    /// See [`pass_extents`].
+    fn pass_rollbacks(
+        &self,
+        counter: (&Key, Progression),
+        jumped: Timestamp,
+        position: &mut Position,
+    ) -> Option<Timestamp> {
+        self.node.bulletin.incarnation()?.gap_ahead_of(jumped)?;
+        (self.node.host).or_halt(pass_extents(self.versions(), counter, jumped, position))
     }
 
     async fn close_when_idle(self: Rc<Self>, sequence: Rc<OpenSequence>) {
@@ -206,7 +247,7 @@ impl Leader {
                 continue;
             }
             if sequence.has_reserve() {
-                sequence.propose(&self, &sequence.give_back_reserve());
+                sequence.propose(&self, &sequence.give_back_reserve(&self));
             } else if sequence.state.borrow().logged == before {
                 self.sequences.borrow_mut().remove(&sequence.key);
                 return;
@@ -250,7 +291,7 @@ impl OpenSequence {
         let covered = state.used + u128::from(count);
         if covered > state.proposed {
             state.proposed = covered;
-            let command = state.overwrite(&self.key, ahead);
+            let command = state.overwrite(leader, &self.key, ahead);
             drop(state);
             self.propose(leader, &command);
         }
@@ -260,9 +301,10 @@ impl OpenSequence {
     fn jump(self: &Rc<Self>, leader: &Rc<Leader>, to: Position, at: Timestamp) {
         let mut state = self.state.borrow_mut();
         if at > state.jumped {
+            state.left = Some(state.position);
             (state.position, state.jumped) = (to, at);
             drop(state);
-            self.propose(leader, &self.give_back_reserve());
+            self.propose(leader, &self.give_back_reserve(leader));
         }
     }
 
@@ -289,12 +331,12 @@ impl OpenSequence {
     }
 
     /// The command that takes the row to the true position. No earlier one covers a later draw.
-    fn give_back_reserve(&self) -> Command {
+    fn give_back_reserve(&self, leader: &Leader) -> Command {
         let mut state = self.state.borrow_mut();
         state.proposed += 1;
         state.used = state.proposed;
         let position = state.position;
-        state.overwrite(&self.key, position)
+        state.overwrite(leader, &self.key, position)
     }
 
     /// Logs the latest command that the state has made.
@@ -328,7 +370,7 @@ impl OpenSequence {
 }
 
 impl State {
-    fn overwrite(&mut self, key: &Key, position: Position) -> Command {
+    fn overwrite(&mut self, leader: &Leader, key: &Key, position: Position) -> Command {
         let version = |row| Version {
             committed: self.jumped,
             row,
@@ -338,6 +380,15 @@ impl State {
         // A version that is replaced by one of its own age leaves no history.
         let replaces = before.map(|it| version(it.row));
         let write = RowWrite { row, replaces };
-        Command::Overwrite(Box::new((key.clone(), write, self.jumped)))
+        let (key, jumped, left) = (key.clone(), self.jumped, self.left.take());
+        if leader.node.router.cluster_version() < ClusterVersion::V7 {
+            return Command::Overwrite(Box::new((key, write, jumped)));
+        }
+        Command::MoveCounter(Box::new(CounterMove {
+            key,
+            write,
+            jumped,
+            left,
+        }))
     }
 }

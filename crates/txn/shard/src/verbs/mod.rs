@@ -27,7 +27,7 @@ mod verify;
 mod watch;
 mod write;
 
-pub use advance::{OpenSequence, advance};
+pub use advance::{OpenSequence, advance, retrace};
 pub use attest::attest;
 pub use export::export;
 pub use finish::{Finishing, finish, finish_and_conclude};

@@ -108,7 +108,8 @@ impl Executor {
             if let Some(new) = after.sequence(oid)
                 && before.sequence(oid).is_none_or(|old| old.id != new.id)
             {
-                self.store_origin(new, txn).await?;
+                let is_replacement = before.sequence(oid).is_some();
+                self.store_origin(new, is_replacement, txn).await?;
             }
         }
         Ok(())

@@ -40,7 +40,7 @@ impl Executor {
             let cx = Context::new(self, session_state, &run, txn);
             if let Some(padded) = cx.work(work).await? {
                 if let Object::Sequence(carried) = &padded {
-                    self.store_origin(carried, txn).await?;
+                    self.store_origin(carried, true, txn).await?;
                 }
                 Rc::make_mut(&mut alteration.catalog).put(padded);
             }

@@ -347,15 +347,17 @@ impl Executor {
 
     /// At a shard that has gone on from its last copy, a counter with no row may have lost it, and so
     /// leaps. Once there may be such a shard, each new counter is therefore given its row.
+    ///
+    /// So is one that replaces another, since a recovery tells by their rows which is the later.
     pub async fn store_origin(
         &self,
         sequence: &Sequence,
+        is_replacement: bool,
         txn: &coordinator::Transaction,
     ) -> Result<(), Failure> {
-        if !txn
-            .catalog_epoch()
-            .has_leapt_since(coordinator::CatalogEpoch::default())
-        {
+        let may_leap = txn.catalog_epoch().has_leapt_since(CatalogEpoch::default());
+        let version = self.coordinator.router().cluster_version();
+        if !(may_leap || is_replacement && version >= base::ClusterVersion::V7) {
             return Ok(());
         }
         let stored = (self.coordinator).set_position(counter(sequence), sequence.origin);

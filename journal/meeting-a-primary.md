@@ -29,7 +29,7 @@ A transfer pays one lookup in a small table for each request. After a change of 
 - **Nor is a finish trusted whose transaction was in doubt at the meeting.** It may have been on its way since before the restore, from a term of the same number. A third story holds one back to show that.
 - **Only a primary whose decisions were acted on must survive.** At first any that had been met counted. That would have shut sound nodes out for good, after a loss that cost only some snapshots.
 - **An introduction says where the primary is.** Without that, each data node found out for itself that the last one was frozen, and a failover took up to 770 ms against its limit of 700.
-- A node that starts reads only the end of each log. So a leader that finds a loss logs its last meeting again, and then restarts its node.
+- A leader that finds a loss restarts its node, which reads each log back to its last meeting and stays out. At first it read only to the last position, and so could miss the meeting.
 
 The oracles keep their last 1,024 primaries. One older than that is taken as forgotten, not lost, since a shard may be idle for any time.
 All of this starts at cluster version 7. Until then the check at the start, with its timestamps, is the only one. The stories are in `four_disks`.

@@ -17,6 +17,9 @@ This also gives your word that no running node's disk is an old copy.";
 const UNKNOWN_RISK: &str = "\
 If a last copy lacks commits, every commit since it fell behind will be discarded, at every shard.
 Some shard cannot yet say when that was. It may be hours ago.";
+const FORKED: &str = "\
+Some shards have commits that the oracles have lost, so the cluster has two histories.
+It will go back to just before they parted.";
 const RESUMES: &str =
     "An earlier recovery has stopped the cluster, and did not finish. This will finish it.";
 const IN_PART: &str = "\
@@ -147,6 +150,7 @@ fn describe_groups(plan: &RecoveryPlan) -> String {
         (has(|it| it == GroupId::MAP), MAP_LOSSES),
         (has(|it| it == GroupId::ORACLE), ORACLE_LOSSES),
         (plan.is_resumed, RESUMES),
+        (plan.has_forked, FORKED),
     ];
     let mut parts = vec![copies.join("\n")];
     parts.extend(losses.iter().filter(|it| it.0).map(|it| it.1.to_owned()));

@@ -1,5 +1,6 @@
 //! The parts of each role, in the order in which they start.
 
+use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use base::{GroupId, Host, NodeId};
@@ -18,8 +19,8 @@ use crate::identity::{Identity, claim_store};
 use crate::incarnation::SavedIncarnation;
 use crate::old_copies::OldCopies;
 use crate::oracle_membership::Word;
-use crate::positions::{SavedPositions, Witnessed, report_reliance};
 use crate::register::{Keepers, Register};
+use crate::positions::{AskFork, SavedPositions, Witnessed, find_fork, report_reliance};
 use crate::repair::Repairer;
 use crate::{Config, Front, StartError, cutoff, oracle_membership, stop};
 
@@ -280,6 +281,26 @@ impl Assembly {
         }
     }
 
+    /// Meanwhile, tells `recover` where its shards' history parts from the oracles', if it does.
+    async fn await_witness(
+        &self,
+        oracle: &oracle::Client,
+        disk: &Disk,
+        shards: BTreeMap<GroupId, oracle::Reliance>,
+    ) -> Witnessed {
+        let reliance = Vec::from_iter(shards.values().copied());
+        let unopened = Rc::new((self.host.clone(), oracle.clone(), disk.clone(), shards));
+        let (weak, window) = (Rc::downgrade(&unopened), self.config.settings.oracle.window);
+        self.server.serve(move |AskFork| {
+            let unopened = weak.upgrade();
+            async move {
+                let (host, oracle, disk, shards) = &*unopened?;
+                find_fork(host, (oracle, window), disk, shards).await
+            }
+        });
+        Witnessed::ask(&self.host, oracle, &self.reporter, &*disk.log, &reliance).await
+    }
+
     async fn data(self, mut disk: Disk, identity: Option<Identity>) -> Result<Node, StartError> {
         let Self {
             host,
@@ -296,7 +317,7 @@ impl Assembly {
         let maps = placement.clone();
         marker.follow(async move |known| maps.map_when(|it| it.cluster_version() > known).await);
         let oracle = oracle_membership::oracle_client(host, links, &placement);
-        let witnessed = Witnessed::ask(host, &oracle, reporter, &*disk.log, &reliance).await;
+        let witnessed = self.await_witness(&oracle, &disk, reliance).await;
         host.spawn(saved_positions.keep_up(host.clone(), reporter.clone()));
 
         let id = placement.membership().node;

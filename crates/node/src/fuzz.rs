@@ -84,6 +84,7 @@ fn bodies_of(method: Method) -> Bodies {
         Method::ReadNewest => Bodies::request::<ToShard<verb::ReadNewest>>(),
         Method::Meet => Bodies::request::<ToShard<verb::Meet>>(),
         Method::Retrace => Bodies::request::<ToShard<verb::Retrace>>(),
+        Method::AskFork => Bodies::request::<crate::positions::AskFork>(),
         Method::Finish => Bodies::request::<ToShard<verb::Finish>>(),
         Method::KeepAlive => Bodies::request::<ToShard<verb::KeepAlive>>(),
         Method::Fused => Bodies::request::<ToShard<verb::Fused>>(),

@@ -11,10 +11,12 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use base::{GroupId, Host, codec};
+use base::{GroupId, Host, Timestamp, codec};
 use multiraft::{GroupSpec, Position};
 use oracle::Reliance;
 use placement::{OracleCommits, Reporter};
+use rpc::{Message, Method, Request};
+use serde::{Deserialize, Serialize};
 use storage::{Disk, DiskError, Durability, Log, LogChange};
 
 /// The pause between looks at whether the record should change.
@@ -22,19 +24,49 @@ const REVIEW_PAUSE: Duration = Duration::from_millis(250);
 /// How long a node that starts waits for the oracle, before it says so.
 const TIMEOUT: Duration = Duration::from_secs(1);
 
-const ORACLES_ARE_BEHIND: &str = "its shards have commits that the oracles have lost, since two oracles \
-    went on from old folders while it was away; put back every folder from one backup";
+pub(crate) const ORACLES_ARE_BEHIND: &str = "its shards have commits that the oracles have lost, since two oracles \
+    went on from old folders while it was away; run `ledgerline recover`";
+
+/// Asks a data node that waits for that reason for the last moment which both histories share. The reply
+/// is zero if that cannot be told, and `None` if the oracles did not answer it.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct AskFork;
+
+impl Message for AskFork {
+    const METHOD: Method = Method::AskFork;
+}
+
+impl Request for AskFork {
+    type Reply = Option<Timestamp>;
+}
+
+/// Answers [`AskFork`], for a node whose shards rely on the oracles so.
+pub(crate) async fn find_fork(
+    host: &Host,
+    (oracle, window): (&oracle::Client, Duration),
+    disk: &Disk,
+    shards: &BTreeMap<GroupId, Reliance>,
+) -> Option<Timestamp> {
+    let mut forks = Vec::new();
+    for (group, reliance) in shards {
+        if oracle.continuation(&[*reliance]).await.ok()?.is_none() {
+            let met = host.or_halt(shard::primaries_met(disk, *group));
+            forks.push(oracle.last_moment_shared(&met, window).await.ok()?);
+        }
+    }
+    forks.into_iter().min()
+}
 
 /// Reports how far the oracle's log must reach, to hold every decision that the shards on `disk` acted on.
 pub(crate) fn report_reliance(
     disk: &Disk,
     reporter: &Reporter,
-) -> Result<Vec<Reliance>, DiskError> {
+) -> Result<BTreeMap<GroupId, Reliance>, DiskError> {
     let reliance = match base::planted!("forget-how-far-the-oracles-had-got") {
-        true => Vec::new(),
+        true => BTreeMap::new(),
         false => shard::reliance_of(disk)?,
     };
-    let position = reliance.iter().filter_map(|it| it.position).max();
+    let position = reliance.values().filter_map(|it| it.position).max();
     let (oracle, map) = (position.map(|it| (it.term, it.index)), None);
     reporter.note_oracle_commits(OracleCommits { oracle, map });
     reporter.note_resolved_in_logs(shard::resolved_in_logs(disk)?);

@@ -139,12 +139,13 @@ def check_count_on_a_slow_disk(db, rows, row_bytes):
     expect(answer == [(rows,)], f"after {time.monotonic() - began:.0f} s the count gave {answer}")
 
 
-@case("wrong", control=False, data_nodes=6, coordinators=1, seconds=70)
+@case("wrong", control=False, data_nodes=6, coordinators=1, seconds=240)
 def no_commit_is_torn_by_old_folders_while_the_nodes_that_know_better_are_silent(db):
     """Two oracles and two data nodes are put back from folders older than a commit, which the third of each had missed. The other data nodes are
-    frozen meanwhile. Once thawed, they must not show their part of the commit. A refusal to answer passes."""
+    frozen meanwhile. Once thawed, they must not show their part of the commit. If they refuse to answer, `recover` brings them back."""
     session, old, behind, silent = bank(db), ["oracle-1", "oracle-2", "data-1", "data-2"], ["oracle-3", "data-3"], ["data-4", "data-5", "data-6"]
-    time.sleep(2)
+    time.sleep(6)
+    session("SELECT count(*) FROM accounts")
     with launcher(db) as launch:
         with db.frozen(*db.pids):
             for name in old:
@@ -162,6 +163,11 @@ def no_commit_is_torn_by_old_folders_while_the_nodes_that_know_better_are_silent
             time.sleep(10)
         found = until(lambda: answer(db, "SELECT count(*), sum(balance) FROM accounts"), 20, 0.5)
         expect(found in (None, [(200, 0)], [(200, 200)]), f"one commit set all 200 balances from 0 to 1, and their count and sum are {found}")
+        if found is None:
+            done = db.command("recover", "--yes", timeout=120)
+            expect(done.returncode == 0, done.stdout + done.stderr)
+            found = insist(db, "SELECT count(*), sum(balance) FROM accounts")
+            expect(found == [(200, 0)], f"after `recover`, the balances' count and sum are {found}")
 
 
 @case("wrong", control=False, data_nodes=5, coordinators=1)

@@ -24,7 +24,7 @@ pub struct Incarnation {
     /// A part that was prepared before this, and whose decision is forgotten, is aborted. An operator has
     /// accepted that its transaction may be left in part.
     pub written_off: Timestamp,
-    /// While it is fenced: where each last copy's log ended, before it went on alone.
+    /// While it is fenced: where each last copy's log ended, before it went on alone. See also [`Self::FORK`].
     pub last_copies: BTreeMap<GroupId, Position>,
 }
 
@@ -44,6 +44,15 @@ impl Gap {
 }
 
 impl Incarnation {
+    /// Is among the last copies if some shards have a history that the oracles have lost. Its term is the
+    /// oracles' as that was found, and its index the last timestamp that both histories share.
+    pub const FORK: GroupId = GroupId::POSITIONS;
+
+    /// The last moment that the oracles' history shares with every shard's, if they have parted.
+    pub fn fork(&self) -> Option<Timestamp> {
+        Some(Timestamp(self.last_copies.get(&Self::FORK)?.index))
+    }
+
     /// That of a cluster which has never been recovered.
     pub fn first(cluster: ClusterId) -> Self {
         Self {

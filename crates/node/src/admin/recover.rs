@@ -13,6 +13,7 @@
 //! Each round acts on a fresh survey, so the command may be interrupted and run again.
 
 mod fence;
+mod fork;
 mod moment;
 mod overlap;
 
@@ -50,6 +51,8 @@ pub struct RecoveryPlan {
     pub changes: usize,
     /// About how far the cluster will go back if a last copy is behind. `None` while some shard cannot be seen.
     pub likely_cut: Option<Timestamp>,
+    /// Some shards have commits that the oracles have lost, so the cluster must go back.
+    pub has_forked: bool,
     /// Another run ended the recovery, and `loss` is what that one chose.
     pub is_overtaken: bool,
 }
@@ -113,6 +116,13 @@ pub enum RecoverError {
     )]
     NoMoment(&'static str),
     #[error(
+        "some shards have commits that the oracles have lost, and the two histories parted too long ago to \
+         go back\n\
+         hint: restore a backup. `--keep-later` goes on with both \
+         histories, and leaves transactions in part"
+    )]
+    NoSharedMoment,
+    #[error(
         "cannot write down what would be discarded: {0}\n\
          hint: nothing has been discarded, and the cluster stays stopped. Run this again, with \
          `--discarded` naming a file that does not exist yet"
@@ -175,6 +185,13 @@ impl Admin {
             {
                 let mut findings = survey.findings(map);
                 overlaps.mark(&survey, map, &mut findings);
+                let must_leap = !recovery.done.contains(&GroupId::MAP);
+                fork::mark(
+                    &survey,
+                    map,
+                    (fence.incarnation(), must_leap),
+                    &mut findings,
+                );
                 let scene = Scene::new(&survey, map, &findings, &recovery.done);
                 if recovery.go_round(&scene, fence, is_late).await? {
                     return Ok(recovery.agreed);
@@ -222,6 +239,9 @@ impl<Confirm: FnMut(&RecoveryPlan) -> bool> Recovery<'_, Confirm> {
             return Ok(true);
         }
         scene.check_witnesses()?;
+        if fork::is_reported(scene.survey) {
+            return self.take_in_a_fork(scene, fence).await.map(|()| false);
+        }
         if scene.awaits_old_copies(&self.done, is_late)? {
             return Ok(false);
         }
@@ -253,6 +273,34 @@ impl<Confirm: FnMut(&RecoveryPlan) -> bool> Recovery<'_, Confirm> {
             }
             None => Ok(false),
         }
+    }
+
+    async fn take_in_a_fork(
+        &mut self,
+        scene: &Scene<'_>,
+        fence: &mut Fence,
+    ) -> Result<(), RecoverError> {
+        let Some(moment) = fork::find(scene.survey, fence).await else {
+            return Ok(());
+        };
+        let is_gone =
+            moment == Timestamp::ZERO || scene.reports().any(|it| moment < it.timeline.horizon);
+        if is_gone && matches!(self.later, Later::Discard(_)) {
+            return Err(RecoverError::NoSharedMoment);
+        }
+        let plan = RecoveryPlan {
+            has_forked: true,
+            likely_cut: (!is_gone).then_some(moment),
+            ..scene.plan()
+        };
+        if self.agreed.add(plan, &mut self.confirm)? {
+            self.renew_timeout();
+        } else if scene.is_map_led() {
+            fork::note(scene.survey, fence, &scene.findings[1], moment).await;
+        } else {
+            self.take_next_steps(scene, fence).await;
+        }
+        Ok(())
     }
 
     /// Whether another run has lifted the fence since this one had leave to raise it. If so, notes what
@@ -375,7 +423,7 @@ fn is_sending_rows_to_a_child(survey: &Survey) -> bool {
 
 impl RecoveryPlan {
     fn is_under_way(&self) -> bool {
-        self.is_resumed || !self.groups.is_empty()
+        self.is_resumed || self.has_forked || !self.groups.is_empty()
     }
 
     /// Takes in whatever is new in `plan`, once that is confirmed. Returns whether anything was.
@@ -402,6 +450,7 @@ impl RecoveryPlan {
             loss,
             changes,
             likely_cut,
+            has_forked,
             is_overtaken: _,
         } = news;
         self.likely_cut = likely_cut.or(self.likely_cut);
@@ -412,6 +461,7 @@ impl RecoveryPlan {
         self.evicted.extend(evicted);
         self.unheard.extend(unheard);
         self.is_resumed |= is_resumed;
+        self.has_forked |= has_forked;
         Ok(true)
     }
 
@@ -423,6 +473,7 @@ impl RecoveryPlan {
         self.groups.retain(|it| !is_agreed(it));
         self.evicted.retain(|it| !agreed.evicted.contains(it));
         self.unheard.retain(|it| !agreed.unheard.contains(it));
+        self.has_forked &= !agreed.has_forked;
         self.loss.take_if(|it| Some(*it) == agreed.loss);
         self
     }

@@ -27,6 +27,7 @@ async fn miss_a_commit(cluster: &Cluster<'_>, lost: &[&str], whole: &[&str]) {
 async fn go_back(cluster: &Cluster<'_>) {
     cluster.settled().await;
     let plan = cluster.admin().go_back(|_| true).await;
+    assert!(plan.is_ok(), "{plan:?}");
     assert_eq!(count(cluster).await, [20, 20], "after {plan:?}");
     assert!(matches!(plan.unwrap().loss, Some(Loss::After(_))));
 }
@@ -182,5 +183,55 @@ fn a_finish_that_arrives_from_a_lost_history_is_not_heeded() {
         assert!(cluster.sim.network().frames_held() > 0);
         cluster.sim.network().release();
         assert!(read_no_half(cluster).await);
+    });
+}
+
+/// With `restarts`, the lost history has primaries of its own, and the clocks go back too.
+async fn recover_from_two_histories(cluster: &Cluster<'_>, restarts: bool) {
+    let [lost, whole] = fill_two_shards(cluster).await;
+    cluster.sim.sleep(A_WHILE / 2).await;
+    count(cluster).await;
+    let (old, copied) = ([&ORACLES[..], &lost].concat(), cluster.sim.now());
+    let copies = match restarts {
+        true => Copies::take(cluster, &old).await,
+        false => Copies::of_running(cluster, &old),
+    };
+    miss_a_commit(cluster, &lost, &whole).await;
+    for name in ORACLES.iter().filter(|_| restarts) {
+        (cluster.machine(name)).set_wall_clock_back(cluster.sim.now() - copied);
+    }
+    copies.put_back(cluster).await;
+    assert!(cluster.settled().await.oracle.leader.is_some());
+    cluster.start(&whole);
+    go_back(cluster).await;
+    add_to_every_row(cluster).await;
+    cluster.start(&[old, whole].concat());
+    cluster.healthy().await;
+    assert_eq!(count(cluster).await, [20, 40]);
+}
+
+#[test]
+fn recover_takes_two_histories_back_to_where_they_parted() {
+    tell(async |cluster| recover_from_two_histories(cluster, false).await);
+}
+
+#[test]
+fn so_it_does_if_both_had_the_same_terms_and_timestamps() {
+    tell(async |cluster| recover_from_two_histories(cluster, true).await);
+}
+
+#[test]
+fn so_it_does_if_each_shard_has_resolved_past_the_lost_commit() {
+    tell_catching(&["go-back-short-of-a-fork"], async |cluster| {
+        let [lost, whole] = fill_two_shards(cluster).await;
+        cluster.sim.sleep(A_WHILE / 2).await;
+        count(cluster).await;
+        let copies = Copies::take(cluster, &[&ORACLES[..], &lost].concat()).await;
+        add_to_every_row(cluster).await;
+        cluster.sim.sleep(RESOLVING).await;
+        cluster.crash(&["coordinator-1"]);
+        put_back_behind(cluster, &copies, &lost, &whole).await;
+        assert_shut_out(cluster).await;
+        go_back(cluster).await;
     });
 }

@@ -105,6 +105,7 @@ pub enum Method {
 
     // What a forced recovery has decided: asked by nodes, and told by an operator.
     Incarnation = 54,
+    AskFork = 150,
     Reincarnate = 55,
 
     // From an operator to the leader of a shard.

@@ -5,8 +5,8 @@
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
-use base::{GroupId, ShardId, Timestamp, codec};
-use oracle::{Position, Reliance};
+use base::{GroupId, ShardId, Term, Timestamp, codec};
+use oracle::{Position, PrimaryId, Reliance};
 use protocol::Outcome;
 use serde::de::DeserializeOwned;
 use storage::{Disk, DiskError, Space};
@@ -15,16 +15,17 @@ use crate::machine::{Command, Met};
 use crate::mvcc::prefixes::{LAST_COMMIT, MET, ORACLE_POSITION};
 
 /// One for each shard, since those of one disk may rest on different histories.
-pub fn reliance_of(disk: &Disk) -> Result<Vec<Reliance>, DiskError> {
+pub fn reliance_of(disk: &Disk) -> Result<BTreeMap<GroupId, Reliance>, DiskError> {
     let shards = (disk.log.groups().into_iter()).filter(|it| it.shard().is_some());
-    shards.map(|it| reliance_of_shard(disk, it)).collect()
+    shards
+        .map(|it| Ok((it, reliance_of_shard(disk, it)?)))
+        .collect()
 }
 
 /// An entry that the shard never commits counts too: what it says of the oracles was true.
 fn reliance_of_shard(disk: &Disk, group: GroupId) -> Result<Reliance, DiskError> {
     let mut position: Option<Position> = saved(disk, group, ORACLE_POSITION)?;
     let mut issued: Timestamp = saved(disk, group, LAST_COMMIT)?;
-    let mut met: Option<Met> = None;
     multiraft::visit_unsaved_entries(disk, group, |commands| {
         let mut next = ControlFlow::Continue(());
         for mut command in commands.iter().rev().copied() {
@@ -33,13 +34,12 @@ fn reliance_of_shard(disk: &Disk, group: GroupId) -> Result<Reliance, DiskError>
                     (position, next) = (position.max(Some(at)), ControlFlow::Break(()));
                 }
                 Command::Finish(_, Outcome::Committed(at)) => issued = issued.max(at),
-                Command::Met(earlier) => met = met.or(Some(earlier)),
                 _ => {}
             }
         }
         Ok(next)
     })?;
-    let met = met.or(saved(disk, group, MET)?);
+    let met = last_meeting(disk, group)?;
     Ok(Reliance {
         position,
         issued,
@@ -47,22 +47,52 @@ fn reliance_of_shard(disk: &Disk, group: GroupId) -> Result<Reliance, DiskError>
     })
 }
 
+/// The last few primaries that a shard has met, with their terms, newest first.
+pub fn primaries_met(disk: &Disk, group: GroupId) -> Result<Vec<(PrimaryId, Term)>, DiskError> {
+    Ok(Vec::from_iter(
+        last_meeting(disk, group)?.into_iter().flat_map(Met::line),
+    ))
+}
+
+fn last_meeting(disk: &Disk, group: GroupId) -> Result<Option<Met>, DiskError> {
+    let logged = last_unsaved(disk, group, |command| match command {
+        Command::Met(met) => Some(*met),
+        _ => None,
+    })?;
+    Ok(logged.or(saved(disk, group, MET)?))
+}
+
 /// What each shard's log has resolved, if it is taken as committed. A replica that knows no leader applies
 /// none of its log, but a last copy will.
 pub fn resolved_in_logs(disk: &Disk) -> Result<BTreeMap<ShardId, Timestamp>, DiskError> {
     let mut resolved = BTreeMap::new();
     for shard in disk.log.groups().into_iter().filter_map(GroupId::shard) {
-        multiraft::visit_unsaved_entries(disk, shard.into(), |commands| {
-            for mut command in commands.iter().rev().copied() {
-                if let Command::Resolve(through) = codec::take(&mut command)? {
-                    resolved.insert(shard, through);
-                    return Ok(ControlFlow::Break(()));
-                }
-            }
-            Ok(ControlFlow::Continue(()))
+        let logged = last_unsaved(disk, shard.into(), |command| match command {
+            Command::Resolve(through) => Some((shard, through)),
+            _ => None,
         })?;
+        resolved.extend(logged);
     }
     Ok(resolved)
+}
+
+/// What `pick` makes of the last command that it takes, of those that the store may lack.
+fn last_unsaved<T>(
+    disk: &Disk,
+    group: GroupId,
+    pick: impl Fn(Command) -> Option<T>,
+) -> Result<Option<T>, DiskError> {
+    let mut found = None;
+    multiraft::visit_unsaved_entries(disk, group, |commands| {
+        for mut command in commands.iter().rev().copied() {
+            found = pick(codec::take(&mut command)?);
+            if found.is_some() {
+                return Ok(ControlFlow::Break(()));
+            }
+        }
+        Ok(ControlFlow::Continue(()))
+    })?;
+    Ok(found)
 }
 
 fn saved<T: DeserializeOwned + Default>(

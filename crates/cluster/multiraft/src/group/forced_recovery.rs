@@ -77,7 +77,11 @@ impl Group {
         if self.raft.term >= term {
             return true;
         }
-        if !self.could_go_on_alone() || self.own_member().is_none() || term >= MAX_COUNT {
+        // The oracles' groups may lead, and yet have to pass a history that only the data nodes know.
+        let renews =
+            self.id.shard().is_none() && self.leader_state.is_some() && order.lost.is_empty();
+        if !(self.could_go_on_alone() || renews) || self.own_member().is_none() || term >= MAX_COUNT
+        {
             return false;
         }
         tracing::warn!(

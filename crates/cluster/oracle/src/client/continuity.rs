@@ -1,8 +1,9 @@
 //! Asks whether the oracles' log continues the history on which a shard has acted.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
-use base::Address;
+use base::{Address, Term, Timestamp};
 use rpc::Link;
 
 use super::{CALL_TIMEOUT, Client};
@@ -64,6 +65,27 @@ impl Client {
                 return Ok((!is_lost).then_some(Continuation { primary, recorded }));
             }
         }
+    }
+
+    /// A moment up to which the oracles' log has the same commits as the history in which a shard `met`
+    /// these primaries, newest first. It is zero if the log names none of them.
+    ///
+    /// The last primary of both logged its ceiling at most a `window` ahead, and every lost decision came
+    /// after that entry. Its successor in this log issued nothing below that ceiling.
+    pub async fn last_moment_shared(
+        &self,
+        met: &[(PrimaryId, Term)],
+        window: Duration,
+    ) -> Result<Timestamp, Unavailable> {
+        for &(primary, term) in met {
+            if self.successor_of(Some(primary)).await?.is_some() {
+                let mut successions = self.recorded().await?.successions.into_iter();
+                let next = successions.find(|it| it.term > term);
+                // The second window is slack, for requests that were waiting for that entry.
+                return Ok(next.map_or(Timestamp::ZERO, |it| it.ceiling - window * 2));
+            }
+        }
+        Ok(Timestamp::ZERO)
     }
 
     /// The present primary, unless its log lacks `earlier`.

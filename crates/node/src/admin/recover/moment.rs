@@ -3,6 +3,7 @@
 //! The oracle records how far each shard's log had got with every decision, and each shard records the
 //! same of the oracle's. So whichever side is behind, the other shows it.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::time::Duration;
 
@@ -119,6 +120,10 @@ impl Scene<'_> {
         let (true, Ok(recorded)) = (shards.iter().all(is_fenced), oracle.recorded().await) else {
             return Ok(Judgement::Pending);
         };
+        // While a primary leaps, the other two may elect one of themselves.
+        if recorded.oracle.term < self.findings[1].term {
+            return Ok(Judgement::Pending);
+        }
         let mut ask = |loss, changes| {
             let loss = Some(loss);
             confirm(RecoveryPlan {
@@ -130,7 +135,8 @@ impl Scene<'_> {
         let reports = Vec::from_iter(shards.iter().map(|(_, it)| *it));
         let mut behind = incarnation.last_copies.clone();
         behind.retain(|group, end| {
-            is_behind(group, end, &recorded, &reports)
+            *group == Incarnation::FORK
+                || is_behind(group, end, &recorded, &reports)
                 || self.is_unrecorded_parent(*group, *end, &recorded)
         });
         let archive = match later {
@@ -142,18 +148,8 @@ impl Scene<'_> {
             Err(_) if is_a_child_about_to_inherit(self.survey) => return Ok(Judgement::Pending),
             cut => cut?,
         };
-        // Only an oracle that has lost nothing can show that a last copy has all of its commits.
-        let doubted = match incarnation.last_copies.contains_key(&GroupId::ORACLE) {
-            true => &incarnation.last_copies,
-            false => &behind,
-        };
-        let is_partial = |it: &&&ShardReport| {
-            doubted.contains_key(&it.shard.into()) || it.oldest_ticket.is_some()
-        };
-        let whole_through = (reports.iter().filter(is_partial)).map(|it| whole_at(incarnation, it));
         let unwritten = |error: io::Error| RecoverError::Unwritten(error.to_string());
-        (archive.begin(cut, whole_through.min().unwrap_or(Timestamp(u64::MAX))))
-            .map_err(unwritten)?;
+        (archive.begin(cut, whole_through(incarnation, &behind, &reports))).map_err(unwritten)?;
         let Some(changes) = (export(fence, &shards, cut, *archive).await).map_err(unwritten)?
         else {
             return Ok(Judgement::Pending);
@@ -252,10 +248,30 @@ fn is_behind(
 
 /// The latest moment of which a copy has every commit. What it has of an earlier gap is gone from the others.
 fn whole_at(incarnation: &Incarnation, copy: &ShardReport) -> Timestamp {
-    let resolved = copy.timeline.resolved;
+    let fork = (incarnation.fork()).filter(|_| !base::planted!("go-back-short-of-a-fork"));
+    let resolved = fork.into_iter().fold(copy.timeline.resolved, Ord::min);
     let gap = incarnation.gap_ahead_of(resolved);
     let gap = gap.filter(|_| !base::planted!("go-back-into-a-gap"));
     gap.map_or(resolved, |gap| gap.cut.min(resolved))
+}
+
+/// The last commit of which the shards are known to have stored every change.
+fn whole_through(
+    incarnation: &Incarnation,
+    behind: &BTreeMap<GroupId, Position>,
+    shards: &[&ShardReport],
+) -> Timestamp {
+    // Only an oracle that has lost nothing can show that a last copy has all of its commits.
+    let doubted = match incarnation.last_copies.contains_key(&GroupId::ORACLE) {
+        true => &incarnation.last_copies,
+        false => behind,
+    };
+    let partial = (shards.iter())
+        .filter(|it| doubted.contains_key(&it.shard.into()) || it.oldest_ticket.is_some());
+    let ends = partial
+        .map(|it| whole_at(incarnation, it))
+        .chain(incarnation.fork());
+    ends.min().unwrap_or(Timestamp(u64::MAX))
 }
 
 /// The latest moment at which every slot is whole.

@@ -25,6 +25,7 @@ pub struct Continuity {
     met: Cell<Option<Met>>,
     /// These were in doubt as it met that. A finish that names one may be from a history that is lost.
     straddling: RefCell<BTreeSet<TxnId>>,
+    is_inherited: Cell<bool>,
     meeting: Mutex<()>,
     has_met_another: Signal,
 }
@@ -35,6 +36,7 @@ impl Continuity {
             position: state.oracle_position.into(),
             met: state.met.into(),
             straddling: state.straddling.clone().into(),
+            is_inherited: state.has_inherited_meeting.into(),
             meeting: Mutex::default(),
             has_met_another: Signal::default(),
         }
@@ -123,6 +125,10 @@ impl Leader {
     async fn meet_unless(&self, is_met: impl Fn(&Continuity) -> bool) -> Result<(), Refusal> {
         let own = &self.continuity;
         let _alone = own.meeting.lock().await;
+        // A node that starts looks for the last meeting among the log's commands.
+        if let (true, Some(met)) = (own.is_inherited.take(), own.met.get()) {
+            drop(self.log(&Command::Met(met.into())));
+        }
         // A forced recovery knows that decisions are lost, and is taking every shard back.
         let is_recovering = || self.node.bulletin.is_fenced();
         if is_met(own) || is_recovering() {
@@ -136,14 +142,16 @@ impl Leader {
             return self.leave_service().await;
         };
         let (term, earlier) = (recorded.oracle.term, own.reliance().primary);
+        let mut line = own.met.get().into_iter().flat_map(Met::line);
         let met = Met {
             primary,
             term,
             earlier,
+            predecessors: std::array::from_fn(|_| line.next()),
         };
         if !own.has_met(primary) {
             (own.straddling).replace(self.in_doubt().into_iter().map(|it| it.0).collect());
-            self.log(&Command::Met(met)).await?;
+            self.log(&Command::Met(met.into())).await?;
             own.met.set(Some(met));
             own.has_met_another.notify();
         }
@@ -169,9 +177,9 @@ impl Leader {
     }
 
     async fn leave_service(&self) -> Result<(), Refusal> {
-        // A node that starts reads only the end of each log.
+        // Once this is committed, so is the evidence by which the node will refuse to start.
         if let Some(met) = self.continuity.met.get() {
-            self.log(&Command::Met(met)).await?;
+            self.log(&Command::Met(met.into())).await?;
         }
         tracing::error!(
             shard = self.shard.0,

@@ -110,7 +110,7 @@ pub enum Command {
     RollBack(Rollback),
     /// The leader's changes are being read, so its followers should keep tails too.
     KeepTail,
-    Met(Met),
+    Met(Box<Met>),
     /// Takes the place of `Overwrite` for a sequence, from cluster version 7.
     MoveCounter(Box<CounterMove>),
 }
@@ -123,9 +123,16 @@ pub struct Met {
     pub term: Term,
     /// The last earlier one on whose decisions the shard had acted.
     pub earlier: Option<PrimaryId>,
+    /// The last few that it met before, with their terms, newest first. They show where two histories part.
+    pub predecessors: [Option<(PrimaryId, Term)>; 7],
 }
 
 impl Met {
+    /// This primary and its predecessors, newest first.
+    pub fn line(self) -> impl Iterator<Item = (PrimaryId, Term)> {
+        std::iter::once((self.primary, self.term)).chain(self.predecessors.into_iter().flatten())
+    }
+
     /// The primary that the oracles must not lose, given the shard's position. One that has only
     /// given snapshots may be lost with no harm.
     pub fn relied_on(self, position: Option<Position>) -> Option<PrimaryId> {
@@ -174,6 +181,8 @@ pub struct Replicated {
     pub met: Option<Met>,
     /// The transactions that may have prepared before it met that primary. It is never saved.
     pub straddling: BTreeSet<TxnId>,
+    /// Whether it has that meeting only from its parent, and so not as a command. It is never saved.
+    pub has_inherited_meeting: bool,
     /// How often its slots have gone on from a last copy, in which a sequence may have gone back.
     pub forced_recoveries: u32,
     /// The dropped tables of which this replica may still store rows. Each replica removes its own.
@@ -242,6 +251,7 @@ impl Replicated {
             ticket_cutoff: Timestamp::ZERO,
             oracle_position: None,
             met: None,
+            has_inherited_meeting: false,
             straddling: BTreeSet::new(),
             forced_recoveries: 0,
             purging: BTreeMap::new(),
@@ -417,7 +427,7 @@ impl Replicated {
             Command::Decide(txn, outcome) => store_decision(group, txn, outcome, batch),
             Command::CutOffTickets(below) => self.ticket_cutoff = self.ticket_cutoff.max(below),
             Command::Heard(at) => self.oracle_position = self.oracle_position.max(Some(at)),
-            Command::Met(met) => self.meet(Some(met)),
+            Command::Met(met) => self.meet(Some(*met)),
             Command::Finish(id, outcome) => {
                 let part = self.take_part(id)?;
                 if let Outcome::Committed(at) = outcome {
@@ -444,7 +454,7 @@ impl Replicated {
     }
 
     fn meet(&mut self, met: Option<Met>) {
-        self.met = met;
+        (self.met, self.has_inherited_meeting) = (met, false);
         self.straddling = self.parts.keys().map(|id| id.txn).collect();
     }
 

@@ -75,7 +75,7 @@ pub enum Item<'a> {
     Tickets(Timestamp, Option<oracle::Position>),
     /// Follows the split state: the parent's resolved timestamp.
     Resolved(Timestamp),
-    Met(super::Met),
+    Met(Box<super::Met>),
 }
 
 impl Item<'_> {

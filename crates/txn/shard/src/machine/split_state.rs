@@ -42,6 +42,7 @@ impl Replicated {
             oracle_position,
             met,
             straddling: _,
+            has_inherited_meeting: _,
             resolved,
             forced_recoveries,
             parts,
@@ -77,7 +78,7 @@ impl Replicated {
         }));
         list(&Item::Tickets(*ticket_cutoff, *oracle_position));
         list(&Item::Resolved(*resolved));
-        met.iter().for_each(|it| list(&Item::Met(*it)));
+        met.iter().for_each(|it| list(&Item::Met(Box::new(*it))));
         for (id, part) in parts {
             if let Some(share) = share(&part.bytes, slots)?
                 && !base::planted!("split-without-prepared-rows")
@@ -180,7 +181,7 @@ impl Replicated {
                     self.spills.borrow_mut().forget(self.bounds.horizon);
                 }
                 Item::Part(id, part) => self.keep_part(id, part),
-                Item::Met(met) => self.met = Some(met),
+                Item::Met(met) => (self.met, self.has_inherited_meeting) = (Some(*met), true),
                 Item::Resolved(through) => self.resolved = through,
                 Item::ForciblyRecovered(times) => self.forced_recoveries = times,
                 Item::Tickets(cutoff, position) => {

@@ -13,4 +13,4 @@ Status: mended, from cluster version 7
 **Test.** `four_disks::nor_does_it_serve_them_if_it_was_only_cut_off`, `nor_if_their_clocks_went_back_with_their_disks` and `a_finish_that_arrives_from_a_lost_history_is_not_heeded`, each with a planted bug.
 The model `histories`. On real processes, `no_commit_is_torn_by_old_folders_while_the_nodes_that_know_better_are_silent`.
 
-**Cost.** One lookup in a small table for each request to a shard. After a change of primary, a shard's first request waits for three round trips to the oracle and one entry of its own log. A new message and log command.
+**Cost.** One lookup in a small table for each request to a shard. After a change of primary, a shard's first request waits for three round trips to the oracle and one entry of its own log. A leader that cannot reach the oracles then serves nothing until it can, or hands over. A new message and log command.

@@ -19,8 +19,8 @@ use crate::identity::{Identity, claim_store};
 use crate::incarnation::SavedIncarnation;
 use crate::old_copies::OldCopies;
 use crate::oracle_membership::Word;
-use crate::register::{Keepers, Register};
 use crate::positions::{AskFork, SavedPositions, Witnessed, find_fork, report_reliance};
+use crate::register::{Keepers, Register};
 use crate::repair::Repairer;
 use crate::{Config, Front, StartError, cutoff, oracle_membership, stop};
 

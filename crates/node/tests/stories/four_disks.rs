@@ -167,9 +167,19 @@ fn a_finish_that_arrives_from_a_lost_history_is_not_heeded() {
                     Label::Request(Method::LogDecisions | Method::AskDecisions, _)
                 )
             };
+            // A meeting's request may share a frame with those, and would then be retried in step with them.
+            let meets = |label| {
+                matches!(
+                    label,
+                    Label::Request(Method::Timestamps | Method::SummarizeDecisions, _)
+                )
+            };
             if deaf.contains(&frame.to) && rpc::labels(frame.bytes).any(finishes) {
                 Fate::Hold
-            } else if deaf.contains(&frame.from) && rpc::labels(frame.bytes).any(asks) {
+            } else if deaf.contains(&frame.from)
+                && rpc::labels(frame.bytes).any(asks)
+                && !rpc::labels(frame.bytes).any(meets)
+            {
                 Fate::Lose
             } else {
                 Fate::Deliver

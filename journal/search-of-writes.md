@@ -10,11 +10,11 @@ the answer, the rows, what the triggers have logged and, after a definition, the
 | Our partitioned table with our plain one | They rightly differ: a row that moves fires DELETE and INSERT triggers, and `ONLY` means something. And both may be wrong alike. |
 | **Each with PostgreSQL's of the same layout** | Chosen. They then agree with each other wherever PostgreSQL's do. |
 
-Two differences are counted as unjudged, about 1% of all steps. A statement that both refuse may be refused for different reasons. And one whose rows come in no
+Three differences are counted as unjudged, about 1% of all steps. A statement that both refuse may be refused for different reasons. And one whose rows come in no
 stated order may get `23505` or `27000` from only one side. That is rolled back on both, so the search cannot see a wrong `27000` from an `UPDATE` or a `DELETE`.
-It can from an upsert, whose rows are listed.
+It can from an upsert, whose rows are listed. Lastly, PostgreSQL alone may refuse to delete two parents at once, since it takes them one by one. Deleting one is judged.
 
 It found [J1](bugs/j1-records-forget-scales-and-domains.md) again within 36 seeds, and then [the depth of a cascade](bugs/jx-trigger-depth-in-a-cascade.md) and [five corners](bugs/jx-corners-of-partitions.md).
 
-Three of its first reports were its own faults. A `MERGE` depended on the order of its join. A trigger returned a `record` that PostgreSQL refuses and that is converted here.
-And a BEFORE trigger logged a generated column, which has no defined value there.
+Four of its reports were its own faults. A `MERGE` depended on the order of its join. A trigger returned a `record` that PostgreSQL refuses and that is converted here.
+A BEFORE trigger logged a generated column, which has no defined value there. And PostgreSQL cannot add a column to a partitioned table and `SET NOT NULL` on it in one statement.

@@ -103,10 +103,11 @@ CREATE PROCEDURE reattach() LANGUAGE sql AS 'ALTER TABLE t ATTACH PARTITION p1 {
             ]),
             0..6 => self.fill(COMMANDS),
             6..9 => format!("{alter} {}", self.fill(ACTIONS)),
+            // On a partitioned table, PostgreSQL finds no column of the same statement's for SET NOT NULL.
             _ => format!(
                 "{alter} {}, {}",
                 self.fill(&ACTIONS[..3]),
-                self.fill(ACTIONS)
+                self.fill(ACTIONS).replace("SET NOT NULL", "SET DEFAULT 2")
             ),
         };
         Step {

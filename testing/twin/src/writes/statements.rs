@@ -29,7 +29,7 @@ const CHANGES: &[&str] = &[
     "DELETE FROM @ WHERE {id = {10}|id = {10} AND k = {6}|amount < {30}} {|RETURNING id, k, code}",
     "WITH gone AS (DELETE FROM @ WHERE id = {10} RETURNING *) INSERT INTO t (id, k, amount) SELECT id + 1, k, amount FROM gone",
     "INSERT INTO @ (id, k, amount) SELECT id + {1|2|10}, k, amount / 3 FROM t WHERE k = {6} AND id < 10 {|ON CONFLICT DO NOTHING}",
-    "DELETE FROM owners WHERE id IN ({6}, {6})",
+    "DELETE FROM owners WHERE id {= {6}|IN ({6}, {6})}",
     "UPDATE owners SET id = {8} WHERE id = {6}",
     "INSERT INTO owners SELECT generate_series(0, 5) ON CONFLICT DO NOTHING",
 ];

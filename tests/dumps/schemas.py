@@ -214,12 +214,14 @@ class Words:
     def query(self) -> str:
         table, other, both = self.named(*TABLES), self.named(*TABLES), self.over("l.", "r.")
         kind, (one, two) = self.pick("", "LEFT", "RIGHT", "FULL"), self.history.random.sample(SCHEMAS, 2)
+        # Here a join's whole row depends on each of its columns. PostgreSQL lets them be dropped.
+        joined = "ROW(j.*)" if self.history.drops_columns else "j"
         return self.draw(
             *[lambda: f"SELECT id || {self.text()} AS x FROM {table}"] * 2,
             lambda: f"SELECT id::text FROM {table} WHERE {self.test()}",
             lambda: f"SELECT l.id || {both.text(1)} AS x FROM {table} l JOIN {other} r ON {both.test()}",
             lambda: f"SELECT concat(e, l.id, r.id) FROM {table} l {kind} JOIN {other} r USING ({self.pick('e', 'e, id')})",
-            lambda: f"SELECT j::text FROM ({table} {kind} JOIN (SELECT e, id::numeric FROM {other}) r USING (e, id)) j",
+            lambda: f"SELECT {joined}::text FROM ({table} {kind} JOIN (SELECT e, id::numeric FROM {other}) r USING (e, id)) j",
             lambda: f"SELECT concat(j.e, l.id) FROM {table} l {kind} JOIN {other} r USING (e) AS j",
             lambda: f"SELECT concat(e, id, x) FROM {table} NATURAL {kind} JOIN (SELECT e, id AS x FROM {other}) r",
             lambda: f"SELECT concat({one}.items.n, {two}.items.t) FROM {one}.items, {two}.items WHERE {one}.items.e = {two}.items.e",

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import psycopg
 from rig import Cluster, case, expect
-from steps import attempt, users
+from steps import attempt, launcher, until, users
 
 NORMALISE = "CREATE FUNCTION normal(x text) RETURNS text LANGUAGE plpgsql IMMUTABLE AS $$ BEGIN RETURN lower(trim(x)); END $$"
 LONG_SUM = " + 1" * 450
@@ -85,38 +85,31 @@ def survives(db, definitions):
 
 @case("lost")
 def a_chain_of_domains_locks_nobody_out(db, count=7):
-    """renew_guards (sql/binder/src/definition/domain.rs) copies a domain's checks into each stored expression that casts to it, and looks at
-    no depth. Entry::row (sql/engine/src/catalog/stored.rs) writes whatever fits in 1 MiB, but the decoder (sql/types/src/expr/transport.rs)
-    refuses an expression over 2,500 deep. So a definition is committed that no coordinator can load. Every statement, login and backup
-    then gets XX000, and so does DROP DATABASE. With five domains, all is well."""
+    """A stored cast takes in its domain's checks, so a chain makes a definition deeper than any text. None is stored that cannot be read back."""
     survives(db, chained_domains(count))
 
 
 @case("lost")
 def a_chain_of_default_arguments_locks_nobody_out(db, count=7):
-    """The same end by another way: a call takes in the defaults of the arguments that it leaves out, and its depth is not looked at again."""
+    """The same, for a call that takes in the defaults of the arguments that it leaves out."""
     survives(db, chained_defaults(count))
 
 
 @case("promise")
 def an_update_that_is_too_deep_for_its_shard_is_not_called_a_conflict(db, count=5):
-    """These domains can be stored, but their checks and the statement's own sum are together over 2,500 deep. The data node cannot decode the
-    request. The client waits 20 s and gets 40001, which asks it to try again. It may succeed, or get 54001. With three domains it succeeds."""
+    """These domains can be stored, but their checks and the statement's own sum are together deeper than a shard takes. It succeeds, or gets 54001."""
     s = db.session()
     s("CREATE TABLE t (id int PRIMARY KEY, n int)", "INSERT INTO t VALUES (1, 1)")
     for definition in chained_domains(count):
         s.error(definition)
-    error = s.error("SET statement_timeout = '45s'", f"UPDATE t SET n = n::d0{LONG_SUM} WHERE id = 1")
-    expect(error in (None, "54001"), error)
+    for statement in ("UPDATE t SET n = {} WHERE id = 1", "DELETE FROM t WHERE {} < 0", "SELECT sum({}) FROM t", "SELECT FROM t WHERE {} > 0 FOR UPDATE", "SELECT {} FROM t", "ALTER TABLE t ADD CHECK ({} > 0)"):
+        error = s.error("SET statement_timeout = '45s'", statement.format(f"n::d0{LONG_SUM}"))
+        expect(error in (None, "54001"), f"{error} for {statement}")
 
 
 @case("hole")
 def pg_authid_is_closed_to_the_function_of_a_generated_column(db):
-    """Any role that may create a table and a function reads every role's password verifier, a superuser's too.
-
-    `begin_and_run` (engine/src/execute/routine/nested.rs) runs a confined routine's statement straight after `check_plan`, and
-    so never reaches `begin`, where permits are judged. `check_plan` (confined.rs) refuses users' relations, but no system relation.
-    """
+    """The function of a generated column reads no system relation."""
     admin, clerk = users(db, "clerk")
     admin("CREATE USER chief SUPERUSER PASSWORD 'only-the-chief-knows'")
     expect(clerk.error("SELECT rolpassword FROM pg_authid") == "42501", "pg_authid is open to a plain query")
@@ -128,17 +121,14 @@ def pg_authid_is_closed_to_the_function_of_a_generated_column(db):
 
 @case("hole")
 def a_generated_column_needs_execute_on_its_function(db):
-    """A role calls a function on which it has no EXECUTE, with arguments of its choice, and reads the result.
-
-    `invocation` (engine/src/execute/routine/mod.rs) skips the check when calls are confined, and neither the definition nor the write makes it.
-    """
+    """Whoever writes a row needs EXECUTE on the functions of its generated columns."""
     found = generated(closed_function(db), "sign_it(given)", "a")
     expect(found is None, f"with no EXECUTE, the clerk got {found}")
 
 
 @case("hole")
 def an_index_needs_execute_on_its_function(db):
-    """The same cause as for a generated column: `invocation` (engine/src/execute/routine/mod.rs) skips the check when calls are confined."""
+    """Whoever builds an index needs EXECUTE on its functions."""
     clerk = closed_function(db)
     clerk("CREATE TABLE notes (given text PRIMARY KEY)", "INSERT INTO notes VALUES ('a')")
     expect(attempt(clerk, "CREATE INDEX ON notes (sign_it(given))") is None, "with no EXECUTE, the clerk built an index by the function")
@@ -146,11 +136,7 @@ def an_index_needs_execute_on_its_function(db):
 
 @case("hole")
 def a_function_in_a_generated_column_gets_no_rights_from_the_one_around_it(db):
-    """In `tidy(own(x))`, the clerk's own function runs as the owner of `tidy`, a superuser, and so gets into a closed schema.
-
-    `evaluate_confined` (engine/src/execute/routine/confined.rs) logs in once for the whole expression, as the owner of its first routine.
-    Judging the permits of confined statements does not mend this: they would be judged as that superuser.
-    """
+    """In `tidy(own(x))`, each function has only the rights of its own owner."""
     admin, clerk = users(db, "clerk")
     admin(immutable("tidy", "trim(given)"), "CREATE SCHEMA vault", immutable("vault.key_for", "'the-signing-key'"))
     admin("REVOKE EXECUTE ON FUNCTION vault.key_for FROM PUBLIC")
@@ -163,11 +149,7 @@ def a_function_in_a_generated_column_gets_no_rights_from_the_one_around_it(db):
 
 @case("hole", control=False)
 def a_password_in_a_simple_query_is_in_no_view_or_log(db):
-    """A SELECT, INSERT or UPDATE with the word `password`, sent as psql and psycopg2 send it, is shown and logged with its constants.
-
-    `Wording::of` (parser/src/wording.rs) hides them. But when literals were lifted, `note_begun` (engine/src/session/activity.rs) hands
-    on the client's own text, which `row` and `count_calls` (cluster/stats/src/activity.rs) prefer.
-    """
+    """A statement with the word `password` shows no constant, though its literals have been lifted out."""
     db.session()("CREATE TABLE members (id int PRIMARY KEY, password text)", "CREATE ROLE clerk")
     expect(not places_that_show(db, "barley", "ALTER ROLE clerk PASSWORD 'barley'"), "even ALTER ROLE is shown")
     places = places_that_show(db, "sesame", "UPDATE members SET password = 'sesame' WHERE id = 1")
@@ -176,10 +158,7 @@ def a_password_in_a_simple_query_is_in_no_view_or_log(db):
 
 @case("hole", control=False)
 def a_roles_password_in_a_do_block_is_in_no_view_or_log(db):
-    """The usual way to create a role unless it exists shows and logs its password in the clear.
-
-    `Wording::of` (parser/src/wording.rs) looks for a token that is just the word. A block's body is one token, and so hides the word from it.
-    """
+    """The word counts in the body of a block too."""
     block = "DO $$ BEGIN CREATE USER clerk PASSWORD 'sesame'; EXCEPTION WHEN duplicate_object THEN NULL; END $$"
     places = places_that_show(db, "sesame", block)
     expect(not places, f"the role's password is in {places}")
@@ -187,10 +166,7 @@ def a_roles_password_in_a_do_block_is_in_no_view_or_log(db):
 
 @case("hole", control=False)
 def a_password_beside_a_quoted_name_is_in_no_view_or_log(db):
-    """Many libraries quote every name. `Wording::of` (parser/src/wording.rs) compares the token with its quotes, and so misses the word.
-
-    No literal of this statement is lifted, so this is apart from the case of the simple query.
-    """
+    """The word counts as a quoted name too."""
     db.session()("CREATE TABLE members (id int PRIMARY KEY, password text)")
     expect(not places_that_show(db, "barley", "INSERT INTO members (id, password) SELECT 1, 'barley'"), "it is shown even with no quotes")
     places = places_that_show(db, "sesame", """INSERT INTO members (id, "password") SELECT 2, 'sesame'""")
@@ -199,12 +175,7 @@ def a_password_beside_a_quoted_name_is_in_no_view_or_log(db):
 
 @case("hole")
 def an_error_hides_unreadable_values_beside_a_security_definer_trigger(db):
-    """On a table with a SECURITY DEFINER audit trigger, a duplicate's detail shows a column that the writer may not read.
-
-    Before a routine's statement touches data, `begin` (engine/src/execute/routine/nested.rs) has the CALLER send its parked writes, by
-    `catch_up`. Their error comes out of the routine's statement, where `Nest::run` calls `hide_unreadable` as the routine's owner. That
-    takes the error's provenance away, so it is never judged as the writer.
-    """
+    """A trigger's statement has its caller's writes sent first. Their error is judged as the caller, and not as the trigger's owner."""
     admin, clerk = users(db, "clerk")
     admin(
         "CREATE TABLE cards (id int PRIMARY KEY, wallet int, number text, UNIQUE (wallet, number))",
@@ -231,11 +202,7 @@ def an_error_hides_unreadable_values_beside_a_security_definer_trigger(db):
 
 @case("promise", control=False)
 def a_write_through_a_function_does_not_commit_once_execute_is_revoked(db):
-    """A role's only right to write is EXECUTE on a SECURITY DEFINER function. It loses that, and its open transaction still commits the write.
-
-    A commit judges again only the permits of statements that write (the call of `rely_on` in engine/src/execute/mod.rs). That of the
-    inner UPDATE is the owner's, and the calling SELECT, which alone needs EXECUTE, writes nothing itself.
-    """
+    """A commit judges again the calls inside which its transaction has written."""
     admin, clerk = users(db, "clerk")
     admin(
         "CREATE TABLE accounts (id int PRIMARY KEY, balance int)",
@@ -253,10 +220,7 @@ def a_write_through_a_function_does_not_commit_once_execute_is_revoked(db):
 
 @case("promise", control=False)
 def a_replication_command_is_refused_once_its_role_may_not_log_in(db):
-    """For the 5 to 10 s until its session is ended, a role that was shut out can still drop others' slots, make its own, and read feeds.
-
-    `check_may_replicate` (engine/src/session/replication.rs) asks only for the attribute REPLICATION, and never for `Actor::check`.
-    """
+    """A replication command is refused as a query is, even before the session is ended."""
     admin, session = feeder(db)
     admin("SELECT pg_create_logical_replication_slot('warehouse', 'pgoutput')", "ALTER ROLE feeder NOLOGIN")
     expect(session.error("SELECT 1") is not None, "even a query is not refused")
@@ -266,7 +230,7 @@ def a_replication_command_is_refused_once_its_role_may_not_log_in(db):
 
 @case("promise")
 def a_demoted_superuser_cannot_turn_off_the_slow_log(db):
-    """`Variables::set` (engine/src/variables/mod.rs) judges by `are_superusers`, which is noted at login and at SET ROLE, and not read anew."""
+    """A setting for superusers is judged by the role as it is today."""
     admin = db.session()
     admin("CREATE USER chief SUPERUSER PASSWORD 'for-this-case'")
     before = db.session(user="chief", password="for-this-case")
@@ -278,10 +242,7 @@ def a_demoted_superuser_cannot_turn_off_the_slow_log(db):
 
 @case("promise")
 def a_setting_for_superusers_is_judged_by_a_security_definers_owner(db):
-    """A superuser's SECURITY DEFINER function with such a SET clause fails for others, and a plain role's may set it for a superuser who calls.
-
-    `act_as` (engine/src/variables/routine.rs) changes the current role, but not `are_superusers`, by which `Variables::set` (variables/mod.rs) judges.
-    """
+    """In a SECURITY DEFINER function, a SET clause and a SET statement are judged as its owner."""
     admin, clerk = users(db, "clerk")
     admin("CREATE FUNCTION quiet() RETURNS int SECURITY DEFINER SET log_min_duration_statement = -1 LANGUAGE sql AS 'SELECT 1'")
     clerk("CREATE FUNCTION hush() RETURNS void SECURITY DEFINER LANGUAGE plpgsql AS $$ BEGIN SET log_min_duration_statement = -1; END $$")
@@ -292,7 +253,7 @@ def a_setting_for_superusers_is_judged_by_a_security_definers_owner(db):
 
 @case("promise")
 def pg_stat_replication_hides_a_feeds_progress_from_other_roles(db):
-    """`pg_stat_replication` (pg_catalog/src/pg_catalog/replication.rs) shows all its columns to any role, unlike `pg_stat_activity`."""
+    """Only a member of pg_read_all_stats sees how far a feed has got."""
     admin, session = feeder(db)
     _, clerk = users(db, "clerk")
     session("CREATE_REPLICATION_SLOT warehouse LOGICAL test_decoding")
@@ -306,9 +267,7 @@ def pg_stat_replication_hides_a_feeds_progress_from_other_roles(db):
 
 @case("promise")
 def an_immutable_function_serves_an_index_of_a_thousand_rows(db):
-    """evaluate_confined (sql/engine/src/execute/routine/confined.rs) polls a call once, and takes Pending to mean that the function is
-    not immutable. Each call locks a tokio Mutex (Context::txn), and tokio makes that Pending once a task has taken 128 such steps without
-    giving way. So any statement that works out more than about a hundred entries at once gets 0A000. With 100 rows, all pass."""
+    """The runtime makes a task wait after 128 steps. That is no sign that a function reads anything."""
     s, rows = db.session(), "SELECT n, 'User' || n FROM generate_series(1, 1000) n"
     s(NORMALISE, *(f"CREATE TABLE {name} (id int PRIMARY KEY, email text)" for name in ("filled", "indexed", "grown")))
     s(f"INSERT INTO filled {rows}", "CREATE INDEX ON indexed (normal(email))", "CREATE INDEX ON grown (normal(email))")
@@ -326,17 +285,96 @@ def an_immutable_function_serves_an_index_of_a_thousand_rows(db):
 
 @case("promise")
 def a_role_logs_in_with_the_password_that_it_was_given_whatever_its_characters(db):
-    """Verifier::derive_with (catalog/src/verifier.rs) takes the crate stringprep to prepare a password as PostgreSQL and libpq do.
-    But the crate looks for forbidden characters after it has normalised, and they look before. And where every character
-    is one that is dropped, the crate answers with the empty password, while they keep the bytes as given."""
+    """A password is prepared as libpq prepares it: judged before it is normalised, and kept as it is if nothing would be left."""
     s, refused = db.session(), []
     if not isinstance(db, Cluster):
         Path(s("SHOW hba_file")[0][0]).write_text("host all postgres all trust\nhost all all all scram-sha-256\n")
         s("SELECT pg_reload_conf()", "SELECT pg_sleep(0.5)")
-    for number, password in enumerate(["plain", "caf\u00e9\u2122", "\U0001f600\u2122", "sale\U0001f21a24", "1\u1d49\u02b3mai", "Vie\u0341t", "\u00ad"]):
+    for number, password in enumerate(["plain", "caf\u00e9\u2122", "\U0001f600\u2122", "sale\U0001f21a24", "1\u1d49\u02b3mai", "Vie\u0341t", "\u00ad", "\u05d0\u2122\u05d0", "\u05d0\u2801\u00a0\u05d0"]):
         s(f"CREATE ROLE r{number} LOGIN PASSWORD '{password}'")
         try:
             db.session(user=f"r{number}", password=password, dbname=s.connection.info.dbname)
         except psycopg.OperationalError:
             refused.append(ascii(password))
     expect(not refused, f"these right passwords were refused: {refused}")
+
+
+@case("hole", control=False)
+def a_function_in_a_generated_column_gets_no_rights_from_the_one_that_calls_it(db):
+    """A superuser's function finds the clerk's by name, and that runs as the clerk. No handler hides its refusal."""
+    admin, clerk = users(db, "clerk")
+    admin("CREATE SCHEMA vault", immutable("vault.key_for", "'the-signing-key'"), immutable("tidy", "own(given)"))
+    clerk(immutable("own", "vault.key_for(given); EXCEPTION WHEN others THEN RETURN 'refused'"))
+    found = generated(clerk, "tidy(given)", "a")
+    expect(found is None, f"with no USAGE on the schema, the clerk got {found}")
+
+
+@case("promise")
+def a_role_that_cannot_log_in_may_own_the_function_of_an_index(db):
+    """And a write that works out no new entry needs no EXECUTE."""
+    admin, clerk = users(db, "clerk")
+    admin("CREATE ROLE keeper", NORMALISE, immutable("own", "normal(given)"), "ALTER FUNCTION own OWNER TO keeper")
+    clerk("CREATE TABLE t (a text, n int)", "CREATE INDEX ON t (own(a))", "INSERT INTO t VALUES ('A', 1)")
+    admin("REVOKE EXECUTE ON FUNCTION own FROM PUBLIC")
+    clerk("UPDATE t SET n = 2", "ALTER TABLE t ADD m int DEFAULT 1", "DELETE FROM t")
+
+
+@case("promise")
+def one_call_of_an_indexs_function_may_take_many_steps(db):
+    """One row is enough to use up the runtime's 128 steps."""
+    s = db.session()
+    s(NORMALISE, immutable("busy", "(SELECT count(normal(given || n)) FROM generate_series(1, 5000) n)"))
+    found = generated(s, "busy(given)", "a")
+    expect(found == [("5000",)], found)
+
+
+@case("wrong")
+def a_functions_body_is_not_shadowed_by_the_schema_of_another_in_its_expression(db):
+    """public.total calls public.fee, though util.same stands beside it."""
+    session = db.session()
+    session("CREATE SCHEMA util")
+    for name, value in ("public.fee", "1"), ("util.fee", "1000"), ("util.same", "$1"), ("public.total", "$1 + fee($1)"):
+        session(f"CREATE FUNCTION {name}(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN {value}; END'")
+    session("CREATE TABLE bills (amount int, due int GENERATED ALWAYS AS (util.same(total(amount))) STORED)")
+    rows = session("INSERT INTO bills VALUES (100) RETURNING due")
+    expect(rows == [(101,)], rows)
+
+
+@case("wrong", control=False)
+def an_index_stays_true_when_what_its_function_names_changes(db):
+    """A unique index refuses a duplicate after each change to the meaning of its function's body."""
+    session = db.session()
+    session("CREATE SCHEMA own", "SET search_path = own, public", "CREATE TYPE tier AS ENUM ('silver', 'gold')", "CREATE DOMAIN short AS varchar(2)")
+    session(immutable("own.tag", "'near'"), immutable("public.tag", "'far'"))
+    for value, change in (
+        ("array_position(enum_range(NULL::tier), $1)", "ALTER TYPE tier ADD VALUE 'bronze' BEFORE 'silver'"),
+        ("$1::text::short", "DROP DOMAIN short; CREATE DOMAIN short AS varchar(3)"),
+        ("tag($1::text)", "DROP FUNCTION own.tag"),
+        ("pg_typeof($1)", "ALTER TYPE tier RENAME TO grade"),
+    ):
+        session("CREATE TABLE plans (id int PRIMARY KEY, tier tier)", "INSERT INTO plans VALUES (1, 'gold')")
+        session(f"CREATE FUNCTION place(tier) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT {value}::text'", "CREATE UNIQUE INDEX ON plans (place(tier))", change)
+        error = session.error("INSERT INTO plans VALUES (2, 'gold')")
+        expect(error == "23505", f"after {change}, a duplicate got {error}")
+        session("DROP TABLE plans", "DROP FUNCTION place")
+
+
+@case("hole", control=False)
+def a_revocation_reaches_a_coordinator_that_missed_it_and_a_failover(db):
+    """The coordinator is paused while a right is revoked and every oracle is restarted. Its sessions then neither read nor commit."""
+    admin = db.session(0)
+    admin("CREATE USER clerk PASSWORD 'for-this-case'", "CREATE TABLE t AS SELECT 1 n", "GRANT SELECT, UPDATE ON t TO clerk")
+    idle, reader, writer = (db.session(1, user="clerk", password="for-this-case") for _ in range(3))
+    idle("TABLE t")
+    reader("BEGIN", "TABLE t")
+    writer("BEGIN", "UPDATE t SET n = 2")
+    with launcher(db) as launch:
+        oracles = [node["name"] for node in db.nodes("oracle")]
+        with db.frozen("coordinator-2"):
+            admin("REVOKE ALL ON t FROM clerk")
+            db.kill(*oracles)
+            launch(*oracles)
+            expect(until(lambda: admin.error("TABLE t") is None, 60), "the oracles did not come back")
+        errors = idle.error("TABLE t"), reader.error("TABLE t"), writer.error("COMMIT")
+        # The writer may have lost its lock meanwhile.
+        expect(errors[:2] == ("42501", "42501") and errors[2] in ("42501", "40001") and admin("TABLE t") == [(1,)], errors)

@@ -174,6 +174,7 @@ impl Activity {
         call.outcome = None;
         progress.shown = Some((statement.clone(), key, call.began));
         progress.transaction_began.get_or_insert(progress.mark);
+        let original = if statement.is_secret { "" } else { original };
         original[..original.floor_char_boundary(MAX_SHOWN_BYTES)]
             .clone_into(&mut progress.original);
     }

@@ -193,7 +193,7 @@ mod tests {
             },
         );
         let mut call = |fingerprint| {
-            let statement = Statement::new(String::new(), String::new(), fingerprint);
+            let statement = Statement::new(String::new(), String::new(), fingerprint, false);
             let (key, written) = (statement.key_in(scope), Some((7, WriteKind::Insert)));
             statement.set_footprint(
                 key,

@@ -13,12 +13,14 @@ use crate::RelationCounts;
 const MAX_FOOTPRINTS: usize = 16;
 
 pub struct Statement {
-    /// As its client sent it.
+    /// As its client sent it, unless it is secret.
     pub(crate) written: Box<str>,
     /// With parameters in place of its constants.
     pub(crate) general: Arc<str>,
     /// The same for all statements that differ only in constants, spacing and comments.
     fingerprint: u64,
+    /// Whether its constants must not be shown, since one may be a password.
+    pub(crate) is_secret: bool,
     footprints: RefCell<VecDeque<(StatementKey, Rc<Footprint>)>>,
 }
 
@@ -61,11 +63,12 @@ impl Statement {
         (self.general.trim().trim_end_matches(';')).eq_ignore_ascii_case(text)
     }
 
-    pub fn new(written: String, general: String, fingerprint: u64) -> Self {
+    pub fn new(written: String, general: String, fingerprint: u64, is_secret: bool) -> Self {
         Self {
             written: written.into(),
             general: general.into(),
             fingerprint,
+            is_secret,
             footprints: RefCell::default(),
         }
     }

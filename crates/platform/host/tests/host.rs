@@ -283,6 +283,26 @@ fn work_is_never_suspended_under_the_borrow_of_a_shared_cell() {
 }
 
 #[test]
+fn work_that_cannot_await_outlasts_the_runtimes_budget_of_steps() {
+    async fn many_steps() {
+        let lock = tokio::sync::Mutex::new(());
+        for _ in 0..1000 {
+            drop(lock.lock().await);
+        }
+    }
+    let outcomes = host::run(None, async |host| {
+        let polled_once = futures_lite::future::poll_once(many_steps()).await;
+        let waiting = async {
+            many_steps().await;
+            host.sleep(Duration::from_millis(1)).await;
+        };
+        let contained = host.contain(async { effort::block_on(waiting) }).await;
+        (polled_once, effort::block_on(many_steps()), contained)
+    });
+    assert_eq!(outcomes.unwrap(), (None, Some(()), Ok(Some(()))));
+}
+
+#[test]
 fn timers_are_heeded_between_the_slices_of_tasks_that_take_turns() {
     let slices_in_a_sleep = host::run(None, async |host| {
         let slices = Rc::new(Cell::new(0));

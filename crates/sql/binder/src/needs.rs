@@ -15,6 +15,12 @@ impl Scope<'_> {
         self.need_use(Use::Object(object, privilege, extent));
     }
 
+    /// Notes a call of `routine`. Even through a view, it is the current role that must be allowed it.
+    pub fn need_to_execute(&mut self, routine: Oid) {
+        let what = Use::Object(routine, Privileges::EXECUTE, Extent::Whole);
+        self.needs.uses.insert(Need { via: None, what });
+    }
+
     fn need_use(&mut self, what: Use) {
         let via = match &self.views {
             Views::Expanding(view) => Some(view.oid),

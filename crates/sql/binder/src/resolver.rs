@@ -87,6 +87,18 @@ impl Resolver {
         self.router(table).is_none() || self.names.catalog.covers_partitions(table, index)
     }
 
+    /// A statement does not rest on these: a change to one gives the table a new version, if it matters.
+    pub fn routines_run_by_write(
+        &self,
+        table: &Rc<catalog::Table>,
+        assigned: Option<&[usize]>,
+    ) -> impl Iterator<Item = Oid> + use<> {
+        self.names
+            .catalog
+            .routines_run_by_write(table, assigned)
+            .into_iter()
+    }
+
     pub fn view(&self, oid: Oid) -> Option<&Rc<View>> {
         match self.relation(oid)? {
             Relation::View(view) => Some(view),

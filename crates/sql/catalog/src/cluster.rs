@@ -129,9 +129,14 @@ impl Setting {
     /// A role that could change this one could hide its statements from the log, or fill that.
     pub const SLOW_STATEMENT: &str = "log_min_duration_statement";
 
+    /// Whether only a superuser may set `variable`.
+    pub fn is_reserved(variable: &str) -> bool {
+        variable.eq_ignore_ascii_case(Self::SLOW_STATEMENT)
+    }
+
     /// Fails with 42501 if only a superuser may set `variable`, and the role is none.
     pub fn check_setter(variable: &str, is_superuser: bool) -> Result<(), types::SqlError> {
-        match is_superuser || !variable.eq_ignore_ascii_case(Self::SLOW_STATEMENT) {
+        match is_superuser || !Self::is_reserved(variable) {
             true => Ok(()),
             false => Err(crate::denied(format!(
                 "permission denied to set parameter \"{variable}\""

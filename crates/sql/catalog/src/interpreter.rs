@@ -61,23 +61,44 @@ impl Catalog {
             .collect()
     }
 
-    /// Where [`compute`](Self::compute) looks for the names in bodies that set no path of their own.
-    pub fn path_for(&self, expr: &Expr) -> Vec<String> {
-        let schemas = self
-            .routines_in(expr)
-            .into_iter()
-            .filter_map(|it| self.schema(it.schema));
-        schemas
-            .map(|it| it.name.clone())
-            .chain(["public".to_owned()])
-            .collect()
+    /// Those that the generated columns and the indexes of `table`, or of its partitions, call when
+    /// the columns at these positions are `assigned`. `None` stands for a whole new row.
+    pub fn routines_run_by_write(
+        &self,
+        table: &Rc<Table>,
+        assigned: Option<&[usize]>,
+    ) -> BTreeSet<Oid> {
+        let is_assigned = |column: &Column| {
+            assigned.is_none_or(|all| all.iter().any(|at| table.columns[*at].name == column.name))
+        };
+        let mut routines = BTreeSet::new();
+        for table in self.with_descendants(table) {
+            let computed = table
+                .computed()
+                .filter(|it| assigned.is_none() || table.rests_on(it, &is_assigned));
+            routines.extend(
+                computed
+                    .flat_map(|it| self.routines_in(it))
+                    .map(|it| it.oid),
+            );
+        }
+        routines
     }
 
-    /// Whether an index's entries may depend on a routine. Bodies find others by name as they run,
-    /// so any word that could name it counts.
-    pub fn may_call(&self, index: &Index, routine: Oid) -> bool {
-        let path = Vec::from_iter(index.expressions().flat_map(|it| self.path_for(it))).join(" ");
+    /// Where [`compute`](Self::compute) looks for names in a call of `routine`, unless that sets a path.
+    pub fn path_for(&self, routine: &Routine) -> impl Iterator<Item = &str> {
+        let own = self.schema(routine.schema).map(|it| it.name.as_str());
+        own.into_iter().chain(["public"])
+    }
+
+    /// The routines that an index may call, and the types that those may use. Bodies find both by name
+    /// as they run, so any word that could name one counts.
+    pub fn reached_by(&self, index: &Index) -> BTreeSet<Oid> {
         let mut ahead = Vec::from_iter(index.expressions().flat_map(|it| self.routines_in(it)));
+        if ahead.is_empty() {
+            return BTreeSet::new();
+        }
+        let path = Vec::from_iter(ahead.iter().flat_map(|it| self.path_for(it))).join(" ");
         let (mut reached, mut words) = (BTreeSet::new(), path.to_lowercase());
         while let Some(caller) = ahead.pop() {
             if !reached.insert(caller.oid) {
@@ -95,21 +116,42 @@ impl Catalog {
             ahead.extend(self.routines().filter(is_named));
             ahead.extend(self.used_by(caller).filter_map(|it| self.routine(it)));
         }
-        reached.contains(&routine)
+        let named = self
+            .user_types()
+            .filter(|it| has_word(&words, &it.name))
+            .map(|it| it.oid);
+        let used =
+            (reached.iter().filter_map(|it| self.routine(*it))).flat_map(|it| self.used_by(it));
+        let given = index.expressions().flat_map(|it| self.mentions(it));
+        let types = (named.chain(used).chain(given)).filter_map(|it| self.object(it)?.own_type());
+        let types =
+            Vec::from_iter(types.flat_map(|(ty, modifier)| self.types_within(ty, modifier)));
+        reached.extend(types);
+        reached
     }
 }
 
 impl Table {
     /// Whether any of its indexes or generated columns calls a routine.
     pub fn computes_by_routines(&self) -> bool {
-        let calls =
-            |it: &Column| matches!(&it.source, Source::Generated(value) if !value.is_pure());
-        self.columns.iter().any(calls)
-            || self
-                .indexes
-                .iter()
-                .flat_map(Index::expressions)
-                .any(|it| !it.is_pure())
+        self.computed().any(|it| !it.is_pure())
+    }
+
+    /// The expressions of its generated columns and of its indexes.
+    fn computed(&self) -> impl Iterator<Item = &Expr> {
+        let generated = self.columns.iter().filter_map(|it| match &it.source {
+            Source::Generated(value) => Some(value),
+            _ => None,
+        });
+        generated.chain(self.indexes.iter().flat_map(Index::expressions))
+    }
+
+    /// Whether `expr` reads such a column, or one that is generated from it.
+    fn rests_on(&self, expr: &Expr, is_wanted: &impl Fn(&Column) -> bool) -> bool {
+        match expr {
+Expr::Column(at) => self.columns.get(*at).is_some_and(|column| is_wanted(column) || matches!(&column.source, Source::Generated(it) if self.rests_on(it, is_wanted))),
+_ => expr.operands().iter().any(|it| self.rests_on(it, is_wanted)),
+}
     }
 }
 

@@ -35,6 +35,7 @@ mod rights;
 mod role;
 mod router;
 mod routine;
+mod saslprep;
 mod sequence;
 mod table;
 mod trigger;

@@ -44,6 +44,15 @@ impl Actor {
         }
     }
 
+    /// The same session, inside a routine that has the rights of `role`.
+    pub fn acting_as(self, role: Oid) -> Self {
+        Self {
+            current: role,
+            invoker: self.invoker.or(Some(self.current)),
+            ..self
+        }
+    }
+
     /// The same as [`check`](Self::check), for a session of `database`, whichever `catalog` is of.
     pub fn check_in(self, database: Oid, catalog: &Catalog) -> Result<(), SqlError> {
         match database == catalog.database() {

@@ -41,7 +41,7 @@ impl Verifier {
 
     fn derive_with(password: &str, salt: &[u8], iterations: u32) -> Self {
         // As in PostgreSQL and its clients, a password that SASLprep refuses is used as it is.
-        let password = stringprep::saslprep(password).unwrap_or(password.into());
+        let password = crate::saslprep::prepared(password).unwrap_or_else(|| password.to_owned());
         let salted: [u8; 32] =
             pbkdf2::pbkdf2_hmac_array::<Sha256, 32>(password.as_bytes(), salt, iterations);
         let sign = |message: &[u8]| {

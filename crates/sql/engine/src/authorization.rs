@@ -233,11 +233,16 @@ impl SessionState {
 
     /// The second half of that alone, for an error that a routine may catch.
     pub(crate) fn hide_unreadable(&self, error: &mut SqlError) {
+        self.hide_from(self.variables.actor().current, error);
+    }
+
+    /// The same, for an error that a statement of `role` has caused. An error is judged only once.
+    pub(crate) fn hide_from(&self, role: Oid, error: &mut SqlError) {
         error.schema = self.schema_at_fault(error).or(error.schema.take());
         if error
             .provenance
             .take()
-            .is_some_and(|it| !self.may_read(&it))
+            .is_some_and(|it| !self.may_read(role, &it))
         {
             error.detail = None;
         }
@@ -256,16 +261,16 @@ impl SessionState {
         Some(catalog.schema(schema?)?.name.clone())
     }
 
-    fn may_read(&self, shown: &Provenance) -> bool {
-        let then = self.past_for(self.variables.actor().current);
+    fn may_read(&self, role: Oid, shown: &Provenance) -> bool {
+        let then = self.past_for(role);
         let now = self.clearance.borrow().judge.clone();
-        now.is_some_and(|it| self.may_read_under(&it, shown))
-            && then.is_none_or(|it| self.may_read_under(&it, shown))
+        now.is_some_and(|it| Self::may_read_under(role, &it, shown))
+            && then.is_none_or(|it| Self::may_read_under(role, &it, shown))
     }
 
-    fn may_read_under(&self, catalog: &Catalog, shown: &Provenance) -> bool {
+    fn may_read_under(role: Oid, catalog: &Catalog, shown: &Provenance) -> bool {
         let Provenance { table_oid, columns } = shown;
-        let rights = catalog.rights(self.variables.actor().current);
+        let rights = catalog.rights(role);
         let Some(table) = catalog.table(Oid(*table_oid)) else {
             return rights.is_superuser();
         };

@@ -14,7 +14,7 @@ use types::{Array, SqlError, SqlState, Type, Value, wire};
 
 use crate::catalog::Occupancy;
 use crate::catalog::{Admission, Catalogs, Draft};
-use crate::execute::{Executor, Reading, Run};
+use crate::execute::{Executor, Permitted, Reading, Run};
 use crate::lift::{Lifted, lift};
 use crate::prepared::{StatementCache, kept_bytes, script};
 use crate::{
@@ -70,7 +70,7 @@ pub struct Engine {
 }
 
 /// A plan that may now be run, with the parameters as it takes them.
-pub(crate) type Admitted = (Rc<Plan>, Arc<[Value]>);
+pub(crate) type Admitted = (Permitted, Arc<[Value]>);
 
 impl Engine {
     pub fn new(
@@ -279,7 +279,7 @@ impl Engine {
         let reading = (self.executor)
             .start_reading(
                 (plan, query),
-                |txn| crate::execute::Run::new(&plan.plan_context, parameters, txn),
+                |txn| Run::new(plan, parameters, txn),
                 session_state,
                 txn,
             )
@@ -303,11 +303,10 @@ impl Engine {
                     continue;
                 }
             };
-            if self
+            if let Some(plan) = self
                 .executor
-                .admit(&plan, invocation.session_state, txn)
+                .admit(plan, invocation.session_state, txn)
                 .await?
-                == Admission::Granted
             {
                 if !plan.input_checks.is_empty() {
                     let session_state = invocation.session_state;
@@ -332,12 +331,11 @@ impl Engine {
             session_state,
             ..
         } = invocation;
-        let plan = self
-            .executor
-            .tailored(&general, &parameters, session_state)
+        let plan = general
+            .tailored(&self.executor, &parameters, session_state)
             .await?
             .unwrap_or(general);
-        if prepared.turns_to(&plan) {
+        if prepared.turns_to(plan.plan()) {
             let scope = session_state.variables.scope(session_state.database_oid).0;
             self.recorder()
                 .note_plan(&prepared.counted, scope, plan.footprint());
@@ -432,14 +430,16 @@ impl Engine {
         session_state: &'a SessionState,
         txn: &mut Transaction,
     ) -> Result<Loader<'a>, Failure> {
-        let mut plan = self.plan(prepared, session_state, txn).await?;
-        while self.executor.admit(&plan, session_state, txn).await? == Admission::PlanAgain {
-            plan = self.plan(prepared, session_state, txn).await?;
-        }
+        let plan = loop {
+            let plan = self.plan(prepared, session_state, txn).await?;
+            if let Some(plan) = self.executor.admit(plan, session_state, txn).await? {
+                break plan;
+            }
+        };
         let Root::Load(load) = &plan.root else {
             return Err(SqlError::internal("only COPY FROM loads rows").into());
         };
-        let run = Run::new(&plan.plan_context, &Arc::default(), txn);
+        let run = Run::new(&plan, &Arc::default(), txn);
         Ok(Loader::new(
             load.clone(),
             &self.executor,

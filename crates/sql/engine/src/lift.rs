@@ -46,6 +46,11 @@ pub fn lift(mut text: &str) -> Option<Vec<Lifted<'_>>> {
         text = text.trim_ascii_start();
         let statement = first_statement(text)?;
         text = text.get(statement.original.len() + 1..).unwrap_or("");
+        // A shape is shown by its own words, so it must not lose the one that hides its constants.
+        let mut strings = statement.literals.iter().filter_map(Value::as_text);
+        if strings.any(parser::Wording::is_secret) {
+            return None;
+        }
         if !statement.shape.trim_ascii().is_empty() {
             statements.push(statement);
         }

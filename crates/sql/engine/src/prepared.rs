@@ -259,7 +259,13 @@ pub fn script(
             inference,
             plans: Rc::default(),
             track_record: Rc::default(),
-            counted: stats::Statement::new(text.written, text.general, text.fingerprint).into(),
+            counted: stats::Statement::new(
+                text.written,
+                text.general,
+                text.fingerprint,
+                text.is_secret,
+            )
+            .into(),
             early_record: TrackRecord::default(),
             last_plan: 0.into(),
             charge: charge.clone(),

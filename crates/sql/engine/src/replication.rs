@@ -164,13 +164,9 @@ impl SessionState {
         role: Oid,
         deed: &str,
     ) -> Result<(), SqlError> {
-        match executor
-            .catalogs
-            .for_login()
-            .await?
-            .rights(role)
-            .has_attribute(|it| it.replicates)
-        {
+        let shared = executor.catalogs.for_login().await?;
+        catalog::Actor::new(self.login.oid).check_in(self.database_oid, &shared)?;
+        match shared.rights(role).has_attribute(|it| it.replicates) {
             true => Ok(()),
             false => Err(catalog::denied(format!(
                 "must be superuser or replication role to {deed}"

@@ -1,8 +1,6 @@
 //! Checks a template against the executor, by running its statement in both ways.
 
 use coordinator::Blind;
-use futures_util::FutureExt;
-use tokio::task::unconstrained;
 use types::{SqlError, Value};
 
 use crate::execute::Tally;
@@ -54,8 +52,7 @@ impl Engine {
             let draws = session_state.blind_draws.borrow().clone();
             let sequences = session_state.sequences.borrow().clone();
             earlier_numbers.charge_to(session_state);
-            // Or Tokio would have a long pipeline yield at a lock that is free.
-            let tag = unconstrained(self.execute(invocation, &mut txn, &mut rows)).now_or_never();
+            let tag = base::effort::at_once(self.execute(invocation, &mut txn, &mut rows));
             session_state.blind_draws.replace(draws);
             session_state.sequences.replace(sequences);
             session_state.draft.replace(draft);

@@ -18,6 +18,8 @@ pub struct Wording {
     pub general: String,
     /// The same for all texts that differ only in constants, spacing, comments and the case of words.
     pub fingerprint: u64,
+    /// Whether no constant may be shown of any statement of this shape.
+    pub is_secret: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -47,19 +49,33 @@ impl Wording {
         }
     }
 
+    /// Whether no view or log may show the constants of `text`. The word that forbids that counts
+    /// wherever it is: in a longer name, a quoted one, a string, the body of a block or a comment.
+    pub fn is_secret(text: &str) -> bool {
+        const WORD: &[u8] = b"password";
+        let is_word = |it: &[u8]| it[0] | 0x20 == WORD[0] && it.eq_ignore_ascii_case(WORD);
+        text.as_bytes().windows(WORD.len()).any(is_word)
+    }
+
     fn of(text: &str) -> Self {
         let text = text.trim_ascii();
         let numbers = tokens(text).filter(|it| it.1 == Kind::Parameter);
         let numbers = numbers.filter_map(|(token, _)| token[1..].parse::<u32>().ok());
         let mut last_number = u64::from(numbers.max().unwrap_or(0));
         let (mut general, mut folded, mut fingerprint) = (String::new(), String::new(), 0);
-        let mut has_password = false;
+        let is_secret = Self::is_secret(text);
         for (token, kind) in tokens(text.strip_suffix(';').unwrap_or(text)) {
             if general.len() < MAX_GENERAL_BYTES && kind == Kind::Constant {
                 last_number += 1;
                 write!(general, "${last_number}").expect("a string has room");
             } else if general.len() < MAX_GENERAL_BYTES {
-                general.push_str(clipped(token, MAX_GENERAL_BYTES));
+                // A comment may hold an earlier form of the statement.
+                let is_hidden = is_secret && kind == Kind::Blank && token.len() > 1;
+                general.push_str(if is_hidden {
+                    " "
+                } else {
+                    clipped(token, MAX_GENERAL_BYTES)
+                });
             }
             match kind {
                 Kind::Blank => continue,
@@ -69,17 +85,14 @@ impl Wording {
             if !token.starts_with('"') {
                 folded.make_ascii_lowercase();
             }
-            has_password |= folded == "password";
+
             fingerprint = xxh3_64_with_seed(folded.as_bytes(), fingerprint);
         }
         Self {
-            written: clipped(
-                if has_password { &general } else { text },
-                MAX_WRITTEN_BYTES,
-            )
-            .to_owned(),
+            written: clipped(if is_secret { &general } else { text }, MAX_WRITTEN_BYTES).to_owned(),
             general: clipped(&general, MAX_GENERAL_BYTES).to_owned(),
             fingerprint,
+            is_secret,
         }
     }
 }
@@ -131,5 +144,18 @@ mod tests {
             Wording::of("ALTER ROLE r Password 'sesame'").written,
             "ALTER ROLE r Password $1"
         );
+        for text in [
+            "DO $$ BEGIN CREATE USER r PASSWORD 'sesame'; END $$",
+            "DO E'BEGIN CREATE USER r\\nPASSWORD ''sesame''; END'",
+            "UPDATE t SET \"password\" = 'sesame'",
+            "UPDATE t SET new_password = 'sesame'",
+            "SELECT format('ALTER ROLE r PASSWORD %L', 'sesame')",
+            "ALTER ROLE r /* PASSWORD 'sesame' */ NOLOGIN",
+        ] {
+            let Wording {
+                written, general, ..
+            } = Wording::of(text);
+            assert!(!(written + &general).contains("sesame"), "{text}");
+        }
     }
 }

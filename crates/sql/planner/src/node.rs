@@ -446,6 +446,18 @@ impl Operator {
         }
     }
 
+    /// Those of its own expressions that shards are sent.
+    pub(crate) fn shipped(&self) -> Vec<&Expr> {
+        match self {
+            Self::Read(it) => it.selection.exprs().collect(),
+            Self::Fetch(it) => it.selection.exprs().collect(),
+            Self::Shuffle(it) => (it.grouping.iter().chain([&it.selection]))
+                .flat_map(|it| it.exprs())
+                .collect(),
+            _ => Vec::new(),
+        }
+    }
+
     /// Those of its own expressions that may call services and subqueries.
     pub fn exprs(&self) -> Vec<&Expr> {
         fn values(bindings: &[Binding]) -> impl Iterator<Item = &Expr> {

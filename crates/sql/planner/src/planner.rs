@@ -414,6 +414,7 @@ impl PlanContext {
             }
             let known = deepest.entry(node.identity()).or_insert(0);
             if std::mem::replace(known, depth.max(*known)) < depth {
+                (node.operator.shipped().into_iter()).try_for_each(Expr::check_depth)?;
                 let below =
                     (node.operator.inputs().into_iter()).chain(self.nested_in(&node.operator));
                 unseen.extend(below.map(|node| (node, depth + 1)));

@@ -48,18 +48,22 @@ pub struct Assignment {
 impl Mutation {
     /// About how much memory it takes at a shard.
     pub fn size_bytes(&self) -> usize {
-        let mut bytes =
-            self.padding.size_bytes() + self.filter.as_ref().map_or(0, Expr::size_bytes);
-        if let Action::Update {
-            assignments,
-            constraints,
-        } = &self.action
-        {
-            let checks = constraints.checks.iter().map(|it| &it.condition);
-            let exprs = assignments.iter().map(|it| &it.value).chain(checks);
-            bytes += exprs.map(Expr::size_bytes).sum::<usize>();
-        }
-        bytes
+        self.padding.size_bytes() + self.exprs().map(Expr::size_bytes).sum::<usize>()
+    }
+
+    /// All those that it evaluates.
+    pub fn exprs(&self) -> impl Iterator<Item = &Expr> {
+        let (assignments, checks) = match &self.action {
+            Action::Update {
+                assignments,
+                constraints,
+            } => (&assignments[..], &constraints.checks[..]),
+            Action::Delete => (&[][..], &[][..]),
+        };
+        let values = assignments.iter().map(|it| &it.value);
+        values
+            .chain(checks.iter().map(|it| &it.condition))
+            .chain(&self.filter)
     }
 
     pub fn matches(&self, row: &[u8], parameters: &[Value]) -> Result<bool, SqlError> {

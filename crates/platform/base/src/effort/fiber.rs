@@ -11,14 +11,15 @@ use std::cell::{Cell, RefCell};
 use std::future::poll_fn;
 use std::marker::PhantomData;
 use std::mem;
-use std::pin::Pin;
+use std::pin::{Pin, pin};
 use std::ptr::NonNull;
 use std::rc::Rc;
-use std::sync::Mutex;
-use std::task::{Context, Poll};
+use std::sync::{Arc, Mutex};
+use std::task::{Context, Poll, Wake, Waker};
 
 use corosensei::stack::{DefaultStack, Stack};
 use corosensei::{Coroutine, CoroutineResult, Yielder};
+use tokio::sync::Notify;
 
 use super::shared::is_any_borrowed;
 use super::{BOUNDARY, BUDGET, Boundary, Fault, SLICE, is_slice_spent, spend, start_slice, within};
@@ -167,6 +168,39 @@ pub fn elsewhere_alone<T: Send + 'static>(job: impl Fn() -> T + Send + Sync + 's
         let (_turn, _running) = (&turn, RUNNING.lock());
         job()
     })
+}
+
+/// Runs `work` to its end, for a caller that cannot await. Under [`Host::contain`], other tasks run
+/// while it waits. Elsewhere this is [`at_once`].
+pub fn block_on<F: Future>(work: F) -> Option<F::Output> {
+    struct Woken(Notify);
+    impl Wake for Woken {
+        fn wake(self: Arc<Self>) {
+            self.0.notify_one();
+        }
+    }
+    let Some(fiber) = suspendable() else {
+        return at_once(work);
+    };
+    let woken = Arc::new(Woken(Notify::new()));
+    let (mut work, waker) = (pin!(work), Waker::from(woken.clone()));
+    loop {
+        if let Poll::Ready(output) = work.as_mut().poll(&mut Context::from_waker(&waker)) {
+            return Some(output);
+        }
+        let woken = woken.clone();
+        fiber.wait_for(async move |_| woken.0.notified().await);
+    }
+}
+
+/// The output of `work`, unless it must wait for something. A plain poll would not tell, since tokio
+/// makes even a free lock wait once a task has taken many steps without giving way.
+pub fn at_once<F: Future>(work: F) -> Option<F::Output> {
+    let work = pin!(tokio::task::coop::unconstrained(work));
+    match work.poll(&mut Context::from_waker(Waker::noop())) {
+        Poll::Ready(output) => Some(output),
+        Poll::Pending => None,
+    }
 }
 
 #[cold]

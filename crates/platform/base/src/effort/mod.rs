@@ -31,7 +31,8 @@ use std::pin::pin;
 use crate::Host;
 
 pub use fiber::{
-    elsewhere, elsewhere_alone, isolate, live_fibers, on_thread_stack, pause, progress,
+    at_once, block_on, elsewhere, elsewhere_alone, isolate, live_fibers, on_thread_stack, pause,
+    progress,
 };
 pub use shared::{Borrowed, SharedCell};
 pub use slice::{is_slice_spent, start_slice, time_slices};

@@ -97,6 +97,9 @@ impl<'a> Editor<'a> {
             .iter()
             .filter_map(|oid| self.catalog().object(*oid))
         {
+            if let Object::Table(table) = &object {
+                self.require_to_compute(table)?;
+            }
             for relation in Relation::all_in(&object) {
                 if self.before().relation(relation.oid()).is_none() {
                     self.require(Privileges::CREATE, relation.schema())?;
@@ -122,6 +125,29 @@ impl<'a> Editor<'a> {
             }
         }
         Ok(())
+    }
+
+    /// Requires `EXECUTE` on the routines to which the statement hands the rows that `table` has.
+    fn require_to_compute(&self, table: &std::rc::Rc<catalog::Table>) -> Bound<()> {
+        let (catalog, Some(old)) = (self.catalog(), self.before().table(table.oid)) else {
+            return Ok(());
+        };
+        // Whoever only owns a type of its columns chooses none of its values.
+        let is_converted = self
+            .conversions
+            .get(&table.oid)
+            .is_some_and(|it| it.must_rewrite)
+            && self.rights().acts_as(table.owner);
+        let mut routines = match is_converted {
+            true => catalog.routines_run_by_write(table, None),
+            false => Default::default(),
+        };
+        let added =
+            (table.indexes.iter()).filter(|new| old.indexes.iter().all(|it| it.oid != new.oid));
+        for expr in added.flat_map(catalog::Index::expressions) {
+            routines.extend(catalog.routines_in(expr).iter().map(|it| it.oid));
+        }
+        (routines.into_iter()).try_for_each(|it| self.require(Privileges::EXECUTE, it))
     }
 }
 

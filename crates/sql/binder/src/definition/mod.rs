@@ -95,9 +95,12 @@ pub fn define(step: Step<'_>, circumstances: Circumstances<'_>) -> Bound<Alterat
     let mut editor = Editor::new(circumstances);
     let outcome = match step {
         Step::Begin(Command::CreateIndex(it)) => editor.create_index(it, IndexState::DeleteOnly),
-        Step::Run(command) | Step::Begin(command) => {
-            editor.keeping_bodies(command, |it| it.run(command))
-        }
+        Step::Run(command) | Step::Begin(command) => editor.keeping_bodies(command, |it| {
+            let before = it.catalog().clone();
+            it.run(command)?;
+            it.rebuild_outdated_indexes(&before);
+            Ok(())
+        }),
         Step::Advance(index, from) => {
             editor.advance_index(index, from);
             Ok(())

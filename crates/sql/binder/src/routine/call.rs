@@ -282,11 +282,9 @@ impl Scope<'_> {
         })
     }
 
-    /// Even through a view, it is the current role that must be allowed to.
     fn need_to_call(&mut self, routine: &Routine) {
         self.mention(routine.oid.0);
-        let what = catalog::Use::Object(routine.oid, Privileges::EXECUTE, Extent::Whole);
-        self.needs.uses.insert(catalog::Need { via: None, what });
+        self.need_to_execute(routine.oid);
         if self.views.referents().is_none() {
             self.need(Privileges::USAGE, routine.schema, Extent::Whole);
         }

@@ -144,6 +144,15 @@ impl Scope<'_> {
                 found.map_or(Extent::Whole, |(_, number)| Extent::Column(number))
             }
         };
+        if matches!(privilege, Privileges::INSERT | Privileges::UPDATE) {
+            let assigned = (privilege == Privileges::UPDATE).then_some(positions);
+            for routine in self
+                .resolver
+                .routines_run_by_write(&subject.table, assigned)
+            {
+                self.need_to_execute(routine);
+            }
+        }
         let any = positions.is_empty().then_some(Extent::AnyColumn);
         let named = subject.view.as_ref().map_or(subject.table.oid, |it| it.oid);
         self.need_to_write(

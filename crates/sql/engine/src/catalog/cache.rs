@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use base::{HashMap, Host, SharedCell};
 use binder::definition::Step;
-use catalog::{Catalog, Database, Oid};
+use catalog::{Catalog, Oid};
 use coordinator::{Attendance, CatalogEpoch, Coordinator, Transaction};
 use tokio::sync::OnceCell;
 use types::{Locale, SqlError, SqlState};
@@ -14,6 +14,7 @@ use types::{Locale, SqlError, SqlState};
 use super::load::Loaded;
 use super::oids::Oids;
 use super::premises::Sessions;
+use super::stored::CLUSTER;
 use super::{ByEpoch, snapshot_epoch};
 use crate::prepared::Plans;
 use crate::{Failure, Settings};
@@ -174,7 +175,9 @@ impl Catalogs {
         let load = || async {
             let loaded = self.load(database, txn).await?;
             let catalog = loaded.catalog.clone();
-            let exists = |oid: Oid| oid == database || catalog.cluster().database(oid).is_some();
+            let exists = |oid: Oid| {
+                [database, CLUSTER].contains(&oid) || catalog.cluster().database(oid).is_some()
+            };
             let mut databases = self.databases.borrow_mut();
             databases.retain(|oid, _| exists(*oid));
             databases.entry(database).or_default().last = Some(loaded);
@@ -205,10 +208,10 @@ impl Catalogs {
         }
     }
 
-    /// A catalog with the latest roles and databases. Any database's has those, even once that
-    /// database is dropped.
+    /// A catalog with only the latest roles, databases and settings, so that nothing in one database
+    /// can keep a client out of another.
     pub async fn for_login(&self) -> Result<Rc<Catalog>, SqlError> {
-        match self.latest(Database::LEDGERLINE).await {
+        match self.latest(CLUSTER).await {
             Ok((catalog, _)) => Ok(catalog),
             Err(Failure { error, .. }) => Err(SqlError::new(
                 SqlState::CANNOT_CONNECT_NOW,

@@ -75,12 +75,21 @@ impl Entry {
         key::encode(self.table, &[integer(self.database), integer(self.oid)])
     }
 
-    pub fn row(self, definition: &impl Serialize) -> Result<Bytes, SqlError> {
-        let text = serde_json::to_string(definition).map_err(damaged)?;
+    /// Fails unless the row can be read back, since one that cannot would shut its whole database.
+    pub fn row<T: Serialize + DeserializeOwned>(self, definition: &T) -> Result<Bytes, SqlError> {
+        let unfit = |reason: serde_json::Error| {
+            SqlError::new(
+                SqlState::STATEMENT_TOO_COMPLEX,
+                "this definition cannot be stored",
+            )
+            .with_detail(format!("It could not be read back: {reason}."))
+        };
+        let text = serde_json::to_string(definition).map_err(unfit)?;
         if text.len() > MAX_DEFINITION_BYTES {
             let message = format!("a definition may take at most {MAX_DEFINITION_BYTES} bytes");
             return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
         }
+        serde_json::from_str::<T>(&text).map_err(unfit)?;
         let revision = xxh3_64(text.as_bytes()).cast_signed();
         Ok(row::encode(&[
             integer(self.oid),
@@ -89,12 +98,18 @@ impl Entry {
         ]))
     }
 
-    pub fn put(self, definition: &impl Serialize) -> Result<(Key, Change), SqlError> {
+    pub fn put(
+        self,
+        definition: &(impl Serialize + DeserializeOwned),
+    ) -> Result<(Key, Change), SqlError> {
         Ok((self.key(), Change::Put(Some(self.row(definition)?))))
     }
 
     /// Deletes it, if it is just this.
-    pub fn remove(self, definition: &impl Serialize) -> Result<(Key, Change), SqlError> {
+    pub fn remove(
+        self,
+        definition: &(impl Serialize + DeserializeOwned),
+    ) -> Result<(Key, Change), SqlError> {
         Ok((self.key(), Change::Remove(self.row(definition)?)))
     }
 
@@ -102,7 +117,7 @@ impl Entry {
     pub fn change_to(self, object: Option<&Object>) -> Result<(Key, Change), SqlError> {
         match object {
             None if self.oid >= Oid::FIRST_FREE => Ok((self.key(), Change::Put(None))),
-            _ => self.put(&object),
+            _ => self.put(&object.cloned()),
         }
     }
 }
@@ -239,4 +254,35 @@ pub fn integer(oid: Oid) -> Value {
 
 pub fn damaged(reason: impl std::fmt::Display) -> SqlError {
     SqlError::internal(format!("a definition in the catalog is damaged: {reason}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use types::Operation;
+
+    use super::*;
+
+    #[test]
+    fn nothing_is_stored_that_cannot_be_read_back() {
+        let entry = Entry::object(CLUSTER, Oid(1));
+        assert!(entry.row(&1.5_f64).is_ok());
+        // JSON has no such number, and it is written as a null.
+        assert!(entry.row(&f64::NAN).is_err());
+    }
+
+    #[test]
+    fn a_definition_that_is_too_deep_is_read_but_not_stored() {
+        let story = || {
+            let negation = Expr::Apply(Operation::Not, vec![Expr::Column(0)]);
+            let nodes = serde_json::to_value(negation).unwrap();
+            let above = format!("{},", nodes[0]).repeat(2 * Expr::MAX_DEPTH);
+            let text = format!("[{above}{}]", nodes[1]);
+            let stored = row::encode(&[Value::Null, Value::Null, text.into()]);
+            let deep: Expr = decode(&stored).unwrap().unwrap();
+            let refusal = Entry::object(CLUSTER, Oid(1)).row(&deep).unwrap_err();
+            assert_eq!(refusal.state, SqlState::STATEMENT_TOO_COMPLEX);
+        };
+        let thread = std::thread::Builder::new().stack_size(64 << 20);
+        thread.spawn(story).unwrap().join().unwrap();
+    }
 }

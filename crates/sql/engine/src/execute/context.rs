@@ -1,6 +1,6 @@
 //! What the parts of one running statement share.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::rc::{Rc, Weak};
 use std::sync::Arc;
 
@@ -11,7 +11,6 @@ use planner::PlanContext;
 use tokio::sync::{Mutex, MutexGuard};
 use types::{Selected, Selector, SqlError, Value};
 
-use super::Executor;
 use super::attempt::write_basis_for;
 use super::gather::Gatherer;
 use super::kept::Kept;
@@ -20,6 +19,7 @@ use super::memory::Share;
 use super::services::Services;
 use super::tuplestore::Tuplestore;
 use super::write::AfterStatementQueue;
+use super::{Executor, Permitted};
 use crate::{Failure, RowSink, SessionState};
 
 pub type Row = Vec<Value>;
@@ -57,6 +57,8 @@ pub struct Run {
     pub(super) definer: Option<Oid>,
     /// The role that opened it, if it is a cursor's. That is who must be allowed to call its routines.
     pub(super) opener: Option<Oid>,
+    /// The role in force when it last called a routine, which may have taken another.
+    pub(super) calling_role: Cell<Option<Oid>>,
     pub(super) fetcher: super::fetcher::Fetcher,
     /// Present at the default level, if it takes explicit locks.
     pub(super) locking: Option<Box<Locking>>,
@@ -74,7 +76,17 @@ pub struct Run {
 }
 
 impl Run {
-    pub fn new(plan_context: &Rc<PlanContext>, parameters: &Parameters, txn: &Transaction) -> Self {
+    pub fn new(plan: &Permitted, parameters: &Parameters, txn: &Transaction) -> Self {
+        Self::around(&plan.plan_context, parameters, txn)
+    }
+
+    /// For the work that definitions call for, which no role has worded: constraints and their
+    /// actions, deferred triggers and rewrites. No plan's context can be given, since those are shared.
+    pub(super) fn for_upkeep(plan_context: PlanContext, txn: &Transaction) -> Self {
+        Self::around(&plan_context.into(), &Parameters::default(), txn)
+    }
+
+    fn around(plan_context: &Rc<PlanContext>, parameters: &Parameters, txn: &Transaction) -> Self {
         Self {
             write_basis: write_basis_for(plan_context, txn),
             statement: txn
@@ -88,6 +100,7 @@ impl Run {
             parameters: parameters.clone(),
             definer: None,
             opener: None,
+            calling_role: Cell::default(),
             fetcher: Default::default(),
             locking: Locking::of(plan_context, txn),
             kept: Kept::default(),

@@ -7,11 +7,11 @@ use std::time::Duration;
 use base::{HashMap, ShardId, Slot};
 use coordinator::{Traffic, Transaction};
 use parser::ast::{Explain, ExplainFormat};
-use planner::{FastPath, Outline, Outliner, Plan, Root};
+use planner::{FastPath, Outline, Outliner, Root};
 use serde_json::{Map, Value as Json, json};
 use types::SqlError;
 
-use super::{Context, Executor, Run};
+use super::{Context, Executor, Permitted, Run};
 use crate::interface::Nowhere;
 use crate::{CommandTag, Failure, RowSink, SessionState};
 
@@ -50,7 +50,7 @@ impl Context<'_> {
 impl Executor {
     pub(super) async fn explain(
         &self,
-        (plan, subject): (&Plan, &Root),
+        (plan, subject): (&Permitted, &Root),
         options: &Explain,
         (parameters, session_state): (&super::Parameters, &SessionState),
         txn: &mut Transaction,
@@ -109,15 +109,12 @@ impl Executor {
 
     async fn analyze(
         &self,
-        (plan, subject): (&Plan, &Root),
+        (plan, subject): (&Permitted, &Root),
         (parameters, session_state): (&super::Parameters, &SessionState),
         txn: &mut Transaction,
     ) -> Result<Analysis, Failure> {
         txn.start_counting();
-        let (start, mut run) = (
-            self.host.now(),
-            Run::new(&plan.plan_context, parameters, txn),
-        );
+        let (start, mut run) = (self.host.now(), Run::new(plan, parameters, txn));
         run.kept.activities = Some(Box::default());
         let outcome = Context::new(self, session_state, &run, txn)
             .run_to_end(subject, &mut Nowhere)

@@ -12,6 +12,7 @@ mod gather;
 mod kept;
 mod locking;
 mod memory;
+mod permitted;
 mod routine;
 mod services;
 mod spill;
@@ -34,6 +35,7 @@ use types::SqlError;
 pub use attempt::{Attempt, MAX_OTHER_CONFLICTS, may_meet_stale_rows, unless_mixed};
 pub use context::{Context, Parameters, Row, Run};
 pub use cursor::{Held, Reading};
+pub use permitted::Permitted;
 pub use routine::{Calls, Remainder, SavedCalls};
 pub use services::{BlindDraws, Draws, Sequences, Services, Tally, counter};
 
@@ -43,12 +45,11 @@ pub use template::{Follower, Unexpected};
 pub use watch::{SavepointNumber, Watches};
 pub use write::{Deferred, LateRows, Loader};
 
-use crate::authorization::Planned;
-use crate::catalog::{Admission, Catalogs, Occupancy};
+use crate::catalog::{Catalogs, Occupancy};
 use crate::{Audience, CommandTag, Failure, Invocation, RowSink, SessionState, Settings};
 use catalog::Namespace;
 use parser::ast::Statement;
-use planner::{Picks, Plan, Root};
+use planner::{Picks, Root};
 
 pub struct Executor {
     pub host: Host,
@@ -69,7 +70,7 @@ pub struct Executor {
 impl Executor {
     pub async fn run(
         &self,
-        plan: &Plan,
+        plan: &Permitted,
         invocation: Invocation<'_>,
         txn: &mut Transaction,
         sink: &mut impl RowSink,
@@ -99,19 +100,19 @@ impl Executor {
                 if txn.is_speculative()
                     && let Some(picks) = &plan.picks =>
             {
-                let run = Run::new(&plan.plan_context, parameters, txn);
+                let run = Run::new(plan, parameters, txn);
                 Box::pin(Context::new(self, session_state, &run, txn).run_picks(picks, sink)).await
             }
             (Root::Query(_), Statement::Select(_))
                 if txn.is_speculative()
                     && let Some(call) = &plan.lone_call =>
             {
-                let run = Run::new(&plan.plan_context, parameters, txn);
+                let run = Run::new(plan, parameters, txn);
                 Box::pin(Context::new(self, session_state, &run, txn).run_lone_call(call, sink))
                     .await
             }
             (root, _) => {
-                let run = Run::new(&plan.plan_context, parameters, txn);
+                let run = Run::new(plan, parameters, txn);
                 let cx = Context::new(self, session_state, &run, txn);
                 let writes = matches!(root, Root::Write(_)) || plan.plan_context.has_writes();
                 if sink.audience() == Audience::ClientOfUtility
@@ -130,12 +131,12 @@ impl Executor {
     /// Fails if a parameter or a literal breaks its domain.
     pub async fn check_inputs(
         &self,
-        plan: &Plan,
+        plan: &Permitted,
         parameters: &std::sync::Arc<[types::Value]>,
         session_state: &SessionState,
         txn: &mut Transaction,
     ) -> Result<(), Failure> {
-        let run = Run::new(&plan.plan_context, parameters, txn);
+        let run = Run::new(plan, parameters, txn);
         let cx = Context::new(self, session_state, &run, txn);
         cx.evaluate_alone(&plan.input_checks, parameters).await?;
         Ok(())
@@ -168,53 +169,6 @@ impl Executor {
                 .visible(session_state.database_oid, &draft, txn)
                 .await?,
         ))
-    }
-
-    /// Sees to it that `session_state` may run `plan`, and that `txn` may write what that writes, waiting
-    /// for the tables if need be. No plan is run without this.
-    pub async fn admit(
-        &self,
-        plan: &Plan,
-        session_state: &SessionState,
-        txn: &mut Transaction,
-    ) -> Result<Admission, Failure> {
-        if session_state.must_hold_to_fence(plan, txn)
-            && Box::pin(self.catalogs.hold_to_fence(Some(plan), session_state, txn)).await?
-                == Admission::PlanAgain
-        {
-            return Ok(Admission::PlanAgain);
-        }
-        session_state
-            .authorize(&plan.permit, Planned::JustNow, &self.catalogs, txn)
-            .await?;
-        if session_state
-            .authorize_snapshot(&plan.permit, &self.catalogs, txn)
-            .await?
-            == Admission::PlanAgain
-        {
-            return Ok(Admission::PlanAgain);
-        }
-        let (draft, path) = (
-            &session_state.draft,
-            session_state.variables.search_path().into(),
-        );
-        if !plan.written.is_empty() {
-            draft.borrow_mut().rely_on(&plan.permit);
-        }
-        let intent = session_state.intent(session_state.is_in_block, txn);
-        self.catalogs.note_holder(draft, txn, intent);
-        if matches!(plan.root, Root::Utility)
-            || self
-                .catalogs
-                .admit_at_once((plan, &path), &mut draft.borrow_mut(), txn)
-        {
-            return Ok(Admission::Granted);
-        }
-        Box::pin(
-            self.catalogs
-                .admit(session_state.database_oid, (plan, path), draft, txn),
-        )
-        .await
     }
 }
 

@@ -14,9 +14,8 @@ use crate::SessionState;
 const TABLE_SCALE: &str = "ledgerline.table_scale";
 
 impl Executor {
-    /// What to run in place of a general plan that has been admitted, if anything. It uses the same tables
-    /// in the same catalog, and so needs no admission of its own.
-    pub async fn tailored(
+    /// What to run in place of a general plan that has been admitted, if anything.
+    pub(super) async fn tailored(
         &self,
         general: &Plan,
         parameters: &Parameters,

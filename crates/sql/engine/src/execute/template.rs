@@ -8,7 +8,7 @@ use std::mem;
 use base::Key;
 use coordinator::{Blind, Change, Mode, TxnError, Upserts};
 use planner::{
-    Batch, Given, Insert, Keys, Method, Mutate, MutateEach, NewRow, Node, Operator, Plan, Template,
+    Batch, Given, Insert, Keys, Method, Mutate, MutateEach, NewRow, Node, Operator, Template,
     Upsert, Write, WritePlace,
 };
 use smallvec::SmallVec;
@@ -59,7 +59,7 @@ struct Outcome {
 impl Follower<'_> {
     pub fn follow(
         mut self,
-        plan: &Plan,
+        plan: &super::Permitted,
         template: &Template,
     ) -> Result<(CommandTag, LateRows), Unexpected> {
         Unexpected::unless(self.services.executor.placement.room() < placement::Room::Full)?;

@@ -16,7 +16,7 @@ use parser::ast::plpgsql::TRIGGER_VARIABLES;
 use planner::{Departure, PlanContext};
 use types::{Array, SqlError, Type, Value};
 
-use super::{Context, Executor, Parameters, Run};
+use super::{Context, Executor, Run};
 use crate::{CommandTag, Failure, RowSink, SessionState};
 
 /// As [`types::Rows`], for one thread.
@@ -323,11 +323,7 @@ impl Executor {
         let emptied = emptied_by(truncate, &names);
         let mut tables = Vec::from_iter(emptied.iter().map(|it| it.table));
         tables.retain(|it| it.triggers_on(TriggerEvent::Truncate, &[]).next().is_some());
-        let run = Run::new(
-            &PlanContext::new(&names.catalog).into(),
-            &Parameters::default(),
-            txn,
-        );
+        let run = Run::for_upkeep(PlanContext::new(&names.catalog), txn);
         if !tables.is_empty() {
             let cx = Context::new(self, session_state, &run, txn);
             for it in emptied

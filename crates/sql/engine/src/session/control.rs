@@ -79,10 +79,7 @@ impl Session {
             _ => {
                 self.refuse_if_failed()?;
                 self.open_implicit_block();
-                match IdentityChange::of(statement) {
-                    Some(change) => Box::pin(self.assume(change)).await?,
-                    None => self.adjust(statement)?,
-                }
+                self.adjust_if_allowed(statement).await?
             }
         };
         let tag = CommandTag::Plain(tag);
@@ -140,6 +137,21 @@ impl Session {
             modes.push(TransactionMode::Isolation(level));
         }
         self.begin(&modes)
+    }
+
+    async fn adjust_if_allowed(
+        &mut self,
+        statement: &SessionStatement,
+    ) -> Result<&'static str, Failure> {
+        if let SessionStatement::Set { name, .. } | SessionStatement::Reset(name) = statement
+            && catalog::Setting::is_reserved(name)
+        {
+            Box::pin(self.check_setter(name)).await?;
+        }
+        match IdentityChange::of(statement) {
+            Some(change) => Box::pin(self.assume(change)).await,
+            None => Ok(self.adjust(statement)?),
+        }
     }
 
     /// Runs a statement that changes the session within its block, and returns its tag.

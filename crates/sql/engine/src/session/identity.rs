@@ -133,19 +133,31 @@ impl Session {
         &mut self,
         change: IdentityChange<'_>,
     ) -> Result<&'static str, Failure> {
-        let (variables, catalogs) = (
-            &self.session_state.variables,
-            &self.engine.executor().catalogs,
-        );
+        let variables = &self.session_state.variables;
         match change.name {
             None => variables.reset_identity(change.identity, change.scope)?,
             Some(name) => {
-                let (latest, _) = catalogs.latest(self.session_state.database_oid).await?;
-                let catalog = self.session_state.draft.borrow().over(&latest);
+                let catalog = self.todays_catalog().await?;
                 variables.assume(change.identity, &name.join(", "), change.scope, &catalog)?;
             }
         }
         Ok(change.tag)
+    }
+
+    /// Fails unless the current role, as it is today, may set `variable`.
+    pub(super) async fn check_setter(&self, variable: &str) -> Result<(), Failure> {
+        let catalog = self.todays_catalog().await?;
+        let rights = catalog.rights(self.session_state.variables.actor().current);
+        Ok(catalog::Setting::check_setter(
+            variable,
+            rights.is_superuser(),
+        )?)
+    }
+
+    async fn todays_catalog(&self) -> Result<Rc<Catalog>, Failure> {
+        let catalogs = &self.engine.executor().catalogs;
+        let (latest, _) = catalogs.latest(self.session_state.database_oid).await?;
+        Ok(self.session_state.draft.borrow().over(&latest))
     }
 
     /// That in which its client speaks.

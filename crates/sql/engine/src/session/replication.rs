@@ -25,7 +25,7 @@ impl Session {
         self.session_state.replication.takes_commands
     }
 
-    /// Fails if its role has lost the attribute REPLICATION since it logged in.
+    /// Fails if its role could no longer log in, or has lost the attribute REPLICATION.
     pub async fn check_may_replicate(&self) -> Result<(), SqlError> {
         let state = &self.session_state;
         (state.require_replication(
@@ -37,6 +37,7 @@ impl Session {
     }
 
     pub async fn identify_system(&self) -> Result<NamedRow, Failure> {
+        self.check_may_replicate().await?;
         let executor = self.engine.executor();
         let (cluster, now) = (
             executor.placement.map().cluster(),

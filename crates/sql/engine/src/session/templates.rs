@@ -216,7 +216,7 @@ impl Session {
         };
         let parameters =
             &crate::engine::parameters_if_suited(&plan, invocation).ok_or(Unexpected)?;
-        session_state.authorize_blind(&plan.permit)?;
+        let permitted = crate::execute::Permitted::blind(plan.clone(), session_state)?;
         let track_record = &prepared.track_record;
         Unexpected::unless(txn.gathered.is_some() || track_record.is_trusted())?;
         let (blind, first) = txn.gathered.get_or_insert_with(|| {
@@ -239,7 +239,9 @@ impl Session {
         };
         let draws = &session_state.blind_draws;
         let lacked_numbers = txn.tally.has_stand_ins();
-        let (tag, rows) = txn.tally.lend(draws, || follower.follow(&plan, template))?;
+        let (tag, rows) = txn
+            .tally
+            .lend(draws, || follower.follow(&permitted, template))?;
         let is_first_draw = txn.tally.has_stand_ins() && !lacked_numbers;
         let is_worth_a_try = || blind.may_join_a_wave() || first.forecast.is_worth_a_try();
         Unexpected::unless(!is_first_draw || is_worth_a_try())?;

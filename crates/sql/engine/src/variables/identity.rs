@@ -39,6 +39,7 @@ struct Standing {
     session_user: String,
     role: String,
     /// Whether the session user, and whether the current one, was a superuser when it was taken.
+    /// As in PostgreSQL, `is_superuser` shows this. Nothing is judged by it.
     are_superusers: [bool; 2],
 }
 

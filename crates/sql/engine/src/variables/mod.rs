@@ -412,7 +412,8 @@ impl Variables {
         }
     }
 
-    /// Sets a variable to `text`, or back to its initial value.
+    /// Sets a variable to `text`, or back to its initial value. If a client has chosen `name`, a catalog
+    /// must [have allowed it](catalog::Setting::check_setter).
     pub fn set(
         &self,
         name: &str,
@@ -428,7 +429,6 @@ impl Variables {
             Some(variable) => self.initial.get(variable),
             None => (self.initial.texts.get(&*name.to_ascii_lowercase())).map_or("", |text| text),
         };
-        catalog::Setting::check_setter(name, self.current.borrow().are_superusers[1])?;
         let is_reset = text.is_none();
         let (name, text) = accept(name, text.unwrap_or(initial))?;
         if name == READ_ONLY.name {

@@ -37,12 +37,7 @@ impl Variables {
     ) -> Result<Outside, SqlError> {
         let before = self.current.borrow().clone();
         if let Some(role) = definer {
-            let invoker = before.actor.invoker.or(Some(before.actor.current));
-            let actor = catalog::Actor {
-                current: role.oid,
-                invoker,
-                ..before.actor
-            };
+            let actor = before.actor.acting_as(role.oid);
             Rc::make_mut(&mut self.current.borrow_mut())
                 .act_as(actor, Some(role.name.as_str().into()))?;
         }

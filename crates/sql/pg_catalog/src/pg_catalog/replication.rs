@@ -30,6 +30,8 @@ pub struct SlotReader {
     pub application: String,
     pub sent: Lsn,
     pub sent_lag: Duration,
+    /// Whether the role that asks may see how far it has got.
+    pub is_visible: bool,
 }
 
 /// A reader that is further behind than this is catching up.
@@ -102,16 +104,16 @@ pub const RELATIONS: &[Definition] = &[
         application_name text = &it.application,
         client_addr inet, client_hostname text, client_port int4, backend_start timestamptz,
         backend_xmin int8,
-        state text = if it.sent_lag > STREAMING_LAG { "catchup" } else { "streaming" },
-        sent_lsn pg_lsn = it.sent,
-        write_lsn pg_lsn = slot.confirmed,
-        flush_lsn pg_lsn = slot.confirmed,
-        replay_lsn pg_lsn = slot.confirmed,
-        write_lag interval = slot.confirmed_lag,
-        flush_lag interval = slot.confirmed_lag,
-        replay_lag interval = slot.confirmed_lag,
-        sync_priority int4 = 0,
-        sync_state text = "async",
+        state text = it.is_visible.then_some(if it.sent_lag > STREAMING_LAG { "catchup" } else { "streaming" }),
+        sent_lsn pg_lsn = it.is_visible.then_some(it.sent),
+        write_lsn pg_lsn = it.is_visible.then_some(slot.confirmed),
+        flush_lsn pg_lsn = it.is_visible.then_some(slot.confirmed),
+        replay_lsn pg_lsn = it.is_visible.then_some(slot.confirmed),
+        write_lag interval = it.is_visible.then_some(slot.confirmed_lag),
+        flush_lag interval = it.is_visible.then_some(slot.confirmed_lag),
+        replay_lag interval = it.is_visible.then_some(slot.confirmed_lag),
+        sync_priority int4 = it.is_visible.then_some(0),
+        sync_state text = it.is_visible.then_some("async"),
         reply_time timestamptz,
     },
 ];

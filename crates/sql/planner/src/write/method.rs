@@ -204,15 +204,11 @@ impl Planner {
             }),
             padding: table.padding.clone(),
         };
+        mutation.exprs().try_for_each(Expr::check_depth)?;
         let has_one_key = matches!(&keys, Keys::Named(it) if it.names_one_key());
         let values = changing.assignments.iter().flatten().map(|it| &it.value);
-        if !has_one_key
-            && values
-                .chain(&mutation.filter)
-                .map(Expr::node_count)
-                .sum::<usize>()
-                > MAX_REPEATED_NODES
-        {
+        let repeated = values.chain(&mutation.filter).map(Expr::node_count);
+        if !has_one_key && repeated.sum::<usize>() > MAX_REPEATED_NODES {
             return Ok(None);
         }
         Ok(Some(Mutate {

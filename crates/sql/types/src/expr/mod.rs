@@ -248,6 +248,22 @@ impl Expr {
             }
     }
 
+    /// Fails if no shard would take it. Checks of domains and defaults of arguments make it deeper than its text.
+    pub fn check_depth(&self) -> Result<(), SqlError> {
+        if self.depth() <= Self::MAX_DEPTH {
+            return Ok(());
+        }
+        let detail = format!(
+            "An expression may be {} deep, with its domains' checks and its default arguments.",
+            Self::MAX_DEPTH
+        );
+        Err(SqlError::new(
+            crate::SqlState::STATEMENT_TOO_COMPLEX,
+            "stack depth limit exceeded",
+        )
+        .with_detail(detail))
+    }
+
     pub fn depth(&self) -> usize {
         1 + self.operands().iter().map(Self::depth).max().unwrap_or(0)
     }

@@ -13,6 +13,11 @@ use crate::{Expr, Operation, Value};
 
 /// A sender's word is taken for no more operands than this before they have been read.
 const MAX_RESERVED_OPERANDS: usize = 16;
+const TOO_DEEP: &str = "an expression is too deep";
+
+/// Release 0.4.0 could store a definition that is deeper than [`Expr::MAX_DEPTH`]. That must be read,
+/// so that it can be dropped. No stored definition has room for more levels than this.
+const MAX_STORED_DEPTH: usize = 25_000;
 
 #[derive(Serialize, Deserialize)]
 enum Node<Constant> {
@@ -27,6 +32,10 @@ enum Node<Constant> {
 
 impl Serialize for Expr {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        // Only definitions are kept as text.
+        if serializer.is_human_readable() && self.depth() > Self::MAX_DEPTH {
+            return Err(serde::ser::Error::custom(TOO_DEEP));
+        }
         let mut nodes = serializer.serialize_seq(Some(self.node_count()))?;
         write(self, &mut nodes)?;
         nodes.end()
@@ -50,11 +59,17 @@ fn write<S: SerializeSeq>(expr: &Expr, nodes: &mut S) -> Result<(), S::Error> {
 
 impl<'de> Deserialize<'de> for Expr {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_seq(Nodes)
+        let max_depth = match deserializer.is_human_readable() {
+            true => MAX_STORED_DEPTH,
+            false => Self::MAX_DEPTH,
+        };
+        deserializer.deserialize_seq(Nodes { max_depth })
     }
 }
 
-struct Nodes;
+struct Nodes {
+    max_depth: usize,
+}
 
 impl<'de> Visitor<'de> for Nodes {
     type Value = Expr;
@@ -64,7 +79,7 @@ impl<'de> Visitor<'de> for Nodes {
     }
 
     fn visit_seq<A: SeqAccess<'de>>(self, mut nodes: A) -> Result<Expr, A::Error> {
-        let expr = read(&mut nodes, 1)?;
+        let expr = read(&mut nodes, self.max_depth)?;
         match nodes.next_element::<Node<Value>>()? {
             None => Ok(expr),
             Some(_) => Err(Error::custom("an expression has nodes left over")),
@@ -72,9 +87,9 @@ impl<'de> Visitor<'de> for Nodes {
     }
 }
 
-fn read<'de, A: SeqAccess<'de>>(nodes: &mut A, depth: usize) -> Result<Expr, A::Error> {
-    if depth > Expr::MAX_DEPTH {
-        return Err(Error::custom("an expression is too deep"));
+fn read<'de, A: SeqAccess<'de>>(nodes: &mut A, levels_left: usize) -> Result<Expr, A::Error> {
+    if levels_left == 0 {
+        return Err(Error::custom(TOO_DEEP));
     }
     base::effort::spend(size_of::<Expr>());
     Ok(match nodes.next_element()? {
@@ -88,7 +103,7 @@ fn read<'de, A: SeqAccess<'de>>(nodes: &mut A, depth: usize) -> Result<Expr, A::
         }) => {
             let mut operands = Vec::with_capacity(operand_count.min(MAX_RESERVED_OPERANDS));
             for _ in 0..operand_count {
-                operands.push(read(nodes, depth + 1)?);
+                operands.push(read(nodes, levels_left - 1)?);
             }
             Expr::Apply(operation, operands)
         }

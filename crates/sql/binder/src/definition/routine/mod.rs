@@ -21,26 +21,59 @@ use super::refuse;
 use crate::{Bound, declared_type};
 
 impl Editor<'_> {
-    pub fn run_on_routine(&mut self, command: &RoutineCommand) -> Bound<()> {
-        let before = self.catalog().clone();
-        self.change_routines(command)?;
-        self.rebuild_indexes_that_call(&before);
-        Ok(())
-    }
-
-    /// PostgreSQL leaves an index wrong when its function changes. Here that would strand its entries.
-    fn rebuild_indexes_that_call(&mut self, before: &catalog::Catalog) {
-        let after = self.catalog().clone();
-        let is_alike = |oid: &Oid| match (before.routine(*oid), after.routine(*oid)) {
-            (Some(a), Some(b)) => {
-                (&a.name, a.schema, &a.body, &a.traits, &a.parameters)
-                    == (&b.name, b.schema, &b.body, &b.traits, &b.parameters)
+    /// PostgreSQL leaves an index wrong when its function changes, or a type that that uses. Here that
+    /// would strand its entries.
+    pub fn rebuild_outdated_indexes(&mut self, before: &catalog::Catalog) {
+        use catalog::Object::{Routine, UserType};
+        let (after, mut changed) = (self.catalog().clone(), std::collections::BTreeSet::new());
+        for &oid in &self.touched {
+            let (old, new) = (before.object(oid), after.object(oid));
+            let is_alike = match (&old, &new) {
+                (Some(Routine(a)), Some(Routine(b))) => {
+                    (&a.name, a.schema, &a.body, &a.traits, &a.parameters)
+                        == (&b.name, b.schema, &b.body, &b.traits, &b.parameters)
+                }
+                (Some(UserType(a)), Some(UserType(b))) => {
+                    (&a.name, a.schema, &a.labels, &a.form)
+                        == (&b.name, b.schema, &b.labels, &b.form)
+                }
+                _ => !matches!(
+                    old.as_ref().or(new.as_ref()),
+                    Some(Routine(_) | UserType(_))
+                ),
+            };
+            if is_alike {
+                continue;
             }
-            (_, new) => new.is_none(),
-        };
-        let changed = Vec::from_iter(self.touched.iter().copied().filter(|it| !is_alike(it)));
-        let is_outdated =
-            |index: &catalog::Index| changed.iter().any(|it| after.may_call(index, *it));
+            changed.insert(oid);
+            // The name that it had may now lead to another.
+            match old {
+                Some(Routine(old))
+                    if after
+                        .routine(oid)
+                        .is_none_or(|it| (&it.name, it.schema) != (&old.name, old.schema)) =>
+                {
+                    changed.extend(after.routines_named(&old.name).map(|it| it.oid))
+                }
+                Some(UserType(old))
+                    if after
+                        .user_type(oid)
+                        .is_none_or(|it| (&it.name, it.schema) != (&old.name, old.schema)) =>
+                {
+                    changed.extend(
+                        after
+                            .user_types()
+                            .filter(|it| it.name == old.name)
+                            .map(|it| it.oid),
+                    )
+                }
+                _ => {}
+            }
+        }
+        if changed.is_empty() {
+            return;
+        }
+        let is_outdated = |index: &catalog::Index| !after.reached_by(index).is_disjoint(&changed);
         for table in after
             .tables()
             .filter(|it| it.indexes.iter().any(is_outdated))
@@ -53,7 +86,7 @@ impl Editor<'_> {
         }
     }
 
-    fn change_routines(&mut self, command: &RoutineCommand) -> Bound<()> {
+    pub fn run_on_routine(&mut self, command: &RoutineCommand) -> Bound<()> {
         match command {
             RoutineCommand::Create(create) => self.create_routine(create),
             RoutineCommand::CreateAggregate(create) => self.create_aggregate(create),

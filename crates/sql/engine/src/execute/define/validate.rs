@@ -148,7 +148,8 @@ impl Context<'_> {
     }
 
     async fn has_row(&self, table: &Table, filter: Expr) -> Result<bool, Failure> {
-        let shipped = filter.is_pure().then(|| filter.clone());
+        let shipped =
+            (filter.is_pure() && filter.depth() <= Expr::MAX_DEPTH).then(|| filter.clone());
         let mut rows = TableRows::any(&self.run.reader, table, shipped);
         while let Some(rows) = rows.next().await? {
             if self.test(&filter, &rows, &[]).await?.contains(&true) {

@@ -13,7 +13,7 @@ use parser::ast::{Query, Statement};
 use planner::{PlanContext, Root, Target};
 use types::{Expr, SqlError, key};
 
-use crate::catalog::{Admission, TableRows, duplicate_in};
+use crate::catalog::{TableRows, duplicate_in};
 use crate::execute::change_log::RewriteLog;
 use crate::execute::{Context, Executor, Row, Run, Stream};
 use crate::{Failure, SessionState};
@@ -31,11 +31,7 @@ impl Executor {
         for work in std::mem::take(&mut alteration.work) {
             // Whatever the snapshot, it must see what every writer before the gate has left.
             txn.peek().await?;
-            let run = Run::new(
-                &PlanContext::new(&alteration.catalog).into(),
-                &Arc::default(),
-                txn,
-            );
+            let run = Run::for_upkeep(PlanContext::new(&alteration.catalog), txn);
             txn.end_peek();
             let cx = Context::new(self, session_state, &run, txn);
             if let Some(padded) = cx.work(work).await? {
@@ -64,7 +60,7 @@ impl Executor {
                 (session_state.draft.borrow_mut()).for_filling(table.oid, &names.catalog);
             let bound = binder::bind(&statement, &names, &[], Inference::FirstUse)?;
             let plan = planner::plan(bound, &names.catalog)?;
-            if self.admit(&plan, session_state, txn).await? == Admission::Granted {
+            if let Some(plan) = self.admit(plan.into(), session_state, txn).await? {
                 break plan;
             }
         };
@@ -77,7 +73,7 @@ impl Executor {
         let Root::Query(root) = &plan.root else {
             return Err(SqlError::internal("a table is filled from a query").into());
         };
-        let run = Run::new(&plan.plan_context, &Arc::default(), txn);
+        let run = Run::new(&plan, &Arc::default(), txn);
         let cx = Context::new(self, session_state, &run, txn);
         let given = table
             .visible_columns()

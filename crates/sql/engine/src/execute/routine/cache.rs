@@ -50,7 +50,7 @@ pub(super) enum Code {
 pub(super) struct Site(SharedCell<Vec<(Rc<Planned>, Charge)>>);
 
 pub(super) struct Planned {
-    pub plan: Plan,
+    pub plan: Rc<Plan>,
     pub outlook: Outlook,
     /// The trigger whose transition tables it could name.
     pub trigger: Option<Oid>,

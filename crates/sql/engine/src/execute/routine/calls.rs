@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use base::TableId;
+use catalog::{Actor, Catalog, Extent, Need, Needs, Oid, Permit, Privileges, Use};
 use planner::PlanContext;
 use types::{SqlError, SqlState};
 
@@ -55,10 +56,19 @@ struct Call {
     caller: Option<Rc<PlanContext>>,
     /// If it is a trigger's, the table that is being written.
     table: Option<TableId>,
+    /// Who has called which routine, if that took `EXECUTE`.
+    executed: Option<(Actor, Oid)>,
 }
 
 /// Lasts as long as a call.
 pub struct Frame<'a>(&'a Calls);
+
+impl Frame<'_> {
+    pub(super) fn note_execution(&self, actor: Actor, routine: Oid) {
+        let mut stack = self.0.stack.borrow_mut();
+        stack.last_mut().expect("it is on the stack").executed = Some((actor, routine));
+    }
+}
 
 impl Drop for Frame<'_> {
     fn drop(&mut self) {
@@ -139,6 +149,7 @@ impl Calls {
         stack.push(Call {
             caller: caller.map(|it| it.plan_context.clone()),
             table: firing.map(|it| it.table.id),
+            executed: None,
         });
         Ok(Frame(self))
     }
@@ -148,8 +159,27 @@ impl Calls {
         self.stack.borrow_mut().push(Call {
             caller: None,
             table: Some(table),
+            executed: None,
         });
         Frame(self)
+    }
+
+    /// What the calls that are under way have needed. A write inside them rests on that too.
+    pub fn permits(&self, catalog: &Rc<Catalog>) -> Vec<Rc<Permit>> {
+        let mut calls = Vec::from_iter(self.stack.borrow().iter().filter_map(|it| it.executed));
+        calls.sort_by_key(|(actor, routine)| (*routine, actor.current));
+        calls.dedup();
+        // A routine may drop itself.
+        calls.retain(|(_, routine)| catalog.routine(*routine).is_some());
+        let permit = |(actor, routine)| {
+            let what = Use::Object(routine, Privileges::EXECUTE, Extent::Whole);
+            let needs = Needs {
+                uses: [Need { via: None, what }].into(),
+                ..Needs::default()
+            };
+            Permit::new(actor, needs, catalog.clone()).into()
+        };
+        calls.into_iter().map(permit).collect()
     }
 
     pub fn trigger_depth(&self) -> usize {

@@ -2,76 +2,103 @@
 //!
 //! PostgreSQL takes IMMUTABLE on trust. Here an entry that came out otherwise the second time would
 //! never be removed. So these run in a session of their own, with the default settings, which can
-//! see no table and no clock. Nothing there waits, so the caller need not be able to.
+//! see no table and no clock.
+//!
+//! Each routine has its own owner's rights, whatever calls it. The role that writes the row needs
+//! only `EXECUTE` on those that the expression names, which is part of its statement's permit.
 
 use std::rc::{Rc, Weak};
-use std::task::{Poll, Waker};
 
-use catalog::{Catalog, Database, Interpreter};
-use planner::Plan;
-use types::{Expr, Service, SqlError, Value};
+use catalog::{Catalog, Database, Interpreter, Oid, Routine};
+use planner::{Plan, PlanContext};
+use types::{Columns, Operation, Service, SqlError, SqlState, Type, Value};
 
+use super::Invocation;
 use crate::SessionState;
-use crate::execute::{Context, Executor, Parameters, Run};
+use crate::execute::{Context, Executor, Run};
 use crate::variables::Variables;
+
+/// A row, for an expression that calls routines.
+struct Confined<'a> {
+    executor: &'a Executor,
+    catalog: &'a Rc<Catalog>,
+    row: &'a [Value],
+    /// Its session answers for the expression's other services, which a domain's check may have brought.
+    outermost: &'a Routine,
+}
 
 impl Executor {
     pub(crate) fn interpreter(executor: Weak<Self>) -> Interpreter {
         Interpreter(Rc::new(move |catalog, expr, row| {
-            let executor = executor.upgrade().expect("it is running the statement");
-            executor.evaluate_confined(catalog, expr, row)
+            let routines = catalog.routines_in(expr);
+            let row = Confined {
+                executor: &executor.upgrade().expect("it is running the statement"),
+                catalog,
+                row,
+                outermost: routines.first().ok_or_else(gone)?,
+            };
+            expr.evaluate(&row, &[])
         }))
-    }
-
-    fn evaluate_confined(
-        &self,
-        catalog: &Rc<Catalog>,
-        expr: &Expr,
-        row: &[Value],
-    ) -> Result<Value, SqlError> {
-        let cluster = catalog.cluster();
-        let owner = catalog
-            .routines_in(expr)
-            .first()
-            .and_then(|it| cluster.role(it.owner));
-        let (Some(owner), Some(database)) = (owner, cluster.database(catalog.database())) else {
-            return Err(SqlError::internal(
-                "a stored expression calls a routine that is gone",
-            ));
-        };
-        let path = catalog.path_for(expr);
-        let path = Vec::from_iter(path.iter().map(|it| types::identifier::quote(it))).join(", ");
-        let variables =
-            Variables::log_in(owner, &[("search_path".to_owned(), path)], &[], catalog)?;
-        let session_state =
-            SessionState::new(self, owner.clone(), Database::clone(database), variables);
-        session_state.calls.confine();
-        let mut txn = self.coordinator.speculate(Default::default());
-        let run = Run::new(
-            &planner::PlanContext::new(catalog).into(),
-            &Parameters::default(),
-            &txn,
-        );
-        let (cx, rows) = (
-            Context::new(self, &session_state, &run, &mut txn),
-            [row.to_vec()],
-        );
-        let mut values = Box::pin(cx.evaluate(std::slice::from_ref(expr), &rows, &[]));
-        match values
-            .as_mut()
-            .poll(&mut std::task::Context::from_waker(Waker::noop()))
-        {
-            Poll::Ready(values) => Ok(values.map_err(|it| it.error)?.remove(0).remove(0)),
-            Poll::Pending => Err(not_immutable()),
-        }
     }
 }
 
-fn not_immutable() -> SqlError {
+impl Columns for Confined<'_> {
+    fn column(&self, index: usize) -> Result<Value, SqlError> {
+        self.row.column(index)
+    }
+
+    fn ask(&self, operation: Operation, operands: &[Value]) -> Result<Value, SqlError> {
+        let (executor, catalog) = (self.executor, self.catalog);
+        let called = operation.routine().map(|it| Oid(it.oid));
+        let session_state = self.session_for(match called {
+            Some(oid) => catalog.routine(oid).ok_or_else(gone)?,
+            None => self.outermost,
+        })?;
+        let mut txn = executor.coordinator.speculate(Default::default());
+        let run = Run::for_upkeep(PlanContext::new(catalog), &txn);
+        let cx = Context::new(executor, &session_state, &run, &mut txn);
+        let answer = match (called, operation) {
+            (Some(oid), _) => {
+                let call = cx.enter(Invocation::new(oid, operands.to_vec(), catalog)?, None);
+                let rows = base::effort::block_on(Box::pin(call)).transpose();
+                rows.map_err(|it| it.error)?.map(super::Rows::into_value)
+            }
+            (None, Operation::Service(service)) => cx.services().answer(service, operands)?,
+            (None, _) => None,
+        };
+        answer.ok_or_else(not_immutable)
+    }
+}
+
+impl Confined<'_> {
+    fn session_for(&self, routine: &Routine) -> Result<SessionState, SqlError> {
+        let (catalog, cluster) = (self.catalog, self.catalog.cluster());
+        let owner = cluster.role(routine.owner).ok_or_else(gone)?;
+        let database = Database::clone(cluster.database(catalog.database()).ok_or_else(gone)?);
+        let path = Vec::from_iter(catalog.path_for(routine).map(types::identifier::quote));
+        let path = [("search_path".to_owned(), path.join(", "))];
+        let variables = Variables::log_in(owner, &path, &[], catalog)?;
+        let session_state = SessionState::new(self.executor, owner.clone(), database, variables);
+        session_state.calls.confine();
+        Ok(session_state)
+    }
+}
+
+fn gone() -> SqlError {
+    SqlError::internal("a stored expression calls a routine that is gone")
+}
+
+pub(in crate::execute) fn not_immutable() -> SqlError {
     SqlError::unsupported(
         "a function that is not truly immutable, in an index or a generated column,",
     )
-    .with_hint("It must read no table, sequence, clock, setting or random number.")
+    .with_hint("It must read no table, catalog, sequence, clock, setting or random number.")
+}
+
+/// Whether no handler may catch `error`. The result would then depend on what is granted, or differ
+/// from that of a plain call.
+pub(super) fn is_breach(error: &SqlError) -> bool {
+    error.state == SqlState::INSUFFICIENT_PRIVILEGE || error.message == not_immutable().message
 }
 
 pub(super) fn check_plan(plan: &Plan) -> Result<(), SqlError> {
@@ -90,6 +117,8 @@ pub(super) fn check_plan(plan: &Plan) -> Result<(), SqlError> {
 pub(in crate::execute) fn check_service(service: Service) -> Result<(), SqlError> {
     use Service::{Catalog, Reference, Routine, TimeZone};
     match service {
+        // The names of types are the only ones whose change rebuilds an index.
+        Reference(ty) if ty.scalar() != Type::RegType => Err(not_immutable()),
         Routine(_) | TimeZone | Reference(_) | Catalog(types::Inquiry::TypeOf) => Ok(()),
         _ => Err(not_immutable()),
     }

@@ -208,11 +208,9 @@ impl Context<'_> {
     fn invocation(&self, call: RoutineCall, operands: Row) -> Result<Invocation, SqlError> {
         (self.run.fetcher).note(types::Service::Routine(call), &self.session_state.variables);
         // A default or a check may have made the call, of which the statement's permit says nothing.
-        if !self.session_state.calls.are_confined() {
-            let mut services = self.services();
-            services.definer = services.definer.or(self.run.opener);
-            services.require(Privileges::EXECUTE, Oid(call.oid))?;
-        }
+        let mut services = self.services();
+        services.definer = services.definer.or(self.run.opener);
+        services.require(Privileges::EXECUTE, Oid(call.oid))?;
         Invocation::new(Oid(call.oid), operands, &self.run.catalog)
     }
 
@@ -241,6 +239,7 @@ impl Context<'_> {
                 .into_owned()
         };
         let mut txn = self.txn().await;
+        (self.run.calling_role).set(Some(self.session_state.variables.actor().current));
         let suspended = txn.suspend_statement();
         let mut nest = Nest {
             executor: self.executor,
@@ -264,15 +263,24 @@ impl Nest<'_> {
             if routine.traits.is_strict && invocation.arguments.iter().any(Value::is_null) {
                 return Ok(Rows::default());
             }
-            let _frame = self.session_state.calls.enter(self.caller, self.firing)?;
+            let frame = self.session_state.calls.enter(self.caller, self.firing)?;
+            if self.firing.is_none() {
+                let (actor, other) = (
+                    variables.actor(),
+                    self.caller.and_then(|it| it.definer.or(it.opener)),
+                );
+                frame.note_execution(other.map_or(actor, |it| actor.acting_as(it)), routine.oid);
+            }
             let compiled = self.executor.routines.compiled(
                 &routine,
                 self.txn.catalog_epoch(),
                 &self.executor.memory,
             )?;
+            let changes_owner = self.session_state.calls.are_confined()
+                && routine.owner != variables.actor().current;
             // A foreign key's action runs with the rights of its table's owner, and so does what it calls.
             let definer = Some(routine.owner)
-                .filter(|_| routine.traits.is_security_definer)
+                .filter(|_| routine.traits.is_security_definer || changes_owner)
                 .or(self.caller.and_then(|it| it.definer));
             let settings = &routine.traits.settings;
             if definer.is_none() && settings.is_empty() {
@@ -285,6 +293,10 @@ impl Nest<'_> {
                     .role(it)
                     .ok_or_else(|| Failure::redefined_as(routine.kind.word(), &routine.name))
             });
+            let setter = today.rights(definer.unwrap_or(variables.actor().current));
+            for (name, _) in settings {
+                catalog::Setting::check_setter(name, setter.is_superuser())?;
+            }
             let outside = variables.enter_routine(role.transpose()?.map(|it| &**it), settings)?;
             self.may_commit = false;
             let rows = self.run_body(&compiled, invocation).await?;

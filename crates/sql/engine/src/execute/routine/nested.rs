@@ -7,16 +7,16 @@ use binder::{BoundStatement, Description, Environment, Work};
 use catalog::{Catalog, Namespace};
 use coordinator::{Isolation, Transaction};
 use parser::ast::{SessionStatement, SetScope, Statement};
-use planner::{Node, Plan, Root};
+use planner::{Node, Root};
 use types::{Expr, SqlError, SqlState, Type};
 
 use super::blind::Needed;
 use super::cache::{Planned, Site};
 use super::rows::Collector;
 use super::{Nest, Rows, Variable};
-use crate::authorization;
-use crate::catalog::Admission;
-use crate::execute::{Context, Parameters, Row, Run, Services, Stream, may_meet_stale_rows};
+use crate::execute::{
+    Context, Parameters, Permitted, Row, Run, Services, Stream, may_meet_stale_rows,
+};
 use crate::{CommandTag, Failure, ResultColumn, RowSink, variables};
 
 /// A statement, and all that it takes to plan it.
@@ -149,7 +149,7 @@ impl<'a> Nest<'a> {
                 && !plan.plan_context.takes_explicit_locks;
             let touches_data = !is_inert || matches!(source.statement, Some(Statement::Call(_)));
             Ok::<_, SqlError>(Rc::new(Planned {
-                plan,
+                plan: plan.into(),
                 outlook,
                 trigger,
                 variables,
@@ -241,7 +241,8 @@ impl<'a> Nest<'a> {
         self.refuse_if_out_of_place(&planned, source.statement)?;
         if self.session_state.calls.are_confined() {
             super::confined::check_plan(&planned.plan)?;
-            return self.run_once(&planned, source).await;
+            let permitted = Permitted::confined(planned.plan.clone(), self.session_state)?;
+            return self.run_once(&planned, &permitted, source).await;
         }
         if self.session_state.calls.set_transaction_new(false)
             && self.txn.savepoints() == 0
@@ -252,7 +253,7 @@ impl<'a> Nest<'a> {
                 .map(|()| Outcome::nothing());
         }
         self.check_blind(&planned.plan, source.needed)?;
-        let planned = self.begin(planned, source).await?;
+        let (planned, permitted) = self.begin(planned, source).await?;
         if let Some(Statement::Definition(it)) = source.statement
             && let Some(outcome) = Box::pin(self.create_table_as(it, source)).await?
         {
@@ -268,8 +269,8 @@ impl<'a> Nest<'a> {
             && self.txn.isolation() == Isolation::ReadCommitted
             && may_meet_stale_rows(&planned.plan)
         {
-            true => Box::pin(self.run_with_restarts(planned, source)).await,
-            false => self.run_once(&planned, source).await,
+            true => Box::pin(self.run_with_restarts((planned, permitted), source)).await,
+            false => self.run_once(&planned, &permitted, source).await,
         }
     }
 
@@ -304,14 +305,15 @@ impl<'a> Nest<'a> {
 
     /// Has the caller send the changes that it has made so far.
     pub(super) async fn catch_up(&mut self) -> Result<(), Failure> {
-        match self.caller {
-            Some(run) => {
-                Context::new(self.executor, self.session_state, run, self.txn)
-                    .send_parked()
-                    .await
-            }
-            None => Ok(()),
-        }
+        let Some(run) = self.caller else {
+            return Ok(());
+        };
+        let cx = Context::new(self.executor, self.session_state, run, self.txn);
+        cx.send_parked().await.map_err(|mut failure| {
+            let role = run.calling_role.get().expect("it has called this routine");
+            self.session_state.hide_from(role, &mut failure.error);
+            failure
+        })
     }
 
     /// Gives the statement its snapshot, and returns a plan that may run there.
@@ -319,7 +321,7 @@ impl<'a> Nest<'a> {
         &mut self,
         mut planned: Rc<Planned>,
         source: Source<'_>,
-    ) -> Result<Rc<Planned>, Failure> {
+    ) -> Result<(Rc<Planned>, Permitted), Failure> {
         let (executor, session_state) = (self.executor, self.session_state);
         if planned.touches_data {
             self.catch_up().await?;
@@ -343,28 +345,23 @@ impl<'a> Nest<'a> {
             )
         {
             // It reads as a cursor does, from a snapshot that its transaction has left behind.
-            session_state
-                .authorize(
-                    &planned.plan.permit,
-                    authorization::Planned::Earlier,
-                    &executor.catalogs,
-                    self.txn,
-                )
+            let permitted = executor
+                .admit_earlier(planned.plan.clone(), session_state, self.txn)
                 .await?;
-            planned.plan.permit.check(catalog)?;
-            return Ok(planned);
+            return Ok((planned, permitted));
         }
-        while executor
-            .admit(&planned.plan, session_state, self.txn)
-            .await?
-            == Admission::PlanAgain
-        {
+        loop {
+            if let Some(permitted) = executor
+                .admit(planned.plan.clone(), session_state, self.txn)
+                .await?
+            {
+                return Ok((planned, permitted));
+            }
             if self.sight.is_some() {
                 return Err(Failure::concurrent_definition(None));
             }
             planned = self.plan(source).await?;
         }
-        Ok(planned)
     }
 
     pub(super) fn collector(&self) -> Collector<'a> {
@@ -378,15 +375,16 @@ impl<'a> Nest<'a> {
     pub(super) async fn run_once(
         &mut self,
         planned: &Planned,
+        plan: &Permitted,
         source: Source<'_>,
     ) -> Result<Outcome, Failure> {
-        let (executor, session_state, plan) = (self.executor, self.session_state, &planned.plan);
+        let (executor, session_state) = (self.executor, self.session_state);
         let (mut sink, parameters) = (self.collector(), parameters(planned, source)?);
         let tailored = match plan.tailor.is_some() && !self.txn.is_speculative() {
-            true => Box::pin(executor.tailored(plan, &parameters, session_state)).await?,
+            true => Box::pin(plan.tailored(executor, &parameters, session_state)).await?,
             false => None,
         };
-        let plan = tailored.as_deref().unwrap_or(plan);
+        let plan = tailored.as_ref().unwrap_or(plan);
         let tag = match (&plan.root, source.statement) {
             (_, Some(Statement::Session(statement))) => {
                 return self.run_session_statement(statement, planned);
@@ -434,12 +432,12 @@ impl<'a> Nest<'a> {
     /// Makes the runs of one of its statements.
     fn run_of<'p>(
         &self,
-        plan: &'p Plan,
+        plan: &'p Permitted,
         parameters: &'p Parameters,
     ) -> impl Fn(&Transaction) -> Run + use<'a, 'p> {
         let (sight, firing) = (self.sight.as_ref().map(|it| it.0.clone()), self.firing);
         move |txn| {
-            let mut run = Run::new(&plan.plan_context, parameters, txn);
+            let mut run = Run::new(plan, parameters, txn);
             if let Some(reader) = &sight {
                 run.reader = reader.clone();
             }
@@ -450,7 +448,7 @@ impl<'a> Nest<'a> {
 
     async fn start_reading(
         &mut self,
-        (plan, query): (&Plan, &Node),
+        (plan, query): (&Permitted, &Node),
         parameters: &Parameters,
     ) -> Result<Outcome, Failure> {
         let new_run = self.run_of(plan, parameters);

@@ -6,7 +6,6 @@ use futures_lite::FutureExt as _;
 use parser::ast::Statement;
 use parser::ast::plpgsql::Heading;
 use parser::ast::{IsolationLevel, SessionStatement, SetScope, TransactionMode};
-use planner::Plan;
 use types::{SqlError, SqlState, Value};
 
 use super::cache::{Code, Compiled};
@@ -14,7 +13,7 @@ use super::nested::{Outcome, Source};
 use super::rows::Collector;
 use super::{Invocation, Nest, Rows, Running, plpgsql};
 use crate::effects::Effect;
-use crate::execute::{Context, Executor, Parameters, Row, Run};
+use crate::execute::{Context, Executor, Parameters, Permitted, Row, Run};
 use crate::session::Undo;
 use crate::variables::{ISOLATION, Moment};
 use crate::{CommandTag, Failure, RowSink, SessionState};
@@ -55,7 +54,7 @@ impl Executor {
     /// Runs a client's CALL.
     pub(in crate::execute) async fn call(
         &self,
-        plan: &Plan,
+        plan: &Permitted,
         parameters: &Parameters,
         session_state: &SessionState,
         txn: &mut Transaction,
@@ -66,7 +65,7 @@ impl Executor {
             session_state,
             rows: Rows::default(),
         };
-        let run = Run::new(&plan.plan_context, parameters, txn);
+        let run = Run::new(plan, parameters, txn);
         Context::new(self, session_state, &run, txn)
             .run_to_end(&plan.root, &mut arguments)
             .await?;

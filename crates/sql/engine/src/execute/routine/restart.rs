@@ -8,14 +8,14 @@ use std::rc::Rc;
 use super::Nest;
 use super::cache::Planned;
 use super::nested::{Outcome, Source};
-use crate::execute::{MAX_OTHER_CONFLICTS, unless_mixed};
+use crate::execute::{MAX_OTHER_CONFLICTS, Permitted, unless_mixed};
 use crate::session::Undo;
 use crate::{Cause, Failure};
 
 impl Nest<'_> {
     pub(super) async fn run_with_restarts(
         &mut self,
-        mut planned: Rc<Planned>,
+        (mut planned, mut permitted): (Rc<Planned>, Permitted),
         source: Source<'_>,
     ) -> Result<Outcome, Failure> {
         let session_state = self.session_state;
@@ -25,7 +25,7 @@ impl Nest<'_> {
         let (statement, mut other_conflicts) = (self.txn.track_statement(), 0);
         let outcome = loop {
             let outcome = statement
-                .supervise(pin!(self.run_once(&planned, source)))
+                .supervise(pin!(self.run_once(&planned, &permitted, source)))
                 .await;
             let outcome = unless_mixed(outcome, &statement);
             let is_conflict = (outcome.as_ref()).is_err_and(|it| it.cause == Cause::Conflict);
@@ -51,7 +51,7 @@ impl Nest<'_> {
                 self.begin(planned, source).await
             };
             match again.await {
-                Ok(next) => planned = next,
+                Ok(next) => (planned, permitted) = next,
                 Err(failure) => break Err(failure),
             }
         };

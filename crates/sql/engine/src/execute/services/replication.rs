@@ -230,6 +230,9 @@ impl Context<'_> {
         );
         let (listed, now) = (slots.list().await?, self.executor.coordinator.now().await?);
         let lag = |moment: Timestamp| Duration::from_nanos(now.0.saturating_sub(moment.0));
+        let judge = self.session_state.judge_or(&self.run.catalog);
+        let is_visible =
+            (judge.rights(self.services().current_role())).acts_as(catalog::Role::READ_ALL_STATS);
         for (hold, slot) in listed {
             rows.push(SlotRow {
                 plugin: slot.plugin.name(),
@@ -248,6 +251,7 @@ impl Context<'_> {
                     application: user.client.application,
                     sent: lsn::after(user.sent),
                     sent_lag: lag(user.sent),
+                    is_visible,
                 }),
             });
         }

@@ -104,7 +104,14 @@ impl Services<'_> {
                 &self.session_state.judge_or(self.catalog),
             )?,
             (Some(identity), None) => variables.reset_identity(identity, scope)?,
-            (None, text) => variables.set(name, text, scope, Moment::AfterQuery)?,
+            (None, text) => {
+                let judge = self.session_state.judge_or(self.catalog);
+                catalog::Setting::check_setter(
+                    name,
+                    judge.rights(self.current_role()).is_superuser(),
+                )?;
+                variables.set(name, text, scope, Moment::AfterQuery)?
+            }
         }
         variables.show(name).map(Value::from)
     }
@@ -115,6 +122,9 @@ impl Context<'_> {
         &self,
         relation: Relation,
     ) -> Result<Rc<Rows>, Failure> {
+        if self.session_state.calls.are_confined() {
+            return Err(crate::execute::routine::confined::not_immutable().into());
+        }
         let rows = match relation.source() {
             Source::Catalog(compute) => {
                 let catalog = &self

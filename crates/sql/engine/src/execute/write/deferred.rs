@@ -14,7 +14,7 @@ use types::SqlError;
 
 use crate::execute::memory::Share;
 use crate::execute::trigger::Firing;
-use crate::execute::{Context, Executor, Parameters, Run};
+use crate::execute::{Context, Executor, Run};
 use crate::{Charge, CommandTag, Failure, SessionState};
 
 /// Cheap to clone, for a savepoint.
@@ -108,7 +108,7 @@ impl Executor {
         // A trigger may put off more.
         while session_state.deferred.borrow().has_checks() {
             let plan_context = PlanContext::new(&self.names(session_state, txn).await?.catalog);
-            let run = Run::new(&plan_context.into(), &Parameters::default(), txn);
+            let run = Run::for_upkeep(plan_context, txn);
             let cx = Context::new(self, session_state, &run, txn);
             let (links, firings) = cx.take_deferred();
             cx.check(links).await?;
@@ -125,11 +125,7 @@ impl Executor {
     ) -> Result<CommandTag, Failure> {
         let names = self.names(session_state, txn).await?;
         let constraints = binder::constraints_to_set(set, &names)?;
-        let run = Run::new(
-            &PlanContext::new(&names.catalog).into(),
-            &Parameters::default(),
-            txn,
-        );
+        let run = Run::for_upkeep(PlanContext::new(&names.catalog), txn);
         let cx = Context::new(self, session_state, &run, txn);
         cx.retime(constraints.as_deref(), set.timing).await?;
         Ok(CommandTag::Plain("SET CONSTRAINTS"))

@@ -5,7 +5,6 @@
 
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::mem;
-use std::rc::Rc;
 use std::slice::from_ref;
 
 use base::{HashMap, HashSet, Key};
@@ -16,7 +15,7 @@ use types::{SqlError, SqlState, Value, key};
 
 use super::cascade::{ActionOrder, is_chain};
 use crate::Failure;
-use crate::execute::{Context, Parameters, Row, Run, Stream};
+use crate::execute::{Context, Row, Run, Stream};
 use crate::interface::Nowhere;
 
 /// The most parents whose children one statement looks for.
@@ -101,8 +100,9 @@ impl Context<'_> {
 
     /// The child's defaults and checks are its owner's code, and so run with its owner's rights.
     async fn carry_out(&self, departures: &[Departure]) -> Result<(), Failure> {
-        let (write, plan_context) =
-            planner::lone_write(planner::action(departures), &self.run.catalog)?;
+        let action = planner::action(departures);
+        let deletes = matches!(action.kind, binder::WriteKind::Delete(_));
+        let (write, plan_context) = planner::lone_write(action, &self.run.catalog)?;
         // As in PostgreSQL, a routine that runs for one parent's child may change those of the next.
         if plan_context.reentry.is_between_rows && departures.len() > 1 && !is_chain(departures) {
             for departure in departures {
@@ -116,6 +116,14 @@ impl Context<'_> {
         run.definer = Some(today.table(child.oid).unwrap_or(child).owner);
         let mut txn = self.txn().await;
         let inner = Context::new(self.executor, self.session_state, &run, &mut txn);
+        if !deletes {
+            let assigned = &departures[0].link.reference.key.columns;
+            for routine in run.catalog.routines_run_by_write(child, Some(assigned)) {
+                inner
+                    .services()
+                    .require(catalog::Privileges::EXECUTE, routine)?;
+            }
+        }
         run.triggers.swap(&self.run.triggers);
         let _frame = self.session_state.calls.enter_action(child.id);
         inner.write(&write, &run.parameters, &mut Nowhere).await?;
@@ -254,11 +262,7 @@ impl Context<'_> {
 
     /// For a statement that sees all that this one has written.
     async fn run_inside(&self, plan_context: PlanContext) -> Run {
-        Run::new(
-            &Rc::new(plan_context),
-            &Parameters::default(),
-            *self.txn().await,
-        )
+        Run::for_upkeep(plan_context, *self.txn().await)
     }
 }
 

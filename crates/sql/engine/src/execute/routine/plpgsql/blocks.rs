@@ -4,6 +4,7 @@ use parser::ast::plpgsql::{Block, Handler};
 use types::{SqlState, Type};
 
 use super::{Flow, Interpreter};
+use crate::execute::routine::confined::is_breach;
 use crate::session::Undo;
 use crate::{Cause, Failure};
 
@@ -54,7 +55,8 @@ impl<'i> Interpreter<'i, '_> {
         self.nest.txn.set_savepoint();
         let (handler, failure) = match self.steps(&block.body).await {
             Err(failure)
-                if let Some(handler) = block.handlers.iter().find(|it| catches(it, &failure)) =>
+                if let Some(handler) = block.handlers.iter().find(|it| catches(it, &failure))
+                    && !(session_state.calls.are_confined() && is_breach(&failure.error)) =>
             {
                 (handler, failure)
             }

@@ -1,0 +1,110 @@
+//! A plan whose permit has been judged. Only this module makes one, and nothing else can be run.
+
+use std::ops::Deref;
+use std::rc::Rc;
+
+use coordinator::Transaction;
+use planner::{Plan, Root};
+use types::SqlError;
+
+use super::{Executor, Parameters};
+use crate::authorization::Planned;
+use crate::catalog::Admission;
+use crate::{Failure, SessionState};
+
+/// A plan that its session may now run.
+pub struct Permitted(Rc<Plan>);
+
+impl Deref for Permitted {
+    type Target = Plan;
+
+    fn deref(&self) -> &Plan {
+        &self.0
+    }
+}
+
+impl Permitted {
+    /// For a statement that follows its template.
+    pub fn blind(plan: Rc<Plan>, session_state: &SessionState) -> Result<Self, SqlError> {
+        session_state.authorize_blind(&plan.permit)?;
+        Ok(Self(plan))
+    }
+
+    /// For a statement of a routine that an index or a generated column calls. Its role is the
+    /// routine's owner, who need not be able to log in.
+    pub(super) fn confined(plan: Rc<Plan>, session_state: &SessionState) -> Result<Self, SqlError> {
+        let role = session_state.variables.actor().current;
+        plan.permit.needs().check(role, plan.permit.catalog())?;
+        Ok(Self(plan))
+    }
+
+    /// What suits its data and its parameters better, if anything. That uses the same tables in the
+    /// same catalog, and so needs no admission of its own.
+    pub async fn tailored(
+        &self,
+        executor: &Executor,
+        parameters: &Parameters,
+        session_state: &SessionState,
+    ) -> Result<Option<Self>, SqlError> {
+        let plan = executor.tailored(self, parameters, session_state).await?;
+        Ok(plan.map(Self))
+    }
+
+    pub fn plan(&self) -> &Rc<Plan> {
+        &self.0
+    }
+}
+
+impl Executor {
+    /// For a query that reads from a snapshot which `txn` has left behind. It must be allowed both then and now.
+    pub(super) async fn admit_earlier(
+        &self,
+        plan: Rc<Plan>,
+        session_state: &SessionState,
+        txn: &Transaction,
+    ) -> Result<Permitted, Failure> {
+        (session_state.authorize(&plan.permit, Planned::Earlier, &self.catalogs, txn)).await?;
+        plan.permit.check(plan.permit.catalog())?;
+        Ok(Permitted(plan))
+    }
+
+    /// Sees to it that `session_state` may run `plan`, and that `txn` may write what that writes, waiting
+    /// for the tables if need be. `None` if the statement must be planned again.
+    pub async fn admit(
+        &self,
+        plan: Rc<Plan>,
+        session_state: &SessionState,
+        txn: &mut Transaction,
+    ) -> Result<Option<Permitted>, Failure> {
+        let (catalogs, draft) = (&self.catalogs, &session_state.draft);
+        if session_state.must_hold_to_fence(&plan, txn)
+            && Box::pin(catalogs.hold_to_fence(Some(&plan), session_state, txn)).await?
+                == Admission::PlanAgain
+        {
+            return Ok(None);
+        }
+        (session_state.authorize(&plan.permit, Planned::JustNow, catalogs, txn)).await?;
+        if (session_state.authorize_snapshot(&plan.permit, catalogs, txn)).await?
+            == Admission::PlanAgain
+        {
+            return Ok(None);
+        }
+        let path = session_state.variables.search_path().into();
+        if !plan.written.is_empty() {
+            draft.borrow_mut().rely_on(&plan.permit);
+            for permit in session_state.calls.permits(plan.permit.catalog()) {
+                draft.borrow_mut().rely_on(&permit);
+            }
+        }
+        let intent = session_state.intent(session_state.is_in_block, txn);
+        catalogs.note_holder(draft, txn, intent);
+        if matches!(plan.root, Root::Utility)
+            || catalogs.admit_at_once((&plan, &path), &mut draft.borrow_mut(), txn)
+        {
+            return Ok(Some(Permitted(plan)));
+        }
+        let admission =
+            Box::pin(catalogs.admit(session_state.database_oid, (&plan, path), draft, txn)).await?;
+        Ok((admission == Admission::Granted).then_some(Permitted(plan)))
+    }
+}

@@ -3,12 +3,14 @@
 import contextlib
 import json
 import os
+import shutil
+import signal
 import subprocess
 import time
 
 import psycopg
 from rig import case, expect
-from steps import answer, bank, launcher, until
+from steps import answer, bank, launcher, must, until
 
 
 # While the file that SLOW_DISK names exists, table files are read at 50 MB a second, as from a modest disk that nothing caches.
@@ -214,3 +216,43 @@ def recover_says_what_it_discards_before_and_after(db):
     expect(not any(change["whole"] for change in changes), "part of a commit is called whole")
     said = db.command("recover", "--yes").stdout
     expect(header["discarded_after"] in said and str(file) in said, said)
+
+
+def put_data_folders_back(db, *, idle_seconds):
+    names, copy = ["data-1", "data-2", "data-3"], db.folder.parent / "copy"
+    session = db.session()
+    session("CREATE TABLE payments (id int PRIMARY KEY)")
+    time.sleep(1)
+    for number in range(200):
+        session(f"INSERT INTO payments VALUES ({number})")
+    session.connection.close()
+    time.sleep(idle_seconds)
+    for pid in db.pids.values():
+        os.kill(pid, signal.SIGTERM)
+    while any(node["pid"] for node in db.nodes()):
+        time.sleep(0.2)
+    db.pids.clear()
+    for name in names:
+        shutil.copytree(db.folder / name, copy / name)
+    must(db.start())
+    insist(db, "INSERT INTO payments SELECT generate_series(1000, 1100)")
+    must(db.command("local", "stop"))
+    db.pids.clear()
+    for name in names:
+        db.wipe(name)
+        shutil.copytree(copy / name, db.folder / name)
+    with contextlib.suppress(subprocess.TimeoutExpired):
+        db.command("local", "start", timeout=5)
+    must(db.command("recover", "--yes"))
+    [(count,)] = insist(db, "SELECT count(*) FROM payments")
+    expect(count == 200, f"200 payments were acknowledged before the cluster was stopped and copied, and {count} came back")
+
+
+@case("lost", control=False, coordinators=1)
+def the_folders_of_stopped_data_nodes_bring_back_their_last_commits(db):
+    """Commits of the last quarter second before a gentle stop are discarded, though the copy has them whole.
+
+    `common_moment` (crates/node/src/admin/recover/moment.rs) goes back to the least resolved timestamp. `publish` (crates/txn/shard/src/resolved/publish.rs)
+    logs one only every 250 ms, and a node that stops logs no last one. `recover` does state the time, and writes the rows to its file.
+    """
+    put_data_folders_back(db, idle_seconds=0)

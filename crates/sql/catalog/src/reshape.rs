@@ -1,4 +1,5 @@
-//! Carries a value from one catalog to another, in which a row type within it may have other columns.
+//! Carries a value from one catalog to another, in which a row type within it may have other columns,
+//! and an enum other names for its labels.
 //!
 //! A row holds its fields by place. No stored value outlives a change to its type, but a running
 //! routine's variable does.
@@ -11,7 +12,7 @@ impl Catalog {
     /// `value`, which is of `ty` as `then` has it. A column that has been dropped since goes, and one that
     /// has been added is null. One whose type has changed has no right value, and is an error.
     pub fn reshape(&self, value: &Value, ty: Type, then: &Self) -> Result<Value, SqlError> {
-        if std::ptr::eq(self, then) || !ty.scalar().is_row() {
+        if std::ptr::eq(self, then) || !Self::may_reshape(ty) {
             return Ok(value.clone());
         }
         Ok(match value {
@@ -19,8 +20,50 @@ impl Catalog {
                 .map(array.ty(), |it| self.reshape(it, ty.scalar(), then))?
                 .into(),
             Value::Record(record) => self.reshape_record(record, ty, then)?.into(),
-            other => other.clone(),
+            other => self.relabel(other, ty).unwrap_or_else(|| other.clone()),
         })
+    }
+
+    /// `value`, with its present name for each label in it. `None` if each has that already.
+    pub fn relabel(&self, value: &Value, ty: Type) -> Option<Value> {
+        match value {
+            _ if !Self::may_reshape(ty) => None,
+            Value::Label(held) => {
+                let now = self.user_type(Oid(ty.oid()))?.label_ranked(held.number)?;
+                let (number, name) = (now.rank, now.name.as_str());
+                (*name != *held.name).then(|| {
+                    Value::Label(types::Label {
+                        number,
+                        name: name.into(),
+                    })
+                })
+            }
+            Value::Array(array) => {
+                let renamed = |it: &Value| self.relabel(it, ty.scalar());
+                array.elements().iter().find_map(renamed)?;
+                let all = array.map(array.ty(), |it| {
+                    Ok(renamed(it).unwrap_or_else(|| it.clone()))
+                });
+                Some(all.ok()?.into())
+            }
+            Value::Record(record) => {
+                let held = || record.values().iter().zip(record.fields().iter());
+                held().find_map(|(it, field)| self.relabel(it, field.ty))?;
+                let all = held()
+                    .map(|(it, field)| self.relabel(it, field.ty).unwrap_or_else(|| it.clone()));
+                Some(
+                    Record::new(record.fields().clone(), all.collect())
+                        .ok()?
+                        .into(),
+                )
+            }
+            _ => None,
+        }
+    }
+
+    /// Whether a value of this type may have to change from one catalog to another.
+    pub fn may_reshape(ty: Type) -> bool {
+        ty.scalar().is_row() || matches!(ty.scalar(), Type::Enum(_))
     }
 
     fn reshape_record(&self, record: &Record, ty: Type, then: &Self) -> Result<Record, SqlError> {

@@ -99,8 +99,8 @@ impl Variable {
         }
     }
 
-    fn may_hold_rows(&self) -> bool {
-        self.ty.ty.scalar().is_row() && !self.value.is_null()
+    fn depends_on_catalog(&self) -> bool {
+        Catalog::may_reshape(self.ty.ty) && !self.value.is_null()
     }
 
     /// Its value, for a statement that was planned in `catalog`.
@@ -115,7 +115,7 @@ impl Variable {
 impl Invocation {
     /// For the variables that hold what its caller has given it.
     fn note_catalog(&self, variables: &mut [Variable]) {
-        for variable in variables.iter_mut().filter(|it| it.may_hold_rows()) {
+        for variable in variables.iter_mut().filter(|it| it.depends_on_catalog()) {
             variable.catalog = Some(self.catalog.clone());
         }
     }

@@ -144,8 +144,14 @@ impl Interpreter<'_, '_> {
             }
             _ => (self.variables[slot].value, self.variables[slot].late) = (value, None),
         }
-        if self.variables[slot].may_hold_rows() {
-            self.variables[slot].catalog = Some(Box::pin(self.nest.catalog()).await?);
+        if self.variables[slot].depends_on_catalog() {
+            let catalog = Box::pin(self.nest.catalog()).await?;
+            let variable = &mut self.variables[slot];
+            // A loop or a cursor may have read it before a label was renamed.
+            if let Some(value) = catalog.relabel(&variable.value, variable.ty.ty) {
+                variable.value = value;
+            }
+            variable.catalog = Some(catalog);
         }
         Ok(())
     }

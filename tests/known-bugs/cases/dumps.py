@@ -176,3 +176,27 @@ def a_body_whose_names_were_all_taken_over_means_the_same_once_its_dump_is_loade
     )
     found = [session("SELECT note(t) FROM t") for session in sessions]
     expect(found == [[("(7)6136redtodayt",)]] * 2, f"the original and the copy give {found}")
+
+
+@case("wrong", coordinators=1, control=False)
+def a_dumped_view_keeps_to_a_polymorphic_function_that_has_gained_an_overload(db):
+    """No spelling of the call leads to the polymorphic function any more. journal/definitions-keep-their-meaning.md."""
+    sessions = dumped_and_loaded(
+        db,
+        "CREATE FUNCTION kind(anyelement) RETURNS text LANGUAGE sql AS $$ SELECT 'any' $$",
+        "CREATE VIEW kinds AS SELECT kind(1)",
+        "CREATE FUNCTION kind(int) RETURNS text RETURN 'int'",
+    )
+    expect_alike(sessions, "TABLE kinds")
+
+
+@case("promise", coordinators=1, control=False)
+def a_dump_loads_though_a_later_overload_makes_a_short_call_ambiguous(db):
+    """The view's call leaves out an argument, and is printed so. journal/definitions-keep-their-meaning.md."""
+    sessions = dumped_and_loaded(
+        db,
+        "CREATE FUNCTION fee(a int, b int DEFAULT 2) RETURNS int RETURN a + b",
+        "CREATE VIEW fees AS SELECT fee(1)",
+        "CREATE FUNCTION fee(a int) RETURNS int RETURN 99",
+    )
+    expect_alike(sessions, "TABLE fees")

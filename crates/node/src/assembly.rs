@@ -164,8 +164,7 @@ impl Assembly {
     /// Has the state of the disk reported, and drops whatever is known to be damaged.
     async fn look_after(&self, disk: Option<&Disk>) -> Result<Option<Repairer>, DiskError> {
         let disk = disk.filter(|_| self.config.role != Role::Coordinator);
-        let Some((disk, medium)) = disk.and_then(|it| Some((it.clone(), it.store.medium()?)))
-        else {
+        let Some((disk, medium)) = disk.map(|it| (it.clone(), it.store.medium())) else {
             return Ok(None);
         };
         self.reporter.watch(medium.clone());

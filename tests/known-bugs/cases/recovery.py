@@ -186,11 +186,7 @@ def a_sequence_that_was_set_back_in_the_discarded_span_is_not_behind_the_rows_th
 
 @case("hang", control=False, coordinators=1, seconds=200)
 def a_table_of_wide_rows_can_be_counted_on_a_slow_disk(db):
-    """On a healthy cluster, a count that needs 14 s of reading gets 40001, "a shard has no leader". The same bytes in rows of 100 kB are counted.
-
-    `Walk::committed` (crates/txn/shard/src/verbs/scan.rs) charges a page for the bytes of a row only from 64 KiB, so a page of narrower
-    rows may pass 16 GiB. It outlasts the 8 s of `Scan::TIMEOUT`, is abandoned, and is asked for again from the same key.
-    """
+    """A page of a scan is bounded by the bytes that it passes, so a count may take longer than any one page is allowed."""
     check_count_on_a_slow_disk(db, 35_000, 20_000)
 
 

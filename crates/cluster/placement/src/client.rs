@@ -266,6 +266,7 @@ impl Client {
                 }
                 let is_awaited = !self.map().is_established() || self.map().is_busy(self.0.id);
                 reply.room.into_iter().for_each(|it| self.0.room.set(it));
+                reporter.bulletin().note_cluster_room(self.room());
                 let is_tight = self.room().max(heartbeat.report.room()) > Room::Ample;
                 let pause = if is_awaited || is_tight {
                     EAGER_PAUSE

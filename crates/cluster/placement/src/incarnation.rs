@@ -89,6 +89,7 @@ struct Board {
     gaps_end: AtomicU64,
     wanted: AtomicU64,
     is_disk_filling: AtomicBool,
+    cluster_room: crate::room::SharedRoom,
     hold_warnings: Mutex<Vec<String>>,
 }
 
@@ -128,6 +129,15 @@ impl Bulletin {
     /// Whether this node's own disk is short of room.
     pub fn is_disk_filling(&self) -> bool {
         self.0.is_disk_filling.load(SeqCst)
+    }
+
+    /// How near the cluster's disks are to full, as last heard.
+    pub fn cluster_room(&self) -> crate::Room {
+        self.0.cluster_room.get()
+    }
+
+    pub(crate) fn note_cluster_room(&self, room: crate::Room) {
+        self.0.cluster_room.set_quietly(room);
     }
 
     pub(crate) fn note_disk(&self, disk: Option<crate::Headroom>) {

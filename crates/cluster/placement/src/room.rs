@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicU8, Ordering};
 
 use base::NodeId;
 use serde::{Deserialize, Serialize};
+use storage::Floor;
 
 use crate::{ClusterMap, DiskSpace, Report, Warning};
 
@@ -41,9 +42,13 @@ impl SharedRoom {
             [usize::from(self.0.load(Ordering::Relaxed))]
     }
 
+    pub fn set_quietly(&self, room: Room) {
+        self.0.store(room as u8, Ordering::Relaxed);
+    }
+
     pub fn set(&self, room: Room) {
         let before = self.get();
-        self.0.store(room as u8, Ordering::Relaxed);
+        self.set_quietly(room);
         match (before >= Room::Full, room >= Room::Full) {
             (false, true) => {
                 tracing::warn!("the cluster's disks are nearly full, so it refuses new rows")
@@ -75,14 +80,15 @@ impl Headroom {
     }
 
     /// As it will be with `bytes` more.
-    pub(crate) fn after(mut self, bytes: u64) -> Self {
+    #[must_use]
+    pub fn after(mut self, bytes: u64) -> Self {
         self.space.free_bytes = self.space.free_bytes.saturating_sub(bytes);
         Self::new(self.space, self.stored_bytes.saturating_add(bytes))
     }
 
     pub fn room(self) -> Room {
         match self.space.free_bytes {
-            free if free < self.reserve_bytes / 4 => Room::Exhausted,
+            free if free < Floor::Last.bytes(self.reserve_bytes) => Room::Exhausted,
             free if free < self.reserve_bytes => Room::Full,
             free if free < self.reserve_bytes * 3 => Room::Tight,
             _ => Room::Ample,
@@ -91,7 +97,7 @@ impl Headroom {
 
     /// How much it should give to nodes that have more room.
     pub(crate) fn excess_bytes(self) -> u64 {
-        (self.reserve_bytes / 4 * 5).saturating_sub(self.space.free_bytes)
+        (Floor::Filling.bytes(self.reserve_bytes)).saturating_sub(self.space.free_bytes)
     }
 
     pub(crate) fn warning(self) -> Option<Warning> {

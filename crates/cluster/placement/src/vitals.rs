@@ -27,6 +27,8 @@ pub struct Warning {
 impl Report {
     pub(crate) fn add_state_of(&mut self, medium: &dyn Medium) {
         (self.vitals.disk, self.vitals.damage) = (medium.space(), medium.damage());
+        let reserve_bytes = self.headroom().map_or(0, |it| it.reserve_bytes);
+        medium.account().set_reserve(reserve_bytes);
         let of_room = self.headroom().and_then(|it| it.warning());
         let of_damage = self.vitals.damage.is_some().then(|| Warning {
             text: "has a damaged file, which it replaces once the other copies are up and sound"

@@ -6,7 +6,7 @@ use base::{Generation, Host, KeySpan, Slot, TableId, Timestamp};
 use coordinator::Coordinator;
 use futures_util::future::join_all;
 use placement::messages::{AskIncarnation, TIMEOUT};
-use placement::{ClusterMap, Incarnation, Unavailable};
+use placement::{ClusterMap, Incarnation, Room, Survey, Unavailable};
 use protocol::{Export, Router, ToShard};
 use rpc::{CallError, Links};
 
@@ -38,6 +38,12 @@ pub enum AccessError {
 impl Access {
     pub fn map(&self) -> Rc<ClusterMap> {
         self.placement.map()
+    }
+
+    /// How near the cluster's disks are to full. A command sends no heartbeats, whose answers would say.
+    pub async fn room(&self) -> Result<Room, Unavailable> {
+        let survey = Survey::take(&self.links, &self.map().oracles()).await?;
+        Ok(survey.status().room)
     }
 
     /// What forced recoveries have decided, up to that of `generation` at least.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use base::{ShardId, Slot, SlotRange};
 use placement::messages::Divide;
-use placement::{ClusterMap, Role, Standing, Unavailable};
+use placement::{ClusterMap, Role, Room, Standing, Survey, Unavailable};
 
 use super::Admin;
 
@@ -34,6 +34,11 @@ pub enum SplitError {
          hint: it must not be splitting already, and its child needs a different active node for each copy"
     )]
     Refused(ShardId),
+    #[error(
+        "{0} has no room on its disk for the rows that the split would copy\n\
+         hint: make room, or name nodes that have some with --onto"
+    )]
+    NoRoom(String),
     #[error("the cluster map has no leader\nhint: `ledgerline status` says what it waits for")]
     NoLeader,
     #[error("the split was called off, since a node that it needed is lost or draining")]
@@ -47,8 +52,9 @@ impl Admin {
         if !survey.is_conclusive() {
             return Err(SplitError::NoLeader);
         }
-        let map = survey.map.ok_or(SplitError::NoSuchShard(order.shard))?;
-        let request = resolve(order, &map)?;
+        let map = (survey.map.as_ref()).ok_or(SplitError::NoSuchShard(order.shard))?;
+        let request = resolve(order, map)?;
+        check_room(&request, map, &survey)?;
         let answer = self.ask_leader(&survey.oracles, &request, Duration::ZERO);
         let child = answer.await.ok_or(SplitError::NoLeader)?;
         child.ok_or(SplitError::Refused(order.shard))
@@ -90,4 +96,29 @@ fn resolve(order: &SplitOrder, map: &ClusterMap) -> Result<Divide, SplitError> {
             false => order.onto.iter().map(find).collect::<Result<_, _>>()?,
         },
     })
+}
+
+/// A child's rows are written anew. They must fit above each node's reserve, with those of the splits
+/// that are under way.
+fn check_room(request: &Divide, map: &ClusterMap, survey: &Survey) -> Result<(), SplitError> {
+    let width = |slots: SlotRange| f64::from(slots.last.0 - slots.first.0) + 1.0;
+    let shards = survey.status().shards;
+    let share_bytes = |parent, slots| {
+        let parent = shards.iter().find(|it| it.id == parent);
+        parent.map_or(0, |it| {
+            (it.bytes as f64 * width(slots) / width(it.slots)) as u64
+        })
+    };
+    for node in request.replicas.iter().map(|&it| map.node(it)) {
+        let arriving = (map.splits().iter()).filter(|it| it.child.replicas.contains(&node.id));
+        let arriving_bytes: u64 = arriving
+            .map(|it| share_bytes(it.parent, it.child.slots))
+            .sum();
+        let bytes = arriving_bytes + share_bytes(request.parent, request.slots);
+        let headroom = survey.of(node).and_then(|it| it.headroom());
+        if headroom.is_some_and(|it| it.after(bytes).room() >= Room::Full) {
+            return Err(SplitError::NoRoom(node.name.clone()));
+        }
+    }
+    Ok(())
 }

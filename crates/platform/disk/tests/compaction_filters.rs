@@ -107,6 +107,26 @@ fn a_quiet_store_gives_back_the_room_of_one_groups_garbage() {
 }
 
 #[test]
+fn a_quiet_store_gives_back_the_room_of_deleted_local_keys() {
+    let folder = TempDir::new().unwrap();
+    let disk = disk::open(&Folder::claim(folder.path()).unwrap(), 64 << 20).unwrap();
+    fill_space(&disk, SIFTED, Space::Local, ROWS);
+    let full = table_bytes(folder.path());
+
+    let mut batch = Batch::default();
+    (1..ROWS).for_each(|row| batch.delete(SIFTED, Space::Local, &[&row.to_be_bytes()]));
+    disk.store.write(&batch).unwrap();
+    block_on(disk.store.flush()).unwrap();
+    await_shrinking(folder.path(), full / 10);
+    assert!(
+        disk.store
+            .get(SIFTED, Space::Local, &[0; 4])
+            .unwrap()
+            .is_some()
+    );
+}
+
+#[test]
 fn a_quiet_store_gives_back_the_room_of_a_cleared_group() {
     let folder = TempDir::new().unwrap();
     let disk = disk::open(&Folder::claim(folder.path()).unwrap(), 64 << 20).unwrap();

@@ -183,6 +183,10 @@ impl Store for CachedStore {
         })
     }
 
+    fn medium(&self) -> Rc<dyn storage::Medium> {
+        self.beneath.medium()
+    }
+
     fn flush(&self) -> LocalFuture<'static, Result<(), DiskError>> {
         self.beneath.flush()
     }

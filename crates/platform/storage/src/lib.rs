@@ -5,6 +5,7 @@
 //! whole batches, newest first. Neither ever returns damaged bytes. This crate knows nothing of
 //! what the bytes mean, nor of any real file.
 
+mod account;
 mod compaction_filter;
 mod format_mark;
 mod keys;
@@ -15,6 +16,7 @@ mod store;
 use std::rc::Rc;
 use std::sync::Arc;
 
+pub use account::{Account, Claim, Floor};
 pub use compaction_filter::CompactionFilter;
 pub use format_mark::FormatMark;
 pub use keys::{compare, split_stamp};

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use base::GroupId;
 use serde::{Deserialize, Serialize};
 
-use crate::DiskError;
+use crate::{Account, DiskError, Floor};
 
 /// That of the file system which holds a node's folder.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,7 +32,23 @@ impl Damage {
 }
 
 pub trait Medium {
-    fn space(&self) -> Option<DiskSpace>;
+    /// The file system's space, as it will be once the store has flushed all that it has taken.
+    fn space_once_flushed(&self) -> Option<DiskSpace>;
+
+    fn account(&self) -> &Account;
+
+    /// What is left for new writes, by the [`Account`].
+    fn space(&self) -> Option<DiskSpace> {
+        let mut space = self.space_once_flushed()?;
+        space.free_bytes = (space.free_bytes).saturating_sub(self.account().claimed_bytes());
+        Some(space)
+    }
+
+    /// Whether less than `floor` is left.
+    fn is_below(&self, floor: Floor) -> bool {
+        let floor_bytes = floor.bytes(self.account().reserve_bytes());
+        self.space().is_some_and(|it| it.free_bytes < floor_bytes)
+    }
 
     /// What scrubbing or any other read has found, in this boot or an earlier one.
     fn damage(&self) -> Option<Damage>;

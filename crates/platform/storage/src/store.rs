@@ -163,10 +163,7 @@ pub trait Store: View {
         self.freeze(stretch.group)
     }
 
-    /// `None` if this store is a layer above another.
-    fn medium(&self) -> Option<Rc<dyn crate::Medium>> {
-        None
-    }
+    fn medium(&self) -> Rc<dyn crate::Medium>;
 
     /// Makes every batch written before this call durable.
     fn flush(&self) -> LocalFuture<'static, Result<(), DiskError>>;

@@ -70,6 +70,11 @@ pub enum Error {
          hint: if it was interrupted, run it again"
     )]
     Restoring,
+    #[error(
+        "the cluster's disks are nearly full\n\
+         hint: add data nodes or enlarge the disks, and then run this again"
+    )]
+    NoRoom,
     /// Another try may well succeed.
     #[error(
         "the cluster does not serve: {0}\nhint: see `ledgerline status`, and then run this again"

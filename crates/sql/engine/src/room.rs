@@ -5,7 +5,7 @@
 
 use coordinator::Change;
 use placement::Room;
-use types::{Action, SqlError, SqlState};
+use types::{Action, SqlError};
 
 pub fn check_changes<'a>(
     room: Room,
@@ -26,24 +26,16 @@ pub fn check_changes<'a>(
 }
 
 pub fn check_growth(room: Room) -> Result<(), SqlError> {
-    check_deletion(room)?;
-    refuse_if(
-        room == Room::Full,
-        "Delete rows, drop tables, or add data nodes.",
-    )
+    refuse_from(Room::Full, room)
 }
 
 fn check_deletion(room: Room) -> Result<(), SqlError> {
-    refuse_if(
-        room == Room::Exhausted,
-        "Drop or truncate tables, or add data nodes.",
-    )
+    refuse_from(Room::Exhausted, room)
 }
 
-fn refuse_if(is_refused: bool, hint: &'static str) -> Result<(), SqlError> {
-    let message = "could not write: the cluster's disks are nearly full";
-    match is_refused {
-        true => Err(SqlError::new(SqlState::DISK_FULL, message).with_hint(hint)),
+fn refuse_from(limit: Room, room: Room) -> Result<(), SqlError> {
+    match room >= limit {
+        true => Err(coordinator::disks_are_full(room)),
         false => Ok(()),
     }
 }

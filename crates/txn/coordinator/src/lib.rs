@@ -76,7 +76,7 @@ pub use protocol::Jump;
 pub use protocol::gc::table_tombstone;
 pub use protocol::{
     Aim, Availability, Change, IfHeld, Lock, Mode, Receipt, RowFilter, Search, WriteBasis, Written,
-    move_marker,
+    disks_are_full, move_marker,
 };
 pub use reader::Reader;
 pub use scan::{Order, OwnWrites, Pages, Scan};

@@ -419,3 +419,14 @@ impl Verb for KeepAlive {
     type Answer = ();
     const METHOD: Method = Method::KeepAlive;
 }
+
+/// The error for a write that is refused with only this much `room`.
+pub fn disks_are_full(room: placement::Room) -> types::SqlError {
+    let message = "could not write: the cluster's disks are nearly full";
+    types::SqlError::new(types::SqlState::DISK_FULL, message).with_hint(match room {
+        placement::Room::Exhausted => {
+            "Drop or truncate tables, or add data nodes. A large DELETE may fit in smaller batches."
+        }
+        _ => "Delete rows in batches, drop tables, or add data nodes.",
+    })
+}

@@ -12,7 +12,7 @@ use base::{Host, Instant, ShardId, Signal, SlotRange, Timestamp, codec};
 use futures_lite::future::or;
 use multiraft::{Deposed, Leadership, StateMachine};
 use placement::{ShardReport, Timeline};
-use storage::{Batch, DiskError, View};
+use storage::{Batch, Claim, DiskError, View};
 
 use crate::changes::Readers;
 use crate::gc::Garbage;
@@ -42,6 +42,8 @@ pub struct Replica {
     cleared: Cell<Timestamp>,
     /// How often its state has been read from the store: at first, and after each snapshot.
     loads: Cell<u64>,
+    /// The room on disk that is kept for undoing its open spills.
+    rollback_room: RefCell<Claim>,
 }
 
 /// One term in which this replica leads its group.
@@ -102,6 +104,7 @@ impl Replica {
             is_discarded: Cell::default(),
             cleared: Cell::default(),
             loads: Cell::default(),
+            rollback_room: node.medium.account().open_claim().into(),
         }
     }
 
@@ -238,6 +241,11 @@ impl Replica {
         self.node.store.sift(self.shard.into(), garbage);
     }
 
+    fn claim_room_for_rollbacks(&self) {
+        let bytes = self.state.borrow().spills.borrow().rollback_bytes();
+        self.rollback_room.borrow_mut().resize(bytes);
+    }
+
     fn step_down(&self) {
         self.pause();
         self.leader_term.take();
@@ -253,6 +261,7 @@ impl StateMachine for Machine {
         self.0.state.borrow_mut().load(store)?;
         self.0.loads.update(|count| count + 1);
         self.0.sift();
+        self.0.claim_room_for_rollbacks();
         Ok(())
     }
 
@@ -260,6 +269,7 @@ impl StateMachine for Machine {
         let before = batch.len();
         let applied = self.0.state.borrow_mut().apply(command, batch);
         self.0.node.host.or_halt(applied);
+        self.0.claim_room_for_rollbacks();
         if let Some(leader_term) = &*self.0.leader_term.borrow() {
             leader_term.splitter.note(batch, before);
         }
@@ -333,5 +343,6 @@ impl StateMachine for Machine {
 impl Drop for Machine {
     fn drop(&mut self) {
         self.0.is_discarded.set(true);
+        self.0.rollback_room.take();
     }
 }

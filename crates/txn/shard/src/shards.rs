@@ -8,7 +8,7 @@ use multiraft::{GroupSpec, Replicas};
 use placement::{Bulletin, ClusterMap, ShardInfo, ShardReport};
 use protocol::{BulkLane, Child, Router};
 use rpc::{Links, Server};
-use storage::Store;
+use storage::{Medium, Store};
 use tokio::sync::Semaphore;
 
 use crate::gc::{self, TableTombstones};
@@ -41,6 +41,7 @@ pub struct DataNode {
     pub host: Host,
     pub links: Links,
     pub store: Rc<dyn Store>,
+    pub medium: Rc<dyn Medium>,
     pub replicas: Replicas,
     pub oracle: oracle::Client,
     pub router: Router,
@@ -79,6 +80,7 @@ impl Shards {
         let node = DataNode {
             host: host.clone(),
             links: links.clone(),
+            medium: store.medium(),
             store,
             replicas: replicas.clone(),
             oracle,

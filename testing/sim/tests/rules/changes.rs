@@ -108,6 +108,45 @@ fn a_live_reader_and_a_late_one_get_the_same_whole_transfers() {
 }
 
 #[test]
+fn a_late_reader_catches_up_though_the_disks_have_no_room_to_spare() {
+    // A backlog in memory has one change at a time, or several.
+    for max_tail_bytes in [100, 4000] {
+        let mut settings = Settings::default();
+        (settings.shard.max_tail_bytes, settings.shard.page_bytes) = (max_tail_bytes, 100);
+        settings.shard.page_rows = 2;
+        tell_with(settings, &[], async |bank| {
+            let start = bank.now().await;
+            bank.pay_both(20).await;
+            bank.leave_free(600).await;
+            bank.check_payments(&bank.drain(&mut bank.stream_after(start)).await, 20);
+            assert_eq!(bank.backlog_keys(), 0);
+        });
+    }
+}
+
+#[test]
+fn a_backlog_that_is_being_read_gives_way_when_the_disk_fills() {
+    let mut settings = Settings::default();
+    settings.shard.page_bytes = 10;
+    tell_with(settings, &[], async |bank| {
+        let start = bank.now().await;
+        bank.pay_both(40).await;
+        bank.settled().await;
+        let mut stream = bank.stream_after(start);
+        let mut changes = Vec::new();
+        while changes.is_empty() {
+            changes = stream.next().await.unwrap().changes;
+        }
+        assert!(bank.backlog_keys() > 0);
+        bank.leave_free(600).await;
+        bank.sim.sleep(30 * SECOND).await;
+        assert_eq!(bank.backlog_keys(), 0);
+        changes.extend(bank.drain(&mut stream).await);
+        bank.check_payments(&changes, 40);
+    });
+}
+
+#[test]
 fn a_reader_that_keeps_up_has_no_shard_walked_even_after_a_failover() {
     tell_catching(&[], async |bank| {
         let (_, mut stream) = bank.live_stream().await;

@@ -1,6 +1,6 @@
 //! The room on a drive and its rot, both of which are whatever a test says.
 
-use storage::{Damage, DiskError, DiskSpace, Medium};
+use storage::{Account, Damage, DiskError, DiskSpace, Medium};
 
 use super::{DiskFault, Drive, Handle};
 
@@ -33,7 +33,11 @@ impl Drive {
 }
 
 impl Medium for Handle {
-    fn space(&self) -> Option<DiskSpace> {
+    fn account(&self) -> &Account {
+        &self.account
+    }
+
+    fn space_once_flushed(&self) -> Option<DiskSpace> {
         Some(DiskSpace {
             free_bytes: self.device.free_bytes.get()?,
             total_bytes: TOTAL_BYTES,

@@ -134,6 +134,7 @@ impl Drive {
     pub(crate) fn open(&self) -> Disk {
         self.0.in_use.set(true);
         let handle = Rc::new(Handle {
+            account: storage::Account::default(),
             device: self.0.clone(),
             life: self.0.life.get(),
         });
@@ -287,6 +288,7 @@ impl Drive {
 struct Handle {
     device: Rc<Device>,
     life: u64,
+    account: storage::Account,
 }
 
 impl Handle {

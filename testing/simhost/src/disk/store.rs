@@ -251,8 +251,8 @@ impl Store for Handle {
         Ok(())
     }
 
-    fn medium(&self) -> Option<Rc<dyn storage::Medium>> {
-        Some(Rc::new(self.clone()))
+    fn medium(&self) -> Rc<dyn storage::Medium> {
+        Rc::new(self.clone())
     }
 
     fn has_room(&self) -> bool {

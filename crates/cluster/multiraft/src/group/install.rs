@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use base::{GroupId, codec};
 use raft::{INVALID_ID, StateRole, eraftpb};
-use storage::{Batch, CompactionFilter, DiskError, Space, Store};
+use storage::{Batch, CompactionFilter, DiskError, Floor, Space, Store};
 
 use super::apply::{Contents, Mark};
 use super::{Group, Writes};
@@ -29,6 +29,8 @@ pub struct Installer {
     part: Option<(Nonce, Bookmark)>,
     permit: Option<Permit>,
     silent_ticks: u32,
+    /// Whether the last page was turned away for lack of room on the disk.
+    lacks_room: bool,
 }
 
 impl Installer {
@@ -41,6 +43,7 @@ impl Installer {
             part: part.map(|it| codec::decode(&it)).transpose()?,
             permit: None,
             silent_ticks: 0,
+            lacks_room: false,
         })
     }
 
@@ -114,12 +117,28 @@ impl Group {
         if page.after != bookmark.digest && !base::planted!("skip-lost-pages") {
             return Receipt::AskAgain;
         }
+        // The first page is always taken, since it frees the room of the copy that it replaces.
+        if !is_first && self.must_wait_for_room() {
+            return Receipt::AskAgain;
+        }
         if is_first {
             keep_all(&*self.context.disk.store, self.id);
             clear_contents(self.id, &mut writes.store);
             self.contents = Contents::Useless;
         }
         self.store_page(chunk, page, writes)
+    }
+
+    /// A shard does without one copy for a while, but a full disk would halt all of this node's.
+    fn must_wait_for_room(&mut self) -> bool {
+        let store = &self.context.disk.store;
+        let lacks_room = self.id.shard().is_some() && store.medium().is_below(Floor::Last);
+        if !std::mem::replace(&mut self.installer.lacks_room, lacks_room) && lacks_room {
+            tracing::warn!(of = self.id.name(), "a snapshot waits for room on the disk");
+            // The old copy's files go only once its clearing is flushed. If that fails, so does the next write.
+            drop(store.flush());
+        }
+        lacks_room
     }
 
     fn hold_permit(&mut self, label: &Label) -> bool {

@@ -27,15 +27,17 @@ impl CompactionFilters {
 
     /// The compaction filters as they are now.
     pub fn filter(&self, space: Space) -> Filter {
-        let by_group = self.by_group().clone();
+        let by_group = match Space::REPLICATED.contains(&space) {
+            true => self.by_group().clone(),
+            false => ByGroup::new(),
+        };
         Filter { space, by_group }
     }
 
-    /// Adds the filter to the options of a space's column family.
+    /// Adds the filter to the options of a space's column family. Even one that drops nothing has
+    /// RocksDB rewrite the bottom level when the sifter asks.
     pub fn fit(&self, family: Family, mut options: Options) -> Options {
-        if let Family::Space(space) = family
-            && Space::REPLICATED.contains(&space)
-        {
+        if let Family::Space(space) = family {
             options.set_compaction_filter_factory(Factory(self.clone(), space));
         }
         options

@@ -11,14 +11,20 @@ use std::{fs, io, thread};
 
 use base::GroupId;
 use rocksdb::LiveFile;
-use storage::{Damage, DiskError, DiskSpace, Medium, Space};
+use storage::{Account, Damage, DiskError, DiskSpace, Medium, Space};
 
+use super::backlog::Backlog;
 use super::database::Database;
 use super::key::Family;
 use crate::failure::failure;
 use crate::folder::sync;
 
-pub struct StoreFolder(pub Arc<Database>);
+#[derive(Clone)]
+pub struct StoreFolder {
+    pub(super) database: Arc<Database>,
+    pub(super) backlog: Arc<Backlog>,
+    pub(super) account: Account,
+}
 
 fn aside(store: &Path) -> PathBuf {
     store.with_extension("damaged")
@@ -34,29 +40,39 @@ impl StoreFolder {
     fn pause_compaction(&self, is_paused: bool) -> Result<(), DiskError> {
         let setting = [("disable_auto_compactions", &*is_paused.to_string())];
         Space::REPLICATED.into_iter().try_for_each(|space| {
-            let family = self.0.family(Family::Space(space));
-            self.0
-                .checked(self.0.rocks.set_options_cf(family, &setting))
+            let family = self.database.family(Family::Space(space));
+            self.database
+                .checked(self.database.rocks.set_options_cf(family, &setting))
         })
     }
 
     fn damaged_file(&self) -> Option<LiveFile> {
-        let (error, files) = (self.0.damage.text()?, self.0.rocks.live_files().ok()?);
+        let (error, files) = (
+            self.database.damage.text()?,
+            self.database.rocks.live_files().ok()?,
+        );
         files.into_iter().find(|it| error.contains(&it.name))
     }
 }
 
 impl Medium for StoreFolder {
-    fn space(&self) -> Option<DiskSpace> {
-        let found = rustix::fs::statvfs(self.0.path()).ok()?;
+    fn account(&self) -> &Account {
+        &self.account
+    }
+
+    fn space_once_flushed(&self) -> Option<DiskSpace> {
+        // Asked first, so that a flush which ends meanwhile is counted twice rather than not at all.
+        let unflushed_bytes = self.backlog.pressure.unflushed_bytes() as u64;
+        let found = rustix::fs::statvfs(self.database.path()).ok()?;
         Some(DiskSpace {
-            free_bytes: found.f_bavail.saturating_mul(found.f_frsize),
+            free_bytes: (found.f_bavail.saturating_mul(found.f_frsize))
+                .saturating_sub(unflushed_bytes),
             total_bytes: found.f_blocks.saturating_mul(found.f_frsize),
         })
     }
 
     fn damage(&self) -> Option<Damage> {
-        self.0.damage.text()?;
+        self.database.damage.text()?;
         let groups = self.damaged_file().and_then(|it| groups_in(&it));
         Some(groups.map_or(Damage::Everything, Damage::Groups))
     }
@@ -66,7 +82,7 @@ impl Medium for StoreFolder {
     }
 
     fn drop_damaged_file(&self) -> Result<(), DiskError> {
-        let database = &self.0;
+        let database = &self.database;
         if let Some(file) = self.damaged_file()
             && let Some(family) = database.rocks.cf_handle(&file.column_family_name)
             && let (Some(first), Some(last)) = (file.start_key, file.end_key)
@@ -81,21 +97,21 @@ impl Medium for StoreFolder {
 
     fn forget_damage(&self) -> Result<(), DiskError> {
         self.pause_compaction(false)?;
-        (self.0.damage.clear()).map_err(|error| failure(self.0.path(), error))
+        (self.database.damage.clear()).map_err(|error| failure(self.database.path(), error))
     }
 
     fn set_aside(&self) -> Result<(), DiskError> {
-        let store = self.0.path();
+        let store = self.database.path();
         let _there_is_seldom_one = fs::remove_dir_all(aside(store));
         set_aside(store).map_err(|error| failure(store, error))
     }
 
     fn has_set_aside(&self) -> bool {
-        aside(self.0.path()).exists()
+        aside(self.database.path()).exists()
     }
 
     fn drop_set_aside(&self) {
-        let path = aside(self.0.path());
+        let path = aside(self.database.path());
         let remove = move || {
             if let Err(error) = fs::remove_dir_all(&path) {
                 tracing::warn!(%error, "cannot remove {}", path.display());

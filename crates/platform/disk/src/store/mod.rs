@@ -13,6 +13,7 @@
 mod backlog;
 mod bulk;
 mod compaction_filters;
+mod compaction_room;
 mod cursor;
 pub mod damage;
 mod database;
@@ -41,7 +42,7 @@ use base::{GroupId, HashMap, LocalFuture, Timestamp};
 use bytes::Bytes;
 use rocksdb::ReadOptions;
 use storage::{
-    Batch, CompactionFilter, DiskError, SharedStore, Space, Store, Stretch, View, Visitor,
+    Account, Batch, CompactionFilter, DiskError, SharedStore, Space, Store, Stretch, View, Visitor,
 };
 
 use self::backlog::{Backlog, Layers, Recent, SharedRecent};
@@ -49,6 +50,7 @@ use self::database::Database;
 use self::frozen::Frozen;
 use self::intake::Intake;
 use self::key::Prefix;
+use self::medium::StoreFolder;
 use self::options::Tuning;
 use self::patrol::Patrol;
 use self::run::{Size, Update};
@@ -67,9 +69,10 @@ pub struct RocksStore {
 struct Shared {
     database: Arc<Database>,
     backlog: Arc<Backlog>,
+    folder: StoreFolder,
     merger: Worker<(SharedRecent, Space)>,
     flusher: Worker<()>,
-    _patrols: [Patrol; 2],
+    _patrols: [Patrol; 3],
     /// Kept, so that each read need not allocate its own.
     read_options: ReadOptions,
 }
@@ -79,6 +82,7 @@ impl RocksStore {
         let (tuning, failed) = (Tuning::new(memory_bytes), |error| failure(path, error));
         let (database, flush_bytes) =
             (Arc::new(Database::open(path, &tuning)?), tuning.flush_bytes);
+        let level_bytes = tuning.first_level_bytes();
         let intake = Intake::open(path, database.clone(), tuning)?;
         let backlog = Arc::new(Backlog::new(flush_bytes, intake.manifest.groups.clone()));
         let (sifted, scrubbed, reaper) =
@@ -89,13 +93,27 @@ impl RocksStore {
         let scrubber = Patrol::start("scrubber", move |pause| {
             scrubber::go_round(&scrubbed, pause)
         });
+        let folder = StoreFolder {
+            database: database.clone(),
+            backlog: backlog.clone(),
+            account: Account::default(),
+        };
+        let sized = folder.clone();
+        let sizer = Patrol::start("compaction-room", move |pause| {
+            compaction_room::go_round(&sized, level_bytes, pause)
+        });
         Ok(Self::new(Arc::new(Shared {
-            _patrols: [sifter.map_err(failed)?, scrubber.map_err(failed)?],
+            _patrols: [
+                sifter.map_err(failed)?,
+                scrubber.map_err(failed)?,
+                sizer.map_err(failed)?,
+            ],
             merger: Worker::start("merge", Merger(backlog.clone())).map_err(failed)?,
             flusher: Worker::start("flush", Flusher(backlog.clone(), intake, log))
                 .map_err(failed)?,
             database,
             backlog,
+            folder,
             read_options: ReadOptions::default(),
         })))
     }
@@ -216,8 +234,8 @@ impl Store for RocksStore {
         Box::new(self.frozen(group, &Space::ALL))
     }
 
-    fn medium(&self) -> Option<Rc<dyn storage::Medium>> {
-        Some(Rc::new(medium::StoreFolder(self.shared.database.clone())))
+    fn medium(&self) -> Rc<dyn storage::Medium> {
+        Rc::new(self.shared.folder.clone())
     }
 
     fn flush(&self) -> LocalFuture<'static, Result<(), DiskError>> {

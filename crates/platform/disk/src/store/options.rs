@@ -50,6 +50,11 @@ impl Tuning {
         }
     }
 
+    /// While the disk has plenty of room.
+    pub fn first_level_bytes(&self) -> u64 {
+        (FLUSHES_IN_THE_FIRST_LEVEL * self.flush_bytes).max(MIN_FIRST_LEVEL_BYTES) as u64
+    }
+
     pub fn database(&self) -> Options {
         let mut options = Options::default();
         options.create_if_missing(true);
@@ -76,9 +81,7 @@ impl Tuning {
             }
             _ => FILES_IN_A_COMPACTION,
         });
-        let level_bytes =
-            (FLUSHES_IN_THE_FIRST_LEVEL * self.flush_bytes).max(MIN_FIRST_LEVEL_BYTES);
-        options.set_max_bytes_for_level_base(level_bytes as u64);
+        options.set_max_bytes_for_level_base(self.first_level_bytes());
         // It is never filled. But a fresh file that is much larger has no filter pinned in memory.
         options.set_write_buffer_size(MAX_FLUSH_BYTES);
         // The first few gigabytes are rewritten too often to be worth compressing.

@@ -111,6 +111,12 @@ impl Pressure {
         self.flush_ended.notify_all();
     }
 
+    /// What has gathered, and all of any flush that is under way.
+    pub fn unflushed_bytes(&self) -> usize {
+        let state = self.state.lock();
+        state.recent.plus(state.flushing.unwrap_or_default()).bytes
+    }
+
     pub fn has_room(&self) -> bool {
         !self.is_behind(&self.state.lock(), FLUSHES_TO_PAUSE)
     }
@@ -143,6 +149,18 @@ mod tests {
         let (key, row) = (b"key", vec![0; bytes]);
         let value = Some(&row[..]);
         Update { key, value }.size()
+    }
+
+    #[test]
+    fn a_write_counts_against_the_disk_until_its_flush_has_ended() {
+        let (pressure, row) = (Pressure::new(3 << 20), size_of_row(1000));
+        assert!(!pressure.note_write(row));
+        assert_eq!(pressure.unflushed_bytes(), row.bytes);
+        pressure.begin_flush();
+        assert!(!pressure.note_write(row));
+        assert_eq!(pressure.unflushed_bytes(), 2 * row.bytes);
+        pressure.end_flush(Ok(()));
+        assert_eq!(pressure.unflushed_bytes(), row.bytes);
     }
 
     #[test]

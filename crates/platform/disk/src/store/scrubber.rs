@@ -132,7 +132,7 @@ mod tests {
         let (folder, group) = (tempfile::tempdir().unwrap(), GroupId(21));
         rot(folder.path(), [20, 22, 21]);
         let store = open(folder.path());
-        let medium = store.medium().unwrap();
+        let medium = store.medium();
         assert_eq!(medium.damage(), Some(Damage::Groups(group..=group)));
         medium.isolate_damage().unwrap();
         save(&store, |batch| batch.clear_space(group, Space::Latest));
@@ -153,11 +153,11 @@ mod tests {
     fn a_rotten_file_at_level_zero_costs_the_whole_store_which_is_kept_aside() {
         let folder = tempfile::tempdir().unwrap();
         rot(folder.path(), [20, 20, 20]);
-        let medium = open(folder.path()).medium().unwrap();
+        let medium = open(folder.path()).medium();
         assert_eq!(medium.damage(), Some(Damage::Everything));
         medium.set_aside().unwrap();
         drop(medium);
-        let medium = open(folder.path()).medium().unwrap();
+        let medium = open(folder.path()).medium();
         assert!(medium.damage().is_none() && medium.has_set_aside());
     }
 }

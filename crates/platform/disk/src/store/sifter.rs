@@ -54,7 +54,7 @@ pub fn go_round(database: &Database, reaper: &Reaper, is_open_after: impl Fn(Dur
         if began - ended < took * if is_quiet { 1 } else { BUSY_REST_RATIO } {
             continue;
         }
-        for space in Space::REPLICATED {
+        for space in Space::ALL {
             let survey = Survey {
                 rocks: &database.rocks,
                 family: database.family(Family::Space(space)),

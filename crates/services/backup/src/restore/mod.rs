@@ -17,7 +17,9 @@ use std::time::Duration;
 use base::{Key, Timestamp};
 use bytes::Bytes;
 use coordinator::Change;
+use futures_util::future::select;
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
+use placement::Room;
 
 use self::claim::Claim;
 use crate::format::{Chunk, Entry};
@@ -28,6 +30,10 @@ use crate::{Contents, Error, Job, Manifest, Progress, check, read_manifest};
 const MAX_TABLES_IN_A_BATCH: usize = 64;
 
 const MAX_LAG: Duration = Duration::from_secs(10);
+
+/// The pauses between looks at the cluster's disks.
+const AMPLE_ROOM_PAUSE: Duration = Duration::from_secs(1);
+const TIGHT_ROOM_PAUSE: Duration = Duration::from_millis(100);
 
 type Changes = Vec<(Key, Change)>;
 
@@ -49,9 +55,28 @@ impl Job<'_> {
                 .map_err(|it| it.error)?;
             txn.commit().await?;
         }
-        self.write_rows(&claim, &contents).await?;
+        self.while_there_is_room(self.write_rows(&claim, &contents))
+            .await?;
         claim.finish(&contents.image).await?;
         Ok(contents)
+    }
+
+    /// Gives `work` up at the point at which a client's `INSERT` would be refused.
+    async fn while_there_is_room(
+        &self,
+        work: impl Future<Output = Result<(), Error>>,
+    ) -> Result<(), Error> {
+        let watch = async {
+            loop {
+                let pause = match self.cluster.room().await {
+                    Ok(Room::Full | Room::Exhausted) => return Err(Error::NoRoom),
+                    Ok(Room::Ample) => AMPLE_ROOM_PAUSE,
+                    Ok(Room::Tight) | Err(_) => TIGHT_ROOM_PAUSE,
+                };
+                self.cluster.host.sleep(pause).await;
+            }
+        };
+        select(pin!(watch), pin!(work)).await.factor_first().0
     }
 
     /// A moment that has only just passed may be on its way from a follower.

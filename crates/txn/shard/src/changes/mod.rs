@@ -13,6 +13,7 @@
 //! TiKV's incremental scan and CockroachDB's catch-up scan do the same, but leave the sorting to the reader.
 
 mod backlog;
+mod earliest;
 mod page;
 mod read;
 

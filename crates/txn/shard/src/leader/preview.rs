@@ -15,7 +15,7 @@ use storage::{DiskError, Space};
 
 use super::Leader;
 use crate::locks::ReleaseWatcher;
-use crate::mvcc::versions::{Version, Versions};
+use crate::mvcc::versions::{MAX_PASSED_BYTES, Version, Versions};
 
 /// The pass ends once it has met this many rows for each that is wanted.
 const MAX_ROWS_FOR_EACH: usize = 4;
@@ -92,13 +92,16 @@ fn read(
 ) -> Result<Vec<Option<Version>>, DiskError> {
     let end = [keys[keys.len() - 1].as_bytes(), &[0]].concat();
     let (mut found, mut bytes, mut met) = (Vec::with_capacity(keys.len()), 0, 0);
-    let mut is_whole = true;
+    let (mut is_whole, mut passed_bytes) = (true, 0);
     let mut visit = |key: &[u8], stored: &[u8]| {
         while keys[found.len()].as_bytes() < key {
             found.push(None);
         }
         met += 1;
-        is_whole = met <= MAX_ROWS_FOR_EACH * keys.len() && bytes < max_bytes;
+        is_whole = met <= MAX_ROWS_FOR_EACH * keys.len()
+            && bytes < max_bytes
+            && passed_bytes < MAX_PASSED_BYTES;
+        passed_bytes += key.len() + stored.len();
         if is_whole && keys[found.len()].as_bytes() == key {
             // One that is damaged is left for the lookup to report.
             let version = Version::decode(&Bytes::copy_from_slice(stored)).ok();

@@ -533,6 +533,12 @@ impl Replicated {
     fn spill(&mut self, txn: TxnId, rows: &[LoggedWrite], batch: &mut Batch) {
         for (key, write) in rows {
             self.store(key, write, txn.start(), batch);
+            let old = write.replaces.as_ref();
+            // A row that is spilled again is still put back only once.
+            if old.is_none_or(|it| it.committed != txn.start()) {
+                let old_bytes = old.and_then(|it| it.row).map_or(0, <[u8]>::len);
+                self.spills.borrow_mut().owe(txn, key, old_bytes);
+            }
         }
         let keys = rows.iter().map(|(key, _)| key);
         self.spills.borrow_mut().cover(self.group, txn, keys, batch);

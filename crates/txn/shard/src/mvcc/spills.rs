@@ -26,6 +26,11 @@ use super::versions::{self, Version};
 /// A span's ends keep no more of a key, so that a list of spans stays short enough to log.
 const MAX_SPAN_END_BYTES: usize = 128;
 
+/// What the store and the log each add to a row that is put back, apart from its key.
+const UNDO_OVERHEAD_BYTES: usize = 64;
+/// A log reuses its files, so one shard's rollback makes it grow by no more than about this.
+const MAX_LOG_GROWTH_BYTES: u64 = 512 << 20;
+
 /// The transactions whose starts stand on a shard's versions. Every change is also put in the store
 /// at once, and says how things are rather than how they change, so that it bears repeating.
 #[derive(Default)]
@@ -35,6 +40,9 @@ pub struct Spills {
     /// Shared with the scans that are under way.
     pub committed: Arc<BTreeMap<TxnId, Timestamp>>,
     pub last_commit: Timestamp,
+    /// What undoing each open one would write to the store. It is not saved, so it leaves out whatever
+    /// was spilled before this replica last loaded its state.
+    undo_bytes: BTreeMap<TxnId, u64>,
 }
 
 /// What the store says of one transaction.
@@ -133,17 +141,32 @@ impl Spills {
         self.set(group, txn, Record::Open(spans), batch);
     }
 
+    /// Notes that undoing `txn` would have to put back this row of `old_bytes`.
+    pub fn owe(&mut self, txn: TxnId, key: &Key, old_bytes: usize) {
+        *self.undo_bytes.entry(txn).or_default() += undo_cost(key, old_bytes);
+    }
+
+    /// The room on disk that it would take to undo all that are open. Their rows go through the log too.
+    pub fn rollback_bytes(&self) -> u64 {
+        let stored_bytes: u64 = self.undo_bytes.values().sum();
+        stored_bytes + stored_bytes.min(MAX_LOG_GROWTH_BYTES)
+    }
+
     pub fn commit(&mut self, group: GroupId, txn: TxnId, at: Timestamp, batch: &mut Batch) {
         self.set(group, txn, Record::Committed(at), batch);
     }
 
     pub fn undo(&mut self, group: GroupId, undo: Undo, batch: &mut Batch) {
         let (txn, rest) = (undo.txn, undo.rest);
+        let owed_bytes = self.undo_bytes.entry(txn).or_default();
         for Restoration { key, old, .. } in undo.rows {
+            let old_row = old.as_ref().and_then(|it| it.row.as_deref());
+            *owed_bytes =
+                owed_bytes.saturating_sub(undo_cost(&key, old_row.map_or(0, <[u8]>::len)));
             versions::take_back(group, &key, txn.start(), old, batch);
         }
         if rest.is_empty() {
-            self.open.remove(&txn);
+            self.close(txn);
             batch.delete(group, Space::State, &[&record_key(txn)]);
         } else {
             self.set(group, txn, Record::Open(rest), batch);
@@ -153,6 +176,7 @@ impl Spills {
     /// Drops the records of all that had not committed by `cut`. Their rows must be gone.
     pub fn drop_after(&mut self, group: GroupId, cut: Timestamp, batch: &mut Batch) {
         let late = Arc::make_mut(&mut self.committed).extract_if(.., |_, at| *at > cut);
+        self.undo_bytes.clear();
         let open = std::mem::take(&mut self.open).into_keys();
         for txn in open.chain(late.map(|(txn, _)| txn)) {
             batch.delete(group, Space::State, &[&record_key(txn)]);
@@ -175,7 +199,7 @@ impl Spills {
     ) -> Result<(), Malformed> {
         match (record_of(key).filter(|_| space == Space::State), value) {
             (Some(txn), Some(value)) => self.note(txn, codec::decode::<(TxnId, _)>(value)?.1),
-            (Some(txn), None) => drop(self.open.remove(&txn)),
+            (Some(txn), None) => self.close(txn),
             (None, _) => {}
         }
         Ok(())
@@ -187,16 +211,26 @@ impl Spills {
         self.note(txn, record);
     }
 
+    fn close(&mut self, txn: TxnId) {
+        self.open.remove(&txn);
+        self.undo_bytes.remove(&txn);
+    }
+
     fn note(&mut self, txn: TxnId, record: Record) {
         match record {
             Record::Open(spans) => drop(self.open.insert(txn, spans)),
             Record::Committed(at) => {
-                self.open.remove(&txn);
+                self.close(txn);
                 Arc::make_mut(&mut self.committed).insert(txn, at);
                 self.last_commit = self.last_commit.max(at);
             }
         }
     }
+}
+
+/// A row is put back among the newest versions, and deleted from the history.
+fn undo_cost(key: &Key, old_bytes: usize) -> u64 {
+    (UNDO_OVERHEAD_BYTES + 2 * key.as_bytes().len() + old_bytes) as u64
 }
 
 /// Who committed and when, if this key and value of `Space::State` record a spill's commit.

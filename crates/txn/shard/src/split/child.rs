@@ -6,6 +6,7 @@ use base::SlotRange;
 use protocol::{Refusal, Verb};
 use rpc::Method;
 use serde::{Deserialize, Serialize};
+use storage::Floor;
 
 use crate::machine::Command;
 use crate::machine::handover_state::HandoverState;
@@ -75,6 +76,10 @@ pub async fn receive(
 ) -> Result<bool, Refusal> {
     let end = parcel.from.next();
     if replica.state.borrow().holding.awaits(parcel.from) {
+        // The parent serves meanwhile, and repeats the parcel.
+        if replica.node.medium.is_below(Floor::Last) {
+            return Err(Refusal::AskAgain);
+        }
         leader_term.leadership.set_copying(true);
         leader_term
             .log(&Command::Split(Step::Receive(parcel)))

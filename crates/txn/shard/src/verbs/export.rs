@@ -86,6 +86,8 @@ struct Page {
     unsettled: Vec<Key>,
     unsettled_bytes: usize,
     examined: usize,
+    /// The size of the newest versions that it has read, though it may have left them out.
+    passed_bytes: usize,
 }
 
 impl Capture {
@@ -93,7 +95,10 @@ impl Capture {
         let (mut page, mut next, mut outcome) = (Page::default(), None, Ok(()));
         let mut visit = |key: &[u8], stored: &[u8]| {
             let bytes = page.rows.len() + page.unsettled_bytes;
-            if page.examined >= self.settings.page_rows || bytes > self.settings.page_bytes {
+            if page.examined >= self.settings.page_rows
+                || bytes > self.settings.page_bytes
+                || page.passed_bytes >= versions::MAX_PASSED_BYTES
+            {
                 next = Some(key.to_vec());
                 return Break(());
             }
@@ -121,6 +126,7 @@ impl Capture {
 
     fn add(&self, key: &[u8], stored: &[u8], page: &mut Page) -> Result<(), DiskError> {
         page.examined += 1;
+        page.passed_bytes += key.len() + stored.len();
         // Split-off rows linger until the store's compaction filter comes to them.
         if Key::slot_in(key).is_some_and(|slot| !self.slots.contains(slot))
             || self

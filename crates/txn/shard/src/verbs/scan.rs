@@ -203,6 +203,7 @@ impl Capture {
             in_doubt: Vec::new(),
             in_doubt_bytes: 0,
             rows: 0,
+            passed_bytes: 0,
             effort: Effort::from_now(),
             settings: &self.settings,
             max_reply_bytes: self.max_reply_bytes,
@@ -250,6 +251,8 @@ struct Walk<'a> {
     in_doubt: Vec<InDoubtRow>,
     in_doubt_bytes: usize,
     rows: usize,
+    /// The size of all the versions that it has read, whatever it has selected of them.
+    passed_bytes: usize,
     effort: Effort,
     settings: &'a Settings,
     max_reply_bytes: usize,
@@ -351,6 +354,7 @@ impl Walk<'_> {
             self.inserted_before(Some(key))?;
         }
         self.make_room(key)?;
+        self.passed_bytes += key.len() + stored.len();
         if stored.len() > self.max_bytes {
             return Err(Stop::TooMuch);
         } else if stored.len() >= COSTLY_ROW_BYTES {
@@ -385,6 +389,7 @@ impl Walk<'_> {
             let row = self.versions.earlier_row(key, committed, self.visibility);
             earlier = row.map_err(Stop::Disk)?;
             stored = earlier.as_ref().map(|(at, row)| (*at, &row[..]));
+            self.passed_bytes += stored.map_or(0, |(_, row)| row.len());
         }
         let locked = self.uncommitted.next_if(|(next, _)| next.as_bytes() == key);
         match locked.map(|(_, row)| row.clone()).or(spilled) {
@@ -413,6 +418,7 @@ impl Walk<'_> {
     #[inline]
     fn make_room(&mut self, key: &[u8]) -> Result<(), Stop> {
         let is_full = self.rows >= self.settings.page_rows
+            || self.passed_bytes >= versions::MAX_PASSED_BYTES
             || self.effort.spent() >= PAGE_EFFORT
             || self.selector.size_bytes() + self.in_doubt_bytes >= self.settings.page_bytes;
         if self.selector.is_satisfied() || is_full && self.rows > 0 {

@@ -15,9 +15,12 @@ use protocol::{
     Backdated, Caller, Change, OnConflict, Progress, ReadViews, Refusal, Savepoint, Search, Write,
     WriteBasis, Written, Wrote,
 };
+use storage::Floor;
+use types::Type;
 
 use crate::leader::Leader;
 use crate::locks::participant::{Participant, Stage, WriteStatus};
+use crate::shards::DataNode;
 
 /// A large request lets the node's other work go on after this many rows, or fewer costly ones.
 pub(super) const ROWS_IN_A_TURN: usize = 256;
@@ -163,6 +166,19 @@ fn afford(bytes: usize) -> Result<(), Refusal> {
     effort::memory::afford(bytes).map_err(|fault| Refusal::Sql(fault.into()))
 }
 
+/// Coordinators refuse writes by what they last heard of the disks, and a fast writer can fill one before
+/// they hear more. So once the cluster is full, a leader also keeps users' rows off the last of its own.
+fn check_disk(node: &DataNode, key: &Key, change: &Change) -> Result<(), Refusal> {
+    let is_refused = node.bulletin.cluster_room() >= placement::Room::Full
+        && key.table().0 >= Type::FIRST_FREE_OID.into()
+        && !matches!(change, Change::Lock(_))
+        && node.medium.is_below(Floor::Last);
+    match is_refused {
+        true => Err(protocol::disks_are_full(placement::Room::Exhausted).into()),
+        false => Ok(()),
+    }
+}
+
 impl<'a> Writer<'a> {
     fn new(
         (leader, participant): (&'a Rc<Leader>, &'a Rc<Participant>),
@@ -252,6 +268,7 @@ impl<'a> Writer<'a> {
                     .then_some(())
                     .ok_or(Refusal::Busy);
             }
+            check_disk(&leader.node, &key, &change)?;
             let backdated = self.backdated.filter(|it| {
                 let is_proxys =
                     it.proxy.is_some() && leader.locks.borrow().is_locked_for(participant, &key);

@@ -176,3 +176,25 @@ fn a_slot_stops_a_restore_whose_rows_it_would_never_send() {
         restore(&operator, &repository).await.unwrap();
     });
 }
+
+#[test]
+fn a_restore_stops_at_the_disks_reserve_and_goes_on_once_there_is_room() {
+    let repository = with_cluster(async |_, cluster, operator| {
+        let sql =
+            "CREATE TABLE t (n int PRIMARY KEY); INSERT INTO t SELECT generate_series(1, 100)";
+        client(cluster, sql).await;
+        back_up(&operator).await
+    });
+    with_cluster(async |sim, cluster, operator| {
+        let drives = || cluster.data_nodes.iter().map(|it| it.drive());
+        let restore = || operator.run(&repository, async |job| job.restore(None).await);
+        drives().for_each(|it| it.fill_up_to(400 << 20));
+        sim.sleep(2 * SECOND).await;
+        assert!(matches!(restore().await, Err(Error::NoRoom)));
+        drives().for_each(|it| it.mend());
+        sim.sleep(2 * SECOND).await;
+        restore().await.unwrap();
+        let sum = client(cluster, "SELECT 1").await.execute(SUM).await;
+        assert_eq!(sum.unwrap().integers(), [[5050]]);
+    });
+}

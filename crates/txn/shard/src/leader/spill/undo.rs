@@ -142,15 +142,18 @@ impl<'a> Page<'a> {
             }
         }
         let KeySpan { start, end } = rest.pop().expect("an open spill has a span");
-        let (mut examined, mut result) = (0, Ok(()));
+        let (mut examined, mut passed_bytes, mut result) = (0, 0, Ok(()));
         let mut visit = |key: &[u8], stored: &[u8]| {
-            if examined >= self.settings.page_rows || !self.has_room() || result.is_err() {
+            let has_passed_enough =
+                examined >= self.settings.page_rows || passed_bytes >= versions::MAX_PASSED_BYTES;
+            if has_passed_enough || !self.has_room() || result.is_err() {
                 base::rare!("shard: an undoing takes more than one page");
                 let (start, end) = (key.to_vec(), end.clone());
                 rest.push(KeySpan { start, end });
                 return ControlFlow::Break(());
             }
             examined += 1;
+            passed_bytes += key.len() + stored.len();
             if !taken.contains(key) {
                 result = self.take(key, stored);
             }

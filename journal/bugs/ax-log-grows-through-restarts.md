@@ -1,15 +1,13 @@
-# AX. The log of a node that keeps restarting can fill a small disk
+# AX. The log of a node that kept restarting could fill a small disk
 
-Status: open
+Status: mended
 
-**Found by** a test of power cuts, on a build with features that were never released. It was not seen on 0.4.0, whose log is the same.
+**Found by** a test of power cuts, and again by a test of the log that hung on a busy machine.
 
-**How it showed.** In the 14th round of `./dev power-cut` a data node filled its disk of 1.5 GB, and halted. It had 1.3 GB of log beside a store of 140 MB,
-and had freed no file for two minutes, in which it was restarted every few seconds. No write had been lost in the rounds before.
+**How it showed.** A data node that was restarted every few seconds freed no file of its log for two minutes, filled its disk of 1.5 GB, and halted. No write was lost. `a_purged_file_that_comes_back_as_zeros_is_ignored` reopens its log until entries have been copied forward, and once never ended.
 
-**Likely cause.** One group's old entries keep all later files. raft-engine copies them forward only at the tenth purge that finds them, and counts those in memory.
-A purge follows each 32 MiB that is written, so a node that restarts before it has written about 300 MiB never gets there. Which group held the oldest file was not found out.
+**Cause.** One group's old entries keep all later files. raft-engine copies them forward only once ten purges have found them, and counts those in memory. A purge follows each 32 MiB, so a node that restarted sooner never got there.
 
-**A mend, untried.** Have the engine copy entries forward at once, when the log is far above its bound.
+**Fix.** A boot's first purge makes all of those passes at once. So a node whose log is over its bound may copy entries soon after it starts, and a write that replaces entries waits for that.
 
-**Test.** None shows it reliably.
+**Test.** `log::tests::a_log_that_is_reopened_often_frees_its_files_though_one_group_keeps_old_entries`. Without the fix it keeps 32 files.

@@ -4,7 +4,9 @@ import contextlib
 import http.server
 import os
 import shutil
+import socket
 import stat
+import struct
 import subprocess
 import tempfile
 import threading
@@ -266,3 +268,24 @@ def a_follower_that_was_down_claims_no_moment_that_recover_discarded(db):
 @case("wrong", control=False, data_nodes=5, coordinators=1, seconds=240)
 def a_follower_does_not_go_on_across_recover_keep_later(db):
     expect_no_follower_to_cross_a_recovery(db, "--keep-later")
+
+
+class ResettingCall(BucketCall):
+    def do_PUT(self):
+        if not (self.server.resets and self.path.endswith("/manifest")):
+            return super().do_PUT()
+        self.server.resets -= 1
+        self.rfile.read(int(self.headers["Content-Length"]))
+        self.connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        self.close_connection = True
+        self.rfile.close()
+        self.connection.close()
+
+
+@case("promise", control=False, coordinators=1)
+def a_follower_outlasts_a_reset_of_its_manifests_upload(db):
+    bucket = Bucket()
+    bucket.RequestHandlerClass, bucket.resets = ResettingCall, 1
+    with follower(db, "s3://bucket/one") as process:
+        until(lambda: "following" in process.said() or process.poll() is not None, 60)
+        expect(bucket.resets == 0 and "following" in process.said(), f"it said: {process.said()}")

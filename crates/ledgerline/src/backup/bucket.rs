@@ -2,7 +2,7 @@
 
 use std::cell::Cell;
 use std::error::Error as _;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{io, iter};
 
 use anyhow::ensure;
@@ -38,7 +38,7 @@ impl Bucket {
         let store = |it: AmazonS3Builder| it.build().map(|it| PrefixStore::new(it, prefix.clone()));
         // A store that has never been reached is more likely misnamed than down, so it is not waited for.
         if let Err(error) = store(builder.clone())?.get(&backup::MANIFEST.into()).await
-            && is_unreachable(&error)
+            && fault_of_the_line(&error) == Some(HttpErrorKind::Connect)
         {
             return Err(io::Error::from(error).into());
         }
@@ -103,7 +103,16 @@ impl Bucket {
                 .put_opts(&path, contents.clone().into(), mode.clone().into());
             tokio::time::timeout(patience, put).await
         };
-        self.persist(upload).await.map(drop)
+        // The library repeats no conditional put whose connection broke. Ours may meet its own first attempt.
+        let deadline = Instant::now() + MAX_REFUSING;
+        loop {
+            match self.persist(upload).await {
+                Err(error) if fault_of_the_line(&error).is_some() && Instant::now() < deadline => {
+                    tokio::time::sleep(MAX_PAUSE / 10).await;
+                }
+                outcome => return outcome.map(drop),
+            }
+        }
     }
 }
 
@@ -135,10 +144,10 @@ impl Repository for Bucket {
     }
 }
 
-fn is_unreachable(error: &Error) -> bool {
+fn fault_of_the_line(error: &Error) -> Option<HttpErrorKind> {
     iter::successors(error.source(), |it| (*it).source())
-        .filter_map(|it| it.downcast_ref::<HttpError>())
-        .any(|it| it.kind() == HttpErrorKind::Connect)
+        .find_map(|it| it.downcast_ref::<HttpError>())
+        .map(HttpError::kind)
 }
 
 /// Without keys, `object_store` would ask whatever answers at the machine's metadata address.

@@ -17,6 +17,10 @@ use storage::DiskError;
 use super::Shared;
 use crate::worker::{Work, Worker};
 
+/// The engine copies a long log forward only once ten passes have found it in the way. It counts those in
+/// memory, so a boot's first purge makes them all. A node that kept restarting would otherwise free nothing.
+const PASSES_TO_COPY: usize = 11;
+
 pub struct Purger {
     worker: Worker<()>,
     is_busy: Arc<AtomicBool>,
@@ -25,7 +29,14 @@ pub struct Purger {
 impl Purger {
     pub fn start(shared: Arc<Shared>) -> io::Result<Self> {
         let is_busy = Arc::<AtomicBool>::default();
-        let worker = Worker::start("purge", Purge(shared, is_busy.clone()))?;
+        let worker = Worker::start(
+            "purge",
+            Purge {
+                shared,
+                is_busy: is_busy.clone(),
+                passes: PASSES_TO_COPY,
+            },
+        )?;
         Ok(Self { worker, is_busy })
     }
 
@@ -40,16 +51,28 @@ impl Purger {
     }
 }
 
-struct Purge(Arc<Shared>, Arc<AtomicBool>);
+struct Purge {
+    shared: Arc<Shared>,
+    is_busy: Arc<AtomicBool>,
+    /// The most that the next purge makes.
+    passes: usize,
+}
 
 impl Work for Purge {
     type Request = ();
 
     fn perform(&mut self, requests: &mut dyn Iterator<Item = ()>) -> Result<(), DiskError> {
-        let Self(shared, is_busy) = self;
+        let Self {
+            shared,
+            is_busy,
+            passes,
+        } = self;
         requests.for_each(drop);
         let _only_this = shared.exclude_purge();
-        match shared.engine.purge_expired_files() {
+        let mut passes =
+            (0..std::mem::replace(passes, 1)).map(|_| shared.engine.purge_expired_files());
+        let last = passes.find(|it| !it.as_ref().is_ok_and(|in_the_way| !in_the_way.is_empty()));
+        match last.transpose() {
             Ok(_) => is_busy.store(false, SeqCst),
             Err(error) => shared.files.fail(format!("a purge failed: {error}")),
         }

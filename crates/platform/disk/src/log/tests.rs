@@ -338,6 +338,29 @@ fn purge_often(folder: &TempDir) {
 }
 
 #[test]
+fn a_log_that_is_reopened_often_frees_its_files_though_one_group_keeps_old_entries() {
+    let (folder, busy) = (TempDir::new().unwrap(), GroupId(17));
+    append_singly(&open(&folder).unwrap(), 1..40);
+    for index in 1..60 {
+        let log = open(&folder).unwrap();
+        write(
+            &log,
+            busy,
+            LogChange::Append(entries(8 * index..8 * index + 8, 1)),
+        )
+        .unwrap();
+        write(&log, busy, LogChange::CutBefore(8 * index)).unwrap();
+        close(log);
+    }
+    let files = seal::files(&folder.path().join("log"), Series::Append).unwrap();
+    assert!(files.len() < 10, "{}", files.len());
+    assert_eq!(
+        read_all(&open(&folder).unwrap(), GROUP).unwrap(),
+        entries(1..40, 1)
+    );
+}
+
+#[test]
 fn a_purged_file_that_comes_back_as_zeros_is_ignored() {
     let folder = TempDir::new().unwrap();
     let path = folder.path().join("log");

@@ -116,10 +116,12 @@ mod tests {
             save(&store, |batch| (0..5000).for_each(|key| put(batch, key)));
         }
         scrub(&store).unwrap();
-        let files = store.shared.database.rocks.live_files().unwrap();
-        let of_rows = (files.iter())
-            .filter(|it| it.column_family_name == Family::Space(Space::Latest).name());
-        let newest = of_rows.map(|it| &it.name[1..]).max().unwrap();
+        // RocksDB writes each file at the bottom level once more, under another name.
+        let rocks = &store.shared.database.rocks;
+        rocks.wait_for_compact(&Default::default()).unwrap();
+        let (files, prefix) = (rocks.live_files().unwrap(), groups[2].to_be_bytes());
+        let its = (files.iter()).filter(|it| it.start_key.as_ref().unwrap().starts_with(&prefix));
+        let newest = &its.max_by_key(|it| (-it.level, &it.name)).unwrap().name[1..];
         let path = folder.join("store").join(newest);
         let mut bytes = fs::read(&path).unwrap();
         bytes[2_000_000] ^= 1;

@@ -1,0 +1,1 @@
+# What was checked of 0.4.1

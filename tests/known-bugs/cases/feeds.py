@@ -355,3 +355,175 @@ def a_long_pipeline_is_sent_as_its_transactions_in_their_order(db):
         session("DELETE FROM outbox", "INSERT INTO outbox SELECT generate_series(1, 70)", statement, pipeline)
     sent = session(f"SELECT split_part(data, ']:', 2)::int, xid::text FROM {CHANGES} WHERE data LIKE '%INSERT%'")
     expect([id for id, _ in sent] == list(range(-1, -71, -1)) and len({xid for _, xid in sent}) == 70, f"the feed begins {sent[:9]}")
+
+
+ACCOUNTS = "CREATE TABLE accounts (id int PRIMARY KEY, balance int NOT NULL); INSERT INTO accounts VALUES (1, 100), (2, 100)"
+BALANCES = "SELECT id::text, balance::text FROM accounts ORDER BY id"
+DEBIT, CREDIT = "UPDATE accounts SET balance = balance - 10 WHERE id = 1", "UPDATE accounts SET balance = balance + 10 WHERE id = 2"
+PUBLISH = "CREATE PUBLICATION books FOR TABLE accounts"
+DECODE = "SELECT pg_create_logical_replication_slot('books', 'test_decoding')"
+READ_COMMITTED = "BEGIN ISOLATION LEVEL READ COMMITTED"
+
+
+def expect_sent_or_refused(admin, writer):
+    """A copy that is taken just before the writer's COMMIT is equal to its source after it."""
+    first = admin(BALANCES)
+    state = writer.error("COMMIT")
+    expect(state in (None, "40001"), f"the commit got {state}")
+    copy = follow(first, feed(admin), key=1)
+    expect(copy == admin(BALANCES), f"the source has {admin(BALANCES)}, and the copy {copy}")
+
+
+@case("lost", control=False)
+def a_transfer_is_whole_though_its_publication_was_made_anew(db):
+    """Its debit is logged, and its credit is not."""
+    admin, payer = db.session(), db.session()
+    admin(ACCOUNTS, PUBLISH)
+    open_feed(admin)
+    for begin in "BEGIN", READ_COMMITTED:
+        payer(begin, DEBIT)
+        admin("DROP PUBLICATION books")
+        payer(CREDIT)
+        admin(PUBLISH)
+        expect_sent_or_refused(admin, payer)
+
+
+@case("lost", control=False)
+def a_transfer_commits_and_is_whole_though_its_table_was_first_published_meanwhile(db):
+    """Neither of its writes is logged, so it is sent as its net changes."""
+    admin, payer = db.session(), db.session()
+    admin(ACCOUNTS)
+    payer(READ_COMMITTED, DEBIT)
+    admin(PUBLISH)
+    open_feed(admin)
+    payer(CREDIT, "COMMIT")
+    rows = sorted(new for _, _, new in feed(admin))
+    expect(rows == [("1", "90"), ("2", "110")], f"the feed has {rows}")
+
+
+def transfer_across_a_new_slot(db, first_statement):
+    admin, payer = db.session(), db.session()
+    admin(ACCOUNTS, DECODE)
+    payer(READ_COMMITTED, first_statement, DEBIT)
+    admin("SELECT pg_drop_replication_slot('books')")
+    payer(CREDIT)
+    admin(DECODE)
+    state = payer.error("COMMIT")
+    lines = admin(f"SELECT data FROM {CHANGES} WHERE data ~ 'UPDATE'")
+    expect((state, len(lines)) in [(None, 2), ("40001", 0)], f"the commit got {state}, and the feed has {lines}")
+
+
+@case("lost", control=False)
+def a_transfer_is_whole_though_its_slot_was_made_anew(db):
+    """No table is logged between the two slots."""
+    transfer_across_a_new_slot(db, "SELECT 1")
+
+
+@case("lost", control=False)
+def a_transfer_beside_a_definition_is_whole_though_its_slot_was_made_anew(db):
+    """The catalog at its commit publishes just what the one at its start did."""
+    transfer_across_a_new_slot(db, "CREATE TABLE other (id int)")
+
+
+@case("lost", control=False)
+def a_row_is_sent_though_its_parent_moved_to_a_published_schema_meanwhile(db):
+    """No publication changes, and the partition is published all the same."""
+    admin, writer = db.session(), db.session()
+    admin("CREATE TABLE accounts (id int PRIMARY KEY, balance int) PARTITION BY RANGE (id)")
+    admin("CREATE TABLE low PARTITION OF accounts DEFAULT")
+    admin("CREATE SCHEMA shown", "CREATE PUBLICATION books FOR TABLES IN SCHEMA shown", "SET search_path = shown, public")
+    open_feed(admin)
+    writer(READ_COMMITTED, "CREATE TABLE other (id int)", "INSERT INTO low VALUES (1, 100)")
+    admin("ALTER TABLE accounts SET SCHEMA shown")
+    expect_sent_or_refused(admin, writer)
+
+
+@case("lost", control=False)
+def a_row_is_sent_though_its_table_was_made_before_the_first_publication(db):
+    """The table's definition is logged only with the next one, which is after the row."""
+    admin, writer = db.session(), db.session()
+    open_feed(admin)
+    writer(READ_COMMITTED, "CREATE TABLE entries (id int PRIMARY KEY)")
+    admin("CREATE PUBLICATION books FOR ALL TABLES")
+    state = writer.error("INSERT INTO entries VALUES (1)", "CREATE TABLE other (id int)", "COMMIT")
+    edits = feed(admin)
+    expect((state, edits) in [(None, [("I", None, ("1",))]), ("40001", [])], f"it got {state}, and the feed has {edits}")
+
+
+def add_after_publishing(db, write, id, setup="SELECT 1"):
+    run = db.session()
+    run(ACCOUNTS, "ALTER TABLE accounts ALTER balance SET (reservable = true)", "CREATE PUBLICATION books", setup)
+    open_feed(run)
+    run("BEGIN", write, "ALTER PUBLICATION books ADD TABLE accounts")
+    run(f"UPDATE accounts SET balance = balance + 1 WHERE id = {id}", "COMMIT")
+    edits = feed(run)
+    expect(edits == [("U", None, (str(id), "501"))], f"the balance is 501, and the feed has {edits}")
+
+
+@case("wrong", control=False)
+def an_addition_after_publishing_is_sent_with_the_true_balance(db):
+    """Its transaction's earlier write to the row is not in the log."""
+    add_after_publishing(db, "UPDATE accounts SET balance = 500", 1)
+
+
+@case("wrong", control=False)
+def an_addition_after_publishing_again_is_sent_with_the_true_balance(db):
+    """The earlier write is in the log, for another publication."""
+    add_after_publishing(db, "UPDATE accounts SET balance = 500", 1, "CREATE PUBLICATION other FOR TABLE accounts")
+
+
+@case("hang", control=False)
+def an_addition_after_publishing_finds_a_row_that_its_transaction_inserted(db):
+    """The row has no version from before the commit."""
+    add_after_publishing(db, "INSERT INTO accounts VALUES (3, 500)", 3)
+
+
+def migrate_a_log(db, kind, change, *, on_copy=None, publication="FOR ALL TABLES"):
+    schema, rows = f"CREATE TABLE events (amount int, body {kind})", "INSERT INTO events VALUES (1, '{}'), (100, '[]')"
+    with subscribed(db, schema, rows, publication) as (source, copy):
+        copy(f"ALTER TABLE events {on_copy or change}")
+        source(f"ALTER TABLE events {change}")
+        expect_alike(source, copy, "SELECT events::text FROM events ORDER BY amount")
+
+
+@case("hang")
+def a_subscriber_outlasts_the_same_rewrite_of_a_keyless_log_with_json(db):
+    """It cannot find a row to delete, since json has no equality."""
+    migrate_a_log(db, "json", "ALTER amount TYPE bigint USING amount * 100")
+
+
+@case("hang", control=False)
+def a_subscriber_gets_the_rewritten_rows_of_a_keyless_log_with_json(db):
+    """It has left out the USING."""
+    migrate_a_log(db, "json", "ALTER amount TYPE bigint USING amount * 100", on_copy="ALTER amount TYPE bigint")
+
+
+@case("hang")
+def a_subscriber_that_takes_no_truncations_outlasts_a_rewrite_of_a_keyless_log_with_json(db):
+    """Open: Replay::begin_replacing cannot empty the copy, which stops at the first delete."""
+    publication = "FOR ALL TABLES WITH (publish = 'insert, update, delete')"
+    migrate_a_log(db, "json", "ALTER amount TYPE bigint USING amount * 100", publication=publication)
+
+
+@case("hang", control=False)
+def a_subscriber_outlasts_a_volatile_default_in_a_keyless_log_with_json(db):
+    """Open: RewriteLog sends an update of each row, which the copy cannot find."""
+    migrate_a_log(db, "json", "ADD token uuid DEFAULT gen_random_uuid()", on_copy="ADD token uuid")
+
+
+@case("hang")
+def an_archive_without_deletes_outlasts_a_new_serial_key(db):
+    """Open: Replay::begin_replacing ends the feed with 55000, where PostgreSQL sends nothing."""
+    migrate_a_log(db, "text", "ADD id bigserial PRIMARY KEY", publication="FOR ALL TABLES WITH (publish = 'insert, update')")
+
+
+@case("lost")
+def a_rewrite_of_a_unique_column_keeps_the_copys_own_columns(db):
+    """Open: RewriteLog sends a delete and an insert for any changed unique value, even if no other row takes it."""
+    schema = "CREATE TABLE users (id int PRIMARY KEY, email varchar(50) UNIQUE)"
+    change = "ALTER TABLE users ALTER email TYPE text USING lower(email)"
+    with subscribed(db, schema, "INSERT INTO users VALUES (1, 'Ann')") as (source, copy):
+        copy("ALTER TABLE users ADD score int", "UPDATE users SET score = 7", change)
+        source(change)
+        expect_alike(source, copy, "SELECT id, email FROM users")
+        expect(copy("SELECT score FROM users") == [(7,)], f"the copy has {copy('TABLE users')}")

@@ -84,6 +84,19 @@ impl Record {
         })
     }
 
+    /// The table whose row it changes.
+    pub fn written_table(&self) -> Option<Oid> {
+        match self {
+            Self::Row { table, .. } | Self::Stored { table, .. } | Self::Addition { table, .. } => {
+                Some(*table)
+            }
+            Self::Definition { .. }
+            | Self::Truncation { .. }
+            | Self::Replacement { .. }
+            | Self::Complete => None,
+        }
+    }
+
     pub fn encode(&self) -> Vec<u8> {
         let mut bytes = vec![0; LENGTH_BYTES];
         codec::encode_into(self, &mut bytes);

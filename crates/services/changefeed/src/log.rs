@@ -54,16 +54,10 @@ impl Log {
         self.reader.push(piece);
         while let Some(record) = self.reader.pop()? {
             self.records += 1;
-            match &record {
-                Record::Row { table, .. } => _ = self.tables.insert(*table),
-                Record::Stored { table, key } | Record::Addition { table, key, .. } => {
-                    self.tables.insert(*table);
-                    self.named.entry(key.clone()).or_default().uses += 1;
-                }
-                Record::Complete => self.is_complete = true,
-                Record::Definition { .. }
-                | Record::Truncation { .. }
-                | Record::Replacement { .. } => {}
+            self.tables.extend(record.written_table());
+            self.is_complete |= record == Record::Complete;
+            if let Record::Stored { key, .. } | Record::Addition { key, .. } = &record {
+                self.named.entry(key.clone()).or_default().uses += 1;
             }
             if let Some(kept) = &mut self.kept {
                 kept.push(record);

@@ -231,6 +231,13 @@ impl Relation {
         self.identity == ReplicaIdentity::Full && self.stored.primary_index.is_none()
     }
 
+    /// Whether a PostgreSQL that lacks the values of the `drawn` columns would stop at a delete. With no
+    /// key it compares whole rows, and `json` has no equality.
+    pub fn cannot_be_searched(&self, drawn: &[usize]) -> bool {
+        let has_new_key = self.stored.key.iter().any(|at| drawn.contains(at));
+        (self.is_known_by_all() || has_new_key) && self.columns.iter().any(|it| !it.ty.is_ordered())
+    }
+
     /// Those by which a consumer finds a row, keeps it apart from others, or has it at all.
     pub fn distinguishing_positions(&self) -> impl Iterator<Item = usize> {
         let key = self

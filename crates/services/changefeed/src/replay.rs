@@ -143,6 +143,10 @@ impl<'r, 'a> Replay<'r, 'a> {
             && changed.iter().any(|at| relation.reads(*at))
         {
             relation.check_may_split(self.commit, "it was rewritten with other keys")?;
+            if relation.publishes_truncation() && relation.cannot_be_searched(drawn) {
+                // The deletes still follow, for consumers that pass over truncations, as Debezium does.
+                (self.output).truncate(std::slice::from_ref(&relation), TruncateOptions::default());
+            }
             self.replaced = Some(relation.before_drawing(drawn));
         }
         Ok(())

@@ -3,14 +3,20 @@
 //! A new publication or slot waits for no writer. One that began to write a table before then goes on
 //! without logging it, and a feed gives its net change to each row. If that could hide anything, because
 //! it has both taken and freed keys there, or has changed definitions, it fails as after a conflict.
+//!
+//! So does one whose log has only some of its writes to a table. The exception is a transaction that
+//! changes definitions: it may leave out each write that those kept from being published.
 
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use catalog::{Catalog, Object, Oid};
 use changefeed::Record;
 use coordinator::{Change, Transaction};
+use imbl::{OrdMap, OrdSet, Vector};
 use planner::{KeyChanges, UnloggedWrites};
 
+use super::draft::overlay;
 use super::news::announce;
 use super::stored::Entry;
 use super::{Draft, Settled};
@@ -19,26 +25,71 @@ use crate::Failure;
 /// What one transaction's change log has, and lacks.
 #[derive(Clone, Default)]
 pub struct Logging {
+    logged: BTreeSet<Oid>,
     unlogged: UnloggedWrites,
-    /// The catalog, without its own changes, in which it first left anything out.
-    basis: Option<Rc<Catalog>>,
+    /// `None` until it makes a definition that bears on what is published.
+    stages: Option<Rc<Vector<Stage>>>,
     /// If not, its log has none of them.
     has_definitions: bool,
+    /// Whether it made any while its database had no feed.
+    has_withheld_definitions: bool,
     additions: usize,
 }
 
-impl Draft {
-    /// `visible` is the catalog for which the write was planned.
-    pub fn note_unlogged(&mut self, table: Oid, changes: KeyChanges, visible: &Rc<Catalog>) {
-        if self.logging.basis.is_none() {
-            self.logging.basis = Some(self.view().map_or(visible, |it| &it.committed).clone());
+/// Some definitions that bear on what is published, and the tables left out of the log before the next.
+#[derive(Clone, Default)]
+struct Stage {
+    defined: OrdMap<Oid, Option<Object>>,
+    unlogged: OrdSet<Oid>,
+}
+
+impl Logging {
+    fn note_unlogged(&mut self, table: Oid, changes: KeyChanges) {
+        self.unlogged.note(table, changes);
+        if let Some(stage) = (self.stages.as_mut()).and_then(|it| Rc::make_mut(it).back_mut()) {
+            stage.unlogged.insert(table);
         }
-        self.logging.unlogged.note(table, changes);
+    }
+
+    fn note_defined(&mut self, oid: Oid, object: Option<Object>) {
+        let mut stages = self.stages();
+        match stages.back_mut().filter(|it| it.unlogged.is_empty()) {
+            Some(stage) => drop(stage.defined.insert(oid, object)),
+            None => stages.push_back(Stage {
+                defined: OrdMap::unit(oid, object),
+                unlogged: OrdSet::new(),
+            }),
+        }
+        self.stages = Some(Rc::new(stages));
+    }
+
+    fn stages(&self) -> Vector<Stage> {
+        self.stages.as_deref().cloned().unwrap_or_else(|| {
+            Vector::unit(Stage {
+                defined: OrdMap::new(),
+                unlogged: self.unlogged.iter().map(|it| it.0).collect(),
+            })
+        })
+    }
+}
+
+impl Draft {
+    pub fn note_logged(&mut self, table: Oid) {
+        self.logging.logged.insert(table);
+    }
+
+    pub fn note_unlogged(&mut self, table: Oid, changes: KeyChanges) {
+        self.logging.note_unlogged(table, changes);
     }
 
     /// Whether a feed will go by this table's versions, so that the log must say nothing of it.
     pub fn leaves_unlogged(&self, table: Oid) -> bool {
-        !self.has_changes() && self.logging.unlogged.contains(table)
+        !self.has_defined() && self.logging.unlogged.contains(table)
+    }
+
+    /// Until it has, each feed replays either all of its writes to a table or none.
+    pub fn has_defined(&self) -> bool {
+        self.has_changes() || self.logging.has_definitions
     }
 
     /// Returns how many it has then made.
@@ -50,13 +101,26 @@ impl Draft {
     /// Those that its log will lack after this alteration. It has none until they are first wanted.
     pub fn definitions_to_log(&mut self, settled: &Settled, is_wanted: bool) -> Vec<Oid> {
         let mut due = Vec::from_iter(settled.alteration.changed.iter().copied());
-        if due.is_empty() || !(is_wanted || self.logging.has_definitions) {
+        if due.is_empty() {
+            return due;
+        }
+        let (logging, after) = (&mut self.logging, &settled.alteration.catalog);
+        if is_wanted && logging.has_withheld_definitions && !logging.has_definitions {
+            // Those records will precede the definitions by which they must be read.
+            for table in std::mem::take(&mut logging.logged) {
+                logging.note_unlogged(table, KeyChanges::default());
+            }
+        }
+        for &oid in &due {
+            if bears_on_publishing(oid, [&settled.before, after]) {
+                logging.note_defined(oid, after.object(oid));
+            }
+        }
+        if !(is_wanted || logging.has_definitions) {
+            logging.has_withheld_definitions = true;
             return Vec::new();
         }
-        self.logging
-            .basis
-            .get_or_insert_with(|| settled.committed.clone());
-        if !std::mem::replace(&mut self.logging.has_definitions, true) {
+        if !std::mem::replace(&mut logging.has_definitions, true) {
             due.extend(self.own.iter().flat_map(|own| own.objects.keys()));
         }
         let shapes_rows = |it| {
@@ -77,38 +141,27 @@ impl Draft {
 
     /// Fails if a feed could not tell rightly of its commit under the `committed` catalog.
     pub(super) fn check_logging(&self, committed: &Rc<Catalog>) -> Result<(), Failure> {
-        let Logging {
-            unlogged,
-            basis: Some(basis),
-            has_definitions,
-            ..
-        } = &self.logging
-        else {
-            return Ok(());
-        };
-        // Its own definitions may be why it left a table out, and would be so again.
-        if self.has_changes()
-            && committed.is_decoded_whole <= basis.is_decoded_whole
-            && committed
-                .publications()
-                .all(|it| basis.publication(it.oid) == Some(it))
-        {
+        let logging = &self.logging;
+        if !committed.may_log_changes() || logging.unlogged.iter().next().is_none() {
             return Ok(());
         }
-        let own = self.over(committed);
-        let hidden = unlogged
-            .iter()
-            .filter(|(_, it)| self.has_changes() || it.takes && it.frees);
-        let redefined = self
-            .own
-            .iter()
-            .filter(|_| !has_definitions)
-            .flat_map(|it| it.objects.keys());
-        for oid in hidden.map(|it| it.0).chain(redefined.copied()) {
-            for catalog in [committed, &own] {
-                if let Some(table) = catalog.table(oid).filter(|it| catalog.logs_changes_to(it)) {
-                    return Err(Failure::newly_published(&table.name));
-                }
+        if !self.has_defined() {
+            let hidden = (logging.unlogged.iter())
+                .filter(|(table, it)| it.takes && it.frees || logging.logged.contains(table));
+            return check_unpublished(hidden.map(|it| it.0), committed);
+        }
+        // These are the catalogs that a feed goes through as it replays the log.
+        let mut catalog = committed.clone();
+        for stage in &logging.stages() {
+            catalog = overlay(&catalog, &stage.defined);
+            check_unpublished(stage.unlogged.iter().copied(), &catalog)?;
+        }
+        if logging.has_withheld_definitions && !logging.has_definitions {
+            // It has only the first and the last to go by.
+            for catalog in [committed, &catalog] {
+                let redefined = self.own.iter().flat_map(|it| it.objects.keys().copied());
+                let unlogged = logging.unlogged.iter().map(|it| it.0);
+                check_unpublished(unlogged.chain(redefined), catalog)?;
             }
         }
         Ok(())
@@ -121,6 +174,23 @@ impl Draft {
         }
         Ok(())
     }
+}
+
+/// Whether this object differs in anything that [`Catalog::logs_changes_to`] reads.
+fn bears_on_publishing(oid: Oid, [before, after]: [&Rc<Catalog>; 2]) -> bool {
+    let place = |catalog: &Catalog| {
+        let table = catalog.table(oid)?;
+        let parent = table.partition.as_ref().map(|it| it.parent);
+        Some((table.schema, parent, table.is_publishable()))
+    };
+    place(before) != place(after) || before.publication(oid) != after.publication(oid)
+}
+
+fn check_unpublished(tables: impl Iterator<Item = Oid>, catalog: &Catalog) -> Result<(), Failure> {
+    tables
+        .filter_map(|it| catalog.table(it))
+        .find(|it| catalog.logs_changes_to(it))
+        .map_or(Ok(()), |it| Err(Failure::newly_published(&it.name)))
 }
 
 /// Has `txn`, which is about to commit, set [`Catalog::is_decoded_whole`].

@@ -78,17 +78,17 @@ impl Context<'_> {
                     takes: false,
                     frees,
                 },
-                &self.run.catalog,
             );
             return Vec::new();
         }
         if txn.is_speculative() {
             return batch.keys().map(|key| stored(table, key)).collect();
         }
-        // The rows that it has itself rewritten have no earlier version.
+        // A feed finds the old row by replaying all earlier writes to it. A definition may have rewritten
+        // the row, or published it only after some of those.
         if let Some((_, Change::Mutate(mutation, parameters))) = batch.changes().next()
             && mutation.may_be_reserved()
-            && !draft.has_changed(table)
+            && !draft.has_defined()
             && draft.count_additions(batch.keys().count()) <= MAX_ADDITIONS
         {
             let mutation = Arc::new(unconstrained(mutation));
@@ -157,11 +157,14 @@ impl Context<'_> {
     }
 
     async fn log(&self, record: &Record) -> Result<(), Failure> {
+        if let Some(table) = record.written_table() {
+            self.session_state.draft.borrow_mut().note_logged(table);
+        }
         Ok(self.txn().await.log_change(&record.encode()).await?)
     }
 
     fn note_unlogged(&self, table: Oid, changes: KeyChanges) {
-        (self.session_state.draft.borrow_mut()).note_unlogged(table, changes, &self.run.catalog);
+        (self.session_state.draft.borrow_mut()).note_unlogged(table, changes);
     }
 }
 
@@ -170,7 +173,7 @@ impl SessionState {
     fn logs(&self, table: &Rc<Table>, catalog: &Rc<Catalog>, txn: &Transaction) -> bool {
         let is_logged = txn.keeps_change_log() && catalog.logs_changes_to(table);
         if !is_logged {
-            (self.draft.borrow_mut()).note_unlogged(table.oid, KeyChanges::default(), catalog);
+            (self.draft.borrow_mut()).note_unlogged(table.oid, KeyChanges::default());
         }
         is_logged
     }

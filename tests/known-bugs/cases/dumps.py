@@ -200,3 +200,16 @@ def a_dump_loads_though_a_later_overload_makes_a_short_call_ambiguous(db):
         "CREATE FUNCTION fee(a int) RETURNS int RETURN 99",
     )
     expect_alike(sessions, "TABLE fees")
+
+
+@case("promise", coordinators=1, control=False)
+def a_dump_loads_though_a_view_compares_a_row_of_a_citext_and_a_count_with_a_subquery(db):
+    """One operator is printed for the whole row, and no one schema has it for both fields. PostgreSQL's own dump fails alike."""
+    sessions = dumped_and_loaded(
+        db,
+        "CREATE EXTENSION citext",
+        "CREATE TABLE logins (email citext, times bigint); INSERT INTO logins VALUES ('Ann', 1)",
+        "CREATE TABLE visits (email citext); INSERT INTO visits VALUES ('ann')",
+        "CREATE VIEW agreed AS SELECT count(*) FROM visits GROUP BY email HAVING (email, count(*)) IN (SELECT email, times FROM logins)",
+    )
+    expect_alike(sessions, "TABLE agreed")

@@ -1,0 +1,116 @@
+"""Routines, and the definitions that call them, behave as PostgreSQL's do."""
+
+from rig import case, expect
+
+
+@case("wrong", coordinators=1)
+def a_routine_takes_its_arguments_collation(db):
+    """`ValueType` in crates/sql/binder/src/routine/types.rs has no collation, so a parameter gets the database's."""
+    db.session()("CREATE DATABASE utf TEMPLATE template0 LOCALE 'C.UTF-8'")
+    rows = db.session(dbname="utf")(
+        'CREATE TABLE users (name text COLLATE "C")',
+        "INSERT INTO users VALUES ('é')",
+        "CREATE FUNCTION norm(text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT upper($1)'",
+        "SELECT upper(name) = norm(name) FROM users",
+    )
+    expect(rows == [(True,)], "upper gives another result inside the function")
+
+
+@case("wrong", coordinators=1)
+def a_limit_stops_a_set_returning_sql_function(db):
+    """`run_sql_body` in crates/sql/engine/src/execute/routine/sql.rs reads the last query whole. For a select list, PostgreSQL reads it lazily."""
+    [(payments,)] = db.session()(
+        "CREATE TABLE payments (id int)",
+        "CREATE FUNCTION pay(int) RETURNS int LANGUAGE sql AS 'INSERT INTO payments VALUES ($1) RETURNING id'",
+        "CREATE FUNCTION pay_due() RETURNS SETOF int LANGUAGE sql AS 'SELECT pay(n) FROM generate_series(1, 3) n'",
+        "SELECT pay_due() LIMIT 1",
+        "SELECT count(*) FROM payments",
+    )
+    expect(payments == 1, f"{payments} payments were made for one row")
+
+
+@case("promise", coordinators=1)
+def a_label_can_be_renamed_though_a_body_also_spells_it_as_text(db):
+    """A body's labels are kept by their spelling and not by their place, so the two literals cannot be told apart."""
+    session = db.session()
+    session("CREATE TYPE state AS ENUM ('open')", "CREATE FUNCTION both_ways() RETURNS text RETURN concat('open'::state, ' ', 'open'::text)")
+    error = session.error("ALTER TYPE state RENAME VALUE 'open' TO 'due'")
+    expect(not error, f"the rename got {error}")
+    expect(session("SELECT both_ways()") == [("due open",)], "the body has changed its meaning")
+
+
+@case("wrong", coordinators=1)
+def the_functions_of_citext_are_not_found_off_the_search_path(db):
+    """They are built in, and are chosen by their arguments' types alone. PostgreSQL then finds only those of text, which heed case."""
+    rows = db.session()(
+        "CREATE SCHEMA aside; CREATE EXTENSION citext SCHEMA aside",
+        "SELECT strpos('Ann'::aside.citext, 'a'::aside.citext), replace('Ann'::aside.citext, 'a'::aside.citext, 'I'::aside.citext)",
+    )
+    expect(rows == [(0, "Ann")], f"case was ignored: {rows}")
+
+
+def expect_a_true_index(db, setup, body, change):
+    """PostgreSQL rebuilds no index for a change to its function, and so is no control. docs/developing/functions.md promises more."""
+    session = db.session()
+    session(
+        setup,
+        f"CREATE FUNCTION bucket(n numeric) RETURNS numeric IMMUTABLE LANGUAGE plpgsql SET search_path = special, public AS $$ {body} $$",
+        "CREATE TABLE bills (id int PRIMARY KEY, amount numeric); CREATE INDEX ON bills (bucket(amount))",
+        "INSERT INTO bills VALUES (1, 1.26)",
+        change,
+    )
+    [(key,)] = session("SELECT bucket(1.26)")
+    expect(session(f"SELECT id FROM bills WHERE bucket(amount) = {key}") == [(1,)], "the index misses the row")
+
+
+@case("wrong", coordinators=1, control=False)
+def an_index_follows_a_routine_whose_name_its_function_computes(db):
+    """The indexes to rebuild are found by the names that their functions spell (crates/sql/binder/src/definition/routine/mod.rs)."""
+    expect_a_true_index(
+        db,
+        "CREATE FUNCTION rate() RETURNS int IMMUTABLE RETURN 2",
+        "DECLARE r int; BEGIN EXECUTE 'SELECT public.ra' || 'te()' INTO r; RETURN n * r; END",
+        "CREATE OR REPLACE FUNCTION rate() RETURNS int IMMUTABLE RETURN 3",
+    )
+
+
+@case("wrong", coordinators=1, control=False)
+def an_index_follows_another_tables_row_type_that_its_function_uses(db):
+    """A change of one table's columns rebuilds no index of another."""
+    expect_a_true_index(
+        db,
+        "CREATE TABLE prices (price numeric(9, 1))",
+        "DECLARE r public.prices; BEGIN r.price := n; RETURN r.price; END",
+        "ALTER TABLE prices ALTER price TYPE numeric(9, 2)",
+    )
+
+
+@case("wrong", coordinators=1, control=False)
+def an_index_follows_a_rename_of_a_schema_that_its_function_names(db):
+    """A schema's rename rebuilds no index, though it changes what the names in a quoted body mean."""
+    expect_a_true_index(
+        db,
+        "CREATE SCHEMA live; CREATE FUNCTION live.rate() RETURNS int IMMUTABLE RETURN 2;"
+        "CREATE SCHEMA staged; CREATE FUNCTION staged.rate() RETURNS int IMMUTABLE RETURN 3",
+        "BEGIN RETURN n * live.rate(); END",
+        "ALTER SCHEMA live RENAME TO retired; ALTER SCHEMA staged RENAME TO live",
+    )
+
+
+# The body's `rate()` means the first of these that the function's owner may use.
+TWO_RATES = (
+    "CREATE ROLE app; CREATE SCHEMA special; CREATE FUNCTION special.rate() RETURNS int IMMUTABLE RETURN 3;"
+    "CREATE FUNCTION public.rate() RETURNS int IMMUTABLE RETURN 2; GRANT CREATE ON SCHEMA public TO app; SET ROLE app"
+)
+
+
+@case("wrong", coordinators=1, control=False)
+def an_index_follows_a_grant_that_changes_what_a_name_in_its_function_means(db):
+    """A path passes over the schemas that its user may not use, and a grant rebuilds no index."""
+    expect_a_true_index(db, TWO_RATES, "BEGIN RETURN n * rate(); END", "RESET ROLE; GRANT USAGE ON SCHEMA special TO app")
+
+
+@case("wrong", coordinators=1, control=False)
+def an_index_follows_a_new_owner_who_changes_what_a_name_in_its_function_means(db):
+    """An index's function runs as its owner, and a change of owner rebuilds no index."""
+    expect_a_true_index(db, TWO_RATES, "BEGIN RETURN n * rate(); END", "RESET ROLE; ALTER FUNCTION bucket OWNER TO CURRENT_USER")

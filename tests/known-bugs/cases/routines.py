@@ -114,3 +114,47 @@ def an_index_follows_a_grant_that_changes_what_a_name_in_its_function_means(db):
 def an_index_follows_a_new_owner_who_changes_what_a_name_in_its_function_means(db):
     """An index's function runs as its owner, and a change of owner rebuilds no index."""
     expect_a_true_index(db, TWO_RATES, "BEGIN RETURN n * rate(); END", "RESET ROLE; ALTER FUNCTION bucket OWNER TO CURRENT_USER")
+
+
+@case("wrong")
+def a_variable_of_days_reads_a_bare_number_as_days(db):
+    """An assignment's literal is read as a plain interval, and so as seconds, before the variable's fields are applied."""
+    days = "CREATE FUNCTION days() RETURNS text LANGUAGE plpgsql AS $$DECLARE i interval day; BEGIN i := '3'; RETURN i; END$$"
+    rows = db.session()(days, "SELECT days()")
+    expect(rows == [("3 days",)], rows)
+
+
+@case("promise", coordinators=1)
+def a_column_under_a_joins_whole_row_can_be_dropped(db):
+    """Such a row counts each column as read, which `add_routine` in crates/sql/binder/src/definition/dependency.rs heeds."""
+    db.session()(
+        "CREATE TABLE t (id int, a int, b int)",
+        "CREATE TABLE u (id int, x int)",
+        "CREATE FUNCTION f() RETURNS text RETURN (SELECT j::text FROM (t JOIN u USING (id)) j)",
+        "ALTER TABLE t DROP b",
+    )
+
+
+@case("wrong", coordinators=1)
+def gathered_rows_follow_a_renamed_label(db):
+    """Only a routine's variables are relabelled, and not the rows that it has gathered."""
+    rows = db.session()(
+        "CREATE TYPE st AS ENUM ('old')",
+        """CREATE FUNCTION f() RETURNS SETOF st LANGUAGE plpgsql
+           AS $$ BEGIN RETURN NEXT 'old'; ALTER TYPE st RENAME VALUE 'old' TO 'new'; END $$""",
+        "SELECT f()::text",
+    )
+    expect(rows == [("new",)], rows)
+
+
+@case("promise", coordinators=1)
+def an_aggregates_caller_needs_no_right_to_its_step(db):
+    """The transition function is called as the aggregate's caller. PostgreSQL asks EXECUTE of the aggregate's owner."""
+    db.session()(
+        "CREATE ROLE app",
+        "CREATE FUNCTION step(int, int) RETURNS int STRICT RETURN $1 + $2",
+        "CREATE AGGREGATE total(int) (sfunc = step, stype = int)",
+        "REVOKE ALL ON FUNCTION step FROM PUBLIC",
+        "SET ROLE app",
+        "SELECT total(i) FROM generate_series(1, 3) i",
+    )

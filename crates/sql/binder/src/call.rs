@@ -11,7 +11,7 @@ use crate::collation::Derivation;
 use crate::query::{check_ordered, is_window_function};
 use crate::relation::Schema;
 use crate::scope::{Clause, Scope, Typed};
-use catalog::POSTGRES_VERSION;
+use catalog::{FullType, POSTGRES_VERSION};
 use parser::ast::{Call, CallArguments};
 
 impl Scope<'_> {
@@ -111,8 +111,11 @@ impl Scope<'_> {
         let mut signature = signature::function(name, &types_of(&arguments))?;
         let collation = Derivation::of_call(&arguments, &signature.parameters)?;
         signature.callee = self.collated(signature.callee, collation)?;
+        let domain = self.domain_returned(signature.function, &arguments);
         let arguments = self.convert_arguments(arguments, &signature)?;
-        Ok(self.result_of(&signature, arguments)?.deriving(collation))
+        let mut result = self.result_of(&signature, arguments)?;
+        result.modifier = result.modifier.or(domain);
+        Ok(result.deriving(collation))
     }
 
     /// The functions that ask about the server, the connection or the transaction.
@@ -140,7 +143,7 @@ impl Scope<'_> {
         )))
     }
 
-    pub fn aggregate_call(&mut self, call: &Call) -> Bound<(Aggregate, Type, Derivation)> {
+    pub fn aggregate_call(&mut self, call: &Call) -> Bound<(Aggregate, FullType, Derivation)> {
         let (name, is_gathered) = (call.function.name.as_str(), self.gathers_inputs);
         let (arguments, duplicates) = match &call.arguments {
             _ if !call.names.is_empty() => {
@@ -200,8 +203,9 @@ impl Scope<'_> {
         &mut self,
         name: &str,
         arguments: Vec<Typed>,
-    ) -> Bound<(Aggregate, Type)> {
+    ) -> Bound<(Aggregate, FullType)> {
         let signature = signature::aggregate(name, &types_of(&arguments))?;
+        let domain = self.domain_returned(signature.function, &arguments);
         let aggregate = Aggregate {
             function: signature.callee,
             arguments: self.convert_arguments(arguments, &signature)?,
@@ -209,7 +213,7 @@ impl Scope<'_> {
             duplicates: Duplicates::Keep,
             filter: None,
         };
-        Ok((aggregate, signature.returns))
+        Ok((aggregate, (signature.returns, domain)))
     }
 }
 

@@ -56,9 +56,13 @@ impl Scope<'_> {
         progress(EFFORT_FOR_A_NODE);
         let signature = self.operator(name, &types_of(&operands))?;
         let collation = Derivation::among(&operands)?;
+        let modifier = self.domain_returned(signature.function, &operands);
         let operands = self.convert_arguments(operands, &signature)?;
         let expr = Expr::Apply(self.collated(signature.callee, collation)?, operands);
-        Ok(Typed::new(expr, signature.returns).deriving(collation))
+        Ok(Typed {
+            modifier,
+            ..Typed::new(expr, signature.returns).deriving(collation)
+        })
     }
 
     /// Two operands as `=` would take them.
@@ -72,10 +76,14 @@ impl Scope<'_> {
     }
 
     pub fn null_if(&mut self, pair: &[Expression; 2]) -> Bound<Typed> {
-        let operands = self.bind_all(pair)?;
+        let mut operands = self.bind_all(pair)?;
         let Typed {
             ty: own, modifier, ..
         } = operands[0];
+        // A domain is compared as its base type, and so comes out as that.
+        let is_domain = own.is_some_and(|ty| self.resolver.domain_base(ty, modifier) == own);
+        let modifier = modifier.filter(|_| !is_domain);
+        operands[0].modifier = modifier;
         let (first, collation) = (operands[0].clone(), Derivation::among(&operands)?);
         let (mut operands, common) = self.comparable(operands)?;
         // A local time that the zone's clocks skip would not come back from being made a moment.

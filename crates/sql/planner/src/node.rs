@@ -119,6 +119,8 @@ pub struct Read {
     /// If present, the access names whole keys, and they are read by being locked. With a filter,
     /// only those are locked that pass it in the snapshot.
     pub lock: Option<coordinator::Lock>,
+    /// As [`LockTarget::is_for_write`].
+    pub locks_for_write: bool,
     pub purpose: Purpose,
 }
 
@@ -407,6 +409,8 @@ pub struct LockTarget {
     pub filter: Option<Arc<RowFilter>>,
     /// Whether every row that passes those is wanted.
     pub is_exhaustive: bool,
+    /// Whether a write takes the lock, and not a locking clause.
+    pub is_for_write: bool,
 }
 
 impl Operator {

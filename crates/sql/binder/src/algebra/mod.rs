@@ -155,6 +155,8 @@ pub struct LockTarget {
     pub first_column: usize,
     pub strength: LockStrength,
     pub wait: LockWait,
+    /// Whether a write locks the rows that it is about to change. If not, a locking clause asks for them.
+    pub is_for_write: bool,
 }
 
 impl Relation {

@@ -73,7 +73,7 @@ impl Editor<'_> {
         match self.catalog().relation_in(schema, name) {
             Some(Relation::View(old)) if create.or_replace => {
                 self.require_ownership(old.oid)?;
-                succeed(&self.with_collations(old), &mut view)?;
+                succeed(&self.as_derived(old), &mut view)?;
                 if self.reads(&view, view.oid) {
                     let message =
                         format!("infinite recursion detected in rules for relation \"{name}\"");
@@ -99,8 +99,8 @@ impl Editor<'_> {
         mentions.iter().copied().filter(is_hidden).collect()
     }
 
-    /// A view that an earlier release stored does not say what its collations are, but its query does.
-    fn with_collations(&self, view: &Rc<View>) -> View {
+    /// A view that an earlier release stored may not say what its collations and domains are, but its query does.
+    fn as_derived(&self, view: &Rc<View>) -> View {
         let mut inputs = Inputs::new(&[], Inference::FirstUse);
         let query = Scope::new(&self.names, &mut inputs).expand_view(view, &view.name);
         let mut view = View::clone(view);
@@ -111,6 +111,10 @@ impl Editor<'_> {
                 .collation
                 .to_declare(&own.name, own.ty)
                 .unwrap_or_default();
+            let mut modifiers = own.modifier.into_iter().chain(derived.modifier);
+            if modifiers.any(|it| it.as_domain().is_some()) {
+                own.modifier = derived.lasting_modifier();
+            }
         }
         view
     }

@@ -1,5 +1,6 @@
 //! Which query an aggregate belongs to: the nearest one whose columns it reads.
 
+use catalog::FullType;
 use parser::ast::{Call, Expression};
 use types::{Expr, SqlError, SqlState, Type};
 
@@ -14,7 +15,7 @@ use crate::scope::{Clause, Scope, Typed};
 const MAX_GROUPING_ARGUMENTS: usize = 31;
 
 /// A call over groups, with the type of its result and the collation of its arguments.
-type GroupCall = (Deferred, Type, Derivation);
+type GroupCall = (Deferred, FullType, Derivation);
 
 impl Scope<'_> {
     pub fn aggregate(&mut self, call: &Call) -> Bound<Typed> {
@@ -35,7 +36,7 @@ impl Scope<'_> {
             let keys = scope.bind_all(keys)?.into_iter().map(|key| key.expr);
             Ok((
                 Deferred::Grouping(keys.collect()),
-                Type::Integer,
+                (Type::Integer, None),
                 Derivation::None,
             ))
         })
@@ -49,14 +50,17 @@ impl Scope<'_> {
         let was_inside = std::mem::replace(&mut self.level_mut().in_aggregate, true);
         let bound = bind(self);
         self.level_mut().in_aggregate = was_inside;
-        let (mut call, ty, collation) = bound?;
+        let (mut call, (ty, modifier), collation) = bound?;
         check_arguments(&mut call)?;
         let here = self.levels.len() - 1;
         let was_read = |&depth: &usize| self.levels[depth].references > before[depth].0;
         let owner = (0..=here).rfind(was_read).unwrap_or(here);
         if owner == here {
             self.admit_aggregate()?;
-            return Ok(Typed::new(self.defer(call)?, ty).deriving(collation));
+            return Ok(Typed {
+                modifier,
+                ..Typed::new(self.defer(call)?, ty).deriving(collation)
+            });
         }
         for (level, (_, captures)) in self.levels.iter_mut().zip(before).skip(owner + 1) {
             level.captures.truncate(captures);

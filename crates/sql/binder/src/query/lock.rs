@@ -132,6 +132,7 @@ impl Scope<'_> {
             first_column: placed.first_column,
             strength: strongest.strength,
             wait: waits.fold(strongest.wait, Ord::max),
+            is_for_write: false,
         }))
     }
 }

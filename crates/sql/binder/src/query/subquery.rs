@@ -99,7 +99,7 @@ impl Scope<'_> {
     }
 
     fn array_subquery(&mut self, (query, captures): Correlated) -> Bound<Typed> {
-        let (aggregate, ty) = self.plain_aggregate("array_agg", query.values(0))?;
+        let (aggregate, (ty, _)) = self.plain_aggregate("array_agg", query.values(0))?;
         let relation = Relation::Aggregate {
             input: Box::new(query.relation),
             keys: Vec::new(),

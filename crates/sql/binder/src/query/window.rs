@@ -38,7 +38,7 @@ pub fn windowing_error(message: impl Into<String>) -> SqlError {
 
 impl Scope<'_> {
     pub fn window_call(&mut self, call: &Call, over: &Over) -> Bound<Typed> {
-        let (function, ty, collation) = self.window_function(call)?;
+        let (function, (ty, modifier), collation) = self.window_function(call)?;
         if self.clause() != Clause::Results {
             let place = self.clause().name();
             return Err(windowing_error(format!(
@@ -68,7 +68,10 @@ impl Scope<'_> {
         if call.exprs_mut().iter().any(|it| self.holds_window(it)) {
             return Err(windowing_error("window function calls cannot be nested"));
         }
-        Ok(Typed::new(self.defer(call)?, ty).deriving(collation))
+        Ok(Typed {
+            modifier,
+            ..Typed::new(self.defer(call)?, ty).deriving(collation)
+        })
     }
 
     /// Checks the named windows, used or not, and gives the expressions in them.
@@ -119,7 +122,10 @@ impl Scope<'_> {
         check_ordered(ty).map(|()| (value, ty))
     }
 
-    fn window_function(&mut self, call: &Call) -> Bound<(WindowFunction, Type, Derivation)> {
+    fn window_function(
+        &mut self,
+        call: &Call,
+    ) -> Bound<(WindowFunction, catalog::FullType, Derivation)> {
         let name: &str = &match call.function.schema.as_deref() {
             None | Some("pg_catalog") => call.function.name.clone(),
             Some(_) => (self.extension_function(&call.function))
@@ -150,8 +156,13 @@ impl Scope<'_> {
         };
         let types: Vec<_> = arguments.iter().map(|argument| argument.ty).collect();
         let collation = Derivation::among(&arguments)?;
+        // `lag` takes a value, a distance and a default. Its kin take the first one or two of those.
+        let (value, distance) = (signature::Pattern::AnyCompatible, signature::Pattern::Any);
+        let domain = self
+            .domain_among(value, &[value, distance, value], &arguments)
+            .filter(|_| name != "ntile");
         if let Some((function, ty)) = self.positional_function(name, arguments)? {
-            return Ok((function, ty, collation));
+            return Ok((function, (ty, domain), collation));
         }
         signature::function(name, &types)?;
         let message = format!(

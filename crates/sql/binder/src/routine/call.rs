@@ -3,7 +3,9 @@
 use catalog::{Column, Extent, Parameter, Privileges, Routine, RoutineKind, RoutineType};
 use parser::ast::{Call, CallArguments, Expression, QualifiedName, TypeName};
 use types::signature::{self, Pattern};
-use types::{Expr, Modifier, Operation, RoutineCall, Service, SqlError, SqlState, Type, Value};
+use types::{
+    Expr, Function, Modifier, Operation, RoutineCall, Service, SqlError, SqlState, Type, Value,
+};
 
 use super::overloads::{Reading, choose, passed};
 use super::template::template;
@@ -237,6 +239,28 @@ impl Scope<'_> {
             ))
         };
         patterns.iter().zip(arguments).filter_map(domain).collect()
+    }
+
+    /// The domain of what one of the library's functions returns, if that is polymorphic.
+    pub(crate) fn domain_returned(
+        &self,
+        function: Function,
+        arguments: &[Typed],
+    ) -> Option<Modifier> {
+        arguments.iter().find_map(|it| it.modifier?.as_domain())?;
+        let declared = function.declaration();
+        let patterns = Vec::from_iter(declared.parameters.iter().map(|it| it.pattern));
+        self.domain_among(declared.returns, &patterns, arguments)
+    }
+
+    /// The domain that `wanted` stands for in a call whose parameters have `patterns`.
+    pub(crate) fn domain_among(
+        &self,
+        wanted: Pattern,
+        patterns: &[Pattern],
+        arguments: &[Typed],
+    ) -> Option<Modifier> {
+        domain_for(wanted, &self.domains_given(patterns, arguments))
     }
 
     fn fit_argument(

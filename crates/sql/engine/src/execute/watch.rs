@@ -1,5 +1,5 @@
 //! Tells a cursor that locks rows which of them its own transaction has changed since it was opened,
-//! and a statement that writes which rows its routines have changed since it began.
+//! and a statement that writes or locks which rows its routines have changed since it began.
 
 use std::cell::{Cell, RefCell};
 use std::rc::{Rc, Weak};
@@ -16,7 +16,7 @@ use super::memory::Share;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct SavepointNumber(pub(crate) u64);
 
-/// What has been changed in the tables that one cursor locks, or that one statement writes.
+/// What has been changed in the tables that one cursor locks, or that one statement writes or locks.
 pub struct Watch {
     tables: Vec<TableId>,
     /// Each key with the last savepoint that had been set when its row first changed.

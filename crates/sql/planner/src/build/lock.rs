@@ -69,6 +69,7 @@ impl Planner {
             && brings_row(locked);
         let read = is_by_key.then(|| Read {
             lock: Some(request(locked)),
+            locks_for_write: locked.is_for_write,
             ..Read::clone(read)
         })?;
         Some(self.built(read, input.layout, input.estimate))
@@ -91,6 +92,7 @@ impl Planner {
                 table: locked.table.clone(),
                 router: catalog.router(&locked.table),
                 lock: request(locked),
+                is_for_write: locked.is_for_write,
                 key: (key_of(target).iter().map(|&id| place_of(id, &layout))).collect(),
                 fills: (layout.iter().enumerate())
                     .filter_map(|(at, id)| Some((at, columns.iter().position(|it| it == id)?)))

@@ -359,6 +359,7 @@ impl Planner {
             direction,
             width: layout.len(),
             lock: None,
+            locks_for_write: false,
             purpose: self.purpose_of(task.scan),
         };
         self.note_read(store.id);

@@ -245,6 +245,7 @@ impl Planner {
                     None => LockStrength::Update,
                 },
                 wait: LockWait::Wait,
+                is_for_write: true,
             }],
             conditions: Vec::from_iter(changing.choice.filter),
             is_ordered: false,

@@ -5,7 +5,7 @@
 use catalog::{
     Column, Constraint, Index, Oid, Rule, Source, Table, Trigger, TriggerLevel, repositioned,
 };
-use types::{Expr, SqlState};
+use types::{Expr, Operation, SqlState};
 
 use crate::Bound;
 use crate::definition::column::append;
@@ -150,10 +150,24 @@ pub fn are_alike((parent, original): (&Table, Oid), (child, copy): (&Table, Oid)
     let (Some(original), Some(copy)) = (parent.index(original), child.index(copy)) else {
         return false;
     };
-    let essence = |it: Index| (it.keys, it.included, it.predicate, it.uniqueness, it.method);
+    let essence = |mut it: Index| {
+        let values = it.keys.iter_mut().map(|key| &mut key.value);
+        values.chain(&mut it.predicate).for_each(forget_omissions);
+        (it.keys, it.included, it.predicate, it.uniqueness, it.method)
+    };
     essence(Translation(parent.positions_in(child)).index(original)) == essence(copy.clone())
         && copy.is_complete()
         && kept_by(child, copy.oid).is_some() >= kept_by(parent, original.oid).is_some()
+}
+
+/// A call that was stored below cluster version 7 does not say which arguments it left out.
+fn forget_omissions(expr: &mut Expr) {
+    if let Expr::Apply(operation, operands) = expr {
+        operands.iter_mut().for_each(forget_omissions);
+        if *operation == Operation::Omitted {
+            *expr = operands.swap_remove(0);
+        }
+    }
 }
 
 pub fn link_index(parent: &Table, original: Oid, child: &mut Table, copy: Oid) {

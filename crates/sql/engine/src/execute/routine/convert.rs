@@ -1,5 +1,7 @@
 //! Converts a value to the type of a variable or of a result. Rows are converted field by field.
 
+use std::borrow::Cow;
+
 use binder::ValueType;
 use types::{Field, Record, SqlError, SqlState, Type, Value};
 
@@ -47,6 +49,26 @@ pub(super) fn check_structure(
         ),
     };
     Err(mismatch(message).with_detail(detail))
+}
+
+/// Whether `value` is a null that is of the wanted domain already, as an outer join's is.
+/// As in PostgreSQL, that is not checked again, so NOT NULL lets it pass.
+pub(super) fn is_null_of(wanted: &ValueType, value: &Value, column: &ResultColumn) -> bool {
+    value.is_null()
+        && wanted.modifier.is_some()
+        && (column.ty, column.modifier) == (wanted.ty, wanted.modifier)
+}
+
+/// `wanted`, without the modifiers and domains of the fields at the places that `is_spared`.
+pub(super) fn sparing(
+    wanted: &[(String, ValueType)],
+    is_spared: impl Fn(usize) -> bool,
+) -> Cow<'_, [(String, ValueType)]> {
+    let mut fields = Cow::Borrowed(wanted);
+    for place in (0..wanted.len()).filter(|&it| wanted[it].1.modifier.is_some() && is_spared(it)) {
+        fields.to_mut()[place].1.modifier = None;
+    }
+    fields
 }
 
 impl Nest<'_> {

@@ -7,7 +7,7 @@ use types::{Function, Record, SqlError, SqlState, Type, Value};
 
 use super::blind::Needed;
 use super::cache::Site;
-use super::convert::{Typed, fields};
+use super::convert::{Typed, fields, is_null_of, sparing};
 use super::nested::{Outcome, Source, numbered};
 use super::{Invocation, Nest, Rows, Variable, in_context};
 use crate::Failure;
@@ -90,8 +90,10 @@ impl Nest<'_> {
                         .as_ref()
                         .is_none_or(|it| it.len() != 1 || it[0].1.ty != ty)
         };
+        let columns = last.description.columns.as_deref().unwrap_or_default();
         for mut row in last.rows {
-            let value = match (&given[..], &invocation.fields) {
+            let value = match (columns, &invocation.fields) {
+                ([only], _) if is_null_of(returns, &row[0], only) => Value::Null,
                 ([only], _) if is_whole(only.ty) => {
                     let value = self
                         .for_caller((row.swap_remove(0), only.ty), invocation)
@@ -99,7 +101,10 @@ impl Nest<'_> {
                     self.as_result(value, invocation).await?
                 }
                 (_, Some(wanted)) if wanted.len() == given.len() => {
-                    self.convert_row(&given, row, wanted).await?
+                    let wanted = sparing(wanted, |at| {
+                        is_null_of(&wanted[at].1, &row[at], &columns[at])
+                    });
+                    self.convert_row(&given, row, &wanted).await?
                 }
                 (_, None) if returns.is_row() => Record::new(given.clone(), row)?.into(),
                 _ => return Err(wrong_result(invocation).into()),
@@ -123,7 +128,9 @@ impl Nest<'_> {
                 .into())
             }
             (Value::Record(record), Some(wanted)) if invocation.returns.ty == Type::Record => {
-                self.convert_row(record.fields(), record.values().to_vec(), wanted)
+                // PostgreSQL takes only fields that have their domains already, and so checks no null.
+                let wanted = sparing(wanted, |at| record.values()[at].is_null());
+                self.convert_row(record.fields(), record.values().to_vec(), &wanted)
                     .await
             }
             _ => self.convert(value, &invocation.returns).await,
@@ -173,7 +180,12 @@ impl Nest<'_> {
             }
             let mut arguments = vec![Variable::new(state, state_type.clone())];
             for (input, ty) in inputs.into_iter().zip(&invocation.types) {
-                arguments.push(Variable::new(self.convert(input, ty).await?, ty.clone()));
+                // The call has checked its arguments.
+                let input = match input.0.is_null() {
+                    true => Value::Null,
+                    false => self.convert(input, ty).await?,
+                };
+                arguments.push(Variable::new(input, ty.clone()));
             }
             state = self
                 .call_support(&aggregation.transition, &sites[0], &arguments)

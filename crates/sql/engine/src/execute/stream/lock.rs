@@ -17,7 +17,7 @@ use base::{Instant, Key};
 use bytes::Bytes;
 use catalog::{Leaf, Table};
 use coordinator::{Availability, Change, IfHeld, Isolation, Mode, Search, TxnError, Written};
-use planner::{Lock, LockTarget};
+use planner::{Lock, LockTarget, Read};
 use types::{SqlError, Value, key};
 
 use super::{Pulled, Source, Stream};
@@ -87,7 +87,8 @@ impl Locking {
             let mut written = Vec::with_capacity(keys.len());
             for run in turns.chunk_by(|a, b| table(*a).id == table(*b).id) {
                 let in_turn: Vec<_> = run.iter().map(|&place| keys[place].clone()).collect();
-                written.extend(lock_keys(cx, table(run[0]), &in_turn, target.lock, search).await?);
+                let request = (target.lock, target.is_for_write);
+                written.extend(lock_keys(cx, table(run[0]), &in_turn, request, search).await?);
             }
             let mut written: Vec<_> = turns.into_iter().zip(written).collect();
             written.sort_by_key(|(place, _)| *place);
@@ -256,12 +257,13 @@ fn locate<'t>(target: &'t LockTarget, row: &[Value]) -> Result<(Option<&'t Leaf>
 /// The row at each of `keys` that could be locked.
 pub async fn lock_rows(
     cx: &Context<'_>,
-    table: &Rc<Table>,
+    read: &Read,
     keys: &[Key],
-    request: coordinator::Lock,
+    lock: coordinator::Lock,
 ) -> Result<Vec<Option<Bytes>>, Failure> {
     refuse_if_read_only(cx)?;
-    let written = lock_keys(cx, table, keys, request, None).await?;
+    let request = (lock, read.locks_for_write);
+    let written = lock_keys(cx, &read.table, keys, request, None).await?;
     Ok(written.iter().map(|it| it.row().cloned()).collect())
 }
 
@@ -270,12 +272,13 @@ fn refuse_if_read_only(cx: &Context<'_>) -> Result<(), SqlError> {
 }
 
 /// Locks the rows that the statement has found at `keys`. As in PostgreSQL, a cursor passes over the
-/// rows that its own transaction has changed since it was opened.
+/// rows that its own transaction has changed since it was opened, and a locking clause over those that
+/// its statement or that one's routines have changed.
 async fn lock_keys(
     cx: &Context<'_>,
     table: &Rc<Table>,
     keys: &[Key],
-    request: coordinator::Lock,
+    (request, is_for_write): (coordinator::Lock, bool),
     search: Option<&Search>,
 ) -> Result<Vec<Written>, Failure> {
     let changes = Vec::from_iter(keys.iter().map(|key| (key.clone(), Change::Lock(request))));
@@ -288,7 +291,9 @@ async fn lock_keys(
     drop(txn);
     let mut written = written.map_err(|error| cx.failure_in(table, error))?;
     cx.note_explicit_lock();
-    for (_, answer) in (keys.iter().zip(&mut written)).filter(|it| cx.has_superseded(it.0)) {
+    let is_passed_over =
+        |key| cx.has_superseded(key) || !is_for_write && cx.routine_has_changed(key);
+    for (_, answer) in (keys.iter().zip(&mut written)).filter(|it| is_passed_over(it.0)) {
         *answer = Written::Skipped;
     }
     let is_overwritten = |(key, it): &(&Key, &mut Written)| {

@@ -246,7 +246,7 @@ async fn lock_named(
         filter, padding, ..
     } = &*read.selection;
     let Some(filter) = filter else {
-        return lock_rows(cx, &read.table, keys, lock).await;
+        return lock_rows(cx, read, keys, lock).await;
     };
     let mut passing = Vec::new();
     let usage = Use::of(read.purpose, &read.selection, &read.table);
@@ -258,7 +258,7 @@ async fn lock_named(
         }
     }
     (cx.statement()).inspect(|statement| statement.note_missed(keys.len() - passing.len()));
-    let mut rows = lock_rows(cx, &read.table, &passing, lock).await?;
+    let mut rows = lock_rows(cx, read, &passing, lock).await?;
     rows.resize(keys.len(), None);
     Ok(rows)
 }

@@ -38,9 +38,10 @@ pub struct AfterStatementQueue {
 impl AfterStatementQueue {
     /// For the start of a statement, before any of its routines has run.
     pub fn watch_routines(&mut self, plan_context: &PlanContext, session_state: &SessionState) {
-        let targets = &plan_context.targets;
-        if plan_context.reentry.has_effects && plan_context.takes_rows && !targets.is_empty() {
-            self.watch = Some(session_state.watches.borrow_mut().start(targets.clone()));
+        if plan_context.reentry.has_effects && plan_context.takes_rows {
+            let mut tables = plan_context.targets.clone();
+            tables.extend(plan_context.locked.iter().map(|it| it.id));
+            self.watch = Some(session_state.watches.borrow_mut().start(tables));
         }
     }
 }

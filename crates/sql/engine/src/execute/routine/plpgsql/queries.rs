@@ -9,13 +9,21 @@ use types::{SqlError, SqlState, Type, Value};
 use super::super::blind::Needed;
 use super::{Interpreter, null_not_allowed};
 use crate::execute::routine::cache::{Code, Compiled};
-use crate::execute::routine::convert::{Typed, fields};
+use crate::execute::routine::convert::{Typed, fields, is_null_of};
 use crate::execute::routine::nested::{Outcome, Source, numbered};
 use crate::execute::routine::{Variable, in_context};
 use crate::{CommandTag, Failure};
 
 fn syntax_error(message: impl std::convert::Into<String>) -> Failure {
     SqlError::new(SqlState::SYNTAX_ERROR, message).into()
+}
+
+/// Whether an expression has given a [null that needs no check](is_null_of).
+pub(super) fn gives_null_of(wanted: &ValueType, outcome: &Outcome) -> bool {
+    match (outcome.columns(), outcome.rows.as_slice()) {
+        (Some([only]), [row]) => is_null_of(wanted, &row[0], only),
+        _ => false,
+    }
 }
 
 pub(super) fn only_value(outcome: Outcome) -> Result<Typed, Failure> {

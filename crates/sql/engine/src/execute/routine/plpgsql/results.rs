@@ -5,8 +5,9 @@ use types::{Field, Record, SqlError, SqlState, Type, Value};
 
 use super::super::Variable;
 use super::super::blind::Needed;
-use super::super::convert::Typed;
+use super::super::nested::Outcome;
 use super::Interpreter;
+use super::queries::{gives_null_of, only_value};
 use crate::Failure;
 use crate::LateRows;
 use crate::execute::routine::Invocation;
@@ -35,7 +36,7 @@ impl Interpreter<'_, '_> {
                 let mut outcome = self.run_sql_for(value, 2, Needed::Later).await?;
                 match (outcome.rows.late.take(), outcome.columns()) {
                     (Some(late), Some([only])) => (late, only.ty),
-                    _ => return self.add_value(super::queries::only_value(outcome)?).await,
+                    _ => return self.add_value(outcome).await,
                 }
             }
             None => match &Vec::from_iter(self.output_variables(invocation))[..] {
@@ -65,8 +66,8 @@ impl Interpreter<'_, '_> {
         let invocation = self.invocation.expect("a DO returns nothing");
         match value {
             Some(value) => {
-                let value = self.evaluate(value).await?;
-                self.add_value(value).await
+                let outcome = self.run_sql(value, 2).await?;
+                self.add_value(outcome).await
             }
             None if self
                 .output_variables(invocation)
@@ -78,8 +79,12 @@ impl Interpreter<'_, '_> {
         }
     }
 
-    async fn add_value(&mut self, value: Typed) -> Result<(), Failure> {
+    async fn add_value(&mut self, outcome: Outcome) -> Result<(), Failure> {
         let invocation = self.invocation.expect("a DO returns nothing");
+        if !invocation.returns.is_row() && gives_null_of(&invocation.returns, &outcome) {
+            return self.push_result(Value::Null);
+        }
+        let value = only_value(outcome)?;
         let value = self.nest.for_caller(value, invocation).await?;
         match (&value.0, &invocation.fields) {
             (Value::Record(it), Some(wanted)) => check_structure(
@@ -170,6 +175,10 @@ impl Interpreter<'_, '_> {
             .map(|_| result_fields(invocation));
         for mut row in outcome.rows {
             for &(place, wanted) in &unfitted {
+                // It may be of the domain already, as that of `lag` is, though its column does not say so.
+                if row[place].is_null() {
+                    continue;
+                }
                 row[place] = self
                     .nest
                     .convert((row[place].clone(), wanted.ty), wanted)

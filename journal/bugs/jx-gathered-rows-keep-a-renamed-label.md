@@ -1,0 +1,15 @@
+# Rows that RETURN NEXT has gathered keep a label's old name
+
+Status: open
+
+**Found by.** A tester of the SQL fixes, who had not written them.
+
+**How it showed.** A function returns a label by `RETURN NEXT`, and then renames it. Its caller gets the old name. 0.4.0 has this too.
+
+**Cause.** [Only variables are relabelled](gx-variable-keeps-a-renamed-label.md).
+
+**What was tried.** No fix.
+
+**Test.** `./dev known-bugs gathered_rows_follow`.
+
+**For users.** Rename a label in a statement of its own.

@@ -1,0 +1,53 @@
+"""A standard body that was stored below cluster version 7 gets in nobody's way."""
+
+import os
+import shlex
+import subprocess
+import time
+from pathlib import Path
+
+from rig import case
+from steps import must
+
+FOLDERS = Path(__file__).resolve().parents[2] / "formats" / "format-6.tar.xz"
+
+
+def before_finalize(db, *statements):
+    """Puts the folders of 0.4.0 in the place of the cluster's own, and runs the statements there."""
+    db.kill(*db.pids)
+    subprocess.run(["tar", "-xf", FOLDERS, "-C", db.folder.parent], check=True)
+    db.folder = db.folder.parent / "cluster"
+    must(db.start())
+    os.environ.update(word.split("=", 1) for word in shlex.split(must(db.command("local", "env"))) if "=" in word)
+    db.session()(*statements)
+
+
+@case("promise", coordinators=1, control=False)
+def an_unrelated_definition_after_finalize_fails_no_caller(db):
+    """`keep_meaning` in crates/sql/binder/src/definition/routine/unbound.rs changes every old routine that the role owns."""
+    before_finalize(
+        db,
+        "CREATE TABLE t (id int PRIMARY KEY, n int)",
+        "INSERT INTO t VALUES (1, 0)",
+        "CREATE FUNCTION pay(k int) RETURNS int BEGIN ATOMIC UPDATE t SET n = n + 1 WHERE id = k RETURNING n; END",
+    )
+    while db.command("upgrade", "finalize").returncode:
+        time.sleep(0.5)
+    # A coordinator that starts now knows the new version.
+    must(db.restart("coordinator-1"))
+    payer = db.session()
+    payer("BEGIN ISOLATION LEVEL READ COMMITTED", "SELECT pay(1)")
+    db.session()("CREATE TABLE unrelated (i int)")
+    payer("COMMIT")
+
+
+@case("promise", coordinators=1, control=False)
+def an_unused_column_can_be_retyped_before_finalize(db):
+    """The drop has the body written anew with an alias for each column, and an aliased column counts as read."""
+    before_finalize(
+        db,
+        "CREATE TABLE t (id int PRIMARY KEY, a int, b int, c text)",
+        "CREATE FUNCTION g() RETURNS SETOF t LANGUAGE sql AS 'SELECT * FROM t'",
+        "CREATE FUNCTION f() RETURNS int RETURN (SELECT a FROM g())",
+    )
+    db.session()("ALTER TABLE t DROP b", "ALTER TABLE t ALTER c TYPE varchar(9)")

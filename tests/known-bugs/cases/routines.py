@@ -158,3 +158,14 @@ def an_aggregates_caller_needs_no_right_to_its_step(db):
         "SET ROLE app",
         "SELECT total(i) FROM generate_series(1, 3) i",
     )
+
+
+@case("promise", coordinators=1)
+def a_polymorphic_function_takes_a_bare_null_beside_a_domain_that_has_none(db):
+    """`fit_argument` in crates/sql/binder/src/routine/call.rs checks the null against the other argument's domain."""
+    rows = db.session()(
+        "CREATE DOMAIN required AS int NOT NULL; CREATE TABLE t (n required); INSERT INTO t VALUES (1)",
+        "CREATE FUNCTION nvl(anyelement, anyelement) RETURNS anyelement LANGUAGE sql AS 'SELECT coalesce($1, $2)'",
+        "SELECT nvl(n, NULL) FROM t",
+    )
+    expect(rows == [(1,)], rows)

@@ -28,7 +28,9 @@ pub struct CounterMove {
 impl CounterMove {
     pub fn store(&self, group: GroupId, batch: &mut Batch) {
         self.write.commit(group, &self.key, self.jumped, batch);
-        if let Some(left) = self.left {
+        if let Some(left) = self.left
+            && !base::planted!("roll-a-sequence-back")
+        {
             let (key, at) = (self.key.as_bytes(), self.jumped.0.to_be_bytes());
             batch.put(group, Space::History, &[key, &at], &[&at, &left.encode(0)]);
         }

@@ -146,7 +146,10 @@ impl Transaction {
         match oracle.spare_ticket() {
             Some(ticket) => Ok(ticket),
             None => {
-                let ticket = Box::pin(host.timeout(LOCKED_TIMEOUT, oracle.ticket())).await;
+                // Counted from the oracle's loss, or each in a row's queue would hold it as long again.
+                let left = LOCKED_TIMEOUT.saturating_sub(oracle.lost_for());
+                let patience = left.max(KEEP_ALIVE_TIMEOUT);
+                let ticket = Box::pin(host.timeout(patience, oracle.ticket())).await;
                 Ok(ticket.or(Err(Unavailable))??)
             }
         }

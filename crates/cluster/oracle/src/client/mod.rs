@@ -92,6 +92,7 @@ impl Client {
             appends: Batches::new(links),
             questions: Batches::new(links),
             spares: SharedCell::default(),
+            lost_since: Cell::default(),
             position: Cell::default(),
             latest_term: OnceCell::new(),
             issuer: Cell::default(),
@@ -184,6 +185,11 @@ impl Client {
     /// The way to each oracle node.
     pub fn links(&self) -> Vec<Link> {
         self.0.oracles.borrow().clone()
+    }
+
+    /// How long this node has been looking for a primary in vain.
+    pub fn lost_for(&self) -> Duration {
+        (self.0.lost_since.get()).map_or(Duration::ZERO, |since| self.0.host.now() - since)
     }
 
     /// From now on, looks for the primary among these, and heeds no other. One that has been given up
@@ -280,6 +286,7 @@ impl State {
         ask: impl AsyncFn(&Link) -> Result<Reply<T>, CallError>,
     ) -> Result<(T, Generation), Unavailable> {
         let (mut deadline, mut unreachable) = (None, None);
+        let began = self.host.now();
         for attempt in 0usize.. {
             let asked = self.primary.borrow().clone();
             let latest = self.links.generation();
@@ -292,6 +299,7 @@ impl State {
                 }
                 Ok(Ok(answer)) => {
                     self.primary.replace(asked);
+                    self.lost_since.set(None);
                     return Ok((answer, generation));
                 }
                 Ok(Err(Refusal::NotPrimary(hint))) => hint,
@@ -309,7 +317,9 @@ impl State {
                 self.primary.replace(self.next_to_ask(&asked, hint));
             }
             let now = self.host.now();
+            self.lost_since.update(|since| since.or(Some(began)));
             if now > *deadline.get_or_insert(now + TIMEOUT) {
+                self.lost_since.set(None);
                 break;
             }
             if attempt >= HASTY_RETRIES {

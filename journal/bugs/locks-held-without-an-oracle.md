@@ -6,7 +6,7 @@ Status: mended
 
 **How it showed.** A writer of every row took 2.1 s, where the story allows 2.
 
-**Cause.** The wait for a ticket began afresh for each transaction, however long the oracle had been lost. Two guesses were wrong: a deadlock, and a shard that asks the old primary first. Resting the load made the story pass, but would have loosened it.
+**Cause.** The wait for a ticket or a timestamp began afresh for each transaction, however long the oracle had been lost. Two guesses were wrong: a deadlock, and a shard that asks the old primary first. Resting the load made the story pass, but would have loosened it.
 
 **Fix.** The 2 s count from the oracle's loss, and each transaction waits at least 400 ms. It was not modelled, timed or tried by a tester.
 

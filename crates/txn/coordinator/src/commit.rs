@@ -29,7 +29,7 @@ use futures_util::future::{try_join, try_join_all};
 use oracle::{CatalogEpoch, Decision, Stamp, Ticket, Unavailable, Verdict};
 use protocol::{Outcome, Prepare, Prepared, Reads, Refusal, WriteBasis};
 
-use crate::coordinator::LOCKED_TIMEOUT;
+use crate::coordinator::locked_timeout;
 use crate::ending::Phase;
 use crate::read_set::table_tombstones_of;
 use crate::refresh::ReadTracker;
@@ -40,7 +40,7 @@ use crate::{Interruption, Isolation, Transaction, TxnError};
 /// How often a commit is asked for, if the oracle finds its premises out of date each time.
 const MAX_ATTEMPTS: u32 = 16;
 /// How long a transaction that awaits the oracle is kept alive. With the time that shards then take
-/// to give it up and to find the primary, this comes to about [`LOCKED_TIMEOUT`].
+/// to give it up and to find the primary, this comes to about [`locked_timeout`].
 pub(crate) const KEEP_ALIVE_TIMEOUT: Duration = Duration::from_millis(400);
 
 /// What a transaction changed, which decides whether its commit starts an epoch.
@@ -146,9 +146,7 @@ impl Transaction {
         match oracle.spare_ticket() {
             Some(ticket) => Ok(ticket),
             None => {
-                // Counted from the oracle's loss, or each in a row's queue would hold it as long again.
-                let left = LOCKED_TIMEOUT.saturating_sub(oracle.lost_for());
-                let patience = left.max(KEEP_ALIVE_TIMEOUT);
+                let patience = locked_timeout(oracle);
                 let ticket = Box::pin(host.timeout(patience, oracle.ticket())).await;
                 Ok(ticket.or(Err(Unavailable))??)
             }

@@ -20,7 +20,14 @@ use crate::log_numbers::LogNumbers;
 use crate::{Interruption, Transaction, TxnError};
 
 /// How long a transaction that holds locks waits for the oracle: time enough for a failover.
-pub const LOCKED_TIMEOUT: Duration = Duration::from_secs(2);
+const LOCKED_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// What is left of [`LOCKED_TIMEOUT`] since the oracle was lost. Were it counted afresh, each
+/// transaction in a row's queue would hold the row for as long again.
+pub fn locked_timeout(oracle: &oracle::Client) -> Duration {
+    let left = LOCKED_TIMEOUT.saturating_sub(oracle.lost_for());
+    left.max(crate::commit::KEEP_ALIVE_TIMEOUT)
+}
 
 #[derive(Clone)]
 pub struct Coordinator(pub(crate) Rc<Shared>);
@@ -107,7 +114,7 @@ impl Shared {
         &self,
         stamp: impl Future<Output = Result<Stamp, Unavailable>>,
     ) -> Result<Stamp, Unavailable> {
-        let stamp = self.host.timeout(LOCKED_TIMEOUT, stamp).await;
+        let stamp = self.host.timeout(locked_timeout(&self.oracle), stamp).await;
         stamp.unwrap_or(Err(Unavailable))
     }
 

@@ -62,6 +62,8 @@ struct State {
     appends: Rc<Batches<Appends>>,
     questions: Rc<Batches<Ask>>,
     spares: SharedCell<Spares>,
+    /// When the search for a primary began, while one is under way.
+    lost_since: Cell<Option<base::Instant>>,
     /// The highest committed position of the oracle's log that a reply has named.
     position: Cell<Position>,
     latest_term: OnceCell<LatestTerm>,

@@ -62,7 +62,7 @@ struct State {
     appends: Rc<Batches<Appends>>,
     questions: Rc<Batches<Ask>>,
     spares: SharedCell<Spares>,
-    /// When the search for a primary began, while one is under way.
+    /// Since when a call has gone without a primary's answer.
     lost_since: Cell<Option<base::Instant>>,
     /// The highest committed position of the oracle's log that a reply has named.
     position: Cell<Position>,
@@ -189,7 +189,7 @@ impl Client {
         self.0.oracles.borrow().clone()
     }
 
-    /// How long this node has been looking for a primary in vain.
+    /// How long this node has been waiting for any answer from a primary.
     pub fn lost_for(&self) -> Duration {
         (self.0.lost_since.get()).map_or(Duration::ZERO, |since| self.0.host.now() - since)
     }
@@ -290,6 +290,7 @@ impl State {
         let (mut deadline, mut unreachable) = (None, None);
         let began = self.host.now();
         for attempt in 0usize.. {
+            self.lost_since.update(|since| since.or(Some(began)));
             let asked = self.primary.borrow().clone();
             let latest = self.links.generation();
             let generation = latest.get();
@@ -319,7 +320,6 @@ impl State {
                 self.primary.replace(self.next_to_ask(&asked, hint));
             }
             let now = self.host.now();
-            self.lost_since.update(|since| since.or(Some(began)));
             if now > *deadline.get_or_insert(now + TIMEOUT) {
                 self.lost_since.set(None);
                 break;

@@ -45,6 +45,8 @@ So an open writer goes on unlogged, and is sent as its net change. On PostgreSQL
 
 ## Rewrites
 
+[A later design](rewrites-in-feeds.md) keeps what follows only as its last resort.
+
 PostgreSQL sends nothing, and its users run the same `USING` on the copy. Our manual promises the new values, so its users may not. An update by an unchanged key suits both.
 
 | if keys change, or there is none | |

@@ -1,6 +1,6 @@
 # The rewrite of a table with json and no key stopped a subscriber
 
-Status: mended, but for two cases
+Status: mended
 
 **Found by** a tester of change feeds. Change logs brought it in, so no release has it.
 
@@ -12,4 +12,4 @@ Status: mended, but for two cases
 
 **Cost.** A copy that merges several sources in that table loses the others' rows.
 
-**Test.** `a_subscriber_…_keyless_log_with_json` in `tests/known-bugs/cases/feeds.py`. Two are expected to fail: a publication that gives no truncation of the table, and a new column with a volatile default.
+**Test.** `a_subscriber_…_keyless_log_with_json` in `tests/known-bugs/cases/feeds.py`. Two of them were [mended later](ix-rewrites-harm-converted-copies.md): a publication that gives no truncation of the table, and a new column with a volatile default.

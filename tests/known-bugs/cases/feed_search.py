@@ -157,11 +157,11 @@ class Trial:
                 if table != "keyed" and self.publish == ALL and not self.has_twin and pick([True, False]):
                     column = pick(["id", "code"])
                     retype = f"ALTER TABLE {table} ALTER {column} TYPE {pick(['int', 'bigint'])}"
-                    change = f"{retype} USING -{column}"
-                elif table != "loose" or self.publish != "insert, update":
-                    change = f"{retype} USING nullif(amount, 3) * 2 % 1000"
+                    # Each of these is one to one, and gives no number that a later row will take.
+                    change = f"{retype} USING " + pick([f"-{column}", f"{column} - 1", f"{column} # 1"])
+                    next(self.numbers)
                 else:
-                    change = retype
+                    change = f"{retype} USING nullif(amount, 3) * 2 % 1000"
                 return [change], [change if self.has_twin else pick([change, retype])], False
             case "add":
                 self.extras.append((table, name))

@@ -10,7 +10,7 @@ from steps import CHANGES, ENTRIES, whole
 
 
 @contextlib.contextmanager
-def subscribed(db, schema, rows, publication="FOR ALL TABLES"):
+def subscribed(db, schema, rows, publication="FOR ALL TABLES", *, copies=True):
     """Sessions on the source and on a subscriber that has taken its first copy."""
     source, before = db.session(), dict(os.environ)
     host, port = db.addresses[0].rsplit(":", 1)
@@ -26,7 +26,7 @@ def subscribed(db, schema, rows, publication="FOR ALL TABLES"):
             "ALTER SYSTEM SET wal_retrieve_retry_interval = 300",
             "SELECT pg_reload_conf()",
         )
-        copy(f"CREATE SUBSCRIPTION warehouse CONNECTION '{address}' PUBLICATION books")
+        copy(f"CREATE SUBSCRIPTION warehouse CONNECTION '{address}' PUBLICATION books WITH (copy_data = {copies})")
         expect(
             soon(lambda: copy("SELECT bool_and(srsubstate = 'r') FROM pg_subscription_rel") == [(True,)], 30), "the first copy did not end"
         )
@@ -35,8 +35,8 @@ def subscribed(db, schema, rows, publication="FOR ALL TABLES"):
 
 def expect_alike(source, copy, query):
     """Once a later commit has reached the copy, the query gives the same on both."""
-    source("INSERT INTO marks VALUES (1)")
-    if not soon(lambda: copy("SELECT * FROM marks"), 12):
+    source("INSERT INTO marks SELECT count(*) FROM marks")
+    if not soon(lambda: copy("SELECT count(*) FROM marks") == source("SELECT count(*) FROM marks"), 12):
         errors = [line.split("ERROR:")[1] for line in copy("SELECT pg_read_file('log')")[0][0].splitlines() if "ERROR:" in line]
         expect(False, f"the subscriber is stuck, after {len(errors)} tries: {errors[-1:]}")
     expect(source(query) == copy(query), f"the source has {source(query)}, and the copy {copy(query)}")
@@ -500,26 +500,26 @@ def a_subscriber_gets_the_rewritten_rows_of_a_keyless_log_with_json(db):
 
 @case("hang")
 def a_subscriber_that_takes_no_truncations_outlasts_a_rewrite_of_a_keyless_log_with_json(db):
-    """Open: Replay::begin_replacing cannot empty the copy, which stops at the first delete."""
+    """It can be neither emptied nor searched, so it is sent nothing."""
     publication = "FOR ALL TABLES WITH (publish = 'insert, update, delete')"
     migrate_a_log(db, "json", "ALTER amount TYPE bigint USING amount * 100", publication=publication)
 
 
 @case("hang", control=False)
 def a_subscriber_outlasts_a_volatile_default_in_a_keyless_log_with_json(db):
-    """Open: RewriteLog sends an update of each row, which the copy cannot find."""
+    """It could not find a row to update."""
     migrate_a_log(db, "json", "ADD token uuid DEFAULT gen_random_uuid()", on_copy="ADD token uuid")
 
 
 @case("hang")
 def an_archive_without_deletes_outlasts_a_new_serial_key(db):
-    """Open: Replay::begin_replacing ends the feed with 55000, where PostgreSQL sends nothing."""
+    """Its rows cannot be replaced, so they are updated."""
     migrate_a_log(db, "text", "ADD id bigserial PRIMARY KEY", publication="FOR ALL TABLES WITH (publish = 'insert, update')")
 
 
 @case("lost")
 def a_rewrite_of_a_unique_column_keeps_the_copys_own_columns(db):
-    """Open: RewriteLog sends a delete and an insert for any changed unique value, even if no other row takes it."""
+    """A delete and an insert would leave them null."""
     schema = "CREATE TABLE users (id int PRIMARY KEY, email varchar(50) UNIQUE)"
     change = "ALTER TABLE users ALTER email TYPE text USING lower(email)"
     with subscribed(db, schema, "INSERT INTO users VALUES (1, 'Ann')") as (source, copy):

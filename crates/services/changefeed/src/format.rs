@@ -40,7 +40,7 @@ pub enum Record {
         tables: Vec<Oid>,
         options: TruncateOptions,
     },
-    /// A rewrite has changed what rows are found by, so the records that follow replace them all.
+    /// No updates can tell of a rewrite, so the records that follow replace all of its rows.
     /// It has `changed` these columns, of which those that are `drawn` are new, with volatile defaults.
     Replacement {
         table: Oid,
@@ -66,6 +66,10 @@ pub enum Part {
     Unconverted,
     /// Its delete or its insert of a row as it is.
     Replacement,
+    /// A rewrite's update, whose old row may not be what a copy has.
+    Restatement,
+    /// A change by which a rewrite gives rows other keys, or exchanges their unique values.
+    Rekeying,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -17,6 +17,7 @@
 //!
 //! This crate knows nothing of sockets or sessions, nor how a catalog is stored.
 
+mod audience;
 mod command;
 mod decoder;
 mod feed;
@@ -38,6 +39,7 @@ mod source;
 mod test_decoding;
 mod whole;
 
+pub use audience::Audience;
 pub use command::{Command, SnapshotAction, fuzz};
 pub use feed::{Feed, History, RowPages};
 pub use format::{Part, Record, TruncateOptions};

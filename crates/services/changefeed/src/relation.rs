@@ -24,6 +24,8 @@ pub struct Relation {
     /// Never [`ReplicaIdentity::Nothing`]: a row with no key is known by all of its values.
     pub identity: ReplicaIdentity,
     pub columns: Vec<Column>,
+    /// Whether a column list leaves any out.
+    pub omits_columns: bool,
     pub publishes: Publishes,
     /// What each publication gives, and of which rows. Empty if none has a condition.
     filters: Vec<(Publishes, Option<Expr>)>,
@@ -151,6 +153,8 @@ impl Relation {
             name: named.name.clone(),
             identity: key.map_or(ReplicaIdentity::Full, |_| named.replica_identity),
             columns,
+            omits_columns: (named.visible_columns())
+                .any(|(at, it)| !is_wanted(at) && !matches!(it.source, Source::Generated(_))),
             publishes: Publishes::ALL,
             filters: Vec::new(),
             positions,
@@ -234,8 +238,27 @@ impl Relation {
     /// Whether a PostgreSQL that lacks the values of the `drawn` columns would stop at a delete. With no
     /// key it compares whole rows, and `json` has no equality.
     pub fn cannot_be_searched(&self, drawn: &[usize]) -> bool {
-        let has_new_key = self.stored.key.iter().any(|at| drawn.contains(at));
-        (self.is_known_by_all() || has_new_key) && self.columns.iter().any(|it| !it.ty.is_ordered())
+        self.lacks_key_without(drawn) && self.columns.iter().any(|it| !it.ty.is_ordered())
+    }
+
+    /// Whether a copy has no key for its rows until it has the values of the `drawn` columns, if then.
+    pub fn lacks_key_without(&self, drawn: &[usize]) -> bool {
+        let key = self.stored_key();
+        key.is_empty() || key.iter().any(|at| drawn.contains(at))
+    }
+
+    /// The columns of the table's [key](Table::finding_index), if it has one.
+    pub fn stored_key(&self) -> Vec<usize> {
+        (self.stored.finding_index().and_then(|it| it.columns())).unwrap_or_default()
+    }
+
+    /// Otherwise a copy may have rows that the table has not, or lack some.
+    pub fn mirrors_rows(&self) -> bool {
+        self.publishes.inserts && self.publishes.updates && self.publishes.deletes
+    }
+
+    pub fn filters_rows(&self) -> bool {
+        !self.filters.is_empty()
     }
 
     /// Those by which a consumer finds a row, keeps it apart from others, or has it at all.
@@ -279,9 +302,9 @@ impl Relation {
     /// How to name the rows of a copy that has yet to be told the values of these new columns.
     ///
     /// One that has numbered its rows itself loses them when they are deleted by their new values. One that
-    /// has drawn other values at random would keep them. So it is not told of such a column, and stops if
-    /// that is its key.
-    pub fn before_drawing(&self, drawn: &[usize]) -> Self {
+    /// has drawn other values at random would keep them. So if rows `are_deleted`, it is not told of
+    /// such a column, and stops if that is its key.
+    pub fn before_drawing(&self, drawn: &[usize], are_deleted: bool) -> Self {
         self.is_announced.set(false);
         let mut relation = self.clone();
         if self
@@ -293,7 +316,7 @@ impl Relation {
                 |it: &Column| matches!(it.ty, Type::SmallInt | Type::Integer | Type::BigInt);
             relation
                 .columns
-                .retain(|it| is_counted(it) || !drawn.contains(&it.position));
+                .retain(|it| !are_deleted || is_counted(it) || !drawn.contains(&it.position));
             relation.columns.iter_mut().for_each(|it| it.is_key = true);
             relation.identity = ReplicaIdentity::Full;
         }

@@ -8,6 +8,7 @@ use catalog::{Catalog, Oid};
 use coordinator::TxnError;
 use types::{SqlError, Value};
 
+use crate::audience::Replacing;
 use crate::format::{RecordReader, damaged, object_in};
 use crate::log::Log;
 use crate::output::Output;
@@ -26,9 +27,16 @@ pub struct Replay<'r, 'a> {
     published: &'r mut Published,
     /// The catalog, if definitions have come since.
     redefined: Option<Rc<Catalog>>,
-    /// How the old rows are found of the table that is being replaced, unless nothing is said of that.
-    replaced: Option<Relation>,
+    /// The table that is being replaced, unless nothing is said of that.
+    replaced: Option<Replaced>,
     output: &'r mut Output,
+}
+
+struct Replaced {
+    manner: Replacing,
+    /// How its old rows are found.
+    before: Relation,
+    drawn: Vec<usize>,
 }
 
 impl<'r, 'a> Replay<'r, 'a> {
@@ -110,7 +118,7 @@ impl<'r, 'a> Replay<'r, 'a> {
                 table,
                 changed,
                 drawn,
-            } => self.begin_replacing(table, &changed, &drawn).await?,
+            } => self.begin_replacing(table, &changed, drawn).await?,
             Record::Complete => {}
         }
         self.output.flush_if_full().await;
@@ -135,19 +143,22 @@ impl<'r, 'a> Replay<'r, 'a> {
         &mut self,
         table: Oid,
         changed: &[usize],
-        drawn: &[usize],
+        drawn: Vec<usize>,
     ) -> Result<(), TxnError> {
         self.replaced = None;
         if let Some(relation) = self.relation(table).await?
-            && relation.publishes.updates
-            && changed.iter().any(|at| relation.reads(*at))
+            && let Some(manner) = Replacing::of(&relation, changed, &drawn)
         {
-            relation.check_may_split(self.commit, "it was rewritten with other keys")?;
-            if relation.publishes_truncation() && relation.cannot_be_searched(drawn) {
+            if manner == Replacing::AfterTruncating {
                 // The deletes still follow, for consumers that pass over truncations, as Debezium does.
                 (self.output).truncate(std::slice::from_ref(&relation), TruncateOptions::default());
             }
-            self.replaced = Some(relation.before_drawing(drawn));
+            let before = relation.before_drawing(&drawn, manner != Replacing::ByUpdates);
+            self.replaced = Some(Replaced {
+                manner,
+                before,
+                drawn,
+            });
         }
         Ok(())
     }
@@ -166,19 +177,48 @@ impl<'r, 'a> Replay<'r, 'a> {
         {
             named.old = Some(stored);
         }
-        let (relation, edit) = match (part, &self.replaced) {
-            (Part::Whole, _) | (Part::Replacement, Some(_)) => (relation, relation.edit(old, new)?),
-            (Part::Unconverted, Some(replaced)) => (replaced, replaced.edit(old, new)?),
-            (Part::Unconverted | Part::Replacement, None) => return Ok(()),
-            (Part::Conversion, _) => (
-                relation,
-                relation.edit(old, new)?.filter(|it| relation.shows(it)),
-            ),
-            (Part::Departure | Part::Arrival, _) => {
-                (relation, self.half(relation, [old, new], part)?)
+        let edit = match part {
+            Part::Unconverted | Part::Replacement => {
+                return self.give_replaced(relation, [old, new], part);
             }
+            // No rewrite changes a column that a publication lists.
+            Part::Conversion | Part::Restatement | Part::Rekeying if relation.omits_columns => None,
+            // A row that only the copy has may by now bear a key which one of the table's has left.
+            Part::Rekeying if !relation.mirrors_rows() => None,
+            Part::Whole | Part::Restatement | Part::Rekeying => relation.edit(old, new)?,
+            Part::Conversion => relation.edit(old, new)?.filter(|it| relation.shows(it)),
+            Part::Departure | Part::Arrival => self.half(relation, [old, new], part)?,
         };
         edit.inspect(|it| self.output.edit(relation, it));
+        Ok(())
+    }
+
+    fn give_replaced(
+        &mut self,
+        relation: &Relation,
+        [old, new]: [Option<Row>; 2],
+        part: Part,
+    ) -> Result<(), SqlError> {
+        let Some(Replaced {
+            manner,
+            before,
+            drawn,
+        }) = &self.replaced
+        else {
+            return Ok(());
+        };
+        let (relation, old, new) = match (manner, part, old) {
+            (Replacing::ByUpdates, Part::Unconverted, _) => return Ok(()),
+            (Replacing::ByUpdates, _, Some(row)) => {
+                let mut keyless = row.clone();
+                drawn.iter().for_each(|at| keyless[*at] = Value::Null);
+                (before, Some(keyless), Some(row))
+            }
+            (Replacing::ByUpdates, _, None) => (before, new.clone(), new),
+            (_, Part::Unconverted, old) => (before, old, new),
+            (_, _, old) => (relation, old, new),
+        };
+        (relation.edit(old, new)?).inspect(|it| self.output.edit(relation, it));
         Ok(())
     }
 

@@ -134,6 +134,11 @@ impl Table {
             ReplicaIdentity::Nothing | ReplicaIdentity::Full => None,
         }
     }
+
+    /// That by which a copy with the same definition finds a row. Without one it compares whole rows.
+    pub fn finding_index(&self) -> Option<&Index> {
+        self.identity_index().or(self.primary_index.as_ref())
+    }
 }
 
 impl Catalog {

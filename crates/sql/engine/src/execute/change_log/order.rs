@@ -47,7 +47,7 @@ impl Context<'_> {
         let mut order = self.run.event_order.borrow_mut();
         let order = &mut **order.get_or_insert_default();
         let ordered = order.add(events, are_keys_vacant);
-        self.hold(&mut order.share, order.bytes)?;
+        order.charge_to(self)?;
         Ok(ordered)
     }
 
@@ -68,22 +68,40 @@ impl EventOrder {
         self.waiting.is_empty()
     }
 
+    pub(super) fn size_bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub(super) fn charge_to(&mut self, cx: &Context<'_>) -> Result<(), Failure> {
+        Ok(cx.hold(&mut self.share, self.bytes)?)
+    }
+
+    pub(super) fn keep(&mut self, event: RowEvent) {
+        self.moves += usize::from(event.is_move());
+        self.bytes += event.size_bytes();
+        self.holders
+            .extend(event.frees.iter().map(|key| (key.clone(), self.added)));
+        self.waiting.insert(self.added, event);
+        self.added += 1;
+    }
+
+    /// For when no event that is yet to come frees a key of those that wait.
+    pub(super) fn take_all(&mut self) -> Ordered {
+        let mut ordered = Vec::with_capacity(self.waiting.len());
+        while let Some((&number, _)) = self.waiting.first_key_value() {
+            self.take_after_holders(number, &mut ordered);
+        }
+        ordered
+    }
+
     fn add(&mut self, events: Events, are_keys_vacant: bool) -> Ordered {
-        let (first, mut ordered) = (self.added, Vec::with_capacity(events.rows.len()));
+        let (first, mut ordered) = (self.added, Vec::new());
         self.arrivals += events.arrivals;
         for event in events.rows {
-            self.moves += usize::from(event.is_move());
-            self.bytes += event.size_bytes();
-            self.holders
-                .extend(event.frees.iter().map(|key| (key.clone(), self.added)));
-            self.waiting.insert(self.added, event);
-            self.added += 1;
+            self.keep(event);
         }
         if self.arrivals == self.moves {
-            while let Some((&number, _)) = self.waiting.first_key_value() {
-                self.take_after_holders(number, &mut ordered);
-            }
-            return ordered;
+            return self.take_all();
         }
         for number in first..self.added {
             if (are_keys_vacant || !self.waiting[&number].is_move())

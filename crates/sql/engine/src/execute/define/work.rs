@@ -164,7 +164,7 @@ impl Context<'_> {
         rules.checks.retain(|check| !unvalidated(&check.name));
         to.row_rules = rules;
         let (to, mut rows) = (Rc::new(to), TableRows::any(&self.run.reader, from, None));
-        let mut log = RewriteLog::open(self, &to, plain).await;
+        let mut log = RewriteLog::open(self, &to, values, plain).await?;
         while let Some(old) = rows.next().await? {
             let new = self.evaluate(values, &old, &[]).await?;
             if let Some(log) = &mut log {
@@ -173,7 +173,7 @@ impl Context<'_> {
             self.store_rows(&to, new).await?;
         }
         if let Some(log) = log {
-            log.close(from, values).await?;
+            log.close(from).await?;
         }
         Ok(())
     }

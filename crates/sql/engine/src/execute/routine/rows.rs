@@ -111,7 +111,12 @@ impl RowSink for Collector<'_> {
 }
 
 impl Executor {
-    pub(super) fn tell(&self, severity: Severity, notice: SqlError, session_state: &SessionState) {
+    pub(in crate::execute) fn tell(
+        &self,
+        severity: Severity,
+        notice: SqlError,
+        session_state: &SessionState,
+    ) {
         if severity >= session_state.variables.least_severity() {
             session_state.notices.push(severity, notice, &self.memory);
         }

@@ -1,0 +1,42 @@
+# What a feed sends for a rewrite
+
+## The problem
+
+PostgreSQL sends nothing for a rewriting `ALTER TABLE`, so its users run the same statement on a copy. Call that copy *converted*. The manual of 0.4.0 promised the new values, so a copy of ours may have run the *plain* statement.
+A feed cannot tell them apart. [The first design](change-log.md#rewrites) deleted and inserted rows whenever a key or a unique value changed, and a tester found [four ways](bugs/ix-rewrites-harm-converted-copies.md) in which it hurt a copy.
+
+## Options
+
+| option | |
+|---|---|
+| Send nothing | The only one under which every converted copy is right. But each plain copy keeps its old amounts, in silence. Not built |
+| Send nothing to new slots, or behind an option | A program that was written for 0.4.0 makes new slots too. Not built |
+| Replace only the rows whose keys overlap | Under `USING id + 1` that is all of them. Not built |
+| Break a cycle of unique values with a null or a spare value | It sends rows that never were, which the copy's checks may refuse. Not built |
+| **Only updates that leave a converted copy as it is, and a replacement where there are none** | Chosen |
+
+An update leaves a converted copy alone if it keeps its key and writes the row that now has that key, or if its old key is no longer in the table. So keys in both tables are updated in place, and the rest are paired off.
+
+`feed_rewrites.py` crosses five kinds of table with twenty statements. All 100 plain copies are converted. Of 100 converted copies with a column of their own, 92 are left untouched, and the other 8 have cycles.
+
+## What no stream can do
+
+In each of these the plain copy wins, since 0.4.0 promised that. Each has a case that is expected to fail.
+
+- **A copy that runs the `USING` after its source.** Until then it is a plain copy, so it must be sent the new values.
+- **A cycle of unique values.** In a plain copy, whichever row is updated first meets a duplicate. So one must be deleted and inserted, and an insert cannot be made conditional.
+- **A table with `json` and no key.** PostgreSQL can neither update nor delete such a row, so only `TRUNCATE` converts it. A subscriber of 0.4.0 stopped here, but Debezium did not.
+- **A row that only a keyless copy has, and that has become what another row was.** The update that a plain copy needs finds it.
+
+A new serial key is alike: a converted copy has numbered its rows in an order that we cannot know.
+
+Where a publication lacks the kinds of change that a replacement needs, the converted copy wins, and the statement warns. Most of those plain copies did not work in 0.4.0: they had every row twice, or stopped.
+
+Some replacements are not shown to be needed. Under a row filter, an update between two different rows would become a wrong insert or delete. Equal rows whose count falls could sometimes be moved through a vacant value.
+The ordering could be done on disk.
+
+## Wrong guesses
+
+- Cycles first used a statement's two halves. Their decoding can end a feed with `55000`, and did so for an archive whose replica identity was not its primary key.
+- Updates of keys seemed safe for a publication with no deletes. But under `id + 1` an archived row takes the old key of its successor, and the update would find it.
+- A separate replacement was built for column lists that leave out the key, and taken out again: a listed column cannot be retyped.

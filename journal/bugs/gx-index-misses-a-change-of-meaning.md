@@ -1,6 +1,6 @@
-# An index is not rebuilt for some changes to what its function's names mean
+# An index was not rebuilt for some changes to what its function's names mean
 
-Status: open
+Status: mended
 
 **Found by.** The author of [the fix for changed types](gx-index-misses-a-change-of-type.md), by reading. Each way was then seen on the real program.
 
@@ -13,10 +13,13 @@ Status: open
 
 PostgreSQL rebuilds no index for any change to its function.
 
-**Cause.** `rebuild_outdated_indexes` in `binder/src/definition/routine/mod.rs` looks only at changed routines and types, and `Catalog::reached_by` only at the words that bodies spell.
+So it did after a change to a function that a domain's check calls, and when one transaction made the index while another replaced a function that its function calls.
 
-**What was tried.** No fix. A rebuild runs the function, so one for every such change would fail the first step of a migration after which the body is broken until the second.
+**Cause.** A definition looked only at the routines and types that it had touched, and only for the indexes that it could see.
 
-**Test.** `./dev known-bugs an_index_follows`.
+**Fix.** Every definition, and then its commit, compares all that each such index's routines could find. See [the decision](../indexes-on-routines.md).
 
-**For users.** Drop the index and create it again, in the transaction that makes such a change.
+**Cost.** Each definition looks at every table's indexes twice. More changes rebuild an index: for a body with `EXECUTE`, nearly all do. One of two racing definitions gets `40001`.
+After a rare change of rights, writes get `55000` until `REINDEX`. From cluster version 7 an index on a routine stores one more field.
+
+**Test.** `tests/known-bugs/cases/indexed_functions.py`.

@@ -1,6 +1,6 @@
 # The first definition after an upgrade fails the callers of old standard bodies
 
-Status: open
+Status: mended
 
 **Found by.** A tester of the SQL fixes, who had not written them.
 
@@ -8,8 +8,8 @@ Status: open
 
 **Cause.** `keep_meaning` in `binder/src/definition/routine/unbound.rs` stores the bindings of each old body that the role owns, which counts as a change. It happens once for each body.
 
-**What was tried.** No fix. Not storing them would have every later definition bind each old body again.
+**Fix.** A body that has only gained its bindings counts as the same to its callers (`Body::is_like`).
+
+**Cost.** None.
 
 **Test.** `./dev known-bugs an_unrelated_definition_after`.
-
-**For users.** Run the transaction again.

@@ -24,7 +24,7 @@ def before_finalize(db, *statements):
 
 @case("promise", coordinators=1, control=False)
 def an_unrelated_definition_after_finalize_fails_no_caller(db):
-    """`keep_meaning` in crates/sql/binder/src/definition/routine/unbound.rs changes every old routine that the role owns."""
+    """The definition stores the bindings of its role's old routines, which is no change to their callers."""
     before_finalize(
         db,
         "CREATE TABLE t (id int PRIMARY KEY, n int)",

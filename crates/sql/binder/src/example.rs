@@ -26,6 +26,7 @@ pub(crate) fn empty() -> Namespace {
         cluster_version: base::VersionRange::THIS_BUILD.newest,
         zone: types::time::Zone::UTC,
         dates: Default::default(),
+        intervals: Default::default(),
         now: None,
         catalog: Catalog::new(Database::LEDGERLINE).into(),
         path: SearchPath::default(),

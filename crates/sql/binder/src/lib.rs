@@ -22,6 +22,7 @@ pub mod example;
 mod explicit;
 mod expression;
 mod extension;
+pub mod indexed;
 mod input_checks;
 mod inputs;
 mod needs;
@@ -37,6 +38,7 @@ mod type_name;
 mod user_type;
 mod write;
 
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use types::{Expr, SqlError, SqlState, Type};
@@ -79,6 +81,8 @@ pub struct BoundStatement {
     pub variables: Vec<parser::ast::plpgsql::Slot>,
     /// To be evaluated before it runs, for the errors of their domains.
     pub input_checks: Vec<Expr>,
+    /// The indexes whose calls could give other results than the same calls in this statement.
+    pub unsuited_indexes: BTreeSet<catalog::Oid>,
     /// Whether it may run. Whoever runs it must ask: binding refuses nothing for want of a privilege.
     pub permit: Rc<Permit>,
 }
@@ -166,6 +170,7 @@ fn bind_with(
         input_checks,
         nested,
         slots,
+        unsuited_indexes: indexed::unsuited_indexes(needs.objects(), names),
         permit: Permit::new(names.actor, needs, names.catalog.clone()).into(),
     })
 }

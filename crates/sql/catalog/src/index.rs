@@ -1,5 +1,7 @@
 //! One index of a table.
 
+use std::collections::BTreeSet;
+
 use base::TableId;
 use serde::{Deserialize, Serialize};
 use types::terms::Class;
@@ -28,6 +30,11 @@ pub struct Index {
     /// It is 0 if the index is unique.
     #[serde(default)]
     pub placed_by: usize,
+    /// Where a routine that it may call owed the meaning of a name to who its owner was, when it was
+    /// built: that routine, and the schema that was closed to the owner or that `$user` stood for.
+    /// `None` if it calls no routine, or was built below cluster version 7.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub personal_schemas: Option<BTreeSet<(Oid, Oid)>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -59,10 +66,13 @@ pub enum IndexState {
     WriteOnly,
     /// The same, now that no writer is left who does not keep it up.
     Backfilling,
-    /// Complete, but built from later rows than the transaction's snapshot shows, or on a column that
-    /// only those keep free of nulls. It is kept up and it enforces uniqueness, but a query must not
-    /// use it. No index is stored in this state.
-    AheadOfSnapshot,
+    /// It is kept up and it enforces uniqueness, but a query must not use it.
+    ///
+    /// An index is stored so if a change has made its routine fail for some rows, which have no entries.
+    /// A transaction also sees one so that was built from later rows than its snapshot shows, or on a
+    /// column that only those keep free of nulls.
+    #[serde(rename = "AheadOfSnapshot")]
+    Unreadable,
     Ready,
 }
 
@@ -125,9 +135,9 @@ impl Index {
         self.state == IndexState::Ready
     }
 
-    /// Whether every row has its entry, as of now.
+    /// Whether every row whose entry can be worked out has it, as of now.
     pub fn is_complete(&self) -> bool {
-        self.state >= IndexState::AheadOfSnapshot
+        self.state >= IndexState::Unreadable
     }
 
     /// The columns that are its keys, unless one of those is an expression.

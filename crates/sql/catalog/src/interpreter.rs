@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use types::{Expr, SqlError, Value};
 
-use crate::{Body, Catalog, Column, Index, Oid, Routine, Source, Table};
+use crate::{Catalog, Column, Index, Oid, Routine, Source, Table};
 
 type Evaluate = dyn Fn(&Rc<Catalog>, &Expr, &[Value]) -> Result<Value, SqlError>;
 
@@ -90,48 +90,15 @@ impl Catalog {
         let own = self.schema(routine.schema).map(|it| it.name.as_str());
         own.into_iter().chain(["public"])
     }
-
-    /// The routines that an index may call, and the types that those may use. Bodies find both by name
-    /// as they run, so any word that could name one counts.
-    pub fn reached_by(&self, index: &Index) -> BTreeSet<Oid> {
-        let mut ahead = Vec::from_iter(index.expressions().flat_map(|it| self.routines_in(it)));
-        if ahead.is_empty() {
-            return BTreeSet::new();
-        }
-        let path = Vec::from_iter(ahead.iter().flat_map(|it| self.path_for(it))).join(" ");
-        let (mut reached, mut words) = (BTreeSet::new(), path.to_lowercase());
-        while let Some(caller) = ahead.pop() {
-            if !reached.insert(caller.oid) {
-                continue;
-            }
-            if let Body::PlPgSql(text) | Body::Sql(text) = &caller.body {
-                words += &format!(" {text} {:?}", caller.traits.settings).to_lowercase();
-            }
-            let is_named = |it: &&Rc<Routine>| {
-                has_word(&words, &it.name)
-                    && self
-                        .schema(it.schema)
-                        .is_some_and(|it| has_word(&words, &it.name))
-            };
-            ahead.extend(self.routines().filter(is_named));
-            ahead.extend(self.used_by(caller).filter_map(|it| self.routine(it)));
-        }
-        let named = self
-            .user_types()
-            .filter(|it| has_word(&words, &it.name))
-            .map(|it| it.oid);
-        let used =
-            (reached.iter().filter_map(|it| self.routine(*it))).flat_map(|it| self.used_by(it));
-        let given = index.expressions().flat_map(|it| self.mentions(it));
-        let types = (named.chain(used).chain(given)).filter_map(|it| self.object(it)?.own_type());
-        let types =
-            Vec::from_iter(types.flat_map(|(ty, modifier)| self.types_within(ty, modifier)));
-        reached.extend(types);
-        reached
-    }
 }
 
 impl Table {
+    /// Its indexes whose keys or predicates call routines.
+    pub fn indexes_on_routines(&self) -> impl Iterator<Item = &Index> {
+        let calls = |expr: &Expr| expr.contains(&|it| it.routine().is_some());
+        (self.indexes.iter()).filter(move |it| it.expressions().any(calls))
+    }
+
     /// Whether any of its indexes or generated columns calls a routine.
     pub fn computes_by_routines(&self) -> bool {
         self.computed().any(|it| !it.is_pure())
@@ -153,13 +120,4 @@ Expr::Column(at) => self.columns.get(*at).is_some_and(|column| is_wanted(column)
 _ => expr.operands().iter().any(|it| self.rests_on(it, is_wanted)),
 }
     }
-}
-
-fn has_word(text: &str, word: &str) -> bool {
-    let (word, continues) = (word.to_lowercase().replace('"', "\"\""), |it: char| {
-        it.is_alphanumeric() || it == '_'
-    });
-    text.match_indices(&word).any(|(at, _)| {
-        !text[..at].ends_with(continues) && !text[at + word.len()..].starts_with(continues)
-    })
 }

@@ -13,6 +13,8 @@ pub struct Namespace {
     /// That of a literal which names none.
     pub zone: types::time::Zone,
     pub dates: types::time::DateOrder,
+    /// How the session shows intervals, which decides only whether an index suits it.
+    pub intervals: types::time::IntervalStyle,
     /// What the literal `'now'` means, if that is settled. Otherwise it is read as a plan runs.
     pub now: Option<types::time::Timestamp>,
     /// Definitions and plans may use nothing that a later version introduced.

@@ -165,9 +165,11 @@ impl Routine {
         let essence = |it: &Self| Self {
             acl: None,
             comment: None,
+            body: Body::Sql(String::new()),
             ..it.clone()
         };
-        std::ptr::eq(self, other) || essence(self) == essence(other)
+        std::ptr::eq(self, other)
+            || (self.body.is_like(&other.body) && essence(self) == essence(other))
     }
 
     /// Every type that its heading names.
@@ -213,6 +215,21 @@ impl Routine {
                 .collect(),
             Body::PlPgSql(_) | Body::Sql(_) => Vec::new(),
         }
+    }
+}
+
+impl Body {
+    /// Whether the two are equal, or one is the other with its bindings stored at last.
+    fn is_like(&self, other: &Self) -> bool {
+        let is_bound_form = |unbound: &Self, bound: &Self| {
+            matches!((unbound, bound), (
+                Self::Standard { text, search_path, mentions, bindings: None },
+                Self::Standard { text: same, search_path: path, mentions: all, bindings: Some(_) },
+            ) if text == same
+                && path.iter().all(|it| search_path.contains(it))
+                && mentions.iter().all(|it| all.contains(it)))
+        };
+        self == other || is_bound_form(self, other) || is_bound_form(other, self)
     }
 }
 

@@ -73,6 +73,7 @@ impl Workspace {
                 actor: Actor::default(),
                 zone: Zone::UTC,
                 dates: Default::default(),
+                intervals: Default::default(),
                 now: None,
             },
             first_free: Oid(20_000),

@@ -115,6 +115,7 @@ impl SessionState {
         Namespace {
             zone: self.variables.style().zone.clone(),
             dates: self.variables.style().dates,
+            intervals: self.variables.style().intervals,
             now: None,
             cluster_version: self.cluster_version(),
             catalog,

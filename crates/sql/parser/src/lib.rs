@@ -11,6 +11,7 @@ mod parse;
 mod print;
 mod tokens;
 mod wording;
+mod words;
 
 pub use parse::spelling::{
     Mention, Source, Spelling, quoted_literals, spelling, spelling_of_body, stars_after,
@@ -23,3 +24,4 @@ pub use parse::{
 pub use print::{Printer, Reviser};
 pub use tokens::Census;
 pub use wording::Wording;
+pub use words::{Word, words};

@@ -39,3 +39,13 @@ type Row = Vec<types::Value>;
 
 /// The schema that shows the cluster.
 pub const OWN_SCHEMA: &str = "ledgerline";
+
+/// A search path with `$user` replaced.
+pub fn path_for_user(path: impl Iterator<Item = String>, user: &str) -> std::rc::Rc<[String]> {
+    let expand = |name| match name == "$user" {
+        // The first role is named as our own schema is, whose tables must not hide its user's.
+        true => (user != OWN_SCHEMA).then(|| user.to_owned()),
+        false => Some(name),
+    };
+    path.filter_map(expand).collect()
+}

@@ -4,17 +4,12 @@
 //! Also tells whether it asks about definitions, since no such answer may be older than a lock.
 
 use binder::Work;
-use binder::algebra::{CommonTableBody, Nested, Relation};
+use binder::algebra::{Nested, Relation};
 use types::{Inquiry, Operation, Service};
 
 pub fn are_taken(work: &mut Work, nested: &mut Nested) -> bool {
     let is_advisory = |it| matches!(it, Operation::Service(Service::Advisory(_)));
-    has_any(
-        work,
-        nested,
-        |it| matches!(it, Relation::Lock(_)),
-        is_advisory,
-    )
+    work.has_any(nested, |it| matches!(it, Relation::Lock(_)), is_advisory)
 }
 
 /// Whether it reads the system catalogs, or a function that stands for a look into them.
@@ -26,40 +21,9 @@ pub fn reads_definitions(work: &mut Work, nested: &mut Nested) -> bool {
         )) => false,
         _ => matches!(it, Operation::Service(Service::Catalog(_))),
     };
-    has_any(
-        work,
+    work.has_any(
         nested,
         |it| matches!(it, Relation::System(it) if it.lists_definitions()),
         inquires,
     )
-}
-
-fn has_any(
-    work: &mut Work,
-    nested: &mut Nested,
-    is_one: impl Fn(&Relation) -> bool,
-    is_call: impl Fn(Operation) -> bool,
-) -> bool {
-    let mut unseen = Vec::from_iter(match work {
-        Work::Select(query) | Work::Declare(query, _) => Some(query),
-        Work::Write(write) => Some(write.source_mut()),
-        Work::Load(_) | Work::Utility => None,
-    });
-    unseen.extend(nested.subqueries.iter_mut().map(|it| &mut it.relation));
-    unseen.extend(
-        nested
-            .common_tables
-            .iter_mut()
-            .map(|it| match &mut it.body {
-                CommonTableBody::Query(query) => query,
-                CommonTableBody::Write(write) => write.source_mut(),
-            }),
-    );
-    while let Some(relation) = unseen.pop() {
-        if is_one(relation) || (relation.exprs_mut().iter()).any(|it| it.contains(&is_call)) {
-            return true;
-        }
-        unseen.extend(relation.inputs_mut());
-    }
-    false
 }

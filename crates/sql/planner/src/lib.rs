@@ -120,6 +120,7 @@ fn plan_with(
     };
     let mut planner = Planner::new(catalog, slots, uses);
     (planner.facts, planner.may_spread) = (facts, may_spread);
+    planner.unsuited_indexes = statement.unsuited_indexes;
     planner.plan_nested(statement.nested)?;
     let root = match statement.work {
         Work::Select(query) => Root::Query(planner.query(&query)?),
@@ -136,6 +137,7 @@ fn plan_with(
     interplay::survey(&root, &mut plan_context);
     plan_context.basis = Basis::of(&root, &plan_context);
     let written = written_by(&root, &plan_context);
+    (written.iter()).try_for_each(|it| binder::indexed::check_upkeep(it, catalog))?;
     let named = statement.permit.needs().objects();
     let used = BTreeSet::from_iter(named.chain(written.iter().map(|table| table.oid)));
     let root = match statement.is_explained {

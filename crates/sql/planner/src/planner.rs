@@ -79,6 +79,8 @@ pub struct Planner {
     pub(crate) may_spread: bool,
     /// One of the columns of each scan whose rows are locked or changed.
     pub(crate) locked_scans: BTreeSet<Id>,
+    /// See [`binder::BoundStatement::unsuited_indexes`].
+    pub(crate) unsuited_indexes: BTreeSet<catalog::Oid>,
     subqueries: Rc<[algebra::Subquery]>,
     common_estimates: Vec<Estimate>,
     /// How many parameters are the same throughout the statement, as the slots after them are not.
@@ -103,6 +105,7 @@ impl Planner {
             plan_context: PlanContext::new(catalog),
             uses,
             locked_scans: BTreeSet::new(),
+            unsuited_indexes: BTreeSet::new(),
             subqueries: Rc::default(),
             common_estimates: Vec::new(),
             clients_parameters: slots.start,

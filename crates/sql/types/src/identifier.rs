@@ -43,6 +43,9 @@ pub fn quote(name: &str) -> Cow<'_, str> {
     format!("\"{}\"", name.replace('"', "\"\"")).into()
 }
 
+/// A longer name is cut short.
+pub const MAX_NAME_BYTES: usize = 63;
+
 /// The names in a list such as `public."Accounts"`. Those without quotes are put in lower case.
 /// A list that is malformed, or absurdly long, gives `None`.
 pub fn split(list: &str, separator: char) -> Option<Vec<String>> {

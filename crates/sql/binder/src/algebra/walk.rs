@@ -1,8 +1,8 @@
 //! The parts of an operator, for whoever visits or rewrites a whole tree.
 
-use types::{Aggregate, Expr};
+use types::{Aggregate, Expr, Operation};
 
-use super::{FrameEdge, Relation, WindowCall, WindowFunction};
+use super::{CommonTableBody, FrameEdge, Nested, Relation, WindowCall, WindowFunction};
 
 impl Relation {
     pub fn inputs_mut(&mut self) -> Vec<&mut Relation> {
@@ -86,5 +86,34 @@ impl WindowCall {
             }
         }
         exprs
+    }
+}
+
+impl crate::Work {
+    /// Whether it has such an operator or such a call anywhere.
+    pub fn has_any(
+        &mut self,
+        nested: &mut Nested,
+        is_one: impl Fn(&Relation) -> bool,
+        is_call: impl Fn(Operation) -> bool,
+    ) -> bool {
+        let mut unseen = Vec::from_iter(self.relation_mut());
+        unseen.extend(nested.subqueries.iter_mut().map(|it| &mut it.relation));
+        unseen.extend(
+            nested
+                .common_tables
+                .iter_mut()
+                .map(|it| match &mut it.body {
+                    CommonTableBody::Query(query) => query,
+                    CommonTableBody::Write(write) => write.source_mut(),
+                }),
+        );
+        while let Some(relation) = unseen.pop() {
+            if is_one(relation) || (relation.exprs_mut().iter()).any(|it| it.contains(&is_call)) {
+                return true;
+            }
+            unseen.extend(relation.inputs_mut());
+        }
+        false
     }
 }

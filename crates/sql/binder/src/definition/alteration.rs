@@ -113,6 +113,7 @@ pub enum Hold {
 impl Editor<'_> {
     pub fn finish(mut self, is_meant_to_revoke: bool) -> Alteration {
         let work = self.settle_rows();
+        self.record_personal_schemas();
         let before = self.before();
         let is_changed = |oid: &Oid| before.object(*oid) != self.catalog().object(*oid);
         let mut changed: BTreeSet<Oid> = self.touched.iter().copied().filter(is_changed).collect();

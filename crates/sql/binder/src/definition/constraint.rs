@@ -81,6 +81,7 @@ impl Editor<'_> {
         let included = key.included.iter().map(|name| key_column(&table, name));
         let mut index = Index {
             placed_by: 0,
+            personal_schemas: None,
             oid: self.new_oid(),
             name: String::new(),
             id: self.new_storage(),

@@ -35,6 +35,8 @@ pub struct Editor<'a> {
     pub retuned: BTreeSet<Oid>,
     /// The routines that it has given new bodies.
     pub redefined: BTreeSet<Oid>,
+    /// The indexes that it builds again because their routines may give other results.
+    pub outdated: BTreeSet<Oid>,
     /// What must be found true of stored rows, besides all that follows from the changes to their tables.
     pub work: Vec<super::Work>,
     pub awaited_index: Option<Oid>,
@@ -57,6 +59,7 @@ impl<'a> Editor<'a> {
             seized: BTreeSet::new(),
             retuned: BTreeSet::new(),
             redefined: BTreeSet::new(),
+            outdated: BTreeSet::new(),
             work: Vec::new(),
             awaited_index: None,
             disowns: false,

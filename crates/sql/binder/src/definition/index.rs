@@ -24,37 +24,24 @@ impl Editor<'_> {
                 "indexing a partitioned table concurrently",
             ));
         }
-        let mut keys = Vec::new();
-        for key in &create.keys {
-            let (value, ty) = self.index_key(&key.value, &table)?;
-            let collation = match (&key.collation, &key.value) {
-                (None, Expression::Collate(_, name)) | (Some(name), _) => Some(name.as_str()),
-                (None, _) => None,
-            };
-            keys.push(IndexKey {
-                value,
-                ty,
-                collation: options::collation(collation, ty)?,
-                direction: key.direction,
-                nulls: key.nulls,
-                operator_class: key.operator_class.clone(),
-            });
-        }
+        let keys = self.index_keys(create, &table)?;
         let included = create.included.iter().map(|it| key_column(&table, it));
-        let predicate = create.predicate.as_ref();
+        let included = included.collect::<Bound<_>>()?;
+        let predicate = (create.predicate.as_ref()).map(|it| self.predicate(it, &table));
         let mut index = Index {
             oid: self.new_oid(),
             name: String::new(),
             id: self.new_storage(),
             keys,
-            included: included.collect::<Bound<_>>()?,
-            predicate: predicate.map(|it| self.predicate(it, &table)).transpose()?,
+            included,
+            predicate: predicate.transpose()?,
             uniqueness: create.uniqueness,
             state,
             method: create.method,
             options: Vec::new(),
             comment: None,
             placed_by: 0,
+            personal_schemas: None,
         };
         self.settle_keys(&mut index)?;
         options::set(Kind::Index, &mut index.options, &create.options)?;
@@ -78,6 +65,26 @@ impl Editor<'_> {
             self.awaited_index = Some(found.oid);
         }
         Ok(())
+    }
+
+    fn index_keys(&self, create: &CreateIndex, table: &Table) -> Bound<Vec<IndexKey>> {
+        let mut keys = Vec::new();
+        for key in &create.keys {
+            let (value, ty) = self.index_key(&key.value, table)?;
+            let collation = match (&key.collation, &key.value) {
+                (None, Expression::Collate(_, name)) | (Some(name), _) => Some(name.as_str()),
+                (None, _) => None,
+            };
+            keys.push(IndexKey {
+                value,
+                ty,
+                collation: options::collation(collation, ty)?,
+                direction: key.direction,
+                nulls: key.nulls,
+                operator_class: key.operator_class.clone(),
+            });
+        }
+        Ok(keys)
     }
 
     /// Checks that an index's method can take its keys.

@@ -49,6 +49,7 @@ use types::{SqlError, SqlState};
 pub use access_change::AccessChange;
 pub use alteration::{Alteration, Claim, Hold, names_of};
 pub use dependency::depended_on;
+pub(crate) use expression::columns_read;
 pub use work::{Plain, Work};
 
 use crate::Bound;
@@ -95,12 +96,9 @@ pub fn define(step: Step<'_>, circumstances: Circumstances<'_>) -> Bound<Alterat
     let mut editor = Editor::new(circumstances);
     let outcome = match step {
         Step::Begin(Command::CreateIndex(it)) => editor.create_index(it, IndexState::DeleteOnly),
-        Step::Run(command) | Step::Begin(command) => editor.keeping_bodies(command, |it| {
-            let before = it.catalog().clone();
-            it.run(command)?;
-            it.rebuild_outdated_indexes(&before);
-            Ok(())
-        }),
+        Step::Run(command) | Step::Begin(command) => {
+            editor.keeping_bodies(command, |it| it.run(command))
+        }
         Step::Advance(index, from) => {
             editor.advance_index(index, from);
             Ok(())
@@ -112,11 +110,12 @@ pub fn define(step: Step<'_>, circumstances: Circumstances<'_>) -> Bound<Alterat
     };
     outcome.map_err(|error| name_types(&editor.names, error))?;
     editor.settle_partitions()?;
+    let revokes = matches!(step, Step::Run(command) if is_meant_to_revoke(command));
+    editor.rebuild_outdated_indexes(revokes);
     editor.check_row_types()?;
     editor.require_for_outcome()?;
     editor.hold_indexes_depended_on()?;
     editor.apply_default_acls();
-    let revokes = matches!(step, Step::Run(command) if is_meant_to_revoke(command));
     let mut alteration = editor.finish(revokes);
     alteration.only_removes = matches!(step, Step::Run(command) if only_removes(command));
     Ok(alteration)

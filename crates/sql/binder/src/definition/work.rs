@@ -46,6 +46,11 @@ pub enum Work {
     Build {
         index: Oid,
     },
+    /// The same, for an index whose routines may have changed. A migration may break those in one
+    /// step and mend them in the next, so a row for which they fail only leaves the index unreadable.
+    Rebuild {
+        index: Oid,
+    },
     /// Starts a sequence's new counter from where its old one stands.
     Carry {
         from: Rc<Sequence>,
@@ -193,7 +198,10 @@ impl Editor<'_> {
             .indexes
             .iter()
             .filter(|it| it.is_complete() && !is_built(it.id));
-        work.extend(unbuilt.map(|it| Work::Build { index: it.oid }));
+        work.extend(unbuilt.map(|it| match self.outdated.contains(&it.oid) {
+            true => Work::Rebuild { index: it.oid },
+            false => Work::Build { index: it.oid },
+        }));
     }
 
     /// The operators of a column's new type or collation may give other answers for the same stored values.

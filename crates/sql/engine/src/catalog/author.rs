@@ -59,6 +59,7 @@ impl Request<'_> {
             path: self.path.clone(),
             zone: self.zone.clone(),
             dates: self.dates,
+            intervals: Default::default(),
             now: self.now,
             cluster_version: self.cluster_version,
             actor: self.actor,
@@ -378,14 +379,12 @@ impl<'a> Author<'a> {
         if alteration.changed.is_empty() {
             return Ok(());
         }
-        let mut changes: Vec<_> = alteration
-            .discarded
-            .iter()
-            .copied()
+        let mut changes: Vec<_> = (alteration.discarded.iter().copied())
             .map(|id| stored::table_tombstone(id, self.txn.catalog_epoch()))
             .collect();
         let mut draft = self.draft.borrow().clone();
         draft.note_definition(*actor, settled.connected_to, committed, before, alteration);
+        draft.note_built_indexes(before, alteration);
         let own = draft.own_mut();
         own.note_access_changes(&alteration.access_changes, *actor, before);
         own.newer_rows.extend(settled.newer_rows.iter().copied());

@@ -37,6 +37,7 @@ impl Catalogs {
         sponsor: &Sponsor,
     ) -> Result<(), Failure> {
         crate::room::check_growth(self.placement.room())?;
+        binder::indexed::check_upkeep(table, catalog)?;
         let (mut batches, mut bytes) = (vec![Vec::new()], 0);
         for values in rows {
             for entry in table.entries(index, values, catalog)? {

@@ -44,6 +44,7 @@ impl Catalogs {
         }
         let (latest, _) = self.latest(database).await?;
         draft.check(&latest, Occasion::Commit(txn.id()))?;
+        draft.check_indexes(&latest)?;
         if txn.keeps_change_log() {
             draft.check_logging(&latest)?;
             draft.close_change_log(txn).await?;

@@ -43,6 +43,8 @@ pub struct Own {
     pub has_revoked: bool,
     /// The tables into whose new storage it has copied rows that its snapshot does not show.
     pub newer_rows: OrdSet<Oid>,
+    /// The indexes on routines that it has built, each with what those could then find.
+    pub built: OrdMap<Oid, Rc<binder::indexed::Reach>>,
     pub view: Option<Viewpoint>,
 }
 
@@ -288,7 +290,7 @@ fn fit_to_snapshot(table: &Rc<Table>, old: Option<&Rc<Table>>) -> Option<Table> 
     table.indexes.iter().any(is_ahead).then(|| {
         let mut table = Table::clone(table);
         for index in table.indexes.iter_mut().filter(|it| is_ahead(it)) {
-            index.state = IndexState::AheadOfSnapshot;
+            index.state = IndexState::Unreadable;
         }
         table
     })

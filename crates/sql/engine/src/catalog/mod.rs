@@ -26,6 +26,7 @@ mod draws;
 mod fence;
 mod gate;
 mod image;
+mod indexed;
 mod listing;
 mod load;
 mod logging;

@@ -155,16 +155,7 @@ impl Values {
             let names = rule::names(self.get(&table::SEARCH_PATH))
                 .into_iter()
                 .flatten();
-            // The first role is named as our own schema is, whose tables must not hide its user's.
-            let own_schema = (user != pg_catalog::OWN_SCHEMA).then(|| user.to_owned());
-            let expand = |name| {
-                if name == "$user" {
-                    own_schema.clone()
-                } else {
-                    Some(name)
-                }
-            };
-            self.search_path = names.filter_map(expand).collect();
+            self.search_path = pg_catalog::path_for_user(names, user);
             self.path_hash = xxhash_rust::xxh3::xxh3_64(self.search_path.join(",").as_bytes());
         }
         if name == table::ENCODING.name {

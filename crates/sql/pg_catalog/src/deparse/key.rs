@@ -19,6 +19,7 @@ pub fn show_key(catalog: &Rc<Catalog>, table: &Table, index: &Index, key: &Key) 
         path: SearchPath::default(),
         zone: Zone::UTC,
         dates: Default::default(),
+        intervals: Default::default(),
         now: None,
     };
     let mirror = Mirror::new(names);

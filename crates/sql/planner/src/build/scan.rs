@@ -148,7 +148,9 @@ impl Planner {
         if task.rows.is_some() && names_its_rows(task, &rows) {
             return paths.remove(0);
         }
-        let readable = (0..table.indexes.len()).filter(|&it| table.indexes[it].is_readable());
+        let suits =
+            |it: &catalog::Index| it.is_readable() && !self.unsuited_indexes.contains(&it.oid);
+        let readable = (0..table.indexes.len()).filter(|&it| suits(&table.indexes[it]));
         let (inverted, ordered): (Vec<_>, Vec<_>) =
             readable.partition(|&it| table.indexes[it].is_inverted());
         for index in ordered {

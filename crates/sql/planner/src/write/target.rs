@@ -483,6 +483,7 @@ mod tests {
             included: Vec::new(),
             predicate: Some(Expr::Column(0).cast(Type::Text, Type::Boolean)),
             placed_by: 0,
+            personal_schemas: None,
             uniqueness: Uniqueness::NotUnique,
             state,
             method: IndexMethod::Btree,

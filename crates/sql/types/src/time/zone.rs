@@ -129,6 +129,13 @@ impl Zone {
         Self(Rules::Fixed(offset, None))
     }
 
+    pub fn is_utc(&self) -> bool {
+        match &self.0 {
+            Rules::Fixed(offset, _) => offset.0 == 0,
+            Rules::Changing(rules, _) => matches!(rules.iana_name(), Some("UTC" | "Etc/UTC")),
+        }
+    }
+
     /// Checks a value for the variable `TimeZone`, which may also be hours east of Greenwich.
     /// Returns the name that `SHOW` gives and [`Zone::named`] takes.
     pub fn canonical_name(setting: &str) -> Option<String> {

@@ -1,11 +1,9 @@
 //! Reading values from text.
 
 use super::{bytea, split_digits, trim};
+use crate::identifier::MAX_NAME_BYTES;
 use crate::time::{self, Style};
 use crate::{Array, Inet, Padded, SqlError, SqlState, Type, Value, float, json};
-
-/// A longer name is cut short.
-const MAX_NAME_BYTES: usize = 63;
 
 /// Reads a literal as a session with this style would.
 pub fn parse_in(ty: Type, text: &str, style: &Style) -> Result<Value, SqlError> {

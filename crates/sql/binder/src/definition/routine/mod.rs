@@ -4,6 +4,7 @@ mod aggregate;
 mod body;
 mod create;
 mod defaults;
+mod indexes;
 mod unbound;
 
 use std::rc::Rc;
@@ -21,71 +22,6 @@ use super::refuse;
 use crate::{Bound, declared_type};
 
 impl Editor<'_> {
-    /// PostgreSQL leaves an index wrong when its function changes, or a type that that uses. Here that
-    /// would strand its entries.
-    pub fn rebuild_outdated_indexes(&mut self, before: &catalog::Catalog) {
-        use catalog::Object::{Routine, UserType};
-        let (after, mut changed) = (self.catalog().clone(), std::collections::BTreeSet::new());
-        for &oid in &self.touched {
-            let (old, new) = (before.object(oid), after.object(oid));
-            let is_alike = match (&old, &new) {
-                (Some(Routine(a)), Some(Routine(b))) => {
-                    (&a.name, a.schema, &a.body, &a.traits, &a.parameters)
-                        == (&b.name, b.schema, &b.body, &b.traits, &b.parameters)
-                }
-                (Some(UserType(a)), Some(UserType(b))) => {
-                    (&a.name, a.schema, &a.labels, &a.form)
-                        == (&b.name, b.schema, &b.labels, &b.form)
-                }
-                _ => !matches!(
-                    old.as_ref().or(new.as_ref()),
-                    Some(Routine(_) | UserType(_))
-                ),
-            };
-            if is_alike {
-                continue;
-            }
-            changed.insert(oid);
-            // The name that it had may now lead to another.
-            match old {
-                Some(Routine(old))
-                    if after
-                        .routine(oid)
-                        .is_none_or(|it| (&it.name, it.schema) != (&old.name, old.schema)) =>
-                {
-                    changed.extend(after.routines_named(&old.name).map(|it| it.oid))
-                }
-                Some(UserType(old))
-                    if after
-                        .user_type(oid)
-                        .is_none_or(|it| (&it.name, it.schema) != (&old.name, old.schema)) =>
-                {
-                    changed.extend(
-                        after
-                            .user_types()
-                            .filter(|it| it.name == old.name)
-                            .map(|it| it.oid),
-                    )
-                }
-                _ => {}
-            }
-        }
-        if changed.is_empty() {
-            return;
-        }
-        let is_outdated = |index: &catalog::Index| !after.reached_by(index).is_disjoint(&changed);
-        for table in after
-            .tables()
-            .filter(|it| it.indexes.iter().any(is_outdated))
-        {
-            self.change_table(table.oid, |editor, table| {
-                for index in table.indexes.iter_mut().filter(|it| is_outdated(it)) {
-                    (index.id, index.state) = (editor.new_storage(), catalog::IndexState::Ready);
-                }
-            });
-        }
-    }
-
     pub fn run_on_routine(&mut self, command: &RoutineCommand) -> Bound<()> {
         match command {
             RoutineCommand::Create(create) => self.create_routine(create),

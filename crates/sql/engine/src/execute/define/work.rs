@@ -7,11 +7,11 @@ use std::sync::Arc;
 use base::Key;
 use binder::Inference;
 use binder::definition::{Alteration, Plain, Work};
-use catalog::{Catalog, Index, Object, Oid, Relation, Sequence, Source, Table};
+use catalog::{Catalog, Index, IndexState, Object, Oid, Relation, Sequence, Source, Table};
 use coordinator::{Change, Reader, Transaction, TxnError};
 use parser::ast::{Query, Statement};
 use planner::{PlanContext, Root, Target};
-use types::{Expr, SqlError, key};
+use types::{Expr, SqlError, SqlState, key};
 
 use crate::catalog::{TableRows, duplicate_in};
 use crate::execute::change_log::RewriteLog;
@@ -34,7 +34,7 @@ impl Executor {
             let run = Run::for_upkeep(PlanContext::new(&alteration.catalog), txn);
             txn.end_peek();
             let cx = Context::new(self, session_state, &run, txn);
-            if let Some(padded) = cx.work(work).await? {
+            if let Some(padded) = cx.work(work, &mut alteration.warnings).await? {
                 if let Object::Sequence(carried) = &padded {
                     self.store_origin(carried, true, txn).await?;
                 }
@@ -97,7 +97,11 @@ impl Executor {
 
 impl Context<'_> {
     /// Returns the table or the sequence, if the work has added to its definition.
-    async fn work(&self, work: Work) -> Result<Option<Object>, Failure> {
+    async fn work(
+        &self,
+        work: Work,
+        warnings: &mut Vec<SqlError>,
+    ) -> Result<Option<Object>, Failure> {
         let (catalog, reader) = (&self.run.catalog, &self.run.reader);
         match work {
             Work::Pad {
@@ -144,9 +148,10 @@ impl Context<'_> {
             Work::Bound { sequence } => self.validate_position(sequence).await?,
             Work::Build { index } => {
                 if let Some(Relation::Index(table, index)) = catalog.relation(index) {
-                    self.build(reader, table, index).await?;
+                    self.build(reader, table, index, |_| false).await?;
                 }
             }
+            Work::Rebuild { index } => return self.rebuild(index, warnings).await,
         }
         Ok(None)
     }
@@ -192,12 +197,46 @@ impl Context<'_> {
         self.insert_all(table, changes).await
     }
 
-    async fn build(&self, reader: &Reader, table: &Table, index: &Index) -> Result<(), Failure> {
-        let mut rows = TableRows::any(reader, table, None);
+    /// Returns the index's table, if the index is left unreadable.
+    async fn rebuild(
+        &self,
+        oid: Oid,
+        warnings: &mut Vec<SqlError>,
+    ) -> Result<Option<Object>, Failure> {
+        let Some(Relation::Index(table, index)) = self.run.catalog.relation(oid) else {
+            return Ok(None);
+        };
+        let excuses = |error: &SqlError| leaves_no_entry(error, index);
+        let Some(error) = self.build(&self.run.reader, table, index, excuses).await? else {
+            return Ok(None);
+        };
+        let message = format!(
+            "index \"{}\" will not be read until its function is mended",
+            index.name
+        );
+        warnings.push(SqlError::new(SqlState::WARNING, message).with_detail(error.message.clone()));
+        let mut table = Table::clone(table);
+        let same = table.indexes.iter_mut().filter(|it| it.oid == oid);
+        same.for_each(|it| it.state = IndexState::Unreadable);
+        Ok(Some(table.into()))
+    }
+
+    /// Passes over the rows whose errors it `excuses`, and returns the last of those errors.
+    async fn build(
+        &self,
+        reader: &Reader,
+        table: &Table,
+        index: &Index,
+        excuses: impl Fn(&SqlError) -> bool,
+    ) -> Result<Option<SqlError>, Failure> {
+        let (mut rows, mut excused) = (TableRows::any(reader, table, None), None);
         while let Some(rows) = rows.next().await? {
             let mut entries = Vec::new();
             for row in &rows {
-                entries.extend(self.entries_of(table, index, row)?);
+                match self.entries_of(table, index, row) {
+                    Err(error) if excuses(&error) => excused = Some(error),
+                    found => entries.extend(found?),
+                }
                 self.breathe(1);
                 if entries.len() > rows.len().max(self.batch_rows()) {
                     self.insert_all(table, std::mem::take(&mut entries)).await?;
@@ -205,7 +244,7 @@ impl Context<'_> {
             }
             self.insert_all(table, entries).await?;
         }
-        Ok(())
+        Ok(excused)
     }
 
     fn entries_of(
@@ -246,4 +285,13 @@ impl Context<'_> {
 
 fn table_in(catalog: &Catalog, oid: Oid) -> &Rc<Table> {
     catalog.table(oid).expect("references are whole")
+}
+
+/// Whether a row's `error` is of a class that only the row and the definitions can cause, so that
+/// the row can have no entry until the index is built again.
+fn leaves_no_entry(error: &SqlError, index: &Index) -> bool {
+    const CLASSES: [&str; 8] = ["20", "21", "22", "23", "2F", "3F", "42", "P0"];
+    // A right may be granted from another database, after which the row's key would be free to take.
+    let may_pass_unseen = error.state == SqlState::INSUFFICIENT_PRIVILEGE && index.is_unique();
+    CLASSES.iter().any(|it| error.state.code().starts_with(it)) && !may_pass_unseen
 }

@@ -1,0 +1,61 @@
+//! Keeps the indexes on users' routines true through a definition. See [`crate::indexed`].
+//!
+//! PostgreSQL leaves such an index wrong when its function changes. Here that would strand its entries.
+
+use catalog::{Index, IndexState, Oid};
+
+use crate::definition::editor::Editor;
+use crate::definition::index::index_mut;
+use crate::indexed::{Reach, Reaches};
+
+impl Editor<'_> {
+    pub fn rebuild_outdated_indexes(&mut self, is_revocation: bool) {
+        if self.touched.is_empty() {
+            return;
+        }
+        let (after, touched) = (self.catalog().clone(), Vec::from_iter(self.touched.clone()));
+        let (mut earlier, mut later) = (Reaches::new(self.before()), Reaches::new(&after));
+        // Its routine may have failed only for want of a right.
+        let may_be_mended = |index: &Index, reach: &Reach| {
+            let matters = |oid: &Oid| reach.touches(*oid) || after.cluster().role(*oid).is_some();
+            index.state == IndexState::Unreadable && !is_revocation && touched.iter().any(matters)
+        };
+        for table in after.tables() {
+            for index in table.indexes_on_routines() {
+                let Some(then) = earlier.of_earlier(index) else {
+                    continue;
+                };
+                let now = later.of(table, index);
+                if now.outdates(&then, index, is_revocation) || may_be_mended(index, &now) {
+                    self.outdated.insert(index.oid);
+                    self.change_table(table.oid, |editor, table| {
+                        let index = index_mut(table, index.oid);
+                        (index.id, index.state) = (editor.new_storage(), IndexState::Ready);
+                    });
+                }
+            }
+        }
+    }
+
+    /// Gives each index that has new storage its [`personal_schemas`](Index::personal_schemas).
+    pub fn record_personal_schemas(&mut self) {
+        let (before, after) = (self.before(), self.catalog().clone());
+        let mut reaches = Reaches::new(&after);
+        for table in self
+            .touched
+            .clone()
+            .into_iter()
+            .filter_map(|it| after.table(it))
+        {
+            let old = before.table(table.oid).map_or(&[][..], |it| &it.indexes);
+            let is_new = |index: &&Index| old.iter().all(|it| it.id != index.id);
+            for index in table.indexes_on_routines().filter(is_new) {
+                let schemas = (self.stores_bindings())
+                    .then(|| reaches.of(table, index).personal_schemas().clone());
+                self.change_table(table.oid, |_, table| {
+                    index_mut(table, index.oid).personal_schemas = schemas;
+                });
+            }
+        }
+    }
+}

@@ -1,0 +1,149 @@
+//! What the entries of an index on users' routines depend on, besides its table's rows.
+//!
+//! Such a routine runs confined: it can see nothing but its arguments, and the routines, types and
+//! extensions that its names lead to. An index's [`Reach`] holds all of those that it could find. It is
+//! worked out from one catalog alone, so no command needs to say what it may have changed:
+//!
+//! - A definition rebuilds each index whose reach differs afterwards.
+//! - Its commit compares them again, under the lock that orders all definitions.
+//! - A query reads the index only if its own session would give the calls the same meaning (`session`).
+//!
+//! Rights matter only where a search path passes over a schema. A revocation must not wait for a
+//! rebuild, and a role may be changed from another database. So the index records its
+//! [`personal_schemas`](Index::personal_schemas), and is neither read nor written while those differ.
+
+mod session;
+mod walk;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+
+use catalog::{Catalog, Column, Index, Object, Oid, Routine, Table};
+use types::{SqlError, SqlState};
+
+use crate::Bound;
+pub(crate) use session::unsuited_indexes;
+use walk::{Visit, Walk};
+
+/// All that the routines of one index could find in one catalog.
+#[derive(Default)]
+pub struct Reach {
+    objects: BTreeMap<Oid, Reached>,
+    /// See [`Index::personal_schemas`].
+    personal_schemas: BTreeSet<(Oid, Oid)>,
+    visits: BTreeSet<Visit>,
+    /// Whether a routine may catch an error, and so give a result where a name leads nowhere.
+    has_handlers: bool,
+}
+
+struct Reached {
+    object: Object,
+    schema_name: Option<String>,
+    /// Those of its rows, if it is a relation or a composite type.
+    fields: Option<Vec<Column>>,
+}
+
+/// The reaches of one catalog's indexes. Those that name the same things, as on partitions, share one.
+pub struct Reaches<'a> {
+    catalog: &'a Catalog,
+    known: BTreeMap<BTreeSet<Oid>, Rc<Reach>>,
+}
+
+impl<'a> Reaches<'a> {
+    pub fn new(catalog: &'a Catalog) -> Self {
+        let known = BTreeMap::new();
+        Self { catalog, known }
+    }
+
+    pub fn of(&mut self, table: &Table, index: &Index) -> Rc<Reach> {
+        let (catalog, mut named) = (self.catalog, BTreeSet::new());
+        for expr in index.expressions() {
+            named.extend(catalog.mentions(expr));
+            named.extend(catalog.routines_in(expr).iter().map(|it| it.oid));
+            let read = crate::definition::columns_read(expr).into_iter();
+            let read = read.filter_map(|at| table.columns.get(at));
+            named.extend(read.filter_map(|it| catalog.type_owner(it.ty, it.modifier)));
+        }
+        let entry = self.known.entry(named);
+        (entry.or_insert_with_key(|named| Walk::from(named, catalog).into())).clone()
+    }
+
+    /// That of the index in this catalog which has the same storage as `index`.
+    pub fn of_earlier(&mut self, index: &Index) -> Option<Rc<Reach>> {
+        match self.catalog.relation(index.oid)? {
+            catalog::Relation::Index(table, it) if it.id == index.id => Some(self.of(table, it)),
+            _ => None,
+        }
+    }
+}
+
+impl Reach {
+    pub fn personal_schemas(&self) -> &BTreeSet<(Oid, Oid)> {
+        &self.personal_schemas
+    }
+
+    /// Whether it holds this object, or anything in this schema.
+    pub(crate) fn touches(&self, oid: Oid) -> bool {
+        let mut schemas = self.objects.values().map(|it| it.object.schema());
+        self.objects.contains_key(&oid) || schemas.any(|it| it == Some(oid))
+    }
+
+    /// Whether `index`, whose entries were right under `earlier`, must be built again under this.
+    pub fn outdates(&self, earlier: &Self, index: &Index, is_revocation: bool) -> bool {
+        let is_recorded = (index.personal_schemas.as_ref())
+            .is_some_and(|it| is_revocation || *it == self.personal_schemas);
+        let is_kept = |(oid, was)| self.objects.get(oid).is_some_and(|is| is.is_like(was));
+        let mut new = (self.objects.iter()).filter(|(oid, _)| !earlier.objects.contains_key(oid));
+        (self.personal_schemas != earlier.personal_schemas && !is_recorded)
+            || !earlier.objects.iter().all(is_kept)
+            || new.any(|(_, it)| !(index.is_readable() && earlier.is_unmoved_by(&it.object)))
+    }
+
+    /// Whether a new relation could only take the place of an error, which no row has met. Without
+    /// this, each `CREATE TABLE` would rebuild every index whose routine computes names.
+    fn is_unmoved_by(&self, new: &Object) -> bool {
+        matches!(new, Object::Table(_) | Object::View(_))
+            && !self.has_handlers
+            && (self.objects.values()).all(|it| it.object.name() != new.name())
+    }
+
+    fn is_as_recorded_in(&self, index: &Index) -> bool {
+        (index.personal_schemas.as_ref()).is_none_or(|it| *it == self.personal_schemas)
+    }
+}
+
+impl Reached {
+    fn is_like(&self, other: &Self) -> bool {
+        let is_alike = match (&self.object, &other.object) {
+            (Object::Routine(a), Object::Routine(b)) if a.owner == b.owner => a.is_like(b),
+            (Object::Routine(a), Object::Routine(b)) => a.is_like(&Routine {
+                owner: a.owner,
+                ..Routine::clone(b)
+            }),
+            (Object::UserType(a), Object::UserType(b)) => {
+                (&a.labels, a.domain()) == (&b.labels, b.domain())
+            }
+            _ => true,
+        };
+        is_alike
+            && self.object.name() == other.object.name()
+            && (&self.schema_name, &self.fields) == (&other.schema_name, &other.fields)
+    }
+}
+
+/// Fails unless the entries of each of the table's indexes can be worked out as they were when it was built.
+pub fn check_upkeep(table: &Table, catalog: &Catalog) -> Bound<()> {
+    let mut reaches = Reaches::new(catalog);
+    let mut indexes = table.indexes_on_routines();
+    let Some(index) = indexes.find(|it| !reaches.of(table, it).is_as_recorded_in(it)) else {
+        return Ok(());
+    };
+    let message = format!("index \"{}\" must be built again", index.name);
+    let detail =
+        "The owner of one of its functions no longer finds the same schemas on its search path.";
+    Err(
+        SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
+            .with_detail(detail)
+            .with_hint("REINDEX builds it again."),
+    )
+}

@@ -1,0 +1,163 @@
+"""An index on a user's function gives what the function does, whatever changes around it.
+
+PostgreSQL rebuilds no index for a change to its function, and so is mostly no control. docs/developing/functions.md promises more.
+"""
+
+from rig import case, expect
+
+RATE = "CREATE FUNCTION rate() RETURNS int IMMUTABLE RETURN 2"
+NEW_RATE = "CREATE OR REPLACE FUNCTION rate() RETURNS int IMMUTABLE RETURN 3"
+BY_RATE = "BEGIN RETURN n * rate(); END"
+INDEX = "CREATE UNIQUE INDEX buckets ON bills (bucket(amount))"
+# The body's `rate()` means the first of these that the function's owner may use.
+TWO_RATES = (
+    "CREATE ROLE app; CREATE ROLE staff; CREATE SCHEMA special; GRANT USAGE ON SCHEMA special TO staff;"
+    f"CREATE FUNCTION special.rate() RETURNS int IMMUTABLE RETURN 3; {RATE}; GRANT CREATE ON SCHEMA public TO app; SET ROLE app"
+)
+
+
+def with_bills(db, setup, body):
+    session = db.session()
+    session(
+        setup,
+        f"CREATE FUNCTION bucket(n numeric) RETURNS numeric IMMUTABLE LANGUAGE plpgsql SET search_path = special, public AS $$ {body} $$",
+        "CREATE TABLE bills (id int PRIMARY KEY, amount numeric)",
+        "INSERT INTO bills VALUES (1, 1.26)",
+    )
+    return session
+
+
+def reads(session, index, query):
+    return index in str(session(f"EXPLAIN {query}"))
+
+
+def expect_true(session):
+    [(key,)] = session("SELECT bucket(1.26)")
+    lookup = f"SELECT id FROM bills WHERE bucket(amount) = {key}"
+    expect(session(lookup) == [(1,)], "the index misses the row")
+    expect(reads(session, "buckets", lookup), "the index is not read")
+    expect(session("SELECT ledgerline.check_index('buckets')") == [(1,)], "the index has other entries")
+    expect(session.error("INSERT INTO bills VALUES (2, 1.26)") == "23505", "a duplicate is not refused")
+
+
+def expect_a_true_index(db, setup, body, *changes):
+    session = with_bills(db, setup, body)
+    session(INDEX, *changes)
+    expect_true(session)
+
+
+@case("wrong", coordinators=1, control=False)
+def an_index_follows_a_routine_whose_name_its_function_computes(db):
+    """A body with EXECUTE counts as naming everything."""
+    expect_a_true_index(db, RATE, "DECLARE r int; BEGIN EXECUTE 'SELECT public.ra' || 'te()' INTO r; RETURN n * r; END", NEW_RATE)
+
+
+@case("wrong", coordinators=1, control=False)
+def an_index_follows_another_tables_row_type_that_its_function_uses(db):
+    """A table counts as the type of its rows."""
+    expect_a_true_index(
+        db,
+        "CREATE TABLE prices (price numeric(9, 1))",
+        "DECLARE r public.prices; BEGIN r.price := n; RETURN r.price; END",
+        "ALTER TABLE prices ALTER price TYPE numeric(9, 2)",
+    )
+
+
+@case("wrong", coordinators=1, control=False)
+def an_index_follows_a_rename_of_a_schema_that_its_function_names(db):
+    """Between the two renames the function fails, and so does a query that calls it. A row can still be deleted."""
+    session = with_bills(
+        db,
+        "CREATE SCHEMA live; CREATE FUNCTION live.rate() RETURNS int IMMUTABLE RETURN 2;"
+        "CREATE SCHEMA staged; CREATE FUNCTION staged.rate() RETURNS int IMMUTABLE RETURN 3",
+        "BEGIN RETURN n * live.rate(); END",
+    )
+    session(INDEX, "INSERT INTO bills VALUES (2, 5)", "ALTER SCHEMA live RENAME TO retired")
+    expect(session.error("SELECT id FROM bills WHERE bucket(amount) = 2.52") == "3F000", "an index that lacks entries is read")
+    session("DELETE FROM bills WHERE id = 2", "ALTER SCHEMA staged RENAME TO live")
+    expect_true(session)
+
+
+@case("wrong", coordinators=1, control=False)
+def an_index_follows_a_function_that_a_domains_check_calls(db):
+    """The body catches the domain's refusal, so its result rests on that function."""
+    expect_a_true_index(
+        db,
+        f"{RATE}; CREATE DOMAIN small AS numeric CHECK (VALUE * rate() < 3)",
+        "BEGIN RETURN n::small; EXCEPTION WHEN check_violation THEN RETURN 0; END",
+        NEW_RATE,
+    )
+
+
+@case("wrong", coordinators=1, control=False)
+def an_index_follows_a_grant_that_changes_what_a_name_in_its_function_means(db):
+    """A path passes over the schemas that its user may not use."""
+    expect_a_true_index(db, TWO_RATES, BY_RATE, "RESET ROLE; GRANT USAGE ON SCHEMA special TO app")
+
+
+@case("wrong", coordinators=1, control=False)
+def an_index_follows_a_new_owner_who_changes_what_a_name_in_its_function_means(db):
+    """An index's function runs as its owner."""
+    expect_a_true_index(db, TWO_RATES, BY_RATE, "RESET ROLE; ALTER FUNCTION bucket OWNER TO CURRENT_USER")
+
+
+@case("wrong", coordinators=1, control=False)
+def an_index_is_not_used_after_a_change_of_rights_that_could_not_rebuild_it(db):
+    """A role is changed from another database, and then a revocation, which runs nobody's function, changes it back."""
+    session = with_bills(db, TWO_RATES, BY_RATE)
+    session(INDEX, "RESET ROLE")
+    for author, change in ((db.session(dbname="postgres"), "GRANT staff TO app"), (session, "REVOKE staff FROM app")):
+        author(change)
+        expect(session("SELECT id FROM bills WHERE bucket(amount) = 3.78") == [(1,)], "the index misses the row")
+        expect(session.error("DELETE FROM bills") == "55000", "a row is deleted without its entry")
+        session("REINDEX INDEX buckets", "SET ROLE app")
+        expect_true(session)
+        session("RESET ROLE")
+
+
+@case("wrong", control=False)
+def an_index_and_a_change_to_what_its_function_calls_do_not_miss_each_other(db):
+    """Of two open transactions, the later to commit fails."""
+    first, second = with_bills(db, RATE, BY_RATE), db.session(1)
+    for earlier, later in ((INDEX, NEW_RATE), (NEW_RATE, INDEX)):
+        first("BEGIN", later)
+        second(earlier)
+        expect(first.error("COMMIT") == "40001", "both have committed")
+        first(later)
+        expect_true(first)
+        first("DROP INDEX buckets", "DROP FUNCTION rate", RATE)
+
+
+@case("wrong", coordinators=1)
+def an_index_hides_no_row_from_a_session_in_another_time_zone(db):
+    """The index's calls run in UTC, so such a session reads it only if the function heeds no zone."""
+    session = db.session()
+    session("SET TIME ZONE 'Asia/Tokyo'", "CREATE TABLE sales (id int PRIMARY KEY, at timestamptz)", "INSERT INTO sales VALUES (1, '2031-01-01 20:00Z')")
+    for body, day, is_read in (
+        ("LANGUAGE sql AS 'SELECT $1::date'", 2, False),
+        ("LANGUAGE sql AS 'SELECT $1'", 2, False),
+        ("LANGUAGE plpgsql AS 'BEGIN RETURN $1; END'", 2, False),
+        ("RETURN ($1 AT TIME ZONE 'UTC')::date", 1, True),
+        ("LANGUAGE plpgsql SET timezone = 'Asia/Tokyo' AS 'BEGIN RETURN $1; END'", 2, True),
+    ):
+        session(f"CREATE FUNCTION day_of(timestamptz) RETURNS date IMMUTABLE {body}", "CREATE INDEX days ON sales (day_of(at))", "SET enable_seqscan = off")
+        lookup = f"SELECT id FROM sales WHERE day_of(at) = '2031-01-0{day}'"
+        expect(session(lookup) == [(1,)], f"the row is missed: {body}")
+        expect(reads(session, "days", lookup) or not is_read, f"the index is not read: {body}")
+        session("DROP FUNCTION day_of CASCADE")
+
+
+@case("wrong", coordinators=1)
+def an_index_hides_no_row_from_a_session_with_another_search_path(db):
+    """The index's calls have a path of their own, so such a session reads it only if each name leads to the same."""
+    session = db.session()
+    session(
+        f"{RATE}; CREATE SCHEMA tenant; CREATE FUNCTION tenant.rate() RETURNS int IMMUTABLE RETURN 3",
+        f"CREATE FUNCTION bucket(n numeric) RETURNS numeric IMMUTABLE LANGUAGE plpgsql AS '{BY_RATE}'",
+        "CREATE FUNCTION twice(n numeric) RETURNS numeric IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN n * public.rate(); END'",
+        "SET search_path = tenant, public; SET TIME ZONE 'Asia/Tokyo'; SET enable_seqscan = off",
+        f"CREATE TABLE bills (id int PRIMARY KEY, amount numeric); {INDEX}; CREATE INDEX doubles ON bills (twice(amount))",
+        "INSERT INTO bills VALUES (1, 1)",
+    )
+    expect(session("SELECT id FROM bills WHERE bucket(amount) = 3") == [(1,)], "the row is missed")
+    expect(reads(session, "doubles", "SELECT id FROM bills WHERE twice(amount) = 2"), "a sound index is not read")

@@ -21,7 +21,10 @@ The model finds the like in 8 steps (`ReinstatementsAreRegistered`).
 | The map records a reinstatement | Not built. It cannot serve the oracles' own groups. |
 | Serve only once the oracle has recorded the new leader's position | Unsound, on paper. B can win, forget before that, and help A to the same term. |
 | A register at the nodes of the other role, written to most and read from most | Unsound. The two majorities may share only the keeper in B's zone, whose disk is put back with B's. |
-| The same, written to all and read from most | Chosen. With one node down all of the other role are up, and with a zone down most are. |
+| The same, written to all and read from most | Built, and [wrong](bugs/oracle-restart-with-half-the-data-nodes-down.md). One zone may hold half the data nodes, or most. |
+| Written to all, and read from any two | Unsound in the model `register`. Both may lie in the zone that is put back. |
+| Written to all, and read from two zones | Not built. It needs cases for clusters with no zones, two zones and five copies. |
+| Written to all, and read from most of any one of the keepers' own groups | Chosen. Those are up whenever that group serves, and their disks are not all old while the promises hold. |
 
 ## What remains
 
@@ -31,7 +34,7 @@ A shard could do with two oracles if its entry went through the oracle's log. Th
 
 If a candidacy is registered and C goes away again before it votes, restarts wait for C, or for `vouch`, until the group has logged two more configurations. To keep that rare, only a candidacy that has won a pre-vote is registered.
 
-A keeper that is new or wiped lacks the entries for up to 10 s. The model takes the register to be one sound variable, and has only three copies. Five are covered by the random faults of `multiraft`.
+A keeper that had been given up for lost lacks the entries for up to 10 s after its return, and meanwhile counts as an old disk. The model `members` takes the register to be one sound variable, and has only three copies. Five are covered by the random faults of `multiraft`.
 
 ## Wrong guesses
 

@@ -184,7 +184,7 @@ impl Assembly {
         } = &self;
         let marker = Marker::serve(host, &self.server, reporter, disk.format.clone())?;
         let incarnation = self.incarnation(&disk)?;
-        let register = self.register(&disk)?;
+        let register = self.register(&disk, false)?;
         let notary = self.notary(&disk, identity)?;
         let map_replica = MapReplica::serve(host, links, server, reporter, config.oracles());
         let maps = map_replica.clone();
@@ -206,10 +206,9 @@ impl Assembly {
         let may_be_wiped = !has_history(GroupId::ORACLE)? && !has_history(GroupId::MAP)?;
         let store = disk.store.clone();
         let replicas = self.replicas(id, disk);
-        host.spawn(register.run(
-            replicas.commons().clone(),
-            Keepers::DataNodes(notary.clone()),
-        ));
+        let keepers = || Keepers::DataNodes(notary.clone());
+        host.spawn(register.clone().catch_up(keepers()));
+        host.spawn(register.run(replicas.commons().clone(), keepers()));
         let node = Node {
             notary: Some(notary.clone()),
             replicas: Some(replicas.clone()),
@@ -309,10 +308,15 @@ impl Assembly {
         } = &self;
         let marker = Marker::serve(host, &self.server, reporter, disk.format.clone())?;
         let incarnation = self.incarnation(&disk)?;
-        let register = self.register(&disk)?;
+        let register = self.register(&disk, identity.is_none())?;
         let reliance = report_reliance(&disk, reporter)?;
         let saved_positions = SavedPositions::load(disk.log.clone(), reporter)?;
         let (placement, saved) = self.join_with(&disk, identity, &incarnation).await?;
+        host.spawn(
+            register
+                .clone()
+                .catch_up(Keepers::Oracles(placement.clone())),
+        );
         let maps = placement.clone();
         marker.follow(async move |known| maps.map_when(|it| it.cluster_version() > known).await);
         let oracle = oracle_membership::oracle_client(host, links, &placement);
@@ -456,9 +460,16 @@ impl Assembly {
         Notary::serve(&self.host, &self.server, log, stance, known)
     }
 
-    fn register(&self, disk: &Disk) -> Result<Rc<Register>, DiskError> {
+    fn register(&self, disk: &Disk, is_new: bool) -> Result<Rc<Register>, DiskError> {
         let log = disk.log.clone();
-        Register::serve(&self.host, &self.links, &self.server, &self.reporter, log)
+        Register::serve(
+            &self.host,
+            &self.links,
+            &self.server,
+            &self.reporter,
+            log,
+            is_new,
+        )
     }
 
     async fn await_map(&self, placement: &placement::Client, is_ready: fn(&ClusterMap) -> bool) {

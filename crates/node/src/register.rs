@@ -1,26 +1,27 @@
 //! Keeps the register of reinstatements: the oracles for the shards, and the data nodes for the oracles.
 //!
 //! A group needs the register when it has no leader, and the map may have none either. So it is no Raft
-//! group's state. A candidacy is written to *every* keeper, and read from *most*:
+//! group's state. A candidacy is written to *every* keeper, and read from *most of one group's* nodes:
 //!
 //! - With one node down, which is a member of the group, all of its keepers are up, so it can write.
-//! - With a zone down, most keepers are up, so a replica that restarts can read.
-//! - A keeper's own disk may be old, which does no harm while another that is read has the entry.
+//! - While any of the keepers' own groups can serve, as with a zone down, a replica that restarts can read.
+//! - A keeper's own disk may be old, but not the disks of most of a group, so some answer has the entry.
 //!
-//! Entries only rise. A node that has any passes them on now and then, for keepers that are new or wiped.
+//! Entries only rise. A node reads them all when it starts, and passes them on now and then, for keepers
+//! that had been given up for lost.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use base::{Address, ClusterId, ClusterVersion, GroupId, Host, Signal, codec};
+use base::{Address, ClusterId, ClusterVersion, GroupId, Host, NodeId, Signal, codec};
 use futures_util::future::join;
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use multiraft::{Candidacy, Commons, Errand};
 use placement::messages::{AskReport, TIMEOUT};
-use placement::{ClusterMap, Reporter, Role, Standing, Survey};
+use placement::{ClusterMap, NodeInfo, Reporter, Role, Standing, Survey};
 use rpc::{Links, Method, Server};
 use serde::{Deserialize, Serialize};
 use storage::{DiskError, Durability, Log, LogChange};
@@ -29,6 +30,7 @@ use crate::founding::Notary;
 
 /// The pause before errands that are left are tried again.
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
+const CATCH_UP_PAUSE: Duration = Duration::from_secs(1);
 const GOSSIP_PAUSE: Duration = Duration::from_secs(10);
 
 /// The greatest candidacy of each group that has had one.
@@ -60,6 +62,8 @@ pub(crate) struct Register {
     known: RefCell<Entries>,
     synced: RefCell<Entries>,
     grown: Signal,
+    /// A new data node may be named for a shard at once, so it answers nobody until it has caught up.
+    is_new: Cell<bool>,
 }
 
 impl Register {
@@ -70,6 +74,7 @@ impl Register {
         server: &Server,
         reporter: &Reporter,
         log: Rc<dyn Log>,
+        is_new: bool,
     ) -> Result<Rc<Self>, DiskError> {
         let damaged = |error| DiskError(format!("the register of reinstatements holds {error}"));
         let entries: Entries = match log.recover(GroupId::REINSTATEMENTS)?.record {
@@ -83,13 +88,23 @@ impl Register {
             known: entries.clone().into(),
             synced: entries.into(),
             grown: Signal::default(),
+            is_new: is_new.into(),
         });
         let (this, reporter) = (register.clone(), reporter.clone());
         server.serve(move |Merge(cluster, entries)| {
-            let this = (reporter.cluster() == Some(cluster)).then(|| this.clone());
+            let may_answer = reporter.cluster() == Some(cluster) && !this.is_new.get();
+            let this = may_answer.then(|| this.clone());
             async move { Some(this?.merge(entries).await) }
         });
         Ok(register)
+    }
+
+    /// Reads what this node's disk may lack, being new, wiped or old.
+    pub async fn catch_up(self: Rc<Self>, keepers: Keepers) {
+        while !base::planted!("tell-no-new-keeper") && self.visit(&keepers, &[]).await.is_none() {
+            self.host.sleep(CATCH_UP_PAUSE).await;
+        }
+        self.is_new.set(false);
     }
 
     /// Runs the errands of this node's replicas, and passes on what it keeps for others.
@@ -114,6 +129,7 @@ impl Register {
     }
 
     /// Exchanges entries with each keeper, and finishes the errands for which enough have answered.
+    /// Returns `None` if too few did for a read.
     async fn visit(&self, keepers: &Keepers, errands: &[Arc<Errand>]) -> Option<()> {
         let (map, role) = match keepers {
             Keepers::Oracles(placement) => (placement.map(), Role::Oracle),
@@ -122,7 +138,7 @@ impl Register {
                 (survey.map.filter(|it| it.is_established())?, Role::Data)
             }
         };
-        let keepers = addresses(&map, role);
+        let (keepers, groups) = (keepers_of(&map, role), groups_of(&map, role));
         // Until then some replica may be of a release that reads no register.
         let may_write = map.cluster_version() >= ClusterVersion::V7;
         let mut found = self.known.borrow().clone();
@@ -131,17 +147,21 @@ impl Register {
             .filter_map(|it| Some((it.group, it.candidacy?)));
         raise(&mut found, wanted.filter(|_| may_write));
         let request = Merge(map.cluster(), found.clone());
-        let mut replies =
-            FuturesUnordered::from_iter(keepers.iter().map(|it| self.ask(it, &map, &request)));
-        let mut answers = 0;
-        while let Some(reply) = replies.next().await {
-            answers += usize::from(reply.is_some());
+        let ask = async |it: &NodeInfo| (it.id, self.ask(&it.address, &map, &request).await);
+        let mut replies = FuturesUnordered::from_iter(keepers.iter().map(|it| ask(it)));
+        let (mut heard, mut is_read) = (Vec::new(), false);
+        while let Some((keeper, reply)) = replies.next().await {
+            heard.extend(reply.is_some().then_some(keeper));
             raise(&mut found, reply.into_iter().flatten());
+            let is_most = 2 * heard.len() > keepers.len();
+            // Fewer than most are enough, but the rest are given their time, in case more disks are old.
+            is_read = groups.iter().any(|it| has_most_of(&heard, it))
+                && (is_most || replies.is_empty() && !base::planted!("read-from-most-keepers"));
             let is_done = |it: &&Arc<Errand>| match it.candidacy {
                 Some(_) if !base::planted!("register-with-most-keepers") => {
-                    may_write && answers == keepers.len()
+                    may_write && heard.len() == keepers.len()
                 }
-                _ => 2 * answers > keepers.len(),
+                _ => is_read,
             };
             for errand in errands.iter().filter(is_done) {
                 errand.finish(found.get(&errand.group).copied());
@@ -150,7 +170,7 @@ impl Register {
         if may_write {
             self.merge(found).await;
         }
-        Some(())
+        is_read.then_some(())
     }
 
     /// A map may be as old as the disk that it came from, so below version 7 the keeper's folder decides.
@@ -180,13 +200,34 @@ impl Register {
 }
 
 /// A node that has been given up keeps nothing, and nor does a spare oracle.
-fn addresses(map: &ClusterMap, role: Role) -> Vec<Address> {
+fn keepers_of(map: &ClusterMap, role: Role) -> Vec<&NodeInfo> {
     let oracles = map.oracle_membership();
     let keepers = map.nodes_of(role).filter(|it| {
         matches!(it.standing, Standing::Active | Standing::Draining)
             && (role == Role::Data || oracles.is_holder(it.id))
     });
-    keepers.map(|it| it.address.clone()).collect()
+    keepers.collect()
+}
+
+/// The nodes of each group that `role` holds. A new oracle counts once its groups have moved to it.
+fn groups_of(map: &ClusterMap, role: Role) -> Vec<Vec<NodeId>> {
+    let mut groups = if role == Role::Data {
+        Vec::from_iter(map.shards().iter().map(|it| it.replicas.clone()))
+    } else {
+        let oracles = map.oracle_membership();
+        let is_settled = |id: &NodeId| oracles.newcomers().all(|it| it.id != *id);
+        vec![Vec::from_iter(
+            oracles.holders().map(|it| it.id).filter(is_settled),
+        )]
+    };
+    for group in &mut groups {
+        group.retain(|it| map.node(*it).standing != Standing::Evicted);
+    }
+    groups
+}
+
+fn has_most_of(nodes: &[NodeId], group: &[NodeId]) -> bool {
+    2 * group.iter().filter(|it| nodes.contains(it)).count() > group.len()
 }
 
 fn raise(entries: &mut Entries, others: impl IntoIterator<Item = (GroupId, Candidacy)>) {

@@ -12,6 +12,7 @@
 //! | [`split`] | how a row passes from one shard to another |
 //! | [`merge`] | how two idle shards could become one. The database does not do this |
 //! | [`members`] | the part of Raft that is ours |
+//! | [`register`] | who must answer a read of the register of reinstatements |
 //! | [`five_copies`] | the restart rule with two old disks at once |
 //! | [`recovery`] | a forced recovery from a copy that is behind |
 //! | [`histories`] | a shard that outlives oracles which are put back from old disks |
@@ -32,6 +33,7 @@ pub mod merge;
 pub mod pipeline;
 pub mod recovery;
 pub mod refresh;
+pub mod register;
 pub mod row;
 pub mod search;
 pub mod split;

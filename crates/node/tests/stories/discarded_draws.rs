@@ -1,5 +1,7 @@
 //! No sequence gives a number again, whatever was done to it in a span that a recovery discards.
 
+use std::collections::BTreeMap;
+
 use node::Loss;
 
 use crate::cluster::{Cluster, Recover, integers, tell_catching};
@@ -22,9 +24,13 @@ async fn check(cluster: &Cluster<'_>, cases: &[(&str, &str, &str, i64)]) {
         }
     }
     leave_the_third_behind(cluster, &lost).await;
+    let mut given = BTreeMap::new();
     for (case, (_, _, discarded, _)) in cases.iter().enumerate() {
         for name in names(case) {
-            session.query(&discarded.replace('$', &name)).await.unwrap();
+            let reply = session.query(&discarded.replace('$', &name)).await.unwrap();
+            let numbers = reply.rows.iter().flatten().flatten();
+            let furthest = numbers.map(|it| it.parse::<i64>().unwrap().abs()).max();
+            given.insert(name, furthest.unwrap_or(0));
         }
     }
     add_to_every_row(cluster).await;
@@ -34,16 +40,14 @@ async fn check(cluster: &Cluster<'_>, cases: &[(&str, &str, &str, i64)]) {
     assert!(matches!(plan.loss, Some(Loss::After(_))));
     let mut session = cluster.connect().await;
     for (case, &(_, _, discarded, expected)) in cases.iter().enumerate() {
-        let mut numbers = Vec::new();
         for name in names(case) {
-            numbers.extend(integers::<1>(&mut session, &format!("SELECT nextval('{name}')")).await);
+            let [next] = integers(&mut session, &format!("SELECT nextval('{name}')")).await;
+            // A draw that a split overtakes is made again, so more may have been given than the case counts on.
+            let expected = expected.signum() * expected.abs().max(given[&name] + 1);
+            // Those at the shard that was behind leap as well.
+            let is_right = next == expected || next.abs() > expected.abs().max(1 << 24);
+            assert!(is_right, "{name} gave {next} after {discarded}");
         }
-        // Those at the shard that was behind leap as well.
-        let is_right = |it: &i64| *it == expected || it.abs() > expected.abs().max(1 << 24);
-        assert!(
-            numbers.iter().all(is_right),
-            "{numbers:?} after {discarded}"
-        );
     }
 }
 

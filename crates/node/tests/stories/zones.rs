@@ -1,12 +1,19 @@
 //! A zone stays down, with an oracle and a data node in it.
 
+use std::cell::Cell;
+use std::collections::BTreeMap;
+use std::pin::pin;
+
+use futures_util::future::select;
 use node::{Objection, Spread};
 use placement::Health;
 
-use crate::cluster::{A_WHILE, Cluster, ORACLES, everyone, tell, tell_catching};
+use crate::cluster::{A_WHILE, Cluster, ORACLES, everyone, has_leaders, tell, tell_catching};
 use crate::last_copy::{add_to_every_row, count, fill};
+use crate::oracles::add_spare;
 
 const ZONE: [&str; 2] = ["oracle-1", "data-1"];
+const FILL: &str = "CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t SELECT id, 1 FROM generate_series(1, 20) id";
 
 async fn lose_the_zone(cluster: &Cluster<'_>) {
     fill(cluster).await;
@@ -115,23 +122,79 @@ fn if_a_second_zone_dies_before_the_first_is_back_one_command_goes_on() {
     });
 }
 
+fn start_in(
+    cluster: &Cluster<'_>,
+    (name, zone): (&str, &str),
+) -> impl Future<Output = Result<node::Node, node::StartError>> + use<> {
+    let config = node::Config {
+        zone: Some(zone.into()),
+        ..cluster.config(name)
+    };
+    cluster.launch(name, config)
+}
+
+#[test]
+fn the_rest_restart_though_the_zone_that_is_down_has_half_the_data_nodes_or_more() {
+    tell_catching(&["read-from-most-keepers"], async |cluster| {
+        let large = &["data-1", "data-4", "data-5"][..2 + cluster.sim.seed() as usize % 2];
+        cluster.start(&ORACLES);
+        let zones = large.iter().map(|name| (*name, "a"));
+        let zones = BTreeMap::from_iter(zones.chain([("data-2", "b"), ("data-3", "c")]));
+        let start = |name: &&str| match zones.get(name) {
+            Some(zone) => drop(start_in(cluster, (name, zone))),
+            None => cluster.start(&[name]),
+        };
+        zones.keys().for_each(start);
+        let options = node::InitOptions {
+            data_nodes: Some(large.len() + 2),
+            ..Default::default()
+        };
+        cluster.admin().init(options).await.unwrap();
+        cluster.connect().await.query(FILL).await.unwrap();
+        for name in large.iter().chain(&["oracle-1"]) {
+            cluster.machine(name).cut_power();
+        }
+        cluster.sim.sleep(std::time::Duration::from_secs(8)).await;
+        let rest = ["oracle-2", "data-2", "oracle-3", "data-3"];
+        for names in [&rest[..1], &rest[1..2], &rest] {
+            cluster.crash(names);
+            names.iter().for_each(start);
+            cluster.sim.sleep(std::time::Duration::from_secs(1)).await;
+            cluster.status_when(has_leaders).await;
+            add_to_every_row(cluster).await;
+        }
+        assert_eq!(count(cluster).await, [20, 80]);
+    });
+}
+
+#[test]
+fn a_data_node_restarts_though_the_zone_went_down_with_an_oracle_and_its_replacement() {
+    tell_catching(&["read-from-most-keepers"], async |cluster| {
+        fill(cluster).await;
+        add_spare(cluster, "oracle-4", "oracle-2").await;
+        let (admin, has_begun) = (cluster.admin(), Cell::new(false));
+        let removal = admin.remove("oracle-1", Spread::Keep, |_| has_begun.set(true));
+        select(
+            pin!(removal),
+            pin!(cluster.sim.wait_until(|| has_begun.get())),
+        )
+        .await;
+        cluster.crash(&["oracle-1", "oracle-4", "data-1"]);
+        cluster.sim.sleep(A_WHILE).await;
+        cluster.crash(&["data-2"]);
+        cluster.start(&["data-2"]);
+        assert!(has_leaders(&cluster.settled().await));
+        add_to_every_row(cluster).await;
+    });
+}
+
 /// Founds on a node in each of three zones, and then starts a second node in the last two.
 async fn found_with_two_heirs(cluster: &Cluster<'_>) {
-    let start = |(name, zone): (&str, &str)| {
-        let zone = Some(zone.into());
-        cluster.launch(
-            name,
-            node::Config {
-                zone,
-                ..cluster.config(name)
-            },
-        )
-    };
+    let start = |node| start_in(cluster, node);
     cluster.start(&ORACLES);
     drop([("data-1", "a"), ("data-2", "b"), ("data-3", "c")].map(start));
     cluster.init().await.unwrap();
-    let fill = "CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t SELECT id, 1 FROM generate_series(1, 20) id";
-    cluster.connect().await.query(fill).await.unwrap();
+    cluster.connect().await.query(FILL).await.unwrap();
     for heir in [("data-4", "b"), ("data-5", "c")].map(start) {
         heir.await.unwrap();
     }

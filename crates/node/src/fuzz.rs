@@ -104,6 +104,7 @@ fn bodies_of(method: Method) -> Bodies {
         Method::Recover => Bodies::request::<map::Recover>(),
         Method::Map => Bodies::request::<map::AskMap>(),
         Method::LatestDraw => oracle::fuzz::LATEST_DRAW,
+        Method::DrawsOfSequence => oracle::fuzz::DRAWS_OF_SEQUENCE,
         Method::Incarnation => Bodies::request::<map::AskIncarnation>(),
         Method::Reincarnate => Bodies::request::<map::Reincarnate>(),
         Method::Discards => Bodies::request::<shard::AskDiscards>(),

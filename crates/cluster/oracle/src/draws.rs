@@ -65,6 +65,15 @@ impl Draws {
         self.latest.get(sequence).map(|(_, draw)| draw.clone())
     }
 
+    /// The states of the counters whose keys differ from `counter` only in their tables.
+    pub fn of_sequence(&self, counter: &Key) -> Vec<(Key, Draw)> {
+        let counters =
+            (self.latest.iter()).filter(|(key, _)| key.primary_key() == counter.primary_key());
+        counters
+            .map(|(key, (_, draw))| (key.clone(), draw.clone()))
+            .collect()
+    }
+
     /// Reports may come late, or twice.
     pub fn note(&mut self, sequence: Key, draw: Draw) {
         if (self.latest.get(&sequence)).is_some_and(|(_, known)| known.logged >= draw.logged) {

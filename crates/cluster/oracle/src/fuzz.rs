@@ -4,8 +4,8 @@ use rpc::fuzz::{Bodies, round_trip};
 
 use crate::format::Command;
 use crate::protocol::{
-    Ask, AwaitReceipt, ChangeCatalog, Decide, DecideSpaced, LatestDraw, LeapCatalog, Second,
-    Summarize, Timestamps, UnconfirmedTimestamps, WallClock,
+    Ask, AwaitReceipt, ChangeCatalog, Decide, DecideSpaced, DrawsOfSequence, LatestDraw,
+    LeapCatalog, Second, Summarize, Timestamps, UnconfirmedTimestamps, WallClock,
 };
 
 pub const TIMESTAMPS: Bodies = Bodies::request::<Timestamps>();
@@ -19,6 +19,7 @@ pub const LOG_DECISIONS: Bodies = Bodies::request::<Decide>();
 pub const AWAIT_RECEIPT: Bodies = Bodies::request::<AwaitReceipt>();
 pub const ASK_DECISIONS: Bodies = Bodies::request::<Ask>();
 pub const LATEST_DRAW: Bodies = Bodies::request::<LatestDraw>();
+pub const DRAWS_OF_SEQUENCE: Bodies = Bodies::request::<DrawsOfSequence>();
 pub const SUMMARIZE_DECISIONS: Bodies = Bodies::request::<Summarize>();
 
 /// Reads any bytes as a command of the oracle's log.

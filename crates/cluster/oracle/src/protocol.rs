@@ -139,6 +139,10 @@ pub struct Summarize;
 #[derive(Serialize, Deserialize)]
 pub struct LatestDraw(pub base::Key, pub Option<crate::Draw>);
 
+/// Asks for the latest state of each counter of the sequence that has this one. From cluster version 7.
+#[derive(Serialize, Deserialize)]
+pub struct DrawsOfSequence(pub base::Key);
+
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Refusal {
     /// Names the oracle that most likely is the primary, if that is known.
@@ -235,6 +239,14 @@ impl Message for AwaitReceipt {
 
 impl Request for AwaitReceipt {
     type Reply = Progress;
+}
+
+impl Message for DrawsOfSequence {
+    const METHOD: Method = Method::DrawsOfSequence;
+}
+
+impl Request for DrawsOfSequence {
+    type Reply = Reply<Vec<(base::Key, crate::Draw)>>;
 }
 
 impl Message for LatestDraw {

@@ -14,8 +14,8 @@ use crate::lineage::TermId;
 use crate::machine::{Applied, Machine};
 use crate::primary::Primary;
 use crate::protocol::{
-    Ask, AwaitReceipt, ChangeCatalog, Decide, DecideSpaced, LatestDraw, LeapCatalog, Refusal,
-    Second, Summarize, Timestamps, UnconfirmedTimestamps, WallClock,
+    Ask, AwaitReceipt, ChangeCatalog, Decide, DecideSpaced, DrawsOfSequence, LatestDraw,
+    LeapCatalog, Refusal, Second, Summarize, Timestamps, UnconfirmedTimestamps, WallClock,
 };
 use crate::receipts::Receipts;
 
@@ -66,6 +66,9 @@ pub fn serve(
     });
     door.admit(server, async |_, it, request: LatestDraw| {
         Ok(it.decider.latest_draw(request).await?)
+    });
+    door.admit(server, async |_, it, DrawsOfSequence(counter)| {
+        Ok(it.decider.draws_of_sequence(&counter).await?)
     });
     let (standby, clock) = (replicas.clone(), host.clone());
     server.serve(move |Second| ready(standby.confirmation(GroupId::ORACLE)));

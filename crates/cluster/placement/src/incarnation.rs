@@ -24,7 +24,8 @@ pub struct Incarnation {
     /// A part that was prepared before this, and whose decision is forgotten, is aborted. An operator has
     /// accepted that its transaction may be left in part.
     pub written_off: Timestamp,
-    /// While it is fenced: where each last copy's log ended, before it went on alone. See also [`Self::FORK`].
+    /// While it is fenced: where each last copy's log ended, before it went on alone. See also [`Self::FORK`]
+    /// and [`Self::unwitnessed_losses`], which are kept here since this struct can gain no field.
     pub last_copies: BTreeMap<GroupId, Position>,
 }
 
@@ -51,6 +52,27 @@ impl Incarnation {
     /// The last moment that the oracles' history shares with every shard's, if they have parted.
     pub fn fork(&self) -> Option<Timestamp> {
         Some(Timestamp(self.last_copies.get(&Self::FORK)?.index))
+    }
+
+    /// Stays among the last copies for good, from cluster version 7. Its index is a count.
+    const UNWITNESSED_LOSSES: GroupId = GroupId::INCARNATION;
+
+    /// How many recoveries lost commits when the oracles were lost too. Nothing could then show which
+    /// shards had gone back with the oracles.
+    pub fn unwitnessed_losses(&self) -> u32 {
+        let count = self.last_copies.get(&Self::UNWITNESSED_LOSSES);
+        count.map_or(0, |it| it.index as u32)
+    }
+
+    /// Forgets the last copies of a recovery that has ended.
+    pub fn forget_last_copies(&mut self, is_unwitnessed_loss: bool) {
+        let index = u64::from(self.unwitnessed_losses()) + u64::from(is_unwitnessed_loss);
+        let count = Position {
+            index,
+            ..Position::ORIGIN
+        };
+        self.last_copies =
+            BTreeMap::from_iter((index > 0).then_some((Self::UNWITNESSED_LOSSES, count)));
     }
 
     /// That of a cluster which has never been recovered.

@@ -1,10 +1,13 @@
 //! No sequence gives a number again, whatever was done to it in a span that a recovery discards.
 
-use std::collections::BTreeMap;
+use std::cell::Cell;
 
-use node::Loss;
+use base::ShardId;
+use futures_util::future::join;
+use node::{Later, Loss};
 
 use crate::cluster::{Cluster, Recover, integers, tell_catching};
+use crate::cold_copies::{fill_one_shard, split};
 use crate::last_copy::add_to_every_row;
 use crate::whole_books::{fill_two_shards, leave_the_third_behind, lose_the_other_two};
 
@@ -24,13 +27,9 @@ async fn check(cluster: &Cluster<'_>, cases: &[(&str, &str, &str, i64)]) {
         }
     }
     leave_the_third_behind(cluster, &lost).await;
-    let mut given = BTreeMap::new();
     for (case, (_, _, discarded, _)) in cases.iter().enumerate() {
         for name in names(case) {
-            let reply = session.query(&discarded.replace('$', &name)).await.unwrap();
-            let numbers = reply.rows.iter().flatten().flatten();
-            let furthest = numbers.map(|it| it.parse::<i64>().unwrap().abs()).max();
-            given.insert(name, furthest.unwrap_or(0));
+            session.query(&discarded.replace('$', &name)).await.unwrap();
         }
     }
     add_to_every_row(cluster).await;
@@ -40,14 +39,16 @@ async fn check(cluster: &Cluster<'_>, cases: &[(&str, &str, &str, i64)]) {
     assert!(matches!(plan.loss, Some(Loss::After(_))));
     let mut session = cluster.connect().await;
     for (case, &(_, _, discarded, expected)) in cases.iter().enumerate() {
+        let mut numbers = Vec::new();
         for name in names(case) {
-            let [next] = integers(&mut session, &format!("SELECT nextval('{name}')")).await;
-            // A draw that a split overtakes is made again, so more may have been given than the case counts on.
-            let expected = expected.signum() * expected.abs().max(given[&name] + 1);
-            // Those at the shard that was behind leap as well.
-            let is_right = next == expected || next.abs() > expected.abs().max(1 << 24);
-            assert!(is_right, "{name} gave {next} after {discarded}");
+            numbers.extend(integers::<1>(&mut session, &format!("SELECT nextval('{name}')")).await);
         }
+        // Those at the shard that was behind leap as well.
+        let is_right = |it: &i64| *it == expected || it.abs() > expected.abs().max(1 << 24);
+        assert!(
+            numbers.iter().all(is_right),
+            "{numbers:?} after {discarded}"
+        );
     }
 }
 
@@ -88,5 +89,94 @@ fn a_counter_that_was_set_back_passes_where_it_had_been() {
             ("", "SELECT setval('$', 900), setval('$', 5)", DRAW, 8),
         ];
         check(cluster, &cases).await;
+    });
+}
+
+#[test]
+fn a_counter_passes_what_a_successor_gave_before_it_wrapped() {
+    tell_catching(&["miss-a-successors-wrap"], async |cluster| {
+        let wrap = |options| format!("ALTER SEQUENCE $ {options} CYCLE; {DRAW}; {DRAW}");
+        let [up, down, turned] = ["MAXVALUE 5", "MINVALUE -5", "INCREMENT -1 MAXVALUE 9"].map(wrap);
+        let cases = [
+            ("", DRAW, &*up, 6),
+            ("INCREMENT -1", DRAW, &down, -6),
+            ("", DRAW, &turned, 10),
+        ];
+        check(cluster, &cases).await;
+    });
+}
+
+/// Each sequence gives more numbers in the lost span than a leap skips.
+async fn check_short_sequences(
+    cluster: &Cluster<'_>,
+    later: Later<'_>,
+    side: usize,
+    cases: &[&str],
+) {
+    let lost = &fill_two_shards(cluster).await[side];
+    let mut session = cluster.connect().await;
+    let names = Vec::from_iter((0..cases.len() * COPIES).map(|it| format!("s_{it}")));
+    for name in &names {
+        let create = format!("CREATE SEQUENCE {name} MAXVALUE 1000");
+        session.query(&create).await.unwrap();
+    }
+    leave_the_third_behind(cluster, lost).await;
+    for (number, name) in names.iter().enumerate() {
+        let draw = "SELECT max(nextval('$')) FROM generate_series(1, 500)";
+        let sql = cases[number / COPIES]
+            .replace("DRAW", draw)
+            .replace('$', name);
+        session.query(&sql).await.unwrap();
+    }
+    add_to_every_row(cluster).await;
+    lose_the_other_two(cluster, lost);
+    cluster.settled().await;
+    cluster.admin().recover(later, |_| true).await.unwrap();
+    let mut session = cluster.connect().await;
+    for name in &names {
+        let [next] = integers(&mut session, &format!("SELECT nextval('{name}')")).await;
+        assert!(next > 500, "{name} gave {next} again");
+    }
+}
+
+#[test]
+fn a_copy_that_missed_a_successor_or_a_jump_passes_what_the_oracle_has_of_it() {
+    tell_catching(&["miss-a-lost-successor"], async |cluster| {
+        let cases = [
+            "ALTER SEQUENCE $ MAXVALUE 2000; DRAW",
+            "ALTER SEQUENCE $ MAXVALUE 500 CYCLE; DRAW; SELECT nextval('$')",
+            "DRAW; SELECT setval('$', 1)",
+        ];
+        check_short_sequences(cluster, Later::Discard(&mut Vec::new()), 0, &cases).await;
+    });
+}
+
+#[test]
+fn so_does_a_sound_shard_if_a_definition_is_lost_and_nothing_is_rolled_back() {
+    tell_catching(&["miss-a-lost-successor"], async |cluster| {
+        let cases = ["ALTER SEQUENCE $ MAXVALUE 2000; DRAW"];
+        let side = cluster.sim.random().pick(&[0, 1]);
+        check_short_sequences(cluster, Later::Keep, side, &cases).await;
+    });
+}
+
+#[test]
+fn a_split_amid_a_draw_skips_no_number() {
+    tell_catching(&["leave-amid-a-draw"], async |cluster| {
+        let (_, others) = fill_one_shard(cluster).await;
+        let (mut session, has_split) = (cluster.connect().await, Cell::new(false));
+        session.query("CREATE SEQUENCE s").await.unwrap();
+        let drawing = async {
+            // The first draw after a jump has no reserve, and so waits for the log.
+            let draw = "SELECT setval('s', 1), nextval('s')";
+            while !has_split.get() {
+                assert_eq!(integers(&mut session, draw).await, [1, 2]);
+            }
+        };
+        let splitting = async {
+            split(cluster, ShardId(0), others[..].try_into().unwrap()).await;
+            has_split.set(true);
+        };
+        join(drawing, splitting).await;
     });
 }

@@ -8,10 +8,10 @@ use rpc::{Label, Method};
 use simhost::Fate;
 use workload::connection::{Connection, Login};
 
-use crate::cluster::{A_WHILE, Cluster, ORACLES, Recover, tell, tell_catching};
+use crate::cluster::{A_WHILE, Cluster, ORACLES, Recover, integers, tell, tell_catching};
 use crate::cold_copies::Copies;
 use crate::last_copy::{RESOLVING, add_to_every_row, count};
-use crate::whole_books::fill_two_shards;
+use crate::whole_books::{fill_two_shards, run};
 
 /// The third oracle and the third of `lost` miss a commit, and the power fails as soon as it is finished.
 async fn miss_a_commit(cluster: &Cluster<'_>, lost: &[&str], whole: &[&str]) {
@@ -243,5 +243,36 @@ fn so_it_does_if_each_shard_has_resolved_past_the_lost_commit() {
         put_back_behind(cluster, &copies, &lost, &whole).await;
         assert_shut_out(cluster).await;
         go_back(cluster).await;
+    });
+}
+
+#[test]
+fn no_number_that_was_given_in_the_lost_history_is_given_again() {
+    const SEQUENCES: usize = 8;
+    tell_catching(&["leap-only-at-last-copies"], async |cluster| {
+        let each =
+            |sql: &str| Vec::from_iter((0..SEQUENCES).map(|n| sql.replace('$', &format!("s{n}"))));
+        let draw = format!("SELECT {}", each("nextval('$')").join(", "));
+        let draw = async || integers::<SEQUENCES>(&mut cluster.connect().await, &draw).await;
+        let [lost, whole] = fill_two_shards(cluster).await;
+        run(cluster, &each("CREATE SEQUENCE $").join(";")).await;
+        cluster.sim.sleep(A_WHILE / 2).await;
+        count(cluster).await;
+        let copies = Copies::take(cluster, &[&ORACLES[..], &lost].concat()).await;
+        let before = draw().await;
+        add_to_every_row(cluster).await;
+        cluster.sim.sleep(RESOLVING).await;
+        cluster.crash(&["coordinator-1"]);
+        put_back_behind(cluster, &copies, &lost, &whole).await;
+        assert_shut_out(cluster).await;
+        go_back(cluster).await;
+        let after = draw().await;
+        assert!(
+            before.iter().zip(&after).all(|(old, new)| old < new),
+            "{before:?}, and then {after:?}"
+        );
+
+        let fresh = "CREATE SEQUENCE fresh; SELECT nextval('fresh')";
+        assert_eq!(integers(&mut cluster.connect().await, fresh).await, [1]);
     });
 }

@@ -118,6 +118,7 @@ pub enum Method {
 
     // To the oracle nodes.
     LatestDraw = 57,
+    DrawsOfSequence = 160,
 }
 
 /// Whom a message is for. Unless that is the node, its body begins with the shard's or the group's id.

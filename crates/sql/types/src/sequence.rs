@@ -23,13 +23,24 @@ pub struct Progression {
     pub cycles: bool,
 }
 
-/// Where a sequence stands, which is what its one row holds.
+/// Where a sequence stands.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Position {
     /// This number comes next.
     Before(i64),
     /// This number has been given.
     After(i64),
+}
+
+/// What the one row of a sequence's counter holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CounterRow {
+    pub position: Position,
+    /// How many leaps the position includes.
+    pub leaps: u32,
+    /// The lowest and highest number that the counter had given when the row was made. Any that it gave
+    /// later lie between those and the position. Rows before cluster version 7 have none.
+    pub given: Option<[i64; 2]>,
 }
 
 /// Numbers that were drawn together, and have not been used yet.
@@ -98,6 +109,12 @@ impl Progression {
         }
     }
 
+    /// The position from which none of the numbers between the two that were `given` comes again.
+    pub fn pass(self, position: Position, given: Option<[i64; 2]>) -> Position {
+        let ends = given.into_iter().flatten().map(Position::After);
+        ends.fold(position, |position, end| self.catch_up(position, end))
+    }
+
     /// The position past the numbers that may have been given from `position`, unknown to this copy.
     pub fn leap(self, position: Position) -> Position {
         let (_, left) = self.look_ahead(position, MAX_LEAP * LEAP_DIVISOR);
@@ -129,6 +146,11 @@ impl Run {
         earlier.end() == Position::After(self.next.wrapping_sub(self.increment))
     }
 
+    /// The lowest and highest of these numbers and those that were `given` before.
+    pub fn widen(self, given: Option<[i64; 2]>) -> Option<[i64; 2]> {
+        self.end().widen(Position::After(self.next).widen(given))
+    }
+
     /// Where a sequence stands that has just given these numbers, of which there must be some.
     pub fn end(self) -> Position {
         let span = self.increment.wrapping_mul((self.left - 1).cast_signed());
@@ -155,25 +177,63 @@ impl Position {
         }
     }
 
-    /// Its row, which also counts the `leaps` that it includes, if there are any.
-    pub fn encode(self, leaps: u32) -> Bytes {
-        let leaps = (leaps > 0).then(|| i64::from(leaps).into());
-        row::encode(&Vec::from_iter(self.values().into_iter().chain(leaps)))
+    /// The lowest and highest number of a counter that stands here, and had `given` those before.
+    pub fn widen(self, given: Option<[i64; 2]>) -> Option<[i64; 2]> {
+        let Self::After(last) = self else {
+            return given;
+        };
+        let [lowest, highest] = given.unwrap_or([last; 2]);
+        Some([lowest.min(last), highest.max(last)])
+    }
+}
+
+impl CounterRow {
+    pub fn at(position: Position) -> Self {
+        Self {
+            position,
+            leaps: 0,
+            given: None,
+        }
     }
 
-    pub fn decode(stored: &[u8]) -> Result<(Self, u32), SqlError> {
+    /// The lowest and highest number that its counter may have given, up to its next row.
+    pub fn reach(self) -> Option<[i64; 2]> {
+        self.position.widen(self.given)
+    }
+
+    /// The lowest and highest of the numbers in its reach, and those that were `given`.
+    pub fn widen(self, given: Option<[i64; 2]>) -> Option<[i64; 2]> {
+        let ends = self.reach().into_iter().flatten().map(Position::After);
+        ends.fold(given, |given, end| end.widen(given))
+    }
+
+    pub fn encode(self) -> Bytes {
+        let leaps = (self.leaps > 0 || self.given.is_some()).then_some(i64::from(self.leaps));
+        let numbers = leaps.into_iter().chain(self.given.into_iter().flatten());
+        let values = self.position.values().into_iter();
+        row::encode(&Vec::from_iter(values.chain(numbers.map(Value::from))))
+    }
+
+    pub fn decode(stored: &[u8]) -> Result<Self, SqlError> {
+        use Value::{Boolean, Integer};
         let malformed = || SqlError::internal("a sequence's row is malformed");
         let values = row::decode(stored)?;
         let position = match values[..] {
-            [Value::Integer(next), Value::Boolean(false), ..] => Self::Before(next),
-            [Value::Integer(last), Value::Boolean(true), ..] => Self::After(last),
+            [Integer(next), Boolean(false), ..] => Position::Before(next),
+            [Integer(last), Boolean(true), ..] => Position::After(last),
             _ => return Err(malformed()),
         };
-        match values[2..] {
-            [] => Ok((position, 0)),
-            [Value::Integer(leaps)] => Ok((position, leaps.try_into().map_err(|_| malformed())?)),
-            _ => Err(malformed()),
-        }
+        let (leaps, given) = match values[2..] {
+            [] => (0, None),
+            [Integer(leaps)] => (leaps, None),
+            [Integer(leaps), Integer(lowest), Integer(highest)] => (leaps, Some([lowest, highest])),
+            _ => return Err(malformed()),
+        };
+        Ok(Self {
+            position,
+            leaps: leaps.try_into().map_err(|_| malformed())?,
+            given,
+        })
     }
 }
 

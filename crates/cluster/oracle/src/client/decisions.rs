@@ -204,6 +204,16 @@ impl Client {
         Ok(self.0.ask_primary(ask).await?.0)
     }
 
+    /// The latest state of `counter`, and of the others that its sequence has had.
+    pub async fn draws_of_sequence(
+        &self,
+        counter: &base::Key,
+    ) -> Result<Vec<(base::Key, crate::Draw)>, Unavailable> {
+        let request = crate::protocol::DrawsOfSequence(counter.clone());
+        let ask = async |primary: &Link| primary.call(&request, CALL_TIMEOUT).await;
+        Ok(self.0.ask_primary(ask).await?.0)
+    }
+
     /// Takes in all that was acknowledged, to anyone, before this call.
     pub async fn recorded(&self) -> Result<Recorded, Unavailable> {
         let ask = async |primary: &Link| primary.call(&Summarize, CALL_TIMEOUT).await;

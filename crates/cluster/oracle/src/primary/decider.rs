@@ -199,6 +199,14 @@ impl Decider {
         Ok(self.applied.draws().of(&sequence))
     }
 
+    pub async fn draws_of_sequence(
+        &self,
+        counter: &base::Key,
+    ) -> Result<Vec<(base::Key, Draw)>, Deposed> {
+        (self.leadership.propose(codec::encode(&Command::Receipt(0)))).await?;
+        Ok(self.applied.draws().of_sequence(counter))
+    }
+
     pub async fn recorded(self: Rc<Self>) -> Result<Recorded, Deposed> {
         let barrier = self.leadership.append(codec::encode(&Command::Receipt(0)));
         let (oracle, pages) = (barrier.await?, self.applied.pages());

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use base::{Generation, GroupId, Host, Timestamp};
+use base::{ClusterVersion, Generation, GroupId, Host, Timestamp};
 use futures_util::future::join_all;
 use multiraft::Position;
 use placement::messages::{AskIncarnation, Reincarnate, TIMEOUT};
@@ -75,7 +75,13 @@ impl Fence {
         assert!(self.is_up(), "only a fenced cluster is judged");
         let mut next = self.with_evictions(survey);
         next.generation = self.next_generation(survey, false);
-        next.last_copies.clear();
+        next.forget_last_copies(
+            next.last_copies.contains_key(&GroupId::ORACLE)
+                && !matches!(judgement, Judgement::Whole)
+                && (survey.map.as_ref())
+                    .is_some_and(|it| it.cluster_version() >= ClusterVersion::V7)
+                && !base::planted!("leap-only-at-last-copies"),
+        );
         match judgement {
             Judgement::Pending => unreachable!("a fence is lifted only once it is judged"),
             Judgement::Whole => {}

@@ -203,6 +203,10 @@ impl Leader {
         escrow.unwrap_or_default()
     }
 
+    pub fn has_ended(&self) -> bool {
+        self.has_ended.get()
+    }
+
     pub fn end(&self) {
         self.has_ended.set(true);
         self.ended.notify_waiters();

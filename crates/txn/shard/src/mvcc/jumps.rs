@@ -11,7 +11,7 @@ use base::{GroupId, Key, Timestamp};
 use protocol::Jump;
 use serde::{Deserialize, Serialize};
 use storage::{Batch, DiskError, Space};
-use types::sequence::Position;
+use types::sequence::{CounterRow, Position};
 
 use super::versions::{RowWrite, Versions};
 
@@ -32,7 +32,8 @@ impl CounterMove {
             && !base::planted!("roll-a-sequence-back")
         {
             let (key, at) = (self.key.as_bytes(), self.jumped.0.to_be_bytes());
-            batch.put(group, Space::History, &[key, &at], &[&at, &left.encode(0)]);
+            let left = CounterRow::at(left).encode();
+            batch.put(group, Space::History, &[key, &at], &[&at, &left]);
         }
     }
 }
@@ -44,7 +45,8 @@ pub fn next_jump(
     mut after: Timestamp,
 ) -> Result<Option<Jump>, DiskError> {
     while let Some((at, left)) = versions.first_replaced_after(key.as_bytes(), after)? {
-        if let Some(Ok((from, _))) = left.row.as_deref().map(Position::decode)
+        if let Some(Ok(CounterRow { position: from, .. })) =
+            left.row.as_deref().map(CounterRow::decode)
             && !base::planted!("forget-where-a-jump-began")
         {
             return Ok(Some(Jump { at, from }));

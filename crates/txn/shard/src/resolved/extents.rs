@@ -5,7 +5,7 @@
 //!
 //! So it first notes the *extent* of each counter: the lowest and highest position that it has had since the
 //! cut. A shard knows neither which counter the catalog now names, nor which way that counts. It learns both
-//! from the next request, and that counter then moves past its own extent, and those of its successors.
+//! from the next request, and that counter then moves past its own extent, and all that its successors ever gave.
 //! A sequence's counters differ only in their tables, so they are all at one shard.
 
 use std::ops::ControlFlow::{Break, Continue};
@@ -14,7 +14,7 @@ use base::{Key, KeySpan, SlotRange, TableId, Timestamp, codec};
 use placement::Gap;
 use serde::{Deserialize, Serialize};
 use storage::{DiskError, Space};
-use types::sequence::{Position, Progression};
+use types::sequence::{CounterRow, Position, Progression};
 use types::{Value, row};
 
 use crate::machine::Command;
@@ -37,7 +37,8 @@ pub(super) fn note_next(
     (slots, gap): (SlotRange, Gap),
     from: &mut Vec<u8>,
 ) -> Result<Option<Command>, DiskError> {
-    while let Some((counter, jumped, position)) = next_counter(versions, from)? {
+    while let Some((counter, jumped, stored)) = next_counter(versions, from)? {
+        let position = stored.position;
         let name = [counter.table().0, gap.resumed.0].map(u64::to_be_bytes);
         let name = [counter.primary_key(), name.as_flattened()].concat();
         let key = Key::new(TableId::COUNTER_EXTENTS, &name, counter.slot());
@@ -64,7 +65,9 @@ pub(super) fn note_next(
             extent.highest = extent.highest.further(given, 1);
             after = jump.at;
         }
-        let row = row::encode(&[Value::Bytes(codec::encode(&extent).into())]);
+        let mut values = vec![Value::Bytes(codec::encode(&extent).into())];
+        values.extend(stored.given.into_iter().flatten().map(Value::from));
+        let row = row::encode(&values);
         let (row, replaces) = (Some(row), None);
         let overwrite = (key, RowWrite { row, replaces }, Timestamp::ZERO);
         return Ok(Some(Command::Overwrite(Box::new(overwrite))));
@@ -77,7 +80,7 @@ pub(super) fn note_next(
 fn next_counter(
     Versions { store, group }: Versions<'_>,
     from: &mut Vec<u8>,
-) -> Result<Option<(Key, Timestamp, Position)>, DiskError> {
+) -> Result<Option<(Key, Timestamp, CounterRow)>, DiskError> {
     loop {
         let mut rows = Vec::new();
         store.scan(group, Space::Latest, from, None, &mut |key, stored| {
@@ -94,9 +97,9 @@ fn next_counter(
         let (key, (stamp, row)) = (versions::key(key)?, versions::split(stored)?);
         *from = KeySpan::table(key.table()).end;
         if rows.get(1).is_none_or(|(next, _)| next >= from)
-            && let Some(Ok((position, _))) = row.map(Position::decode)
+            && let Some(Ok(counter)) = row.map(CounterRow::decode)
         {
-            return Ok(Some((key, stamp, position)));
+            return Ok(Some((key, stamp, counter)));
         }
     }
 }
@@ -118,9 +121,12 @@ pub fn pass_extents(
         Some(&end),
         &mut |_, stored| {
             match decode(stored) {
-                Ok(extent) if jumped <= extent.jumped && jumped < extent.resumed => {
+                Ok((extent, given)) if jumped <= extent.jumped && jumped < extent.resumed => {
                     let reached = progression.further(extent.lowest, extent.highest);
                     *position = progression.catch_up(*position, reached);
+                    if jumped < extent.jumped && !base::planted!("miss-a-successors-wrap") {
+                        *position = progression.pass(*position, given);
+                    }
                     latest = latest.max(Some(extent.resumed));
                 }
                 Ok(_) => {}
@@ -132,10 +138,18 @@ pub fn pass_extents(
     outcome.map(|()| latest)
 }
 
-fn decode(stored: &[u8]) -> Result<Extent, DiskError> {
+/// An extent, and the lowest and highest number that its counter ever gave.
+fn decode(stored: &[u8]) -> Result<(Extent, Option<[i64; 2]>), DiskError> {
     let (_, row) = versions::split(stored)?;
     match row::decode(row.unwrap_or_default()).as_deref() {
-        Ok([Value::Bytes(bytes)]) => Ok(codec::decode(bytes)?),
+        Ok([Value::Bytes(bytes)]) => Ok((codec::decode(bytes)?, None)),
+        Ok(
+            [
+                Value::Bytes(bytes),
+                Value::Integer(lowest),
+                Value::Integer(highest),
+            ],
+        ) => Ok((codec::decode(bytes)?, Some([*lowest, *highest]))),
         _ => Err(DiskError("the extent of a counter is malformed".into())),
     }
 }

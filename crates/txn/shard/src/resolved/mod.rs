@@ -12,8 +12,9 @@
 //! finds a copy behind discards all later versions, at every shard (`rollback`), after it has listed them
 //! for the operator (`export`). No history is dropped that the worst voter would need for that.
 
+pub(crate) mod counters;
 mod export;
-pub(crate) mod extents;
+mod extents;
 mod outcomes;
 mod publish;
 mod rollback;

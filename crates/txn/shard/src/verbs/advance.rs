@@ -11,9 +11,7 @@
 //! successor moves no sequence until that lease is over.
 //!
 //! No number is given until the oracle has recorded the row that covers it too. So a copy that has missed
-//! one is known to be behind, and if the shard goes on from it, each sequence goes on from the oracle's
-//! row. The oracle may have lost that as well. So a sequence also *leaps* once for each such loss that
-//! its row does not yet count, and one with no row leaps for all of them.
+//! one is known to be behind, and [no recovery](crate::resolved::counters) takes a sequence back.
 
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -24,13 +22,13 @@ use futures_lite::future::zip;
 use oracle::Draw;
 use protocol::{Advance, Advanced, Motion, Receipt, Refusal, Retrace, Retraced};
 use types::SqlError;
-use types::sequence::{Position, Progression, Run};
+use types::sequence::{CounterRow, Position, Progression, Run};
 
 use crate::leader::Leader;
 use crate::machine::Command;
 use crate::mvcc::jumps::{CounterMove, next_jump};
 use crate::mvcc::versions::{RowWrite, Version};
-use crate::resolved::extents::pass_extents;
+use crate::resolved::counters::Counter;
 
 /// A sequence's first reserve, which is as large as PostgreSQL's.
 const MIN_RESERVE: u64 = 32;
@@ -62,8 +60,12 @@ struct State {
     proposed_row: Option<Version>,
     /// How many losses the position has leapt past.
     leaps: u32,
+    /// The lowest and highest number that it has ever given.
+    given: Option<[i64; 2]>,
     /// The number of the latest request. They count from a random start, so no two openings share one.
     last_request: u64,
+    /// The latest position that anyone may have been shown, and what had been used by then.
+    shown: (u128, Position),
     reserve: u64,
     used: u128,
     proposed: u128,
@@ -74,7 +76,9 @@ pub async fn advance(leader: Rc<Leader>, request: Advance) -> Result<Advanced, R
     if !base::planted!("draw-within-an-earlier-lease") {
         leader.lease.outlast_earlier_leaders().await;
     }
-    let recorded = leader.recorded_draw(&request.key).await?;
+    let recorded = leader
+        .recorded_draws(&request.key, request.progression)
+        .await?;
     let sequence = leader.open_sequence(&request.key, request.progression, recorded)?;
     let receipt = sequence.note_request(request.progression);
     let run = match request.motion {
@@ -96,6 +100,11 @@ pub async fn advance(leader: Rc<Leader>, request: Advance) -> Result<Advanced, R
     };
     let (position, used) = sequence.position(request.progression);
     let (lease, ()) = zip(leader.prove_leadership(&request), sequence.await_log(used)).await;
+    if leader.has_ended() {
+        // It has taken these numbers back.
+        return Err(Refusal::AskAgain);
+    }
+    sequence.note_shown(used, position);
     Ok(Advanced {
         position,
         run,
@@ -126,10 +135,12 @@ pub async fn retrace(leader: Rc<Leader>, request: Retrace) -> Result<Retraced, R
 }
 
 impl Leader {
-    /// Logs the true position of every sequence. The leader must stop before it draws again.
+    /// Logs the position of every sequence, less the draws that it has yet to answer. The leader must
+    /// end at once, and those are then asked for again.
     pub fn give_back_reserves(&self) {
         for sequence in self.sequences.borrow().values() {
-            if sequence.has_reserve() && !base::planted!("leave-with-a-reserve") {
+            let has_moved = sequence.take_back_unanswered();
+            if (has_moved || sequence.has_reserve()) && !base::planted!("leave-with-a-reserve") {
                 drop(self.log(&sequence.give_back_reserve(self)));
             }
         }
@@ -145,26 +156,6 @@ impl Leader {
         Ok(self.lease.until())
     }
 
-    /// What the oracle has of a sequence, if this shard may have missed some of it.
-    async fn recorded_draw(&self, key: &Key) -> Result<Option<Draw>, Refusal> {
-        if self.forced_recoveries == 0
-            || self.sequences.borrow().contains_key(key)
-            || base::planted!("leap-from-a-stale-row")
-        {
-            return Ok(None);
-        }
-        let row = self.latest_stored(key).and_then(|version| version.row);
-        let leaps = row.map(|row| Position::decode(&row)).transpose()?;
-        if leaps.is_some_and(|(_, leaps)| leaps >= self.forced_recoveries) {
-            return Ok(None);
-        }
-        loop {
-            if let Ok(recorded) = self.node.oracle.latest_draw(key, None).await {
-                return Ok(recorded);
-            }
-        }
-    }
-
     async fn record_draw(&self, key: &Key, draw: Draw) {
         while !base::planted!("draw-off-the-record")
             && (self.node.oracle.latest_draw(key, Some(draw.clone())).await).is_err()
@@ -175,7 +166,7 @@ impl Leader {
         self: &Rc<Self>,
         key: &Key,
         progression: Progression,
-        recorded: Option<Draw>,
+        recorded: Vec<(Key, Draw)>,
     ) -> Result<Rc<OpenSequence>, SqlError> {
         if let Some(open) = self.sequences.borrow().get(key)
             && !base::planted!("draw-from-what-is-applied")
@@ -183,33 +174,19 @@ impl Leader {
             return Ok(open.clone());
         }
         let stored = self.latest_stored(key);
-        let row = stored.as_ref().and_then(|version| version.row.as_deref());
-        let (mut position, leaps) = row.map_or(Ok((progression.origin, 0)), Position::decode)?;
-        let mut jumped = stored.as_ref().map_or(Timestamp::ZERO, |it| it.committed);
-        let before = (position, jumped);
-        let rolled_back = self.pass_rollbacks((key, progression), jumped, &mut position);
-        position = (leaps..self.forced_recoveries).fold(position, |it, _| progression.leap(it));
-        if let Some(draw) =
-            recorded.filter(|it| leaps < self.forced_recoveries && it.jumped >= jumped)
-        {
-            base::rare!("shard: a sequence goes on from what the oracle has");
-            let theirs = progression.leap(Position::decode(&draw.row)?.0);
-            position = match draw.jumped > jumped && !self.node.bulletin.is_discarded(draw.jumped) {
-                true => theirs,
-                false => progression.further(position, theirs),
-            };
-            jumped = draw.jumped;
-        }
-        let jumped = jumped.max(rolled_back.unwrap_or_default());
-        let left = (jumped > before.1).then_some(before.0);
+        let before = Counter::of(stored.as_ref(), progression)?;
+        let Counter { row, jumped } = self.resume_counter((key, progression), before, recorded)?;
+        let left = (jumped > before.jumped).then_some(before.row.position);
         let state = State {
-            position,
-            leaps: self.forced_recoveries,
+            position: row.position,
+            leaps: row.leaps,
+            given: row.given,
             progression,
             jumped,
             left,
             proposed_row: stored,
             last_request: self.node.host.random(),
+            shown: (0, row.position),
             reserve: MIN_RESERVE,
             used: 0,
             proposed: 0,
@@ -221,22 +198,11 @@ impl Leader {
             became_logged: Signal::default(),
         });
         (self.sequences.borrow_mut()).insert(key.clone(), sequence.clone());
-        if leaps < self.forced_recoveries || left.is_some() {
+        if before.row.leaps < row.leaps || left.is_some() {
             sequence.propose(self, &sequence.give_back_reserve(self));
         }
         self.spawn(self.clone().close_when_idle(sequence.clone()));
         Ok(sequence)
-    }
-
-    /// See [`pass_extents`].
-    fn pass_rollbacks(
-        &self,
-        counter: (&Key, Progression),
-        jumped: Timestamp,
-        position: &mut Position,
-    ) -> Option<Timestamp> {
-        self.node.bulletin.incarnation()?.gap_ahead_of(jumped)?;
-        (self.node.host).or_halt(pass_extents(self.versions(), counter, jumped, position))
     }
 
     async fn close_when_idle(self: Rc<Self>, sequence: Rc<OpenSequence>) {
@@ -276,6 +242,7 @@ impl OpenSequence {
             state.position = progression.origin;
         }
         let run = progression.draw(&mut state.position, wanted)?;
+        state.given = run.widen(state.given);
         // Numbers that were reserved under another definition may not be among this one's.
         if state.progression != progression {
             (state.progression, state.used) = (progression, state.proposed);
@@ -325,6 +292,23 @@ impl OpenSequence {
         self.became_logged.wait_until(is_logged).await;
     }
 
+    fn note_shown(&self, used: u128, position: Position) {
+        let shown = &mut self.state.borrow_mut().shown;
+        if used > shown.0 {
+            *shown = (used, position);
+        }
+    }
+
+    /// Returns whether any draw was unanswered.
+    fn take_back_unanswered(&self) -> bool {
+        let mut state = self.state.borrow_mut();
+        let is_any = state.used > state.shown.0 && !base::planted!("leave-amid-a-draw");
+        if is_any {
+            state.position = state.shown.1;
+        }
+        is_any
+    }
+
     fn has_reserve(&self) -> bool {
         let state = self.state.borrow();
         state.proposed > state.used
@@ -336,6 +320,7 @@ impl OpenSequence {
         state.proposed += 1;
         state.used = state.proposed;
         let position = state.position;
+        state.shown = (state.used, position);
         state.overwrite(leader, &self.key, position)
     }
 
@@ -375,13 +360,22 @@ impl State {
             committed: self.jumped,
             row,
         };
-        let row = Some(position.encode(self.leaps));
+        let is_finalized = leader.node.router.cluster_version() >= ClusterVersion::V7;
+        let (leaps, given) = (self.leaps, self.given.filter(|_| is_finalized));
+        let row = Some(
+            CounterRow {
+                position,
+                leaps,
+                given,
+            }
+            .encode(),
+        );
         let before = self.proposed_row.replace(version(row.clone()));
         // A version that is replaced by one of its own age leaves no history.
         let replaces = before.map(|it| version(it.row));
         let write = RowWrite { row, replaces };
         let (key, jumped, left) = (key.clone(), self.jumped, self.left.take());
-        if leader.node.router.cluster_version() < ClusterVersion::V7 {
+        if !is_finalized {
             return Command::Overwrite(Box::new((key, write, jumped)));
         }
         Command::MoveCounter(Box::new(CounterMove {

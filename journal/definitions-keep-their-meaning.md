@@ -49,9 +49,5 @@ Running its histories on folders that 0.4.0 had begun found two more: an old bod
 
 ## What has no spelling
 
-Two calls cannot be printed so that they mean the same, once a later overload is in the same schema:
-
-- A polymorphic function's, if the new one takes just the argument's type. The loaded call is then of the new one.
-- One that leaves out an argument, in a view or a body, if the new one takes just the others. The load fails with `42725`.
-
-A comparison of rows with a subquery cannot be unfolded if its left side has both a `citext` and `count(*)`. That load fails too.
+Two calls cannot be printed so that they mean the same, once a later overload is in the same schema: a polymorphic function's, if the new one takes just the argument's type,
+and one that leaves out an argument, if the new one takes just the others. Casts, domains and named arguments do not help. So [the dump makes the overload later](bugs/hx-later-overload-spoils-a-dumped-call.md).

@@ -1,6 +1,6 @@
 # H6. Dumps that did not load
 
-Status: mended, but for one kind
+Status: mended
 
 **How it showed.** A load stopped at a trigram operator, at `nextval` in a body, at a check with `IS DISTINCT FROM` on `citext`, and at its first reconnection if the superuser had a new password.
 
@@ -10,16 +10,16 @@ Status: mended, but for one kind
 
 **Fix.** Those of H3. A body needs its index only when it runs. The command leaves that password out.
 
-**Still open.** A function in a generated column or an index runs as its owner, and a dump has its grants last. So a load in one step gets `42501` if that function needs `USAGE` on a schema. None of these was built:
+**Grants that come last.** A function in a generated column or an index runs as its owner, and a dump has its grants last. So a load in one step got `42501` if that function needed `USAGE` on a schema.
 
 | option | verdict |
 |---|---|
 | run it as the loading superuser, as PostgreSQL does a generated column | Any role's code would run as a superuser. |
-| waive `USAGE` while a superuser loads | At that point a schema that is about to be opened looks just like one that stays closed. A role could replace its function before a dump, and read from the loaded rows what a closed schema's function gives. |
+| **waive `USAGE` while a superuser loads rows** | Chosen. It was first rejected, since a role could then learn what a closed schema's function gives. That was a wrong guess: such a function can see only its arguments and definitions, and every role can read those and copy them. |
 | have the grant come earlier | `pg_dump` puts all grants in a last pass, whatever the catalog says. |
 
-A load by sections has the grants before the rows, and works. The manual gives it.
+An index needs no waiver. The load leaves it [unreadable](../indexes-on-routines.md#a-body-that-is-broken-between-two-steps), and the grant builds it.
 
-**Cost.** None.
+**Cost.** Such an index is built twice, each time in one transaction.
 
 **Test.** `tests/known-bugs/cases/dumps.py`; `tests/sql/postgres/bound_definitions.slt`; `./dev compat dumps`.

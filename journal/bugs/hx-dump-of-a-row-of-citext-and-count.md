@@ -1,6 +1,6 @@
 # A dump does not load if a view compares a row of a citext and a count with a subquery
 
-Status: open
+Status: mended
 
 **Found by.** The author of [the fixes for dumps](../definitions-keep-their-meaning.md).
 
@@ -8,8 +8,9 @@ Status: open
 
 **Cause.** One operator is printed for the whole row, and no one schema has it for both fields.
 
-**What was tried.** Other such comparisons are unfolded into one for each field. This one cannot be, since `count(*)` would then count the subquery's rows.
+**Fix.** The row stays where it is, and is compared by `pg_catalog`'s operator. Each `citext` on either side is printed as an array of one, or a null, since an array's elements are compared as their type says.
+The comparison used to be moved into the subquery, where `count(*)` would have counted that query's rows.
 
-**Test.** `./dev known-bugs a_dump_loads_though_a_view`.
+**Cost.** None.
 
-**For users.** Compute the count in a subquery in `FROM`, and compare its column.
+**Test.** `./dev known-bugs a_dump_loads_though_a_view`; `./dev compat dumps`.

@@ -1,6 +1,6 @@
 # The functions of citext are found off the search path
 
-Status: open
+Status: mended
 
 **Found by.** The author of the fixes for dumps, by reading. It was then seen on the real program.
 
@@ -8,8 +8,8 @@ Status: open
 
 **Cause.** These functions are built in, and are chosen by their arguments' types alone.
 
-**What was tried.** No fix.
+**Fix.** Off the path, or after `pg_catalog.`, such a call takes its arguments as text. A view or a standard body records that.
 
-**Test.** `./dev known-bugs the_functions_of_citext`.
+**Cost.** A view or a standard body that was made below cluster version 7 keeps ignoring case.
 
-**For users.** Cast the arguments to `text` where case must count.
+**Test.** `./dev known-bugs the_functions_of_citext`; `./dev compat dumps`.

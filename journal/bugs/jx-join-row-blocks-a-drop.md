@@ -1,6 +1,6 @@
 # A join's whole row in a standard body blocks DROP COLUMN
 
-Status: open
+Status: mended
 
 **Found by.** A tester of the SQL fixes, who had not written them.
 
@@ -8,8 +8,8 @@ Status: open
 
 **Cause.** Such a row counts each column as read, and [a body now keeps what it reads](g5-standard-body-bound-anew.md).
 
-**What was tried.** No fix. The refusal loses nothing, where an unbound body changed its meaning in silence.
+**Fix.** Such a row reads no table's column, and leaves out one that has been dropped. So does its dump. The search of dumps had been kept from this difference, and now draws it again.
 
-**Test.** `./dev known-bugs a_column_under_a_joins`.
+**Cost.** A view that was made below cluster version 7 still blocks the drop. So does a join that has a list of column aliases, and a field of a function in the join.
 
-**For users.** In one transaction, drop the function, drop the column and create the function again.
+**Test.** `./dev known-bugs a_column_under_a_joins`; `./dev compat dumps`.

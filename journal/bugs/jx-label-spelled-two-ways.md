@@ -1,6 +1,6 @@
 # A label cannot be renamed while a body also spells it as text
 
-Status: open
+Status: mended
 
 **Found by.** The author of [the fix for standard bodies](g5-standard-body-bound-anew.md), whose cost it is.
 
@@ -8,8 +8,8 @@ Status: open
 
 **Cause.** A body's labels are kept by their spelling and not by their place, so the two literals cannot be told apart.
 
-**What was tried.** No fix. The refusal changes nothing, where a guess could change the body's meaning.
+**Fix.** The rename gives each such place in turn a second name for the label, and sees what the binder reads it as (`binder/src/definition/label_spelling.rs`). That serves views too, and two enums with one label.
 
-**Test.** `./dev known-bugs a_label_can_be_renamed`.
+**Cost.** The text is bound once for each such place. One place that is read both ways is still refused.
 
-**For users.** In one transaction, replace the body, rename the label, and put the body back with the new label.
+**Test.** `./dev known-bugs a_label_can_be_renamed`; `./dev compat dumps`.

@@ -1,6 +1,6 @@
 # Before an upgrade is finalized, an unused column may not be retyped
 
-Status: open
+Status: mended
 
 **Found by.** A tester of the SQL fixes, who had not written them.
 
@@ -8,8 +8,8 @@ Status: open
 
 **Cause.** By reading: the body is written anew with an alias for each column, and `bound_row` counts aliased columns as read.
 
-**What was tried.** No fix.
+**Fix.** A dropped field keeps its place in a body's list of aliases, as a table's column does, so such a list no longer counts as reading anything.
 
-**Test.** `./dev known-bugs an_unused_column_can`.
+**Cost.** None.
 
-**For users.** Create the function again from its own text first.
+**Test.** `./dev known-bugs an_unused_column_can a_field_under_an_alias`.

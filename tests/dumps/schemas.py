@@ -63,6 +63,7 @@ class History:
             f"CREATE SEQUENCE {schema}.numbers START {self.number() * 100_000}",
             f"CREATE FUNCTION {schema}.fee(numeric) RETURNS text IMMUTABLE RETURN 'f{self.number()}'",
             f"CREATE FUNCTION {schema}.fee(text) RETURNS text IMMUTABLE RETURN 'f{self.number()}'",
+            f"CREATE FUNCTION {schema}.sort(anyelement) RETURNS text IMMUTABLE LANGUAGE sql AS $$ SELECT 'f{self.number()}' $$",
             f"CREATE FUNCTION {schema}.spread(VARIADIC int[]) RETURNS int IMMUTABLE RETURN $1[1] + {self.number()}",
             f"CREATE FUNCTION {schema}.plus(numeric, numeric) RETURNS numeric IMMUTABLE RETURN $1 + $2 + {self.number()}",
             f"CREATE AGGREGATE {schema}.total(numeric) (SFUNC = {schema}.plus, STYPE = numeric, INITCOND = '0')",
@@ -83,8 +84,8 @@ class History:
 
     def overload(self) -> str:
         kind = self.pick("int", "bigint", "numeric", "text", "varchar", f"{self.home}.citext", f"{self.pick(*SCHEMAS)}.cents")
-        name = self.pick(*FUNCTIONS, "spread", "rate")
-        kind = {"max": "bytea, bytea", "spread": "int, int", "rate": "text"}.get(name, kind)
+        name = self.pick(*FUNCTIONS, "spread", "rate", "sort", "sort")
+        kind = {"max": "bytea, bytea", "spread": "int, int", "rate": self.pick("text", "int")}.get(name, kind)
         return f"CREATE FUNCTION {self.pick(*SCHEMAS)}.{name}({kind}) RETURNS text IMMUTABLE LANGUAGE sql AS $$ SELECT 'f{self.number()}' $$"
 
     def change(self) -> str:
@@ -165,6 +166,8 @@ class Words:
         argument = self.draw(self.integer, self.string, self.caseless, lambda: f"{self.integer()}::{self.named('cents')}")
         choices = [
             lambda: f"{self.named('fee')}({argument})",
+            lambda: f"{self.named('sort')}({argument})",
+            lambda: f"{self.pick('', 'pg_catalog.')}strpos({self.caseless()}, {self.caseless()})::text",
             lambda: f"{self.named(*FUNCTIONS[:-2])}({argument})::text",
             lambda: f"{self.named('amount', 'fee')}({self.integer()})::text",
             lambda: f"upper({self.string()}) || round({self.integer()})",
@@ -214,20 +217,20 @@ class Words:
     def query(self) -> str:
         table, other, both = self.named(*TABLES), self.named(*TABLES), self.over("l.", "r.")
         kind, (one, two) = self.pick("", "LEFT", "RIGHT", "FULL"), self.history.random.sample(SCHEMAS, 2)
-        # Here a join's whole row depends on each of its columns. PostgreSQL lets them be dropped.
-        joined = "ROW(j.*)" if self.history.drops_columns else "j"
         return self.draw(
             *[lambda: f"SELECT id || {self.text()} AS x FROM {table}"] * 2,
             lambda: f"SELECT id::text FROM {table} WHERE {self.test()}",
             lambda: f"SELECT l.id || {both.text(1)} AS x FROM {table} l JOIN {other} r ON {both.test()}",
             lambda: f"SELECT concat(e, l.id, r.id) FROM {table} l {kind} JOIN {other} r USING ({self.pick('e', 'e, id')})",
-            lambda: f"SELECT {joined}::text FROM ({table} {kind} JOIN (SELECT e, id::numeric FROM {other}) r USING (e, id)) j",
+            lambda: f"SELECT j::text FROM ({table} {kind} JOIN (SELECT e, id::numeric FROM {other}) r USING (e, id)) j",
             lambda: f"SELECT concat(j.e, l.id) FROM {table} l {kind} JOIN {other} r USING (e) AS j",
             lambda: f"SELECT concat(e, id, x) FROM {table} NATURAL {kind} JOIN (SELECT e, id AS x FROM {other}) r",
             lambda: f"SELECT concat({one}.items.n, {two}.items.t) FROM {one}.items, {two}.items WHERE {one}.items.e = {two}.items.e",
             lambda: f"SELECT {self.of_extension('max')}(e){self.pick('', ' OVER ()')}::text FROM {table} WHERE e::text NOT IN ('bob', 'Ann')",
             lambda: f"SELECT {self.named('total')}({self.pick('', 'DISTINCT ')}id / 2)::text FROM {table}",
             lambda: f"WITH items AS (SELECT * FROM {table}) SELECT items::text FROM items WHERE {self.test()}",
+            lambda: f"SELECT min(id)::text FROM {table} GROUP BY e HAVING (e, count(*)) {self.pick('IN', 'NOT IN')} (SELECT e, id FROM {other})",
+            lambda: f"SELECT concat('glad', l.mood < 'glad', r.mood = 'glad') FROM {table} l, {other} r",
             lambda: f"SELECT t || count(*) AS x FROM {table} GROUP BY id",
         )
 

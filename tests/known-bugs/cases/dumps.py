@@ -131,11 +131,7 @@ def a_dump_of_a_check_that_asks_whether_two_citexts_are_distinct_loads(db):
 
 @case("promise", coordinators=1)
 def a_dump_loads_though_the_function_of_a_generated_column_needs_a_grant(db):
-    """A function in a generated column or an index runs as its owner, and a dump has its GRANTs last.
-
-    So if the function uses a schema that its owner reaches by a grant, a superuser's load gets 42501 at the table's COPY, or at CREATE INDEX.
-    The owner is taken on in crates/sql/engine/src/execute/routine/confined.rs.
-    """
+    """A function in a generated column or an index runs as its owner, and a dump has its GRANTs last."""
     sessions = dumped_and_loaded(
         db,
         "CREATE ROLE app",
@@ -146,9 +142,13 @@ def a_dump_loads_though_the_function_of_a_generated_column_needs_a_grant(db):
         "SET ROLE app",
         "CREATE FUNCTION search_key(text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT util.tidy($1)'",
         "CREATE TABLE customers (name text, key text GENERATED ALWAYS AS (search_key(name)) STORED)",
+        "CREATE FUNCTION by_path(text) RETURNS text IMMUTABLE LANGUAGE sql SET search_path = util AS 'SELECT tidy($1)'",
+        "CREATE UNIQUE INDEX keys ON customers (search_key(name)); CREATE INDEX paths ON customers (by_path(name))",
         "INSERT INTO customers VALUES ('Ann')",
     )
     expect_alike(sessions, "SELECT name, key FROM customers")
+    expect_alike(sessions, "SELECT name FROM customers WHERE by_path(name) = 'ann'")
+    expect(sessions[1].error("INSERT INTO customers VALUES ('ANN')") == "23505", "the loaded index takes a duplicate")
 
 
 @case("promise", control=False, coordinators=1)
@@ -180,19 +180,25 @@ def a_body_whose_names_were_all_taken_over_means_the_same_once_its_dump_is_loade
 
 @case("wrong", coordinators=1, control=False)
 def a_dumped_view_keeps_to_a_polymorphic_function_that_has_gained_an_overload(db):
-    """No spelling of the call leads to the polymorphic function any more. journal/definitions-keep-their-meaning.md."""
+    """No spelling of the call leads to the polymorphic function any more, so the dump makes the overload after all that hold such a call."""
     sessions = dumped_and_loaded(
         db,
-        "CREATE FUNCTION kind(anyelement) RETURNS text LANGUAGE sql AS $$ SELECT 'any' $$",
+        "CREATE FUNCTION kind(anyelement) RETURNS text IMMUTABLE LANGUAGE sql AS $$ SELECT 'any' $$",
         "CREATE VIEW kinds AS SELECT kind(1)",
-        "CREATE FUNCTION kind(int) RETURNS text RETURN 'int'",
+        "CREATE FUNCTION body(given text DEFAULT kind(1.5)) RETURNS text RETURN given || kind(true)",
+        "CREATE DOMAIN checked AS date CHECK (kind(VALUE) = 'any')",
+        "CREATE TABLE t (n bigint, s text, d checked, a text DEFAULT kind(1::int2), b text GENERATED ALWAYS AS (kind(n)) STORED)",
+        "CREATE UNIQUE INDEX ON t (n) WHERE kind(s) <> 'any'",
+        *(f"CREATE FUNCTION kind({it}) RETURNS text IMMUTABLE RETURN 'own'" for it in ("int", "numeric", "bool", "date", "int2", "int8", "text")),
+        "CREATE VIEW later AS SELECT kind(1); ALTER TABLE t ADD c text DEFAULT kind(1::int2)",
     )
-    expect_alike(sessions, "TABLE kinds")
+    expect_alike(sessions, "SELECT *, body() FROM kinds, later")
+    expect_alike(sessions, "INSERT INTO t VALUES (1), (1) RETURNING *")
 
 
 @case("promise", coordinators=1, control=False)
 def a_dump_loads_though_a_later_overload_makes_a_short_call_ambiguous(db):
-    """The view's call leaves out an argument, and is printed so. journal/definitions-keep-their-meaning.md."""
+    """The view's call leaves out an argument, and is printed so. The dump makes the overload after the view."""
     sessions = dumped_and_loaded(
         db,
         "CREATE FUNCTION fee(a int, b int DEFAULT 2) RETURNS int RETURN a + b",
@@ -204,7 +210,7 @@ def a_dump_loads_though_a_later_overload_makes_a_short_call_ambiguous(db):
 
 @case("promise", coordinators=1, control=False)
 def a_dump_loads_though_a_view_compares_a_row_of_a_citext_and_a_count_with_a_subquery(db):
-    """One operator is printed for the whole row, and no one schema has it for both fields. PostgreSQL's own dump fails alike."""
+    """No one schema has the operator for both fields, so the `citext` is printed as an array. PostgreSQL's own dump fails."""
     sessions = dumped_and_loaded(
         db,
         "CREATE EXTENSION citext",
@@ -213,3 +219,12 @@ def a_dump_loads_though_a_view_compares_a_row_of_a_citext_and_a_count_with_a_sub
         "CREATE VIEW agreed AS SELECT count(*) FROM visits GROUP BY email HAVING (email, count(*)) IN (SELECT email, times FROM logins)",
     )
     expect_alike(sessions, "TABLE agreed")
+
+
+@case("promise", coordinators=1)
+def a_partitioned_table_takes_no_foreign_key_that_is_not_valid(db):
+    """PostgreSQL could not load its dump."""
+    session = db.session()
+    session("CREATE TABLE accounts (id int PRIMARY KEY)", "CREATE TABLE entries (account int) PARTITION BY HASH (account)")
+    error = session.error("ALTER TABLE entries ADD FOREIGN KEY (account) REFERENCES accounts NOT VALID")
+    expect(error == "42809", error)

@@ -31,7 +31,7 @@ def a_limit_stops_a_set_returning_sql_function(db):
 
 @case("promise", coordinators=1)
 def a_label_can_be_renamed_though_a_body_also_spells_it_as_text(db):
-    """A body's labels are kept by their spelling and not by their place, so the two literals cannot be told apart."""
+    """Only the literal that is read as the label is written anew."""
     session = db.session()
     session("CREATE TYPE state AS ENUM ('open')", "CREATE FUNCTION both_ways() RETURNS text RETURN concat('open'::state, ' ', 'open'::text)")
     error = session.error("ALTER TYPE state RENAME VALUE 'open' TO 'due'")
@@ -41,7 +41,7 @@ def a_label_can_be_renamed_though_a_body_also_spells_it_as_text(db):
 
 @case("wrong", coordinators=1)
 def the_functions_of_citext_are_not_found_off_the_search_path(db):
-    """They are built in, and are chosen by their arguments' types alone. PostgreSQL then finds only those of text, which heed case."""
+    """Only those of text are then found, which heed case."""
     rows = db.session()(
         "CREATE SCHEMA aside; CREATE EXTENSION citext SCHEMA aside",
         "SELECT strpos('Ann'::aside.citext, 'a'::aside.citext), replace('Ann'::aside.citext, 'a'::aside.citext, 'I'::aside.citext)",
@@ -59,13 +59,29 @@ def a_variable_of_days_reads_a_bare_number_as_days(db):
 
 @case("promise", coordinators=1)
 def a_column_under_a_joins_whole_row_can_be_dropped(db):
-    """Such a row counts each column as read, which `add_routine` in crates/sql/binder/src/definition/dependency.rs heeds."""
-    db.session()(
-        "CREATE TABLE t (id int, a int, b int)",
-        "CREATE TABLE u (id int, x int)",
+    """Such a row depends on none of its tables' columns, and loses one that is dropped."""
+    rows = db.session()(
+        "CREATE TABLE t AS SELECT 1 AS id, 2 AS a, 3 AS b",
+        "CREATE TABLE u AS SELECT 1 AS id, 4 AS x",
         "CREATE FUNCTION f() RETURNS text RETURN (SELECT j::text FROM (t JOIN u USING (id)) j)",
+        "CREATE VIEW v AS SELECT j::text FROM (t JOIN u USING (id)) j",
         "ALTER TABLE t DROP b",
+        "SELECT f(), j FROM v",
     )
+    expect(rows == [("(1,2,4)", "(1,2,4)")], rows)
+
+
+@case("promise", coordinators=1)
+def a_field_under_an_alias_that_a_body_does_not_read_can_be_dropped(db):
+    """The later aliases keep to their fields."""
+    rows = db.session()(
+        "CREATE TABLE t AS SELECT 1 AS a, 2 AS b, 3 AS c, 4 AS d",
+        "CREATE FUNCTION g() RETURNS SETOF t LANGUAGE sql AS 'TABLE t'",
+        "CREATE FUNCTION f() RETURNS int RETURN (SELECT 10 * z + d FROM g() it (x, y, z))",
+        "ALTER TABLE t DROP b",
+        "SELECT f()",
+    )
+    expect(rows == [(34,)], rows)
 
 
 @case("wrong", coordinators=1)

@@ -43,7 +43,7 @@ def an_unrelated_definition_after_finalize_fails_no_caller(db):
 
 @case("promise", coordinators=1, control=False)
 def an_unused_column_can_be_retyped_before_finalize(db):
-    """The drop has the body written anew with an alias for each column, and an aliased column counts as read."""
+    """The drop has the body written anew with an alias for each column, and an alias does not count as reading it."""
     before_finalize(
         db,
         "CREATE TABLE t (id int PRIMARY KEY, a int, b int, c text)",

@@ -65,11 +65,28 @@ impl Scope<'_> {
         if call.is_variadic {
             spread_last(&mut arguments)?;
         }
+        self.keep_from_citext(call, &mut arguments)?;
         // The signatures are those of `pg_catalog`, so a name in any other schema matches none.
         match schema {
             Schema::Postgres => self.plain_call(name, arguments, &call.names),
             _ => self.plain_call(&function.to_string(), arguments, &call.names),
         }
+    }
+
+    /// A call that names `pg_catalog` finds none of the overloads that `citext` adds.
+    fn keep_from_citext(&mut self, call: &Call, arguments: &mut [Typed]) -> Bound<()> {
+        let caseless = arguments
+            .iter_mut()
+            .filter(|it| it.ty == Some(Type::Citext));
+        for argument in caseless {
+            if call.function.schema.as_deref() == Some("pg_catalog")
+                && !Function::named(&format!("citext.{}", call.function.name)).is_empty()
+            {
+                let text = self.convert(argument.clone(), Type::Text)?;
+                *argument = Typed::new(text, Type::Text).deriving(argument.collation);
+            }
+        }
+        Ok(())
     }
 
     pub(crate) fn plain_call(
@@ -108,7 +125,7 @@ impl Scope<'_> {
         if name == "aclexplode" && arguments.len() == 1 {
             arguments = vec![self.plain_call("_pg_acl_lines", arguments, &[])?];
         }
-        let mut signature = signature::function(name, &types_of(&arguments))?;
+        let mut signature = self.among_visible(name, &types_of(&arguments), signature::function)?;
         let collation = Derivation::of_call(&arguments, &signature.parameters)?;
         signature.callee = self.collated(signature.callee, collation)?;
         let domain = self.domain_returned(signature.function, &arguments);
@@ -171,7 +188,10 @@ impl Scope<'_> {
             self.within(Clause::Plain("FILTER"), |it| it.condition("FILTER", filter))
         });
         let filter = filter.transpose()?;
-        let (mut aggregate, ty) = self.plain_aggregate(name, arguments.clone())?;
+        self.keep_from_citext(call, &mut arguments)?;
+        let extension = self.extension_function(&call.function);
+        let (mut aggregate, ty) =
+            self.plain_aggregate(extension.as_deref().unwrap_or(name), arguments.clone())?;
         if !call.within_group {
             keys = self.bind_all(order())?;
         }
@@ -204,7 +224,7 @@ impl Scope<'_> {
         name: &str,
         arguments: Vec<Typed>,
     ) -> Bound<(Aggregate, FullType)> {
-        let signature = signature::aggregate(name, &types_of(&arguments))?;
+        let signature = self.among_visible(name, &types_of(&arguments), signature::aggregate)?;
         let domain = self.domain_returned(signature.function, &arguments);
         let aggregate = Aggregate {
             function: signature.callee,

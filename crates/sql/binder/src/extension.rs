@@ -63,6 +63,43 @@ impl Scope<'_> {
         is_found
     }
 
+    /// What `choose` makes of a call of `name`. As in PostgreSQL, a `citext` whose own overloads are out
+    /// of sight is given to those of text.
+    pub fn among_visible<Callee>(
+        &self,
+        name: &str,
+        types: &[Option<Type>],
+        choose: impl Fn(&str, &[Option<Type>]) -> Bound<Signature<Callee>>,
+    ) -> Bound<Signature<Callee>> {
+        let signature = choose(name, types)?;
+        let is_caseless = signature.function.declaration().extension == Some("citext");
+        match is_caseless && !name.contains('.') && self.hides_overloads_of_citext() {
+            true => choose(name, &as_text(types)),
+            false => Ok(signature),
+        }
+    }
+
+    /// They are in sight of a stored text unless it says otherwise, as they were in earlier releases.
+    fn hides_overloads_of_citext(&self) -> bool {
+        let Some((oid, _)) = self.resolver.extension("citext") else {
+            return false;
+        };
+        match &self.views {
+            Views::Running(bindings) => bindings.hidden_extensions.contains(&oid),
+            Views::Expanding(view) => view.hidden_extensions.contains(&oid),
+            _ if self.made_with.is_some() => false,
+            Views::Defining(_) if self.resolver.cluster_version() < base::ClusterVersion::V7 => {
+                false
+            }
+            Views::Defining(_) | Views::Outside => {
+                self.mention(oid.0);
+                let is_hidden = !self.finds_extension("citext", None);
+                (self.wording.hidden_extensions.borrow_mut()).extend(is_hidden.then_some(oid));
+                is_hidden
+            }
+        }
+    }
+
     /// Resolves an operator, whose `name` may have a schema before it.
     pub fn operator(&self, name: &str, operands: &[Option<Type>]) -> Bound<Signature<Operation>> {
         let (schema, symbol) = name
@@ -76,9 +113,7 @@ impl Scope<'_> {
         }
         // As in PostgreSQL, a `citext` whose operators are out of sight is compared as text.
         if schema.is_none() && operands.contains(&Some(Type::Citext)) {
-            let as_text =
-                |ty: &Option<Type>| ty.map(|it| if it == Type::Citext { Type::Text } else { it });
-            return self.operator(symbol, &Vec::from_iter(operands.iter().map(as_text)));
+            return self.operator(symbol, &as_text(operands));
         }
         let types = operands
             .iter()
@@ -89,4 +124,9 @@ impl Scope<'_> {
         );
         Err(SqlError::new(SqlState::UNDEFINED_FUNCTION, message))
     }
+}
+
+fn as_text(types: &[Option<Type>]) -> Vec<Option<Type>> {
+    let plain = |ty| if ty == Type::Citext { Type::Text } else { ty };
+    types.iter().map(|it| it.map(plain)).collect()
 }

@@ -45,7 +45,7 @@ use types::{Expr, SqlError, SqlState, Type};
 
 pub use collation::Derivation;
 pub use description::{Description, Preparation, ResultColumn, TimeLiterals};
-pub use explicit::explicit;
+pub use explicit::{explicit, rivals};
 pub use expression::number;
 pub use inputs::Inference;
 pub use query::{ViewQuery, view_query};

@@ -183,6 +183,7 @@ impl Scope<'_> {
             return Err(syntax_error("unequal number of entries in row expressions"));
         }
         let mut pairs: Vec<[Typed; 2]> = left.into_iter().zip(right).map(Into::into).collect();
+        self.note_pairs(&pairs);
         let Some(last) = pairs.pop() else {
             return Err(SqlError::unsupported("comparing rows of no values"));
         };

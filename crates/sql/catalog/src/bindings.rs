@@ -11,6 +11,17 @@ use crate::{Catalog, Column, Namespace, Object, Oid, View, ViewLiteral, ViewSour
 /// they were bound to. `None` if its text can no longer be bound.
 pub type Speller = fn(&Namespace, &Object) -> Option<Object>;
 
+/// Gives the overloads that would take over one of its calls, or make it ambiguous, however it is spelled.
+pub type RivalFinder = fn(&Namespace, Caller<'_>) -> std::collections::BTreeSet<Oid>;
+
+/// Something stored that may call routines.
+#[derive(Clone, Copy)]
+pub enum Caller<'a> {
+    /// A view, or a routine that has bindings.
+    Text(&'a Object),
+    Expression(&'a types::Expr),
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Bindings {
     /// What the text calls its own routine, before the name of a parameter.
@@ -24,6 +35,9 @@ pub struct Bindings {
     pub routines: Vec<BoundName>,
     /// The extensions that it found, each by its own name and the schema that the text gave.
     pub extensions: Vec<BoundName>,
+    /// See [`View::hidden_extensions`].
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub hidden_extensions: Vec<Oid>,
     /// Those of `ON CONFLICT ON CONSTRAINT`.
     pub constraints: Vec<BoundName>,
 }

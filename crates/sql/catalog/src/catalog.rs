@@ -39,6 +39,7 @@ pub struct Catalog {
     pub is_decoded_whole: bool,
     pub interpreter: crate::Interpreter,
     pub speller: crate::Speller,
+    pub rival_finder: crate::RivalFinder,
 }
 
 /// The things whose names must differ within a schema.
@@ -136,6 +137,7 @@ impl Catalog {
             is_decoded_whole: false,
             interpreter: Default::default(),
             speller: |_, _| None,
+            rival_finder: |_, _| BTreeSet::new(),
         };
         catalog.put(Object::Schema(Schema::public().into()));
         catalog

@@ -5,7 +5,9 @@ use std::rc::Rc;
 
 use types::{Expr, SqlError, Value};
 
-use crate::{Catalog, Column, Index, Oid, Routine, Source, Table};
+use crate::{
+    Acl, Catalog, Column, Grant, Index, Oid, Privileges, Role, Routine, Schema, Source, Table,
+};
 
 type Evaluate = dyn Fn(&Rc<Catalog>, &Expr, &[Value]) -> Result<Value, SqlError>;
 
@@ -34,6 +36,23 @@ impl Catalog {
             true => self.interpreter.0(self, expr, row),
             false => expr.evaluate(row, &[]),
         }
+    }
+
+    /// The same catalog, but that every role may use every schema.
+    pub fn with_open_schemas(&self) -> Self {
+        let mut open = self.clone();
+        for schema in self.schemas() {
+            let usage = Grant::new(Role::PUBLIC, schema.owner, Privileges::USAGE);
+            let acl = Some(Acl::from_iter([usage]));
+            open.put(
+                Schema {
+                    acl,
+                    ..Schema::clone(schema)
+                }
+                .into(),
+            );
+        }
+        open
     }
 
     /// Whether it is pure, but for calls of routines that claim to be.

@@ -46,7 +46,7 @@ mod verifier;
 mod view;
 
 pub use acl::{Acl, DefaultAcl, Grant, Privileges, Securable};
-pub use bindings::{Bindings, BoundName, BoundRow, Referents, Speller};
+pub use bindings::{Bindings, BoundName, BoundRow, Caller, Referents, RivalFinder, Speller};
 pub use catalog::{Catalog, Relation};
 pub use cluster::{Cluster, Database, Setting};
 pub use column::{Column, Identity, Presence, Source};

@@ -37,6 +37,7 @@ impl Editor<'_> {
                 (Rule::Check(condition), named, "check")
             }
             ConstraintKind::ForeignKey(key) => {
+                self.check_may_stay_unvalidated(&table, constraint)?;
                 let key = self.foreign_key(&table, key)?;
                 if self.table(key.parent).partitioning.is_some() {
                     return Err(super::partition::unreferable());
@@ -54,6 +55,23 @@ impl Editor<'_> {
             comment: None,
         };
         self.attach_constraint(oid, constraint)
+    }
+
+    /// PostgreSQL could not load such a foreign key. A dump of an earlier release may have one.
+    fn check_may_stay_unvalidated(&self, table: &Table, key: &ast::Constraint) -> Bound<()> {
+        let is_altered = self.before().table(table.oid).is_some();
+        if key.is_not_valid
+            && is_altered
+            && table.partitioning.is_some()
+            && self.given.vintage == types::Vintage::New
+        {
+            let message = format!(
+                "cannot add NOT VALID foreign key on partitioned table \"{}\"",
+                table.name
+            );
+            return refuse(SqlState::WRONG_OBJECT_TYPE, message);
+        }
+        Ok(())
     }
 
     pub fn attach_constraint(&mut self, table: Oid, constraint: Constraint) -> Bound<()> {

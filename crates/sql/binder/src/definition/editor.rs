@@ -35,7 +35,7 @@ pub struct Editor<'a> {
     pub retuned: BTreeSet<Oid>,
     /// The routines that it has given new bodies.
     pub redefined: BTreeSet<Oid>,
-    /// The indexes that it builds again because their routines may give other results.
+    /// The indexes that it builds though their routines may fail. See [`Work::Rebuild`](super::Work).
     pub outdated: BTreeSet<Oid>,
     /// What must be found true of stored rows, besides all that follows from the changes to their tables.
     pub work: Vec<super::Work>,

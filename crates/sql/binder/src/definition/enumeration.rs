@@ -3,16 +3,14 @@
 //! A stored value is a label's rank and its name. Ranks never change, so adding a label touches no
 //! row, but renaming one rewrites every table that may hold it.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use catalog::{Form, IndexState, Label, Oid, Rule, Source, Table, UserType, View};
+use catalog::{Form, IndexState, Label, Oid, Rule, Source, Table, UserType};
 use parser::ast::QualifiedName;
 use parser::ast::definition::LabelPlace;
 use types::{Array, Expr, Operation, SqlError, SqlState, Type, Value};
 
 use super::editor::Editor;
-use super::expression::quote_literal;
 use super::naming::MAX_NAME_BYTES;
 use super::refuse;
 use crate::Bound;
@@ -165,7 +163,7 @@ impl Editor<'_> {
         let label = Value::Label(types::Label { number, name });
         self.put(enumeration);
         self.revise_expressions(|it| relabel(it, &label));
-        self.respell_label_in_texts(&label)?;
+        self.respell_label_in_texts(oid, &label)?;
         for table in self.before().tables() {
             for (position, column) in table.visible_columns() {
                 if column.ty.scalar() == Type::Enum(oid.0) {
@@ -178,74 +176,6 @@ impl Editor<'_> {
         }
         Ok(())
     }
-
-    fn respell_label_in_texts(&mut self, label: &Value) -> Bound<()> {
-        for old in self.before().views() {
-            let mut view = View::clone(old);
-            let refusal = || named_by("a label", "view", &old.name);
-            if respell_label(&mut view.query, &mut view.literals, label, refusal)? {
-                self.put(view);
-            }
-        }
-        let bound = self
-            .catalog()
-            .routines()
-            .filter(|it| it.bindings().is_some());
-        for old in Vec::from_iter(bound.cloned()) {
-            let mut routine = catalog::Routine::clone(&old);
-            let refusal = || named_by("a label", old.kind.word(), &old.name);
-            if let catalog::Body::Standard {
-                text,
-                bindings: Some(bindings),
-                ..
-            } = &mut routine.body
-                && respell_label(
-                    text,
-                    &mut std::rc::Rc::make_mut(bindings).literals,
-                    label,
-                    refusal,
-                )?
-            {
-                self.put(routine);
-            }
-        }
-        Ok(())
-    }
-}
-
-/// Writes anew each literal of a view's or a body's `text` that holds `label`, and says if there was any.
-fn respell_label(
-    text: &mut String,
-    literals: &mut [catalog::ViewLiteral],
-    label: &Value,
-    refusal: impl Fn() -> SqlError,
-) -> Bound<bool> {
-    let mut spellings = BTreeMap::new();
-    for literal in &mut *literals {
-        let value = relabelled(&literal.value, label);
-        if value.is_identical(&literal.value) {
-            continue;
-        }
-        if !literal.is_sole {
-            return Err(refusal());
-        }
-        let old = std::mem::replace(&mut literal.text, value.to_string());
-        spellings.insert(old, literal.text.clone());
-        literal.value = value;
-    }
-    if spellings.is_empty() {
-        return Ok(false);
-    }
-    for (span, quoted) in parser::quoted_literals(text)?.into_iter().rev() {
-        if let Some(new) = spellings.get(&quoted) {
-            text.replace_range(span, &quote_literal(new));
-        } else if spellings.values().any(|new| *new == quoted) {
-            // The text already reads the new spelling, and perhaps as something else.
-            let alike = literals.iter_mut().filter(|it| it.text == quoted);
-            alike.for_each(|it| it.is_sole = false);
-        }
-    }
-    Ok(true)
 }
 
 pub fn named_by(what: &str, kind: &str, name: &str) -> SqlError {
@@ -291,7 +221,7 @@ fn relabel(expr: &mut Expr, label: &Value) {
 }
 
 /// Labels are equal if their ranks are, whatever their names.
-fn relabelled(value: &Value, label: &Value) -> Value {
+pub(super) fn relabelled(value: &Value, label: &Value) -> Value {
     match value {
         Value::Array(array) if array.elements().contains(label) => {
             let renamed = array.map(array.ty(), |it| Ok(relabelled(it, label)));

@@ -24,6 +24,7 @@ mod extension;
 mod foreign_key;
 mod grant;
 mod index;
+mod label_spelling;
 mod naming;
 mod options;
 mod ownership;

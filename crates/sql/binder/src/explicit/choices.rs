@@ -36,12 +36,20 @@ pub struct Choices {
     extension: Cell<Option<&'static str>>,
     /// Likewise, for each argument of that function, the type to which it was converted, if it was.
     conversions: Vec<Option<FullType>>,
+    /// Likewise, if it compares rows, which of its pairs it compares as `citext`.
+    pairs: Vec<bool>,
     /// The expressions and joins that use an extension's operator.
     pub(super) operators: BTreeMap<Site, &'static str>,
     /// The calls that are not of `pg_catalog`'s functions.
     pub(super) calls: BTreeMap<Site, (Callee, Vec<Option<FullType>>)>,
     /// The names by which those are made.
     pub(super) called: BTreeSet<String>,
+    /// Each call of a user's routine, with its arguments as they are printed.
+    pub(crate) routine_calls: Vec<(Oid, Call, Vec<Typed>)>,
+    /// For each comparison of rows that uses an extension's operator, which of its pairs do.
+    pub(super) caseless_pairs: BTreeMap<Site, Vec<bool>>,
+    /// Each quoted text, with a type that it is read as.
+    pub(crate) literals: Vec<(String, Type)>,
     /// By where each stands in the text.
     pub(super) columns: BTreeMap<usize, Reference>,
     /// The present name of each field that has had another.
@@ -73,8 +81,10 @@ pub(super) enum Callee {
 pub(super) struct Joining {
     /// By their names, the columns that it merges.
     pub merged: Vec<(String, [Expression; 2])>,
-    /// Its columns, if it has an alias.
-    pub outputs: Vec<Output>,
+    /// Its columns, if it has an alias, with `None` for each that has been dropped.
+    pub outputs: Vec<Option<Output>>,
+    /// Whether a list of aliases, its own or that of a join around it, names those by their places.
+    pub is_listed: bool,
 }
 
 /// A name that leads to a column or a parameter.
@@ -86,6 +96,15 @@ pub(super) struct Reference {
 }
 
 impl Choices {
+    fn note_listed(&mut self, join: &Join) {
+        (self.joins.entry(Site::of(join))).and_modify(|it| it.is_listed = true);
+        for side in [&join.left, &join.right] {
+            if let parser::ast::FromItem::Join(inner) = side {
+                self.note_listed(inner);
+            }
+        }
+    }
+
     fn note_call(&mut self, call: &Call, callee: Callee, conversions: Vec<Option<FullType>>) {
         self.called.insert(call.function.name.clone());
         let site = Site::of(call);
@@ -110,10 +129,24 @@ impl Scope<'_> {
                 Expression::Call(it) => {
                     choices.note_call(it, Callee::Extension(extension), conversions);
                 }
-                _ => _ = choices.operators.insert(Site::of(expression), extension),
+                _ => {
+                    let site = Site::of(expression);
+                    choices.operators.insert(site, extension);
+                    choices.caseless_pairs.insert(site, choices.pairs.clone());
+                }
             }
         }
         Ok(value)
+    }
+
+    pub(crate) fn note_pairs(&mut self, pairs: &[[Typed; 2]]) {
+        let is_caseless = |pair: &[Typed; 2]| {
+            let equality = types::signature::operator("=", &crate::coerce::types_of(pair));
+            equality.is_ok_and(|it| it.function.declaration().extension.is_some())
+        };
+        if let Some(choices) = &mut self.choices {
+            choices.pairs = pairs.iter().map(is_caseless).collect();
+        }
     }
 
     pub(crate) fn note_function(&self, function: Function) {
@@ -308,13 +341,19 @@ impl Scope<'_> {
             return;
         }
         let output = |it: &ItemColumn| {
+            if it.is_dropped() {
+                return Some(None);
+            }
             let (expression, alias) = (self.spelled_out(it)?, Some(it.description.name.clone()));
-            Some(Output::Expression { expression, alias })
+            Some(Some(Output::Expression { expression, alias }))
         };
         let outputs: Option<Vec<_>> = columns.iter().map(output).collect();
         if let Some(choices) = &mut self.choices {
             choices.needs_merged_columns |= outputs.is_none();
             choices.joins.entry(Site::of(join)).or_default().outputs = outputs.unwrap_or_default();
+            if join.alias.iter().any(|it| !it.columns.is_empty()) {
+                choices.note_listed(join);
+            }
         }
     }
 

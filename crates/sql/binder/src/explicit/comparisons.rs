@@ -6,7 +6,7 @@
 use parser::Reviser;
 use parser::ast::{
     Alias, Case, ColumnName, Expression, FromItem, Join, JoinCondition, Literal, Output, Query,
-    QueryBody, Select, Subquery, SubqueryUse,
+    QueryBody, Select, SubqueryUse,
 };
 
 use super::choices::{Choices, Site};
@@ -80,8 +80,13 @@ impl Reviser for Unfolding<'_> {
             return Some(item);
         }
         // Its alias would now show each merged column twice.
+        let gap = joining.is_listed.then_some(Output::Expression {
+            expression: Expression::Literal(Literal::Null),
+            alias: None,
+        });
+        let outputs = (joining.outputs.iter()).filter_map(|it| it.as_ref().or(gap.as_ref()));
         let select = Select {
-            outputs: joining.outputs.clone(),
+            outputs: outputs.cloned().collect(),
             from: vec![item],
             ..Select::default()
         };
@@ -134,29 +139,8 @@ fn unfolded(written: &Expression) -> Option<Expression> {
             let pairs = left.iter().cloned().zip(right.iter().cloned());
             Or(pairs.map(|it| IsDistinct(Box::new(it.into()))).collect())
         }
-        Operator(name, operands) => match &operands[..] {
-            [Row(left), Row(right)] => compare_rows(name, left, right)?,
-            [Row(left), Expression::Subquery(right)] => {
-                subquery(SubqueryUse::Scalar, tests_of(left, name, &right.query))
-            }
-            _ => return None,
-        },
-        Expression::Subquery(it) => {
-            let (truth, equal) = (
-                vec![Expression::Literal(Literal::Boolean(true))],
-                "=".into(),
-            );
-            match &it.usage {
-                SubqueryUse::Any(row, name) if row.len() > 1 => subquery(
-                    SubqueryUse::Any(truth, equal),
-                    tests_of(row, name, &it.query),
-                ),
-                SubqueryUse::All(row, name) if row.len() > 1 => subquery(
-                    SubqueryUse::All(truth, equal),
-                    tests_of(row, name, &it.query),
-                ),
-                _ => return None,
-            }
+        Operator(name, operands) if let [Row(left), Row(right)] = &operands[..] => {
+            compare_rows(name, left, right)?
         }
         _ => return None,
     })
@@ -178,26 +162,47 @@ fn compare_rows(operator: &str, left: &[Expression], right: &[Expression]) -> Op
     })
 }
 
-fn subquery(usage: SubqueryUse, query: Query) -> Expression {
-    Expression::Subquery(Box::new(Subquery { usage, query }))
-}
-
-/// A query that gives, for each row of `query`, how `row` compares with it.
-fn tests_of(row: &[Expression], operator: &str, query: &Query) -> Query {
-    let columns = Vec::from_iter((1..=row.len()).map(|it| format!("compared {it}")));
+/// A comparison of a row with a subquery, by `pg_catalog`'s operator, with each pair that `is_caseless`
+/// given the form that `wrap` makes. The row stays outside the subquery, since it may hold an aggregate.
+pub(super) fn with_pairs_wrapped(
+    written: &Expression,
+    is_caseless: &[bool],
+    wrap: impl Fn(&Expression) -> Option<Expression>,
+) -> Option<Expression> {
+    let mut revised = written.clone();
+    let (row, operator, query) = match &mut revised {
+        Expression::Operator(name, operands) => match &mut operands[..] {
+            [Expression::Row(row), Expression::Subquery(it)] => (row, name, &mut it.query),
+            _ => return None,
+        },
+        Expression::Subquery(it) => match &mut it.usage {
+            SubqueryUse::Any(row, name) | SubqueryUse::All(row, name) if is_caseless.len() > 1 => {
+                (row, name, &mut it.query)
+            }
+            _ => return None,
+        },
+        _ => return None,
+    };
+    let columns = Vec::from_iter((1..=is_caseless.len()).map(|it| format!("compared {it}")));
     let column = |name: &String| Expression::Column(ColumnName::new(None, name.clone()));
-    let other = Expression::Row(columns.iter().map(column).collect());
+    let mut others = Vec::from_iter(columns.iter().map(column));
+    for at in (0..columns.len()).filter(|at| is_caseless[*at]) {
+        (row[at], others[at]) = (wrap(row.get(at)?)?, wrap(&others[at])?);
+    }
+    *operator = operator.rsplit('.').next()?.to_owned();
+    let output = |expression| Output::Expression {
+        expression,
+        alias: None,
+    };
     let name = "compared".to_owned();
-    Query::of(QueryBody::Select(Box::new(Select {
-        outputs: vec![Output::Expression {
-            expression: compare(operator, &Expression::Row(row.to_vec()), &other),
-            alias: None,
-        }],
+    *query = Query::of(QueryBody::Select(Box::new(Select {
+        outputs: others.into_iter().map(output).collect(),
         from: vec![FromItem::Subquery {
             query: query.clone().into(),
             alias: Some(Alias { name, columns }),
             lateral: false,
         }],
         ..Select::default()
-    })))
+    })));
+    Some(revised)
 }

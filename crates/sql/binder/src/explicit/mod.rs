@@ -16,6 +16,7 @@
 mod choices;
 mod comparisons;
 mod revision;
+mod rivals;
 
 use std::rc::Rc;
 
@@ -26,13 +27,14 @@ use parser::ast::{Output, QueryBody, Statement};
 pub use choices::Choices;
 use comparisons::Unfolding;
 use revision::Revision;
+pub use rivals::rivals;
 
 use crate::inputs::{Inference, Inputs};
 use crate::query::Views;
 use crate::routine::{inputs_of, with_bindings};
 use crate::scope::Scope;
 
-/// Each unfolding leaves simpler comparisons: a subquery's rows, then a row's, then its values'.
+/// Each unfolding leaves simpler comparisons: a list's rows, then a row's, then its values'.
 const MAX_UNFOLDINGS: usize = 4;
 
 #[derive(Clone, Copy)]
@@ -67,6 +69,22 @@ pub fn explicit(names: &Namespace, object: &Object) -> Option<Object> {
         }
         _ => None,
     }
+}
+
+/// The types that `literal` is read as, if `text` can be bound in place of a view's or a routine's own.
+pub fn readings(
+    names: &Namespace,
+    owner: &Object,
+    text: &str,
+    literal: &str,
+) -> Option<Vec<types::Type>> {
+    let owner = match owner {
+        Object::View(it) => Owner::View(it),
+        Object::Routine(it) => Owner::Routine(it),
+        _ => return None,
+    };
+    let all = owner.bind(text, names)?.1.literals.into_iter();
+    Some(all.filter(|it| it.0 == literal).map(|it| it.1).collect())
 }
 
 impl Owner<'_> {

@@ -12,7 +12,7 @@ use parser::ast::{
 use types::{Function, Type, signature};
 
 use super::choices::{Callee, Choices, Site};
-use super::comparisons::are_quoted;
+use super::comparisons::{are_quoted, with_pairs_wrapped};
 use super::hidden_home;
 use crate::query::default_name;
 
@@ -216,6 +216,17 @@ impl<'a> Revision<'a> {
                 (Type::Citext.array()?, None),
             ))
         };
+        // An array of a null is equal to another.
+        let array_or_null = |it: &Expression| {
+            let null = Expression::Literal(Literal::Null);
+            Some(NullIf(
+                [array(std::slice::from_ref(it))?, array(&[null])?].into(),
+            ))
+        };
+        let pairs = home.and(self.choices.caseless_pairs.get(&Site::of(written)));
+        if let Some(rows) = pairs.and_then(|it| with_pairs_wrapped(written, it, array_or_null)) {
+            return Some(rows);
+        }
         Some(match written {
             Operator(name, operands) => Operator(qualified(name)?, operands.clone()),
             Quantified(name, word, pair) => Quantified(qualified(name)?, *word, pair.clone()),
@@ -258,11 +269,12 @@ impl<'a> Revision<'a> {
         let row = self.bindings?.rows.iter().find(|it| it.owner == *owner)?;
         let now = Some(self.names.catalog.column_names(*owner)).filter(|it| *it != row.columns)?;
         let (mut given, mut aliases) = (given.iter().cloned(), Vec::new());
-        for at in (0..now.len()).filter(|at| now[*at].is_some()) {
-            aliases.push(match row.columns.get(at).cloned().flatten() {
+        for (at, now) in now.iter().enumerate() {
+            let alias = match row.columns.get(at).cloned().flatten() {
                 Some(then) => given.next().unwrap_or(then),
                 None => format!("unread {}", aliases.len() + 1),
-            });
+            };
+            aliases.extend(now.is_some().then_some(alias));
         }
         aliases.extend(given);
         Some(aliases)

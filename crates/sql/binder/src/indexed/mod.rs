@@ -18,7 +18,7 @@ mod walk;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
-use catalog::{Catalog, Column, Index, Object, Oid, Routine, Table};
+use catalog::{Catalog, Column, Extent, Index, Object, Oid, Privileges, Routine, Table};
 use types::{SqlError, SqlState};
 
 use crate::Bound;
@@ -86,6 +86,22 @@ impl Reach {
     pub(crate) fn touches(&self, oid: Oid) -> bool {
         let mut schemas = self.objects.values().map(|it| it.object.schema());
         self.objects.contains_key(&oid) || schemas.any(|it| it == Some(oid))
+    }
+
+    /// Whether the owner of one of its routines may not use one of its schemas.
+    pub(crate) fn lacks_usage(&self, catalog: &Catalog) -> bool {
+        let routines = self.objects.keys().filter_map(|it| catalog.routine(*it));
+        let owners = BTreeSet::from_iter(routines.map(|it| it.owner));
+        let mut schemas =
+            (self.objects.values()).filter_map(|it| catalog.object(it.object.schema()?));
+        schemas.any(|schema| {
+            let may_use = |it: &Oid| {
+                catalog
+                    .rights(*it)
+                    .has(Privileges::USAGE, &schema, Extent::Whole)
+            };
+            !owners.iter().all(may_use)
+        })
     }
 
     /// Whether `index`, whose entries were right under `earlier`, must be built again under this.

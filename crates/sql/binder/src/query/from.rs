@@ -71,6 +71,7 @@ impl Scope<'_> {
     pub(super) fn piece(&mut self, item: &FromItem, side: Side) -> Bound<Piece> {
         self.budget.spend(1)?;
         let first = self.level().width;
+        let is_function = matches!(item, FromItem::Functions { .. });
         let ((mut relation, mut item), lateral, alias) = match item {
             FromItem::Join(join) => return self.join(join, side),
             FromItem::Named {
@@ -111,9 +112,10 @@ impl Scope<'_> {
                 (bound, lateral, alias)
             }
         };
-        if let Some(alias) = alias {
-            item.rename(alias)?;
-            self.views.note_aliases(&item, alias.columns.len());
+        match alias {
+            Some(alias) if is_function => self.name_function(&mut item, alias, first)?,
+            Some(alias) => item.rename(alias)?,
+            None => {}
         }
         if side == Side::Nullable {
             item.witness = Some(Expr::Column(first + witness(&mut relation)));

@@ -3,9 +3,10 @@
 use parser::ast::{Alias, Call, CallArguments, Expression, FromFunction, TypeName};
 use types::{Expr, Function, Operation, SqlError, Type};
 
+use super::Views;
 use super::sets::{holds_set, misplaced_set, returns_set};
 use crate::algebra::{Relation, SetCall};
-use crate::scope::{Clause, Item, Provenance, Scope, Typed, syntax_error};
+use crate::scope::{Clause, Item, ItemColumn, Provenance, Scope, Typed, syntax_error};
 use crate::user_type::plain_arguments;
 use crate::{Bound, ResultColumn};
 
@@ -80,6 +81,43 @@ impl Scope<'_> {
         (item.columns).retain_mut(|it| self.name_field_as_then(&mut it.description, it.source));
         let rows = self.function_scan(calls, ordinality)?;
         Ok((rows.project(outputs), item))
+    }
+
+    pub(super) fn name_function(
+        &mut self,
+        item: &mut Item,
+        alias: &Alias,
+        first: usize,
+    ) -> Bound<()> {
+        self.restore_dropped_fields(item, first);
+        item.rename(alias)?;
+        item.columns.retain(|it| !it.is_dropped());
+        // A body knows each field of such rows by its position, whatever is dropped.
+        if !(self.views.defines_a_body() && item.row_type.is_some()) {
+            self.views.note_aliases(item, alias.columns.len());
+        }
+        Ok(())
+    }
+
+    /// Gives a place again to each field that a bound body knows the function's rows to have had.
+    fn restore_dropped_fields(&self, item: &mut Item, first: usize) {
+        let Views::Running(bindings) = &self.views else {
+            return;
+        };
+        let mut rows = bindings.rows.iter().enumerate();
+        let Some((row, bound)) = rows.find(|it| Some(it.1.owner.of_row_type()) == item.row_type)
+        else {
+            return;
+        };
+        let known = (0..)
+            .zip(&bound.columns)
+            .filter_map(|(at, it)| Some((at, it.as_ref()?)));
+        for (place, (at, name)) in known.enumerate() {
+            if item.columns.get(place).and_then(|it| it.source) != Some(Provenance::Bound(row, at))
+            {
+                item.columns.insert(place, ItemColumn::dropped(first, name));
+            }
+        }
     }
 
     fn gives_whole_records(&mut self, call: &Typed) -> Bound<bool> {

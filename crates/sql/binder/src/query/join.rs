@@ -90,6 +90,10 @@ impl Scope<'_> {
             self.check_names(start, before)?;
         }
         let mut whole = Item {
+            has_listed_columns: join.alias.iter().any(|it| !it.columns.is_empty())
+                || self.level().items[start..]
+                    .iter()
+                    .any(|it| it.has_listed_columns),
             columns: [merged, left, right].concat(),
             ..Item::default()
         };

@@ -240,11 +240,8 @@ fn name_as_then(item: &mut Item, source: &ViewSource, first: usize) {
     let mut now = std::mem::take(&mut item.columns);
     for (at, name) in source.columns.iter().enumerate() {
         let Some(name) = name else { continue };
-        // One that was since dropped is never read, but keeps its place in a list of aliases.
         let mut column = (now.extract_if(.., |it| position(it, first) == at).next())
-            .unwrap_or_else(|| {
-                ItemColumn::at((first + at, ResultColumn::new(name, types::Type::Text)))
-            });
+            .unwrap_or_else(|| ItemColumn::dropped(first + at, name));
         column.description.name.clone_from(name);
         item.columns.push(column);
     }

@@ -32,9 +32,10 @@ pub struct Wording {
     /// What FROM calls the tables and views whose whole rows are read.
     whole_rows: BTreeSet<String>,
     pub types: Vec<ViewType>,
-    /// See [`catalog::Bindings`], for these three.
+    /// See [`catalog::Bindings`], for these four.
     pub routines: BTreeSet<BoundName>,
     pub extensions: RefCell<BTreeSet<BoundName>>,
+    pub hidden_extensions: RefCell<BTreeSet<catalog::Oid>>,
     pub constraints: BTreeSet<BoundName>,
     names_a_role: bool,
 }
@@ -88,6 +89,9 @@ impl Scope<'_> {
     }
 
     pub fn note_literal(&mut self, text: &str, ty: Type, value: &Value) {
+        if let Some(choices) = &mut self.choices {
+            choices.literals.push((text.to_owned(), ty));
+        }
         if !matches!(self.views, Views::Defining(_)) {
             return;
         }

@@ -11,6 +11,7 @@ pub use self::types::{
     FieldModifiers, ValueType, conversion, declared_type, fields_of, row_type_of,
 };
 pub use call::support_call;
+pub use overloads::rivals_of;
 pub use standard::{BoundBody, bind_body, bind_in_body, inputs_of, on_path, with_bindings};
 pub use template::read_templates;
 pub use variables::{Environment, VariableName};

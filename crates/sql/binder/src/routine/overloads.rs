@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use catalog::{BoundName, Parameter, ParameterMode, Routine, RoutineKind};
+use catalog::{BoundName, Catalog, Oid, Parameter, ParameterMode, Routine, RoutineKind};
 use parser::ast::{Call, QualifiedName};
 use types::signature::{self, Pattern};
 
@@ -158,6 +158,18 @@ impl Scope<'_> {
             (ty != types::Type::Record && (given.ty, own) != (Some(ty), domain))
                 .then_some((ty, domain))
         };
+        if let Some(choices) = &mut self.choices {
+            let printed = |(at, given): (usize, &Typed)| match conversion((at, given)) {
+                Some((ty, modifier)) => Typed {
+                    ty: Some(ty),
+                    modifier,
+                    ..given.clone()
+                },
+                None => given.clone(),
+            };
+            let printed = arguments.iter().enumerate().map(printed).collect();
+            choices.routine_calls.push((oid, call.clone(), printed));
+        }
         let gathered = reading.gathers.then(|| passed(&reading.routine).len() - 1);
         self.note_callee(
             call,
@@ -166,6 +178,37 @@ impl Scope<'_> {
             arguments.iter().enumerate().map(conversion),
         );
     }
+}
+
+/// The others in its schema beside which a call of `routine` with these arguments would not lead to it.
+pub fn rivals_of(routine: Oid, call: &Call, arguments: &[Typed], catalog: &Catalog) -> Vec<Oid> {
+    let Some(routine) = catalog.routine(routine) else {
+        return Vec::new();
+    };
+    let mut call = call.clone();
+    call.function.schema = catalog.schema(routine.schema).map(|it| it.name.clone());
+    let mut arguments = arguments.to_vec();
+    // Arguments that are gathered are printed as an array.
+    if Reading::new(routine.clone(), &call, arguments.len()).is_some_and(|it| it.gathers) {
+        arguments.truncate(passed(routine).len());
+        let last = arguments.last_mut().expect("it has a variadic parameter");
+        (last.ty, call.is_variadic) = (last.ty.unwrap_or(types::Type::Text).array(), true);
+    }
+    let prevails_over = |other: &Rc<Routine>| {
+        let chosen = choose(
+            &call,
+            vec![routine.clone(), other.clone()],
+            &arguments,
+            None,
+        );
+        matches!(chosen, Ok(Some(it)) if it.routine.oid == routine.oid)
+    };
+    let namesakes = catalog.routines_named(&routine.name);
+    let others = namesakes.filter(|it| it.schema == routine.schema && it.oid != routine.oid);
+    others
+        .filter(|it| !prevails_over(it))
+        .map(|it| it.oid)
+        .collect()
 }
 
 /// `None` if it means one of the library's functions. `routines` are in the order of the search path.

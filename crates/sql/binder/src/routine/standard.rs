@@ -147,6 +147,7 @@ fn note_meanings(
         rows: rows.iter().map(|it| bound_row(&it.0, names)).collect(),
         routines: wording.routines.iter().cloned().collect(),
         extensions: wording.extensions.borrow().iter().cloned().collect(),
+        hidden_extensions: wording.hidden_extensions.borrow().iter().copied().collect(),
         constraints: wording.constraints.iter().cloned().collect(),
     };
     let mut mentions = mentions.into_inner();

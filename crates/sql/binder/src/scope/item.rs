@@ -35,6 +35,8 @@ pub struct Item {
     pub is_target: bool,
     /// Whether it is the alias that `USING` gives to the columns that it merges.
     pub is_of_using: bool,
+    /// Whether it is a join whose columns, or those of a join inside it, are named by a list of aliases.
+    pub has_listed_columns: bool,
 }
 
 #[derive(Clone)]
@@ -54,6 +56,8 @@ pub enum Provenance {
     Field(usize, usize),
     /// In a bound body: one of the row types of its bindings, and a position in its owner.
     Bound(usize, usize),
+    /// In a text that was bound before: a column that has since been dropped.
+    Dropped,
 }
 
 impl Item {
@@ -146,6 +150,18 @@ impl ItemColumn {
             value: Expr::Column(position),
             source: None,
         }
+    }
+
+    /// One that was dropped is never read, but keeps its place in a list of aliases.
+    pub fn dropped(position: usize, name: &str) -> Self {
+        Self {
+            source: Some(Provenance::Dropped),
+            ..Self::at((position, ResultColumn::new(name, Type::Text)))
+        }
+    }
+
+    pub fn is_dropped(&self) -> bool {
+        self.source == Some(Provenance::Dropped)
     }
 
     pub fn typed(&self) -> Typed {

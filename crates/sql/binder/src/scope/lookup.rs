@@ -3,7 +3,9 @@
 use parser::ast::{ColumnName, Expression, QualifiedName};
 use types::{Expr, SqlError, SqlState, Type};
 
-use super::{Clause, Item, ItemColumn, KnownField, RecordKind, Scope, Typed, syntax_error};
+use super::{
+    Clause, Item, ItemColumn, KnownField, Provenance, RecordKind, Scope, Typed, syntax_error,
+};
 use crate::{Bound, ResultColumn};
 
 /// What comparing the name of a column with that of one other costs.
@@ -170,7 +172,7 @@ impl Scope<'_> {
             let mut row = match scope.item(table)?.1 {
                 item if item.is_scalar => return Ok(scope.star(Some(table))?.remove(0).0),
                 item if item.row_type.is_some() => scope.row_of_relation(table)?,
-                _ => scope.star(Some(table)).map(|it| scope.record(it))?,
+                _ => scope.row_of_columns(table)?,
             };
             let (_, item) = scope.item(table)?;
             if item.columns.is_empty() {
@@ -181,6 +183,33 @@ impl Scope<'_> {
         })?;
         row.expr = self.carry(depth, row.expr);
         Ok(row)
+    }
+
+    /// As in PostgreSQL, a join's whole row loses a table's column when that is dropped, and so does not
+    /// depend on it. A coordinator of an earlier cluster version would go on showing it in a view.
+    fn row_of_columns(&mut self, table: &QualifiedName) -> Bound<Typed> {
+        let (depth, item) = self.item(table)?;
+        let may_shrink = !item.has_listed_columns
+            && (self.views.defines_a_body()
+                || self.resolver.cluster_version() >= base::ClusterVersion::V7);
+        let columns = Vec::from_iter(item.columns.iter().filter(|it| !it.is_dropped()).cloned());
+        self.inputs.count_expressions(columns.len())?;
+        let (width, mut parts, mut fields) = (columns.len(), Vec::new(), Vec::new());
+        for (place, mut column) in columns.into_iter().enumerate() {
+            let source =
+                (column.source).take_if(|it| may_shrink && matches!(it, Provenance::Column(..)));
+            let (value, column) = self.read(depth, column)?;
+            parts.push((column.field(), value.expr));
+            fields.push(KnownField {
+                place,
+                column,
+                source,
+            });
+        }
+        Ok(Typed {
+            modifier: self.modifier_of(RecordKind { fields, width }),
+            ..Typed::new(Expr::record(parts), Type::Record)
+        })
     }
 
     /// It has whatever columns the table or the view has now, so it depends on none of them.

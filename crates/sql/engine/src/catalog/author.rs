@@ -47,6 +47,20 @@ pub struct Request<'a> {
 }
 
 impl Request<'_> {
+    /// Whether it would now build an index whose routines are allowed to fail.
+    pub fn may_leave_unreadable(&self, names: &Namespace) -> bool {
+        let circumstances = Circumstances {
+            names,
+            other_databases: &[],
+            salt: Default::default(),
+            vintage: self.vintage,
+            first_free: Oids::TRIAL,
+            accept_setting: self.accept_setting,
+        };
+        let work = define(self.step, circumstances).map_or(Vec::new(), |it| it.work);
+        work.iter().any(|it| matches!(it, Work::Rebuild { .. }))
+    }
+
     /// For `DROP DATABASE`, `catalog` is not of the session's own database, which may have gone.
     fn check_session(&self, catalog: &Catalog) -> Result<(), SqlError> {
         stored::check_database(catalog, self.connected_to)?;

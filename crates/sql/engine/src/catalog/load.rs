@@ -31,6 +31,7 @@ impl Loaded {
         let mut catalog = Catalog::founded(database, first_locale);
         catalog.interpreter = interpreter.clone();
         catalog.speller = binder::explicit;
+        catalog.rival_finder = binder::rivals;
         Self {
             catalog: catalog.into(),
             first_locale,

@@ -334,7 +334,7 @@ impl Session {
             && is_alone
             && definition.commits_apart()
             // What follows it in a pipeline may yet fail, and must then take it back.
-            && (lookahead == Lookahead::Sync || definition.stands_alone().is_some()) && !Box::pin(self.engine.executor().indexes_partitions(definition, &self.session_state)).await?
+            && (lookahead == Lookahead::Sync || definition.stands_alone().is_some()) && !Box::pin(self.engine.executor().indexes_at_once(definition, &self.session_state)).await?
         {
             return Box::pin(self.define_apart(definition, sink)).await;
         }

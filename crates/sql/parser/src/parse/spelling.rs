@@ -30,8 +30,13 @@ pub struct Spelling {
 impl Spelling {
     /// Whether the query takes all the columns of `source` by their places.
     pub fn sweeps(&self, source: &Source) -> bool {
-        let Enclosure { is_swept, joins } = &source.enclosure;
+        let Enclosure {
+            is_swept,
+            is_listed,
+            joins,
+        } = &source.enclosure;
         *is_swept
+            || *is_listed
             || joins.iter().any(|it| self.rows.contains(it))
             || (self.swept.iter()).any(|it| it.as_ref().is_none_or(|it| it == source.called()))
     }
@@ -51,6 +56,11 @@ pub struct Source {
 }
 
 impl Source {
+    /// Whether a join's list of aliases names its columns by their places.
+    pub fn is_listed(&self) -> bool {
+        self.enclosure.is_listed
+    }
+
     pub fn called(&self) -> &str {
         self.alias.as_ref().unwrap_or(&self.name.name)
     }
@@ -59,8 +69,10 @@ impl Source {
 /// What is around a relation, within its own SELECT.
 #[derive(Clone, Debug, Default, PartialEq)]
 struct Enclosure {
-    /// Whether a bare `*`, or a join's list of column aliases, takes its columns.
+    /// Whether a bare `*` takes its columns.
     is_swept: bool,
+    /// Whether a join's list of column aliases does.
+    is_listed: bool,
     /// The aliases of the joins that it is part of.
     joins: Vec<String>,
 }
@@ -321,13 +333,15 @@ impl Reader<'_> {
             let is_star = |it: &Json| it["location"] != -1 && star_in(&it["val"]) == Some(None);
             Enclosure {
                 is_swept: nodes(outputs, "ResTarget").any(is_star),
+                is_listed: false,
                 joins: Vec::new(),
             }
         } else {
             let alias = &node["JoinExpr"]["alias"];
             let name = text(&alias["aliasname"])?;
             Enclosure {
-                is_swept: self.enclosure.is_swept || !alias["colnames"][0].is_null(),
+                is_swept: self.enclosure.is_swept,
+                is_listed: self.enclosure.is_listed || !alias["colnames"][0].is_null(),
                 joins: [&self.enclosure.joins[..], &[name]].concat(),
             }
         };

@@ -166,6 +166,7 @@ impl Mirror {
         }
         let known = columns.iter_mut().filter_map(|(_, then)| then.as_mut());
         (known.zip(&written.column_aliases)).for_each(|(then, alias)| then.clone_from(alias));
+        columns.retain(|(now, _)| now.is_some() || written.is_listed());
         let keeps_places = columns
             .iter()
             .all(|(now, then)| now.is_some() == then.is_some());

@@ -1,7 +1,10 @@
 //! What is said of objects of any kind: what each depends on, and its comment.
 
+use std::collections::BTreeSet;
+use std::rc::Rc;
+
 use catalog::Relation::Index;
-use catalog::{Constraint, Oid, Rule, Sequence, Source, Table, View};
+use catalog::{Caller, Constraint, Object, Oid, Rule, Sequence, Source, Table, View};
 use types::Expr;
 
 use super::classes::{defaults, rule_oid};
@@ -111,12 +114,21 @@ fn type_address(named: &catalog::UserType) -> Address {
 struct Dependencies<'a> {
     mirror: &'a Mirror,
     found: Vec<(Address, Address, char)>,
+    /// Each overload that would spoil a stored call, with what holds that call.
+    rivals: Vec<(Oid, Address)>,
 }
 
 impl<'a> Dependencies<'a> {
     fn of(mirror: &'a Mirror) -> Vec<(Address, Address, char)> {
-        let found = Vec::new();
-        let (mut all, catalog) = (Self { mirror, found }, mirror.catalog());
+        let (found, rivals) = Default::default();
+        let (mut all, catalog) = (
+            Self {
+                mirror,
+                found,
+                rivals,
+            },
+            mirror.catalog(),
+        );
         mirror.classes().for_each(|class| all.add_class(class));
         (mirror.constraints()).for_each(|(table, it)| all.add_constraint(table, it));
         catalog.sequences().for_each(|it| all.add_owner(it));
@@ -154,7 +166,31 @@ impl<'a> Dependencies<'a> {
                     .push((address(own), (PG_CLASS, object.oid(), 0), IS_PART));
             }
         }
+        all.put_rivals_last();
         all.found
+    }
+
+    /// Notes the overloads that must not yet exist when a dump makes `holder`, which `mentions` these.
+    fn note_rivals(&mut self, holder: Address, caller: Caller<'_>, mentions: &[Oid]) {
+        let catalog = self.mirror.catalog();
+        let mut called = mentions.iter().filter_map(|it| catalog.routine(*it));
+        if called.any(|it| catalog.routines_named(&it.name).nth(1).is_some()) {
+            let rivals = (catalog.rival_finder)(&self.mirror.namespace, caller);
+            (self.rivals).extend(rivals.into_iter().map(|it| (it, holder)));
+        }
+    }
+
+    /// A dump's order follows these rows. So each rival is said to depend on the holder of the call,
+    /// and on the table, the view or the domain whose statement may have that holder in it.
+    fn put_rivals_last(&mut self) {
+        for (rival, holder) in std::mem::take(&mut self.rivals) {
+            base::effort::progress(self.found.len());
+            let wholes = (self.found.iter()).filter(|it| it.0 == holder && it.2 != NEEDS_CASCADE);
+            let earlier = wholes.map(|(_, on, _)| (on.0, on.1, 0)).chain([holder]);
+            let earlier = BTreeSet::from_iter(earlier.filter(|it| it.1 != rival));
+            let row = |on| ((super::PG_PROC, rival, 0), on, NEEDS_CASCADE);
+            self.found.extend(earlier.into_iter().map(row));
+        }
     }
 
     fn add_type(&mut self, named: &catalog::UserType) {
@@ -247,6 +283,8 @@ impl<'a> Dependencies<'a> {
             }
             if let Some(bindings) = routine.bindings() {
                 self.add_referents(address, bindings.referents());
+                let object = Object::Routine(routine.clone());
+                self.note_rivals(address, Caller::Text(&object), &routine.mentions());
                 let on =
                     |it: &catalog::BoundName| (address, (PG_CONSTRAINT, it.oid, 0), NEEDS_CASCADE);
                 self.found.extend(bindings.constraints.iter().map(on));
@@ -294,10 +332,12 @@ impl<'a> Dependencies<'a> {
         }
     }
 
-    fn add_rule(&mut self, view: &View) {
+    fn add_rule(&mut self, view: &Rc<View>) {
         let address = (PG_REWRITE, rule_oid(view), 0);
         self.found.push((address, (PG_CLASS, view.oid, 0), IS_PART));
         self.add_referents(address, view.referents());
+        let object = Object::View(view.clone());
+        self.note_rivals(address, Caller::Text(&object), &view.mentions);
         for row in view.rows.iter().flatten() {
             match self.mirror.catalog().table(row.owner) {
                 _ if row.read.is_empty() => {}
@@ -324,7 +364,9 @@ impl<'a> Dependencies<'a> {
     }
 
     fn add_mentions(&mut self, dependent: Address, expression: &Expr) {
-        for oid in self.mirror.catalog().mentions(expression) {
+        let mentions = Vec::from_iter(self.mirror.catalog().mentions(expression));
+        self.note_rivals(dependent, Caller::Expression(expression), &mentions);
+        for oid in mentions {
             self.add_object(dependent, oid);
         }
     }

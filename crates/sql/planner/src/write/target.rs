@@ -28,6 +28,8 @@ pub struct Target {
     pub is_logged: bool,
     /// The fields of its rows as records, once a trigger has needed one.
     fields: OnceCell<Arc<[Field]>>,
+    /// `catalog` with open schemas, once a superuser has loaded a row of a dump.
+    open_catalog: OnceCell<Rc<Catalog>>,
 }
 
 /// A row that meets the rules which it can be held to alone.
@@ -74,6 +76,7 @@ impl Target {
             draws_keys,
             is_logged: catalog.logs_changes_to(table),
             fields: OnceCell::new(),
+            open_catalog: OnceCell::new(),
         }
     }
 
@@ -87,6 +90,7 @@ impl Target {
             draws_keys: true,
             is_logged: false,
             fields: OnceCell::new(),
+            open_catalog: OnceCell::new(),
         }
     }
 
@@ -179,19 +183,19 @@ impl Target {
     }
 
     /// Works out a row's generated columns, but for those that are `kept`, and holds it to its
-    /// `NOT NULL`s and `CHECK`s.
+    /// `NOT NULL`s and `CHECK`s. `writer` is the current role.
     pub fn admit(
         &self,
         mut values: Vec<Value>,
         kept: &[usize],
-        vintage: Vintage,
+        (writer, vintage): (catalog::Oid, Vintage),
         evaluate: impl Fn(&Expr, &[Value]) -> Result<Value, SqlError>,
     ) -> Result<NewRow, SqlError> {
         for (position, column) in self.table.columns.iter().enumerate() {
             if let Source::Generated(expr) = &column.source
                 && !kept.contains(&position)
             {
-                values[position] = self.catalog.compute(expr, &values)?;
+                values[position] = self.catalog_for(writer, vintage).compute(expr, &values)?;
             }
         }
         let catalog::AdmittedRow {
@@ -205,6 +209,16 @@ impl Target {
             encoded,
             oversize_mark,
         })
+    }
+
+    /// That in which generated columns are worked out. Their routines run as their owners, and a dump
+    /// has its grants last, so a superuser's load opens the schemas to them. That shows them no secret:
+    /// they can see nothing but definitions, which every role may read.
+    fn catalog_for(&self, writer: catalog::Oid, vintage: Vintage) -> &Rc<Catalog> {
+        match vintage == Vintage::Restored && self.catalog.rights(writer).is_superuser() {
+            true => (self.open_catalog).get_or_init(|| self.catalog.with_open_schemas().into()),
+            false => &self.catalog,
+        }
     }
 
     /// Adds all of a new row to `batch`, but for the keys that are `claimed` already.

@@ -22,10 +22,14 @@ impl Editor<'_> {
         };
         for table in after.tables() {
             for index in table.indexes_on_routines() {
+                let now = later.of(table, index);
                 let Some(then) = earlier.of_earlier(index) else {
+                    // A dump has its grants last, and they will build it again if it must wait for them.
+                    if self.given.vintage == types::Vintage::Restored && now.lacks_usage(&after) {
+                        self.outdated.insert(index.oid);
+                    }
                     continue;
                 };
-                let now = later.of(table, index);
                 if now.outdates(&then, index, is_revocation) || may_be_mended(index, &now) {
                     self.outdated.insert(index.oid);
                     self.change_table(table.oid, |editor, table| {

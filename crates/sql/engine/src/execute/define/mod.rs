@@ -115,8 +115,9 @@ impl Executor {
         Ok(())
     }
 
-    /// Whether it makes an index on each of a table's partitions. Those are built in one transaction.
-    pub async fn indexes_partitions(
+    /// Whether it makes an index that is built in one transaction: on each of a table's partitions, or
+    /// in a dump whose later grants its routines may need.
+    pub async fn indexes_at_once(
         &self,
         definition: &Definition,
         session_state: &SessionState,
@@ -127,8 +128,14 @@ impl Executor {
         let names =
             session_state.names_in(self.catalogs.latest(session_state.database_oid).await?.0);
         let found = names.relation(create.table.schema.as_deref(), &create.table.name);
-        Ok(!create.is_concurrent
-            && matches!(found, Some(Relation::Table(it)) if it.partitioning.is_some()))
+        let is_partitioned =
+            matches!(found, Some(Relation::Table(it)) if it.partitioning.is_some());
+        let may_await_grants = || {
+            session_state.variables.vintage() == types::Vintage::Restored
+                && request(Step::Run(&definition.command), session_state)
+                    .may_leave_unreadable(&names)
+        };
+        Ok(!create.is_concurrent && (is_partitioned || may_await_grants()))
     }
 
     /// Runs one that commits by itself, outside any transaction of the session's. Returns the

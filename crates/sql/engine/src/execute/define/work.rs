@@ -206,7 +206,10 @@ impl Context<'_> {
         let Some(Relation::Index(table, index)) = self.run.catalog.relation(oid) else {
             return Ok(None);
         };
-        let excuses = |error: &SqlError| leaves_no_entry(error, index);
+        // A right may be granted from another database, after which a row's key would be free to take.
+        let needs_rights =
+            index.is_unique() && self.session_state.variables.vintage() == types::Vintage::New;
+        let excuses = |error: &SqlError| leaves_no_entry(error, needs_rights);
         let Some(error) = self.build(&self.run.reader, table, index, excuses).await? else {
             return Ok(None);
         };
@@ -289,9 +292,8 @@ fn table_in(catalog: &Catalog, oid: Oid) -> &Rc<Table> {
 
 /// Whether a row's `error` is of a class that only the row and the definitions can cause, so that
 /// the row can have no entry until the index is built again.
-fn leaves_no_entry(error: &SqlError, index: &Index) -> bool {
+fn leaves_no_entry(error: &SqlError, needs_rights: bool) -> bool {
     const CLASSES: [&str; 8] = ["20", "21", "22", "23", "2F", "3F", "42", "P0"];
-    // A right may be granted from another database, after which the row's key would be free to take.
-    let may_pass_unseen = error.state == SqlState::INSUFFICIENT_PRIVILEGE && index.is_unique();
-    CLASSES.iter().any(|it| error.state.code().starts_with(it)) && !may_pass_unseen
+    let is_denied = needs_rights && error.state == SqlState::INSUFFICIENT_PRIVILEGE;
+    CLASSES.iter().any(|it| error.state.code().starts_with(it)) && !is_denied
 }

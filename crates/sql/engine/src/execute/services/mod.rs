@@ -188,10 +188,14 @@ impl Services<'_> {
         Ok(values)
     }
 
+    /// Who writes rows, and whether they are a dump's.
+    pub fn writer(&self) -> (Oid, types::Vintage) {
+        (self.current_role(), self.session_state.variables.vintage())
+    }
+
     /// See [`Target::admit`].
     pub fn admit(&self, target: &Target, values: Row, kept: &[usize]) -> Result<NewRow, SqlError> {
-        let vintage = self.session_state.variables.vintage();
-        target.admit(values, kept, vintage, |check, row| {
+        target.admit(values, kept, self.writer(), |check, row| {
             self.evaluate_at_once(check, row, &[])
         })
     }

@@ -286,8 +286,8 @@ impl Context<'_> {
         }
         let (mut answers, unanswered) = (Vec::<(Expr, Value)>::new(), RefCell::new(None));
         loop {
-            let vintage = self.session_state.variables.vintage();
-            let outcome = target.admit(values.clone(), kept, vintage, |check, row| {
+            let writer = self.services().writer();
+            let outcome = target.admit(values.clone(), kept, writer, |check, row| {
                 match answers.iter().find(|it| it.0 == *check) {
                     Some((_, answer)) => Ok(answer.clone()),
                     None if calls(check) => {

@@ -129,25 +129,35 @@ def a_dump_of_a_check_that_asks_whether_two_citexts_are_distinct_loads(db):
     expect_alike(sessions, "SELECT count(*) FROM customers")
 
 
+BY_A_GRANT = (
+    "CREATE ROLE app",
+    "CREATE SCHEMA util",
+    "CREATE FUNCTION util.tidy(text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT lower($1)'",
+    "GRANT USAGE ON SCHEMA util TO app",
+    "GRANT CREATE ON SCHEMA public TO app",
+    "SET ROLE app",
+    "CREATE FUNCTION search_key(text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT util.tidy($1)'",
+    "CREATE TABLE customers (name text, key text GENERATED ALWAYS AS (search_key(name)) STORED)",
+    "INSERT INTO customers VALUES ('Ann')",
+)
+
+
 @case("promise", coordinators=1)
 def a_dump_loads_though_the_function_of_a_generated_column_needs_a_grant(db):
     """A function in a generated column or an index runs as its owner, and a dump has its GRANTs last."""
+    expect_alike(dumped_and_loaded(db, *BY_A_GRANT), "SELECT name, key FROM customers")
+
+
+@case("promise", coordinators=1, control=False)
+def a_dump_loads_though_the_function_of_an_index_needs_a_grant(db):
+    """The grant builds the index. PostgreSQL's own dump fails."""
     sessions = dumped_and_loaded(
         db,
-        "CREATE ROLE app",
-        "CREATE SCHEMA util",
-        "CREATE FUNCTION util.tidy(text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT lower($1)'",
-        "GRANT USAGE ON SCHEMA util TO app",
-        "GRANT CREATE ON SCHEMA public TO app",
-        "SET ROLE app",
-        "CREATE FUNCTION search_key(text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT util.tidy($1)'",
-        "CREATE TABLE customers (name text, key text GENERATED ALWAYS AS (search_key(name)) STORED)",
+        *BY_A_GRANT,
         "CREATE FUNCTION by_path(text) RETURNS text IMMUTABLE LANGUAGE sql SET search_path = util AS 'SELECT tidy($1)'",
         "CREATE UNIQUE INDEX keys ON customers (search_key(name)); CREATE INDEX paths ON customers (by_path(name))",
-        "INSERT INTO customers VALUES ('Ann')",
     )
-    expect_alike(sessions, "SELECT name, key FROM customers")
-    expect_alike(sessions, "SELECT name FROM customers WHERE by_path(name) = 'ann'")
+    expect_alike(sessions, "SELECT ledgerline.check_index('keys'), ledgerline.check_index('paths')")
     expect(sessions[1].error("INSERT INTO customers VALUES ('ANN')") == "23505", "the loaded index takes a duplicate")
 
 

@@ -1,6 +1,6 @@
 //! What is checked of a body when its routine is made: the syntax of PL/pgSQL, and the meaning of SQL.
 
-use catalog::{Body, Routine, RoutineType};
+use catalog::{Body, Namespace, Routine, RoutineType};
 use parser::ast::plpgsql::Heading;
 use pg_catalog::Mirror;
 use types::signature::{self, Coercion, Pattern};
@@ -15,8 +15,9 @@ use crate::{Bound, ResultColumn, bind_statement, fields_of};
 
 impl Editor<'_> {
     pub(super) fn check_quoted_body(&self, routine: &Routine) -> Bound<()> {
+        let names = self.names_inside(routine);
         let statements = match &routine.body {
-            Body::PlPgSql(text) => return self.check_plpgsql(text, routine),
+            Body::PlPgSql(text) => return check_plpgsql(text, routine, &names),
             Body::Sql(text) => parser::parse_stored(text)?,
             Body::Standard { .. } | Body::Aggregate(_) => unreachable!("it is not quoted"),
         };
@@ -25,7 +26,7 @@ impl Editor<'_> {
         }
         let mut columns = None;
         for statement in &statements {
-            let bound = bind_statement(statement, &self.names, inputs_of(routine), &|_| {})?;
+            let bound = bind_statement(statement, &names, inputs_of(routine), &|_| {})?;
             columns = bound.description.columns;
         }
         self.check_result(routine, columns)
@@ -70,17 +71,15 @@ impl Editor<'_> {
         Ok(body)
     }
 
-    fn check_plpgsql(&self, text: &str, routine: &Routine) -> Bound<()> {
-        use parser::ast::plpgsql::DeclaredType::{Given, Like, Named, RowOf};
-        let program = parser::parse_plpgsql(text, &Heading::of(routine))?;
-        program
-            .variables
-            .iter()
-            .try_for_each(|variable| match &variable.ty {
-                Named(written) => crate::declared_type(&self.names, written).map(drop),
-                RowOf(relation) => crate::row_type_of(&self.names, relation).map(drop),
-                Given | Like(..) => Ok(()),
-            })
+    /// A quoted body is checked on its routine's own search path, if it sets one.
+    fn names_inside(&self, routine: &Routine) -> Namespace {
+        let (mut names, mut settings) = (self.names.clone(), routine.traits.settings.iter());
+        if let Some((_, path)) = settings.find(|it| it.0 == "search_path") {
+            let path = types::identifier::split(path, ',').into_iter().flatten();
+            let user = self.catalog().cluster().role_name(self.user());
+            names.path = pg_catalog::path_for_user(path, &user).into();
+        }
+        names
     }
 
     fn check_result(&self, routine: &Routine, columns: Option<Vec<ResultColumn>>) -> Bound<()> {
@@ -120,4 +119,17 @@ fn plain(ty: RoutineType) -> Type {
         Pattern::Exactly(ty) => ty,
         _ => unreachable!("a polymorphic body is not bound"),
     }
+}
+
+fn check_plpgsql(text: &str, routine: &Routine, names: &Namespace) -> Bound<()> {
+    use parser::ast::plpgsql::DeclaredType::{Given, Like, Named, RowOf};
+    let program = parser::parse_plpgsql(text, &Heading::of(routine))?;
+    program
+        .variables
+        .iter()
+        .try_for_each(|variable| match &variable.ty {
+            Named(written) => crate::declared_type(names, written).map(drop),
+            RowOf(relation) => crate::row_type_of(names, relation).map(drop),
+            Given | Like(..) => Ok(()),
+        })
 }

@@ -229,7 +229,9 @@ class Words:
             lambda: f"SELECT {self.of_extension('max')}(e){self.pick('', ' OVER ()')}::text FROM {table} WHERE e::text NOT IN ('bob', 'Ann')",
             lambda: f"SELECT {self.named('total')}({self.pick('', 'DISTINCT ')}id / 2)::text FROM {table}",
             lambda: f"WITH items AS (SELECT * FROM {table}) SELECT items::text FROM items WHERE {self.test()}",
-            lambda: f"SELECT min(id)::text FROM {table} GROUP BY e HAVING (e, count(*)) {self.pick('IN', 'NOT IN')} (SELECT e, id FROM {other})",
+            # Any of its spellings may stand for a group, so each group has only one.
+            lambda: f"SELECT min(id)::text FROM {table} WHERE concat(e) NOT IN ('bob', 'Ann') "
+            f"GROUP BY e HAVING (e, count(*)) {self.pick('IN', 'NOT IN')} (SELECT e, id FROM {other})",
             lambda: f"SELECT concat('glad', l.mood < 'glad', r.mood = 'glad') FROM {table} l, {other} r",
             lambda: f"SELECT t || count(*) AS x FROM {table} GROUP BY id",
         )

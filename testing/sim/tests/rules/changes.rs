@@ -229,6 +229,108 @@ fn a_spill_comes_at_its_commit_with_its_additions_and_one_that_is_undone_never()
     });
 }
 
+/// Spills are small, and a walk of the table `wide` takes a hundred pages.
+fn tell_of_batches(max_tail_bytes: usize, bugs: &[&'static str], story: impl AsyncFn(&Bank)) {
+    let mut settings = Settings::default();
+    (settings.shard.spill_bytes, settings.shard.page_rows) = (4000, 50);
+    settings.shard.max_tail_bytes = max_tail_bytes;
+    tell_with(settings, bugs, async |bank| {
+        let sql = "CREATE TABLE wide (id bigint, n int, body text, PRIMARY KEY (id, n)); \
+                   INSERT INTO wide SELECT alice, generate_series(0, 500000, 100)";
+        bank.teller().await.run(sql).await.unwrap();
+        story(bank).await;
+    });
+}
+
+/// Inserts ten rows, from one end of `wide` to the other.
+fn batch(number: usize) -> String {
+    format!(
+        "INSERT INTO wide SELECT alice, generate_series({number}, 500000, 50000), repeat('x', 500)"
+    )
+}
+
+/// The pages that have been read of spills, and the backlogs that have been sorted, since the last call.
+fn take_reading_costs() -> (u64, u64) {
+    let reached = base::probe::take_rare_counts();
+    (
+        reached["shard: a spilled commit is read as changes"],
+        reached["shard: changes are sorted into a backlog"],
+    )
+}
+
+#[test]
+fn a_batch_with_scattered_keys_is_read_without_a_walk_of_its_table() {
+    tell_of_batches(1 << 20, &[], async |bank| {
+        let (mut teller, (_, mut stream)) = (bank.teller().await, bank.live_stream().await);
+        take_reading_costs();
+        for number in 1..=5 {
+            teller.run(&batch(number)).await.unwrap();
+        }
+        assert_eq!(bank.drain(&mut stream).await.len(), 50);
+        let (pages, backlogs) = take_reading_costs();
+        assert!(
+            (5..=15).contains(&pages) && backlogs == 0,
+            "{pages} pages, {backlogs} backlogs"
+        );
+    });
+}
+
+#[test]
+fn a_reader_that_is_many_batches_behind_has_the_table_walked_once() {
+    tell_of_batches(12_000, &[], async |bank| {
+        let (mut teller, (start, _)) = (bank.teller().await, bank.live_stream().await);
+        for number in 1..=30 {
+            teller.run(&batch(number)).await.unwrap();
+            bank.sim.sleep(SECOND).await;
+        }
+        take_reading_costs();
+        assert_eq!(bank.drain(&mut bank.stream_after(start)).await.len(), 300);
+        let (pages, backlogs) = take_reading_costs();
+        assert!(
+            pages < 100 && backlogs == 1,
+            "{pages} pages, {backlogs} backlogs"
+        );
+    });
+}
+
+#[test]
+fn a_spill_is_whole_though_its_first_keys_came_before_the_tail_or_are_too_many() {
+    tell_of_batches(12_000, &["list-the-keys-of-half-a-spill"], async |bank| {
+        let mut teller = bank.teller().await;
+        teller
+            .run(&format!("BEGIN; {}; {}", batch(1), batch(2)))
+            .await
+            .unwrap();
+        let (_, mut stream) = bank.live_stream().await;
+        teller.run(&format!("{}; COMMIT", batch(3))).await.unwrap();
+        assert_eq!(bank.drain(&mut stream).await.len(), 30);
+        teller
+            .run(&Vec::from_iter((4..24).map(batch)).join("; "))
+            .await
+            .unwrap();
+        assert_eq!(bank.drain(&mut stream).await.len(), 200);
+    });
+}
+
+#[test]
+#[should_panic(expected = "the shard was walked again and again")]
+fn a_late_reader_has_the_shard_walked_once_though_the_disks_have_no_room_to_spare() {
+    tell_of_batches(80_000, &[], async |bank| {
+        let (mut teller, start) = (bank.teller().await, bank.now().await);
+        for number in 1..=90 {
+            teller.run(&batch(number)).await.unwrap();
+        }
+        bank.leave_free(600).await;
+        take_reading_costs();
+        assert_eq!(bank.drain(&mut bank.stream_after(start)).await.len(), 900);
+        let (_, backlogs) = take_reading_costs();
+        assert!(
+            backlogs <= 3,
+            "the shard was walked again and again: {backlogs} times"
+        );
+    });
+}
+
 async fn is_too_old(bank: &Bank<'_>, moment: Timestamp) -> bool {
     bank.pay_both(1).await;
     bank.pass_ages().await;

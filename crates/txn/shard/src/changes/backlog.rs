@@ -80,6 +80,7 @@ impl Backlog {
         Scope {
             slots: leader.slots,
             end: None,
+            keys: None,
             after: self.start.resolved(),
             through: Some(self.through),
         }

@@ -124,9 +124,11 @@ impl Replica {
         request: &ReadChanges,
     ) -> Result<Filled, Refusal> {
         base::rare!("shard: a spilled commit is read as changes");
+        let keys = (self.state.borrow().tail.as_ref()).and_then(|it| it.keys_of_spill(commit));
         let scope = Scope {
             slots: leader.slots,
             end: Some(span.end.clone()),
+            keys,
             after: Timestamp(commit.0 - 1),
             through: Some(commit),
         };

@@ -13,6 +13,7 @@ pub mod parcel;
 mod retained_rows;
 pub mod rollback;
 pub mod sizes;
+mod spilled_keys;
 mod split_state;
 pub mod tail;
 
@@ -531,6 +532,10 @@ impl Replicated {
     }
 
     fn spill(&mut self, txn: TxnId, rows: &[LoggedWrite], batch: &mut Batch) {
+        if let Some(tail) = &mut self.tail {
+            let is_first = !self.spills.borrow().is_open(txn);
+            tail.record_spilled_keys(txn, is_first, rows.iter().map(|(key, _)| key));
+        }
         for (key, write) in rows {
             self.store(key, write, txn.start(), batch);
             let old = write.replaces.as_ref();
@@ -547,6 +552,9 @@ impl Replicated {
     fn undo(&mut self, undo: Undo, batch: &mut Batch) {
         for row in &undo.rows {
             self.holding.sizes.grow(row.key.table(), row.growth_bytes);
+        }
+        if let Some(tail) = self.tail.as_mut().filter(|_| undo.rest.is_empty()) {
+            tail.forget_spill(undo.txn);
         }
         self.spills.borrow_mut().undo(self.group, undo, batch);
     }
@@ -567,7 +575,7 @@ impl Replicated {
             Changes::Spilled => {
                 let mut spills = self.spills.borrow_mut();
                 if let Some(tail) = &mut self.tail {
-                    tail.record_spill(at, spills.spans_of(txn));
+                    tail.record_spill(txn, at, spills.spans_of(txn));
                 }
                 spills.commit(self.group, txn, at, batch);
             }

@@ -9,15 +9,20 @@
 //!       start                      resolved
 //! ```
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::mem;
 use std::ops::Range;
+use std::sync::Arc;
 
-use base::{Key, KeySpan, Timestamp};
+use base::{Key, KeySpan, Timestamp, TxnId};
 use protocol::changes::{ChangeRef, Cursor};
 
+use super::spilled_keys::SpilledKeys;
 use crate::mvcc::spills;
 use crate::mvcc::versions::RowWrite;
+
+/// Beside its chunks, a tail keeps up to this part of their size in the keys of spills.
+const KEYS_SHARE: usize = 2;
 
 pub struct Tail {
     /// It has every change that has been applied, and that committed after this.
@@ -26,6 +31,7 @@ pub struct Tail {
     sealed_bytes: usize,
     unsealed: Rows,
     unsealed_spills: Vec<Spilled>,
+    spilled_keys: SpilledKeys,
     max_bytes: usize,
 }
 
@@ -57,6 +63,7 @@ impl Tail {
             sealed_bytes: 0,
             unsealed: Rows::default(),
             unsealed_spills: Vec::new(),
+            spilled_keys: SpilledKeys::default(),
             max_bytes,
         }
     }
@@ -66,7 +73,7 @@ impl Tail {
     }
 
     /// The sealed chunks, from the first that `cursor` may not have passed.
-    pub fn chunks_from(&self, cursor: &Cursor) -> impl Iterator<Item = &Chunk> {
+    pub fn chunks_from(&self, cursor: &Cursor) -> impl Iterator<Item = &Chunk> + use<'_> {
         let first = (self.sealed).partition_point(|it| it.last_commit() < cursor.commit);
         self.sealed.range(first..)
     }
@@ -87,7 +94,32 @@ impl Tail {
         self.make_room();
     }
 
-    pub fn record_spill(&mut self, commit: Timestamp, spans: &[KeySpan]) {
+    /// The spill `is_first` if the store has no other rows of `txn`.
+    pub fn record_spilled_keys<'a>(
+        &mut self,
+        txn: TxnId,
+        is_first: bool,
+        keys: impl Iterator<Item = &'a Key>,
+    ) {
+        if is_first || base::planted!("list-the-keys-of-half-a-spill") {
+            self.spilled_keys.begin(txn);
+        }
+        self.spilled_keys.add(txn, keys);
+        self.make_room();
+    }
+
+    /// For one that has been undone.
+    pub fn forget_spill(&mut self, txn: TxnId) {
+        self.spilled_keys.end(txn, None);
+    }
+
+    /// Those outside which a sealed spill has no rows, if they are known.
+    pub fn keys_of_spill(&self, commit: Timestamp) -> Option<Arc<BTreeSet<Key>>> {
+        self.spilled_keys.of(commit)
+    }
+
+    pub fn record_spill(&mut self, txn: TxnId, commit: Timestamp, spans: &[KeySpan]) {
+        (self.spilled_keys).end(txn, (commit > self.start).then_some(commit));
         if commit > self.start && !base::planted!("leave-a-spill-out-of-the-tail") {
             let spans = spans.to_vec();
             self.unsealed_spills.push(Spilled { commit, spans });
@@ -112,6 +144,7 @@ impl Tail {
             for (_, place) in take_while(&|at| at == spill.commit) {
                 let key = Key::from_bytes(key(place)).expect("it was a key");
                 spills::widen(&mut spill.spans, &key);
+                self.spilled_keys.add_to_commit(spill.commit, &key);
             }
             spill.spans.sort_by(|a, b| a.start.cmp(&b.start));
             self.push(Chunk::Spilled(spill));
@@ -131,6 +164,7 @@ impl Tail {
         while (self.sealed.front()).is_some_and(|it| it.last_commit() < horizon) {
             self.evict();
         }
+        self.spilled_keys.forget_through(self.start);
     }
 
     fn push_rows(&mut self, rows: Rows) {
@@ -149,6 +183,29 @@ impl Tail {
             base::rare!("shard: a tail of changes is full");
             self.evict();
         }
+        // A reader that is so far behind would walk the same rows for each commit. A backlog takes one walk.
+        if let Some(commit) = self.spilled_keys.limit_to(self.max_bytes / KEYS_SHARE)
+            && self.overlaps_a_later_spill(commit)
+        {
+            self.forget(Timestamp(commit.0 + 1));
+        }
+    }
+
+    fn overlaps_a_later_spill(&self, commit: Timestamp) -> bool {
+        let chunks = self.chunks_from(&Cursor {
+            commit,
+            key: Vec::new(),
+        });
+        let mut spills = chunks.filter_map(|chunk| match chunk {
+            Chunk::Spilled(spill) => Some(spill),
+            Chunk::Rows(_) => None,
+        });
+        let Some(first) = spills.next().filter(|it| it.commit == commit) else {
+            return false;
+        };
+        let overlaps =
+            |a: &KeySpan| (first.spans.iter()).any(|b| a.start < b.end && b.start < a.end);
+        spills.flat_map(|it| &it.spans).any(overlaps)
     }
 
     /// Evicts the oldest chunk, or else all that is unsealed.

@@ -1,13 +1,15 @@
 //! Goes through the versions of a shard that are later than some moment, a page at a time. A recovery
 //! lists and retracts them, and a reader of changes catches up by them.
 
-use std::ops::ControlFlow;
+use std::collections::BTreeSet;
+use std::ops::{Bound, ControlFlow};
+use std::sync::Arc;
 
 use base::{GroupId, Key, SlotRange, Timestamp};
 use bytes::Bytes;
 use protocol::changes::ChangeRef;
 use serde::{Deserialize, Serialize};
-use storage::{DiskError, Space, View};
+use storage::{DiskError, Space, View, Visitor};
 
 use crate::mvcc::spills::Spills;
 use crate::mvcc::versions::{self, Version, Versions};
@@ -52,6 +54,8 @@ pub struct Scope {
     pub slots: SlotRange,
     /// The key before which it ends.
     pub end: Option<Vec<u8>>,
+    /// If it has these, no other rows are looked at.
+    pub keys: Option<Arc<BTreeSet<Key>>>,
     /// They had not committed by this,
     pub after: Timestamp,
     /// and had by this. Without it, they need not have committed at all.
@@ -94,6 +98,7 @@ impl Replica {
         let scope = Scope {
             slots,
             end: None,
+            keys: None,
             after: cut,
             through: None,
         };
@@ -134,9 +139,24 @@ impl Walk {
                 false => ControlFlow::Continue(()),
             }
         };
-        let end = self.scope.end.as_deref();
-        (self.store).scan(self.group, Space::Latest, &from.key, end, &mut visit)?;
+        self.visit_rows(&from.key, &mut visit)?;
         outcome.map(|()| page)
+    }
+
+    fn visit_rows(&self, start: &[u8], visit: &mut Visitor<'_>) -> Result<(), DiskError> {
+        let end = self.scope.end.as_deref();
+        let Some(keys) = &self.scope.keys else {
+            return (self.store).scan(self.group, Space::Latest, start, end, visit);
+        };
+        let keys = keys.range::<[u8], _>((Bound::Included(start), Bound::Unbounded));
+        for key in (keys.map(Key::as_bytes)).take_while(|key| end.is_none_or(|end| *key < end)) {
+            if let Some(stored) = self.store.get(self.group, Space::Latest, key)?
+                && visit(key, &stored).is_break()
+            {
+                break;
+            }
+        }
+        Ok(())
     }
 
     /// Follows one row's versions back. Their stamps need not be in order, since a spill's is its start.

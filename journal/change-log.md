@@ -31,7 +31,16 @@ A debug build on a busy machine, one client, three data nodes on tmpfs. Each fig
 | each row of an `UPDATE` of 10,000 | 12.0 | 13.3 |
 
 The large cost is that logged transactions join no groups: one client's pipeline is twelve times slower. A group has one timestamp, and a feed must give each transaction a commit of its own.
-The [gap](bugs/i9-later-change-lower-lsn.md) below a commit has room for those, so groups could come back. That was not tried. No release build was measured.
+The [gap](bugs/i9-later-change-lower-lsn.md) below a commit has room for those, so groups could come back. That was not built: a feed reports the moment just before a commit as passed, so a consumer could confirm a group's earlier members before it had them.
+
+In release builds on a loaded machine, one run each, the median transfer took:
+
+| microseconds | 0.4.0, published | not published | published |
+|---|---|---|---|
+| alone | 1,863 | 1,728 | 1,769 |
+| 64 in one pipeline | 69 | 67 | **2,038** |
+
+So the log itself costs little, and nothing is done twice. A pipeline simply gains nothing, which makes one connection thirty times slower.
 
 A table that nothing publishes only has its OID noted in the transaction's draft.
 

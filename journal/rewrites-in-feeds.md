@@ -23,7 +23,7 @@ An update leaves a converted copy alone if it keeps its key and writes the row t
 
 In each of these the plain copy wins, since 0.4.0 promised that. Each has a case that is expected to fail.
 
-- **A copy that runs the `USING` after its source.** Until then it is a plain copy, so it must be sent the new values.
+- **A copy that runs the `USING` after its source.** Until then it is a plain copy, so it must be sent the new values. A tester of clients found this one too. A copy that is several transactions ahead of its source is alike: it stops at a column that it has renamed.
 - **A cycle of unique values.** In a plain copy, whichever row is updated first meets a duplicate. So one must be deleted and inserted, and an insert cannot be made conditional.
 - **A table with `json` and no key.** PostgreSQL can neither update nor delete such a row, so only `TRUNCATE` converts it. A subscriber of 0.4.0 stopped here, but Debezium did not.
 - **A row that only a keyless copy has, and that has become what another row was.** The update that a plain copy needs finds it.

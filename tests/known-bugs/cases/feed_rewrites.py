@@ -146,6 +146,39 @@ def an_archive_gets_the_sources_new_keys(db):
         expect_alike(source, copy, "(TABLE same ORDER BY n) UNION ALL (TABLE plain ORDER BY n)")
 
 
+SEQUELS = [
+    "ALTER TABLE {0} RENAME amount TO cents",
+    "ALTER TABLE {0} DROP note",
+    "ALTER TABLE {0} ADD currency text DEFAULT 'EUR'",
+    "ALTER TABLE {0} DROP id, ADD PRIMARY KEY (note)",
+    "ALTER TABLE {0} RENAME TO {0}_old; CREATE TABLE {0} (id int PRIMARY KEY)",
+    "DROP TABLE {0}; CREATE TABLE {0} (id int PRIMARY KEY)",
+]
+
+
+def migrate_further(db, using_on_copy):
+    tables = {f"t{n}": it for n, it in enumerate(itertools.product(["PRIMARY KEY", ""], SEQUELS))}
+    schema = "; ".join(f"CREATE TABLE {name} (id int {key}, note text, amount int)" for name, (key, _) in tables.items())
+    with subscribed(db, schema, "SELECT", copies=False) as (source, copy):
+        source(*(f"INSERT INTO {name} VALUES (1, 'a', 5), (2, 'b', 7)" for name in tables))
+        expect_alike(source, copy, "TABLE marks")
+        for side, using in (copy, using_on_copy), (source, "USING amount * 100"):
+            side(*(f"ALTER TABLE {name} ALTER amount TYPE bigint {using}; {sequel.format(name)}" for name, (_, sequel) in tables.items()))
+        expect_alike(source, copy, "SELECT " + ", ".join(f"array(SELECT it::text FROM {name} AS it ORDER BY 1)" for name in tables))
+
+
+@case("hang")
+def a_copy_may_have_run_all_of_a_rewrites_transaction(db):
+    """That goes on to rename, drop or add something."""
+    migrate_further(db, "USING amount * 100")
+
+
+@case("hang", control=False)
+def a_copy_is_converted_though_it_has_run_the_rest_of_a_rewrites_transaction(db):
+    """It has left out only the USING."""
+    migrate_further(db, "")
+
+
 @case("wrong", control=False)
 def a_rewrite_warns_of_a_publication_that_cannot_carry_it(db):
     """An archive is sent new amounts, but no new keys."""

@@ -34,6 +34,7 @@ mod redefinition;
 mod relation;
 mod replay;
 mod rewrite;
+mod rewritten;
 mod slots;
 mod source;
 mod test_decoding;

@@ -1,5 +1,6 @@
 //! One commit's change log, as it is known once it has been read through.
 
+use std::borrow::Cow;
 use std::collections::BTreeSet;
 
 use base::{HashMap, Key};
@@ -46,12 +47,12 @@ impl Log {
     }
 
     pub fn add_piece(&mut self, change: &Change) -> Result<(), SqlError> {
-        let piece = change.after.as_deref().unwrap_or_default();
+        let piece = piece_in(change)?;
         self.number = coordinator::change_log_number(&change.key);
         if !self.make_room(piece.len()) {
             self.kept = None;
         }
-        self.reader.push(piece);
+        self.reader.push(&piece);
         while let Some(record) = self.reader.pop()? {
             self.records += 1;
             self.tables.extend(record.written_table());
@@ -92,4 +93,9 @@ impl Log {
         let left = self.room_bytes.checked_sub(bytes);
         left.inspect(|it| self.room_bytes = *it).is_some()
     }
+}
+
+pub fn piece_in(change: &Change) -> Result<Cow<'_, [u8]>, SqlError> {
+    coordinator::change_log_piece(&change.key, change.after.as_deref().unwrap_or_default())
+        .ok_or_else(|| damaged("a piece cannot be decompressed"))
 }

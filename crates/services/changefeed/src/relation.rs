@@ -317,10 +317,42 @@ impl Relation {
             relation
                 .columns
                 .retain(|it| !are_deleted || is_counted(it) || !drawn.contains(&it.position));
-            relation.columns.iter_mut().for_each(|it| it.is_key = true);
-            relation.identity = ReplicaIdentity::Full;
+            relation.know_rows_by_all_columns();
         }
         relation
+    }
+
+    /// This under the names that `last` has, and with its columns, as far as our rows can say those.
+    /// Columns that were added since must be appended to the rows.
+    pub fn shaped_like(&self, last: &Self) -> Self {
+        let column = |late: &Column| {
+            let own = self.columns.iter().find(|it| it.position == late.position);
+            let is_constant = late.position >= self.stored.columns.len()
+                && last.stored.columns[late.position].missing.is_some();
+            Some(Column {
+                name: late.name.clone(),
+                is_key: late.is_key,
+                ..own.or(is_constant.then_some(late))?.clone()
+            })
+        };
+        self.is_announced.set(false);
+        let mut relation = Self {
+            oid: last.oid,
+            schema: last.schema.clone(),
+            name: last.name.clone(),
+            identity: last.identity,
+            columns: last.columns.iter().filter_map(column).collect(),
+            ..self.clone()
+        };
+        if self.stored_key() != last.stored_key() {
+            relation.know_rows_by_all_columns();
+        }
+        relation
+    }
+
+    fn know_rows_by_all_columns(&mut self) {
+        self.columns.iter_mut().for_each(|it| it.is_key = true);
+        self.identity = ReplicaIdentity::Full;
     }
 
     /// Fails unless a delete and an insert can stand for an update.
@@ -375,7 +407,12 @@ impl Columns for Rearranged<'_> {
 
 fn type_name(catalog: &Catalog, column: &catalog::Column) -> Option<(String, String)> {
     (catalog.type_oid(column.ty, column.modifier).0 >= FIRST_DESCRIBED_TYPE).then_some(())?;
-    let maker = (catalog.type_owner(column.ty, None)).and_then(|it| catalog.object(it));
+    // An array of a domain is no domain.
+    let is_of_elements = |it: &Modifier| {
+        (catalog.domain_of(column.ty, Some(*it))).is_some_and(|it| it.1.ty != column.ty)
+    };
+    let maker = (catalog.type_owner(column.ty, column.modifier.filter(is_of_elements)))
+        .and_then(|it| catalog.object(it));
     let name = maker
         .as_ref()
         .map_or(column.ty.catalog_name(), |it| it.name());

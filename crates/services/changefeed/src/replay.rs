@@ -8,12 +8,12 @@ use catalog::{Catalog, Oid};
 use coordinator::TxnError;
 use types::{SqlError, Value};
 
-use crate::audience::Replacing;
 use crate::format::{RecordReader, damaged, object_in};
-use crate::log::Log;
+use crate::log::{Log, piece_in};
 use crate::output::Output;
 use crate::published::{Published, Subscription};
 use crate::relation::{Edit, Relation};
+use crate::rewritten::Rewritten;
 use crate::source::Source;
 use crate::{Part, Record, TruncateOptions};
 
@@ -27,16 +27,11 @@ pub struct Replay<'r, 'a> {
     published: &'r mut Published,
     /// The catalog, if definitions have come since.
     redefined: Option<Rc<Catalog>>,
-    /// The table that is being replaced, unless nothing is said of that.
-    replaced: Option<Replaced>,
+    /// As of the commit, once a rewrite has needed that.
+    published_last: Option<Published>,
+    /// The table that was last rewritten, until the next definition.
+    rewritten: Option<(Oid, Option<Rewritten>)>,
     output: &'r mut Output,
-}
-
-struct Replaced {
-    manner: Replacing,
-    /// How its old rows are found.
-    before: Relation,
-    drawn: Vec<usize>,
 }
 
 impl<'r, 'a> Replay<'r, 'a> {
@@ -53,7 +48,8 @@ impl<'r, 'a> Replay<'r, 'a> {
             subscription,
             published,
             redefined: None,
-            replaced: None,
+            published_last: None,
+            rewritten: None,
             output,
         }
     }
@@ -69,7 +65,7 @@ impl<'r, 'a> Replay<'r, 'a> {
         let (mut again, mut reader) = (source.again(self.commit), RecordReader::default());
         while let Some(change) = again.next_internal_of(self.commit).await? {
             if change.key.table() == base::TableId::CHANGE_LOG {
-                reader.push(change.after.as_deref().unwrap_or_default());
+                reader.push(&piece_in(&change)?);
             }
             while let Some(record) = reader.pop()? {
                 self.give_record(record).await?;
@@ -86,6 +82,9 @@ impl<'r, 'a> Replay<'r, 'a> {
                 new,
                 part,
             } => {
+                if !matches!(part, Part::Whole | Part::Departure | Part::Arrival) {
+                    self.turn_to_rewrite(table).await?;
+                }
                 if let Some(relation) = self.relation(table).await? {
                     self.give_row(&relation, old, new, part)?;
                 }
@@ -118,7 +117,12 @@ impl<'r, 'a> Replay<'r, 'a> {
                 table,
                 changed,
                 drawn,
-            } => self.begin_replacing(table, &changed, drawn).await?,
+            } => {
+                self.turn_to_rewrite(table).await?;
+                if let Some((_, Some(rewritten))) = &mut self.rewritten {
+                    rewritten.begin_replacing(&changed, drawn, self.output);
+                }
+            }
             Record::Complete => {}
         }
         self.output.flush_if_full().await;
@@ -139,27 +143,19 @@ impl<'r, 'a> Replay<'r, 'a> {
         Ok(())
     }
 
-    async fn begin_replacing(
-        &mut self,
-        table: Oid,
-        changed: &[usize],
-        drawn: Vec<usize>,
-    ) -> Result<(), TxnError> {
-        self.replaced = None;
-        if let Some(relation) = self.relation(table).await?
-            && let Some(manner) = Replacing::of(&relation, changed, &drawn)
-        {
-            if manner == Replacing::AfterTruncating {
-                // The deletes still follow, for consumers that pass over truncations, as Debezium does.
-                (self.output).truncate(std::slice::from_ref(&relation), TruncateOptions::default());
-            }
-            let before = relation.before_drawing(&drawn, manner != Replacing::ByUpdates);
-            self.replaced = Some(Replaced {
-                manner,
-                before,
-                drawn,
-            });
+    async fn turn_to_rewrite(&mut self, table: Oid) -> Result<(), TxnError> {
+        if self.rewritten.as_ref().is_some_and(|it| it.0 == table) {
+            return Ok(());
         }
+        let mut rewritten = None;
+        if let Some(relation) = self.relation(table).await? {
+            let last = match &mut self.published_last {
+                Some(last) => last,
+                none => none.insert(Box::pin(self.subscription.published_at(self.commit)).await?),
+            };
+            rewritten = (last.relation(table)?).map(|last| Rewritten::new(&relation, &last));
+        }
+        self.rewritten = Some((table, rewritten));
         Ok(())
     }
 
@@ -177,48 +173,15 @@ impl<'r, 'a> Replay<'r, 'a> {
         {
             named.old = Some(stored);
         }
-        let edit = match part {
-            Part::Unconverted | Part::Replacement => {
-                return self.give_replaced(relation, [old, new], part);
+        let edit = match (part, &self.rewritten) {
+            (Part::Whole, _) => relation.edit(old, new)?,
+            (Part::Departure | Part::Arrival, _) => self.half(relation, [old, new], part)?,
+            (_, Some((_, Some(rewritten)))) => {
+                return rewritten.give([old, new], part, self.output);
             }
-            // No rewrite changes a column that a publication lists.
-            Part::Conversion | Part::Restatement | Part::Rekeying if relation.omits_columns => None,
-            // A row that only the copy has may by now bear a key which one of the table's has left.
-            Part::Rekeying if !relation.mirrors_rows() => None,
-            Part::Whole | Part::Restatement | Part::Rekeying => relation.edit(old, new)?,
-            Part::Conversion => relation.edit(old, new)?.filter(|it| relation.shows(it)),
-            Part::Departure | Part::Arrival => self.half(relation, [old, new], part)?,
+            _ => None,
         };
         edit.inspect(|it| self.output.edit(relation, it));
-        Ok(())
-    }
-
-    fn give_replaced(
-        &mut self,
-        relation: &Relation,
-        [old, new]: [Option<Row>; 2],
-        part: Part,
-    ) -> Result<(), SqlError> {
-        let Some(Replaced {
-            manner,
-            before,
-            drawn,
-        }) = &self.replaced
-        else {
-            return Ok(());
-        };
-        let (relation, old, new) = match (manner, part, old) {
-            (Replacing::ByUpdates, Part::Unconverted, _) => return Ok(()),
-            (Replacing::ByUpdates, _, Some(row)) => {
-                let mut keyless = row.clone();
-                drawn.iter().for_each(|at| keyless[*at] = Value::Null);
-                (before, Some(keyless), Some(row))
-            }
-            (Replacing::ByUpdates, _, None) => (before, new.clone(), new),
-            (_, Part::Unconverted, old) => (before, old, new),
-            (_, _, old) => (relation, old, new),
-        };
-        (relation.edit(old, new)?).inspect(|it| self.output.edit(relation, it));
         Ok(())
     }
 
@@ -254,6 +217,7 @@ impl<'r, 'a> Replay<'r, 'a> {
 
     fn define(&mut self, database: Oid, oid: Oid, text: &str) -> Result<(), SqlError> {
         if database == self.published.catalog.database() {
+            self.rewritten = None;
             let catalog = self
                 .redefined
                 .get_or_insert_with(|| self.published.catalog.clone());

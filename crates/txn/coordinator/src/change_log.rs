@@ -5,9 +5,13 @@
 //! anyway. Shards drop them as they do old versions.
 //!
 //! ```text
-//! key: CHANGE_LOG ++ the log's number ++ the piece's number ++ slot
+//! key: CHANGE_LOG ++ the log's number ++ the piece's number ++ [COMPRESSED] ++ slot
 //! ```
+//!
+//! A log repeats rows that are stored beside it, an update's twice. The store compresses nothing that is
+//! recent, so pieces are compressed here.
 
+use std::borrow::Cow;
 use std::mem;
 
 use base::{Host, Key, Slot, TableId};
@@ -18,6 +22,11 @@ use crate::{Coordinator, Transaction, TxnError};
 
 /// A piece takes at most this part of a frame, which is 256 KiB.
 const PIECES_TO_A_FRAME: usize = 256;
+/// A shorter piece would gain too little.
+const MIN_COMPRESSED_BYTES: usize = 512;
+/// Ends the name of a piece that is stored as its length and an LZ4 block.
+const COMPRESSED: u8 = 1;
+const NUMBERS_BYTES: usize = size_of::<[u64; 2]>();
 
 #[derive(Clone)]
 pub(crate) struct ChangeLog {
@@ -65,9 +74,15 @@ impl ChangeLog {
         let put = |piece: &[u8]| {
             let number = self.number.expect("it has been numbered");
             self.pieces += 1;
-            let name = [number, self.pieces].map(u64::to_be_bytes);
-            let key = Key::new(TableId::CHANGE_LOG, name.as_flattened(), self.slot);
-            (key, Change::Put(Some(bytes.slice_ref(piece))))
+            let mut name = [COMPRESSED; NUMBERS_BYTES + 1];
+            let numbers = [number, self.pieces].map(u64::to_be_bytes);
+            name[..NUMBERS_BYTES].copy_from_slice(numbers.as_flattened());
+            let (name, stored) = match compress(piece) {
+                Some(shorter) => (&name[..], shorter),
+                None => (&name[..NUMBERS_BYTES], bytes.slice_ref(piece)),
+            };
+            let key = Key::new(TableId::CHANGE_LOG, name, self.slot);
+            (key, Change::Put(Some(stored)))
         };
         bytes.chunks(piece_bytes(host)).map(put).collect()
     }
@@ -113,6 +128,26 @@ pub fn change_log_number(key: &Key) -> Option<u64> {
         .first_chunk()
         .copied()
         .map(u64::from_be_bytes)
+}
+
+/// The piece that is `stored` at `key`, unless that is damaged.
+pub fn change_log_piece<'a>(key: &Key, stored: &'a [u8]) -> Option<Cow<'a, [u8]>> {
+    match key.primary_key().get(NUMBERS_BYTES..)? {
+        [] => Some(stored.into()),
+        [COMPRESSED] => Some(
+            lz4_flex::block::decompress_size_prepended(stored)
+                .ok()?
+                .into(),
+        ),
+        _ => None,
+    }
+}
+
+/// `None` unless that makes it shorter.
+fn compress(piece: &[u8]) -> Option<Bytes> {
+    (piece.len() >= MIN_COMPRESSED_BYTES).then_some(())?;
+    let compressed = lz4_flex::block::compress_prepend_size(piece);
+    (compressed.len() < piece.len()).then(|| compressed.into_boxed_slice().into())
 }
 
 fn piece_bytes(host: &Host) -> usize {

@@ -60,7 +60,7 @@ mod watches;
 
 pub use blind::{AddedRows, Blind, BlindCommit, BlindError, Group, Rank, Timeouts, Upserts};
 pub use cancel::CancelFlag;
-pub use change_log::change_log_number;
+pub use change_log::{change_log_number, change_log_piece};
 pub use commit_queue::CommitQueue;
 pub use coordinator::Coordinator;
 pub use draw_queue::{Dating, Drawn, Share, Wants};

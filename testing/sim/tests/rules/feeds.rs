@@ -249,3 +249,34 @@ fn without_a_log_a_new_key_ends_a_feed_that_has_no_deletes() {
         assert_eq!(state(teller.run(read).await), "55000");
     });
 }
+
+#[test]
+#[should_panic(expected = "the outbox row was not sent")]
+fn without_a_log_a_row_that_its_own_transaction_deletes_is_sent() {
+    tell_before_change_logs(async |bank| {
+        let teller = &mut bank.teller().await;
+        let send = "INSERT INTO outbox VALUES (1); DELETE FROM outbox";
+        run(teller, &[OUTBOX, OPEN, send]).await;
+        let sent = lines(teller).await;
+        assert!(!sent.is_empty(), "the outbox row was not sent");
+        assert_eq!(sent, "BEGIN, INSERT 1, DELETE 1, COMMIT");
+    });
+}
+
+#[test]
+fn a_log_is_stored_compressed_and_is_read_whole() {
+    tell(async |bank| {
+        let teller = &mut bank.teller().await;
+        let table = "CREATE TABLE notes (id int PRIMARY KEY, n int, body text); \
+                     INSERT INTO notes SELECT id, 0, string_agg(md5(id || ' ' || n), '') \
+                     FROM generate_series(1, 300) id, generate_series(1, 32) n GROUP BY id";
+        run(teller, &[table, OPEN, "UPDATE notes SET n = 1"]).await;
+        let sent = format!("SELECT count(*) FROM {CHANGES}, notes WHERE strpos(data, body) > 0");
+        assert_eq!(text(teller, &sent).await, "300");
+        let versions = bank.cluster.versions().into_iter();
+        let pieces = versions.filter(|it| it.0.table() == TableId::CHANGE_LOG);
+        let bytes: usize = pieces.filter_map(|it| it.1.row).map(|it| it.len()).sum();
+        // It has each body twice, and no body repeats itself.
+        assert!((150_000..350_000).contains(&bytes), "{bytes}");
+    });
+}

@@ -42,6 +42,12 @@ impl Function {
         LIBRARY.by_name.get(name).map_or(&[], Vec::as_slice)
     }
 
+    /// One that stands for `operation`.
+    pub fn calling(operation: Operation) -> Option<Self> {
+        Self::all()
+            .find(|it| matches!(it.body(), Body::Operation(its) if its(Type::Record) == operation))
+    }
+
     pub fn declaration(self) -> &'static Declaration {
         &LIBRARY.definitions[usize::from(self.0)].declaration
     }
@@ -120,7 +126,12 @@ impl Function {
 
     /// As [`rows`](Self::rows), but several columns are made into one record.
     pub fn values(self, returns: Type, operands: &[Value]) -> Answer<Rows> {
-        let (rows, columns) = (self.rows(returns, operands)?, &self.declaration().columns);
+        self.as_values(self.rows(returns, operands)?, operands)
+    }
+
+    /// Makes one value of each of the rows that it has returned.
+    pub fn as_values(self, rows: Rows, operands: &[Value]) -> Answer<Rows> {
+        let columns = &self.declaration().columns;
         if columns.len() < 2 {
             return Ok(rows);
         }

@@ -155,9 +155,13 @@ impl Expansion {
                         .into_iter()
                         .map(Ok),
                 ),
-                Some(Operation::Service(types::Service::Replication(it))) => {
+                Some(operation @ Operation::Service(types::Service::Replication(it))) => {
                     let rows = Box::pin(cx.replication_rows(it, values)).await?;
-                    Box::new(rows.into_iter().map(Ok))
+                    let rows = Box::new(rows.into_iter().map(Ok));
+                    match types::Function::calling(operation) {
+                        Some(function) if call.width == 1 => function.as_values(rows, values)?,
+                        _ => rows,
+                    }
                 }
                 Some(_) => cx.transition_rows(values[0] == true.into()),
                 None => Box::new(std::iter::once(Ok(values.to_vec()))),

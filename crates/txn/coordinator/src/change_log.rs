@@ -161,6 +161,11 @@ impl Transaction {
             .map_or(self.log.is_kept, |it| it.keeps_change_log())
     }
 
+    /// Whether the cluster has begun to keep change logs since it began without one.
+    pub fn predates_change_logs(&self) -> bool {
+        !self.keeps_change_log() && ChangeLog::new(&self.shared.router).is_kept
+    }
+
     /// Adds a record to its change log.
     pub async fn log_change(&mut self, record: &[u8]) -> Result<(), TxnError> {
         if let Some(blind) = &mut self.gathered {

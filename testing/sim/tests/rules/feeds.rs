@@ -176,18 +176,43 @@ fn a_transaction_that_a_new_slot_overtakes_fails_only_if_its_net_change_could_hi
     });
 }
 
+async fn upgrade_nodes(bank: &Bank<'_>) {
+    let cluster = &bank.cluster;
+    for member in cluster.members() {
+        member.install(VersionRange::THIS_BUILD);
+        member.terminate(&cluster.host()).await;
+        member.start();
+        cluster.caught_up().await;
+    }
+    bank.sim.sleep(5 * SECOND).await;
+}
+
+#[test]
+fn a_transaction_that_is_open_as_change_logs_begin_hides_no_row() {
+    tell_before_change_logs(async |bank| {
+        run(
+            &mut bank.teller().await,
+            &[OUTBOX, "CREATE PUBLICATION p FOR ALL TABLES"],
+        )
+        .await;
+        upgrade_nodes(bank).await;
+        let (mut sender, mut payer) = (bank.teller().await, bank.teller().await);
+        run(&mut sender, &["BEGIN", "INSERT INTO outbox VALUES (1)"]).await;
+        run(&mut payer, &["BEGIN", PAY]).await;
+        bank.cluster.admin().finalize().await.unwrap();
+        bank.sim.sleep(2 * SECOND).await;
+        run(&mut payer, &["INSERT INTO outbox VALUES (2)", "COMMIT"]).await;
+        run(&mut sender, &["DELETE FROM outbox WHERE id = 1"]).await;
+        assert_eq!(state(sender.run("COMMIT").await), "40001");
+    });
+}
+
 #[test]
 fn a_slot_that_is_older_than_change_logs_has_them_once_the_cluster_is_upgraded() {
     tell_before_change_logs(async |bank| {
         let cluster = &bank.cluster;
         run(&mut bank.teller().await, &[OUTBOX, OPEN, PAY]).await;
-        for member in cluster.members() {
-            member.install(VersionRange::THIS_BUILD);
-            member.terminate(&cluster.host()).await;
-            member.start();
-            cluster.caught_up().await;
-        }
-        bank.sim.sleep(5 * SECOND).await;
+        upgrade_nodes(bank).await;
         assert_eq!(log_pieces(bank), 0);
         cluster.admin().finalize().await.unwrap();
         bank.sim.sleep(2 * SECOND).await;

@@ -60,13 +60,17 @@ impl Catalogs {
         draft: Draft,
         mut txn: Transaction,
     ) -> Result<Option<Timestamp>, Failure> {
-        let (id, keeps_change_log) = (txn.id(), txn.keeps_change_log());
+        let (id, predates_logs) = (txn.id(), txn.predates_change_logs());
+        let needs_change_log = predates_logs || txn.keeps_change_log();
+        if predates_logs && draft.premises.has_written_any() {
+            draft.check_logging(&Box::pin(self.latest(database)).await?.0)?;
+        }
         let check = async |at_commit: &Transaction| {
             if !draft.premises.are_at_stake() || base::planted!("commit-under-any-schema") {
                 return Ok(());
             }
             let committed = self.committed(database, at_commit).await?;
-            if keeps_change_log {
+            if needs_change_log {
                 draft.check_logging(&committed)?;
             }
             draft.check(&committed, Occasion::Commit(id))

@@ -3,6 +3,7 @@
 //! A new publication or slot waits for no writer. One that began to write a table before then goes on
 //! without logging it, and a feed gives its net change to each row. If that could hide anything, because
 //! it has both taken and freed keys there, or has changed definitions, it fails as after a conflict.
+//! The same goes for one that began before the cluster kept change logs.
 //!
 //! So does one whose log has only some of its writes to a table. The exception is a transaction that
 //! changes definitions: it may leave out each write that those kept from being published.

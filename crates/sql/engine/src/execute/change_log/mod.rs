@@ -41,6 +41,7 @@ impl Context<'_> {
 
     async fn log_rows(&self, events: Events) -> Result<(), Failure> {
         if !self.txn().await.keeps_change_log() {
+            events.rows.iter().for_each(|it| self.leave_out(it));
             return Ok(());
         }
         for (event, part) in self.put_in_order(events).await? {
@@ -50,13 +51,17 @@ impl Context<'_> {
                 .borrow()
                 .leaves_unlogged(event.table)
             {
-                let [takes, frees] = [&event.takes, &event.frees].map(|it| !it.is_empty());
-                self.note_unlogged(event.table, KeyChanges { takes, frees });
+                self.leave_out(&event);
             } else {
                 self.log(&record_of(event, part)).await?;
             }
         }
         Ok(())
+    }
+
+    fn leave_out(&self, event: &RowEvent) {
+        let [takes, frees] = [&event.takes, &event.frees].map(|it| !it.is_empty());
+        self.note_unlogged(event.table, KeyChanges { takes, frees });
     }
 
     /// Readies a batch of mutations. Returns a record for each, unless they will send back their rows.

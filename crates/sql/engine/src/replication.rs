@@ -1,6 +1,6 @@
 //! What a change feed needs of the engine, and who may have one.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use base::{LocalFuture, Timestamp};
@@ -25,6 +25,8 @@ pub struct ReplicationState {
     /// Keeps other consumers from the changes that the transaction has taken.
     leases: RefCell<Vec<Rc<Lease>>>,
     positions: RefCell<SlotPositions>,
+    /// Whether its client has been given an error since it took changes that it still has.
+    has_met_an_error: Cell<bool>,
 }
 
 /// How far a transaction has taken each slot's changes, by the slot's name.
@@ -71,6 +73,8 @@ impl ReplicationState {
             // Creating or dropping one is an `Effect`.
             temporaries: _,
             takes_commands: _,
+            // The client has seen it.
+            has_met_an_error: _,
         } = self;
         // A slot that has been dropped since stays forgotten.
         let now = positions.take().0;
@@ -78,10 +82,16 @@ impl ReplicationState {
         positions.replace(SlotPositions(kept.collect()));
     }
 
+    /// For an error that has only taken the transaction back to a savepoint.
+    pub fn note_error(&self) {
+        (self.has_met_an_error).set(!self.positions.borrow().0.is_empty());
+    }
+
     /// Leaves each slot where the transaction found it.
     pub fn abandon(&self) {
         self.positions.take();
         self.leases.take();
+        self.has_met_an_error.set(false);
     }
 }
 
@@ -124,8 +134,16 @@ impl changefeed::Databases for Catalogs {
 }
 
 impl SessionState {
-    /// For a transaction that has committed, or that its client has chosen to roll back.
+    /// For a transaction that its client gives up. After an error, that may be only to run it again.
+    pub(crate) async fn move_slots_unless_it_failed(&self) {
+        if !self.replication.has_met_an_error.get() {
+            self.move_slots().await;
+        }
+    }
+
+    /// For a transaction that has committed.
     pub(crate) async fn move_slots(&self) {
+        self.replication.has_met_an_error.set(false);
         let (leases, positions) = (
             self.replication.leases.take(),
             self.replication.positions.take(),

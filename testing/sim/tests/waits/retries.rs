@@ -205,6 +205,21 @@ fn a_slots_changes_are_taken_once_whatever_becomes_of_a_statement() {
 }
 
 #[test]
+fn after_an_error_under_a_savepoint_only_a_commit_moves_a_slot() {
+    for (end, left) in [("ROLLBACK", "3"), ("COMMIT", "0")] {
+        tell(SCHEMA, async |pair| {
+            make_three_payments(pair).await;
+            let take = format!("SELECT {FRESH}");
+            pair.second(&format!("BEGIN; {take}; SAVEPOINT s")).await;
+            assert_eq!(pair.second("SELECT 1 / 0").await, "22012");
+            pair.second("ROLLBACK TO s").await;
+            assert_eq!(pair.second(end).await, end);
+            assert_eq!(pair.second(&take).await, left);
+        });
+    }
+}
+
+#[test]
 fn a_transaction_is_given_no_change_twice_and_its_own_rollback_brings_none_back() {
     tell(SCHEMA, async |pair| {
         make_three_payments(pair).await;

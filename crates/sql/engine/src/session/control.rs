@@ -94,7 +94,7 @@ impl Session {
         let (transaction, recovery) = (self.transaction.take(), self.recovery.take());
         let shortage = self.state.savepoints.take_shortage();
         if self.state.block != Block::Failed {
-            self.session_state.move_slots().await;
+            self.session_state.move_slots_unless_it_failed().await;
         }
         self.restore(Undo::Rollback);
         if let Some(transaction) = transaction {

@@ -276,7 +276,7 @@ impl Session {
 
     /// For a client that says goodbye, and so has had all of its answers.
     pub async fn log_out(&self) {
-        self.session_state.move_slots().await;
+        self.session_state.move_slots_unless_it_failed().await;
     }
 
     /// Has the transaction run in the ordinary way, in which a wait can be cancelled.

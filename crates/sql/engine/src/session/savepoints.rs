@@ -210,6 +210,7 @@ impl Session {
         let depth = self.state.savepoints.len() - 1;
         self.go_back_to(depth);
         self.state.block = Block::Failed;
+        self.session_state.replication.note_error();
         let Some(mut transaction) = self.transaction.take() else {
             return;
         };

@@ -1,6 +1,6 @@
 # BX. A transaction that is sent whole can overrun its timeout by a quarter
 
-Status: open
+Status: mended for an ordinary wait for a lock
 
 **How it showed.** With `statement_timeout` at 4 s, an `UPDATE` of one row that another held got `57014` after 5 s. A timeout is to stop a statement at once (promise 34). `lock_timeout` is late in the same way.
 
@@ -9,6 +9,11 @@ Status: open
 **What was weighed.** The blind attempt sends all of its statements at once, so its time belongs to none of them in particular. Charged to each, it could time out a statement that had never waited that long,
 which is an error without its cause (promise 31). To run nothing blind under a timeout would make every transfer of such an application slower, and its additions to a hot row take turns.
 
-**Test.** `./dev known-bugs a_timeout_stops`.
+**Fix.** A blind transaction queues for locks only when it goes a statement at a time, which gains little over an ordinary one. Under a timeout it now does that for
+50 ms at most (`coordinator/src/blind/in_order.rs`). Its first attempt, which gives the speed, is as it was.
 
-**For users.** If the bound must be exact, ask for four fifths of it.
+**What is left.** That first attempt may still take a quarter of the timeout if a shard does not answer, or if its [wave](../../docs/internals/commit.md#waves) waits for a row.
+
+**Test.** `retries::a_transaction_that_is_sent_whole_times_out_on_time`, which allows 100 ms where the old case allowed 800.
+
+**Cost.** Under a timeout, a transaction that has queued for 50 ms goes to the back of the queue, once.

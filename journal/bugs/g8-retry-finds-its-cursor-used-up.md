@@ -16,3 +16,4 @@ The match on `Service` has lost its wildcard too.
 **Test.** `testing/sim/tests/waits/retries.rs`: `a_retried_statement_finds_each_cursor_as_its_first_run_did` and the two after it.
 
 **Cost.** A statement that reads such a cursor and then loses a race is retried only with its whole transaction, and otherwise gets `40001`.
+[A later fix](jx-volatile-cursor-forbids-a-retry.md) takes most of that away.

@@ -1,6 +1,6 @@
 # An unrelated definition fails a transaction that reads the catalogs after a lock
 
-Status: open
+Status: mended
 
 **Found by.** A tester of the SQL fixes, who had not written them.
 
@@ -8,8 +8,10 @@ Status: open
 
 **Cause.** [Holding definitions to the fence](jx-definitions-older-than-a-lock.md) compares whole catalogs.
 
-**What was tried.** No fix. Nothing records which definitions such a read has told of. Undoing the check would let a migration run twice.
+**Fix.** A statement notes each of its lookups in the system catalogs: a relation's key and columns, or a function's arguments. If its snapshot cannot move, it makes
+them again at its end in the catalog of its fence, and fails only if an answer differs (`engine/src/execute/catalog_reads.rs`). An error of data is checked so too.
+A statement that both locks and reads the catalogs had the same fault, and goes the same way.
 
-**Test.** `./dev known-bugs adding_a_column_elsewhere`.
+**Test.** `needless_conflicts::a_reader_of_the_catalogs_whose_snapshot_cannot_move_minds_only_what_it_reads`.
 
-**For users.** Run the transaction again, or lock before reading.
+**Cost.** Up to 64 KiB for each such statement. One that looks up more still minds every definition.

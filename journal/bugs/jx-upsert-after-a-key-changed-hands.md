@@ -1,6 +1,6 @@
 # An upsert gets a needless 40001 after a unique key has changed hands
 
-Status: open
+Status: mended
 
 **Found by.** A tester of the SQL fixes, who had not written them.
 
@@ -8,8 +8,10 @@ Status: open
 
 **Cause.** So that a busy row cannot starve it, such a transaction no longer moves its snapshot for a key that was taken then and is taken now (`shard/src/verbs/change.rs`).
 
-**What was tried.** No fix. The rule suits a row and not an index's entry, and the request does not say which it is for. Undoing it would bring back the starvation, which a rerun does not cure.
+**Fix.** That rule is gone from the shard. If one write has had to move its snapshot twice, its coordinator reads the keys at the new snapshot, and takes any row there
+for the one in its way (`coordinator/src/pieces.rs`). That moment is within the statement, so it suits an index's entry as well as a row. A new kind of request that
+tells the two apart was weighed, but would have had to wait for the cluster version.
 
-**Test.** `./dev known-bugs get_or_create_finds an_upsert_finds`.
+**Test.** `needless_conflicts::an_upsert_whose_snapshot_has_moved_before_finds_the_row_that_took_over_a_key`. `busy_rows` still shows that nothing starves.
 
-**For users.** Run the transaction again.
+**Cost.** At a busy row, `DO NOTHING` moves its snapshot twice instead of once.

@@ -18,3 +18,5 @@ catches the planted `keep-a-first-runs-locks`. Also `testing/sim/tests/waits/ret
 the next.
 
 **Cost.** Such a migration waits 250 ms longer than it need. Each retry after a conflict starts one more timer.
+
+**Model.** `testing/model/src/stand_ins.rs`, which was written after the fix.

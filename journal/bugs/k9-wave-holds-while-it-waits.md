@@ -16,3 +16,5 @@ row. It still waits for a holder that is committing, which waits for no lock. It
 **Test.** `testing/sim/tests/waits/busy_rows.rs`: the two stories of waves.
 
 **Cost.** With several crowded rows, a proxy may queue more than once. After 8 s its members take their locks in the ordinary way, as before.
+
+**Model.** `testing/model/src/stand_ins.rs`, which was written after the fix.

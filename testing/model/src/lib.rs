@@ -7,6 +7,8 @@
 //! | [`row`] | one row's additions and spills, through elections, handovers and splits |
 //! | [`hot_row`] | how a row passes between writers and adders |
 //! | [`wave`] | numbered transactions that share one turn at a row |
+//! | [`stand_ins`] | locks that a failed run or a proxy holds for others, which must make no cycle |
+//! | [`lost_oracle`] | how long a queue holds a row while its coordinator has no oracle |
 //! | [`refresh`] | a snapshot that moves |
 //! | [`pipeline`] | a client's transactions that commit together |
 //! | [`split`] | how a row passes from one shard to another |
@@ -28,6 +30,7 @@ mod decision_tests;
 pub mod five_copies;
 pub mod histories;
 pub mod hot_row;
+pub mod lost_oracle;
 pub mod members;
 pub mod merge;
 pub mod pipeline;
@@ -37,6 +40,7 @@ pub mod register;
 pub mod row;
 pub mod search;
 pub mod split;
+pub mod stand_ins;
 pub mod standby;
 #[cfg(test)]
 mod tests;

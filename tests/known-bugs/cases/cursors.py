@@ -13,17 +13,17 @@ def a_routine_can_fetch_from_its_clients_cursor(db):
 
 
 @case("promise")
-def a_statement_that_fetches_from_a_writing_cursor_outlasts_a_race(db):
-    """A retry would undo what the cursor's query wrote, and keep its rows. So Cursor::lasting_reads
-    (engine/src/execute/routine/open_cursor.rs) rules it out."""
+def a_statement_that_fetches_further_from_a_join_that_writes_outlasts_a_race(db):
+    """A retry would undo what the cursor's query wrote. A join that has begun cannot be forked (engine/src/execute/stream/fork.rs),
+    and so would not write that again."""
     session, other = db.session(), db.session()
     session(
         STEP,
         "CREATE TABLE t (id int PRIMARY KEY, owner int UNIQUE, n int)",
         "INSERT INTO t VALUES (1, 1, 0), (2, 2, 0)",
-        "CREATE FUNCTION charge() RETURNS int LANGUAGE sql AS 'UPDATE t SET n = n - 5 WHERE id = 1 RETURNING 5'",
+        "CREATE FUNCTION charge(int) RETURNS int LANGUAGE sql AS 'UPDATE t SET n = n - 5 WHERE id = 1 RETURNING 5'",
         "BEGIN ISOLATION LEVEL READ COMMITTED",
-        "DO $$ DECLARE c refcursor := 'c'; BEGIN OPEN c FOR SELECT charge(); END $$",
+        "DO $$ DECLARE c refcursor := 'c'; BEGIN OPEN c FOR SELECT paid FROM t, charge(id) paid; MOVE c; END $$",
     )
     other("BEGIN", "UPDATE t SET n = n + 1 WHERE id = 2")
     credit = waiting(session.error, "UPDATE t SET n = n + due FROM step('c') due WHERE owner = 2")

@@ -1,57 +1,62 @@
-"""A transaction that has lost no race gets no 40001."""
+"""Transactions that get 40001 where PostgreSQL's default level commits them: journal/bugs/jx-needless-conflicts-at-the-default-level.md."""
 
-from rig import case, expect, waiting
+from rig import Database, Session, case, expect, waiting
 
-SCHEMA = ("CREATE TABLE t (id int PRIMARY KEY, v int, u int UNIQUE)", "INSERT INTO t VALUES (1, 1, 1), (2, 2, 2), (3, 3, 3)", "CREATE TABLE other (a int)")
-
-
-def after_a_key_changed_hands(db):
-    """A session whose snapshot has moved once, and is older than a unique key's present owner."""
-    a, b = db.session(), db.session(1)
-    a(*SCHEMA, "BEGIN", "SELECT * FROM other")
-    b("UPDATE t SET v = 7 WHERE id = 3")
-    a("UPDATE t SET v = v + 1 WHERE id = 3")
-    b("DELETE FROM t WHERE id = 1", "INSERT INTO t VALUES (11, 11, 1)")
-    return a
+ACCOUNTS = "CREATE TABLE t (id int PRIMARY KEY, n int)", "INSERT INTO t SELECT generate_series(1, 2000), 0"
+MERGE = "MERGE INTO t USING (VALUES (1)) v (id) ON t.id = v.id WHEN MATCHED AND n >= 0 THEN UPDATE SET n = n + 1"
 
 
-@case("promise")
-def get_or_create_finds_the_row_that_took_over_a_key(db):
-    """`is_conflict` in crates/txn/shard/src/verbs/change.rs takes a unique entry for unchanged because there was one before."""
-    rows = after_a_key_changed_hands(db)("INSERT INTO t VALUES (21, 0, 1) ON CONFLICT (u) DO NOTHING", "SELECT id FROM t WHERE u = 1")
-    expect(rows == [(11,)], rows)
+def read_during(db: Database, change: str) -> None:
+    migration, reader = db.session(0), db.session(1)
+    migration(*ACCOUNTS, "BEGIN", change)
+    read = waiting(reader, "BEGIN", "SELECT n FROM t WHERE id = 1")
+    migration("COMMIT")
+    read.result()
+    error = reader.error("UPDATE t SET n = 1 WHERE id = 1", "COMMIT")
+    expect(error is None, f"the write got {error}")
 
 
 @case("promise")
-def an_upsert_finds_the_row_that_took_over_a_key(db):
-    """`as_seen` in crates/txn/shard/src/verbs/change.rs gives the snapshot's entry, which leads to the deleted row."""
-    rows = after_a_key_changed_hands(db)("INSERT INTO t VALUES (21, 0, 1) ON CONFLICT (u) DO UPDATE SET v = t.v + 1 RETURNING id")
-    expect(rows == [(11,)], rows)
+def a_reader_during_anothers_lock_may_go_on_to_write(db: Database) -> None:
+    read_during(db, "LOCK t")
 
 
 @case("promise")
-def adding_a_column_elsewhere_fails_no_audited_transfer(db):
-    """For a statement that reads definitions after a lock, crates/sql/engine/src/catalog/fence.rs compares whole catalogs."""
-    a, b = db.session(), db.session(1)
-    a(
-        *SCHEMA,
-        "CREATE TABLE audit (what text)",
-        """CREATE FUNCTION audit() RETURNS trigger LANGUAGE plpgsql AS
-           'BEGIN INSERT INTO audit SELECT attname FROM pg_attribute WHERE attrelid = TG_RELID AND attnum = 1; RETURN NULL; END'""",
-        "CREATE TRIGGER audit AFTER UPDATE ON t FOR EACH ROW EXECUTE FUNCTION audit()",
-    )
-    a("BEGIN", "SELECT v FROM t WHERE id = 2")
-    b("UPDATE t SET v = 9 WHERE id = 2", "ALTER TABLE other ADD b int")
-    a("SELECT v FROM t WHERE id = 1 FOR UPDATE", "UPDATE t SET v = 0 WHERE id = 1", "COMMIT")
+def a_reader_during_a_rewrite_may_go_on_to_write(db: Database) -> None:
+    read_during(db, "ALTER TABLE t ADD COLUMN luck float DEFAULT random()")
+
+
+def overtaken(db: Database, *reads: str) -> Session:
+    """A session whose snapshot is older than row 1, which it has not read."""
+    rival, session = db.session(0), db.session(1)
+    rival(*ACCOUNTS, f"CREATE FUNCTION bump() RETURNS void LANGUAGE plpgsql AS $$ BEGIN {MERGE}; END $$")
+    session("BEGIN", "SELECT n FROM t WHERE id = 2", *reads)
+    rival("UPDATE t SET n = 5 WHERE id = 1")
+    return session
 
 
 @case("promise")
-def read_committed_needs_no_retry_for_a_cursor_with_a_clock(db):
-    """crates/sql/engine/src/execute/routine/open_cursor.rs counts any volatile call among `lasting_reads`."""
-    a, b = db.session(), db.session(1)
-    a(*SCHEMA, "CREATE FUNCTION next_of(c refcursor) RETURNS int LANGUAGE plpgsql AS 'DECLARE i int; BEGIN FETCH c INTO i; RETURN i; END'")
-    a("BEGIN ISOLATION LEVEL READ COMMITTED", "DO $$DECLARE c refcursor := 'c'; BEGIN OPEN c FOR SELECT id, clock_timestamp() FROM t ORDER BY 1; END$$")
-    b("BEGIN", "UPDATE t SET v = 10 WHERE id = 2")
-    answer = waiting(a, "UPDATE t SET v = v + x FROM (SELECT next_of('c') x OFFSET 0) s WHERE u + 0 = 2 RETURNING v")
-    b("COMMIT")
-    expect(answer.result() == [(11,)], answer.result())
+def a_statement_that_has_changed_a_row_goes_on_to_a_newer_one(db: Database) -> None:
+    first = "UPDATE t SET n = 1 WHERE id = 3 RETURNING n"
+    error = overtaken(db).error(f"WITH w AS ({first}) UPDATE t SET n = t.n + 1 FROM w WHERE id = w.n AND t.n + w.n > 0", "COMMIT")
+    expect(error is None, f"the statement got {error}")
+
+
+@case("promise")
+def a_merge_in_a_function_takes_a_newer_row(db: Database) -> None:
+    error = overtaken(db).error("SELECT bump()", "COMMIT")
+    expect(error is None, f"the merge got {error}")
+
+
+@case("promise")
+def a_merge_after_many_reads_takes_a_newer_row(db: Database) -> None:
+    session = overtaken(db, *(f"SELECT n FROM t WHERE id = {key}" for key in range(3, 1500)))
+    error = session.error(MERGE, "COMMIT")
+    expect(error is None, f"the merge got {error}")
+
+
+@case("promise")
+def a_locking_cursor_takes_a_newer_row(db: Database) -> None:
+    declare = "DECLARE c CURSOR FOR SELECT n FROM t JOIN generate_series(1, 1) g ON id = g AND n >= g - 1 FOR UPDATE OF t"
+    error = overtaken(db).error(declare, "FETCH c", "COMMIT")
+    expect(error is None, f"the cursor got {error}")

@@ -213,14 +213,14 @@ impl Failure {
         TxnError::Interrupted(Interruption::NeedsSnapshot).into()
     }
 
-    /// Whether it may have come of the values that the statement met. The classes are those of
-    /// cardinality, data, constraints, views' check options and PL/pgSQL.
+    /// Whether it may have come of the values that the statement met. A routine may raise any code,
+    /// so only those of connections, transactions, resources, waits and faults are taken not to have.
     pub fn is_of_data(&self) -> bool {
-        self.cause == Cause::Refused
-            && matches!(
-                &self.error.state.code()[..2],
-                "21" | "22" | "23" | "44" | "P0"
-            )
+        let others = [
+            "08", "25", "40", "53", "54", "55P03", "57", "58", "72", "XX",
+        ];
+        let code = self.error.state.code();
+        self.cause == Cause::Refused && !others.iter().any(|it| code.starts_with(it))
     }
 
     pub(crate) fn is_of_an_outage(&self) -> bool {

@@ -379,6 +379,13 @@ impl PlanContext {
         subqueries
     }
 
+    /// Whether any of its subqueries or common tables has effects.
+    pub fn nests_effects(&self) -> bool {
+        self.subqueries.iter().any(|it| it.node.has_effects)
+            || (self.common_tables.iter())
+                .any(|it| !matches!(&it.body, CommonBody::Query(node) if !node.has_effects))
+    }
+
     /// Whether running `root` may call a volatile function, at any depth.
     pub fn calls_volatile(&self, root: &Node) -> bool {
         let (mut seen, mut unseen) = (HashSet::default(), vec![root]);

@@ -25,6 +25,9 @@ const LOCKED_TIMEOUT: Duration = Duration::from_secs(2);
 /// What is left of [`LOCKED_TIMEOUT`] since the oracle was lost. Were it counted afresh, each
 /// transaction in a row's queue would hold the row for as long again.
 pub fn locked_timeout(oracle: &oracle::Client) -> Duration {
+    if base::planted!("wait-afresh-for-a-lost-oracle") {
+        return LOCKED_TIMEOUT;
+    }
     let left = LOCKED_TIMEOUT.saturating_sub(oracle.lost_for());
     left.max(crate::commit::KEEP_ALIVE_TIMEOUT)
 }

@@ -467,6 +467,16 @@ impl Reader {
         let later = ahead.filter(|(_, stamp)| stamp.catalog != self.snapshot.epoch());
         Ok(later.map(|(_, stamp)| Transaction::new(&self.shared, stamp, WriteBasis::Snapshot)))
     }
+
+    /// The same, even if a read has moved the snapshot there, as one may after its statement was planned.
+    pub async fn in_later_epoch_of_fence(&self) -> Result<Option<Transaction>, TxnError> {
+        let Some(fence) = &self.snapshot.fence else {
+            return Ok(None);
+        };
+        let stamp = fence.stamp(&self.shared).await?;
+        let later = || Transaction::new(&self.shared, stamp, WriteBasis::Snapshot);
+        Ok((stamp.catalog > self.snapshot.catalog).then(later))
+    }
 }
 
 impl LockingReads {

@@ -44,6 +44,7 @@ mod predecessor;
 mod read_set;
 mod reader;
 mod refresh;
+mod retry_point;
 mod savepoints;
 mod scan;
 mod scatter;
@@ -79,6 +80,7 @@ pub use protocol::{
     disks_are_full, move_marker,
 };
 pub use reader::Reader;
+pub use retry_point::RetryPoint;
 pub use scan::{Order, OwnWrites, Pages, Scan};
 pub use sequence::Counter;
 pub use session_locks::SessionLocks;

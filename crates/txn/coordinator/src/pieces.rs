@@ -12,6 +12,7 @@ use std::collections::VecDeque;
 use base::{Key, Timestamp};
 use protocol::{Aim, Change, Lock, Written, too_large};
 
+use crate::savepoints::Activity;
 use crate::transaction::RowRead;
 use crate::{Transaction, TxnError};
 
@@ -83,7 +84,7 @@ impl Transaction {
             let (places, piece): (Vec<_>, Vec<_>) = unmade.drain(..length).unzip();
             let mut fates = self.write_piece(snapshot, piece).await?;
             self.fence_piece(snapshot, &mut fates).await?;
-            let mut stale = None;
+            let (mut stale, mut unheld) = (None, Vec::new());
             for (place, fate) in places.into_iter().zip(fates).rev() {
                 match fate {
                     Fate::Made(written) => {
@@ -98,6 +99,11 @@ impl Transaction {
                     Fate::Unanswered(_) => unreachable!("a piece ends with every share answered"),
                     Fate::Stale(change) => {
                         stale = Some(change.0.clone());
+                        // It comes before those gathered so far, and may change what they find.
+                        match change.1 {
+                            Change::InsertOrFind(_, None) => unheld.push((place, change.0.clone())),
+                            _ => unheld.clear(),
+                        }
                         unmade.push_front((place, change));
                     }
                 }
@@ -108,8 +114,12 @@ impl Transaction {
                     return Err(TxnError::Conflict(key));
                 }
                 self.note_write(read, &answers);
-                Box::pin(self.refresh_reads(&key)).await?;
+                Box::pin(self.refresh_between_pieces(&key)).await?;
                 snapshot = self.snapshot();
+                if refreshes > 1 {
+                    Box::pin(self.find_in_snapshot(unheld, &mut answers)).await?;
+                    unmade.retain(|(place, _)| answers[*place].is_none());
+                }
             }
             if echoed_bytes > max_echoed_bytes {
                 let what = "the batch of rows that a write brings back";
@@ -118,6 +128,33 @@ impl Transaction {
         }
         self.note_write(read, &answers);
         Ok(answers.into_iter().flatten().collect())
+    }
+
+    async fn refresh_between_pieces(&mut self, stale: &Key) -> Result<(), TxnError> {
+        let refreshed = self.refresh_reads(stale).await;
+        if matches!(refreshed, Err(TxnError::Conflict(_))) && self.has_retry_point() {
+            // Every shard has answered, and was asked only for locks.
+            self.savepoints.activity = Activity::Settled;
+        }
+        refreshed
+    }
+
+    /// Answers those of these inserts that have a row in their way at the snapshot, which has just moved.
+    /// They keep no lock on such a row, so at its shard a busy one would be newer every time.
+    async fn find_in_snapshot(
+        &self,
+        inserts: Vec<(usize, Key)>,
+        answers: &mut [Option<Written>],
+    ) -> Result<(), TxnError> {
+        if inserts.is_empty() {
+            return Ok(());
+        }
+        let (places, keys): (Vec<_>, Vec<_>) = inserts.into_iter().unzip();
+        let rows = self.reader().detached().get(&keys).await?;
+        for (place, row) in places.into_iter().zip(rows) {
+            answers[place] = row.map(Written::Existing);
+        }
+        Ok(())
     }
 }
 

@@ -144,9 +144,8 @@ impl Transaction {
             let is_unread = |(key, change): &(Key, Change)| {
                 !read_tracker.has_read_what_is_changed_by(key, change)
             };
-            !read_tracker.is_fixed
-                && read_tracker.reads.under_way == 0
-                && changes.iter().any(is_unread)
+            let is_free = || read_tracker.reads.under_way == 0 && changes.iter().any(is_unread);
+            !read_tracker.is_fixed && (self.has_retry_point() || is_free())
         };
         let is_plain = self.write_basis == WriteBasis::Snapshot
             && self.reach == Reach::Rows

@@ -158,7 +158,15 @@ impl SessionLocks {
         self.check_some(shared, 0, 1).await
     }
 
-    /// The same for every `step`th lock, from the `first`.
+    /// The same, and it fails too for a loss that was found earlier.
+    pub(crate) async fn confirm(&self, shared: &Shared) -> Result<(), TxnError> {
+        match self.is_lost() {
+            true => Err(TxnError::SessionLockLost),
+            false => self.check(shared).await,
+        }
+    }
+
+    /// As [`check`](Self::check), for every `step`th lock, from the `first`.
     async fn check_some(&self, shared: &Shared, first: usize, step: usize) -> Result<(), TxnError> {
         let ask = |((key, _), Standing { holder, .. }): (&(Key, Mode), &Standing)| {
             let (slot, txn) = (key.slot(), holder.id);

@@ -58,6 +58,9 @@ impl Transaction {
     /// then have made that data out of rows which this transaction believes that it holds.
     pub async fn confirm_locks_after_an_error(&self) -> Result<(), TxnError> {
         let (router, txn) = (&self.shared.router, self.id);
+        if let Some(locks) = self.company.guards() {
+            locks.confirm(&self.shared).await?;
+        }
         // An older shard answers alike for locks that were lost, and for those of a write that it refused.
         if router.cluster_version() < ClusterVersion::V7 {
             return Ok(());

@@ -26,6 +26,7 @@ use crate::ending::Phase;
 use crate::found::Terms;
 use crate::pieces::Fate;
 use crate::predecessor::Inheritance;
+use crate::retry_point::RetryPoint;
 use crate::savepoints::{Activity, Savepoints};
 use crate::scatter::{in_order, scatter};
 use crate::session_locks::Company;
@@ -66,6 +67,7 @@ pub struct Transaction {
     pub(crate) has_row_locks: bool,
     pub(crate) write_basis: WriteBasis,
     pub(crate) statement: Weak<Statement>,
+    pub(crate) retry_point: Weak<RetryPoint>,
     pub(crate) terms: Terms,
     pub(crate) progress: ShardProgress,
     /// The slots of the shard that last refused one of its writes.
@@ -108,6 +110,7 @@ impl Transaction {
             has_row_locks: false,
             write_basis,
             statement: Weak::new(),
+            retry_point: Weak::new(),
             terms: Terms::default(),
             progress: ShardProgress::default(),
             refused_at: None,
@@ -271,6 +274,9 @@ impl Transaction {
             return Err(TxnError::Interrupted(Interruption::NeedsSnapshot));
         }
         self.savepoints.activity = Activity::Writing;
+        if (changes.iter()).any(|(_, change)| !matches!(change, Change::Lock(_))) {
+            self.retry_point = Weak::new();
+        }
         self.note_sight();
         self.terms = terms;
         self.reserve_only_the_unread(&mut changes);
@@ -344,7 +350,11 @@ impl Transaction {
             let is_kept = written.has_changed_row() || matches!(written, Written::Locked(Some(_)));
             if *aim == Aim::Row && !is_kept && !base::planted!("leave-a-passed-row-unnoted") {
                 // At the default level, the columns of a filter that it failed have been noted.
-                let columns = written.row().map_or(ColumnSet::NONE, |_| *columns);
+                // So have those that are used of a row whose key it shares.
+                let columns = match written {
+                    Written::LockedNewer(_) => ColumnSet::NONE,
+                    _ => written.row().map_or(ColumnSet::NONE, |_| *columns),
+                };
                 (self.snapshot).note_columns(columns, |read_set| read_set.add_key(key));
             } else if *aim == Aim::NewestRow && self.has_fences() {
                 // The key of a parent tells it nothing of the snapshot.
@@ -396,7 +406,12 @@ impl Transaction {
         let (shares, order) = scatter(&self.shared.router, changes, slot);
         self.enlist(shares.iter().map(|(route, _)| route.slots));
         (self.savepoints).touch(shares.iter().map(|(route, _)| route.slots));
-        let mut fates = in_order(self.write_shares(snapshot, shares).await?, &order);
+        let sent = self.lock_timeout.map(|_| self.shared.host.now());
+        let mut fates = in_order(
+            self.write_shares(snapshot, shares, self.lock_timeout)
+                .await?,
+            &order,
+        );
         while fates.iter().any(|it| matches!(it, Fate::Unanswered(_))) {
             base::rare!("txn: a write is dealt again after a split");
             let (places, changes): (Vec<_>, Vec<_>) = (fates.iter().enumerate())
@@ -409,7 +424,9 @@ impl Transaction {
             // Both halves must be sent their whole shares, but must not go on side by side.
             self.terms.only_reports =
                 self.terms.is_in_order && !base::planted!("lock-both-halves-at-once");
-            let again = Box::pin(self.write_shares(snapshot, shares)).await?;
+            let time_left = (self.lock_timeout.zip(sent))
+                .map(|(it, sent)| it.saturating_sub(self.shared.host.now() - sent));
+            let again = Box::pin(self.write_shares(snapshot, shares, time_left)).await?;
             self.terms.only_reports = false;
             for (place, fate) in places.into_iter().zip(in_order(again, &order)) {
                 fates[place] = fate;
@@ -424,9 +441,10 @@ impl Transaction {
         &mut self,
         snapshot: Timestamp,
         shares: Vec<(Route, Vec<(Key, Change)>)>,
+        lock_timeout: Option<Duration>,
     ) -> Result<impl Iterator<Item = Vec<Fate>> + use<>, Refusal> {
         let mut writes: Vec<_> = (shares.into_iter())
-            .map(|it| (self.to_write(snapshot, it), None))
+            .map(|it| (self.to_write(snapshot, it, lock_timeout), None))
             .collect();
         let shards = writes.iter().map(|(write, _)| write.route.shard);
         let (_trip, sent) = (self.meter.leave_for(shards), self.shared.host.now());
@@ -488,6 +506,7 @@ impl Transaction {
         &self,
         snapshot: Timestamp,
         (route, changes): (Route, Vec<(Key, Change)>),
+        lock_timeout: Option<Duration>,
     ) -> ToShard<Write> {
         let (mut caller, mut write_basis) = (self.caller(route.slots), self.write_basis);
         caller.snapshot = snapshot;
@@ -508,7 +527,7 @@ impl Transaction {
             search: self.terms.search.clone(),
             on_conflict,
             may_wait: self.may_wait() && !self.terms.never_waits,
-            lock_timeout: self.lock_timeout,
+            lock_timeout,
             savepoints: self.savepoints.in_force(),
             views: self.views.at(route.slots),
             companions: self.company.companions(),

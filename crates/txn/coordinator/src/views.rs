@@ -12,7 +12,8 @@ use protocol::ReadViews;
 use crate::shard_progress::ShardProgress;
 use crate::{OwnWrites, Reader, Transaction};
 
-/// Dropping it closes the view. It must be dropped by any rollback to a savepoint set before it.
+/// Dropping its last clone closes the view. It must be dropped by any rollback to a savepoint set before it.
+#[derive(Clone)]
 pub struct ReadView {
     _open: Rc<View>,
 }

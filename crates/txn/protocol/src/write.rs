@@ -287,11 +287,13 @@ impl Verb for Write {
         changes.any(|it| matches!(it, Change::Mutate(..)) && it.held_bytes() > HEAVY_BYTES)
     }
 
-    /// Each leader counts the wait before an eviction from when the request reaches it.
+    /// Each leader counts the wait before an eviction or a timeout from when the request reaches it.
     fn after_waiting(&self, waited: Duration) -> Option<Self> {
         let evicts =
             |it: &Change| matches!(it, Change::Lock(lock) if lock.if_held.evicts_after().is_some());
-        let mut write = (self.changes.iter().any(|it| evicts(&it.1))).then(|| self.clone())?;
+        let is_timed = self.lock_timeout.is_some() || self.changes.iter().any(|it| evicts(&it.1));
+        let mut write = is_timed.then(|| self.clone())?;
+        write.lock_timeout = self.lock_timeout.map(|it| it.saturating_sub(waited));
         let waited_millis = u16::try_from(waited.as_millis()).unwrap_or(u16::MAX);
         for (_, change) in &mut write.changes {
             if let Change::Lock(lock) = change

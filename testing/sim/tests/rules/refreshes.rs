@@ -49,6 +49,30 @@ fn one_that_has_read_a_changed_row_in_any_way_fails() {
     }
 }
 
+/// DO NOTHING learns that its key is taken, and nothing else.
+#[test]
+fn a_collision_is_a_read_of_whether_the_row_is_there() {
+    for (change, answer) in [
+        ("DELETE FROM accounts WHERE id = alice", None),
+        ("UPDATE accounts SET id = -7 WHERE id = alice", None),
+        (
+            "UPDATE accounts SET balance = 7 WHERE id = alice",
+            Some([7, 106]),
+        ),
+    ] {
+        tell(async |bank| {
+            let look = "INSERT INTO accounts VALUES (alice, 0) ON CONFLICT DO NOTHING";
+            let mut teller = overtaken(bank, look, &[Bob]).await;
+            bank.teller().await.run(change).await.unwrap();
+            let added = teller.add(Bob, 1).await;
+            match answer {
+                None => assert_eq!(state(added), "40001", "{change}"),
+                Some(balances) => assert_eq!(teller.balances().await, balances),
+            }
+        });
+    }
+}
+
 /// Only the default level goes by columns, of which DO NOTHING reads none.
 #[test]
 fn so_does_one_at_repeatable_read_that_has_only_collided_with_it() {

@@ -1,6 +1,6 @@
 //! Where no level was named, no read is older than a lock or a collision of its transaction.
 
-use crate::pair::{Pair, tell};
+use crate::pair::{Pair, tell, tell_catching};
 
 const SCHEMA: &str = "
     CREATE TABLE accounts (id int PRIMARY KEY, currency text, balance int, state text);
@@ -452,5 +452,83 @@ fn a_read_behind_a_lock_heeds_the_last_holders_definitions() {
             let answer = pair.second(SUM).await;
             assert!([sum, "40001"].contains(&&*answer), "{definition}: {answer}");
         });
+    }
+}
+
+const MERGE: &str = "MERGE INTO accounts a USING (VALUES (1)) v (id) ON a.id = v.id \
+                     WHEN MATCHED THEN UPDATE SET balance = balance + 1 \
+                     WHEN NOT MATCHED THEN INSERT VALUES (v.id, 'EUR', 1, 'open')";
+const PAY: &str = "UPDATE accounts SET balance = balance + 10 WHERE id IN (1, 2)";
+
+#[test]
+fn a_statement_that_reads_a_row_before_it_locks_it_goes_by_the_last_holders_version() {
+    let close = "DELETE FROM entries; DELETE FROM accounts WHERE id = 1";
+    let merge = &format!("{MERGE}; SELECT balance FROM accounts WHERE id = 1")[..];
+    let key_share = "SELECT currency FROM accounts WHERE id = 1 FOR KEY SHARE";
+    let if_open = "SELECT balance FROM accounts WHERE id = 1 AND state = 'open' FOR UPDATE";
+    let join = "UPDATE accounts SET state = 'empty' FROM entries e \
+                WHERE accounts.id = account AND balance = 0";
+    for (change, sql, answer) in [
+        (PAY, merge, "11"),
+        (close, merge, "1"),
+        (PAY, key_share, "EUR"),
+        (close, key_share, "SELECT 0"),
+        (PAY, if_open, "10"),
+        (PAY, join, "UPDATE 0"),
+    ] {
+        for before in ["SELECT currency FROM accounts WHERE id = 2", ADVISE] {
+            tell_unnamed(async |pair| {
+                pair.second(&format!("{BEGIN}; {before}")).await;
+                pair.first(&format!("BEGIN; {FOR_UPDATE}; {change}")).await;
+                assert_eq!(pair.waiting(sql, "COMMIT").await, answer, "{before}; {sql}");
+                let total = "SELECT sum(balance) FROM accounts WHERE id > 1";
+                assert_eq!(pair.second(total).await, pair.first(total).await, "{sql}");
+                assert_eq!(pair.second("COMMIT").await, "COMMIT");
+            });
+        }
+    }
+}
+
+#[test]
+fn no_statement_is_run_again_past_a_change_to_what_an_earlier_one_has_read() {
+    tell_catching("forget-earlier-statements-reads", SCHEMA, async |pair| {
+        pair.second("RESET default_transaction_isolation").await;
+        pair.second("BEGIN; SELECT balance FROM accounts WHERE id = 2")
+            .await;
+        pair.first(PAY).await;
+        assert_eq!(pair.second(MERGE).await, "40001");
+    });
+}
+
+#[test]
+fn nor_is_one_that_has_changed_a_row_or_whose_level_was_named() {
+    let logged = "CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS \
+                  'BEGIN UPDATE entries SET amount = amount + 1 WHERE id = 0; RETURN NULL; END'; \
+                  CREATE TRIGGER note BEFORE INSERT ON accounts EXECUTE FUNCTION note()";
+    let named = "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1";
+    for (schema, begin) in [(logged, BEGIN), ("SELECT 1", named)] {
+        tell_unnamed(async |pair| {
+            pair.first(schema).await;
+            pair.second(begin).await;
+            pair.first(&format!("BEGIN; {PAY}")).await;
+            assert_eq!(pair.waiting(MERGE, "COMMIT").await, "40001", "{begin}");
+        });
+    }
+}
+
+#[test]
+fn a_writer_moves_on_to_a_table_that_a_new_column_has_rewritten() {
+    for column in ["float8 DEFAULT random()", "serial"] {
+        for (meanwhile, answer) in [("SELECT 1", "2"), (PAY, "40001")] {
+            tell_unnamed(async |pair| {
+                pair.second("BEGIN; SELECT balance FROM accounts WHERE id = 2")
+                    .await;
+                pair.first(meanwhile).await;
+                pair.first(&format!("BEGIN; ALTER TABLE entries ADD note {column}"))
+                    .await;
+                let post = format!("{WITHDRAW}; COMMIT; SELECT count(note) FROM entries");
+                assert_eq!(pair.waiting(&post, "COMMIT").await, answer, "{column}");
+            });
+        }
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures_lite::future::zip;
 use sim::{Client, Failure, Protocol, Request};
 
-use crate::pair::{Pair, run, tell};
+use crate::pair::{Pair, run, tell, tell_catching};
 
 const SCHEMA: &str = "CREATE TABLE t (id int PRIMARY KEY, owner int UNIQUE, n bigint);
     INSERT INTO t VALUES (1, 1, 0), (2, 2, 0)";
@@ -220,6 +220,81 @@ fn after_an_error_under_a_savepoint_only_a_commit_moves_a_slot() {
 }
 
 #[test]
+fn a_lock_timeout_does_not_start_again_at_a_handover() {
+    tell(SCHEMA, async |pair| {
+        let (host, mut client) = (pair.cluster.host(), pair.cluster.connect(1).await.unwrap());
+        pair.first(RIVAL).await;
+        client
+            .execute("SET lock_timeout = '60s'; BEGIN")
+            .await
+            .unwrap();
+        let began = host.now();
+        let waiter = async { (run(&mut client, PAY_TWO).await, host.now() - began) };
+        let restart = async {
+            host.sleep(100 * MOMENT).await;
+            pair.hand_over_every_shard().await;
+        };
+        let ((answer, waited), ()) = zip(waiter, restart).await;
+        assert_eq!((&answer[..], waited.as_secs()), ("55P03", 60));
+    });
+}
+
+#[test]
+fn a_queue_whose_coordinator_has_no_oracle_holds_its_row_for_one_failover() {
+    tell_catching("wait-afresh-for-a-lost-oracle", SCHEMA, async |pair| {
+        let (cluster, host) = (pair.cluster, pair.cluster.host());
+        let claim = "UPDATE t SET n = 5 WHERE id = 2";
+        pair.first(&format!("BEGIN; {claim}")).await;
+        let queue = async |_| {
+            let mut client = cluster.connect(1).await.unwrap();
+            client.execute("BEGIN").await.unwrap();
+            client
+                .execute("SELECT n FROM t WHERE id = 1")
+                .await
+                .unwrap();
+            assert_eq!(run(&mut client, &format!("{claim}; COMMIT")).await, "40001");
+        };
+        let outsider = async {
+            host.sleep(10 * MOMENT).await;
+            for oracle in cluster.oracles.iter() {
+                cluster.network.cut(oracle, &cluster.coordinators[1]);
+            }
+            cluster.forbid_detours();
+            pair.first("COMMIT; BEGIN; SELECT 1").await;
+            let began = host.now();
+            assert_eq!(pair.first(claim).await, "UPDATE 1");
+            let waited = host.now() - began;
+            assert!((15 * MOMENT..35 * MOMENT).contains(&waited), "{waited:?}");
+        };
+        zip(futures_util::future::join_all((0..4).map(queue)), outsider).await;
+    });
+}
+
+#[test]
+fn a_decline_with_any_code_gives_way_to_the_loss_of_any_lock() {
+    for (lock, code, answer) in [
+        ("pg_advisory_xact_lock(1)", "QP001", "40001"),
+        ("pg_advisory_xact_lock(1)", "42501", "40001"),
+        ("pg_advisory_lock(1)", "P0001", "08006"),
+    ] {
+        tell(SCHEMA, async |pair| {
+            let (cluster, lock) = (pair.cluster, format!("BEGIN; SELECT {lock}"));
+            pair.second(&lock).await;
+            cluster.coordinators[1].pause();
+            pair.first(&format!("{lock}; {PAY_ONE}; COMMIT")).await;
+            let decline = format!(
+                "IF (SELECT n FROM t WHERE id = 1) > 0 THEN RAISE 'no' USING ERRCODE = '{code}'; END IF"
+            );
+            let resume = async {
+                cluster.host().sleep(MOMENT).await;
+                cluster.coordinators[1].resume();
+            };
+            assert_eq!(zip(pair.second(&block(&decline)), resume).await.0, answer);
+        });
+    }
+}
+
+#[test]
 fn a_transaction_is_given_no_change_twice_and_its_own_rollback_brings_none_back() {
     tell(SCHEMA, async |pair| {
         make_three_payments(pair).await;
@@ -308,6 +383,47 @@ fn a_stopping_coordinator_lets_a_driver_tidy_up_after_its_commit() {
         zip(pair.cluster.coordinators[1].terminate(&host), driver).await;
         assert_eq!(pair.first(SHOW).await, "100 0");
     });
+}
+
+#[test]
+fn nor_is_a_driver_that_stalls_before_it_tidies_up_told_to_run_its_call_again() {
+    for (before, after, words) in [
+        ("PREPARE _pg3_0 AS SELECT 1", None, ""),
+        ("RESET ALL", None, ""),
+        ("PREPARE _pg3_0 AS SELECT 1", Some(SHOW), "57P01"),
+        ("PREPARE old AS SELECT 1", None, "57P01"),
+    ] {
+        for stall in [MOMENT, 30 * MOMENT] {
+            tell(SCHEMA, async |pair| {
+                let (host, mut client) =
+                    (pair.cluster.host(), pair.cluster.connect(1).await.unwrap());
+                for sql in [before, PAY_ONE].into_iter().chain(after) {
+                    client.execute(sql).await.unwrap();
+                }
+                host.sleep(stall).await;
+                let stop = pair.cluster.coordinators[1].terminate(&host);
+                assert_eq!(zip(stop, client.last_words()).await.1, words, "{before}");
+            });
+        }
+    }
+}
+
+#[test]
+fn a_transaction_that_is_sent_whole_times_out_on_time() {
+    let pay = |id| format!("UPDATE t SET n = 5 WHERE id = {id}");
+    for (timeout, state) in [("statement_timeout", "57014"), ("lock_timeout", "55P03")] {
+        for sql in [pay(2), format!("BEGIN; {}; {}; COMMIT", pay(1), pay(2))] {
+            tell(SCHEMA, async |pair| {
+                pair.second(&format!("SET {timeout} = '4s'")).await;
+                pair.second(&sql).await;
+                pair.first(RIVAL).await;
+                let began = pair.cluster.host().now();
+                assert_eq!(pair.second(&sql).await, state);
+                let waited = pair.cluster.host().now() - began;
+                assert!((40 * MOMENT..41 * MOMENT).contains(&waited), "{waited:?}");
+            });
+        }
+    }
 }
 
 #[test]

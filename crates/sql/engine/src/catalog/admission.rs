@@ -13,7 +13,7 @@ use planner::Plan;
 use super::basis::Basis;
 use super::premises::Intent;
 use super::stored::Entry;
-use super::{Author, Catalogs, Draft};
+use super::{Author, Catalogs, Draft, Occasion};
 use crate::Failure;
 
 #[derive(PartialEq, Eq)]
@@ -157,6 +157,13 @@ impl Catalogs {
                 Ok(Admission::Granted)
             }
             Fitness::PlanAgain => Ok(Admission::PlanAgain),
+            // At the default level it goes on to the changed tables, if its snapshot can move.
+            Fitness::Outdated(failure) if txn.has_fences() && !txn.has_changed_catalog() => {
+                let epoch = txn.catalog_epoch();
+                Box::pin(self.refresh_across_epochs(database, draft, txn)).await?;
+                let has_moved = txn.catalog_epoch() != epoch;
+                has_moved.then_some(Admission::PlanAgain).ok_or(failure)
+            }
             Fitness::Outdated(failure) => Err(failure),
         }
     }
@@ -253,6 +260,20 @@ impl Catalogs {
         self.rebase(database, &mut followed, txn).await?;
         draft.replace(followed);
         Ok(Fitness::PlanAgain)
+    }
+
+    /// Moves `txn`'s snapshot to the present, if all that it has read and relied on still holds.
+    pub async fn refresh_across_epochs(
+        &self,
+        database: Oid,
+        draft: &RefCell<Draft>,
+        txn: &mut Transaction,
+    ) -> Result<(), Failure> {
+        let suits = async |later: &Transaction| {
+            let committed = self.committed(database, later).await?;
+            Ok(draft.borrow().check(&committed, Occasion::Advance).is_ok())
+        };
+        txn.try_refresh_across_epochs(suits).await
     }
 
     /// The definitions that a transaction must lock before `plan` runs, by the gates in `catalog`.

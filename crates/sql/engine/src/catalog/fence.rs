@@ -41,7 +41,8 @@ impl Catalogs {
             self.committed(database, txn).await?,
             self.committed(database, &later).await?,
         );
-        let verdict = match plan.filter(|it| !it.plan_context.reads_definitions) {
+        let is_all_alike = || then.objects().eq(now.objects());
+        let verdict = match plan {
             Some(_) if !(session_state.draft.borrow()).is_behind(later.catalog_epoch(), txn) => {
                 Ok(())
             }
@@ -50,15 +51,18 @@ impl Catalogs {
                 let mut resolved = plan.permit.needs().resolved.iter();
                 resolved.try_for_each(|(oid, it)| check_meaning(*oid, Some(it), &now))
             }
-            None if then.objects().eq(now.objects()) => Ok(()),
+            None if is_all_alike() => Ok(()),
             None => Err(Failure::concurrent_definition(None)),
         };
-        let Err(conflict) = verdict else {
+        // A reader of the system catalogs moves if it can. Otherwise its lookups are checked at its end.
+        let had_better_move =
+            || plan.is_some_and(|it| it.plan_context.reads_definitions) && !is_all_alike();
+        if verdict.is_ok() && !had_better_move() {
             return Ok(Admission::Granted);
-        };
+        }
         session_state.refresh_across_epochs(self, txn).await?;
         match txn.catalog_epoch() == epoch {
-            true => Err(conflict),
+            true => verdict.map(|()| Admission::Granted),
             false => Ok(Admission::PlanAgain),
         }
     }

@@ -38,6 +38,12 @@ struct Rows {
     share: Share,
 }
 
+/// A place in a [`Reading`], from which its query can be evaluated again.
+pub struct Bookmark {
+    stream: Stream,
+    view: Option<ReadView>,
+}
+
 /// All the rows of a query, which need no transaction any more.
 pub struct Held(Finished);
 
@@ -64,6 +70,33 @@ impl Held {
 impl Reading {
     pub fn plan_context(&self) -> &Rc<planner::PlanContext> {
         &self.run.plan_context
+    }
+
+    /// `None` if the rest of its query has no effects, so that its rows need never be made again.
+    pub(super) fn bookmark(&mut self) -> Option<Bookmark> {
+        let stream = Some(&mut self.rows.stream).filter(|it| it.may_have_effects())?;
+        // A run keeps the results of these apart from its streams.
+        let is_shared = !stream.is_unopened() && self.run.plan_context.nests_effects();
+        Some(Bookmark {
+            stream: if is_shared {
+                stream.tee()
+            } else {
+                stream.fork()
+            },
+            view: self.view.clone(),
+        })
+    }
+
+    pub(super) fn go_back_to(&mut self, Bookmark { stream, view }: Bookmark) {
+        if stream.is_unopened() {
+            self.run.kept.forget_results();
+        }
+        (self.rows.stream, self.view) = (stream, view);
+    }
+
+    /// Whether it has had an effect, since this was last asked, that going back would not have again.
+    pub(super) fn has_made_a_lasting_read(&self) -> bool {
+        self.run.kept.has_lasting_read.take()
     }
 
     /// Has the next fetch begin with these rows, which it has given before.

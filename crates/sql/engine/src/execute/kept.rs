@@ -43,6 +43,9 @@ pub struct Kept {
     /// By the identity of the node.
     probed: Shared<usize, Probed>,
     described: Shared<u32, OnceCell<Rc<pg_catalog::Rows>>>,
+    pub catalog_reads: super::catalog_reads::CatalogReads,
+    /// Whether a fetch has had an effect that a fork of its stream would not have again.
+    pub has_lasting_read: Cell<bool>,
     /// What `ledgerline.now()` gives.
     pub oracle_time: OnceCell<base::Timestamp>,
     pub observations: std::cell::OnceCell<Box<super::services::Observations>>,
@@ -61,6 +64,13 @@ pub struct Kept {
 impl Kept {
     pub fn answer(&self, subquery: usize) -> Rc<OnceCell<Rc<Answer>>> {
         (self.answers.borrow_mut().entry(subquery).or_default()).clone()
+    }
+
+    /// Has subqueries and common tables evaluated afresh.
+    pub fn forget_results(&self) {
+        self.answers.take();
+        self.spools.take();
+        self.probed.take();
     }
 
     pub fn spool(&self, common_table: usize, arguments: &[Value]) -> Rc<Mutex<Spool>> {

@@ -59,6 +59,12 @@ impl Context<'_> {
         {
             outcome = Err(failure);
         }
+        if self.run.plan_context.reads_definitions
+            && (outcome.as_ref().err()).is_none_or(Failure::is_of_data)
+            && let Err(failure) = Box::pin(self.check_definitions()).await
+        {
+            outcome = Err(failure);
+        }
         match &self.run.locking {
             Some(locking) => Box::pin(self.conclude_locking(locking, outcome)).await,
             None => outcome,
@@ -99,23 +105,20 @@ impl Context<'_> {
         Ok(())
     }
 
-    /// What it has read of the system catalogs must hold after its last lock too.
+    /// What it has read of the system catalogs must hold after its transaction's last lock.
     async fn check_definitions(&self) -> Result<(), Failure> {
-        let Some(later) = self
-            .fenced(&self.run.reader, Purpose::Read)
-            .in_epoch_of_fence()
-            .await?
-        else {
+        let reader = self.fenced(&self.run.reader, Purpose::Read);
+        let Some(later) = reader.in_later_epoch_of_fence().await? else {
             return Ok(());
         };
         let (catalogs, database) = (&self.executor.catalogs, self.session_state.database_oid);
-        let then = catalogs.committed(database, *self.txn().await).await?;
-        match then
-            .objects()
-            .eq(catalogs.committed(database, &later).await?.objects())
-        {
+        let now = catalogs.committed(database, &later).await?;
+        let draft = self.session_state.draft.borrow().clone();
+        let (listed, now) = (draft.listed(&self.run.catalog), draft.over(&now));
+        let then = listed.as_ref().unwrap_or(&self.run.catalog);
+        match then.objects().eq(now.objects()) {
             true => Ok(()),
-            false => Err(Failure::concurrent_definition(None)),
+            false => self.check_catalog_reads(&now),
         }
     }
 
@@ -128,12 +131,6 @@ impl Context<'_> {
             && let Err(error) = locking.reads.check(&self.run.reader).await
         {
             outcome = Err(error.into());
-        }
-        if outcome.is_ok()
-            && self.run.plan_context.reads_definitions
-            && let Err(failure) = self.check_definitions().await
-        {
-            outcome = Err(failure);
         }
         let session_locks = locking.session_locks.take();
         // A conflict leaves no trace. Its client would take these again, and release them only once.

@@ -1,6 +1,7 @@
 //! Carries out plans in a transaction. This is the only part of the engine that waits.
 
 mod attempt;
+mod catalog_reads;
 mod change_log;
 mod context;
 mod cursor;
@@ -34,7 +35,7 @@ use types::SqlError;
 
 pub use attempt::{Attempt, MAX_OTHER_CONFLICTS, may_meet_stale_rows, unless_mixed};
 pub use context::{Context, Parameters, Row, Run};
-pub use cursor::{Held, Reading};
+pub use cursor::{Bookmark, Held, Reading};
 pub use permitted::Permitted;
 pub use routine::{Calls, Remainder, SavedCalls};
 pub use services::{BlindDraws, Draws, Sequences, Services, Tally, counter};

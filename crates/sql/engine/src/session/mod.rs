@@ -369,14 +369,7 @@ impl Session {
         if self.isolation() == Isolation::ReadCommitted {
             return Box::pin(self.execute_with_restarts(statement, parameters, sink)).await;
         }
-        let transaction = self.transaction.as_mut().expect("it has a snapshot");
-        let invocation = Invocation {
-            prepared,
-            origin,
-            parameters,
-            session_state: &self.session_state,
-        };
-        Box::pin(self.engine.execute(invocation, transaction, sink)).await
+        Box::pin(self.execute_keeping_locks(statement, parameters, sink)).await
     }
 
     /// The rows that the last blind commit brought back, for the [`LateRows`](crate::LateRows) of its

@@ -13,7 +13,7 @@ use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use coordinator::{Isolation, Transaction};
+use coordinator::{Isolation, RetryPoint, Transaction};
 use parser::ast::definition::Command;
 use parser::ast::{Declare, Motion, Statement};
 use planner::{Basis, Plan, Root};
@@ -32,6 +32,9 @@ use crate::{
 /// A result is too large to hold back once its rows take this fraction of the
 /// memory for its coordinator's clients, or once that, or all holdings' share of it, has run short.
 const HOLDINGS_IN_MEMORY: usize = 16;
+
+/// Each such run holds at least one more row than the last.
+const MAX_RUNS_KEEPING_LOCKS: usize = 16;
 
 /// Holds back the start of a statement's results.
 struct Holding<'a, S> {
@@ -92,20 +95,80 @@ impl Session {
         sink: &mut S,
     ) -> Result<CommandTag, Failure> {
         let run = async |session: &mut Self, plan: Admitted, sink: &mut Holding<'_, S>| {
-            let invocation = Invocation {
-                prepared,
-                origin,
-                parameters: &plan.1,
-                session_state: &session.session_state,
-            };
-            let txn = session.transaction.as_mut().expect("it has a snapshot");
-            (session
-                .engine
-                .executor()
-                .run(&plan.0, invocation, txn, sink))
-            .await
+            session.run_plan((prepared, origin), plan, sink).await
         };
         (self.with_restarts((prepared, origin), parameters, sink, run)).await
+    }
+
+    /// Runs a statement above READ COMMITTED. At the default level, a run that has lost a race and has
+    /// [only taken locks](coordinator::RetryPoint) is followed by another, if the snapshot can move.
+    pub(super) async fn execute_keeping_locks(
+        &mut self,
+        source: (&Prepared, Origin<'_>),
+        parameters: &Arc<[Value]>,
+        sink: &mut impl RowSink,
+    ) -> Result<CommandTag, Failure> {
+        let mut runs = 0;
+        loop {
+            runs += 1;
+            let plan = self.admitted_plan(source, parameters).await?;
+            let may_retry = runs < MAX_RUNS_KEEPING_LOCKS && may_read_and_then_lock(&plan.0);
+            let Some(Some(point)) = may_retry.then(|| self.running().set_retry_point()) else {
+                return self.run_plan(source, plan, sink).await;
+            };
+            if let Some(tag) = Box::pin(self.run_from(&point, source, plan, sink)).await? {
+                return Ok(tag);
+            }
+            base::rare!("sql: a statement keeps its locks, and is run again");
+        }
+    }
+
+    /// `None` if the run has lost, and the snapshot has moved on for the next.
+    async fn run_from(
+        &mut self,
+        point: &RetryPoint,
+        source: (&Prepared, Origin<'_>),
+        plan: Admitted,
+        sink: &mut impl RowSink,
+    ) -> Result<Option<CommandTag>, Failure> {
+        let start = self.save_for_statement();
+        let held = Some(Results {
+            if_too_large: IfTooLarge::Send,
+            ..self.hold_results(&plan.0, &Attempt::begin(&self.session_state))
+        });
+        let mut sink = Holding { sink, held };
+        let outcome = self.run_plan(source, plan, &mut sink).await;
+        if (outcome.as_ref()).is_err_and(|it| it.cause == Cause::Conflict)
+            && sink.held.is_some()
+            && self.session_state.may_retry(&start)
+            && !self.session_state.has_taken_locks_since(&start)
+            && self.running().return_to(point)
+        {
+            self.restore(Undo::RetryStatement(&start));
+            let txn = self.transaction.as_mut().expect("it has a snapshot");
+            let (lost_at, catalogs) = (txn.snapshot(), &self.engine.executor().catalogs);
+            (self.session_state.refresh_across_epochs(catalogs, txn)).await?;
+            if txn.snapshot() > lost_at {
+                return Ok(None);
+            }
+        }
+        sink.conclude(outcome).await.map(Some)
+    }
+
+    async fn run_plan(
+        &mut self,
+        (prepared, origin): (&Prepared, Origin<'_>),
+        (plan, parameters): Admitted,
+        sink: &mut impl RowSink,
+    ) -> Result<CommandTag, Failure> {
+        let invocation = Invocation {
+            prepared,
+            origin,
+            parameters: &parameters,
+            session_state: &self.session_state,
+        };
+        let txn = self.transaction.as_mut().expect("it has begun");
+        (self.engine.executor().run(&plan, invocation, txn, sink)).await
     }
 
     /// Starts a SELECT, sends `sink` up to `wanted` of its rows, and counts them. Its client has seen
@@ -211,18 +274,7 @@ impl Session {
                 if_too_large: IfTooLarge::UndoAndRepeat,
                 ..self.hold_results(&plan, &Attempt::begin(&self.session_state))
             });
-            let invocation = Invocation {
-                prepared,
-                origin,
-                parameters: &parameters,
-                session_state: &self.session_state,
-            };
-            let txn = self.transaction.as_mut().expect("it has begun");
-            (self
-                .engine
-                .executor()
-                .run(&plan, invocation, txn, &mut sink))
-            .await
+            (self.run_plan((prepared, origin), (plan, parameters), &mut sink)).await
         };
         let outcome = match run.await {
             Err(failure) if failure.is_of_an_outage() => return Err(failure),
@@ -311,6 +363,13 @@ impl Session {
             has_dropped_rows: false,
         }
     }
+}
+
+fn may_read_and_then_lock(plan: &Plan) -> bool {
+    let plan_context = &plan.plan_context;
+    matches!(plan.root, Root::Query(_) | Root::Write(_))
+        && plan_context.takes_rows
+        && (plan_context.basis == Basis::Snapshot || !plan_context.locked.is_empty())
 }
 
 fn too_large_to_repeat() -> SqlError {

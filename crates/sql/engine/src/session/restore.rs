@@ -207,6 +207,11 @@ impl SessionState {
         self.may_retry(start) && self.effects.allow_statement_repeat(&start.effects)
     }
 
+    /// Whether it has taken locks for its session.
+    pub(crate) fn has_taken_locks_since(&self, start: &StatementStart) -> bool {
+        (self.effects.session_locks_since(&start.effects).next()).is_some()
+    }
+
     /// The part of [`Undo::RetryStatement`] that must be waited for.
     pub(crate) async fn give_back_locks_since(
         &self,

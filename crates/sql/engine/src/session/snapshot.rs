@@ -10,7 +10,7 @@ use parser::ast::IsolationLevel;
 use types::{SqlError, SqlState};
 
 use super::{Block, Session};
-use crate::catalog::{Catalogs, Occasion};
+use crate::catalog::Catalogs;
 use crate::effects::Effect;
 use crate::{Failure, SessionState};
 
@@ -140,15 +140,7 @@ impl SessionState {
         catalogs: &Catalogs,
         txn: &mut Transaction,
     ) -> Result<(), Failure> {
-        let suits = async |later: &Transaction| {
-            let committed = catalogs.committed(self.database_oid, later).await?;
-            Ok(self
-                .draft
-                .borrow()
-                .check(&committed, Occasion::Advance)
-                .is_ok())
-        };
-        txn.try_refresh_across_epochs(suits).await
+        (catalogs.refresh_across_epochs(self.database_oid, &self.draft, txn)).await
     }
 }
 

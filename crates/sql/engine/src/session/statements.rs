@@ -86,6 +86,11 @@ impl Statements {
 }
 
 impl Session {
+    /// Whether the name of any of its prepared statements begins with `prefix`.
+    pub fn has_statement_named_like(&self, prefix: &str) -> bool {
+        (self.state.statements.named.keys()).any(|it| it.starts_with(prefix.as_bytes()))
+    }
+
     /// Prepares and describes a statement, and keeps it under `name`, which may be empty.
     pub async fn prepare(
         &mut self,
@@ -229,6 +234,7 @@ impl Session {
             catalog: &names.catalog,
             definer: None,
             reader: reader.as_ref(),
+            catalog_reads: None,
         };
         let values = (arguments.iter()).map(|it| services.evaluate_at_once(it, &[], &[]));
         Ok((statement, values.collect::<Result<_, _>>()?))

@@ -232,6 +232,7 @@ impl Session {
                 catalog: &plan.plan_context.catalog,
                 definer: None,
                 reader: None,
+                catalog_reads: None,
             },
             parameters,
             blind,

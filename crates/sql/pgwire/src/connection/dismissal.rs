@@ -4,6 +4,9 @@
 //! pool resets the session. An error for that is raised from the call, and `57P01` would have its
 //! caller pay again. So for a moment after a commit, a connection that must end still serves such
 //! statements. It gives its last words to any other, or when the moment is over.
+//!
+//! But a client that has said nothing since its commit may only have stalled within that call. If it
+//! is one that tidies up, it is given no last words: a lost connection claims nothing of the outcome.
 
 use std::time::Duration;
 
@@ -20,6 +23,9 @@ use crate::wire::Batch;
 /// How long a driver has to tidy up, from when it is told of a commit.
 const TIME_TO_TIDY: Duration = Duration::from_secs(1);
 
+/// How psycopg and asyncpg name their statements. Other drivers close theirs with their next call.
+const TIDIED_STATEMENTS: [&str; 2] = ["_pg3_", "__asyncpg_"];
+
 #[derive(Default)]
 pub struct Dismissal {
     /// The last commit of which the client has been told.
@@ -28,6 +34,8 @@ pub struct Dismissal {
     tidy_by: Option<Instant>,
     /// Whether the running statement only tidies up.
     is_tidying: bool,
+    /// Whether any statement so far has.
+    has_tidied: bool,
     /// Why the connection must end, if it must.
     last_words: Option<SqlError>,
 }
@@ -40,6 +48,7 @@ impl Dismissal {
     /// Ends the connection if that is due, unless the statement only tidies up.
     pub fn begin_statement(&mut self, prepared: &Prepared) -> Result<(), Error> {
         self.is_tidying = only_tidies(prepared);
+        self.has_tidied |= self.is_tidying;
         self.begin_work()
     }
 
@@ -82,29 +91,32 @@ impl Connection<'_> {
 
     async fn linger(&mut self, last_words: SqlError) -> Result<Batch, Error> {
         let says_to_run_again = [SqlState::ADMIN_SHUTDOWN, SqlState::CONNECTION_FAILURE];
-        let time_left = self.time_left_to_tidy();
-        let Some(span) = time_left.filter(|_| says_to_run_again.contains(&last_words.state)) else {
+        let tidy_by = self.dismissal.tidy_by;
+        let Some(tidy_by) = tidy_by.filter(|_| says_to_run_again.contains(&last_words.state))
+        else {
             return Err(Error::Fatal(last_words));
         };
+        let is_in_use = |prefix| self.session.has_statement_named_like(prefix);
+        let ending = match self.dismissal.has_tidied || TIDIED_STATEMENTS.into_iter().any(is_in_use)
+        {
+            true => Error::Closed,
+            false => Error::Fatal(last_words.clone()),
+        };
+        let (host, now) = (&self.service.host, self.service.host.now());
+        if now >= tidy_by {
+            return Err(ending);
+        }
         if self.session.holds_nothing() {
             // Whoever has ended the session may be waiting to see it gone.
             self.session.activity().unlist();
         }
-        self.dismissal.last_words = Some(last_words.clone());
-        let reading = self
-            .service
-            .host
-            .timeout(span, self.input.read_batch(|| {}));
-        reading.await.unwrap_or(Err(Error::Fatal(last_words)))
+        self.dismissal.last_words = Some(last_words);
+        let reading = host.timeout(tidy_by - now, self.input.read_batch(|| {}));
+        reading.await.unwrap_or(Err(ending))
     }
 
     pub(super) fn is_tidying_after_a_commit(&self) -> bool {
-        self.dismissal.is_tidying && self.time_left_to_tidy().is_some()
-    }
-
-    fn time_left_to_tidy(&self) -> Option<Duration> {
-        let (end, now) = (self.dismissal.tidy_by?, self.service.host.now());
-        (now < end).then(|| end - now)
+        self.dismissal.is_tidying && self.dismissal.tidy_by.is_some()
     }
 }
 

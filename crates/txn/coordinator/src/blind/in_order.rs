@@ -2,6 +2,7 @@
 
 use std::mem;
 use std::pin::pin;
+use std::time::Duration;
 
 use base::Instant;
 use base::waiting::observed_by;
@@ -11,6 +12,9 @@ use protocol::{WriteBasis, Written};
 use super::{Blind, BlindCommit, BlindError, NEEDS_SNAPSHOT, conclude, refuse_new_schema};
 use crate::commit_queue::{Job, Queued};
 use crate::{CancelFlag, Coordinator, Transaction, TxnError};
+
+/// No statement's timer runs here. So one that has a timeout soon goes on to wait as an ordinary transaction.
+const MAX_UNTIMED_WAIT: Duration = Duration::from_millis(50);
 
 impl Coordinator {
     /// Takes over one that could not be committed at once, and has left no trace.
@@ -32,6 +36,10 @@ impl Coordinator {
         deadline: Instant,
     ) -> Result<BlindCommit, BlindError> {
         base::rare!("txn: a blind transaction is run in order");
+        let deadline = match timeouts.at_most {
+            Some(_) => deadline.min(self.0.host.now() + MAX_UNTIMED_WAIT),
+            None => deadline,
+        };
         let writing = self.before(deadline, &timeouts.cancel, self.write_in_order(blind));
         let (transaction, written) = writing.await??;
         let committed = transaction.commit_checked(async |_| refuse_new_schema());

@@ -141,11 +141,6 @@ impl Writer<'_> {
         self.if_locked == IfLocked::Wait(OnConflict::Refresh)
     }
 
-    /// Whether it may move its snapshot, and has done so before.
-    fn has_refreshed(&self) -> bool {
-        self.may_refresh() && self.caller.snapshot > self.caller.txn.start()
-    }
-
     /// Leaves the transaction with what it had of the row `before`, and with `row_lock`.
     fn keep_only(&self, key: &Key, before: Held, row_lock: Option<Mode>) {
         let mut locks = self.leader.locks.borrow_mut();
@@ -271,8 +266,6 @@ impl Writer<'_> {
             Change::Insert(_) | Change::InsertOrFind(_, None) if is_there && will_retry => {
                 !was_there()
             }
-            // It keeps no lock while its snapshot moves, so a busy row would be newer every time.
-            Change::InsertOrFind(_, None) if is_there && self.has_refreshed() => !was_there(),
             Change::Insert(_) => !is_there,
             Change::InsertOrFind(..) => true,
             Change::Lock(_) | Change::Mutate(..) | Change::Put(_) | Change::Remove(_) => false,
@@ -310,7 +303,7 @@ impl Writer<'_> {
             }
             (Change::InsertOrFind(_, mode), Some(row)) => {
                 let mark = mode.map_or(Mark::Nothing, Mark::RowLock);
-                (mark, Written::Existing(self.as_seen(target, row)))
+                (mark, Written::Existing(row.clone()))
             }
             (Change::Put(new), _) => (Mark::Row(new), Written::Mutated),
             (Change::Remove(old), row) if row == Some(&old) => (Mark::Row(None), Written::Mutated),
@@ -339,12 +332,6 @@ impl Writer<'_> {
                 }
             }
         })
-    }
-
-    /// The row that is in an insert's way, as its transaction may be shown it.
-    fn as_seen(&self, target: &Target, newest: &Bytes) -> Bytes {
-        let unseen = target.unseen.filter(|_| self.has_refreshed());
-        (unseen.and_then(|_| self.row_in_snapshot(target.key))).unwrap_or_else(|| newest.clone())
     }
 
     fn judge_mutation(

@@ -9,7 +9,7 @@ use catalog::{Actor, Catalog, Extent, Need, Needs, Oid, Permit, Privileges, Use}
 use planner::PlanContext;
 use types::{SqlError, SqlState};
 
-use super::open_cursor::{Cursor, Remainder};
+use super::open_cursor::{Cursor, Place, Remainder};
 use crate::execute::memory::Share;
 use crate::execute::trigger::Firing;
 use crate::execute::{Executor, Run, SavepointNumber};
@@ -33,7 +33,7 @@ pub struct Calls {
     held_bytes: OnceCell<Rc<Cell<usize>>>,
 }
 
-/// What a retry puts back. A cursor keeps the rows that it has read, so it can give them again.
+/// What a retry puts back.
 pub struct SavedCalls {
     cursors: Vec<SavedCursor>,
     unnamed_cursors: u64,
@@ -42,13 +42,12 @@ pub struct SavedCalls {
 struct SavedCursor {
     name: Rc<str>,
     cursor: Rc<RefCell<Cursor>>,
-    position: usize,
-    lasting_reads: u64,
+    place: Place,
 }
 
 impl SavedCalls {
     pub fn can_be_restored(&self) -> bool {
-        (self.cursors.iter()).all(|it| it.cursor.borrow().lasting_reads == it.lasting_reads)
+        (self.cursors.iter()).all(|it| it.cursor.borrow().can_go_back_to(&it.place))
     }
 }
 
@@ -86,8 +85,7 @@ impl Calls {
         let save = |(name, cursor): (&Rc<str>, &Rc<RefCell<Cursor>>)| SavedCursor {
             name: name.clone(),
             cursor: cursor.clone(),
-            position: cursor.borrow().position,
-            lasting_reads: cursor.borrow().lasting_reads,
+            place: cursor.borrow_mut().place(),
         };
         SavedCalls {
             cursors: self.cursors.borrow().iter().map(save).collect(),
@@ -108,7 +106,7 @@ impl Calls {
             are_confined: _,
         } = self;
         let reopen = |it: &SavedCursor| {
-            it.cursor.borrow_mut().position = it.position;
+            it.cursor.borrow_mut().go_back_to(&it.place);
             (it.name.clone(), it.cursor.clone())
         };
         cursors.replace(saved.cursors.iter().map(reopen).collect());
@@ -245,17 +243,17 @@ impl Calls {
         name: &str,
         work: impl FnOnce(&mut Cursor) -> T,
     ) -> Result<T, SqlError> {
+        Ok(work(&mut self.cursor(name)?.borrow_mut()))
+    }
+
+    pub(super) fn cursor(&self, name: &str) -> Result<Rc<RefCell<Cursor>>, SqlError> {
         let missing = || {
             SqlError::new(
                 SqlState::INVALID_CURSOR_NAME,
                 format!("cursor \"{name}\" does not exist"),
             )
         };
-        self.cursors
-            .borrow()
-            .get(name)
-            .map(|it| work(&mut it.borrow_mut()))
-            .ok_or_else(missing)
+        self.cursors.borrow().get(name).cloned().ok_or_else(missing)
     }
 
     pub(super) fn close_cursor(&self, name: &str) -> Result<(), SqlError> {

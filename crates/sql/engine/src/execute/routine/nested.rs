@@ -474,6 +474,7 @@ impl<'a> Nest<'a> {
             catalog: &planned.plan.plan_context.catalog,
             definer: None,
             reader: None,
+            catalog_reads: None,
         };
         let set = |name: &str, text: Option<String>, scope| {
             services

@@ -1,12 +1,15 @@
 //! A cursor that PL/pgSQL has opened. Its query is evaluated as it is fetched, and so with the rights
 //! and settings of whoever fetches. It keeps the rows that it has come to, and can move either way.
 
+use std::cell::Cell;
+use std::mem;
+use std::rc::{Rc, Weak};
+
 use types::{SqlError, SqlState};
 
-use super::Nest;
 use super::nested::Outcome;
-use crate::execute::attempt::locks_when_opened;
-use crate::execute::{Held, Reading, SavepointNumber};
+use super::{Nest, Rows};
+use crate::execute::{Bookmark, Held, Reading, SavepointNumber};
 use crate::{Failure, ResultColumn};
 
 pub(super) struct Cursor {
@@ -15,10 +18,25 @@ pub(super) struct Cursor {
     pub position: usize,
     pub opened_after: SavepointNumber,
     /// Set while it is being read, and for good if that fails.
-    pub is_taken: bool,
-    /// Counts the reads of its query that have failed, or may have locked or changed something. A
-    /// retry would undo that and keep the rows, so no statement that has made such a read is retried.
-    pub lasting_reads: u64,
+    is_taken: bool,
+    /// Counts the reads of its query that have failed, or have had an effect which a retry would undo
+    /// and not have again. No statement that has made such a read is retried.
+    lasting_reads: u64,
+    /// Shared by the statements that have begun since its query was last read, and may be retried.
+    next_read: Weak<FirstRead>,
+    /// Its query once that has ended, if a retry may go back into it.
+    ended: Option<Box<Reading>>,
+    has_bookmarks: bool,
+}
+
+/// How many rows a cursor had before a statement first read its query, and where that query then was.
+type FirstRead = Cell<Option<(usize, Bookmark)>>;
+
+/// A [`Cursor`] as a statement found it.
+pub(super) struct Place {
+    position: usize,
+    lasting_reads: u64,
+    first_read: Rc<FirstRead>,
 }
 
 /// What a client is given of a [`Cursor`]: the rows that it has yet to come to.
@@ -28,6 +46,85 @@ pub enum Remainder {
 }
 
 impl Cursor {
+    pub fn new(outcome: Outcome, opened_after: SavepointNumber) -> Self {
+        Self {
+            outcome,
+            position: 0,
+            opened_after,
+            is_taken: false,
+            lasting_reads: 0,
+            next_read: Weak::new(),
+            ended: None,
+            has_bookmarks: false,
+        }
+    }
+
+    pub fn place(&mut self) -> Place {
+        let first_read = self.next_read.upgrade().unwrap_or_default();
+        self.next_read = Rc::downgrade(&first_read);
+        Place {
+            position: self.position,
+            lasting_reads: self.lasting_reads,
+            first_read,
+        }
+    }
+
+    pub fn can_go_back_to(&self, place: &Place) -> bool {
+        self.lasting_reads == place.lasting_reads
+    }
+
+    /// Rows whose making had no effects are kept, and given again.
+    pub fn go_back_to(&mut self, place: &Place) {
+        (self.position, self.next_read) = (place.position, Rc::downgrade(&place.first_read));
+        if let Some((count, bookmark)) = place.first_read.take() {
+            let reading = self.outcome.unread.take().or(self.ended.take());
+            let reading = self
+                .outcome
+                .unread
+                .insert(reading.expect("no read has failed"));
+            reading.go_back_to(bookmark);
+            self.outcome.rows.truncate(count);
+        }
+    }
+
+    /// How many rows it must read to have `count`.
+    fn lacks(&self, name: &str, count: i64) -> Result<u64, SqlError> {
+        if self.is_taken {
+            let message = format!("portal \"{name}\" cannot be run");
+            return Err(SqlError::new(
+                SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE,
+                message,
+            ));
+        }
+        let missing = count.saturating_sub(self.outcome.rows.as_slice().len() as i64);
+        Ok(self
+            .outcome
+            .unread
+            .as_ref()
+            .map_or(0, |_| missing.max(0) as u64))
+    }
+
+    fn begin_read(&mut self) -> Option<(Box<Reading>, Rows)> {
+        let mut reading = self.outcome.unread.take()?;
+        (self.is_taken, self.lasting_reads) = (true, self.lasting_reads + 1);
+        if let Some(first_read) = mem::take(&mut self.next_read).upgrade()
+            && let Some(bookmark) = reading.bookmark()
+        {
+            first_read.set(Some((self.outcome.rows.as_slice().len(), bookmark)));
+            self.has_bookmarks = true;
+        }
+        Some((reading, mem::take(&mut self.outcome.rows)))
+    }
+
+    fn end_read(&mut self, reading: Box<Reading>, rows: Rows, has_ended: bool) {
+        self.lasting_reads -= u64::from(!reading.has_made_a_lasting_read());
+        (self.outcome.rows, self.is_taken) = (rows, false);
+        match has_ended {
+            true => self.ended = self.has_bookmarks.then_some(reading),
+            false => self.outcome.unread = Some(reading),
+        }
+    }
+
     pub fn into_remainder(self) -> Option<(Vec<ResultColumn>, Remainder)> {
         let columns = self.outcome.columns().filter(|_| !self.is_taken)?.to_vec();
         let (rows, share) = self.outcome.rows.after(self.position);
@@ -46,33 +143,16 @@ impl Nest<'_> {
         name: &str,
         needed: impl FnOnce(i64) -> i64,
     ) -> Result<(), Failure> {
-        let calls = &self.session_state.calls;
-        let taken = calls.with_cursor(name, |it| {
-            if it.is_taken {
-                let message = format!("portal \"{name}\" cannot be run");
-                return Err(SqlError::new(
-                    SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE,
-                    message,
-                ));
-            }
-            let missing = needed(it.position as i64) - it.outcome.rows.as_slice().len() as i64;
-            let reading = it.outcome.unread.take_if(|_| missing > 0);
-            it.is_taken = reading.is_some();
-            it.lasting_reads += u64::from(it.is_taken);
-            Ok(reading.map(|reading| {
-                (
-                    reading,
-                    std::mem::take(&mut it.outcome.rows),
-                    missing as u64,
-                )
-            }))
-        })??;
-        let Some((mut reading, rows, missing)) = taken else {
+        let cursor = self.session_state.calls.cursor(name)?;
+        let needed = needed(cursor.borrow().position as i64);
+        let missing @ 1.. = cursor.borrow().lacks(name, needed)? else {
             return Ok(());
         };
+        // This may lose a race, which must not harm the cursor.
         self.catch_up().await?;
-        let effects = &self.session_state.effects;
-        let (start, write_requests) = (effects.mark(), self.txn.write_requests());
+        let Some((mut reading, rows)) = cursor.borrow_mut().begin_read() else {
+            return Ok(());
+        };
         let mut sink = self.collector();
         sink.rows = rows;
         let fetching = (self.executor).fetch(
@@ -82,13 +162,9 @@ impl Nest<'_> {
             &mut sink,
         );
         let count = Box::pin(fetching).await?;
-        let has_only_read = effects.allow_statement_repeat(&start)
-            && (self.txn.write_requests() == write_requests
-                || locks_when_opened(reading.plan_context(), self.txn));
-        Ok(calls.with_cursor(name, |it| {
-            it.lasting_reads = it.lasting_reads.saturating_sub(has_only_read.into());
-            (it.outcome.rows, it.is_taken) = (sink.rows, false);
-            it.outcome.unread = (count == missing).then_some(reading);
-        })?)
+        cursor
+            .borrow_mut()
+            .end_read(reading, sink.rows, count < missing);
+        Ok(())
     }
 }

@@ -41,6 +41,10 @@ impl Rows {
         &self.all
     }
 
+    pub(super) fn truncate(&mut self, count: usize) {
+        self.bytes -= (self.all.drain(count..).map(|it| row::held_bytes(&it))).sum::<usize>();
+    }
+
     pub(super) fn after(self, count: usize) -> (Vec<Row>, Share) {
         (self.all.into_iter().skip(count).collect(), self.share)
     }

@@ -27,6 +27,7 @@ pub use sequence::{Sequences, counter, oid_named};
 pub use statistics::Observations;
 pub use tally::Tally;
 
+use super::catalog_reads::CatalogReads;
 use super::{Context, Executor, Row};
 use crate::effects::Effect;
 use crate::{Failure, SessionState};
@@ -44,6 +45,8 @@ pub struct Services<'a> {
     pub definer: Option<Oid>,
     /// The statement's, once it has begun to run.
     pub reader: Option<&'a Reader>,
+    /// The same, if it reads the system catalogs.
+    pub catalog_reads: Option<&'a CatalogReads>,
 }
 
 impl Services<'_> {
@@ -86,6 +89,7 @@ impl Services<'_> {
             self.session_state.has_read_clock.set(true);
             self.fix_serializable_snapshot();
         }
+        (self.catalog_reads).inspect(|it| it.note_call(service, operands));
         Ok(Some(match service {
             Service::TimeZone => Value::Text(self.session_state.variables.style_name()),
             Service::Now => Value::TimestampTz(self.session_state.block_time.get()),

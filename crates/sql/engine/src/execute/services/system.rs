@@ -18,7 +18,7 @@ use crate::variables::{Identity, Moment};
 const MAX_SEQUENCES_ASKED: usize = 64;
 
 impl Services<'_> {
-    pub(super) fn mirror(&self) -> Rc<Mirror> {
+    pub(in crate::execute) fn mirror(&self) -> Rc<Mirror> {
         self.mirror_of(self.catalog.clone())
     }
 

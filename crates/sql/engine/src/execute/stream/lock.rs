@@ -243,6 +243,14 @@ impl Source for Locking {
             None => Ok(None),
         }
     }
+
+    fn fork(&mut self) -> Option<Box<dyn Source>> {
+        Some(Box::new(Self {
+            input: self.input.fork(),
+            ahead: self.ahead.clone(),
+            ..Self::new(&self.lock, &self.parameters)
+        }))
+    }
 }
 
 /// The partition that has a row, if its table has partitions, and the row's key.
@@ -341,7 +349,12 @@ async fn keep_to_snapshot(
         return Ok(());
     }
     let keys = Vec::from_iter(newer.iter().map(|(key, _)| Key::clone(key)));
-    for ((key, written), seen) in newer.into_iter().zip(cx.run.reader.get(&keys).await?) {
+    // The statement has noted the columns that it uses. Only at the default level do the others not count.
+    let reader = match cx.txn().await.has_fences() {
+        true => cx.run.reader.clone().detached(),
+        false => cx.run.reader.clone(),
+    };
+    for ((key, written), seen) in newer.into_iter().zip(reader.get(&keys).await?) {
         if let (Some(seen), Some(newest)) = (&seen, written.row())
             && table.is_rekeyed(&table.decode(seen)?, &table.decode(newest)?)
         {

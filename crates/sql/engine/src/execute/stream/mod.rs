@@ -5,6 +5,7 @@
 //! for more each time, so a reader of one row at a time does not cost a round trip a row.
 
 mod common;
+mod fork;
 mod frame;
 mod gathered;
 mod inverted;
@@ -58,6 +59,15 @@ trait Source {
     /// About how much it has read ahead from the shards.
     fn ahead_bytes(&self) -> usize {
         0
+    }
+
+    /// A copy of it over [forks](Stream::fork) of its inputs, if it keeps little enough to copy.
+    fn fork(&mut self) -> Option<Box<dyn Source>> {
+        None
+    }
+
+    fn is_tee(&self) -> bool {
+        false
     }
 }
 

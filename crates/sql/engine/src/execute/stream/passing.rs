@@ -44,6 +44,14 @@ impl Source for Choosing {
         };
         chosen.take(cx, wanted).await
     }
+
+    fn fork(&mut self) -> Option<Box<dyn Source>> {
+        Some(Box::new(Self {
+            choice: self.choice.clone(),
+            parameters: self.parameters.clone(),
+            chosen: self.chosen.as_mut().map(Stream::fork),
+        }))
+    }
 }
 
 pub struct Filtering {
@@ -70,6 +78,14 @@ impl Source for Filtering {
         };
         let passed = cx.filter(&self.filter.condition, rows, &self.parameters);
         passed.await.map(Some)
+    }
+
+    fn fork(&mut self) -> Option<Box<dyn Source>> {
+        Some(Box::new(Self {
+            filter: self.filter.clone(),
+            input: self.input.fork(),
+            parameters: self.parameters.clone(),
+        }))
     }
 }
 
@@ -100,6 +116,15 @@ impl Source for Projecting {
         let rows = (cx.evaluate(&self.project.outputs, &rows, &self.parameters)).await?;
         (self.pace).note(rows.len(), rows.iter().map(|it| row::held_bytes(it)).sum());
         Ok(Some(rows))
+    }
+
+    fn fork(&mut self) -> Option<Box<dyn Source>> {
+        Some(Box::new(Self {
+            project: self.project.clone(),
+            pace: Pace(self.pace.0),
+            input: self.input.fork(),
+            parameters: self.parameters.clone(),
+        }))
     }
 }
 
@@ -171,6 +196,17 @@ impl Source for Limiting {
             _ => {}
         }
         Ok(Some(rows))
+    }
+
+    fn fork(&mut self) -> Option<Box<dyn Source>> {
+        Some(Box::new(Self {
+            limit: self.limit.clone(),
+            input: self.input.as_mut().map(Stream::fork),
+            parameters: self.parameters.clone(),
+            to_skip: self.to_skip,
+            to_give: self.to_give,
+            last: self.last.clone(),
+        }))
     }
 }
 

@@ -8,6 +8,7 @@ use binder::algebra::SetCall;
 use planner::{ProjectSet, System, Values};
 use types::{Expr, Operation, SqlError, Value, row};
 
+use crate::execute::catalog_reads::{Lookup, rows_with_key};
 use crate::execute::trigger::Rows;
 
 use super::{Pace, Pulled, Source, Stream, pick};
@@ -73,17 +74,11 @@ impl Source for Describing {
         }
         let described = cx.run.kept.described(system.relation);
         let rows = (described.get_or_try_init(|| cx.system_rows(system.relation))).await?;
-        let keyed = system.key_columns.iter().zip(&key);
-        let having = keyed
-            .clone()
-            .map(|(&column, value)| rows.having(column, value));
-        let found: Vec<&Row> = match having.min_by_key(|places| places.len()) {
-            Some(places) => places.iter().map(|&place| &rows.all()[place]).collect(),
-            None => rows.all().iter().collect(),
-        };
-        let has_key = |row: &&Row| keyed.clone().all(|(&column, value)| row[column] == *value);
-        let found = found.into_iter().filter(has_key);
-        let found = Vec::from_iter(found.inspect(|_| cx.breathe(1)));
+        let found = rows_with_key(rows, system, &key);
+        cx.breathe(found.len());
+        if system.relation.lists_definitions() {
+            (cx.run.kept.catalog_reads).note(|| Lookup::Rows(system.clone(), key));
+        }
         let mut rows = Vec::from_iter(found.iter().map(|row| pick(row, &system.columns)));
         cx.count_tuples((system.relation, &system.columns), &found, &mut rows)
             .await;

@@ -132,6 +132,7 @@ impl Shared<'_> {
             catalog: &self.run.catalog,
             definer: None,
             reader: Some(&self.run.reader),
+            catalog_reads: None,
         }
     }
 

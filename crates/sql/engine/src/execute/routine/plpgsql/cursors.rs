@@ -72,13 +72,7 @@ impl Interpreter<'_, '_> {
         let opened_after = session_state.watches.borrow().last_savepoint;
         Ok(session_state.calls.open_cursor(
             self.cursor_name(cursor)?,
-            Cursor {
-                outcome,
-                position: 0,
-                opened_after,
-                is_taken: false,
-                lasting_reads: 0,
-            },
+            Cursor::new(outcome, opened_after),
         )?)
     }
 

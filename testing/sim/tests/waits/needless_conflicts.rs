@@ -1,0 +1,63 @@
+//! At the default level, a transaction gets 40001 only for a change to what it has read.
+
+use crate::pair::{Pair, tell};
+
+const SCHEMA: &str = "CREATE TABLE t (id int PRIMARY KEY, n int, code int UNIQUE);
+    INSERT INTO t VALUES (1, 1, 1), (2, 2, 2), (3, 3, 3);
+    CREATE TABLE other (a int); CREATE TABLE third (a int)";
+
+async fn begin(pair: &mut Pair<'_>, look: &str) {
+    pair.second("RESET default_transaction_isolation").await;
+    pair.second(&format!("BEGIN; {look}")).await;
+}
+
+#[test]
+fn an_upsert_whose_snapshot_has_moved_before_finds_the_row_that_took_over_a_key() {
+    for action in [
+        "DO NOTHING; SELECT id FROM t WHERE code = 1",
+        "DO UPDATE SET n = t.n + 1 RETURNING id",
+    ] {
+        tell(SCHEMA, async |pair| {
+            begin(pair, "TABLE other").await;
+            pair.first("UPDATE t SET n = 7 WHERE id = 3").await;
+            pair.second("UPDATE t SET n = n + 1 WHERE id = 3").await;
+            pair.first("DELETE FROM t WHERE id = 1; INSERT INTO t VALUES (11, 11, 1)")
+                .await;
+            let upsert = format!("INSERT INTO t VALUES (21, 0, 1) ON CONFLICT (code) {action}");
+            assert_eq!(pair.second(&upsert).await, "11");
+        });
+    }
+}
+
+#[test]
+fn a_reader_of_the_catalogs_whose_snapshot_cannot_move_minds_only_what_it_reads() {
+    let columns =
+        "SELECT count(*) FROM pg_attribute WHERE attrelid = 'third'::regclass AND attnum > 0";
+    let is_missing = "SELECT to_regclass('new') IS NULL";
+    let tables = "SELECT count(*) FROM pg_class WHERE relname = 'new'";
+    let fails = "SELECT 1 / count(*) FROM pg_class WHERE relname = 'new'";
+    let (unrelated, create) = ("ALTER TABLE other ADD b int", "CREATE TABLE new ()");
+    for (look, change, answer) in [
+        (columns, unrelated, "1"),
+        (columns, "ALTER TABLE third ADD b int", "40001"),
+        (is_missing, unrelated, "t"),
+        (is_missing, create, "40001"),
+        (tables, unrelated, "0"),
+        (tables, create, "40001"),
+        (fails, unrelated, "22012"),
+        (fails, create, "40001"),
+    ] {
+        let apart = format!("SELECT FROM t WHERE id = 1 FOR UPDATE; {look}");
+        for sql in [
+            apart,
+            format!("SELECT ({look}) FROM t WHERE id = 1 FOR UPDATE"),
+        ] {
+            tell(SCHEMA, async |pair| {
+                begin(pair, "SELECT n FROM t WHERE id = 2").await;
+                pair.first(&format!("UPDATE t SET n = 9 WHERE id = 2; {change}"))
+                    .await;
+                assert_eq!(pair.second(&sql).await, answer, "{change}; {sql}");
+            });
+        }
+    }
+}
